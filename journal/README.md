@@ -39,7 +39,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [Reusing aggregates](reusing-aggregates.md), and why it gains little on the benchmark
 - [The slowest dashboards](the-tail.md), and [not waiting for a slow node](hedging.md)
 - [Who gives way when queries want more than the cores](who-gives-way.md)
-- [Joins of big tables, and TPC-H](joins-by-key-filters.md), and [the memory that a query did not count](uncounted-memory.md)
+- [Joins of big tables, and TPC-H](joins-by-key-filters.md), [plans that fell off a cliff](no-cliffs.md), and [the memory that a query did not count](uncounted-memory.md)
 - [PostgreSQL's meaning on DataFusion](postgresql-on-datafusion.md), and [what random queries found](random-queries.md)
 - [Lists of functions, and edge values](lists-of-functions.md)
 - [Text, patterns, arrays and JSON](text-patterns-and-json.md)

@@ -96,6 +96,6 @@ The version that was dropped had no filter on codes, and made the last of these 
 - A query with one big table and up to two small ones is left alone: its joins run inside the scan.
 - An input whose filters pass most of its rows is scanned in vain, until it has given 4 million rows or 60% of its table.
   A `HAVING` that passes many groups is computed twice. Neither case was timed.
-- Only integers and dates are transferred. A join on text or UUIDs gains nothing.
+- Only integers and dates are transferred. A join on text or UUIDs gains nothing. [That has since changed.](no-cliffs.md)
 - A scan with a key filter does not reuse aggregates. `EXPLAIN` runs the first scans, as it does scalar subqueries.
 - Each task of a spread query had its own share of the memory. [That has since been fixed.](uncounted-memory.md)

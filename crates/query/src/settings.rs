@@ -68,6 +68,12 @@ pub struct QuerySettings {
     /// Whether workers may send only their highest groups to a top-k. Only planning reads it.
     #[serde(skip)]
     pub top_groups: bool,
+    /// Whether the keys of a join's small side may narrow the scans of its other side. Only planning reads it.
+    #[serde(skip)]
+    pub key_filters: bool,
+    /// Whether the optimiser may use Silt's own rewrites of aggregates and joins. Only planning reads it.
+    #[serde(skip)]
+    pub rewrites: bool,
     /// Whether hash joins build on their larger sides, without key filters. It is for testing, and only planning reads it.
     #[serde(skip)]
     pub worst_join_sides: bool,
@@ -100,6 +106,8 @@ impl Default for QuerySettings {
             keep_layouts: true,
             prune_blocks: true,
             top_groups: true,
+            key_filters: true,
+            rewrites: true,
             worst_join_sides: false,
             plan_cache_mode: PlanCacheMode::Auto,
             connection: 0,

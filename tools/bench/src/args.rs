@@ -12,6 +12,8 @@ use crate::workload::{Micros, SECOND};
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "bench")]
 pub struct Args {
+    #[arg(long, value_enum, default_value = "lanternfall")]
+    pub workload: WorkloadName,
     #[arg(long, value_enum, default_value = "quick")]
     pub size: Size,
     /// A side run, instead of the headline
@@ -127,6 +129,14 @@ pub struct Args {
 
 const ALTER: &str = "Departures from the size";
 const REMOTE: &str = "Many machines";
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum WorkloadName {
+    /// Orders with integer keys, and dashboards
+    Lanternfall,
+    /// Web visits with UUID keys and long texts. Of the departures from a size, it takes only --measure and --session-setting
+    Visits,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Reuse {

@@ -10,7 +10,7 @@
 //!
 //! `workload` makes every row, change and tile from the seed. `drive` sends them and writes a `history` of what came
 //! back. `check` replays the workload against it. `trial` takes one run through those steps, on a `cluster` that it
-//! starts and `watch`es; `side` holds the scripts of the side runs.
+//! starts and `watch`es; `side` holds the scripts of the side runs. `visits` is a second, smaller workload.
 
 mod args;
 mod check;
@@ -29,6 +29,7 @@ mod search;
 mod side;
 mod status;
 mod trial;
+mod visits;
 mod watch;
 mod workload;
 
@@ -37,7 +38,7 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
 pub use args::Args;
-use args::{Rate, Reuse};
+use args::{Rate, Reuse, WorkloadName};
 use cores::Cores;
 pub use demo::{DemoArgs, demo};
 use plan::Plan;
@@ -59,6 +60,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 async fn carry_out(args: &Args, plan: Plan, cores: &Cores) -> anyhow::Result<()> {
+    if args.workload == WorkloadName::Visits {
+        let report = visits::run(args, plan.shape.seed, cores).await?;
+        println!("{report}");
+        save(args, &report)?;
+        ensure!(report.valid, "an answer was wrong, with seed {}", report.model.seed);
+        return Ok(());
+    }
     if args.load_only {
         eprintln!("{plan}");
         return save(args, &trial::load_only(args, &plan, cores).await?);

@@ -57,8 +57,10 @@ const KNOWN: &[(&str, &str)] = &[
     ("silt.hedge", "auto"),
     ("silt.join_sides", "best"),
     ("silt.keep_layouts", "on"),
+    ("silt.key_filters", "on"),
     ("silt.prune_blocks", "on"),
     ("silt.reuse_aggregates", "on"),
+    ("silt.rewrites", "on"),
     ("silt.source", ""),
     ("silt.top_groups", "on"),
     ("standard_conforming_strings", "on"),
@@ -171,6 +173,14 @@ impl SessionVariables {
             "silt.top_groups" => {
                 query.top_groups = boolean(name, value)?;
                 on_off(query.top_groups).to_owned()
+            }
+            "silt.key_filters" => {
+                query.key_filters = boolean(name, value)?;
+                on_off(query.key_filters).to_owned()
+            }
+            "silt.rewrites" => {
+                query.rewrites = boolean(name, value)?;
+                on_off(query.rewrites).to_owned()
             }
             "silt.join_sides" => {
                 query.worst_join_sides = match &*lower {

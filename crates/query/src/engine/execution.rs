@@ -71,8 +71,21 @@ impl Execution {
     /// As [`Self::send_rows`], for a plan from the plan cache, which is already optimised.
     pub(super) async fn send_bound_rows(&self, bound: BoundPlan, batches: mpsc::Sender<RecordBatch>) -> Result<()> {
         metrics::counter!("silt_query_generic_plans_total").increment(1);
-        let plan = self.with_key_filters(bound.plan.clone()).await?;
-        self.stream(&plan, Some(&bound), batches, false).await.map(drop)
+        let changed = self.with_limited_inputs_run(&bound.plan).await?;
+        // The cached operators are those of the plan as it was.
+        let unchanged = changed.is_none().then_some(&bound);
+        let plan = self.with_key_filters(changed.unwrap_or_else(|| bound.plan.clone())).await?;
+        self.stream(&plan, unchanged, batches, false).await.map(drop)
+    }
+
+    /// As [`Self::send_rows`], for a plan that has been through DataFusion's optimiser.
+    pub(super) async fn send_optimised_rows(
+        &self,
+        plan: LogicalPlan,
+        batches: mpsc::Sender<RecordBatch>,
+    ) -> Result<()> {
+        let plan = self.narrow(plan).await?;
+        self.run(plan, batches).await
     }
 
     /// Sends the result of `EXPLAIN`. For `EXPLAIN ANALYZE` it runs the query first, and discards its rows.
@@ -116,20 +129,41 @@ impl Execution {
         let evaluated = Instant::now();
         let plan = self.state.optimizer().optimize(plan, &self.state, |_, _| {}).map_err(from_optimiser)?;
         let optimising = evaluated.elapsed();
-        let plan = self.with_key_filters(plan).await?;
+        let plan = self.narrow(plan).await?;
         timings.planning += optimising;
         timings.subqueries = began.elapsed().saturating_sub(optimising);
         Ok(plan)
     }
 
+    /// Narrows the big sides of an optimised plan's joins.
+    async fn narrow(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let changed = self.with_limited_inputs_run(&plan).await?;
+        self.with_key_filters(changed.unwrap_or(plan)).await
+    }
+
+    async fn with_limited_inputs_run(&self, plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+        if !self.may_filter_by_keys() {
+            return Ok(None);
+        }
+        joins::run_limited_inputs(plan, self.is_forced(), self).await
+    }
+
+    fn may_filter_by_keys(&self) -> bool {
+        self.settings.key_filters && !self.settings.worst_join_sides
+    }
+
+    /// Whether to take every step that is allowed, as tests with tiny tables want.
+    fn is_forced(&self) -> bool {
+        matches!(self.settings.distribute, Distribute::Always | Distribute::Shuffle)
+    }
+
     /// Finds the keys that the plan's joins can match, and gives them to its scans as filters. The operators stay the
     /// same.
     async fn with_key_filters(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
-        if self.settings.worst_join_sides {
+        if !self.may_filter_by_keys() {
             return Ok(plan);
         }
-        let is_forced = matches!(self.settings.distribute, Distribute::Always | Distribute::Shuffle);
-        joins::transfer(plan, is_forced, self).await
+        joins::transfer(plan, self.is_forced(), self).await
     }
 
     /// The name by which the query's tasks find its memory, on this node and on others.

@@ -8,7 +8,7 @@
 //! 3. DataFusion optimises the plan.
 //! 4. [`execution`] finds the key filters of its joins, chooses the nodes, and runs it.
 //!
-//! A query whose shape is in the plan cache starts at step 4.
+//! A query whose shape or whole text is in the plan cache starts at step 4.
 
 mod execution;
 mod row_stream;
@@ -19,6 +19,7 @@ use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use datafusion::execution::SessionState;
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast;
 use silt_core::catalog::Member;
 use silt_core::{NodeName, Result};
@@ -35,7 +36,7 @@ pub use self::row_stream::RowStream;
 use crate::activity::{Activity, ListQueries, RunningQuery};
 use crate::distributed::Distribution;
 use crate::explain::Timings;
-use crate::planner::plan_cache::{BoundPlan, CacheLookup, GenericPlan, PlanCache, QueryShape};
+use crate::planner::plan_cache::{BoundPlan, CacheLookup, GenericPlan, PlanCache, QueryShape, QueryText};
 use crate::planner::{self, ExplainOptions, Relations, Sources, WantedResult};
 use crate::request::{Query, QueryDescription, QueryScope, ResultColumn, Sql};
 use crate::rights::Rights;
@@ -152,22 +153,30 @@ impl Engine {
             let _registration = engine.0.activity.register(&query);
             let state = engine.0.sessions.for_query(&query.settings);
             let rights = Rights::of(&query, &engine.0.log).await?;
-            if let Some(bound) = engine.generic_plan(&mut query, &state, &rights).await? {
+            let text = cacheable_sql(&query).and_then(|sql| QueryText::of(sql, &query.parameters, &query.settings));
+            let cached = match engine.plan_of_text(text.as_ref(), &mut query, &rights).await? {
+                Some(bound) => Some(bound),
+                None => engine.generic_plan(&mut query, &state, &rights).await?,
+            };
+            if let Some(bound) = cached {
                 let rows = output.begin(bound.generic.columns.clone());
                 return Execution::new(engine.clone(), state).send_bound_rows(bound, rows).await;
             }
             let (began, mut timings) = (Instant::now(), Timings::default());
             let (syntax, wanted, scope) = engine.parse_and_take_snapshot(query.sql, query.scope, &mut timings).await?;
-            let (plan, columns) = {
+            let (plan, columns, optimised) = {
                 let relations = Relations::new(engine.sources(), &state, &query.settings, scope.as_ref());
-                let planned = planner::plan(syntax, &query.parameters, &relations)?;
+                let (plan, columns) = planner::plan(syntax, &query.parameters, &relations)?;
                 if let Some(scope) = &scope {
                     rights.check(&relations.named().reads, &scope.catalog)?;
                 }
-                planned
+                let text = text.filter(|_| matches!(wanted, WantedResult::Rows));
+                let optimised = text.and_then(|text| engine.optimise_and_keep(text, &plan, &columns, &relations));
+                (plan, columns, optimised)
             };
             let execution = Execution::new(engine.clone(), state);
             match wanted {
+                _ if let Some(plan) = optimised => execution.send_optimised_rows(plan, output.begin(columns)).await,
                 WantedResult::Rows => execution.send_rows(plan, output.begin(columns)).await,
                 WantedResult::Plan(options) => {
                     timings.planning = began.elapsed().saturating_sub(timings.snapshot);
@@ -196,6 +205,46 @@ impl Engine {
         task.await
     }
 
+    /// Returns the plan of an earlier query with the same text, if it still holds. A snapshot that this takes is left in `query`.
+    async fn plan_of_text(
+        &self,
+        text: Option<&QueryText>,
+        query: &mut Query,
+        rights: &Rights,
+    ) -> Result<Option<BoundPlan>> {
+        let Some(plan) = text.and_then(|text| self.0.plan_cache.find_text(text)) else { return Ok(None) };
+        let scope = self.scope_of(&mut query.scope).await?;
+        if !plan.holds_in(&scope.catalog, &query.settings) {
+            return Ok(None);
+        }
+        rights.check(&plan.reads, &scope.catalog)?;
+        Ok(plan.bind_values(Vec::new(), &self.0.reader, &scope.snapshot))
+    }
+
+    /// Optimises a plan and keeps it for its text, unless it must first have some of its values computed.
+    fn optimise_and_keep(
+        &self,
+        text: QueryText,
+        plan: &LogicalPlan,
+        columns: &[ResultColumn],
+        relations: &Relations<'_>,
+    ) -> Option<LogicalPlan> {
+        let (optimised, generic) = GenericPlan::of_text(plan, columns, relations)?;
+        if let Some(generic) = generic {
+            self.0.plan_cache.keep_text(text, generic);
+        }
+        Some(optimised)
+    }
+
+    /// Takes a snapshot for a query that has none yet.
+    async fn scope_of<'a>(&self, scope: &'a mut Option<QueryScope>) -> Result<&'a QueryScope> {
+        let taken = match scope.take() {
+            Some(scope) => scope,
+            None => QueryScope::at(self.0.reader.snapshot().await?),
+        };
+        Ok(scope.insert(taken))
+    }
+
     /// Returns the cached plan for the query's shape, bound to its values, if there is one or it is time to make one. A
     /// snapshot that this takes is left in `query`, so that ordinary planning need not take another.
     async fn generic_plan(
@@ -205,7 +254,8 @@ impl Engine {
         rights: &Rights,
     ) -> Result<Option<BoundPlan>> {
         let cache = &self.0.plan_cache;
-        let Some(shape) = cacheable_shape(query) else { return Ok(None) };
+        let shape = cacheable_sql(query).and_then(|sql| QueryShape::of(sql, &query.parameters, &query.settings));
+        let Some(shape) = shape else { return Ok(None) };
         let settings = &query.settings;
         let Some(found) = cache.find(&shape, settings.plan_cache_mode) else { return Ok(None) };
         // A query that reads no table needs no snapshot, so do not take one just to plan it.
@@ -214,11 +264,7 @@ impl Engine {
             cache.keep(&shape, None);
             return Ok(None);
         }
-        let scope = match query.scope.take() {
-            Some(scope) => scope,
-            None => QueryScope::at(self.0.reader.snapshot().await?),
-        };
-        let scope = &*query.scope.insert(scope);
+        let scope = self.scope_of(&mut query.scope).await?;
         let plan = match found {
             CacheLookup::Made(plan) if plan.holds_in(&scope.catalog, settings) => Some(plan),
             _ => {
@@ -280,10 +326,10 @@ impl Introspection for Engine {
     }
 }
 
-/// The shape under which the plan cache knows this query, unless the query may not use the cache.
-fn cacheable_shape(query: &Query) -> Option<QueryShape> {
+/// The query's text, unless it may not use the plan cache.
+fn cacheable_sql(query: &Query) -> Option<&str> {
     let settings = &query.settings;
-    if settings.plan_cache_mode == PlanCacheMode::ForceCustom || settings.worst_join_sides {
+    if settings.plan_cache_mode == PlanCacheMode::ForceCustom || settings.worst_join_sides || !settings.rewrites {
         return None;
     }
     // A transaction that has written sees tables of its own, which a shared plan knows nothing about.
@@ -293,7 +339,7 @@ fn cacheable_shape(query: &Query) -> Option<QueryShape> {
         return None;
     }
     let Sql::Text(text) = &query.sql else { return None };
-    QueryShape::of(text, &query.parameters, settings)
+    Some(text)
 }
 
 /// The columns of the result of `EXPLAIN`.

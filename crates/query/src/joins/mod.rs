@@ -12,12 +12,16 @@
 //! shuffled. The sets are found first, by small queries at the same snapshot, so they reach any node inside its scan.
 //!
 //! - [`partners`] says which scan's keys may filter which, without changing the answer.
-//! - [`transfer`] chooses those that are worth finding, and finds them.
+//! - [`transfer`] chooses those that are worth finding, and finds them. [`scans`] is what it knows of each scan.
+//! - [`limited`] first turns a subquery with a small `LIMIT` into a list of values, whose keys can then be transferred.
 //! - [`sides`] chooses what each join builds its table from, by the counts that it saw or else by the tables' sizes.
 
+mod limited;
 mod partners;
+mod scans;
 mod sides;
 mod transfer;
 
+pub(crate) use self::limited::run_limited_inputs;
 pub(crate) use self::sides::{ChooseSides, JoinOptions};
 pub(crate) use self::transfer::{KeyScanner, transfer};

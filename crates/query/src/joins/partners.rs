@@ -8,10 +8,11 @@
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, JoinType, NullEquality};
-use datafusion::logical_expr::{Expr, ExprSchemable, Join, LogicalPlan};
+use datafusion::logical_expr::{Expr, ExprSchemable, Join, LogicalPlan, Window};
 use itertools::Itertools;
+use silt_scan::leaf::KeyFilter;
 
-/// A plan that can be run for its keys: a scan, or groups with a `HAVING`.
+/// A plan that can be run for its keys: a scan, a list of values, or groups with a `HAVING`.
 pub struct JoinInput<'a> {
     pub plan: &'a LogicalPlan,
     /// Its scans, as numbers of inputs.
@@ -25,11 +26,15 @@ pub struct ScanColumn {
     pub column: usize,
 }
 
-/// The rows of `to` whose values `from` lacks can be dropped.
+/// The rows of `to` whose values `from` lacks can be dropped. All the links from one input to another come from the one join
+/// where the two meet, so a row can also be dropped unless one row of `from` has all of its linked values together.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct PartnerLink {
     pub from: ScanColumn,
     pub to: ScanColumn,
+    /// Whether the join is a `NOT IN`. Then a null on either side matters although it equals nothing: those of `to` must
+    /// stay, and if `from` has one then every row of `to` must.
+    pub is_null_aware: bool,
 }
 
 #[derive(Default)]
@@ -37,6 +42,8 @@ pub struct Partners<'a> {
     /// The scans among them are in the order that a walk of the plan meets them.
     pub inputs: Vec<JoinInput<'a>>,
     pub links: Vec<PartnerLink>,
+    /// Whether some join is of a kind that never runs inside a scan.
+    pub has_unfused_join: bool,
 }
 
 #[derive(Clone, Default)]
@@ -62,7 +69,7 @@ impl<'a> Partners<'a> {
             exprs.iter().map(|expr| lineage(expr).unwrap_or_default()).collect_vec()
         };
         let mut columns = match plan {
-            LogicalPlan::TableScan(_) => self.scan(plan),
+            LogicalPlan::TableScan(_) | LogicalPlan::Values(_) => self.leaf(plan),
             LogicalPlan::Filter(filter) if matches!(*filter.input, LogicalPlan::Aggregate(_)) && is_steady(plan) => {
                 self.having(plan, first, inputs.remove(0))
             }
@@ -71,21 +78,30 @@ impl<'a> Partners<'a> {
             LogicalPlan::Aggregate(totals) if !totals.group_expr.iter().any(is_grouping_set) => {
                 through(&totals.group_expr, &totals.input)
             }
-            LogicalPlan::Join(join) if !join.null_aware => self.join(join, inputs.remove(0), inputs.remove(0)),
-            // Under a limit or a window, one row's fate depends on the others.
+            LogicalPlan::Join(join) => {
+                self.has_unfused_join |= join.join_type != JoinType::Inner || join.on.len() != 1;
+                let (left, right) = (inputs.remove(0), inputs.remove(0));
+                if join.null_aware { self.not_in(join, left, &right) } else { self.join(join, left, right) }
+            }
+            LogicalPlan::Union(_) => united(inputs),
+            LogicalPlan::Window(window) => windowed(window, inputs.remove(0)),
+            LogicalPlan::Sort(sort) if sort.fetch.is_none() => inputs.remove(0),
+            // Under a limit, one row's fate depends on the others.
+            LogicalPlan::Sort(_) | LogicalPlan::Limit(_) => without_dependants(inputs.remove(0)),
             _ => Vec::new(),
         };
         columns.resize(plan.schema().fields().len(), Lineage::default());
         columns
     }
 
-    fn scan(&mut self, plan: &'a LogicalPlan) -> Vec<Lineage> {
+    fn leaf(&mut self, plan: &'a LogicalPlan) -> Vec<Lineage> {
         let input = self.inputs.len();
-        self.inputs.push(JoinInput { plan, scans: vec![input] });
+        let is_scan = matches!(plan, LogicalPlan::TableScan(_));
+        self.inputs.push(JoinInput { plan, scans: Vec::from_iter(is_scan.then_some(input)) });
+        let is_steady = is_steady(plan);
         let lineage = |(column, ty): (usize, &DataType)| {
-            let is_key = (ty.is_signed_integer() || *ty == DataType::Date32) && is_steady(plan);
-            let itself = Vec::from_iter(is_key.then_some(ScanColumn { input, column }));
-            Lineage { sources: itself.clone(), dependants: itself }
+            let sources = Vec::from_iter((is_steady && KeyFilter::takes(ty)).then_some(ScanColumn { input, column }));
+            Lineage { dependants: if is_scan { sources.clone() } else { Vec::new() }, sources }
         };
         plan.schema().fields().iter().map(|field| field.data_type()).enumerate().map(lineage).collect()
     }
@@ -128,8 +144,7 @@ impl<'a> Partners<'a> {
             }
         }
         // Dropping a row of an outer join's optional side would make a row of nulls.
-        let optional =
-            |side: Vec<Lineage>| side.into_iter().map(|it| Lineage { dependants: Vec::new(), ..it }).collect();
+        let optional = without_dependants;
         match join.join_type {
             Inner => [left, right].concat(),
             Left => [left, optional(right)].concat(),
@@ -140,10 +155,53 @@ impl<'a> Partners<'a> {
         }
     }
 
-    fn link(&mut self, from: &Lineage, to: &Lineage) {
-        self.links
-            .extend(from.sources.iter().cartesian_product(&to.dependants).map(|(&from, &to)| PartnerLink { from, to }));
+    /// The left side's keys may filter the subquery only if they show whether the left side has a null. A join below could
+    /// make one that no scan has.
+    fn not_in(&mut self, join: &Join, left: Vec<Lineage>, right: &[Lineage]) -> Vec<Lineage> {
+        let has_join = join.left.exists(|node| Ok(matches!(node, LogicalPlan::Join(_)))).unwrap_or(true);
+        if let ([(l, r)], None, JoinType::LeftAnti, false) = (&join.on[..], &join.filter, join.join_type, has_join)
+            && let Some((l, r)) = column_of(l, join.left.schema()).zip(column_of(r, join.right.schema()))
+        {
+            let first = self.links.len();
+            self.link(&left[l], &right[r]);
+            self.links[first..].iter_mut().for_each(|link| link.is_null_aware = true);
+        }
+        if join.join_type == JoinType::LeftAnti { left } else { Vec::new() }
     }
+
+    fn link(&mut self, from: &Lineage, to: &Lineage) {
+        let pairs = from.sources.iter().cartesian_product(&to.dependants);
+        self.links.extend(pairs.map(|(&from, &to)| PartnerLink { from, to, is_null_aware: false }));
+    }
+}
+
+fn without_dependants(columns: Vec<Lineage>) -> Vec<Lineage> {
+    columns.into_iter().map(|it| Lineage { dependants: Vec::new(), ..it }).collect()
+}
+
+/// No branch of a union has all of its values, but each can lose rows.
+fn united(branches: Vec<Vec<Lineage>>) -> Vec<Lineage> {
+    let mut columns = vec![Lineage::default(); branches[0].len()];
+    for branch in branches {
+        columns.iter_mut().zip(branch).for_each(|(column, own)| column.dependants.extend(own.dependants));
+    }
+    columns
+}
+
+/// A window's input can lose only whole partitions.
+fn windowed(window: &Window, mut columns: Vec<Lineage>) -> Vec<Lineage> {
+    let partitions_by = |call: &Expr, column: usize| match call.clone().unalias() {
+        Expr::WindowFunction(call) => {
+            call.params.partition_by.iter().any(|key| column_of(key, window.input.schema()) == Some(column))
+        }
+        _ => false,
+    };
+    for (column, lineage) in columns.iter_mut().enumerate() {
+        if !window.window_expr.iter().all(|call| partitions_by(call, column)) {
+            lineage.dependants.clear();
+        }
+    }
+    columns
 }
 
 impl Lineage {
@@ -167,7 +225,7 @@ fn is_steady(plan: &LogicalPlan) -> bool {
                 !has_floats && totals.aggr_expr.iter().all(is_exact)
             }
             LogicalPlan::TableScan(_) | LogicalPlan::Filter(_) | LogicalPlan::Join(_) => true,
-            _ => matches!(node, LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_)),
+            _ => matches!(node, LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Values(_)),
         };
         Ok(!is_known || node.expressions().iter().any(Expr::is_volatile))
     };

@@ -1,36 +1,39 @@
 //! Runs the filtered inputs of a join for their keys alone, the smallest first, and filters the scans by them.
 //!
 //! Each step leaves a plan with the same answer, so any may be left out. One is if it fails, or finds too many keys to
-//! be of use.
+//! be of use. A few keys that are whole primary keys of their table make its scan a look-up.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use datafusion::arrow::array::{AsArray, RecordBatch};
-use datafusion::arrow::compute::cast;
-use datafusion::arrow::datatypes::{DataType, Int64Type};
+use datafusion::arrow::array::{ArrayRef, RecordBatch};
+use datafusion::arrow::compute::concat_batches;
 use datafusion::common::Result as DataFusionResult;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::datasource::{provider_as_source, source_as_provider};
 use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::logical_expr::utils::conjunction;
-use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, TableScan};
+use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
 use futures::future::try_join_all;
 use itertools::Itertools;
 use silt_core::Result;
-use silt_scan::leaf::{KeyFilter, ScanSpec, SiltTable};
+use silt_scan::leaf::KeyFilter;
 use silt_sql::error::from_datafusion;
 use tokio::sync::mpsc;
 
 use super::partners::{JoinInput, PartnerLink, Partners};
+use super::scans::{Gained, Scan};
 
-const MOST_INPUTS: usize = 32;
+const MOST_INPUTS: usize = 64;
 /// An input that gives more rows than this is given up. So is one whose keys do not fit in the query's memory.
 const MOST_ROWS: u64 = 1 << 22;
 /// A filter that passes more than this fraction of a table saves less than it costs.
 const USEFUL_FRACTION: f64 = 0.6;
-/// What a table's own filters are taken to pass, until it has been run.
-const GUESSED_FRACTION: f64 = 0.25;
+/// An input with no filter is run if it has at most one row for this many values that its partner may have.
+const VALUES_PER_KEY: u64 = 8;
+/// Finding a row by its key costs about as much as scanning this many.
+const SCANS_PER_LOOK_UP: u64 = 1 << 10;
+/// The keys of an input of up to this many rows are kept as they came, in case they can be looked up.
+const MOST_LISTED_ROWS: u64 = 1 << 12;
 /// Scanning this many rows for their keys costs about as much as shuffling and joining one.
 const SCANS_PER_JOIN: u64 = 12;
 
@@ -44,15 +47,14 @@ pub trait KeyScanner: Sync {
 
 /// `is_forced` takes every step that is allowed, for testing with tiny tables.
 pub async fn transfer(plan: LogicalPlan, is_forced: bool, runner: &impl KeyScanner) -> Result<LogicalPlan> {
-    let Partners { inputs, mut links } = Partners::of(&plan);
+    let Partners { inputs, mut links, has_unfused_join } = Partners::of(&plan);
     if links.is_empty() || inputs.len() > MOST_INPUTS {
         return Ok(plan);
     }
     let scans = try_join_all(inputs.iter().map(|input| Scan::of(input.plan))).await?;
     let scans: HashMap<_, _> = scans.into_iter().enumerate().filter_map(|(at, scan)| Some((at, scan?))).collect();
-    // One big table and a small one or two are joined inside the scan, which needs no help.
-    let big = scans.values().filter(|scan| scan.spec.is_of_big_table()).count();
-    if !is_forced && (big == 0 || big == 1 && inputs.len() <= 3) {
+    let is_fused = !has_unfused_join && is_small_star(inputs.len(), &scans, &links);
+    if !is_forced && (is_fused || !scans.values().any(Scan::is_large)) {
         return Ok(plan);
     }
     // Another kind of table may give other rows when it is read again.
@@ -63,8 +65,26 @@ pub async fn transfer(plan: LogicalPlan, is_forced: bool, runner: &impl KeyScann
     while let Some((source, links)) = transfer.next_step() {
         transfer.step(source, links, runner).await;
     }
+    if transfer.was_run.is_empty() && !transfer.scans.values().any(|scan| scan.spec.is_of_big_table()) {
+        return Ok(plan.clone());
+    }
     let every_scan = transfer.inputs.iter().positions(|input| matches!(input.plan, LogicalPlan::TableScan(_)));
     transfer.narrowed(&plan, &every_scan.collect_vec()).map_err(from_datafusion)
+}
+
+/// Whether one table is joined to a small one or two by their integer keys. That is done inside its scan, which needs no
+/// help, unless the join is on its own key too.
+fn is_small_star(inputs: usize, scans: &HashMap<usize, Scan<'_>>, links: &[PartnerLink]) -> bool {
+    let Some((&centre, largest)) = scans.iter().max_by_key(|&(input, scan)| (scan.spec.table_rows, input)) else {
+        return false;
+    };
+    let is_from_small_key = |PartnerLink { from, to, .. }: &PartnerLink| {
+        let is_small_key = |scan: &Scan<'_>| {
+            !scan.spec.is_of_big_table() && scan.is_unique(from.column) && scan.has_integers(from.column)
+        };
+        scans.get(&from.input).is_some_and(is_small_key) && !largest.is_unique(to.column)
+    };
+    inputs <= 3 && links.iter().filter(|link| link.to.input == centre).all(is_from_small_key)
 }
 
 struct Transfer<'a> {
@@ -92,10 +112,26 @@ impl Transfer<'_> {
         match self.scans.get(&source) {
             Some(scan) => {
                 let saved = self.sum(&helped, |scan| scan.spec.rows_visited());
-                scan.is_filtered() && scan.spec.rows_visited() <= SCANS_PER_JOIN * saved
+                let may_narrow = scan.is_filtered() || scan.spec.live_rows() * VALUES_PER_KEY <= self.most_keys(links);
+                may_narrow && scan.spec.rows_visited() <= SCANS_PER_JOIN * saved
             }
             None => self.sum(own, Scan::expected_rows) <= self.sum(&helped, Scan::expected_rows),
         }
+    }
+
+    /// The most combinations of values that the linked columns of any large scan may have.
+    fn most_keys(&self, links: &[PartnerLink]) -> u64 {
+        let columns = links.iter().map(|link| (link.to.input, link.to.column)).unique().into_group_map();
+        let large =
+            columns.into_iter().map(|(scan, columns)| (&self.scans[&scan], columns)).filter(|it| it.0.is_large());
+        let keys = large.map(|(scan, columns)| {
+            columns
+                .into_iter()
+                .map(|column| scan.most_values(column))
+                .fold(1, u64::saturating_mul)
+                .min(scan.spec.table_rows)
+        });
+        keys.max().unwrap_or(0)
     }
 
     fn sum<'a>(&'a self, scans: &[usize], rows: impl Fn(&Scan<'a>) -> u64) -> u64 {
@@ -106,30 +142,53 @@ impl Transfer<'_> {
         self.was_run.insert(source);
         let columns = links.iter().map(|link| link.from.column).unique().collect_vec();
         let plan = self.keys_of(source, &columns).ok()?;
-        let of_whole_table = self.scans.get(&source).filter(|scan| !self.is_forced && !scan.spec.is_lookup());
-        let useful_rows =
-            of_whole_table.map_or(MOST_ROWS, |scan| (scan.spec.table_rows as f64 * USEFUL_FRACTION) as u64);
+        // Most of a table's keys are no filter, unless the table is far smaller than its partner.
+        let few_keys = self.most_keys(&links) / VALUES_PER_KEY;
+        let useful_rows = match self.scans.get(&source).filter(|scan| !self.is_forced && !scan.spec.is_lookup()) {
+            Some(scan) => ((scan.spec.table_rows as f64 * USEFUL_FRACTION) as u64).max(few_keys),
+            None => MOST_ROWS,
+        };
 
         let (sender, batches) = mpsc::channel(16);
-        let gathered = gather(batches, &columns, useful_rows.min(MOST_ROWS), runner.reservation());
+        let gathered = gather(batches, columns.len(), useful_rows.min(MOST_ROWS), runner.reservation());
         let (ran, (rows, found)) = tokio::join!(runner.run(plan, sender), gathered);
         ran.ok()?;
         if let Some(scan) = self.scans.get_mut(&source) {
             scan.counted = Some(if found.is_some() { rows } else { rows.max(scan.expected_rows()) });
         }
 
-        let found = found?;
-        for PartnerLink { from, to } in links {
-            let (keys, values) = (&found[&from.column], self.scans[&to.input].most_values(to.column));
-            let values = self.scans.get(&source).map_or(values, |scan| scan.most_values(from.column).min(values));
-            let fraction = (keys.keys() as f64 / values.max(1) as f64).min(1.0);
-            let filters = &mut self.scans.get_mut(&to.input)?.key_filters;
-            let is_tighter = filters.iter().all(|old| old.column != to.column || keys.keys() < old.keys.keys());
-            if is_tighter && (self.is_forced || fraction <= USEFUL_FRACTION) {
-                filters.push(Gained { column: to.column, keys: keys.clone(), fraction });
+        let FoundKeys { filters, listed } = found?;
+        let place =
+            |link: &PartnerLink| columns.iter().position(|&it| it == link.from.column).expect("it was asked for");
+        let is_sound = |link: &PartnerLink| !link.is_null_aware || !filters[place(link)].has_null();
+        let links = links.into_iter().filter(is_sound).collect_vec();
+        for link in &links {
+            self.add_filter(link, &filters[place(link)]);
+        }
+        let listed = listed?;
+        for (target, links) in links.iter().into_group_map_by(|link| link.to.input) {
+            let scan = self.scans.get_mut(&target)?;
+            if self.is_forced || rows * SCANS_PER_LOOK_UP <= scan.spec.rows_visited() {
+                scan.look_up(&Vec::from_iter(links.into_iter().map(|link| (link.to.column, &listed[place(link)]))))
+                    .await;
             }
         }
         Some(())
+    }
+
+    fn add_filter(&mut self, &PartnerLink { from, to, is_null_aware }: &PartnerLink, keys: &Arc<KeyFilter>) {
+        let target = &self.scans[&to.input];
+        let most_values = target.most_values(to.column);
+        // A column that is not a key may well have only the values that the other table has, however wide its range.
+        let source = self.scans.get(&from.input).filter(|_| !target.is_unique(to.column));
+        let likely_values = source.map_or(most_values, |scan| scan.most_values(from.column).min(most_values));
+        let share_of = |values: u64| (keys.keys() as f64 / values.max(1) as f64).min(1.0);
+        let is_tighter = target.key_filters.iter().all(|old| old.column != to.column || keys.keys() < old.keys.keys());
+        if is_tighter && (self.is_forced || share_of(most_values) <= USEFUL_FRACTION) {
+            let keys = if is_null_aware { Arc::new(keys.with_null()) } else { keys.clone() };
+            let gained = Gained { column: to.column, keys, fraction: share_of(likely_values) };
+            self.scans.get_mut(&to.input).expect("it was just read").key_filters.push(gained);
+        }
     }
 
     /// The query for some columns of an input.
@@ -153,76 +212,34 @@ impl Transfer<'_> {
     }
 }
 
-/// A scan of a table of ours, and what is known of it so far.
-struct Scan<'a> {
-    node: &'a TableScan,
-    table: Arc<SiltTable>,
-    spec: Arc<ScanSpec>,
-    key_filters: Vec<Gained>,
-    counted: Option<u64>,
+/// The keys of some columns of an input.
+struct FoundKeys {
+    filters: Vec<Arc<KeyFilter>>,
+    /// The columns themselves, if the rows are few.
+    listed: Option<Vec<ArrayRef>>,
 }
 
-struct Gained {
-    column: usize,
-    keys: Arc<KeyFilter>,
-    /// Of the scan's rows, that it is expected to pass.
-    fraction: f64,
-}
-
-impl<'a> Scan<'a> {
-    async fn of(plan: &'a LogicalPlan) -> Result<Option<Self>> {
-        let LogicalPlan::TableScan(node) = plan else { return Ok(None) };
-        let Some(table) = source_as_provider(&node.source).ok().and_then(SiltTable::from_provider) else {
-            return Ok(None);
-        };
-        let spec = table.prune(&node.filters).await?;
-        Ok(Some(Self { node, table, spec, key_filters: Vec::new(), counted: None }))
-    }
-
-    fn name_of(&self, column: usize) -> &str {
-        self.node.projected_schema.field(column).name()
-    }
-
-    fn most_values(&self, column: usize) -> u64 {
-        self.table.most_values(self.name_of(column), 1).filter(|&values| values > 0).unwrap_or(self.spec.table_rows)
-    }
-
-    fn is_filtered(&self) -> bool {
-        !self.node.filters.is_empty() || !self.key_filters.is_empty()
-    }
-
-    fn expected_rows(&self) -> u64 {
-        let own_fraction = if self.node.filters.is_empty() { 1.0 } else { GUESSED_FRACTION };
-        // Filters on two columns often come from one table, and pass the same rows.
-        let fraction = self.key_filters.iter().map(|filter| filter.fraction).fold(1.0, f64::min) * own_fraction;
-        self.counted.unwrap_or((self.spec.live_rows() as f64 * fraction) as u64)
-    }
-
-    fn narrowed(&self) -> LogicalPlan {
-        let tightest_first = self.key_filters.iter().sorted_by(|a, b| a.fraction.total_cmp(&b.fraction));
-        let filters = tightest_first.map(|it| (self.name_of(it.column).to_owned(), it.keys.clone()));
-        let source = provider_as_source(Arc::new(self.table.narrowed(filters.collect(), self.expected_rows())));
-        LogicalPlan::TableScan(TableScan { source, ..self.node.clone() })
-    }
-}
-
-/// How many rows came, and a filter of each column's values unless there were too many.
+/// How many rows came, and their keys unless there were too many.
 async fn gather(
     mut batches: mpsc::Receiver<RecordBatch>,
-    columns: &[usize],
+    columns: usize,
     most_rows: u64,
     memory: MemoryReservation,
-) -> (u64, Option<HashMap<usize, Arc<KeyFilter>>>) {
-    let (mut rows, mut keys) = (0, vec![Vec::new(); columns.len()]);
+) -> (u64, Option<FoundKeys>) {
+    let (mut rows, mut keys, mut first_batches) = (0, vec![Vec::new(); columns], Vec::new());
     while let Some(batch) = batches.recv().await {
         rows += batch.num_rows() as u64;
-        let fits = memory.try_grow(batch.num_rows() * columns.len() * size_of::<i64>()).is_ok();
+        let fits = rows <= most_rows && memory.try_grow(batch.num_rows() * columns * size_of::<i64>()).is_ok();
         for (keys, column) in keys.iter_mut().zip(batch.columns()) {
-            match cast(column, &DataType::Int64).ok().filter(|_| fits && rows <= most_rows) {
-                Some(values) => keys.push(values.as_primitive::<Int64Type>().clone()),
+            match KeyFilter::integers_of(column).filter(|_| fits) {
+                Some(values) => keys.push(values),
                 None => return (rows, None),
             }
         }
+        first_batches.extend((rows <= MOST_LISTED_ROWS).then_some(batch));
     }
-    (rows, Some(columns.iter().copied().zip(keys.iter().map(|keys| Arc::new(KeyFilter::of(keys)))).collect()))
+    let schema = first_batches.first().filter(|_| rows <= MOST_LISTED_ROWS).map(RecordBatch::schema);
+    let listed = schema.and_then(|schema| concat_batches(&schema, &first_batches).ok());
+    let filters = keys.iter().map(|keys| Arc::new(KeyFilter::of(keys))).collect();
+    (rows, Some(FoundKeys { filters, listed: listed.map(|batch| batch.columns().to_vec()) }))
 }

@@ -10,6 +10,7 @@
 //! | [`dialect`] | Rewrites of the syntax that DataFusion lacks, or reads with another meaning. |
 //! | [`typing`] | PostgreSQL's rules for types, arithmetic and casts. |
 //! | [`decorrelation`] | The unnesting of correlated subqueries into joins. |
+//! | [`rewrites`] | Optimiser rules of our own, which make a plan cheaper. |
 //! | [`plan_cache`] | Plans that are made once for all the queries of one shape, which then skip the passes. |
 //!
 //! Three functions give the order of the passes. [`plan`] puts values in place of `$n`. [`Relations::plan`] runs the
@@ -19,11 +20,11 @@
 mod checks;
 mod decorrelation;
 mod dialect;
-mod distinct;
 mod parameters;
 pub(crate) mod plan_cache;
 mod relations;
 pub(crate) mod rewrite;
+pub(crate) mod rewrites;
 mod tree;
 mod typing;
 pub(crate) mod workarounds;

@@ -14,6 +14,7 @@ use super::collecting;
 use super::fairness::CpuLedger;
 use super::memory::{QueryId, QueryMemory};
 use crate::joins::JoinOptions;
+use crate::planner::rewrites::RewriteOptions;
 use crate::planner::workarounds::{self, optimiser, physical};
 use crate::planner::{ListedOperators, Operators};
 use crate::settings::QuerySettings;
@@ -150,6 +151,9 @@ impl Sessions {
         config.set_extension(Arc::new(self.ledger.open_account(settings.connection, settings.role)));
         config.set_extension(Arc::new(settings.reuse_aggregates));
         config.set_extension(Arc::new(KeepLayouts(settings.keep_layouts)));
+        if !settings.rewrites {
+            config.options_mut().extensions.insert(RewriteOptions { is_off: true });
+        }
         if settings.worst_join_sides {
             config.options_mut().extensions.insert(JoinOptions { worst_sides: true });
         }

@@ -17,7 +17,7 @@ use silt_sql::functions::bitmaps::{BITMAP_BIT, bit_of};
 
 use super::formula::{Frame, FrameFormula};
 use super::occupancy::{Occupancy, RowBuckets};
-use super::term::{Term, array_of, digits_of};
+use super::term::{Linear, Term, array_of, digits_of};
 
 /// An aggregate function that we can compute ourselves.
 pub struct AggregateKernel {
@@ -42,6 +42,12 @@ impl AggregateKernel {
     /// Whether its state includes the number of its rows.
     pub fn needs_counts(&self) -> bool {
         matches!(self.operation, AggregateOperation::Count | AggregateOperation::Average)
+    }
+
+    /// What it adds up, if it is a sum or an average of a linear function of one column.
+    pub fn linear_sum(&self) -> Option<Linear> {
+        let adds = matches!(self.operation, AggregateOperation::Sum | AggregateOperation::Average);
+        self.term.as_linear().filter(|linear| adds && linear.column.is_some())
     }
 
     pub fn read(function: &AggregateFunctionExpr, arguments: &FrameFormula) -> Option<Self> {
@@ -137,6 +143,38 @@ impl ArrayAccumulator {
             None => self.combine(frame, buckets, own.as_deref_mut()),
         }
         self.counts = own;
+    }
+
+    /// Adds the rows at `picks` to a sum, and takes every other row for a zero, except those at `nulls`.
+    pub fn add_or_zero(
+        &mut self,
+        frame: &Frame,
+        buckets: &RowBuckets,
+        picks: &[u32],
+        nulls: &[u32],
+        before: &Occupancy,
+    ) {
+        if self.counts.is_none() && !nulls.is_empty() {
+            self.counts = Some(before.to_counts());
+        }
+        if let Some(own) = &mut self.counts {
+            buckets.count(frame.len(), own);
+            nulls.iter().for_each(|&row| own[buckets.of_row(row)] -= 1);
+        }
+        self.combine(&frame.pick(picks), &buckets.pick(picks), None);
+    }
+
+    /// The totals that this accumulator would have had if it had taken the rows that `base` took. Both are
+    /// [linear sums](AggregateKernel::linear_sum) of one column, and the factor of `base` is one. Every block was admitted, so
+    /// the totals fit, and it does not matter if a step on the way to them wraps.
+    pub fn derived_from(&self, base: &Self, counts: &[i64]) -> Self {
+        let (own, of_base) = self.kernel.linear_sum().zip(base.kernel.linear_sum()).expect("both are linear");
+        assert_eq!(of_base.factor, 1, "the base's totals give the column's");
+        let for_each_row = own.offset.wrapping_sub(own.factor.wrapping_mul(of_base.offset));
+        let totals = base.totals.iter().zip(base.counts.as_deref().unwrap_or(counts));
+        let totals =
+            totals.map(|(total, &rows)| total.wrapping_mul(own.factor).wrapping_add(for_each_row.wrapping_mul(rows)));
+        Self { kernel: self.kernel.clone(), totals: totals.collect(), counts: base.counts.clone(), room: self.room }
     }
 
     /// Whether it has totals, and has left no row out so far.

@@ -46,6 +46,8 @@ pub struct GroupArray {
     occupancy: Occupancy,
     /// The accumulator of each aggregate call.
     columns: Vec<CallAccumulator>,
+    /// For each call, the one that its totals will be derived from, if it is to take no rows itself.
+    bases: Vec<Option<usize>>,
     /// For DataFusion's accumulators, if there are any: each bucket's group, and how many have been numbered.
     numbers: Vec<u32>,
     numbered: usize,
@@ -81,6 +83,10 @@ impl GroupArray {
             )
         };
         let columns: Vec<_> = grouping.calls.iter().map(column).try_collect()?;
+        let is_native = |index: usize| matches!(columns[index], CallAccumulator::Native(_));
+        let base =
+            |(index, call): (usize, &AggregateCall)| call.derived_from.filter(|&it| is_native(it) && is_native(index));
+        let bases = grouping.calls.iter().enumerate().map(base).collect();
         let has_fallback = columns.iter().any(|column| matches!(column, CallAccumulator::DataFusion(_)));
         // The key with the most values varies fastest, so that groups are emitted in the long stretches that make them
         // cheap to [merge](super::merge).
@@ -91,7 +97,9 @@ impl GroupArray {
             *own_stride = stride;
         }
         let numbers = vec![UNSEEN; if has_fallback { groups } else { 0 }];
-        let needs_counts = |call: &AggregateCall| call.kernel.as_ref().is_some_and(|kernel| kernel.needs_counts());
+        let needs_counts = |call: &AggregateCall| {
+            call.derived_from.is_some() || call.kernel.as_ref().is_some_and(|kernel| kernel.needs_counts())
+        };
         let occupancy = match buckets <= MAX_FREE_COUNTS || grouping.calls.iter().any(needs_counts) {
             true => Occupancy::Counts(vec![0; buckets]),
             false => Occupancy::Bits(vec![0; buckets.div_ceil(64)]),
@@ -102,6 +110,7 @@ impl GroupArray {
             lanes,
             occupancy,
             columns,
+            bases,
             numbers,
             numbered: 0,
             spare_rows: Vec::new(),
@@ -125,7 +134,7 @@ impl GroupArray {
     /// Takes the block that it has just admitted.
     pub fn add(&mut self, mut block: FilteredBlock) -> Result<()> {
         let grouping = self.grouping.clone();
-        let passing = |(call, column): (&AggregateCall, &CallAccumulator)| match (&call.filter, column) {
+        let passing = |(call, column): (&AggregateCall, &CallAccumulator)| match (call.kernel_filter(), column) {
             (Some((Some(code_filter), predicate)), CallAccumulator::Native(_)) => block.passing(predicate, code_filter),
             _ => None,
         };
@@ -136,8 +145,16 @@ impl GroupArray {
             // Other accumulators may copy the counts as they were before this frame, so the one that also updates them
             // goes last.
             let mut counter = None;
-            for (call, column, mask) in izip!(&grouping.calls, &mut self.columns, &masks) {
+            for (call, column, mask, base) in izip!(&grouping.calls, &mut self.columns, &masks, &self.bases) {
                 match column {
+                    CallAccumulator::Native(_) if base.is_some() => {}
+                    CallAccumulator::Native(accumulator)
+                        if call.case.as_ref().is_some_and(|it| it.is_zero_otherwise) =>
+                    {
+                        let passing = passing_rows(call, mask.as_ref(), &frame)?.expect("a case has a condition");
+                        let (picks, nulls) = split_off_nulls(call, passing, &frame);
+                        accumulator.add_or_zero(&frame, &buckets, &picks, &nulls, &self.occupancy);
+                    }
                     CallAccumulator::Native(accumulator) => match taken(call, mask.as_ref(), &frame)? {
                         None if counter.is_none() && accumulator.can_count() => counter = Some(accumulator),
                         picks => accumulator.add(&frame, &buckets, picks.as_deref(), &self.occupancy),
@@ -199,8 +216,13 @@ impl GroupArray {
 
     pub fn finish(self) -> Result<FinishedArray> {
         let size_bytes = self.size_bytes();
-        let Self { grouping, keys, lanes, occupancy, columns, numbers, .. } = self;
+        let Self { grouping, keys, lanes, occupancy, mut columns, bases, numbers, .. } = self;
         let (occupied, counts) = occupancy.into_occupied(lanes);
+        for (index, base) in bases.into_iter().enumerate().filter_map(|(index, base)| Some((index, base?))) {
+            if let (CallAccumulator::Native(own), CallAccumulator::Native(base)) = (&columns[index], &columns[base]) {
+                columns[index] = CallAccumulator::Native(own.derived_from(base, &counts));
+            }
+        }
         let states = columns.into_iter().map(|column| match column {
             CallAccumulator::Native(accumulator) => Ok(CallStates::Native(accumulator)),
             CallAccumulator::DataFusion(_) if occupied.is_empty() => Ok(CallStates::Numbered(Vec::new())),
@@ -289,19 +311,33 @@ impl FinishedArray {
     }
 }
 
-/// The places of the frame's rows that pass a call's `FILTER` and have no null argument, unless all are sure to.
-/// `passing` is the filter's answer for the whole block, if its codes could give that.
+/// The places of the frame's rows that pass a call's filter and have no null argument, unless all are sure to.
 fn taken(call: &AggregateCall, passing: Option<&SelectionMask>, frame: &Frame) -> Result<Option<Vec<u32>>> {
-    let all = || Vec::from_iter(0..frame.len() as u32);
-    let mut picks = match (passing, &call.filter) {
-        (Some(mask), _) => Some(retain(all(), |pick| mask.contains(frame.rows[0][pick]))),
-        (None, Some((_, predicate))) => Some(truths(&predicate.evaluate(frame)?[0]).set_indices_u32().collect()),
-        (None, None) => None,
-    };
-    for (vector, rows) in call.arguments.inputs.iter().map(|&input| frame.column(input)) {
+    let mut picks = passing_rows(call, passing, frame)?;
+    for (vector, rows) in call.kernel_inputs().iter().map(|&input| frame.column(input)) {
         if let Some(nulls) = vector.nulls() {
-            picks = Some(retain(picks.unwrap_or_else(all), |pick| nulls.is_valid(rows[pick] as usize)));
+            let candidates = picks.unwrap_or_else(|| (0..frame.len() as u32).collect());
+            picks = Some(retain(candidates, |pick| nulls.is_valid(rows[pick] as usize)));
         }
     }
     Ok(picks)
+}
+
+/// The places of the frame's rows that pass a call's filter, if it has one. `passing` is the filter's answer for the whole
+/// block, if its codes could give that.
+fn passing_rows(call: &AggregateCall, passing: Option<&SelectionMask>, frame: &Frame) -> Result<Option<Vec<u32>>> {
+    Ok(match (passing, call.kernel_filter()) {
+        (Some(mask), _) => Some(retain((0..frame.len() as u32).collect(), |pick| mask.contains(frame.rows[0][pick]))),
+        (None, Some((_, predicate))) => Some(truths(&predicate.evaluate(frame)?[0]).set_indices_u32().collect()),
+        (None, None) => None,
+    })
+}
+
+/// Divides these places into those where the call's value is not null, and those where it is.
+fn split_off_nulls(call: &AggregateCall, picks: Vec<u32>, frame: &Frame) -> (Vec<u32>, Vec<u32>) {
+    let inputs = || call.kernel_inputs().iter().map(|&input| frame.column(input));
+    if inputs().all(|(vector, _)| vector.nulls().is_none()) {
+        return (picks, Vec::new());
+    }
+    picks.into_iter().partition(|&pick| inputs().all(|(vector, rows)| !vector.is_null(rows[pick as usize] as usize)))
 }

@@ -6,15 +6,16 @@ use datafusion::arrow::array::AsArray;
 use datafusion::common::Result;
 use datafusion::logical_expr::GroupsAccumulator;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
-use datafusion::physical_expr::expressions::Column;
+use datafusion::physical_expr::expressions::{CaseExpr, CastExpr, Column, Literal};
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 
 use super::Expr;
 use super::accumulator::AggregateKernel;
 use super::chain::Chain;
 use super::filter::CodeFilter;
-use super::formula::{Frame, FrameFormula};
+use super::formula::{Frame, FrameFormula, StoredColumn};
 use super::group_key::{KeyColumn, is_bitmap_word, step_of};
+use super::term::integer_of;
 
 /// One call of an aggregate function, on [resolved](Chain::resolve) expressions.
 #[derive(Clone)]
@@ -45,6 +46,54 @@ pub struct AggregateCall {
     pub arguments: FrameFormula,
     pub filter: Option<(Option<CodeFilter>, FrameFormula)>,
     pub kernel: Option<Arc<AggregateKernel>>,
+    /// Set if the kernel takes only the `THEN` of the call's argument.
+    pub case: Option<CaseArgument>,
+    /// Another call whose totals give this one's, as those of `sum(x)` give those of `sum(2 * x + 1)`.
+    pub derived_from: Option<usize>,
+}
+
+/// An argument of the form `CASE WHEN condition THEN value END`, or for a sum the same with `ELSE 0`. A kernel takes the
+/// value of the rows that meet the condition, much as if that were the call's `FILTER`.
+pub struct CaseArgument {
+    condition: (Option<CodeFilter>, FrameFormula),
+    value: FrameFormula,
+    pub is_zero_otherwise: bool,
+}
+
+impl CaseArgument {
+    fn read(aggregate: &Aggregate, chain: &Chain) -> Option<Self> {
+        let ([argument], None) = (&aggregate.arguments[..], &aggregate.filter) else { return None };
+        let cast = argument.downcast_ref::<CastExpr>();
+        let case = cast.map_or(argument, CastExpr::expr).downcast_ref::<CaseExpr>()?;
+        let (None, [(condition, value)]) = (case.expr(), case.when_then_expr()) else { return None };
+        let is_zero_otherwise = match case.else_expr().map(|it| it.downcast_ref::<Literal>().map(Literal::value)) {
+            None => false,
+            Some(Some(null)) if null.is_null() => false,
+            Some(Some(zero)) if integer_of(zero) == Some(0) && aggregate.function.fun().name() == "sum" => true,
+            Some(_) => return None,
+        };
+        let value = match cast {
+            Some(_) => argument.clone().with_new_children(vec![value.clone()]).ok()?,
+            None => value.clone(),
+        };
+        Some(Self { condition: read_filter(condition, chain)?, value: chain.formula(&[value])?, is_zero_otherwise })
+    }
+}
+
+fn read_filter(filter: &Expr, chain: &Chain) -> Option<(Option<CodeFilter>, FrameFormula)> {
+    let predicate = chain.formula(std::slice::from_ref(filter))?;
+    Some((CodeFilter::read(filter, &predicate), predicate))
+}
+
+/// Finds the calls that can be derived from others.
+fn find_derived(calls: &mut [AggregateCall]) {
+    let linear = |call: &AggregateCall| call.kernel.as_ref().filter(|_| call.kernel_filter().is_none())?.linear_sum();
+    let sums = Vec::from_iter(calls.iter().map(linear));
+    for (index, (call, own)) in calls.iter_mut().zip(&sums).enumerate() {
+        let Some(own) = own else { continue };
+        let base = sums.iter().position(|other| other.is_some_and(|it| it.column == own.column && it.factor == 1));
+        call.derived_from = base.filter(|&base| base != index);
+    }
 }
 
 impl Grouping {
@@ -84,19 +133,19 @@ impl Grouping {
             let used = sources.iter_mut().filter(|source| columns.contains(&source.column));
             used.for_each(|source| source.step = source.step.min(step));
         }
-        let call = |Aggregate { function, arguments, filter }: &Aggregate| {
-            let arguments = chain.formula(arguments)?;
-            let filter = match filter {
-                Some(filter) => {
-                    let predicate = formula(filter)?;
-                    Some((CodeFilter::read(filter, &predicate), predicate))
-                }
+        let call = |aggregate: &Aggregate| {
+            let function = aggregate.function.clone();
+            let arguments = chain.formula(&aggregate.arguments)?;
+            let filter = match &aggregate.filter {
+                Some(filter) => Some(read_filter(filter, chain)?),
                 None => None,
             };
-            let kernel = AggregateKernel::read(function, &arguments).map(Arc::new);
-            Some(AggregateCall { function: function.clone(), arguments, filter, kernel })
+            let case = CaseArgument::read(aggregate, chain);
+            let kernel = AggregateKernel::read(&function, case.as_ref().map_or(&arguments, |case| &case.value));
+            Some(AggregateCall { function, arguments, filter, kernel: kernel.map(Arc::new), case, derived_from: None })
         };
-        let calls = aggregates.iter().map(call).collect::<Option<_>>()?;
+        let mut calls: Vec<_> = aggregates.iter().map(call).collect::<Option<_>>()?;
+        find_derived(&mut calls);
         Some(Self {
             asked: GroupingSpec { keys: keys.to_vec(), aggregates: aggregates.to_vec() },
             keys: all,
@@ -108,6 +157,16 @@ impl Grouping {
 }
 
 impl AggregateCall {
+    /// What a row must pass for the kernel to take its value.
+    pub fn kernel_filter(&self) -> Option<&(Option<CodeFilter>, FrameFormula)> {
+        self.case.as_ref().map(|case| &case.condition).or(self.filter.as_ref())
+    }
+
+    /// The columns that the kernel's value is made of. It is null wherever one of them is.
+    pub fn kernel_inputs(&self) -> &[StoredColumn] {
+        &self.case.as_ref().map_or(&self.arguments, |case| &case.value).inputs
+    }
+
     /// Feeds a frame to DataFusion's accumulator. Groups must be numbered in the order that the accumulator first meets
     /// them.
     pub fn accumulate(

@@ -1,6 +1,7 @@
 //! Hash aggregation with DataFusion's own tables. It takes the blocks that no array can, and merges the groups of
 //! retired arrays.
 
+use std::cell::OnceCell;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, RecordBatch};
@@ -13,7 +14,12 @@ use datafusion::physical_plan::aggregates::order::GroupOrdering;
 use itertools::Itertools;
 
 use super::chain::FilteredBlock;
+use super::formula::Frame;
 use super::grouping::Grouping;
+use super::known_keys::KnownKeys;
+
+/// No group has a number as high as this.
+const UNHASHED: u32 = 1 << 31;
 
 pub struct HashedGroups {
     grouping: Arc<Grouping>,
@@ -23,6 +29,8 @@ pub struct HashedGroups {
     pub groups: usize,
     /// The group of each of the latest rows.
     numbers: Vec<usize>,
+    /// It is made for the first block, if the keys suit it.
+    known_keys: OnceCell<Option<KnownKeys>>,
 }
 
 impl HashedGroups {
@@ -31,13 +39,14 @@ impl HashedGroups {
         let keys = Arc::new(schema.project(&(0..grouping.keys.expressions().len()).collect_vec())?);
         let keys = (!keys.fields().is_empty()).then(|| new_group_values(keys, &GroupOrdering::None)).transpose()?;
         let accumulators = grouping.calls.iter().map(|call| call.function.create_groups_accumulator()).try_collect()?;
-        Ok(Self { grouping, keys, accumulators, groups: 0, numbers: Vec::new() })
+        Ok(Self { grouping, keys, accumulators, groups: 0, numbers: Vec::new(), known_keys: OnceCell::new() })
     }
 
     pub fn add(&mut self, block: FilteredBlock) -> Result<()> {
+        self.known_keys.get_or_init(|| KnownKeys::new(&self.grouping.keys.inputs, &block.vectors));
         for frame in block.frames() {
             let frame = frame?;
-            self.number(&self.grouping.keys.evaluate(&frame)?, frame.len())?;
+            self.number_rows(&frame)?;
             for (call, accumulator) in self.grouping.calls.iter().zip(&mut self.accumulators) {
                 call.accumulate(&mut **accumulator, &frame, &self.numbers, self.groups)?;
             }
@@ -51,6 +60,34 @@ impl HashedGroups {
         self.number(keys, groups.num_rows())?;
         let functions = self.grouping.calls.iter().map(|call| &call.function);
         merge_states(functions.zip(&mut self.accumulators), states, &self.numbers, self.groups)
+    }
+
+    fn number_rows(&mut self, frame: &Frame) -> Result<()> {
+        let known = self.known_keys.get_mut().and_then(Option::as_mut);
+        let (Some((packed, known)), Some(keys)) = (known.and_then(|it| Some((it.pack(frame)?, it))), &mut self.keys)
+        else {
+            return self.number(&self.grouping.keys.evaluate(frame)?, frame.len());
+        };
+        // Until the new rows have been hashed, a new number stands for its row's place among them.
+        let mut new_rows = Vec::new();
+        let mut place_of = |row: u32| {
+            new_rows.push(row);
+            UNHASHED + new_rows.len() as u32 - 1
+        };
+        let found =
+            (0..).zip(&packed).map(|(row, &packed)| *known.groups.entry(packed).or_insert_with(|| place_of(row)));
+        let found = found.collect_vec();
+        let mut new_groups = Vec::new();
+        if !new_rows.is_empty() {
+            keys.intern(&self.grouping.keys.evaluate(&frame.pick(&new_rows))?, &mut new_groups)?;
+        }
+        known
+            .groups
+            .extend(new_rows.iter().zip(&new_groups).map(|(&row, &group)| (packed[row as usize], group as u32)));
+        let group = |found: u32| found.checked_sub(UNHASHED).map_or(found as usize, |place| new_groups[place as usize]);
+        self.numbers = found.into_iter().map(group).collect();
+        self.groups = keys.len();
+        Ok(())
     }
 
     fn number(&mut self, keys: &[ArrayRef], rows: usize) -> Result<()> {
@@ -72,7 +109,8 @@ impl HashedGroups {
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.keys.iter().map(|keys| keys.size()).chain(self.accumulators.iter().map(|it| it.size())).sum()
+        let known = self.known_keys.get().into_iter().flatten().map(KnownKeys::size_bytes);
+        self.keys.iter().map(|keys| keys.size()).chain(known).chain(self.accumulators.iter().map(|it| it.size())).sum()
     }
 }
 

@@ -30,9 +30,12 @@ use itertools::Itertools;
 
 use super::groups::{MAX_GROUPS, in_batches};
 use super::hashed::merge_states;
+use super::integer_keys::IntegerNumbers;
 
 /// The most entries in all the arrays together.
 const MAX_ENTRIES: usize = 2 * MAX_GROUPS;
+/// The most groups in a table of integer keys. They are all held while the ordinary operator takes over.
+const MAX_INTEGER_GROUPS: usize = 1 << 20;
 const MAX_PREFIXES: usize = 1 << 10;
 /// With several prefixes, the arrays may have this many entries for each row that has come.
 const ENTRIES_PER_ROW: usize = 64;
@@ -89,6 +92,17 @@ pub async fn merge_in_arrays(
     merge(aggregate, GroupNumbers::InArrays(ArrayNumbers::new(&keys)?), states, context, time).await
 }
 
+/// The same in a [table of integer keys](super::integer_keys), if there is one such key and its values are not too many.
+pub(super) async fn merge_by_integers(
+    aggregate: &AggregateExec,
+    states: SendableRecordBatchStream,
+    context: &TaskContext,
+    time: &Time,
+) -> Result<Merged> {
+    let Some(numbers) = IntegerNumbers::new(&keys_of(aggregate)) else { return Ok(Merged::Unfinished(states)) };
+    merge(aggregate, GroupNumbers::Integers(numbers), states, context, time).await
+}
+
 /// The same in a hash table, which takes any keys. It is unfinished only if memory is short.
 pub async fn merge_by_hashing(
     aggregate: &AggregateExec,
@@ -139,6 +153,7 @@ fn finish(
     }
     let mut arrays = match numbers {
         GroupNumbers::InArrays(numbers) => numbers.into_keys()?,
+        GroupNumbers::Integers(numbers) => vec![numbers.into_keys()?],
         GroupNumbers::Hashed(mut numbers) => numbers.emit(EmitTo::All)?,
     };
     for mut it in accumulators {
@@ -150,6 +165,7 @@ fn finish(
 /// Numbers groups in the order that their keys first come.
 enum GroupNumbers {
     InArrays(ArrayNumbers),
+    Integers(IntegerNumbers),
     Hashed(Box<dyn GroupValues>),
 }
 
@@ -158,6 +174,8 @@ impl GroupNumbers {
     fn number(&mut self, keys: &[ArrayRef]) -> Result<Option<Vec<usize>>> {
         match self {
             Self::InArrays(numbers) => numbers.number(keys),
+            Self::Integers(numbers) if numbers.groups > MAX_INTEGER_GROUPS => Ok(None),
+            Self::Integers(numbers) => numbers.number(&keys[0]).map(Some),
             Self::Hashed(numbers) => {
                 let mut groups = Vec::new();
                 numbers.intern(keys, &mut groups)?;
@@ -169,6 +187,7 @@ impl GroupNumbers {
     fn groups(&self) -> usize {
         match self {
             Self::InArrays(numbers) => numbers.integers.len(),
+            Self::Integers(numbers) => numbers.groups,
             Self::Hashed(numbers) => numbers.len(),
         }
     }
@@ -176,6 +195,7 @@ impl GroupNumbers {
     fn size_bytes(&self) -> usize {
         match self {
             Self::InArrays(numbers) => numbers.size_bytes(),
+            Self::Integers(numbers) => numbers.size_bytes(),
             Self::Hashed(numbers) => numbers.size(),
         }
     }

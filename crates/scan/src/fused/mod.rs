@@ -30,6 +30,8 @@ mod group_key;
 mod grouping;
 mod groups;
 mod hashed;
+mod integer_keys;
+mod known_keys;
 mod layouts;
 mod mask;
 mod merge;
@@ -66,6 +68,7 @@ use self::formula::{Frame, FrameFormula};
 use self::grouping::Grouping;
 use self::groups::{MAX_GROUPS, PartialGroups};
 pub use self::layouts::{KeepLayouts, LayoutCache};
+use self::merge::merge_by_integers;
 pub use self::merge::{
     Merged, has_mergeable_states, may_merge_in_arrays, merge_by_hashing, merge_in_arrays, stream_of,
 };
@@ -97,7 +100,7 @@ pub fn fuse(plan: Plan, groups: u64) -> Result<Plan> {
         Ok(Transformed::new(fused, true, TreeNodeRecursion::Jump))
     };
     let merge = |plan: Plan| match as_merge(&plan) {
-        Some(_) if (MERGED_GROUPS..=MAX_GROUPS as u64).contains(&groups) => Ok(Transformed::yes(FusedExec::over(plan))),
+        Some(_) if groups >= MERGED_GROUPS => Ok(Transformed::yes(FusedExec::over(plan))),
         _ => Ok(Transformed::no(plan)),
     };
     plan.transform_down(fuse)?.data.transform_up(merge).data()
@@ -116,7 +119,12 @@ async fn run_merge(
     time: Time,
 ) -> Result<SendableRecordBatchStream> {
     let aggregate = as_merge(&plan).expect("the caller has asked");
-    match merge_in_arrays(aggregate, aggregate.input().execute(partition, context.clone())?, &context, &time).await? {
+    let states = aggregate.input().execute(partition, context.clone())?;
+    let merged = match merge_in_arrays(aggregate, states, &context, &time).await? {
+        Merged::Unfinished(states) => merge_by_integers(aggregate, states, &context, &time).await?,
+        whole => whole,
+    };
+    match merged {
         Merged::Whole(groups, memory) => Ok(stream_of(groups, memory)),
         Merged::Unfinished(states) => stream_input::run_on(&plan, states, context),
     }

@@ -19,6 +19,13 @@ pub enum RowBuckets {
 }
 
 impl RowBuckets {
+    pub fn of_row(&self, row: u32) -> usize {
+        match self {
+            &Self::All(bucket) => bucket as usize,
+            Self::Each(buckets) => buckets[row as usize] as usize,
+        }
+    }
+
     pub fn pick(&self, picks: &[u32]) -> Self {
         match self {
             &Self::All(bucket) => Self::All(bucket),

@@ -39,6 +39,14 @@ pub enum Arithmetic {
     Multiply,
 }
 
+/// `factor × column + offset`.
+#[derive(Clone, Copy)]
+pub struct Linear {
+    pub column: Option<StoredColumn>,
+    pub factor: i64,
+    pub offset: i64,
+}
+
 impl Term {
     /// `expr` is one of the formula's expressions, or a subexpression of one.
     pub fn read(expr: &Expr, formula: &FrameFormula) -> Option<Self> {
@@ -71,6 +79,30 @@ impl Term {
 
     fn with(self, arithmetic: Arithmetic, right: Self) -> Self {
         Self::Arithmetic(Box::new(self), arithmetic, Box::new(right))
+    }
+
+    /// The term as `factor × column + offset`, if it is that. The two numbers are right only modulo 2⁶⁴.
+    pub fn as_linear(&self) -> Option<Linear> {
+        let (left, arithmetic, right) = match self {
+            &Self::Column(column) => return Some(Linear { column: Some(column), factor: 1, offset: 0 }),
+            &Self::Constant(offset) => return Some(Linear { column: None, factor: 0, offset }),
+            Self::Within(term, _) => return term.as_linear(),
+            Self::Arithmetic(left, arithmetic, right) => (left.as_linear()?, arithmetic, right.as_linear()?),
+        };
+        let column = left.column.xor(right.column);
+        if column.is_none() && left.column.is_some() {
+            return None;
+        }
+        let (factor, offset) = match arithmetic {
+            Arithmetic::Add => (left.factor.wrapping_add(right.factor), left.offset.wrapping_add(right.offset)),
+            Arithmetic::Subtract => (left.factor.wrapping_sub(right.factor), left.offset.wrapping_sub(right.offset)),
+            // One of the factors is zero.
+            Arithmetic::Multiply => (
+                left.factor.wrapping_mul(right.offset).wrapping_add(right.factor.wrapping_mul(left.offset)),
+                left.offset.wrapping_mul(right.offset),
+            ),
+        };
+        Some(Linear { column, factor, offset })
     }
 
     /// The least and the greatest that it can be in this block, if it can be computed there.

@@ -19,7 +19,7 @@ use silt_part::Bounds;
 use crate::reader::PartView;
 
 /// Past this many keys, a scan is likely to be cheaper than finding each of them.
-const MAX_KEYS: usize = 1024;
+pub const MAX_KEYS: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Condition {
@@ -203,6 +203,23 @@ impl Condition {
     /// The encoded primary keys of all rows that can meet the condition, if it fixes every key column and allows at
     /// most [`MAX_KEYS`] of them.
     pub fn keys(&self, schema: &Schema) -> Option<Vec<Bytes>> {
+        // A list of whole keys of several columns is far shorter than all the combinations of their values.
+        let listed = match self {
+            _ if schema.key.len() == 1 => None,
+            Self::All(all) => all.iter().filter_map(|member| member.keys(schema)).min_by_key(Vec::len),
+            Self::Any(any) => any
+                .iter()
+                .map(|member| member.keys(schema))
+                .collect::<Option<Vec<_>>>()
+                .map(|lists| lists.concat().into_iter().sorted().dedup().collect_vec()),
+            Self::Within(..) | Self::IsNull(_) => None,
+        };
+        let listed = listed.filter(|keys| keys.len() <= MAX_KEYS);
+        listed.into_iter().chain(self.combined_keys(schema)).min_by_key(Vec::len)
+    }
+
+    /// Every combination of the values that it allows in the key columns.
+    fn combined_keys(&self, schema: &Schema) -> Option<Vec<Bytes>> {
         let choices: Vec<_> = schema.key.iter().map(|&column| self.values_of(column)).collect::<Option<_>>()?;
         let count = choices.iter().try_fold(1_usize, |count, values| count.checked_mul(values.len()))?;
         let encode = |values: Vec<&Value>| {
@@ -337,6 +354,8 @@ mod tests {
         let a_in = || col("a").in_list(vec![lit(2_i64), lit(1_i64), lit(2_i64)], false);
         assert_eq!(keys(a_in().and(col("b").eq(lit(5_i64)))), Some(vec![key_of(1, 5), key_of(2, 5)]));
         assert_eq!(keys(a_in()), None);
+        let pair = |a: i64, b: i64| col("a").eq(lit(a)).and(col("b").eq(lit(b)));
+        assert_eq!(keys(pair(1, 2).or(pair(3, 4))), Some(vec![key_of(1, 2), key_of(3, 4)]));
         assert_eq!(keys(a_in().and(col("b").eq(lit(5_i64)).or(col("v").eq(lit(5_i64))))), None);
         assert_eq!(keys(a_in().and(col("b").eq(lit(5_i64)).or(col("b").eq(col("v"))))), None);
     }

@@ -1,7 +1,7 @@
 //! Estimates how much a query will read and how many groups it will make, before its physical plan is chosen.
 //!
 //! Each partition and each node has a fixed cost that dwarfs a small query, so their number is chosen from the rows to
-//! be scanned. Estimating also lists the parts of all the query's tables concurrently, and physical planning reuses
+//! be scanned, and from what the plan does with each. Estimating also lists the parts of all the query's tables concurrently, and physical planning reuses
 //! those lists. No answer depends on an estimate.
 
 use std::sync::Arc;
@@ -32,6 +32,18 @@ pub const ARRAY_GROUPS: u64 = 1 << 22;
 /// The build side of a join is collected whole, rather than shuffled with the other side, up to this size.
 const COLLECTED_BYTES: usize = 64 << 20;
 
+/// What parts of a plan add to the cost of a row, where a plain sum costs one.
+const JOIN_COST: u64 = 2;
+const LONG_VALUE_COST: u64 = 8;
+/// This is for a window, or an aggregate that must hash its rows.
+const HASHING_COST: u64 = 24;
+/// Expressions cost one for every few of their nodes, beyond those that a simple query has.
+const NODES_PER_COST: u64 = 8;
+const FREE_NODES: u64 = 64;
+const MIN_PARTITION_ROWS: u64 = 1 << 16;
+/// A column of long values is taken to have this many, if the scan has as many rows.
+const LONG_VALUES: u64 = 1 << 17;
+
 pub struct Estimate {
     /// The pruned parts of each scan of a stored table.
     pub scans: Vec<Arc<ScanSpec>>,
@@ -40,6 +52,11 @@ pub struct Estimate {
     /// Whether the rows scanned are a fair measure of the work. They are not for a cross join, a recursive query or a
     /// generated series.
     is_complete: bool,
+    /// Whether some aggregate is sure to use hash tables, however few its groups.
+    is_hashed: bool,
+    /// The rows of the scan that leads to the most work, and the cost of each, where a plain sum costs one.
+    costliest_rows: u64,
+    row_cost: u64,
 }
 
 impl Estimate {
@@ -48,7 +65,11 @@ impl Estimate {
         let mut scans = Vec::new();
         let mut aggregates = Vec::new();
         let mut is_complete = true;
+        let (mut joins, mut windows, mut nodes) = (0_u64, 0, 0_u64);
         let visited = plan.apply(|node| {
+            joins += u64::from(matches!(node, LogicalPlan::Join(_)));
+            windows += u64::from(matches!(node, LogicalPlan::Window(_)));
+            nodes += expression_nodes(node)?;
             match node {
                 LogicalPlan::TableScan(scan) => {
                     match source_as_provider(&scan.source).ok().and_then(SiltTable::from_provider) {
@@ -64,7 +85,6 @@ impl Estimate {
             Ok(TreeNodeRecursion::Continue)
         });
         visited.map_err(from_datafusion)?;
-        let groups = aggregates.iter().map(|aggregate| groups_of(aggregate, scans.iter().map(|scan| &*scan.0))).max();
         let specs = scans.iter().map(|(table, scan)| async move {
             if prunes_blocks { table.prune_blocks(&scan.filters).await } else { table.prune(&scan.filters).await }
         });
@@ -73,13 +93,36 @@ impl Estimate {
         for ((table, scan), spec) in scans.iter().zip(&specs).filter(|((_, scan), _)| scan.fetch.is_none()) {
             table.record_heat(spec, scan.projection.as_ref());
         }
-        let scans = specs;
-        let rows = scans.iter().map(|scan| scan.rows_visited()).sum();
-        Ok(Self { scans, groups: groups.unwrap_or(0).min(rows), is_complete })
+        let rows = specs.iter().map(|scan| scan.rows_visited()).sum();
+        let tables = || scans.iter().map(|scan| &*scan.0);
+        let is_long = |name: &str| {
+            tables().zip(&specs).any(|(table, spec)| spec.rows_visited() >= LONG_VALUES && table.has_long_values(name))
+        };
+        let groups = aggregates.iter().map(|aggregate| groups_of(aggregate, tables(), is_long)).max().unwrap_or(0);
+        let is_hashed = aggregates.iter().any(|aggregate| is_hashed(aggregate, is_long));
+
+        let plan_cost = joins.saturating_sub(1) * JOIN_COST
+            + nodes.saturating_sub(FREE_NODES) / NODES_PER_COST
+            + (windows.min(1) + u64::from(is_hashed || groups > ARRAY_GROUPS)) * HASHING_COST;
+        let work = scans.iter().zip(&specs).map(|((table, scan), spec)| {
+            let long_columns = scan.projected_schema.fields().iter().filter(|it| table.has_long_values(it.name()));
+            let cost = plan_cost + long_columns.take(2).count() as u64 * LONG_VALUE_COST;
+            let rows = spec.rows_visited();
+            (rows + table.expected_rows().unwrap_or(rows).min(rows) * cost, rows)
+        });
+        let (work, costliest_rows) = work.max().unwrap_or_default();
+        let row_cost = (work / costliest_rows.max(1)).max(1);
+        Ok(Self { scans: specs, groups: groups.min(rows), is_complete, is_hashed, costliest_rows, row_cost })
     }
 
     /// How many rows justify one more partition.
     pub fn partition_rows(&self) -> u64 {
+        let plain = self.plain_partition_rows();
+        (plain.max(SUMMED_PARTITION_ROWS) / self.row_cost).clamp(MIN_PARTITION_ROWS, plain)
+    }
+
+    /// The same, if they had no [cost](Self::row_cost) beyond the usual.
+    fn plain_partition_rows(&self) -> u64 {
         match &self.scans[..] {
             [scan] if self.sums_into((scan.rows_visited() / 2).min(ARRAY_GROUPS)) => {
                 (self.groups * ROWS_PER_GROUP).clamp(SUMMED_PARTITION_ROWS, MAX_PARTITION_ROWS)
@@ -96,7 +139,7 @@ impl Estimate {
 
     fn sums_into(&self, most_groups: u64) -> bool {
         let big_tables = self.scans.iter().filter(|scan| scan.is_of_big_table()).count();
-        self.is_complete && (1..=most_groups).contains(&self.groups) && big_tables <= 1
+        self.is_complete && !self.is_hashed && (1..=most_groups).contains(&self.groups) && big_tables <= 1
     }
 
     /// Sizes the plan for running on this many nodes.
@@ -105,7 +148,9 @@ impl Estimate {
         let options = config.options_mut();
         options.optimizer.hash_join_single_partition_threshold = COLLECTED_BYTES;
         if self.is_complete {
-            let worth_having = (rows / nodes as u64).div_ceil(self.partition_rows()) as usize;
+            let for_all_rows = (rows / nodes as u64).div_ceil(self.plain_partition_rows());
+            let for_costliest = (self.costliest_rows / nodes as u64).div_ceil(self.partition_rows());
+            let worth_having = for_all_rows.max(for_costliest) as usize;
             options.execution.target_partitions = worth_having.clamp(1, options.execution.target_partitions);
             // Scans divide their own rows evenly.
             options.optimizer.enable_round_robin_repartition = false;
@@ -120,16 +165,44 @@ impl Estimate {
     }
 }
 
+/// How many nodes an operator's expressions have, other than plain columns. A scan's filters are also those of the operator
+/// above it, and a list of constants costs little however long it is.
+fn expression_nodes(operator: &LogicalPlan) -> datafusion::common::Result<u64> {
+    let mut nodes = 0;
+    if matches!(operator, LogicalPlan::Aggregate(_) | LogicalPlan::Filter(_) | LogicalPlan::Projection(_)) {
+        operator.apply_expressions(|root| {
+            root.apply(|expr| {
+                nodes += u64::from(!matches!(expr, Expr::Column(_) | Expr::Alias(_)));
+                Ok(if matches!(expr, Expr::InList(_)) { TreeNodeRecursion::Jump } else { TreeNodeRecursion::Continue })
+            })
+        })?;
+    }
+    Ok(nodes)
+}
+
+fn is_hashed(aggregate: &Aggregate, is_long: impl Fn(&str) -> bool) -> bool {
+    aggregate.group_expr.iter().chain(&aggregate.aggr_expr).any(|expr| match expr.clone().unalias() {
+        Expr::Column(key) => is_long(&key.name),
+        Expr::AggregateFunction(call) => call.params.distinct,
+        other => matches!(other, Expr::GroupingSet(_)),
+    })
+}
+
 /// Estimates an aggregate's groups as the product of its keys' distinct values. Columns are matched to tables by name.
 /// An expression, or a column of which nothing is known, is taken to have few values.
-fn groups_of<'a>(aggregate: &Aggregate, tables: impl Iterator<Item = &'a SiltTable> + Clone) -> u64 {
+fn groups_of<'a>(
+    aggregate: &Aggregate,
+    tables: impl Iterator<Item = &'a SiltTable> + Clone,
+    is_long: impl Fn(&str) -> bool,
+) -> u64 {
     let values = |expr: &Expr| {
         let (column, step) = match expr.clone().unalias() {
             Expr::ScalarFunction(mut call) if call.func == *BITMAP_WORD => (call.args.pop()?, WORD_BITS as u64),
             other => (other, 1),
         };
         let Expr::Column(column) = column else { return None };
-        tables.clone().filter_map(|table| table.most_values(&column.name, step)).max()
+        let bounded = tables.clone().filter_map(|table| table.most_values(&column.name, step)).max();
+        bounded.or_else(|| is_long(&column.name).then_some(LONG_VALUES))
     };
     aggregate.group_expr.iter().filter_map(values).fold(1, u64::saturating_mul)
 }

@@ -2,19 +2,24 @@
 //! rows that cannot match.
 //!
 //! If the keys lie close together, it is an exact bitmap. Otherwise it is a Bloom filter with one hash function, so a
-//! few false positives pass, and the join drops them. It never drops a row that has a match.
+//! few false positives pass, and the join drops them. It never drops a row that has a match. A key that is a text or a UUID
+//! is first hashed to an integer.
 
 use std::fmt;
 use std::ops::Bound::Included;
 
 use bytes::Bytes;
-use datafusion::arrow::array::{Array, Int64Array};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int64Array};
 use datafusion::arrow::buffer::BooleanBuffer;
+use datafusion::arrow::compute::cast;
+use datafusion::arrow::datatypes::{DataType, Int64Type};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use silt_core::{ColumnId, Value};
-use silt_part::vector::{Code, Values};
+use silt_core::{Class, ColumnId, ColumnType, Datum, Value};
+use silt_part::vector::{Code, Codes, Values};
 use silt_part::{Vector, with_codes};
+
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::condition::Condition;
 
@@ -40,7 +45,26 @@ pub struct KeyFilter {
     has_null: bool,
 }
 
+fn hash_of(bytes: &[u8]) -> i64 {
+    xxh3_64(bytes).cast_signed()
+}
+
 impl KeyFilter {
+    /// Whether there can be a filter of keys of this type.
+    pub fn takes(ty: &DataType) -> bool {
+        use DataType::*;
+        ty.is_signed_integer() || matches!(ty, Date32 | Timestamp(..) | Utf8View | FixedSizeBinary(_))
+    }
+
+    /// The integers that stand for these keys, of a type that it [takes](Self::takes).
+    pub fn integers_of(keys: &ArrayRef) -> Option<Int64Array> {
+        Some(match (keys.as_string_view_opt(), keys.as_fixed_size_binary_opt()) {
+            (Some(texts), _) => texts.iter().map(|text| Some(hash_of(text?.as_bytes()))).collect(),
+            (_, Some(uuids)) => uuids.iter().map(|uuid| uuid.map(hash_of)).collect(),
+            _ => cast(keys, &DataType::Int64).ok()?.as_primitive::<Int64Type>().clone(),
+        })
+    }
+
     pub fn of(columns: &[Int64Array]) -> Self {
         let keys = || columns.iter().flatten().flatten();
         let has_null = columns.iter().any(|column| column.null_count() > 0);
@@ -63,13 +87,25 @@ impl KeyFilter {
         Self { bits: bytes.into(), ..filter }
     }
 
+    pub fn has_null(&self) -> bool {
+        self.has_null
+    }
+
+    /// The same filter, except that it passes nulls.
+    pub fn with_null(&self) -> Self {
+        Self { has_null: true, bits: self.bits.clone(), ..*self }
+    }
+
     /// About how many distinct keys it has.
     pub fn keys(&self) -> u64 {
         self.keys
     }
 
     /// The range of its keys, as a condition for pruning blocks.
-    pub(super) fn bounds(&self, column: ColumnId) -> Condition {
+    pub(super) fn bounds(&self, column: ColumnId, ty: ColumnType) -> Condition {
+        if ty.class() != Class::Int {
+            return Condition::All(Vec::new());
+        }
         let within = Condition::Within(column, Included(Value::Int(self.min)), Included(Value::Int(self.max)));
         if self.has_null { Condition::Any(vec![within, Condition::IsNull(column)]) } else { within }
     }
@@ -78,38 +114,57 @@ impl KeyFilter {
         above_min.wrapping_mul(self.factor) >> self.shift
     }
 
-    /// Returns those of the `wanted` rows whose keys may be in the filter. The vector holds integers, and may be longer
-    /// than the mask.
+    /// One if the key that lies this far above the least may be in the filter, and otherwise zero. A key below the least
+    /// wraps round to far past the last bit.
+    #[inline(always)]
+    fn has(&self, bits: &[u8], above_min: u64) -> u64 {
+        let bit = self.bit_of(above_min);
+        bits.get((bit / 8) as usize).map_or(0, |byte| u64::from(byte >> (bit % 8) & 1))
+    }
+
+    /// Returns those of the `wanted` rows whose keys may be in the filter. The vector may be longer than the mask.
     pub(super) fn keep(&self, vector: &Vector, wanted: &BooleanBuffer) -> BooleanBuffer {
-        let Values::Ints { min, offsets, .. } = vector.values() else { return wanted.clone() };
-        // A key below the filter's least wraps round to far past its last bit.
-        let base = min.wrapping_sub(self.min) as u64;
         let bits = &self.bits[..];
-        let has = |offset: u64| {
-            let bit = self.bit_of(base.wrapping_add(offset));
-            bits.get((bit / 8) as usize).map_or(0, |byte| u64::from(byte >> (bit % 8) & 1))
-        };
-        let mut words = wanted.bit_chunks().iter_padded().collect_vec();
-        with_codes!(offsets, codes => {
-            for (word, codes) in words.iter_mut().zip(codes.chunks(64)) {
-                if word.count_ones() > 24 {
-                    *word &= codes.iter().rev().fold(0, |bits, code| bits << 1 | has(code.wide()));
-                    continue;
-                }
-                let mut left = std::mem::take(word);
-                while left != 0 {
-                    *word |= has(codes[left.trailing_zeros() as usize].wide()) << left.trailing_zeros();
-                    left &= left - 1;
-                }
+        let has_bytes = |bytes: &[u8]| self.has(bits, hash_of(bytes).wrapping_sub(self.min) as u64);
+        let kept = match vector.values() {
+            Values::Ints { min, offsets, .. } => {
+                let base = min.wrapping_sub(self.min) as u64;
+                keep_codes(offsets, wanted, |offset| self.has(bits, base.wrapping_add(offset)))
             }
-        });
-        let kept = BooleanBuffer::new(words.into(), 0, wanted.len());
+            Values::Dictionary { words, codes } if words.len() <= wanted.count_set_bits() => {
+                let passes = words.iter().map(|word| has_bytes(word) as u8).collect_vec();
+                keep_codes(codes, wanted, |code| passes.get(code as usize).map_or(0, |&passes| passes.into()))
+            }
+            _ => BooleanBuffer::collect_bool(wanted.len(), |row| {
+                wanted.value(row) && !matches!(vector.get(row), Datum::Bytes(bytes) if has_bytes(bytes) == 0)
+            }),
+        };
         match vector.nulls().map(|valid| valid.inner().slice(0, wanted.len())) {
             Some(valid) if self.has_null => &kept | &(wanted & &!&valid),
             Some(valid) => &kept & &valid,
             None => kept,
         }
     }
+}
+
+/// Those of the `wanted` rows for whose codes `has` is one.
+#[inline(always)]
+fn keep_codes(offsets: &Codes, wanted: &BooleanBuffer, has: impl Fn(u64) -> u64) -> BooleanBuffer {
+    let mut words = wanted.bit_chunks().iter_padded().collect_vec();
+    with_codes!(offsets, codes => {
+        for (word, codes) in words.iter_mut().zip(codes.chunks(64)) {
+            if word.count_ones() > 24 {
+                *word &= codes.iter().rev().fold(0, |bits, code| bits << 1 | has(code.wide()));
+                continue;
+            }
+            let mut left = std::mem::take(word);
+            while left != 0 {
+                *word |= has(codes[left.trailing_zeros() as usize].wide()) << left.trailing_zeros();
+                left &= left - 1;
+            }
+        }
+    });
+    BooleanBuffer::new(words.into(), 0, wanted.len())
 }
 
 impl fmt::Debug for KeyFilter {
@@ -121,7 +176,6 @@ impl fmt::Debug for KeyFilter {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
-    use silt_core::{Class, Datum};
 
     use super::*;
 

@@ -4,18 +4,22 @@ use std::any::Any;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use datafusion::arrow::array::ArrayRef;
+use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::catalog::{Session, TableProvider};
+use datafusion::common::ScalarValue;
 use datafusion::error::Result as DataFusionResult;
-use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
+use datafusion::logical_expr::{Expr, Operator, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use silt_core::catalog::{SortKeyRange, Table};
-use silt_core::{Column, Result, TableId, Value};
+use silt_core::{Class, Column, Result, TableId, Value};
+use silt_part::arrow_type;
 use silt_sql::error::to_datafusion;
 
-use super::condition::{Condition, ZoneMap};
+use super::condition::{Condition, MAX_KEYS, ZoneMap};
 use super::edges;
 use super::exec::{ScanExec, arrow_schema_of};
 use super::key_filter::KeyFilter;
@@ -24,6 +28,10 @@ use crate::reader::{LocatedKeys, ReadCounters, ReadSnapshot, TableReader};
 
 /// A partition is a task, and in most plans a hash table. It is not worth having for fewer rows than this.
 const MIN_PARTITION_ROWS: u64 = 1 << 17;
+
+const LONG_VALUE_BYTES: usize = 16;
+/// The bounds of this many files tell whether a column's values are long.
+const SAMPLED_FILES: usize = 4;
 
 /// Its presence among a session's extensions says that scans may be divided among nodes.
 pub(super) struct WillBeDivided;
@@ -39,6 +47,8 @@ pub struct SiltTable {
     /// Runtime filters from joins, each with the name of the column that it tests.
     key_filters: Vec<(String, Arc<KeyFilter>)>,
     expected_rows: Option<u64>,
+    /// The values of primary key columns that a join can match. It is used only if it makes the scan a look-up.
+    listed_keys: Option<Arc<Condition>>,
 }
 
 impl SiltTable {
@@ -72,6 +82,7 @@ impl SiltTable {
             pruned: Arc::default(),
             key_filters: Vec::new(),
             expected_rows: None,
+            listed_keys: None,
         })
     }
 
@@ -85,6 +96,56 @@ impl SiltTable {
         Self { key_filters, expected_rows: Some(expected_rows), ..self.clone() }
     }
 
+    pub fn expected_rows(&self) -> Option<u64> {
+        self.expected_rows
+    }
+
+    /// The same table, for a scan that may drop any row that is not equal in these columns to one row of their arrays.
+    /// Returns `None` unless some of them belong to the primary key, and their rows are few enough to be looked up.
+    pub fn with_listed_keys<'a>(&self, arrays: impl Iterator<Item = (&'a str, &'a ArrayRef)>) -> Option<Self> {
+        let schema = &self.table.schema;
+        // A value that the column cannot hold becomes a null, which equals nothing.
+        let of_key = |(name, values): (&str, &ArrayRef)| {
+            let column = schema.column_named(name).filter(|column| schema.key.contains(&column.id))?;
+            Some((column, cast(values, &arrow_type(column.ty)).ok()?))
+        };
+        let arrays = arrays.filter_map(of_key).unique_by(|(column, _)| column.id).collect_vec();
+        let rows = (0..arrays.first()?.1.len()).filter(|&row| arrays.iter().all(|(_, values)| values.is_valid(row)));
+        let key_at = |row| arrays.iter().map(|(_, values)| ScalarValue::try_from_array(values, row).ok()).collect();
+        let keys = rows.map(key_at).collect::<Option<Vec<Vec<_>>>>()?.into_iter().unique().collect_vec();
+        let equal_to = |key: &Vec<ScalarValue>| {
+            let equals =
+                arrays.iter().zip(key).map(|((column, _), value)| Condition::comparing(column, Operator::Eq, value));
+            equals.collect::<Option<_>>().map(Condition::All)
+        };
+        let listed =
+            Condition::Any(keys.iter().map(equal_to).collect::<Option<_>>().filter(|_| keys.len() <= MAX_KEYS)?);
+        Some(Self { listed_keys: Some(Arc::new(listed)), ..self.clone() })
+    }
+
+    /// Whether no two rows have the same value in this column.
+    pub fn is_unique(&self, name: &str) -> bool {
+        self.table.schema.column_named(name).is_some_and(|column| self.table.schema.key == [column.id])
+    }
+
+    /// Whether the column is of text, bytes or UUIDs that seem long. Such values cost far more to read and to hash than
+    /// short ones, and are usually many.
+    pub fn has_long_values(&self, name: &str) -> bool {
+        let column = self.table.schema.column_named(name).filter(|column| column.ty.class() == Class::Bytes);
+        let Some(column) = column else { return false };
+        let files = self.snapshot.catalog().tablets_of(&self.table).flat_map(|tablet| tablet.files.values());
+        let mut stats = files
+            .take(SAMPLED_FILES)
+            .filter_map(|file| Some((file.columns.iter().find(|stats| stats.id == column.id)?, file.rows)));
+        stats.any(|(stats, rows)| {
+            [&stats.min, &stats.max].into_iter().any(|bound| match bound {
+                Value::Bytes(bytes) => bytes.len() >= LONG_VALUE_BYTES,
+                // The longest values are not kept as bounds.
+                _ => stats.nulls < rows,
+            })
+        })
+    }
+
     pub fn from_provider(provider: Arc<dyn TableProvider>) -> Option<Arc<Self>> {
         (provider as Arc<dyn Any + Send + Sync>).downcast().ok()
     }
@@ -96,7 +157,10 @@ impl SiltTable {
     /// Finds the parts, or the rows by key, that a scan with these filters has to read. The spec has no columns yet,
     /// and one partition.
     pub async fn prune(&self, filters: &[Expr]) -> Result<Arc<ScanSpec>> {
-        let condition = Condition::from_filters(filters, &self.table.schema);
+        let schema = &self.table.schema;
+        let own = Condition::from_filters(filters, schema);
+        let listed = self.listed_keys.as_deref().map(|listed| Condition::All(vec![own.clone(), listed.clone()]));
+        let condition = listed.filter(|listed| listed.keys(schema).is_some()).unwrap_or(own);
         if let Some(known) = self.pruned.lock().iter().find(|spec| spec.condition == condition) {
             return Ok(known.clone());
         }
@@ -217,7 +281,7 @@ impl TableProvider for SiltTable {
         spec.expected_rows = self.expected_rows;
         for (name, keys) in &self.key_filters {
             let Some((index, column)) = spec.columns.iter().find_position(|it| it.name == *name) else { continue };
-            spec.condition = Condition::All(vec![spec.condition, keys.bounds(column.id)]);
+            spec.condition = Condition::All(vec![spec.condition, keys.bounds(column.id, column.ty)]);
             spec.key_filters.push((index, keys.clone()));
         }
         let worth_having = spec.rows_visited().div_ceil(MIN_PARTITION_ROWS) as usize;

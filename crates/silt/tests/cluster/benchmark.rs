@@ -77,6 +77,17 @@ async fn every_answer_of_a_shuffle_is_right_while_a_node_stalls_crawls_and_dies(
 }
 
 #[tokio::test]
+async fn every_answer_of_the_second_workload_is_right() {
+    let cluster = Cluster::prepare(&[]).await;
+    let file = cluster.dir.join("report.json");
+    let output = command(&cluster, &["bench", "--workload=visits", "--size=smoke"]).arg("--json").arg(&file).output();
+    let output = timeout(5 * PATIENCE, output).await.expect("the benchmark did not end").unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stderr, output.stdout].concat()));
+    let report: serde_json::Value = serde_json::from_slice(&std::fs::read(file).unwrap()).unwrap();
+    assert!(report["valid"] == true && report["answers_checked"].as_u64().unwrap() > 0, "{report}");
+}
+
+#[tokio::test]
 async fn the_demo_streams_orders_and_stops_its_cluster_on_ctrl_c() {
     let cluster = Cluster::prepare(&[]).await;
     let mut demo = command(&cluster, &["demo"]).stdout(Stdio::piped()).spawn().unwrap();

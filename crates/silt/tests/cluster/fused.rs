@@ -68,6 +68,11 @@ const AGGREGATES: &[&str] = &[
     "sum(rate + tiny)", "max(rate * rate * #.5)", "sum(huge)", "avg(huge)", "min(huge)", "max(edge)", "min(edge - tiny)",
     "max(huge * tiny)", "max(mid * mid)", "min(CAST(mid AS SMALLINT))", "max(CAST(mid AS NUMERIC(6, 2)))", "sum(-edge)",
     "min(mid) FILTER (WHERE tiny < mid)", "avg(wide) FILTER (WHERE mid IS NULL)", "sum(tiny) FILTER (WHERE id > #0000)",
+    "sum(mid + #), sum(mid), avg(3 * mid - #), sum(# - mid)", "sum(tiny - 1), sum(tiny * #)", "sum(edge - #), avg(edge)",
+    "sum(rate + 1), sum(rate * 2.5), sum(rate)", "sum(CASE WHEN word = 'w#' THEN mid END)", "sum(CASE WHEN flag THEN 1 ELSE 0 END)",
+    "sum(CASE WHEN id > # THEN mid ELSE 0 END)", "sum(CASE WHEN tiny < mid THEN price ELSE 0 END)",
+    "sum(CASE WHEN tiny = 0 THEN tiny * huge * huge ELSE 0 END)", "count(CASE WHEN mid > #0 THEN word END)",
+    "max(CASE WHEN flag THEN day END)", "avg(CASE WHEN flag THEN mid ELSE 0 END)", "min(CASE WHEN flag THEN tiny ELSE NULL END)",
     // The oracle has `::text` for `~`, which keeps it from bitmaps.
     "count(DISTINCT mid~)", "count(DISTINCT id~)", "count(DISTINCT edge~)", "count(DISTINCT tiny~)",
     "count(DISTINCT wide~)", "count(DISTINCT (id % 1#0 - 50)~)", "count(DISTINCT mid~) FILTER (WHERE flag)",

@@ -28,6 +28,7 @@ mod lookups;
 mod memory;
 mod memory_limit;
 mod mistakes;
+mod narrowing;
 mod objects;
 mod outages;
 mod overload;

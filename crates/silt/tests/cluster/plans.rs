@@ -90,6 +90,21 @@ async fn a_literal_that_its_column_cannot_hold_is_planned_afresh() {
 }
 
 #[tokio::test]
+async fn a_text_that_comes_again_takes_the_plan_that_it_left() {
+    let pair = Pair::start().await;
+    let has_no_shape = "SELECT count(*) FROM t WHERE k + 1 < 200 AND g IN (SELECT g FROM u WHERE length(name) = ?)";
+    assert_eq!(pair.compare(has_no_shape, &["3", "4", "3", "4"]).await, 2);
+    rows(&pair.custom, "INSERT INTO u VALUES (6, 'six')").await;
+    assert_eq!(pair.compare(has_no_shape, &["3"]).await, 1);
+    rows(&pair.custom, "ALTER TABLE u DROP COLUMN name; ALTER TABLE u ADD COLUMN name TEXT DEFAULT 'any'").await;
+    assert_eq!(pair.compare(has_no_shape, &["3", "3"]).await, 1);
+    for changing in ["now() > '2000-01-01'", "g = (SELECT max(g) FROM u)"] {
+        let query = format!("SELECT count(*) FROM t WHERE EXISTS (SELECT 1 FROM u WHERE u.g = t.g AND {changing})");
+        assert_eq!(pair.compare(&query, &[""; 3]).await, 0);
+    }
+}
+
+#[tokio::test]
 async fn parameters_are_bound_like_literals() {
     let pair = Pair::start().await;
     let sql = "SELECT count(*) FROM t WHERE w = $2 AND k < $1 AND g IN ($3, 2) AND k <> $1";

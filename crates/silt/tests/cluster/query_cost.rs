@@ -187,6 +187,7 @@ async fn a_big_table_is_pruned_ranked_and_merged_as_the_plain_plan_would() {
                 "buyer, shop",
                 "id % 90000, buyer % 2",
                 "shop || buyer",
+                "buyer * 1000003::bigint",
                 "shop",
                 "at",
             ];

@@ -56,7 +56,7 @@ async fn a_big_table_is_spread_and_a_small_one_read_in_place() {
 
     let plan = async |sql| rows(&client, &format!("EXPLAIN {sql}")).await.join("\n");
     assert!(!plan("SELECT sum(other) FROM d").await.contains("Gather"));
-    let joined = plan("SELECT other, sum(v) FROM t JOIN d ON k = id GROUP BY other").await;
+    let joined = plan("SELECT other, sum(k) FROM t JOIN d ON v = id GROUP BY other").await;
     assert!(joined.matches("GatherExec").count() == 1 && !joined.contains("Repartition"), "{joined}");
 
     // A little of a big table is read by the node that has it, whichever node is asked.

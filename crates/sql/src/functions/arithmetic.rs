@@ -133,10 +133,28 @@ fn decimals(call: &Call, operation: impl Fn([i128; 2], [i8; 3]) -> Result<i128>)
     Ok(Arc::new(results.collect::<Result<Decimal128Array>>()?.with_data_type(call.result_type().clone())))
 }
 
+const POWERS_OF_TEN: [i128; 39] = {
+    let (mut powers, mut exponent) = ([1; 39], 1);
+    while exponent < powers.len() {
+        powers[exponent] = powers[exponent - 1] * 10;
+        exponent += 1;
+    }
+    powers
+};
+
 /// `dividend × 10^shift / divisor`, rounded half away from zero.
 pub(super) fn quotient(dividend: i128, divisor: i128, shift: i8) -> Result<i128> {
     if divisor == 0 {
         return Err(division_by_zero());
+    }
+    // Most quotients need no more than 128 bits on the way, and those are several times as quick.
+    let narrow = || {
+        let shifted = dividend.checked_mul(*POWERS_OF_TEN.get(usize::try_from(shift).ok()?)?)?;
+        let nudged = shifted.checked_add(divisor.checked_abs()? / 2 * dividend.signum())?;
+        nudged.checked_div(divisor).filter(|result| result.unsigned_abs() < 10_u128.pow(38))
+    };
+    if let Some(result) = narrow() {
+        return Ok(result);
     }
     let shifted = i256::from_i128(dividend).checked_mul(power_of_ten(shift)?).ok_or_else(overflow)?;
     rounded(shifted, i256::from_i128(divisor))

@@ -33,9 +33,27 @@ use silt_core::error::SqlState;
 
 use super::arithmetic::{QUOTIENT_SCALE, exact_scale, overflow, quotient};
 use super::sliding::FloatFrame;
+use super::{Function, LazyUdf, Nulls};
 use crate::error::to_datafusion;
 
 pub static EXACT_SUM: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Exact::udaf(false, sum_udaf()));
+
+/// `average_of(sum, count)` is what `avg` gives for values with this exact sum and count.
+pub static AVERAGE_OF: LazyUdf = LazyUdf::new(|| {
+    let returns = |types: &[&DataType]| match types {
+        [DataType::Decimal128(_, scale), DataType::Int64] => Some(DataType::Decimal128(38, QUOTIENT_SCALE.max(*scale))),
+        _ => None,
+    };
+    Function::udf("average_of", Nulls::Whenever, returns, |call| {
+        let (sums, counts) = (call.array(0)?, call.array(1)?);
+        let sums = sums.as_primitive::<Decimal128Type>();
+        let shift = QUOTIENT_SCALE.max(sums.scale()) - sums.scale();
+        let totals = sums.iter().zip(counts.as_primitive::<Int64Type>()).map(|(sum, count)| sum.zip(count));
+        let averages = totals.map(|total| total.map(|(sum, count)| quotient(sum, count.into(), shift)).transpose());
+        let averages: Decimal128Array = averages.collect::<silt_core::Result<_>>()?;
+        Ok(Arc::new(averages.with_data_type(call.result_type().clone())))
+    })
+});
 
 pub(super) fn all() -> [Arc<AggregateUDF>; 2] {
     [Arc::clone(&EXACT_SUM), Exact::udaf(true, avg_udaf())]

@@ -15,7 +15,7 @@
 //! ```
 
 pub mod orders;
-mod random;
+pub mod random;
 pub mod small;
 pub mod text;
 pub mod tiles;

@@ -27,6 +27,9 @@ pub enum Purpose {
     Analysts,
     Key,
     Thinning,
+    Visit,
+    VisitVersion,
+    Report,
 }
 
 /// A SplitMix64 sequence.

@@ -40,8 +40,8 @@ use crate::Plan;
 /// A list with up to this many times a head's groups is sent whole. Its sums are of so few rows each that a group which is
 /// high overall could well be missing from its head.
 const WHOLE_HEADS: usize = 4;
-/// The most lists that a node keeps unmerged. Each further head makes it less likely that the heads settle the answer.
-const MAX_LISTS: usize = 4;
+/// The most lists that a node keeps unmerged, beyond one for each partition. Each further head makes it less likely that the heads settle the answer.
+const MAX_FURTHER_LISTS: usize = 3;
 
 #[derive(Debug)]
 pub struct HeadsExec {
@@ -97,6 +97,7 @@ struct GroupLists {
     lists: Mutex<Vec<PartialStates>>,
     memory: MemoryReservation,
     ranking: Ranking,
+    most_lists: usize,
 }
 
 impl GroupLists {
@@ -104,7 +105,7 @@ impl GroupLists {
     fn keep_or_pass(&self, states: PartialStates) -> Rows {
         let mut lists = self.lists.lock();
         let is_fit = states.has_unique_keys && states.num_rows() > WHOLE_HEADS * self.ranking.head_rows();
-        if is_fit && lists.len() < MAX_LISTS && self.memory.try_grow(states.size_bytes()).is_ok() {
+        if is_fit && lists.len() < self.most_lists && self.memory.try_grow(states.size_bytes()).is_ok() {
             lists.push(states);
             return stream::empty().boxed();
         }
@@ -163,7 +164,8 @@ async fn heads_then_tails(input: Plan, ranking: Ranking, schema: SchemaRef, cont
     };
 
     let memory = MemoryConsumer::new("Heads").with_can_spill(true).register(context.memory_pool());
-    let lists = Arc::new(GroupLists { lists: Mutex::default(), memory, ranking });
+    let most_lists = aggregate.properties().partitioning.partition_count() + MAX_FURTHER_LISTS;
+    let lists = Arc::new(GroupLists { lists: Mutex::default(), memory, ranking, most_lists });
     let keeper = lists.clone();
     let others = partial_states(&input, &context)?.map_ok(move |states| keeper.keep_or_pass(states)).try_flatten();
     let others = Box::pin(RecordBatchStreamAdapter::new(input.schema(), others));

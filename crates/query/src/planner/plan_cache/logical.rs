@@ -52,12 +52,38 @@ impl GenericPlan {
     /// Plans and optimises a shape. Returns `None` if the plan would depend on anything besides the shape and the catalog.
     pub fn make(shape: &QueryShape, relations: Relations<'_>) -> Option<Self> {
         let (plan, columns) = analyse(relations.plan(shape.query()?).ok()?, &relations).ok()?;
-        let (catalog, state) = (relations.catalog()?, relations.state);
+        let state = relations.state;
         let types = types_of_placeholders(&plan, &shape.key.spellings)?;
         if relations.depends_on_session() || !is_reusable(&plan).ok()? {
             return None;
         }
         let plan = state.optimizer().optimize(plan, state, |_, _| {}).ok()?;
+        Self::of_optimised(plan, columns, types, &relations)
+    }
+
+    /// Optimises the plan of a query that has no placeholders, if that depends on nothing but its text and the catalog.
+    /// Returns the optimised plan, and a generic one that is right for any later query with the same text.
+    pub fn of_text(
+        plan: &LogicalPlan,
+        columns: &[ResultColumn],
+        relations: &Relations<'_>,
+    ) -> Option<(LogicalPlan, Option<Self>)> {
+        if relations.catalog().is_none() || relations.depends_on_session() || depends_on_moment(plan).ok()? {
+            return None;
+        }
+        let plan = relations.state.optimizer().optimize(plan.clone(), relations.state, |_, _| {}).ok()?;
+        let is_reusable = is_reusable(&plan).ok()?;
+        let generic = is_reusable.then(|| Self::of_optimised(plan.clone(), columns.to_vec(), Vec::new(), relations));
+        Some((plan, generic.flatten()))
+    }
+
+    fn of_optimised(
+        plan: LogicalPlan,
+        columns: Vec<ResultColumn>,
+        types: Vec<DataType>,
+        relations: &Relations<'_>,
+    ) -> Option<Self> {
+        let catalog = relations.catalog()?;
         let plan = rewrite(plan, |table| SiltTable::from_provider(table).map(StandIn::for_table), |_| None).ok()?;
 
         let meaning = |name: &RelationName| Some((name.clone(), catalog.names.get(name)?.clone()));
@@ -95,6 +121,16 @@ impl GenericPlan {
         snapshot: &ReadSnapshot,
     ) -> Option<BoundPlan> {
         let values = shape.values(&self.types, zone)?;
+        self.bind_values(values, reader, snapshot)
+    }
+
+    /// As [`Self::bind`], with a value for each placeholder.
+    pub fn bind_values(
+        self: Arc<Self>,
+        values: Vec<ScalarValue>,
+        reader: &TableReader,
+        snapshot: &ReadSnapshot,
+    ) -> Option<BoundPlan> {
         let table = |stand_in: Arc<dyn TableProvider>| {
             SiltTable::provider(reader, snapshot, (&*stand_in as &dyn Any).downcast_ref::<StandIn>()?.table).ok()
         };
@@ -165,6 +201,21 @@ fn types_of_placeholders(plan: &LogicalPlan, spellings: &[ValueSpelling]) -> Opt
         })
     });
     types.into_iter().collect::<Option<_>>().filter(|_| visited.is_ok() && unexplained == 0)
+}
+
+/// Whether some function or subquery of the plan is to be replaced by its present value before the plan runs.
+fn depends_on_moment(plan: &LogicalPlan) -> Result<bool> {
+    let is_evaluated_early = |expr: &Expr| {
+        Ok(match expr {
+            Expr::ScalarSubquery(query) => query.outer_ref_columns.is_empty(),
+            Expr::ScalarFunction(call) => call.func.signature().volatility == Volatility::Stable,
+            _ => false,
+        })
+    };
+    let stop_at = |found: bool| if found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue };
+    let walked =
+        plan.apply_with_subqueries(|node| node.apply_expressions(|root| root.exists(is_evaluated_early).map(stop_at)));
+    walked.map(|ending| ending == TreeNodeRecursion::Stop)
 }
 
 /// Whether optimising this plan gives the same result at any time. That is not so if it calls a function such as `now()`, or

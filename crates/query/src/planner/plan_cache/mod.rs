@@ -12,7 +12,8 @@
 //! optimisers can assume nothing. That [`logical`] plan, and the [`physical`] ones made from it, are right for any
 //! values. Each query puts in its own, and its own snapshot's tables, and then prunes and routes by them as usual.
 //!
-//! Whatever does not fit is planned the ordinary way, which also reports every error. `SET plan_cache_mode` to
+//! Whatever does not fit is planned the ordinary way, which also reports every error. That plan has seen its values, so it
+//! is kept only for the very same text, which a report that is refreshed sends again. `SET plan_cache_mode` to
 //! `force_custom_plan` gives the plans that these are tested against.
 
 mod logical;
@@ -28,11 +29,12 @@ use quick_cache::sync::Cache;
 use tokio::time::Instant;
 
 pub(crate) use self::logical::{BoundPlan, GenericPlan};
-pub(crate) use self::shape::QueryShape;
 use self::shape::ShapeKey;
+pub(crate) use self::shape::{QueryShape, QueryText};
 use crate::settings::PlanCacheMode;
 
 const MOST_PLANS: usize = 512;
+const MOST_PLANS_OF_TEXTS: usize = 256;
 const MOST_SHAPES_SEEN: usize = 4096;
 /// A shape that could not have a generic plan is tried again after this long, because its tables may have changed.
 const UNFIT_FOR: Duration = Duration::from_secs(60);
@@ -40,6 +42,7 @@ const UNFIT_FOR: Duration = Duration::from_secs(60);
 /// A node's generic plans. They hold no snapshot and no rows.
 pub(crate) struct PlanCache {
     plans: Cache<Arc<ShapeKey>, CachedPlan>,
+    plans_of_texts: Cache<QueryText, Arc<GenericPlan>>,
     seen: Cache<u64, ()>,
     hasher: std::hash::RandomState,
 }
@@ -58,7 +61,12 @@ pub(crate) enum CacheLookup {
 
 impl PlanCache {
     pub fn new() -> Self {
-        Self { plans: Cache::new(MOST_PLANS), seen: Cache::new(MOST_SHAPES_SEEN), hasher: Default::default() }
+        Self {
+            plans: Cache::new(MOST_PLANS),
+            plans_of_texts: Cache::new(MOST_PLANS_OF_TEXTS),
+            seen: Cache::new(MOST_SHAPES_SEEN),
+            hasher: Default::default(),
+        }
     }
 
     /// Returns `None` if the query should be planned in the ordinary way: its shape is new, or cannot have a generic plan.
@@ -72,6 +80,14 @@ impl PlanCache {
         let is_wanted = mode == PlanCacheMode::ForceGeneric || self.seen.get(&hash).is_some();
         self.seen.insert(hash, ());
         is_wanted.then_some(CacheLookup::NotYet)
+    }
+
+    pub fn find_text(&self, text: &QueryText) -> Option<Arc<GenericPlan>> {
+        self.plans_of_texts.get(text)
+    }
+
+    pub fn keep_text(&self, text: QueryText, plan: GenericPlan) {
+        self.plans_of_texts.insert(text, Arc::new(plan));
     }
 
     /// Stores a shape's generic plan or, given `None`, the fact that it cannot have one.

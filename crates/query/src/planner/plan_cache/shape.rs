@@ -22,6 +22,24 @@ use crate::settings::QuerySettings;
 
 const MOST_TEXT_BYTES: usize = 8 << 10;
 
+/// All that the plan of a query with no parameters depends on, but for the catalog.
+#[derive(PartialEq, Eq, Hash)]
+pub(crate) struct QueryText {
+    sql: String,
+    zone: String,
+    search_path: Arc<[String]>,
+}
+
+impl QueryText {
+    pub fn of(sql: &str, parameters: &[Parameter], settings: &QuerySettings) -> Option<Self> {
+        (sql.len() <= MOST_TEXT_BYTES && parameters.is_empty()).then(|| Self {
+            sql: sql.to_owned(),
+            zone: settings.time_zone.name().to_owned(),
+            search_path: Arc::clone(&settings.search_path.listed),
+        })
+    }
+}
+
 pub(crate) struct QueryShape {
     pub(super) key: Arc<ShapeKey>,
     /// The text of `$1`, `$2` and so on.

@@ -26,6 +26,7 @@ use itertools::Itertools;
 
 use super::correlated_casts::ComputeCorrelatedCasts;
 use crate::planner::rewrite::each_expr;
+use crate::planner::rewrites::RewriteRule;
 
 /// An alias that keeps the simplifier from seeing that two lists are side by side.
 const SCREEN: &str = "__screen";
@@ -48,6 +49,8 @@ pub(crate) fn rules() -> Vec<Rule> {
     let mut rules = Vec::from_iter(Optimizer::new().rules.into_iter().map(wrap));
     let decorrelation = rules.iter().position(|rule| rule.name() == "decorrelate_predicate_subquery");
     rules.insert(decorrelation.expect("DataFusion has this rule"), Arc::new(ComputeCorrelatedCasts));
+    let distinct = rules.iter().position(|rule| rule.name() == "single_distinct_aggregation_to_group_by");
+    rules.insert(distinct.expect("DataFusion has this rule"), Arc::new(RewriteRule));
     rules
 }
 
@@ -184,12 +187,6 @@ fn propagate_emptiness(
 }
 
 fn count_distinct(rule: &Rule, node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    if let (LogicalPlan::Aggregate(totals), Some(functions)) = (&node, config.function_registry())
-        && !has_sets(totals)
-        && let Some(by_bitmaps) = crate::planner::distinct::by_bitmaps(totals, functions)?
-    {
-        return Ok(Transformed::yes(by_bitmaps));
-    }
     rule.rewrite(node, config)?.transform_data(super::distinct_texts::rewrite)
 }
 

@@ -26,6 +26,7 @@ pub(super) fn list(list: &mut List) {
     list.internal("float_min float_max")
         .aggregates([&extremes::FLOAT_MIN, &extremes::FLOAT_MAX].map(|it| Arc::clone(it)));
     list.internal("bitmap_word bitmap_bit bitmap_count").scalars(bitmaps::all());
+    list.internal("average_of").scalars([sum::AVERAGE_OF.clone()]);
     list.internal("joined percentile_of discrete_percentile_of mode_of").scalars(collected::all());
     list.internal("record record_is_null record_is_not_null").scalars(records::all());
     list.refused("mean var covar var_sample var_population quantile_cont approx_percentile_cont_with_weight");

@@ -14,14 +14,17 @@
 use datafusion::common::Result;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::registry::FunctionRegistry;
-use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, ident, lit, when};
+use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, ident};
 use itertools::Itertools;
-
 use silt_sql::functions::bitmaps::{BITMAP_BIT, BITMAP_COUNT, BITMAP_WORD};
+
+use super::results::{as_count, in_place_of, simple_calls};
 
 /// `None` unless it counts the distinct values of one integer, and its other aggregates can be taken in two steps.
 pub(super) fn by_bitmaps(totals: &Aggregate, functions: &dyn FunctionRegistry) -> Result<Option<LogicalPlan>> {
-    let Some(calls) = totals.aggr_expr.iter().map(in_two_steps).collect::<Option<Vec<_>>>() else { return Ok(None) };
+    let Some(calls) = simple_calls(totals).filter(|calls| calls.iter().copied().all(has_two_steps)) else {
+        return Ok(None);
+    };
     let counted = calls.iter().filter(|call| call.params.distinct).map(|call| &call.params.args[0]).all_equal_value();
     let Ok(counted) = counted else { return Ok(None) };
     if counted.is_volatile() || !counted.get_type(totals.input.schema())?.is_signed_integer() {
@@ -43,24 +46,14 @@ pub(super) fn by_bitmaps(totals: &Aggregate, functions: &dyn FunctionRegistry) -
         let total = ident(format!("{name}_total"));
         inner.push(Expr::AggregateFunction(first).alias(&name));
         outer.push(second.call(vec![partial]).alias(format!("{name}_total")));
-        results.push(if counts { when(total.clone().is_not_null(), total).otherwise(lit(0_i64))? } else { total });
+        results.push(if counts { as_count(total)? } else { total });
     }
-    let named = results.into_iter().zip(totals.schema.iter());
-    let named = named.map(|(result, (table, field))| result.alias_qualified(table.cloned(), field.name()));
     let words = LogicalPlan::Aggregate(Aggregate::try_new(totals.input.clone(), keys, inner)?);
-    let groups = LogicalPlan::Aggregate(Aggregate::try_new(words.into(), outer_keys, outer)?);
-    LogicalPlanBuilder::from(groups).project(named)?.build().map(Some)
+    in_place_of(totals, Aggregate::try_new(words.into(), outer_keys, outer)?, results).map(Some)
 }
 
-/// Returns the call if it can be computed for subgroups first, and then combined. That is not so for a sum, because a partial
-/// sum may overflow where the whole does not.
-fn in_two_steps(aggregate: &Expr) -> Option<&AggregateFunction> {
-    match aggregate {
-        Expr::Alias(alias) => in_two_steps(&alias.expr),
-        Expr::AggregateFunction(call) if call.params.args.len() == 1 && call.params.order_by.is_empty() => {
-            let is_extreme = matches!(call.func.name(), "min" | "max") && !call.params.distinct;
-            (is_extreme || call.func.name() == "count").then_some(call)
-        }
-        _ => None,
-    }
+/// Whether the call can be computed for subgroups first, and then combined. That is not so for a sum, because a partial sum
+/// may overflow where the whole does not.
+fn has_two_steps(call: &AggregateFunction) -> bool {
+    call.func.name() == "count" || matches!(call.func.name(), "min" | "max") && !call.params.distinct
 }
