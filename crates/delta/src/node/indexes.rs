@@ -216,7 +216,7 @@ impl LocalCopy {
     async fn obtain(self: Arc<Self>) -> Result<IndexReader> {
         let IndexContext { host, download_permits, permits_if_large, retry_interval, .. } = &*self.shared;
         let permits = if self.index.size_bytes > READ_BYTES / 8 { *permits_if_large } else { 1 };
-        let _permits = download_permits.acquire_many(permits).await;
+        let mut held = download_permits.acquire_many(permits).await;
         let this = self.clone();
         let reuse = move || this.open(this.shared.host.disk.open(&this.name).ok()??).ok();
         if let Some(reader) = host.cores.foreground(reuse).await {
@@ -229,7 +229,10 @@ impl LocalCopy {
                     if !error.is_retry() {
                         self.setback.set(error).ok();
                     }
+                    // Downloads that keep failing must not keep the others from trying, and from reporting their own setbacks.
+                    drop(held);
                     tokio::time::sleep(host.random.jitter(*retry_interval)).await;
+                    held = download_permits.acquire_many(permits).await;
                 }
                 outcome => return outcome.map_err(|error| error.context(&self.index.object)),
             }
@@ -294,5 +297,33 @@ impl Source for OnDisk {
 
     fn note_damage(&self) {
         self.damaged.store(true, Ordering::Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+    use silt_core::ObjectName;
+    use silt_host::simulated::World;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn every_download_onto_a_full_disk_reports_its_setback_however_many_there_are() {
+        let world = World::new(0);
+        let disk = world.disk();
+        let store = Store::new(Arc::new(InMemory::new()), world.random.clone());
+        let indexes = Indexes::new(&world.host("delta-1", &disk), store.clone(), &DeltaSettings::default());
+        disk.fail_writes(true);
+        let mut downloads = Vec::new();
+        for number in 0..2 * DOWNLOADS_AT_ONCE {
+            let object = ObjectName::from(format!("{number}.index").as_str());
+            store.put(&object, "index".into()).await.unwrap();
+            let index = KeyIndex { object, size_bytes: 5, markers: 0, first_key: Bytes::new(), last_key: Bytes::new() };
+            let download = indexes.want(&index);
+            let outcome = tokio::time::timeout(Duration::from_secs(60), download.finished_or_set_back()).await;
+            assert!(matches!(outcome, Ok(Err(_))), "download {number} reported nothing");
+            downloads.push(download);
+        }
     }
 }
