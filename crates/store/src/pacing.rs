@@ -4,7 +4,7 @@
 //! ask for five times what a store of 160 a second will give. Their retries take every free slot, and queries are
 //! refused as often as they are. So warming has a rate of its own, which each node finds much as TCP does. It rises
 //! quickly until the store first throttles. After that it halves whenever the store throttles any of the node's
-//! requests, and rises by about a tenth each second.
+//! requests, and rises by about a tenth each second, or faster once several seconds have passed without throttling.
 
 use std::time::Duration;
 
@@ -17,6 +17,9 @@ const LOWEST_RATE: f64 = 0.5;
 const HIGHEST_RATE: f64 = 500.0;
 /// Requests that were in flight together are refused together, and count as one signal.
 const SHRINK_INTERVAL: Duration = Duration::from_millis(200);
+/// The rate rises slowly for this long after the store has throttled, and then ever faster. Otherwise one refusal at the very
+/// start, when the rate is low, would hold the node far below the store's limit for twenty seconds.
+const CAUTIOUS_FOR: Duration = Duration::from_secs(4);
 /// After this long without a request, or without throttling, what was learnt of the store is out of date.
 const FORGET_AFTER: Duration = Duration::from_secs(20);
 
@@ -70,7 +73,8 @@ impl PacerState {
     /// This is called once for each request, so a constant step grows the rate by a constant factor each second. The
     /// second term is a constant step each second, which brings slow nodes level with fast ones.
     fn speed_up(&mut self) {
-        let step = if is_within(self.throttled_at, FORGET_AFTER) { 0.1 + 0.2 / self.per_second } else { 1.0 };
+        let quiet = self.throttled_at.map_or(f64::INFINITY, |at| at.elapsed().div_duration_f64(CAUTIOUS_FOR));
+        let step = (0.1 * quiet.max(1.0).powi(2) + 0.2 / self.per_second).min(1.0);
         self.per_second = HIGHEST_RATE.min(self.per_second + step);
     }
 }
