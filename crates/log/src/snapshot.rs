@@ -128,3 +128,21 @@ pub(crate) enum CatalogUpdate {
     /// The whole catalog, for a client that has none, or is too far behind to be sent edits.
     Whole(Arc<Catalog>),
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_packed_snapshot() {
+        let catalog = CatalogUpdate::Whole(Arc::new(Catalog::new(silt_core::Epoch(7))));
+        let last_writes = LastWrites::pack(Default::default(), Lsn(9));
+        let packed = PackedSnapshot::pack(&SnapshotUpdate { lsn: Lsn(9), catalog, last_writes });
+        assert_eq!(packed.unpack().unwrap().lsn, Lsn(9));
+        let plain = decompress(&packed.0, plain_size(&packed.0).unwrap()).unwrap();
+        silt_fuzz::fuzz(&[plain.into(), packed.0.into()], |input| {
+            PackedSnapshot(Bytes::copy_from_slice(input)).unpack().ok();
+            PackedSnapshot(Compression::Zstd.compress(input)).unpack().ok();
+        });
+    }
+}

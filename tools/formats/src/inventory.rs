@@ -4,8 +4,10 @@ use std::path::{Path, PathBuf};
 
 use crate::history::repository;
 
-/// The only files that may decode postcard directly. All others go through an envelope or a request.
-const POSTCARD_DECODERS: [&str; 5] = ["envelope.rs", "rpc.rs", "codec.rs", "entry.rs", "formats/src/lib.rs"];
+/// The only files that may decode postcard directly. All others go through an envelope or a request. The log's snapshot
+/// is compressed inside a reply, whose version has been checked, and it has the recorded layout of another reply.
+const POSTCARD_DECODERS: [&str; 6] =
+    ["log/src/snapshot.rs", "envelope.rs", "rpc.rs", "codec.rs", "entry.rs", "formats/src/lib.rs"];
 
 fn files_in(folder: &Path) -> Vec<PathBuf> {
     let paths = folder.read_dir().into_iter().flatten().map(|entry| entry.unwrap().path());
