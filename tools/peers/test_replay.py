@@ -34,7 +34,8 @@ class ReplayAgreesWithDuckDb(unittest.TestCase):
             answers = run.history["answers"]
             report = workload.judge(run.history)
             self.assertEqual(report["violations"], [])
-            self.assertEqual((report["exit_code"], report["answers_checked"]), (0, 8 * len(loads)))
+            # The exit code also depends on whether the stream was held, which is a matter of speed.
+            self.assertEqual((report["rules"][0]["passed"], report["answers_checked"]), (True, 8 * len(loads)))
             self.assertEqual(len({answer["tile"]["kind"] for answer in answers if answer["rows"]}), 16)
 
             # And the agreement means something: with one row missing from each, they are all refused.
