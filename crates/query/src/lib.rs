@@ -30,7 +30,7 @@ pub use self::engine::{Engine, RowStream};
 pub use self::planner::{LIKE_CLAUSE, MAYBE_TARGET, Overriding, TYPE_FROM_QUERY, TypedRows, parse};
 pub use self::request::{Query, QueryDescription, QueryScope, ResultColumn, Sql, arrow_schema};
 pub use self::runtime::ParsePermit;
-pub use self::settings::{Distribute, EngineSettings, PlanCacheMode, QuerySettings};
+pub use self::settings::{Distribute, EngineSettings, PlanCacheMode, QuerySettings, SettingChange, SettingChanges};
 pub use self::system::FetchSettings;
 
 pub use silt_core::names::DATABASE;

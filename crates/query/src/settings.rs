@@ -5,6 +5,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use silt_core::access::RoleId;
 use silt_core::catalog::SearchPath;
@@ -84,6 +85,49 @@ pub struct QuerySettings {
     /// Every setting as `SHOW` shows it, by its name in lower case. Only planning reads them, so workers get none.
     #[serde(skip)]
     pub variables: Arc<BTreeMap<String, String>>,
+    /// The default of each of those, for `pg_settings`.
+    #[serde(skip)]
+    pub defaults: &'static [(&'static str, &'static str)],
+    /// Whether `pg_class` shows the options of tables, which PostgreSQL would refuse in a dump.
+    #[serde(skip)]
+    pub list_table_options: bool,
+    /// Where `set_config` notes its changes, if the query may call it.
+    #[serde(skip)]
+    pub changes: Option<Arc<SettingChanges>>,
+}
+
+/// What a call of `set_config` asks for. No value means the default.
+#[derive(Debug)]
+pub struct SettingChange {
+    pub name: String,
+    pub value: Option<String>,
+    pub is_local: bool,
+}
+
+/// The changes that one query has asked for, until its session has taken them.
+#[derive(Debug)]
+pub struct SettingChanges(Mutex<Option<Vec<SettingChange>>>);
+
+impl Default for SettingChanges {
+    fn default() -> Self {
+        Self(Mutex::new(Some(Vec::new())))
+    }
+}
+
+impl SettingChanges {
+    const MAX: usize = 1_000;
+
+    pub(crate) fn push(&self, change: SettingChange) -> Result<()> {
+        let mut changes = self.0.lock();
+        let changes = changes.as_mut().filter(|changes| changes.len() < Self::MAX);
+        let refusal = || Error::invalid(SqlState::LIMIT_EXCEEDED, "a query that calls set_config has too many rows");
+        changes.ok_or_else(refusal).map(|changes| changes.push(change))
+    }
+
+    /// Returns the changes so far. Any later one fails its query.
+    pub fn close(&self) -> Vec<SettingChange> {
+        self.0.lock().take().unwrap_or_default()
+    }
 }
 
 impl QuerySettings {
@@ -112,6 +156,9 @@ impl Default for QuerySettings {
             plan_cache_mode: PlanCacheMode::Auto,
             connection: 0,
             variables: Arc::default(),
+            defaults: &[],
+            list_table_options: true,
+            changes: None,
         }
     }
 }

@@ -55,6 +55,20 @@ impl ResultCursor {
         Self { columns, batches: stream::iter([batch]).boxed(), zone: TimeZone::utc(), printers: vec![], rows: 0..0 }
     }
 
+    /// Computes rows without sending them, until it holds about `max_bytes`. Says whether the result has ended.
+    pub async fn read_ahead(&mut self, max_bytes: usize) -> Result<bool> {
+        let (mut held, mut bytes) = (Vec::new(), 0);
+        while bytes < max_bytes
+            && let Some(batch) = self.batches.try_next().await?
+        {
+            bytes += batch.get_array_memory_size();
+            held.push(Ok(batch));
+        }
+        let rest = std::mem::replace(&mut self.batches, stream::empty().boxed());
+        self.batches = stream::iter(held).chain(rest).boxed();
+        Ok(bytes < max_bytes)
+    }
+
     /// Sends up to `max_rows` rows, or all if that is zero, and says how many there were.
     pub async fn send(&mut self, client: &mut Client, formats: &Formats, max_rows: u64) -> Result<u64> {
         formats.check(self.columns.len())?;

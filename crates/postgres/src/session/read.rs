@@ -2,19 +2,52 @@
 
 use std::sync::Arc;
 
-use silt_core::Result;
-use silt_query::{Query, Sql};
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+use silt_query::{Query, SettingChange, SettingChanges, Sql};
 use silt_sql::Parameter;
 
 use super::cursor::ResultCursor;
 use super::{Session, variables};
 
+/// Only a query whose text has this word may change settings, since its result has to be held back.
+const SET_CONFIG: &[u8] = b"set_config";
+const MAX_HELD_BYTES: usize = 1 << 20;
+
 impl Session {
     /// Starts a query. Its rows are computed as the cursor is read.
     pub(super) async fn query(&mut self, sql: &Arc<str>, parameters: &[Parameter]) -> Result<ResultCursor> {
-        let query = self.query_request(sql, parameters).await?;
+        let mut query = self.query_request(sql, parameters).await?;
+        let may_set = sql.as_bytes().windows(SET_CONFIG.len()).any(|word| word.eq_ignore_ascii_case(SET_CONFIG));
+        let changes = may_set.then(Arc::<SettingChanges>::default);
+        if may_set {
+            Arc::make_mut(&mut query.settings).changes.clone_from(&changes);
+        }
         let rows = self.client.watch(self.server.engine.run(query)).await?;
-        ResultCursor::new(rows, &self.variables.query.time_zone)
+        let mut cursor = ResultCursor::new(rows, &self.variables.query.time_zone)?;
+        if let Some(changes) = changes {
+            self.apply_changes(&mut cursor, &changes).await?;
+        }
+        Ok(cursor)
+    }
+
+    /// Runs a query to its end, and then makes the changes that its calls of `set_config` asked for.
+    async fn apply_changes(&mut self, cursor: &mut ResultCursor, changes: &SettingChanges) -> Result<()> {
+        let has_ended = self.client.watch(cursor.read_ahead(MAX_HELD_BYTES)).await?;
+        let changes = changes.close();
+        if !has_ended && !changes.is_empty() {
+            return Err(Error::invalid(
+                SqlState::LIMIT_EXCEEDED,
+                "the result of a query that calls set_config is too large",
+            ));
+        }
+        for SettingChange { name, value, is_local } in changes {
+            match &*name {
+                "role" => Box::pin(self.set_role(value.as_deref(), is_local)).await?,
+                _ => self.set(&name, value.as_deref(), is_local)?,
+            }
+        }
+        Ok(())
     }
 
     /// Joins a query's text with the session's settings, and with the snapshot and writes that its block must see.

@@ -350,6 +350,7 @@ fn prepare(words: &mut StatementWords<'_>) -> Result<Statement> {
 }
 
 fn type_name(words: &mut StatementWords<'_>) -> Result<PgType> {
+    words.eat("pg_catalog .");
     let aliases = [("int", "int4"), ("decimal", "numeric"), ("float", "float8")];
     let alias = aliases.iter().find(|(alias, _)| words.eat(alias)).map(|&(_, name)| name);
     let named = PgType::bases().find(|ty| alias.map_or_else(|| words.eat(ty.sql_name()), |name| ty.name() == name));

@@ -27,10 +27,16 @@ const MAX_BYTES: usize = 4_096;
 /// Each with its default.
 const KNOWN: &[(&str, &str)] = &[
     ("application_name", ""),
+    ("array_nulls", "on"),
+    ("backslash_quote", "safe_encoding"),
+    ("block_size", "8192"),
     ("bytea_output", "hex"),
+    ("check_function_bodies", "on"),
     ("client_encoding", "UTF8"),
     ("client_min_messages", "notice"),
     ("datestyle", "ISO, MDY"),
+    ("default_table_access_method", "heap"),
+    ("default_tablespace", ""),
     ("default_transaction_isolation", "read committed"),
     ("default_transaction_read_only", "off"),
     ("extra_float_digits", "1"),
@@ -40,6 +46,8 @@ const KNOWN: &[(&str, &str)] = &[
     ("intervalstyle", "postgres"),
     ("is_superuser", "on"),
     ("jit", "off"),
+    ("lc_collate", "C"),
+    ("lc_ctype", "C"),
     ("lock_timeout", "0"),
     ("max_identifier_length", "63"),
     ("max_index_keys", "32"),
@@ -57,6 +65,7 @@ const KNOWN: &[(&str, &str)] = &[
     ("silt.hedge", "auto"),
     ("silt.join_sides", "best"),
     ("silt.keep_layouts", "on"),
+    ("silt.list_table_options", "on"),
     ("silt.key_filters", "on"),
     ("silt.prune_blocks", "on"),
     ("silt.reuse_aggregates", "on"),
@@ -65,9 +74,11 @@ const KNOWN: &[(&str, &str)] = &[
     ("silt.top_groups", "on"),
     ("standard_conforming_strings", "on"),
     ("statement_timeout", "0"),
+    ("synchronize_seqscans", "on"),
     ("synchronous_commit", "on"),
     ("timezone", "UTC"),
     ("work_mem", "4MB"),
+    ("xmloption", "content"),
 ];
 
 /// Those that a client is told of whenever they change, spelled as it expects.
@@ -101,7 +112,8 @@ impl SessionVariables {
         let defaults = KNOWN.iter().copied().chain([("session_authorization", &*attributes.name)]);
         let variables = Arc::new(defaults.map(|(name, value)| (name.to_owned(), value.to_owned())).collect());
         let search_path = SearchPath { temporary: Some(temporary), ..SearchPath::default() };
-        let query = Arc::new(QuerySettings { connection, variables, search_path, ..QuerySettings::default() });
+        let query =
+            Arc::new(QuerySettings { connection, variables, search_path, defaults: KNOWN, ..QuerySettings::default() });
         let values = Self {
             query,
             statement_timeout: None,
@@ -166,6 +178,10 @@ impl SessionVariables {
                 query.keep_layouts = boolean(name, value)?;
                 on_off(query.keep_layouts).to_owned()
             }
+            "silt.list_table_options" => {
+                query.list_table_options = boolean(name, value)?;
+                on_off(query.list_table_options).to_owned()
+            }
             "silt.prune_blocks" => {
                 query.prune_blocks = boolean(name, value)?;
                 on_off(query.prune_blocks).to_owned()
@@ -226,12 +242,14 @@ impl SessionVariables {
             "datestyle" if lower.starts_with("iso") => self.get(name)?.to_owned(),
             // These change no answer here, so any value will do.
             "application_name"
+            | "check_function_bodies"
             | "client_min_messages"
             | "extra_float_digits"
             | "jit"
             | "lock_timeout"
             | "row_security"
             | "silt.source"
+            | "synchronize_seqscans"
             | "synchronous_commit"
             | "work_mem" => value.to_owned(),
             _ if name.contains('.') && !name.starts_with("silt.") && !name.starts_with("datafusion.") => {

@@ -42,7 +42,7 @@ use crate::request::{Query, QueryDescription, QueryScope, ResultColumn, Sql};
 use crate::rights::Rights;
 use crate::runtime::{ParseBudget, ParsePermit, QueryMemory, Sessions, Threads};
 use crate::settings::{EngineSettings, PlanCacheMode};
-use crate::system::{FetchSettings, Introspection};
+use crate::system::{FetchSettings, Introspection, ViewColumns};
 
 /// Plans and runs the queries of one node. It is cheap to clone.
 #[derive(Clone)]
@@ -62,6 +62,7 @@ struct EngineState {
     /// Without it, every query runs on this node alone.
     distribution: OnceLock<Distribution>,
     fetch_settings: OnceLock<FetchSettings>,
+    view_columns: ViewColumns,
 }
 
 impl Engine {
@@ -89,6 +90,7 @@ impl Engine {
             activity: Activity::default(),
             distribution: OnceLock::new(),
             fetch_settings: OnceLock::new(),
+            view_columns: ViewColumns::default(),
         })))
     }
 
@@ -323,6 +325,10 @@ impl Introspection for Engine {
 
     async fn describe(&self, query: Query) -> Result<QueryDescription> {
         Engine::describe(self, query).await
+    }
+
+    fn view_columns(&self) -> &ViewColumns {
+        &self.0.view_columns
     }
 }
 

@@ -33,11 +33,12 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::Transformed;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::planner::ContextProvider;
 use datafusion::sql::sqlparser::ast;
 use silt_core::error::SqlState;
-use silt_core::{ColumnType, Error, Result};
+use silt_core::{Error, Result};
 use silt_sql::error::from_datafusion;
-use silt_sql::types::{BaseType, Parameter, PgType};
+use silt_sql::types::{Parameter, PgType};
 
 use self::checks::allow;
 pub(crate) use self::checks::listed::ListedOperators;
@@ -49,6 +50,7 @@ use self::tree::names;
 pub use self::tree::parse::parse;
 pub use self::tree::writes::Overriding;
 pub(crate) use self::typing::operands::Operators;
+use self::typing::text_types::Nominal;
 pub use self::typing::text_types::TypedRows;
 use self::typing::{limits, operands, strict, text_types};
 use self::workarounds::correlated::Unnester;
@@ -121,7 +123,8 @@ fn analyse(plan: LogicalPlan, relations: &Relations<'_>) -> Result<(LogicalPlan,
     let state: &SessionState = relations.state;
     allow::check(&plan)?;
     let plan = prepare_nodes(plan).map_err(from_datafusion)?;
-    let (plan, text_types) = text_types::resolve(plan).map_err(from_datafusion)?;
+    let oid_names = || relations.get_function_meta("oid_name").expect("it is listed");
+    let (plan, text_types) = text_types::resolve(plan, &oid_names).map_err(from_datafusion)?;
     let unnester = if decorrelation::simple::are_all_simple(&plan) { Unnester::DataFusion } else { Unnester::Silt };
     let plan = operands::align_all(plan, unnester).map_err(from_datafusion)?;
     let plan = frames::resolve_offsets(plan, &relations.settings.time_zone).map_err(from_datafusion)?;
@@ -129,14 +132,10 @@ fn analyse(plan: LogicalPlan, relations: &Relations<'_>) -> Result<(LogicalPlan,
     let columns = plan.schema().fields().iter().zip(text_types).map(|(field, text_type)| {
         let ty = PgType::of(field.data_type());
         let text_type = text_type.filter(|_| !matches!(field.data_type(), DataType::Struct(_)));
-        let base = match text_type {
-            None | Some(ColumnType::Numeric { .. }) => ty.base,
-            Some(text_type) => BaseType::Column(text_type),
-        };
         ResultColumn {
             name: names::shown(field.name()).to_owned(),
-            ty: PgType { base, ..ty },
-            is_declared: text_type.map(BaseType::Column) == Some(base),
+            ty: PgType { base: text_type.and_then(Nominal::shown_as).unwrap_or(ty.base), ..ty },
+            is_declared: text_type.is_some_and(|nominal| nominal.is_declaration_of(ty.base)),
         }
     });
     let columns = columns.collect();

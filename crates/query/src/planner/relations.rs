@@ -3,7 +3,7 @@
 //! A name is looked up when the planner meets it, so a query costs the same among 2,000 tables as among two. Nothing
 //! else can be found: no name means a file or a URL, and the only table functions are those on the lists.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::ControlFlow;
 use std::sync::{Arc, LazyLock};
@@ -34,12 +34,12 @@ use silt_scan::reader::TableReader;
 use silt_sql::TimeZone;
 use silt_sql::error::{from_datafusion, to_datafusion};
 use silt_sql::functions::lists::{Kind, LISTS};
-use silt_sql::walk::walk;
+use silt_sql::walk::{walk, walk_expressions};
 
 use super::checks::{allow, listed};
 use super::decorrelation::MarksLateral;
 use super::dialect::spellings::SessionInputs;
-use super::dialect::{key_groups, namesakes, rows, spellings, times, whole_rows};
+use super::dialect::{catalog_calls, key_groups, namesakes, rows, spellings, times, whole_rows};
 use super::query_of;
 use super::tree::columns::NameLookup;
 use super::tree::parse::parse;
@@ -49,7 +49,7 @@ use super::workarounds::{frames, grouping, ignored, using};
 use crate::request::QueryScope;
 use crate::rights::RelationRead;
 use crate::settings::QuerySettings;
-use crate::system::{self, Introspection};
+use crate::system::{self, Introspection, SystemRelation};
 
 const MAX_VIEW_DEPTH: usize = 64;
 
@@ -92,6 +92,8 @@ pub(crate) struct Relations<'a> {
     /// The views that are being planned, outermost first.
     open_views: RefCell<Vec<OpenView>>,
     named: RefCell<Named>,
+    /// Whether the query names the column `tableoid`, which the catalogs have only then.
+    names_table_oid: Cell<bool>,
 }
 
 impl<'a> Relations<'a> {
@@ -110,6 +112,7 @@ impl<'a> Relations<'a> {
             found: RefCell::default(),
             open_views: RefCell::default(),
             named: RefCell::default(),
+            names_table_oid: Cell::new(false),
         }
     }
 
@@ -131,7 +134,9 @@ impl<'a> Relations<'a> {
         allow::check_size(&query)?;
         let schema_of = |written: &WrittenName| Some(self.user_name(written, self.scope?).ok()??.schema().to_owned());
         namesakes::tell_apart(&mut query, &schema_of)?;
-        listed::check_names(&mut query)?;
+        listed::check_names(&query)?;
+        self.names_table_oid.update(|earlier| earlier || names_table_oid(&query));
+        catalog_calls::spell_out(&mut query)?;
         frames::with_plain_offsets(&mut query, |query| spellings::respell(query, &self.session))?;
         ignored::check(&query, self)?;
         using::spell_out(&mut query, self)?;
@@ -159,22 +164,36 @@ impl<'a> Relations<'a> {
         }
         let is_searched = |schema: &&str| written.schema.is_none() && (is_in_view || path.lists(schema));
         let relation = SYSTEM_SCHEMAS.into_iter().filter(is_searched).find_map(system);
-        Ok((relation.ok_or_else(|| no_such_relation(written))??, None))
+        Ok((relation.unwrap_or_else(|| self.sequence(written, scope))?, None))
+    }
+
+    /// A sequence can be read like a table of one row, though not by a view.
+    fn sequence(&self, written: &WrittenName, scope: &QueryScope) -> Result<Arc<dyn TableProvider>> {
+        let sql = system::sequence_query(written, &scope.catalog, self.settings)?;
+        let sql = sql.filter(|_| self.open_views.borrow().is_empty()).ok_or_else(|| no_such_relation(written))?;
+        self.view(OpenView { name: written.name.as_str().into(), bindings: BTreeMap::new() }, &sql).map(view_of)
     }
 
     fn system_relation(&self, schema: &str, name: &str, scope: &QueryScope) -> Option<Result<Arc<dyn TableProvider>>> {
-        let relation = match schema {
-            "silt" => Ok(system::table(name, &self.sources.system, scope, self.settings)?),
-            // Almost every name is tried in this schema first, so those that cannot be in it are ruled out quickly.
-            "pg_catalog" if !name.starts_with("pg_") => return None,
-            _ if !SYSTEM_SCHEMAS.contains(&schema) => return None,
-            _ => {
-                let sql = system::view(schema, name)?;
-                self.view(OpenView { name: RelationName::new(schema, name), bindings: BTreeMap::new() }, sql)
-            }
-        };
+        let declared = system::catalog(schema, name)?;
         self.session.was_asked.set(true);
-        Some(relation)
+        Some(match schema {
+            "silt" => Ok(system::table(declared, &self.sources.system, scope, self.settings)),
+            _ => self.catalog_view(declared),
+        })
+    }
+
+    fn catalog_view(&self, declared: &SystemRelation) -> Result<Arc<dyn TableProvider>> {
+        let name = RelationName::new(declared.schema, declared.name);
+        if let Some(relation) = self.found.borrow().get(&name) {
+            return Ok(Arc::clone(relation));
+        }
+        let rows =
+            declared.query().map(|sql| self.view(OpenView { name: name.clone(), bindings: BTreeMap::new() }, sql));
+        let relation =
+            view_of(declared.complete(rows.transpose()?, self.names_table_oid.get()).map_err(from_datafusion)?);
+        self.found.borrow_mut().insert(name, Arc::clone(&relation));
+        Ok(relation)
     }
 
     /// The full name of the user's table or view, or of the substitute, that a name means.
@@ -195,7 +214,7 @@ impl<'a> Relations<'a> {
             (Some(relation), _) => relation,
             (None, Some(Relation::Table(id))) => SiltTable::provider(self.sources.reader, &scope.snapshot, *id)?,
             (None, Some(Relation::View(view))) => {
-                self.view(OpenView { name: name.clone(), bindings: view.bindings() }, &view.query)?
+                view_of(self.view(OpenView { name: name.clone(), bindings: view.bindings() }, &view.query)?)
             }
             (None, None) => return Err(no_such_relation(name)),
         };
@@ -204,7 +223,7 @@ impl<'a> Relations<'a> {
         Ok(relation)
     }
 
-    fn view(&self, view: OpenView, sql: &str) -> Result<Arc<dyn TableProvider>> {
+    fn view(&self, view: OpenView, sql: &str) -> Result<LogicalPlan> {
         let name = view.name.clone();
         if self.open_views.borrow().len() >= MAX_VIEW_DEPTH
             || self.open_views.borrow().iter().any(|open| open.name == name)
@@ -216,7 +235,7 @@ impl<'a> Relations<'a> {
         self.open_views.borrow_mut().pop();
         let plan = plan.map_err(|error| error.context(format_args!("view \"{name}\"")))?;
         allow::check(&plan)?;
-        Ok(Arc::new(ViewTable::new(plan, None)))
+        Ok(plan)
     }
 
     /// The argument of a table function, as the literal that it must be.
@@ -241,6 +260,20 @@ impl<'a> Relations<'a> {
     }
 }
 
+fn view_of(plan: LogicalPlan) -> Arc<dyn TableProvider> {
+    Arc::new(ViewTable::new(plan, None))
+}
+
+fn names_table_oid(query: &ast::Query) -> bool {
+    let is_it = |word: &ast::Ident| word.value.eq_ignore_ascii_case(system::TABLE_OID_COLUMN);
+    let found = walk_expressions(query, |expr| match expr {
+        ast::Expr::Identifier(word) if is_it(word) => ControlFlow::Break(()),
+        ast::Expr::CompoundIdentifier(words) if words.last().is_some_and(is_it) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    });
+    found.is_break()
+}
+
 /// Whether a query needs a snapshot. `SELECT 1` does not, so it is answered even when the log has no leader.
 pub(crate) fn names_a_relation(query: &ast::Query) -> bool {
     struct Finder;
@@ -250,6 +283,11 @@ pub(crate) fn names_a_relation(query: &ast::Query) -> bool {
         fn pre_visit_table_factor(&mut self, factor: &ast::TableFactor) -> ControlFlow<()> {
             match factor {
                 ast::TableFactor::Table { args: None, .. } => ControlFlow::Break(()),
+                ast::TableFactor::Table { name, .. } | ast::TableFactor::Function { name, .. }
+                    if system::looks_up_names(&last_name(name)) =>
+                {
+                    ControlFlow::Break(())
+                }
                 _ => ControlFlow::Continue(()),
             }
         }
@@ -257,7 +295,7 @@ pub(crate) fn names_a_relation(query: &ast::Query) -> bool {
         /// The functions that look names up must see every acknowledged DDL too.
         fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<()> {
             let reads_catalog = match expr {
-                ast::Expr::Cast { data_type, .. } => *data_type == ast::DataType::Regclass,
+                ast::Expr::Cast { data_type, .. } => spellings::oid_alias(data_type).is_some(),
                 ast::Expr::Function(function) => system::looks_up_names(&last_name(&function.name)),
                 ast::Expr::Identifier(word) => system::looks_up_names(&name_of(word)),
                 _ => false,

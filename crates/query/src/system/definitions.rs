@@ -17,7 +17,12 @@ use silt_sql::walk::walk_mut;
 
 use super::names::NameContext;
 
+/// As in PostgreSQL, it ends with a semicolon. `pg_dump` removes the last character without looking at it.
 pub(super) fn view_definition(view: &View, context: &NameContext) -> String {
+    query_text(view, context) + ";"
+}
+
+fn query_text(view: &View, context: &NameContext) -> String {
     let mut misleading = view.bindings();
     misleading.retain(|written, meant| context.find(written).as_ref() != Some(meant));
     if misleading.is_empty() {

@@ -2,133 +2,235 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, AsArray, Int64Array, StringViewArray};
-use datafusion::arrow::datatypes::{DataType, Int64Type};
+use datafusion::arrow::array::{ArrayRef, AsArray, Int64Array, ListBuilder, StringViewArray, StringViewBuilder};
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::ScalarUDF;
-use itertools::Itertools;
-use silt_core::access::RoleId;
+use silt_core::access::{Access, RoleId};
 use silt_core::catalog::{Catalog, Table};
 use silt_core::error::SqlState;
-use silt_core::names::{SYSTEM_SCHEMAS, no_such_relation, no_such_schema, quote_if_needed};
-use silt_core::{ColumnType, Error, Result};
-
+use silt_core::names::{SYSTEM_SCHEMAS, no_such_relation, no_such_schema};
+use silt_core::{Error, Result};
+use silt_sql::functions::lists::LISTS;
 use silt_sql::functions::{Call, Function, Nulls};
-use silt_sql::types::PgType;
 
 use super::definitions::view_definition;
-use super::names::{self, NameContext, constant, namespace_of, relation_name, table_of};
+use super::names::{self, ListedRelation, NameContext, constant, integers, quoted};
+use super::objects::acl_item;
 use super::roles::{has_privilege, has_role, inquiry};
+use super::{aliases, routines, types, variables};
 use crate::settings::QuerySettings;
 
-fn key_columns(table: &Table) -> String {
-    table.schema.key.iter().filter_map(|&id| table.schema.column(id)).map(|column| &column.name).join(", ")
+/// Whether a function's answer depends on which schemas, tables, views and roles exist.
+pub(crate) fn looks_up_names(function: &str) -> bool {
+    function.starts_with("to_reg")
+        || function.starts_with("pg_get_")
+        || function.starts_with("has_")
+        || (function.starts_with("pg_") && function.ends_with("_size"))
+        || ["current_schema", "current_schemas", "obj_description", "col_description", "pg_my_temp_schema"]
+            .contains(&function)
 }
 
 /// These read one catalog, so unlike other functions they are made for each query.
-pub(crate) fn function(name: &str, catalog: Arc<Catalog>, settings: &QuerySettings) -> Option<Arc<ScalarUDF>> {
+pub(crate) fn function(name: &str, catalog: Arc<Catalog>, settings: &Arc<QuerySettings>) -> Option<Arc<ScalarUDF>> {
+    let name = *LISTS.function(name)?.names.iter().find(|listed| **listed == name)?;
     let asker = settings.role;
     let context = NameContext::new(Arc::clone(&catalog), settings);
     let access = Arc::clone(&catalog.access);
-    let (yes, nothing) = (ScalarValue::from(true), ScalarValue::Utf8View(None));
     Some(match name {
-        "pg_type_is_visible" | "pg_function_is_visible" => constant("is_visible", yes),
-        // A privilege is always on all of a table's columns.
-        "has_table_privilege" | "has_any_column_privilege" | "has_column_privilege" => {
-            let (name, argument_count) =
-                if name == "has_column_privilege" { ("has_column_privilege", 3) } else { ("has_table_privilege", 2) };
+        // All of these are in `pg_catalog`, which is always searched.
+        "pg_type_is_visible"
+        | "pg_function_is_visible"
+        | "pg_collation_is_visible"
+        | "pg_opclass_is_visible"
+        | "pg_operator_is_visible"
+        | "pg_opfamily_is_visible"
+        | "pg_conversion_is_visible"
+        | "pg_ts_config_is_visible"
+        | "pg_statistics_obj_is_visible"
+        | "has_function_privilege"
+        | "has_type_privilege" => constant(name, true.into()),
+        "pg_is_in_recovery" | "pg_relation_is_publishable" => constant(name, false.into()),
+        // Silt has none of the objects that these describe.
+        "shobj_description"
+        | "pg_get_partkeydef"
+        | "pg_get_partition_constraintdef"
+        | "pg_get_triggerdef"
+        | "pg_get_statisticsobjdef"
+        | "pg_get_statisticsobjdef_columns"
+        | "pg_get_function_sqlbody" => constant(name, ScalarValue::Utf8View(None)),
+        // There are no advisory locks to release. Pools call this whenever a connection comes back.
+        "pg_advisory_unlock_all" | "pg_tablespace_location" => {
+            constant(name, ScalarValue::Utf8View(Some(String::new())))
+        }
+        "pg_encoding_to_char" | "pg_client_encoding" | "getdatabaseencoding" => {
+            constant(name, ScalarValue::Utf8View(Some("UTF8".to_owned())))
+        }
+        "current_setting" | "set_config" => variables::function(name, Arc::clone(settings)),
+        // A privilege is always on all of a table's columns, and on its sequences.
+        "has_table_privilege" | "has_any_column_privilege" | "has_column_privilege" | "has_sequence_privilege" => {
+            let argument_count = if name == "has_column_privilege" { 3 } else { 2 };
             inquiry(name, argument_count, access, asker, move |access, role, table, right| {
                 let oid = context.oid_of(table).ok_or_else(|| no_such_relation(table))?;
-                match relation_name(&catalog, oid) {
-                    Some(name) => has_privilege(access, role, access.relation(name), right),
-                    None => Ok(right.eq_ignore_ascii_case("select")),
-                }
-            })
-        }
-        "has_schema_privilege" => {
-            inquiry("has_schema_privilege", 2, access, asker, move |access, role, schema, right| {
-                let oid = schema.parse().ok();
-                match oid.map_or(Some(schema), |oid| namespace_of(&catalog, oid)) {
-                    Some(name) if catalog.namespaces.contains(name) => {
-                        has_privilege(access, role, access.schema(name), right)
+                match context.relation(oid) {
+                    Some(ListedRelation::System(_)) | None => Ok(right.eq_ignore_ascii_case("select")),
+                    Some(relation) => {
+                        let takes_values = relation.kind() == "sequence" && right.eq_ignore_ascii_case("usage");
+                        let acl = access.relation(&relation.guarded_by());
+                        has_privilege(access, role, acl, if takes_values { "insert" } else { right })
                     }
-                    Some(name) if !SYSTEM_SCHEMAS.contains(&name) => Err(no_such_schema(name)),
-                    _ => Ok(right.eq_ignore_ascii_case("usage")),
                 }
             })
         }
-        "has_database_privilege" => inquiry("has_database_privilege", 2, access, asker, |access, role, _, right| {
+        "has_schema_privilege" => inquiry(name, 2, access, asker, move |access, role, schema, right| {
+            match schema.parse().map_or(Some(schema), |oid| context.namespace(oid)) {
+                Some(name) if catalog.namespaces.contains(name) => {
+                    has_privilege(access, role, access.schema(name), right)
+                }
+                Some(name) if !SYSTEM_SCHEMAS.contains(&name) => Err(no_such_schema(name)),
+                _ => Ok(right.eq_ignore_ascii_case("usage")),
+            }
+        }),
+        "has_database_privilege" => inquiry(name, 2, access, asker, |access, role, _, right| {
             has_privilege(access, role, &access.database, right)
         }),
-        "pg_has_role" => inquiry("pg_has_role", 2, access, asker, has_role),
-        "pg_is_in_recovery" => constant("pg_is_in_recovery", false.into()),
-        "shobj_description" | "pg_get_partkeydef" => constant("no_description", nothing),
-        "pg_get_serial_sequence" => text("pg_get_serial_sequence", move |call| serial_sequences(call, &context)),
-        "pg_get_userbyid" => by_oid("pg_get_userbyid", move |oid| {
+        "pg_has_role" => inquiry(name, 2, access, asker, has_role),
+        "acldefault" => {
+            let returns =
+                |types: &[&DataType]| (types.len() == 2).then(|| DataType::new_list(DataType::Utf8View, true));
+            Function::stable(name, Nulls::Whenever, returns, move |call| default_acls(call, &access))
+        }
+        "pg_get_serial_sequence" => text(name, move |call| serial_sequences(call, &context)),
+        "pg_get_userbyid" => by_oid(name, move |oid| {
             let name = u32::try_from(oid).ok().and_then(|oid| access.name_of(RoleId(oid)));
             Some(name.map_or_else(|| format!("unknown (OID={oid})"), str::to_owned))
         }),
-        "pg_encoding_to_char" => constant("pg_encoding_to_char", "UTF8".into()),
-        "pg_get_expr" => text("pg_get_expr", |call| call.array_as(0, &DataType::Utf8View)),
-        "format_type" => text("format_type", format_type),
-        "pg_get_constraintdef" => by_oid("pg_get_constraintdef", move |oid| {
-            Some(format!("PRIMARY KEY ({})", key_columns(table_of(&catalog, oid)?)))
-        }),
-        "pg_get_indexdef" => by_oid("pg_get_indexdef", move |oid| {
-            let table = table_of(&catalog, oid)?;
-            let [index, schema, name] =
-                [&table.key_name()?, table.name.schema(), table.name.name()].map(quote_if_needed);
-            Some(format!("CREATE UNIQUE INDEX {index} ON {schema}.{name} USING hash ({})", key_columns(table)))
-        }),
-        "pg_get_viewdef" => text("pg_get_viewdef", move |call| {
-            let definition = |oid| Some(view_definition(catalog.view_named(relation_name(&catalog, oid)?)?, &context));
-            Ok(Arc::new(oids(call, &context, true)?.iter().map(|oid| definition(oid?)).collect::<StringViewArray>()))
-        }),
-        "pg_size_pretty" => by_oid("pg_size_pretty", |bytes| Some(pretty_size(bytes))),
-        "pg_table_size" | "pg_relation_size" | "pg_total_relation_size" => Function::stable(
-            "pg_table_size",
-            Nulls::Whenever,
-            |_| Some(DataType::Int64),
-            move |call| {
-                let size = |table: &Arc<Table>| {
-                    catalog
-                        .tablets_of(table)
-                        .flat_map(|tablet| tablet.files.values())
-                        .map(|file| file.size_bytes() as i64)
-                        .sum()
-                };
-                let oids = oids(call, &context, true)?;
-                let sizes = oids.iter().map(|oid| Some(table_of(&catalog, oid?).map_or(0, size)));
-                Ok(Arc::new(sizes.collect::<Int64Array>()))
-            },
-        ),
-        "to_regclass" => text("to_regclass", move |call| Ok(relation_names(&oids(call, &context, false)?, &context))),
-        // `::regclass` gives the OID of a name, or the name of an OID. Likewise `::regtype`.
-        "regclass" => Function::stable("regclass", Nulls::Whenever, other_form, move |call| {
-            let oids = oids(call, &context, true)?;
-            Ok(if call.result_type().is_string() { relation_names(&oids, &context) } else { Arc::new(oids) })
-        }),
-        "regtype" | "to_regtype" => Function::stable("regtype", Nulls::Whenever, other_form, |call| {
-            if call.result_type().is_string() {
-                return format_type(call);
-            }
-            let oid = |name: &str| {
-                PgType::bases().find(|ty| [ty.name(), ty.sql_name()].contains(&name)).map(|ty| i64::from(ty.oid()))
+        // The catalogs hold expressions as SQL.
+        "pg_get_expr" => text(name, |call| call.array_as(0, &DataType::Utf8View)),
+        "format_type" => text(name, |call| {
+            let (oids, modifiers) = (integers(call, 0)?, optional_integers(call, 1)?);
+            let shown = |(oid, modifier)| match oid? {
+                0 => Some("-".to_owned()),
+                oid => types::formatted(oid, modifier).or_else(|| Some("???".to_owned())),
             };
-            let names = call.array_as(0, &DataType::Utf8View)?;
-            Ok(Arc::new(names.as_string_view().iter().map(|name| oid(name?)).collect::<Int64Array>()))
+            Ok(Arc::new(oids.iter().zip(&modifiers).map(shown).collect::<StringViewArray>()))
         }),
+        "pg_get_function_result" => by_oid(name, |oid| types::formatted(routines::with_oid(oid)?.result.into(), None)),
+        "pg_get_function_arguments" | "pg_get_function_identity_arguments" => {
+            by_oid(name, |oid| Some(routines::with_oid(oid)?.argument_list(", ")))
+        }
+        "pg_get_constraintdef" => by_oid(name, move |oid| {
+            let ListedRelation::Key(table) = context.relation(oid)? else { return None };
+            Some(format!("PRIMARY KEY ({})", key_columns(&table).join(", ")))
+        }),
+        "pg_get_indexdef" => text(name, move |call| {
+            let (oids, positions) = (integers(call, 0)?, optional_integers(call, 1)?);
+            let is_pretty = call.argument_count() > 2;
+            let shown = oids.iter().zip(&positions).map(|(oid, at)| index_definition(oid?, at, is_pretty, &context));
+            Ok(Arc::new(shown.collect::<StringViewArray>()))
+        }),
+        "pg_get_viewdef" | "pg_get_ruledef" => text(name, move |call| {
+            let definition = |oid| {
+                let ListedRelation::View(view_name, view) = context.relation(oid)? else { return None };
+                let rule = || {
+                    format!("CREATE RULE \"_RETURN\" AS ON SELECT TO {} DO INSTEAD ", context.shortest_name(&view_name))
+                };
+                Some(if name == "pg_get_ruledef" { rule() } else { String::new() } + &view_definition(&view, &context))
+            };
+            Ok(Arc::new(oids(call, &context)?.iter().map(|oid| definition(oid?)).collect::<StringViewArray>()))
+        }),
+        "pg_size_pretty" => by_oid(name, |bytes| Some(pretty_size(bytes))),
+        // The planner adds the bytes that are in the delta as a second argument.
+        "pg_table_size" | "pg_relation_size" | "pg_total_relation_size" | "pg_indexes_size" => {
+            size(name, move |call| {
+                let of = |oid| match context.relation(oid)? {
+                    ListedRelation::Table(table) => Some(stored_bytes(&catalog, &table, name)),
+                    ListedRelation::Key(table) if name != "pg_indexes_size" => {
+                        Some(stored_bytes(&catalog, &table, "pg_indexes_size"))
+                    }
+                    _ => Some(0),
+                };
+                Ok(oids(call, &context)?.iter().map(|oid| of(oid?)).collect())
+            })
+        }
+        "pg_database_size" | "pg_tablespace_size" => size(name, move |call| {
+            let bytes = catalog.tables.values().map(|table| stored_bytes(&catalog, table, "pg_total_relation_size"));
+            Ok(Int64Array::from_value(bytes.sum(), call.rows()))
+        }),
+        _ if name == "oid_name" || name.trim_start_matches("to_").starts_with("reg") => {
+            return aliases::function(name, context);
+        }
         _ => return names::function(name, context),
     })
+}
+
+fn key_columns(table: &Table) -> Vec<String> {
+    table.schema.key.iter().filter_map(|&id| table.schema.column(id)).map(|column| quoted(&column.name)).collect()
+}
+
+/// The whole statement, or the column at a position.
+fn index_definition(oid: i64, position: Option<i64>, is_pretty: bool, context: &NameContext) -> Option<String> {
+    let ListedRelation::Key(table) = context.relation(oid)? else { return None };
+    let columns = key_columns(&table);
+    if let Some(position @ 1..) = position {
+        return Some(columns.into_iter().nth(position as usize - 1).unwrap_or_default());
+    }
+    let in_full = || [table.name.schema(), table.name.name()].map(quoted).join(".");
+    let name = if is_pretty { context.shortest_name(&table.name) } else { in_full() };
+    Some(format!("CREATE UNIQUE INDEX {} ON {name} USING hash ({})", quoted(&table.key_name()?), columns.join(", ")))
+}
+
+/// The bytes of a table's base files, of their key indexes, or of both, whichever this function reports.
+fn stored_bytes(catalog: &Catalog, table: &Table, function: &str) -> i64 {
+    let files = catalog.tablets_of(table).flat_map(|tablet| tablet.files.values());
+    let sizes = files.map(|file| match function {
+        "pg_indexes_size" => u64::from(file.index.size_bytes),
+        "pg_total_relation_size" => file.size_bytes() + u64::from(file.index.size_bytes),
+        _ => file.size_bytes(),
+    });
+    sizes.sum::<u64>() as i64
+}
+
+fn size(name: &'static str, stored: impl Fn(&Call) -> Result<Int64Array> + Send + Sync + 'static) -> Arc<ScalarUDF> {
+    let returns = |types: &[&DataType]| (!types.is_empty()).then_some(DataType::Int64);
+    Function::stable(name, Nulls::Whenever, returns, move |call| {
+        let (stored, in_delta) = (stored(call)?, optional_integers(call, 1)?);
+        let sums = stored.iter().zip(&in_delta).map(|(stored, in_delta)| Some(stored? + in_delta.unwrap_or(0)));
+        Ok(Arc::new(sums.collect::<Int64Array>()))
+    })
+}
+
+/// The privileges that an object of some kind has until one is granted or revoked, in PostgreSQL's letters.
+fn default_acls(call: &Call, access: &Access) -> Result<ArrayRef> {
+    let (kinds, owners) = (call.array_as(0, &DataType::Utf8View)?, integers(call, 1)?);
+    let mut acls = ListBuilder::new(StringViewBuilder::new());
+    for (kind, owner) in kinds.as_string_view().iter().zip(&owners) {
+        acls.append_option(kind.zip(owner).map(|(kind, owner)| {
+            let (of_public, of_owner) = match kind {
+                "r" => ("", "arwdDxt"),
+                "s" => ("", "rwU"),
+                "n" => ("", "UC"),
+                "d" => ("Tc", "CTc"),
+                "f" => ("X", "X"),
+                "l" | "T" => ("U", "U"),
+                "t" => ("", "C"),
+                _ => ("", ""),
+            };
+            let owner = RoleId(owner as u32);
+            let grants = [(RoleId::PUBLIC, of_public), (owner, of_owner)].into_iter().filter(|(_, it)| !it.is_empty());
+            grants.map(move |(grantee, letters)| Some(acl_item(access, grantee, letters, owner)))
+        }));
+    }
+    Ok(Arc::new(acls.finish()))
 }
 
 fn serial_sequences(call: &Call, context: &NameContext) -> Result<ArrayRef> {
     if call.argument_count() != 2 {
         return Err(Error::invalid(SqlState::UNDEFINED_FUNCTION, "pg_get_serial_sequence takes a table and a column"));
     }
-    let (tables, columns) = (oids(call, context, true)?, call.array_as(1, &DataType::Utf8View)?);
+    let (tables, columns) = (oids(call, context)?, call.array_as(1, &DataType::Utf8View)?);
     let names = tables.iter().zip(columns.as_string_view()).map(|(oid, name)| {
-        let (Some(table), Some(name)) = (oid.and_then(|oid| table_of(&context.catalog, oid)), name) else {
+        let (Some(ListedRelation::Table(table)), Some(name)) = (oid.and_then(|oid| context.relation(oid)), name) else {
             return Ok(None);
         };
         let column = table.schema.column_named(name).ok_or_else(|| {
@@ -136,7 +238,7 @@ fn serial_sequences(call: &Call, context: &NameContext) -> Result<ArrayRef> {
             Error::invalid(SqlState::UNDEFINED_COLUMN, message)
         })?;
         let name = table.sequence_name(column);
-        Ok(column.sequence().map(|_| [name.schema(), name.name()].map(quote_if_needed).join(".")))
+        Ok(column.sequence().map(|_| [name.schema(), name.name()].map(quoted).join(".")))
     });
     Ok(Arc::new(names.collect::<Result<StringViewArray>>()?))
 }
@@ -149,47 +251,15 @@ fn pretty_size(bytes: i64) -> String {
     format!("{}{} {}", if bytes < 0 { "-" } else { "" }, rounded(unit), UNITS[unit])
 }
 
-fn other_form(types: &[&DataType]) -> Option<DataType> {
-    Some(if types.first()?.is_string() { DataType::Int64 } else { DataType::Utf8View })
-}
-
 /// The first argument, which holds names or OIDs.
-fn oids(call: &Call, context: &NameContext, must_exist: bool) -> Result<Int64Array> {
+fn oids(call: &Call, context: &NameContext) -> Result<Int64Array> {
     let names = call.array_as(0, &DataType::Utf8View)?;
-    let oid = |name: &str| match context.oid_of(name) {
-        None if must_exist => Err(no_such_relation(name)),
-        oid => Ok(oid),
-    };
-    names.as_string_view().iter().map(|name| name.map_or(Ok(None), oid)).collect()
+    let oid = |name: &str| context.oid_of(name).ok_or_else(|| no_such_relation(name));
+    names.as_string_view().iter().map(|name| name.map(oid).transpose()).collect()
 }
 
-fn relation_names(oids: &Int64Array, context: &NameContext) -> ArrayRef {
-    let shown = |oid| Some(context.shortest_name(relation_name(&context.catalog, oid)?));
-    Arc::new(oids.iter().map(|oid| shown(oid?)).collect::<StringViewArray>())
-}
-
-fn format_type(call: &Call) -> Result<ArrayRef> {
-    let oids = call.array_as(0, &DataType::Int64)?;
-    let modifiers = (call.argument_count() > 1).then(|| call.array_as(1, &DataType::Int64)).transpose()?;
-    let mut modifiers = modifiers.iter().flat_map(|modifiers| modifiers.as_primitive::<Int64Type>());
-    let names = oids.as_primitive::<Int64Type>().iter().map(|oid| {
-        let modifier = modifiers.next().flatten();
-        let ty = PgType::from_oid(u32::try_from(oid?).ok()?)?;
-        let name = ty.sql_name();
-        let base = match (ty.stored().item(), modifier) {
-            (ColumnType::Numeric { .. }, Some(packed @ 4..)) => {
-                format!("{name}({},{})", (packed - 4) >> 16, (packed - 4) & 0xffff)
-            }
-            (ColumnType::Varchar { .. }, Some(length @ 4..)) => format!("{name}({})", length - 4),
-            (ColumnType::Timestamp | ColumnType::TimestampTz | ColumnType::Time, Some(digits @ 0..)) => {
-                name.replacen(' ', &format!("({digits}) "), 1)
-            }
-            (ColumnType::Interval, Some(packed @ 0..)) => format!("{name}({})", packed & 0xffff),
-            _ => name.to_owned(),
-        };
-        Some(if ty.is_array { base + "[]" } else { base })
-    });
-    Ok(Arc::new(names.collect::<StringViewArray>()))
+fn optional_integers(call: &Call, argument: usize) -> Result<Int64Array> {
+    if argument < call.argument_count() { integers(call, argument) } else { Ok(Int64Array::new_null(call.rows())) }
 }
 
 fn text(name: &'static str, body: impl Fn(&Call) -> Result<ArrayRef> + Send + Sync + 'static) -> Arc<ScalarUDF> {
@@ -198,7 +268,6 @@ fn text(name: &'static str, body: impl Fn(&Call) -> Result<ArrayRef> + Send + Sy
 
 fn by_oid(name: &'static str, describe: impl Fn(i64) -> Option<String> + Send + Sync + 'static) -> Arc<ScalarUDF> {
     text(name, move |call| {
-        let oids = call.array_as(0, &DataType::Int64)?;
-        Ok(Arc::new(oids.as_primitive::<Int64Type>().iter().map(|oid| describe(oid?)).collect::<StringViewArray>()))
+        Ok(Arc::new(integers(call, 0)?.iter().map(|oid| describe(oid?)).collect::<StringViewArray>()))
     })
 }

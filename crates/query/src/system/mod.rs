@@ -1,28 +1,44 @@
 //! The tables that describe the database itself.
 //!
-//! Those of schema `silt` are made from the catalog when they are scanned ([`tables`]). `pg_catalog` and
-//! `information_schema`, which psql and drivers read, are views over them (`views.sql`), helped by a few
-//! [`functions`].
+//! Those of schema `silt` are made from the catalog when they are scanned ([`tables`], [`objects`]). `pg_catalog` and
+//! `information_schema`, which psql and drivers read, are views over them ([`catalogs`]), helped by [`functions`].
 
+mod aliases;
+mod catalogs;
 mod definitions;
 mod functions;
 mod names;
+mod objects;
 mod roles;
+mod routines;
+mod source;
 mod tables;
+mod types;
+mod variables;
+mod view_columns;
+
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::future::BoxFuture;
-use silt_core::catalog::Member;
+use silt_core::access::Privileges;
+use silt_core::catalog::{Catalog, Member};
+use silt_core::names::WrittenName;
 use silt_core::settings::ReportedSetting;
 use silt_core::{NodeName, Result};
 use silt_delta::DeltaClient;
 use silt_log::LogClient;
 
-pub(crate) use self::functions::function;
-pub(crate) use self::names::looks_up_names;
+pub(crate) use self::aliases::map_items;
+pub(crate) use self::catalogs::{SystemRelation, TABLE_OID_COLUMN, catalog};
+pub(crate) use self::functions::{function, looks_up_names};
+use self::names::{ListedRelation, NameContext};
 pub(crate) use self::tables::table;
+pub(crate) use self::types::{OID_ALIASES, SystemType};
+pub(crate) use self::view_columns::ViewColumns;
 use crate::activity::RunningQuery;
 use crate::request::{Query, QueryDescription};
+use crate::settings::QuerySettings;
 
 /// Asks a node for its settings. The list is empty if the node does not answer soon.
 pub type FetchSettings = Box<dyn Fn(&Member) -> BoxFuture<'static, Vec<ReportedSetting>> + Send + Sync>;
@@ -42,10 +58,21 @@ pub(crate) trait Introspection: Send + Sync {
 
     /// Plans a query without running it, which is how the columns of a view are found.
     async fn describe(&self, query: Query) -> Result<QueryDescription>;
+
+    fn view_columns(&self) -> &ViewColumns;
 }
 
-/// The query of a view of `pg_catalog` or `information_schema`.
-pub(crate) fn view(schema: &str, name: &str) -> Option<&'static str> {
-    let (_, rest) = include_str!("views.sql").split_once(&format!("CREATE VIEW {schema}.{name} AS\n"))?;
-    Some(rest.split_once(";\n")?.0)
+/// If the name is that of a sequence, the query that gives its one row. It needs the right to read the sequence's table.
+pub(crate) fn sequence_query(
+    name: &WrittenName,
+    catalog: &Arc<Catalog>,
+    settings: &QuerySettings,
+) -> Result<Option<String>> {
+    let found = NameContext::new(Arc::clone(catalog), settings).resolve(name);
+    let Some(sequence @ ListedRelation::Sequence(..)) = found else { return Ok(None) };
+    catalog.access.check_named(settings.role, &sequence.guarded_by(), Privileges::SELECT)?;
+    Ok(Some(format!(
+        "SELECT last_value, 0::bigint AS log_cnt, is_called FROM silt.sequences WHERE oid = {}",
+        sequence.oid()
+    )))
 }

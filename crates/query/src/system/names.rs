@@ -1,6 +1,10 @@
-//! The OIDs of schemas, tables and views, and the functions that go between OIDs, names and comments.
+//! The OIDs of schemas and relations, and the functions that go between OIDs, names and comments.
+//!
+//! No OID is stored. Each is computed from its object's id, in a range that says what kind of object it is, so it stays the same
+//! when the object is renamed. All are below 2^31, because some clients read them as signed.
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, OnceLock};
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, ListArray, StringViewArray};
 use datafusion::arrow::buffer::OffsetBuffer;
@@ -9,67 +13,136 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::ScalarUDF;
 use itertools::Itertools;
 use silt_core::access::RoleId;
-use silt_core::catalog::{Catalog, Relation, SearchPath, Table};
-use silt_core::names::{SYSTEM_SCHEMAS, WrittenName, quote_if_needed, split_names};
+use silt_core::catalog::{Catalog, Relation, SearchPath, Table, View};
+use silt_core::names::{SYSTEM_SCHEMAS, WrittenName, split_names};
 use silt_core::{ColumnId, RelationName, TableId};
 use silt_sql::error::from_datafusion;
-use silt_sql::functions::{Call, Function, Nulls};
+use silt_sql::functions::{Call, Function, Nulls, quote_identifier};
 
+use super::catalogs::{CATALOGS, SystemRelation, catalog};
 use crate::settings::QuerySettings;
 
 /// PostgreSQL keeps the OIDs below this for itself.
 const FIRST_OID: i64 = 16_384;
 const FIRST_SCHEMA_OID: i64 = 1 << 29;
-const FIRST_VIEW_OID: i64 = 1 << 30;
+const FIRST_VIEW_OID: i64 = 2 << 29;
+const FIRST_SEQUENCE_OID: i64 = 3 << 29;
+const OIDS_OF_A_KIND: i64 = 1 << 29;
+/// A table's further sequences work, but are not listed.
+const MAX_LISTED_SEQUENCES: usize = 32;
 /// These are PostgreSQL's own numbers, which some clients know by heart. The first three go with [`SYSTEM_SCHEMAS`].
 const SYSTEM_SCHEMA_OIDS: [i64; 3] = [11, 13_000, 13_001];
 const PUBLIC_SCHEMA_OID: i64 = 2200;
-const CATALOG_OIDS: [(&str, i64); 2] = [("pg_class", 1259), ("pg_namespace", 2615)];
 
 pub(super) fn table_oid(table: TableId) -> i64 {
     FIRST_OID + 2 * i64::from(table.0)
 }
 
-pub(super) fn key_oid(table: TableId) -> i64 {
-    table_oid(table) + 1
-}
-
 /// Views have no ids, only names.
-pub(super) fn view_oid(name: &RelationName) -> i64 {
+fn view_oid(name: &RelationName) -> i64 {
     let seed = xxhash_rust::xxh3::xxh3_64(name.schema().as_bytes());
-    FIRST_VIEW_OID + (xxhash_rust::xxh3::xxh3_64_with_seed(name.name().as_bytes(), seed) % FIRST_VIEW_OID as u64) as i64
+    FIRST_VIEW_OID + (xxhash_rust::xxh3::xxh3_64_with_seed(name.name().as_bytes(), seed) % OIDS_OF_A_KIND as u64) as i64
 }
 
-fn relation_oid(catalog: &Catalog, name: &RelationName) -> Option<i64> {
-    Some(match catalog.names.get(name)? {
-        Relation::Table(id) => table_oid(*id),
-        Relation::View(_) => view_oid(name),
-    })
+/// The OID of the sequence of the table's column at `index`.
+pub(super) fn sequence_oid(table: &Table, index: usize) -> i64 {
+    let earlier = table.schema.columns[..index].iter().filter(|column| column.sequence().is_some()).count();
+    FIRST_SEQUENCE_OID + (i64::from(table.id.0) * MAX_LISTED_SEQUENCES as i64 + earlier as i64) % OIDS_OF_A_KIND
 }
 
-/// The table of this OID, or whose key it is.
-pub(super) fn table_of(catalog: &Catalog, oid: i64) -> Option<&Arc<Table>> {
-    catalog.tables.get(&TableId(u32::try_from(oid.checked_sub(FIRST_OID)?.div_euclid(2)).ok()?))
+/// The OID of a column's default, which need only differ from those of other defaults.
+pub(super) fn default_oid(table_oid: i64, position: i64) -> i64 {
+    FIRST_OID + ((table_oid - FIRST_OID) / 2 * 2048 + position) % (3 * OIDS_OF_A_KIND)
 }
 
-pub(super) fn relation_name(catalog: &Catalog, oid: i64) -> Option<&RelationName> {
-    let view = || catalog.views().map(|(name, _)| name).find(|name| view_oid(name) == oid);
-    table_of(catalog, oid).map(|table| &table.name).or_else(view)
+/// A name as SQL, in quotes if it needs them.
+pub(super) fn quoted(name: &str) -> String {
+    quote_identifier(name).into_owned()
+}
+
+/// Whatever has a row in `pg_class`.
+#[derive(Clone)]
+pub(super) enum ListedRelation {
+    Table(Arc<Table>),
+    /// A table's primary key, which PostgreSQL lists as an index.
+    Key(Arc<Table>),
+    /// The sequence of the table's column at this index.
+    Sequence(Arc<Table>, usize),
+    View(RelationName, Arc<View>),
+    System(&'static SystemRelation),
+}
+
+impl ListedRelation {
+    /// The user's table or view of this name.
+    pub fn named(catalog: &Catalog, name: &RelationName) -> Option<Self> {
+        Some(match catalog.names.get(name)? {
+            Relation::Table(id) => Self::Table(Arc::clone(catalog.tables.get(id)?)),
+            Relation::View(view) => Self::View(name.clone(), Arc::clone(view)),
+        })
+    }
+
+    /// The key and the sequences of a table.
+    fn parts_of(table: &Arc<Table>) -> impl Iterator<Item = Self> {
+        let key = (!table.schema.has_hidden_key()).then(|| Self::Key(Arc::clone(table)));
+        let numbered = table.schema.columns.iter().positions(|column| column.sequence().is_some());
+        key.into_iter().chain(numbered.take(MAX_LISTED_SEQUENCES).map(|index| Self::Sequence(Arc::clone(table), index)))
+    }
+
+    pub fn oid(&self) -> i64 {
+        match self {
+            Self::Table(table) => table_oid(table.id),
+            Self::Key(table) => table_oid(table.id) + 1,
+            Self::Sequence(table, index) => sequence_oid(table, *index),
+            Self::View(name, _) => view_oid(name),
+            Self::System(system) => system.oid,
+        }
+    }
+
+    pub fn name(&self) -> RelationName {
+        match self {
+            Self::Table(table) => table.name.clone(),
+            Self::Key(table) => RelationName::new(table.name.schema(), table.key_name().unwrap_or_default()),
+            Self::Sequence(table, index) => table.sequence_name(&table.schema.columns[*index]),
+            Self::View(name, _) => name.clone(),
+            Self::System(system) => RelationName::new(system.schema, system.name),
+        }
+    }
+
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::Key(_) => "key",
+            Self::Sequence(..) => "sequence",
+            Self::View(..) | Self::System(SystemRelation { is_view: true, .. }) => "view",
+            Self::Table(_) | Self::System(_) => "table",
+        }
+    }
+
+    /// The user's table that it is, or is a part of.
+    pub fn table(&self) -> Option<&Arc<Table>> {
+        match self {
+            Self::Table(table) | Self::Key(table) | Self::Sequence(table, _) => Some(table),
+            Self::View(..) | Self::System(_) => None,
+        }
+    }
+
+    /// The relation whose owner and privileges apply to it.
+    pub fn guarded_by(&self) -> RelationName {
+        self.table().map_or_else(|| self.name(), |table| table.name.clone())
+    }
 }
 
 pub(super) fn namespace_oid(catalog: &Catalog, name: &str) -> Option<i64> {
+    if let Some(index) = SYSTEM_SCHEMAS.iter().position(|&system| system == name) {
+        return Some(SYSTEM_SCHEMA_OIDS[index]);
+    }
     let id = catalog.namespaces.by_name.get(name)?.id;
-    Some(if id == 0 { PUBLIC_SCHEMA_OID } else { FIRST_SCHEMA_OID + (id % FIRST_SCHEMA_OID as u64) as i64 })
+    Some(if id == 0 { PUBLIC_SCHEMA_OID } else { FIRST_SCHEMA_OID + (id % OIDS_OF_A_KIND as u64) as i64 })
 }
 
 /// Every schema with its OID, the system's included.
 pub(super) fn namespaces(catalog: &Catalog) -> impl Iterator<Item = (i64, &str)> {
-    let users = catalog.namespaces.by_name.keys().filter_map(|name| Some((namespace_oid(catalog, name)?, &**name)));
-    SYSTEM_SCHEMA_OIDS.into_iter().zip(SYSTEM_SCHEMAS).chain(users)
-}
-
-pub(super) fn namespace_of(catalog: &Catalog, oid: i64) -> Option<&str> {
-    namespaces(catalog).find(|&(known, _)| known == oid).map(|(_, name)| name)
+    let names = SYSTEM_SCHEMAS.into_iter().chain(catalog.namespaces.by_name.keys().map(String::as_str));
+    names.filter_map(|name| Some((namespace_oid(catalog, name)?, name)))
 }
 
 /// Everything that the meaning of a name depends on.
@@ -77,6 +150,9 @@ pub(super) struct NameContext {
     pub catalog: Arc<Catalog>,
     path: SearchPath,
     role: RoleId,
+    /// These are made when they are first needed, so that a function of every row of `pg_class` takes linear time.
+    relations: OnceLock<HashMap<i64, ListedRelation>>,
+    namespaces: OnceLock<HashMap<i64, String>>,
 }
 
 pub(super) struct ListedComment<'a> {
@@ -89,30 +165,81 @@ pub(super) struct ListedComment<'a> {
 
 impl NameContext {
     pub fn new(catalog: Arc<Catalog>, settings: &QuerySettings) -> Self {
-        Self { catalog, path: settings.search_path.clone(), role: settings.role }
+        let path = settings.search_path.clone();
+        Self { catalog, path, role: settings.role, relations: OnceLock::new(), namespaces: OnceLock::new() }
     }
 
     pub fn find(&self, written: &WrittenName) -> Option<RelationName> {
         self.path.find(&self.catalog, self.role, written).ok()?
     }
 
+    /// Every relation but the temporary tables of other sessions.
+    pub fn relations(&self) -> impl Iterator<Item = ListedRelation> {
+        let tables = self.catalog.tables.values().filter(|table| !self.path.hides(table.name.schema()));
+        let tables = tables.flat_map(|table| {
+            [ListedRelation::Table(Arc::clone(table))].into_iter().chain(ListedRelation::parts_of(table))
+        });
+        let views = self.catalog.views().filter(|(name, _)| !self.path.hides(name.schema()));
+        let views = views.map(|(name, view)| ListedRelation::View(name.clone(), Arc::clone(view)));
+        tables.chain(views).chain(CATALOGS.iter().map(ListedRelation::System))
+    }
+
+    pub fn relation(&self, oid: i64) -> Option<ListedRelation> {
+        if (FIRST_OID..FIRST_SCHEMA_OID).contains(&oid) {
+            let table = Arc::clone(self.catalog.tables.get(&TableId(((oid - FIRST_OID) / 2) as u32))?);
+            let is_table = oid == table_oid(table.id);
+            let has_key = !table.schema.has_hidden_key();
+            return if is_table {
+                Some(ListedRelation::Table(table))
+            } else {
+                has_key.then(|| ListedRelation::Key(table))
+            };
+        }
+        self.relations.get_or_init(|| self.relations().map(|it| (it.oid(), it)).collect()).get(&oid).cloned()
+    }
+
+    pub fn namespace(&self, oid: i64) -> Option<&str> {
+        let all = || namespaces(&self.catalog).map(|(oid, name)| (oid, name.to_owned())).collect();
+        self.namespaces.get_or_init(all).get(&oid).map(String::as_str)
+    }
+
+    /// The relation of any kind that a name means.
+    pub fn resolve(&self, written: &WrittenName) -> Option<ListedRelation> {
+        let first = (written.schema.is_none() && !self.path.lists("pg_catalog")).then_some("pg_catalog");
+        let searched = self.path.searched(&self.catalog, self.role, written).ok()?;
+        first.into_iter().chain(searched).find_map(|schema| {
+            let name = RelationName::new(schema, &written.name);
+            let part = || {
+                let in_schema = self.catalog.names.range(RelationName::new(schema, "")..).map(|(name, _)| name);
+                let tables =
+                    in_schema.take_while(|it| it.schema() == schema).filter_map(|it| self.catalog.table_named(it));
+                tables.flat_map(ListedRelation::parts_of).find(|part| part.name() == name)
+            };
+            let system = catalog(schema, &written.name).map(ListedRelation::System);
+            system.or_else(|| ListedRelation::named(&self.catalog, &name)).or_else(part)
+        })
+    }
+
     /// The text is the name of a relation as SQL would write it, or an OID.
     pub fn oid_of(&self, text: &str) -> Option<i64> {
-        if let Ok(oid) = text.parse() {
-            return Some(oid);
+        let named = || Some(self.resolve(&WrittenName::from_parts(&split_names(text, '.')?).ok()?)?.oid());
+        text.parse().ok().or_else(named)
+    }
+
+    /// Whether the search path finds it. A key or a sequence is taken to be found whenever its schema is searched.
+    fn is_visible(&self, name: &RelationName) -> bool {
+        let is_catalog = catalog("pg_catalog", name.name()).is_some() && !self.path.lists("pg_catalog");
+        match self.find(&WrittenName { schema: None, name: name.name().to_owned() }) {
+            _ if is_catalog => name.schema() == "pg_catalog",
+            Some(found) => found == *name,
+            None => self.searched(true).contains(&name.schema()),
         }
-        let written = WrittenName::from_parts(&split_names(text, '.')?).ok()?;
-        // The catalogs themselves are not listed, but clients compare with their OIDs.
-        let is_catalog =
-            written.name.starts_with("pg_") && written.schema.as_deref().is_none_or(|it| it == "pg_catalog");
-        let catalog_oid = || CATALOG_OIDS.iter().find(|(name, _)| *name == written.name).map_or(0, |&(_, oid)| oid);
-        self.find(&written).and_then(|name| relation_oid(&self.catalog, &name)).or_else(|| is_catalog.then(catalog_oid))
     }
 
     /// The relation's name as SQL, with its schema only if the search path would not find it.
     pub fn shortest_name(&self, name: &RelationName) -> String {
-        let schema = (!self.path.shows(&self.catalog, self.role, name)).then_some(name.schema());
-        schema.into_iter().chain([name.name()]).map(quote_if_needed).join(".")
+        let schema = (!self.is_visible(name)).then_some(name.schema());
+        schema.into_iter().chain([name.name()]).map(quote_identifier).join(".")
     }
 
     pub fn comments(&self) -> impl Iterator<Item = ListedComment<'_>> {
@@ -126,7 +253,7 @@ impl NameContext {
 
     fn comments_on(&self, name: &RelationName) -> Option<Vec<ListedComment<'_>>> {
         let annotations = self.catalog.annotations.get(name)?;
-        let oid = relation_oid(&self.catalog, name)?;
+        let oid = ListedRelation::named(&self.catalog, name)?.oid();
         let position = |id: ColumnId| match self.catalog.table_named(name) {
             Some(table) => table.schema.index_of(id).map(|index| index as i64 + 1),
             None => Some(id.0.into()),
@@ -137,11 +264,11 @@ impl NameContext {
     }
 
     fn description(&self, oid: i64, position: i64) -> Option<&str> {
-        if let Some(name) = relation_name(&self.catalog, oid) {
-            let comments = self.comments_on(name)?;
+        if let Some(relation) = self.relation(oid) {
+            let comments = self.comments_on(&relation.name())?;
             return comments.iter().find(|it| it.oid == oid && it.position == position).map(|it| it.text);
         }
-        let namespace = self.catalog.namespaces.by_name.get(namespace_of(&self.catalog, oid)?)?;
+        let namespace = self.catalog.namespaces.by_name.get(self.namespace(oid)?)?;
         namespace.comment.as_deref().filter(|_| position == 0)
     }
 
@@ -158,23 +285,7 @@ impl NameContext {
     }
 }
 
-/// Whether a function's answer depends on which schemas, tables and views exist.
-pub(crate) fn looks_up_names(function: &str) -> bool {
-    matches!(
-        function,
-        "current_schema"
-            | "current_schemas"
-            | "to_regclass"
-            | "obj_description"
-            | "col_description"
-            | "pg_get_viewdef"
-            | "pg_my_temp_schema"
-            | "has_table_privilege"
-            | "has_schema_privilege"
-    )
-}
-
-pub(super) fn function(name: &str, context: NameContext) -> Option<Arc<ScalarUDF>> {
+pub(super) fn function(name: &'static str, context: NameContext) -> Option<Arc<ScalarUDF>> {
     Some(match name {
         "current_schema" => {
             constant("current_schema", ScalarValue::Utf8View(context.searched(false).first().map(|&it| it.into())))
@@ -196,18 +307,16 @@ pub(super) fn function(name: &str, context: NameContext) -> Option<Arc<ScalarUDF
             constant("pg_my_temp_schema", oid.unwrap_or(0).into())
         }
         "pg_is_other_temp_schema" => test_of_oid("pg_is_other_temp_schema", move |oid| {
-            namespace_of(&context.catalog, oid).is_some_and(|name| context.path.hides(name))
+            context.namespace(oid).is_some_and(|name| context.path.hides(name))
         }),
         "pg_table_is_visible" => test_of_oid("pg_table_is_visible", move |oid| {
-            let NameContext { catalog, path, role } = &context;
-            relation_name(catalog, oid).is_none_or(|name| path.shows(catalog, *role, name))
+            context.relation(oid).is_some_and(|relation| context.is_visible(&relation.name()))
         }),
         // No two objects share an OID, so the name of the catalog that `obj_description` may be given adds nothing.
         "obj_description" | "col_description" => {
             let is_of_column = name == "col_description";
             let counts = if is_of_column { 2..=2 } else { 1..=2 };
             let returns = move |types: &[&DataType]| counts.contains(&types.len()).then_some(DataType::Utf8View);
-            let name = if is_of_column { "col_description" } else { "obj_description" };
             Function::stable(name, Nulls::Whenever, returns, move |call| {
                 let oids = integers(call, 0)?;
                 let positions = if is_of_column { integers(call, 1)? } else { Int64Array::from_value(0, oids.len()) };
@@ -219,7 +328,7 @@ pub(super) fn function(name: &str, context: NameContext) -> Option<Arc<ScalarUDF
     })
 }
 
-fn integers(call: &Call, argument: usize) -> silt_core::Result<Int64Array> {
+pub(super) fn integers(call: &Call, argument: usize) -> silt_core::Result<Int64Array> {
     Ok(call.array_as(argument, &DataType::Int64)?.as_primitive::<Int64Type>().clone())
 }
 

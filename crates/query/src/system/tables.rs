@@ -1,101 +1,95 @@
-//! The tables of schema `silt`. Each is a list of columns and a function that makes its rows when it is scanned.
-//!
-//! As in PostgreSQL, every role may see what exists and how it is defined. What would tell of the data is shown only to those
-//! who may read it, and what a role is doing is shown only to that role. Members of `pg_read_all_stats` see both.
+//! The tables of schema `silt`. Each has its columns in `catalogs.txt`, and a function that makes its rows when it is scanned.
 
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use datafusion::arrow::array::{RecordBatch, new_empty_array};
-use datafusion::arrow::datatypes::{Field, Schema as ArrowSchema, SchemaRef};
+use datafusion::arrow::array::{
+    ArrayRef, BooleanArray, Float64Array, Int64Array, RecordBatch, RecordBatchOptions, StringViewArray,
+};
+use datafusion::arrow::datatypes::{DataType, Field, Schema as ArrowSchema, SchemaRef};
 use datafusion::catalog::{MemTable, Session, TableProvider};
-use datafusion::common::{Result as DataFusionResult, ScalarValue};
-use datafusion::logical_expr::{Expr, TableType};
+use datafusion::common::Result as DataFusionResult;
+use datafusion::logical_expr::{BinaryExpr, Expr, Operator, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use itertools::Itertools;
-use silt_core::ColumnType::{self, BigInt, Boolean, Double, Int, SmallInt, Text, TimestampTz};
-use silt_core::access::{Access, Object, Privileges, RoleId, denied, role_and_source_name};
-use silt_core::catalog::{Catalog, Duty, Table, Tablet, View};
-use silt_core::names::{PUBLIC_SCHEMA, quote_if_needed, quoted_in_full};
-use silt_core::{Column, ColumnDefault, ColumnId, RelationName, Result, SequenceKind, TableId};
-use silt_part::{Vector, arrow_type};
+use silt_core::Result;
+use silt_core::access::{denied, role_and_source_name};
+use silt_core::catalog::{Duty, Tablet};
 use silt_sql::error::to_datafusion;
+use silt_sql::functions::KEYWORDS;
 use silt_sql::functions::lists::{Kind, LISTS, Standing};
 use silt_sql::functions::signature::Type;
-use silt_sql::types::convert::{cast, plain};
-use silt_sql::types::{PgType, TimeZone};
+use silt_sql::types::convert::plain;
 
 use super::Introspection;
-use super::definitions::view_definition;
-use super::names::{NameContext, key_oid, namespace_oid, namespaces, table_oid, view_oid};
-use crate::request::{Query, QueryScope};
+use super::catalogs::SystemRelation;
+use super::names::table_oid;
+use super::routines::ROUTINES;
+use super::source::{Cell, RowSource, SystemRow, row};
+use super::types::{TYPES, held_as};
+use crate::request::QueryScope;
 use crate::settings::QuerySettings;
 
-type SystemRow = Vec<ScalarValue>;
-type ColumnList = &'static [(&'static str, ColumnType)];
 type Fill = for<'a> fn(&'a RowSource) -> BoxFuture<'a, Result<Vec<SystemRow>>>;
 
-macro_rules! row {
-    ($($value:expr),* $(,)?) => { vec![$(ScalarValue::from($value)),*] };
+fn fill_of(table: &str) -> Fill {
+    match table {
+        "nodes" => |source| source.nodes().boxed(),
+        "tables" => |source| source.tables().boxed(),
+        "tablets" => |source| source.tablets().boxed(),
+        "files" => |source| source.files().boxed(),
+        "sources" => |source| source.sources().boxed(),
+        "jobs" => |source| source.jobs().boxed(),
+        "loads" => |source| source.loads().boxed(),
+        "queries" => |source| source.queries().boxed(),
+        "settings" => |source| source.settings().boxed(),
+        "node_settings" => |source| source.node_settings().boxed(),
+        "relations" => |source| source.relations().boxed(),
+        "schemas" => |source| source.schemas().boxed(),
+        "comments" => |source| source.comments().boxed(),
+        "roles" => |source| source.roles().boxed(),
+        "role_members" => |source| source.role_members().boxed(),
+        "grants" => |source| source.grants().boxed(),
+        "columns" => |source| source.columns().boxed(),
+        "sequences" => |source| source.sequences().boxed(),
+        "dependencies" => |source| source.dependencies().boxed(),
+        "databases" => |source| source.databases().boxed(),
+        "types" => |_| async { Ok(types()) }.boxed(),
+        "routines" => |_| async { Ok(routines()) }.boxed(),
+        "keywords" => |_| async { Ok(KEYWORDS.split(' ').map(|word| row![word]).collect()) }.boxed(),
+        "functions" => |_| async { Ok(functions()) }.boxed(),
+        _ => unreachable!("silt.{table} is declared, so it has rows"),
+    }
 }
 
-#[rustfmt::skip]
-const TABLES: [(&str, ColumnList, Fill); 19] = [
-    ("nodes", &[("name", Text), ("role", Text), ("state", Text), ("leader", Boolean), ("rpc", Text), ("http", Text),
-        ("sql", Text), ("replica_group", BigInt), ("duty", Text)], |source| source.nodes().boxed()),
-    ("tables", &[("name", Text), ("live_rows", BigInt), ("dead_rows", BigInt), ("delta_bytes", BigInt),
-        ("base_bytes", BigInt), ("files", BigInt), ("tablets", BigInt), ("schema", Text)], |source| source.tables().boxed()),
-    ("tablets", &[("table_name", Text), ("tablet", BigInt), ("node", Text), ("files", BigInt),
-        ("folded_through", BigInt), ("splitting", Boolean), ("table_schema", Text)], |source| source.tablets().boxed()),
-    ("files", &[("table_name", Text), ("tablet", BigInt), ("file", Text), ("object", Text), ("rows", BigInt),
-        ("published_dead_rows", BigInt), ("size_bytes", BigInt), ("index_bytes", BigInt), ("table_schema", Text)],
-        |source| source.files().boxed()),
-    ("sources", &[("name", Text), ("sequence", BigInt), ("role", Text)], |source| source.sources().boxed()),
-    ("jobs", &[("job", BigInt), ("kind", Text), ("table_name", Text), ("tablet", BigInt), ("node", Text),
-        ("input_files", BigInt), ("begun_lsn", BigInt), ("begun_at", TimestampTz), ("table_schema", Text)],
-        |source| source.jobs().boxed()),
-    ("loads", &[("load", BigInt), ("table_name", Text), ("method", Text), ("node", Text), ("phase", Text),
-        ("tasks_done", BigInt), ("tasks", BigInt), ("rows_read", BigInt), ("begun_at", TimestampTz),
-        ("table_schema", Text)], |source| source.loads().boxed()),
-    ("queries", &[("id", BigInt), ("connection", Int), ("elapsed_seconds", Double), ("query", Text), ("node", Text),
-        ("role", Text)], |source| source.queries().boxed()),
-    ("settings", &[("name", Text), ("value", Text)], |source| source.settings().boxed()),
-    ("node_settings", &[("node", Text), ("name", Text), ("value", Text), ("default_value", Text)],
-        |source| source.node_settings().boxed()),
-    ("relations", &[("oid", BigInt), ("name", Text), ("kind", Text), ("table_oid", BigInt), ("key", Text),
-        ("options", Text), ("definition", Text), ("owner_oid", BigInt), ("acl", Text), ("schema", Text),
-        ("schema_oid", BigInt), ("temporary", Boolean)], |source| source.relations().boxed()),
-    ("schemas", &[("oid", BigInt), ("name", Text), ("owner_oid", BigInt), ("acl", Text)],
-        |source| source.schemas().boxed()),
-    ("comments", &[("oid", BigInt), ("kind", Text), ("position", Int), ("comment", Text)],
-        |source| source.comments().boxed()),
-    ("roles", &[("oid", BigInt), ("name", Text), ("superuser", Boolean), ("login", Boolean), ("create_roles", Boolean),
-        ("inherit", Boolean), ("connection_limit", Int), ("max_statement_seconds", Double)],
-        |source| source.roles().boxed()),
-    ("role_members", &[("role_oid", BigInt), ("member_oid", BigInt)], |source| source.role_members().boxed()),
-    ("grants", &[("kind", Text), ("name", Text), ("owner", Text), ("grantee", Text), ("privilege", Text),
-        ("schema", Text)], |source| source.grants().boxed()),
-    ("columns", &[("table_oid", BigInt), ("table_name", Text), ("position", SmallInt), ("name", Text),
-        ("type_oid", BigInt), ("type_modifier", Int), ("nullable", Boolean), ("default_value", Text),
-        ("key_position", SmallInt), ("table_schema", Text), ("identity", Text)], |source| source.columns().boxed()),
-    ("types", &[("oid", BigInt), ("name", Text), ("size_bytes", SmallInt), ("item_oid", BigInt), ("array_oid", BigInt)],
-        |source| source.types().boxed()),
-    ("functions", &[("family", Text), ("kind", Text), ("name", Text), ("arguments", Text), ("result", Text),
-        ("extension", Text)], |_| async { Ok(functions()) }.boxed()),
-];
-
 pub(crate) fn table(
-    name: &str,
+    declared: &SystemRelation,
     node: &Arc<dyn Introspection>,
     scope: &QueryScope,
     settings: &Arc<QuerySettings>,
-) -> Option<Arc<dyn TableProvider>> {
-    let &(_, columns, fill) = TABLES.iter().find(|(known, ..)| *known == name)?;
-    let fields = columns.iter().map(|&(name, ty)| Field::new(name, arrow_type(ty), true)).collect_vec();
-    let source = RowSource { node: Arc::clone(node), scope: scope.clone(), settings: Arc::clone(settings) };
-    Some(Arc::new(SystemTable { schema: Arc::new(ArrowSchema::new(fields)), fill, source }))
+) -> Arc<dyn TableProvider> {
+    let fields =
+        declared.columns.iter().map(|it| Field::new(it.name, held_as(it.type_oid).0.arrow(), true)).collect_vec();
+    let (node, settings) = (Arc::clone(node), Arc::clone(settings));
+    let source = RowSource { node, scope: scope.clone(), settings, needed: Vec::new(), wanted: Vec::new() };
+    Arc::new(SystemTable { schema: Arc::new(ArrowSchema::new(fields)), fill: fill_of(declared.name), source })
+}
+
+fn types() -> Vec<SystemRow> {
+    let rows = TYPES.iter().map(|ty| {
+        let mut row = row![ty.oid, &*ty.name, ty.size_bytes, ty.item_oid, ty.array_oid];
+        row.extend(row![ty.category, ty.is_preferred, ty.alignment, ty.storage, ty.collation_oid]);
+        row.extend(ty.functions.map(|(_, oid)| oid.into()));
+        row
+    });
+    rows.collect()
+}
+
+fn routines() -> Vec<SystemRow> {
+    let arguments = |oids: &[u32]| format!("{{{}}}", oids.iter().join(","));
+    ROUTINES.iter().map(|it| row![it.oid, it.name, arguments(&it.arguments), it.result, it.is_aggregate]).collect()
 }
 
 /// A row for each overload, cast and name of a type that a query may use.
@@ -145,24 +139,67 @@ impl TableProvider for SystemTable {
         TableType::View
     }
 
+    fn supports_filters_pushdown(&self, filters: &[&Expr]) -> DataFusionResult<Vec<TableProviderFilterPushDown>> {
+        use TableProviderFilterPushDown::{Inexact, Unsupported};
+        Ok(filters.iter().map(|filter| if wanted_values(filter).is_some() { Inexact } else { Unsupported }).collect())
+    }
+
     async fn scan(
         &self,
         state: &dyn Session,
         projection: Option<&Vec<usize>>,
-        _: &[Expr],
+        filters: &[Expr],
         _: Option<usize>,
     ) -> DataFusionResult<Arc<dyn ExecutionPlan>> {
-        let rows = (self.fill)(&self.source).await.map_err(to_datafusion)?;
-        let columns = self.schema.fields().iter().enumerate().map(|(index, field)| match rows.is_empty() {
-            true => Ok(new_empty_array(field.data_type())),
-            false => {
-                let values = ScalarValue::iter_to_array(rows.iter().map(|row| row[index].clone()))?;
-                plain(&values, field.data_type()).map_err(to_datafusion)
-            }
-        });
-        let batch = RecordBatch::try_new(self.schema(), columns.collect::<DataFusionResult<_>>()?)?;
-        MemTable::try_new(self.schema(), vec![vec![batch]])?.scan(state, projection, &[], None).await
+        let indices = projection.cloned().unwrap_or_else(|| (0..self.schema.fields().len()).collect());
+        let schema = Arc::new(self.schema.project(&indices)?);
+        let needed = schema.fields().iter().map(|field| field.name().clone()).collect();
+        let wanted = filters.iter().filter_map(wanted_values).collect();
+        let rows = (self.fill)(&RowSource { needed, wanted, ..self.source.clone() }).await.map_err(to_datafusion)?;
+        let columns = indices.iter().map(|&index| column(&rows, index, self.schema.field(index).data_type()));
+        let columns = columns.collect::<Result<_>>().map_err(to_datafusion)?;
+        let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
+        let batch = RecordBatch::try_new_with_options(Arc::clone(&schema), columns, &options)?;
+        MemTable::try_new(schema, vec![vec![batch]])?.scan(state, None, &[], None).await
     }
+}
+
+/// The column and the values of a filter such as `name = 't'` or `oid IN (1, 2)`.
+fn wanted_values(filter: &Expr) -> Option<(String, Vec<Cell>)> {
+    let constant = |value: &Expr| Cell::of_constant(value.as_literal()?);
+    match filter {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) => {
+            Some((left.try_as_col()?.name.clone(), vec![constant(right)?]))
+        }
+        // The optimiser writes a short list so.
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => {
+            let ((column, values), (other_column, others)) = (wanted_values(left)?, wanted_values(right)?);
+            (column == other_column).then(|| (column, [values, others].concat()))
+        }
+        Expr::InList(within) if !within.negated && within.list.len() <= 100 => {
+            Some((within.expr.try_as_col()?.name.clone(), within.list.iter().map(constant).collect::<Option<_>>()?))
+        }
+        _ => None,
+    }
+}
+
+fn column(rows: &[SystemRow], index: usize, ty: &DataType) -> Result<ArrayRef> {
+    macro_rules! collect {
+        ($array:ty, $kind:pat => $value:expr) => {
+            Arc::new(<$array>::from_iter(rows.iter().map(|row| match &row[index] {
+                $kind => Some($value),
+                Cell::Null => None,
+                _ => unreachable!("a system table's values have the types of its columns"),
+            })))
+        };
+    }
+    let values: ArrayRef = match ty {
+        DataType::Boolean => collect!(BooleanArray, Cell::Boolean(value) => *value),
+        DataType::Float64 => collect!(Float64Array, Cell::Float(value) => *value),
+        DataType::Utf8View => collect!(StringViewArray, Cell::Text(value) => value.as_str()),
+        _ => collect!(Int64Array, Cell::Integer(value) => *value),
+    };
+    plain(&values, ty)
 }
 
 impl std::fmt::Debug for SystemTable {
@@ -171,62 +208,7 @@ impl std::fmt::Debug for SystemTable {
     }
 }
 
-struct RowSource {
-    node: Arc<dyn Introspection>,
-    scope: QueryScope,
-    settings: Arc<QuerySettings>,
-}
-
 impl RowSource {
-    /// What is stored. Names come from the scope's catalog instead, which has a transaction's own DDL.
-    fn stored(&self) -> &Catalog {
-        self.scope.snapshot.catalog()
-    }
-
-    fn name_of(&self, table: TableId) -> Option<&RelationName> {
-        self.stored().tables.get(&table).map(|table| &table.name)
-    }
-
-    /// A table's schema, and its name in that.
-    fn parts_of(&self, table: TableId) -> (Option<&str>, Option<&str>) {
-        self.name_of(table).map(|name| (name.schema(), name.name())).unzip()
-    }
-
-    fn names(&self) -> NameContext {
-        NameContext::new(Arc::clone(&self.scope.catalog), &self.settings)
-    }
-
-    /// Other sessions' temporary tables show only where storage is accounted for.
-    fn lists(&self, name: &RelationName) -> bool {
-        !self.settings.search_path.hides(name.schema())
-    }
-
-    fn listed_tables(&self) -> impl Iterator<Item = &Arc<Table>> {
-        self.scope.catalog.tables.values().filter(|table| self.lists(&table.name))
-    }
-
-    fn listed_views(&self) -> impl Iterator<Item = (&RelationName, &Arc<View>)> {
-        self.scope.catalog.views().filter(|(name, _)| self.lists(name))
-    }
-
-    fn access(&self) -> &Access {
-        &self.scope.catalog.access
-    }
-
-    fn sees_all_stats(&self) -> bool {
-        self.access().has_rights_of(self.settings.role, RoleId::READ_ALL_STATS)
-    }
-
-    fn sees_work_of(&self, role: RoleId) -> bool {
-        self.sees_all_stats() || self.access().has_rights_of(self.settings.role, role)
-    }
-
-    fn sees_stats_of(&self, table: TableId) -> bool {
-        let access = &self.stored().access;
-        let may_read = |name| access.has(self.settings.role, access.relation(name), Privileges::SELECT);
-        self.sees_all_stats() || self.name_of(table).is_some_and(may_read)
-    }
-
     fn visible_tablets(&self) -> impl Iterator<Item = &Arc<Tablet>> {
         self.stored().tablets.values().filter(|tablet| self.sees_stats_of(tablet.table))
     }
@@ -314,7 +296,8 @@ impl RowSource {
             let (base_bytes, files) =
                 files.fold((0, 0_u64), |(bytes, count), file| (bytes + file.size_bytes(), count + 1));
             let tablets = table.tablets.len() as u64;
-            row![table.name.name(), live, dead, delta_bytes, base_bytes, files, tablets, table.name.schema()]
+            let (name, oid) = (&table.name, table_oid(table.id));
+            row![name.name(), live, dead, delta_bytes, base_bytes, files, tablets, name.schema(), oid]
         });
         Ok(rows.collect())
     }
@@ -431,155 +414,8 @@ impl RowSource {
     }
 
     async fn settings(&self) -> Result<Vec<SystemRow>> {
-        Ok(self.settings.variables.iter().map(|(name, value)| row![&**name, &**value]).collect())
-    }
-
-    async fn types(&self) -> Result<Vec<SystemRow>> {
-        let rows = PgType::bases().flat_map(|ty| {
-            let array = PgType { is_array: true, ..ty };
-            [
-                row![ty.oid(), ty.name(), ty.size_bytes(), 0_u32, array.oid()],
-                row![array.oid(), format!("_{}", ty.name()), array.size_bytes(), ty.oid(), 0_u32],
-            ]
-        });
-        Ok(rows.collect())
-    }
-
-    /// Tables, views, and each table's key, which PostgreSQL lists as an index.
-    async fn relations(&self) -> Result<Vec<SystemRow>> {
-        let (names, none) = (self.names(), None::<&str>);
-        let mut rows = Vec::new();
-        let mut add = |name: &RelationName, mut row: SystemRow, has_acl: bool| {
-            let (owner, acl) = owner_and_acl(self.access(), &Object::Relation(name.clone()));
-            let schema_oid = namespace_oid(&names.catalog, name.schema());
-            row.extend(row![owner, acl.as_deref().filter(|_| has_acl), name.schema(), schema_oid, name.is_temporary()]);
-            rows.push(row);
-        };
-        for table in self.listed_tables() {
-            let (oid, schema) = (table_oid(table.id), &table.schema);
-            let key = schema.key.iter().filter_map(|&id| Some(schema.index_of(id)? + 1)).join(",");
-            let key = (!schema.has_hidden_key()).then(|| format!("{{{key}}}"));
-            let (key, options) = (key.as_deref(), options(table));
-            add(&table.name, row![oid, table.name.name(), "table", oid, key, options.as_deref(), none], true);
-            if let Some(key_name) = table.key_name() {
-                add(&table.name, row![key_oid(table.id), key_name, "key", oid, key, none, none], false);
-            }
-        }
-        for (name, view) in self.listed_views() {
-            let oid = view_oid(name);
-            add(name, row![oid, name.name(), "view", oid, none, none, view_definition(view, &names)], true);
-        }
-        Ok(rows)
-    }
-
-    async fn schemas(&self) -> Result<Vec<SystemRow>> {
-        let listed = namespaces(&self.scope.catalog).filter(|(_, name)| !self.settings.search_path.hides(name));
-        let rows = listed.map(|(oid, name)| {
-            let (owner, acl) = owner_and_acl(self.access(), &Object::Namespace(name.to_owned()));
-            row![oid, name, owner, acl.as_deref()]
-        });
-        Ok(rows.collect())
-    }
-
-    async fn comments(&self) -> Result<Vec<SystemRow>> {
-        let names = self.names();
-        Ok(names
-            .comments()
-            .map(|it| row![it.oid, if it.is_on_schema { "schema" } else { "relation" }, it.position, it.text])
-            .collect())
-    }
-
-    async fn columns(&self) -> Result<Vec<SystemRow>> {
-        let mut rows = Vec::new();
-        let mut add = |oid: i64,
-                       table: &RelationName,
-                       at: usize,
-                       name: &str,
-                       ty: PgType,
-                       column: Option<(&Table, &Column, Option<usize>)>| {
-            let default = column.and_then(|(table, column, _)| default_text(table, column));
-            let digits = column.and_then(|(_, column, _)| column.second_digits);
-            let identity = match column.and_then(|(_, column, _)| column.sequence()).map(|sequence| sequence.kind) {
-                Some(SequenceKind::Always) => Some("ALWAYS"),
-                Some(SequenceKind::ByDefault) => Some("BY DEFAULT"),
-                Some(SequenceKind::Serial) | None => None,
-            };
-            let (nullable, key) =
-                column.map_or((true, None), |(_, column, key)| (column.nullable, key.map(|at| at as u64 + 1)));
-            rows.push(row![
-                oid,
-                table.name(),
-                at as u64 + 1,
-                name,
-                ty.oid(),
-                digits.map_or(ty.modifier(), i32::from),
-                nullable,
-                default.as_deref(),
-                key,
-                table.schema(),
-                identity
-            ]);
-        };
-        for table in self.listed_tables() {
-            for (at, column) in table.schema.visible_columns().iter().enumerate() {
-                let key = table.schema.key.iter().position(|&id| id == column.id);
-                add(table_oid(table.id), &table.name, at, &column.name, column.ty.into(), Some((table, column, key)));
-            }
-        }
-        for (name, _) in self.listed_views() {
-            let sql = format!("SELECT * FROM {}", quoted_in_full(name));
-            let (settings, scope) = (Arc::clone(&self.settings), Some(self.scope.clone()));
-            // A view that no longer plans has no columns to show.
-            let described = self.node.describe(Query { sql: (*sql).into(), parameters: vec![], settings, scope }).await;
-            for (at, column) in described.iter().flat_map(|view| &view.columns).enumerate() {
-                add(view_oid(name), name, at, &column.name, column.ty, None);
-            }
-        }
-        Ok(rows)
-    }
-}
-
-/// An object's owner, and its grants as the text of an array like `{ann=arwdDxt/ann,bob=r/ann}`, unless it has none.
-fn owner_and_acl(access: &Access, object: &Object) -> (u32, Option<String>) {
-    let acl = access.acl(object);
-    let shown = |role| access.name_of(role).unwrap_or_default().replace('\\', "\\\\").replace('"', "\\\"");
-    let item =
-        |(role, held): (RoleId, Privileges)| format!("\"{}={}/{}\"", shown(role), held.letters(), shown(acl.owner));
-    let owned = (acl.owner, object.all_privileges());
-    let granted = acl.grants.iter().map(|(role, held)| (*role, *held)).filter(|(role, _)| *role != acl.owner);
-    let items = [owned].into_iter().chain(granted).map(item).join(",");
-    (acl.owner.0, (!acl.grants.is_empty()).then(|| format!("{{{items}}}")))
-}
-
-/// As the text of an array. A table that is sorted by a hidden key has none to show.
-fn options(table: &Table) -> Option<String> {
-    let schema = &table.schema;
-    let names = |ids: &[ColumnId]| {
-        ids.iter()
-            .filter_map(|&id| schema.column(id))
-            .map(|column| column.name.replace('\\', "\\\\").replace('"', "\\\""))
-            .join(", ")
-    };
-    let version = schema.version_column.map(|id| format!(",\"version_column={}\"", names(&[id])));
-    let is_shown = !schema.has_hidden_key() || schema.order_by != schema.key;
-    is_shown.then(|| format!("{{\"order_by={}\"{}}}", names(&schema.order_by), version.unwrap_or_default()))
-}
-
-fn default_text(table: &Table, column: &Column) -> Option<String> {
-    match &column.default {
-        ColumnDefault::Expression(sql) => Some(sql.clone()),
-        ColumnDefault::Sequence(sequence) => (sequence.kind == SequenceKind::Serial).then(|| {
-            let name = table.sequence_name(column);
-            let schema = Some(name.schema()).filter(|&schema| schema != PUBLIC_SCHEMA);
-            let name = schema.into_iter().chain([name.name()]).map(quote_if_needed).join(".");
-            format!("nextval('{}'::regclass)", name.replace('\'', "''"))
-        }),
-        ColumnDefault::Constant(value) => {
-            let value = Vector::constant(column.ty.class(), value.as_datum(), 1).to_arrow(column.ty).ok()?;
-            let text = ScalarValue::try_from_array(&cast(&value, &arrow_type(Text), &TimeZone::utc()).ok()?, 0).ok()?;
-            let text = text.try_as_str()??;
-            let is_bare = value.data_type().is_numeric() || column.ty == Boolean;
-            Some(if is_bare { text.to_owned() } else { format!("'{}'", text.replace('\'', "''")) })
-        }
+        let default =
+            |name: &str| self.settings.defaults.iter().find(|(known, _)| *known == name).map(|&(_, value)| value);
+        Ok(self.settings.variables.iter().map(|(name, value)| row![&**name, &**value, default(name)]).collect())
     }
 }

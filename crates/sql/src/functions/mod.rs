@@ -39,6 +39,7 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
 use self::signature::Type;
+pub use self::text::format::{KEYWORDS, quote_identifier};
 use crate::error::{from_datafusion, to_datafusion};
 use crate::types::TimeZone;
 
@@ -81,6 +82,16 @@ impl Function {
         body: impl Fn(&Call) -> Result<ArrayRef> + Send + Sync + 'static,
     ) -> Arc<ScalarUDF> {
         Self::of(Volatility::Stable, name, nulls, Box::new(returns), Box::new(body))
+    }
+
+    /// One that has an effect, so that it must run when the query does, and not while it is planned.
+    pub fn volatile(
+        name: &'static str,
+        nulls: Nulls,
+        returns: impl Fn(&[&DataType]) -> Option<DataType> + Send + Sync + 'static,
+        body: impl Fn(&Call) -> Result<ArrayRef> + Send + Sync + 'static,
+    ) -> Arc<ScalarUDF> {
+        Self::of(Volatility::Volatile, name, nulls, Box::new(returns), Box::new(body))
     }
 
     fn of(

@@ -84,6 +84,7 @@ impl Type {
                 BaseType::Interval => Self::Interval,
                 BaseType::Time => Self::Time,
                 BaseType::Oid => Self::Int8,
+                BaseType::Char => Self::Text,
                 BaseType::Column(column) => Self::of_column(column),
             },
         }

@@ -250,6 +250,6 @@ fn parse(texts: &StringViewArray, to: PgType, zone: &TimeZone) -> Result<ArrayRe
             let times = texts.iter().map(|text| text.map(|text| Ok(time_of_day(text)? * 1000)).transpose());
             Ok(Arc::new(times.collect::<Result<Time64NanosecondArray>>()?))
         }
-        BaseType::Oid => plain(&(Arc::new(texts.clone()) as ArrayRef), &to.arrow()),
+        BaseType::Oid | BaseType::Char => plain(&(Arc::new(texts.clone()) as ArrayRef), &to.arrow()),
     }
 }

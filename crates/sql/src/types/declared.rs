@@ -114,8 +114,11 @@ pub fn planned_type(ty: &DataType) -> Option<ColumnType> {
 /// The nearest type to one of those that PostgreSQL's system catalogs use, whose names the parser does not know.
 pub fn catalog_type(name: &str) -> Option<ColumnType> {
     match name {
-        "name" | "bpchar" | "char" => Some(ColumnType::Text),
-        "oid" | "regproc" | "regnamespace" | "regrole" => Some(ColumnType::BigInt),
+        "name" | "bpchar" | "char" | "aclitem" | "sql_identifier" | "character_data" | "yes_or_no" => {
+            Some(ColumnType::Text)
+        }
+        "oid" => Some(ColumnType::BigInt),
+        "cardinal_number" => Some(ColumnType::Int),
         _ => None,
     }
 }

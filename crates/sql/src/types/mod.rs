@@ -38,6 +38,8 @@ pub enum BaseType {
     Interval,
     Time,
     Oid,
+    /// The one-byte `"char"` of PostgreSQL's catalogs. Only a result has it.
+    Char,
 }
 
 /// `NUMERIC` with no precision given. A parameter of this type keeps its own scale.
@@ -54,8 +56,8 @@ struct PgTypeRow {
     sql_name: &'static str,
 }
 
-static ENTRIES: [PgTypeRow; 19] = {
-    use BaseType::{Column, Interval, Oid, Time};
+static ENTRIES: [PgTypeRow; 20] = {
+    use BaseType::{Char, Column, Interval, Oid, Time};
     use ColumnType::*;
     const fn entry(
         base: BaseType,
@@ -86,6 +88,7 @@ static ENTRIES: [PgTypeRow; 19] = {
         entry(Interval, [1186, 1187], 16, "interval", "interval"),
         entry(Time, [1083, 1183], 8, "time", "time without time zone"),
         entry(Oid, [26, 1028], 4, "oid", "oid"),
+        entry(Char, [18, 1002], 1, "char", "\"char\""),
     ]
 };
 
@@ -171,6 +174,7 @@ impl PgType {
             BaseType::Interval => ColumnType::Interval,
             BaseType::Time => ColumnType::Time,
             BaseType::Oid => ColumnType::BigInt,
+            BaseType::Char => ColumnType::Text,
         };
         if self.is_array { base.array() } else { base }
     }

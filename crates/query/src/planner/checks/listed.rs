@@ -9,7 +9,7 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result as DataFusionResult, ScalarValue};
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator};
-use datafusion::sql::sqlparser::ast::{self, BinaryOperator, CastKind, TableFactor, UnaryOperator, VisitorMut};
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator, CastKind, TableFactor, UnaryOperator, Visitor};
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
@@ -18,39 +18,23 @@ use silt_sql::functions::lists::{Kind, LISTS};
 use silt_sql::functions::overloads::Overloads;
 use silt_sql::functions::signature::Type;
 use silt_sql::types::PgType;
-use silt_sql::walk::walk_mut;
+use silt_sql::walk::walk;
 
-use super::empty_catalogs;
 use crate::planner::tree::syntax::{call, flow, is_mark, last_name, outcome, take};
 
 /// What the name of a call begins with, if it stands for an operator before its operand.
 pub(crate) const PREFIX_OPERATOR: &str = "operator ";
 
-pub(crate) fn check_names(query: &mut ast::Query) -> Result<()> {
+pub(crate) fn check_names(query: &ast::Query) -> Result<()> {
     struct NameChecker;
-    impl VisitorMut for NameChecker {
+    impl Visitor for NameChecker {
         type Break = Error;
 
-        // What a query asks of an empty catalog is never planned, so it may name anything.
-        fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
-            if let ast::SetExpr::Select(select) = &mut *query.body
-                && empty_catalogs::skip_if_empty(select)
-            {
-                query.order_by = None;
-            }
-            ControlFlow::Continue(())
-        }
-
-        fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Error> {
-            empty_catalogs::skip_if_empty(select);
-            ControlFlow::Continue(())
-        }
-
-        fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Error> {
+        fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<Error> {
             flow(check_syntax(expr))
         }
 
-        fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        fn pre_visit_table_factor(&mut self, factor: &TableFactor) -> ControlFlow<Error> {
             flow(match factor {
                 TableFactor::Table { name, args: Some(_), .. } | TableFactor::Function { name, .. } => {
                     check_function(name)
@@ -59,7 +43,7 @@ pub(crate) fn check_names(query: &mut ast::Query) -> Result<()> {
             })
         }
     }
-    outcome(walk_mut(query, &mut NameChecker))
+    outcome(walk(query, &mut NameChecker))
 }
 
 fn check_syntax(expr: &ast::Expr) -> Result<()> {

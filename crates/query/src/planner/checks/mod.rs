@@ -2,5 +2,4 @@
 
 pub(crate) mod allow;
 pub(crate) mod constants;
-pub(crate) mod empty_catalogs;
 pub(crate) mod listed;

@@ -82,7 +82,8 @@ fn subscripted(array: Expr, steps: &mut [AccessExpr]) -> Result<Expr> {
     let subscripts = steps.iter_mut().filter_map(|it| if let AccessExpr::Subscript(it) = it { Some(it) } else { None });
     let mut subscripts = Vec::from_iter(subscripts);
     if let [Subscript::Slice { lower_bound, upper_bound, stride: None }] = &mut subscripts[..] {
-        let first = lower_bound.take().unwrap_or_else(|| number(1));
+        // A bound is moved to the array's first subscript, which for an `int2vector` is 0.
+        let first = lower_bound.take().unwrap_or_else(|| number(0));
         let last = upper_bound.take().unwrap_or_else(|| number(i32::MAX));
         return Ok(call("array_part", [array, first, last]));
     }

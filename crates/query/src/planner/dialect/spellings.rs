@@ -17,7 +17,6 @@ use silt_sql::types::input::Decimal;
 use silt_sql::walk::walk_mut;
 
 use super::{collectors, containers, rows, set_returning, times};
-use crate::planner::checks::empty_catalogs;
 use crate::planner::checks::listed;
 use crate::planner::tree::names;
 use crate::planner::tree::parse::too_complex;
@@ -26,6 +25,7 @@ use crate::planner::tree::syntax::{
     number, operator, outcome, string, string_in, take,
 };
 use crate::settings::QuerySettings;
+use crate::system::OID_ALIASES;
 
 pub(crate) fn respell(query: &mut ast::Query, session: &SessionInputs<'_>) -> Result<()> {
     outcome(walk_mut(query, &mut Dialect { session, windows: Vec::new() }))
@@ -240,16 +240,9 @@ impl Dialect<'_> {
                 let (postgres, silt) = (crate::POSTGRES_VERSION, env!("CARGO_PKG_VERSION"));
                 Some(string(format!("PostgreSQL {postgres} (Silt {silt})")))
             }
-            "current_setting" => match &arguments(function).map(|name| string_in(name)).collect::<Vec<_>>()[..] {
-                [Some(name)] => Some(variable(name).ok_or_else(|| {
-                    Error::invalid(
-                        SqlState::UNDEFINED_OBJECT,
-                        format!("unrecognized configuration parameter \"{name}\""),
-                    )
-                })?),
-                [Some(name), _] => Some(variable(name).unwrap_or_else(null)),
-                _ => None,
-            },
+            "current_setting" if let [Some(name)] = arguments(function).map(|it| string_in(it)).collect_vec()[..] => {
+                variable(name)
+            }
             "percentile_cont" | "percentile_disc" | "mode" => collectors::respell(function),
             "string_agg" => collectors::respell(function).or(Some(mark(&mut Expr::Function(function.clone())))),
             "lag" | "lead" => {
@@ -257,11 +250,6 @@ impl Dialect<'_> {
                 None
             }
             "array" => match &function.args {
-                ast::FunctionArguments::Subquery(query)
-                    if query.body.as_select().is_some_and(empty_catalogs::was_skipped) =>
-                {
-                    Some(cast(string("{}"), data_type("text[]")?))
-                }
                 ast::FunctionArguments::Subquery(query) => Some(collectors::array_of(query.clone())?),
                 _ => {
                     return Err(Error::invalid(
@@ -365,13 +353,29 @@ fn numeric(text: &str) -> Result<Expr> {
     Ok(cast(string(text), DataType::Numeric(ExactNumberInfo::PrecisionAndScale(precision.into(), scale.into()))))
 }
 
+/// The name of the type, or of its elements, if that is `regclass` or one of its like.
+pub(crate) fn oid_alias(ty: &DataType) -> Option<&'static str> {
+    match ty {
+        DataType::Regclass => Some("regclass"),
+        DataType::Custom(name, _) => OID_ALIASES.into_iter().find(|alias| *alias == last_name(name)),
+        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) => oid_alias(item),
+        _ => None,
+    }
+}
+
 /// Casts to types that Arrow cannot tell from others become calls.
 fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<Expr>> {
+    if let DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) = ty
+        && let DataType::Custom(name, _) = &**item
+    {
+        **item = data_type(&name.0[name.0.len() - 1].to_string())?;
+    }
     if let DataType::Custom(name, _) = ty
         && name.0.len() > 1
     {
-        *ty = data_type(&last_name(name))?;
+        *ty = data_type(&name.0[name.0.len() - 1].to_string())?;
     }
+    let alias = oid_alias(ty);
     Ok(match ty {
         // The number of dimensions is no part of an array's type.
         DataType::Array(ast::ArrayElemTypeDef::SquareBracket(element, _))
@@ -380,8 +384,11 @@ fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<Expr>> {
             *ty = (**element).clone();
             respell_cast(expr, ty)?
         }
-        DataType::Regclass => Some(call("regclass", [take(expr)])),
-        DataType::Custom(name, _) if last_name(name) == "regtype" => Some(call("regtype", [take(expr)])),
+        DataType::Array(_) if let Some(alias) = alias => {
+            let names = if string_in(expr).is_some() { cast(take(expr), data_type("text[]")?) } else { take(expr) };
+            Some(call(alias, [names]))
+        }
+        _ if let Some(alias) = alias => Some(call(alias, [take(expr)])),
         DataType::Custom(name, _) if last_name(name) == "oid" => Some(call("as_oid", [take(expr)])),
         DataType::Timestamp(..) | DataType::Time(..) | DataType::Interval { .. } => times::respell_cast(expr, ty)?,
         DataType::JSON => Some(call("json", [take(expr)])),

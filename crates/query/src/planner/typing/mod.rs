@@ -6,4 +6,5 @@ pub(crate) mod limits;
 pub(crate) mod operands;
 pub(crate) mod quotients;
 pub(crate) mod strict;
+mod system_types;
 pub(crate) mod text_types;

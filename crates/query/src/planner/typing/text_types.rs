@@ -9,6 +9,8 @@
 //! it here, or a signature in the lists, that also gives the type of its result. Anything else is refused. In the other
 //! direction, a quoted literal that meets JSON is checked and, for `JSONB`, put into normal form. Wherever values of
 //! `JSONB` are compared, sorted or grouped, their [keys](super::jsonb_keys) take their place.
+//!
+//! The same walk carries the types that only the catalogs have, whose rules are in [`system_types`].
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -23,7 +25,8 @@ use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Subquery, TableScan, cast, lit,
+    BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, TableScan, cast,
+    lit,
 };
 use datafusion::physical_plan::ExecutionPlan;
 use silt_core::error::SqlState;
@@ -37,10 +40,12 @@ use silt_sql::functions::lists::{Kind, LISTS};
 use silt_sql::functions::overloads::Overloads;
 use silt_sql::functions::signature::Type;
 use silt_sql::types::declared::column_type;
-use silt_sql::types::{TimeZone, convert};
+use silt_sql::types::{BaseType, TimeZone, convert};
 
 use super::jsonb_keys::{group_by_keys, is_row, keys_of_rows, use_key};
+use super::system_types::{self, OidNames};
 use crate::planner::tree::syntax::data_type;
+use crate::system::SystemType;
 
 /// Rows in memory that have the columns of a table, such as those that a statement has just written.
 #[derive(Debug)]
@@ -70,22 +75,79 @@ impl TableProvider for TypedRows {
     }
 }
 
-/// `None` for plain text, for a `NUMERIC` that was computed, and for every other type.
-pub(crate) type TextType = Option<ColumnType>;
-
-/// Returns the plan with its JSON operations settled, and the types of its columns.
-pub(crate) fn resolve(plan: LogicalPlan) -> Result<(LogicalPlan, Vec<TextType>)> {
-    Resolver { scopes: Vec::new(), work_tables: HashMap::new() }.plan(plan)
+/// A type that Arrow cannot tell from another.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Nominal {
+    Varchar { max_chars: Option<u32> },
+    Json,
+    Jsonb,
+    /// A `NUMERIC` whose digits were declared, and not computed.
+    Numeric { precision: u8, scale: u8 },
+    System(SystemType),
 }
 
-struct Resolver {
+impl Nominal {
+    fn of(ty: ColumnType) -> Option<Self> {
+        match ty.item() {
+            ColumnType::Varchar { max_chars } => Some(Self::Varchar { max_chars }),
+            ColumnType::Numeric { precision, scale } => Some(Self::Numeric { precision, scale }),
+            ColumnType::Json => Some(Self::Json),
+            ColumnType::Jsonb => Some(Self::Jsonb),
+            _ => None,
+        }
+    }
+
+    /// What a client is told that such a value is, unless that follows from its Arrow type.
+    pub fn shown_as(self) -> Option<BaseType> {
+        Some(match self {
+            Self::Varchar { max_chars } => BaseType::Column(ColumnType::Varchar { max_chars }),
+            Self::Json => BaseType::Column(ColumnType::Json),
+            Self::Jsonb => BaseType::Column(ColumnType::Jsonb),
+            Self::System(SystemType::Oid) => BaseType::Oid,
+            Self::System(SystemType::Char) => BaseType::Char,
+            Self::System(_) | Self::Numeric { .. } => return None,
+        })
+    }
+
+    /// Whether a column or a cast declared exactly the type that a value has come to have.
+    pub fn is_declaration_of(self, actual: BaseType) -> bool {
+        match self {
+            Self::Numeric { precision, scale } => actual == BaseType::Column(ColumnType::Numeric { precision, scale }),
+            other => other.system().is_none(),
+        }
+    }
+
+    fn system(self) -> Option<SystemType> {
+        if let Self::System(ty) = self { Some(ty) } else { None }
+    }
+}
+
+/// `None` if the Arrow type says everything.
+pub(crate) type TextType = Option<Nominal>;
+
+/// Returns the plan with its JSON operations settled, and the types of its columns.
+pub(crate) fn resolve(plan: LogicalPlan, oid_names: OidNames<'_>) -> Result<(LogicalPlan, Vec<TextType>)> {
+    let (plan, types) = Resolver { scopes: Vec::new(), work_tables: HashMap::new(), oid_names }.plan(plan)?;
+    let system_types = Vec::from_iter(types.iter().map(|ty| ty.and_then(Nominal::system)));
+    if !system_types.iter().flatten().any(|&ty| system_types::has_own_text(ty)) {
+        return Ok((plan, types));
+    }
+    let shown = plan.schema().columns().into_iter().zip(system_types).map(|(column, ty)| {
+        system_types::as_text(column.clone().into(), ty, oid_names).alias_qualified(column.relation, column.name)
+    });
+    let shown = Vec::from_iter(shown);
+    Ok((LogicalPlanBuilder::from(plan).project(shown)?.build()?, types))
+}
+
+struct Resolver<'a> {
+    oid_names: OidNames<'a>,
     /// The inputs of the node that is being resolved, after those of the nodes whose subquery it is in.
     scopes: Vec<(DFSchemaRef, Vec<TextType>)>,
     /// Of each recursive query, by its name.
     work_tables: HashMap<String, Vec<TextType>>,
 }
 
-impl Resolver {
+impl Resolver<'_> {
     fn plan(&mut self, node: LogicalPlan) -> Result<(LogicalPlan, Vec<TextType>)> {
         let outer_scopes = self.scopes.len();
         let recursive_name =
@@ -116,7 +178,7 @@ impl Resolver {
             let name = names.save(&root);
             let (root, mut ty) = self.expr(root, &schema)?;
             let mut root = name.restore(root);
-            if !results.contains(&computed.len()) && ty.take() == Some(ColumnType::Jsonb) && !is_row(&root, &schema) {
+            if !results.contains(&computed.len()) && ty.take() == Some(Nominal::Jsonb) && !is_row(&root, &schema) {
                 use_key(&mut root);
             }
             computed.push(ty.map(|ty| (ty, root.qualified_name())));
@@ -165,22 +227,20 @@ impl Resolver {
         };
         self.scopes.truncate(outer_scopes);
         let is_jsonb = |(ty, field): (&TextType, &FieldRef)| {
-            *ty == Some(ColumnType::Jsonb) && !matches!(field.data_type(), DataType::Struct(_))
+            *ty == Some(Nominal::Jsonb) && !matches!(field.data_type(), DataType::Struct(_))
         };
         let is_jsonb = Vec::from_iter(types.iter().zip(node.schema().fields()).map(is_jsonb));
         Ok((if is_jsonb.contains(&true) { group_by_keys(node, &is_jsonb)? } else { node }, types))
     }
 
     fn of_table(&self, scan: &TableScan) -> Vec<TextType> {
-        use ColumnType::{Json, Jsonb, Numeric, Varchar};
-        let is_special = |ty: &ColumnType| matches!(ty, Varchar { .. } | Json | Jsonb | Numeric { .. });
         let name = scan.table_name.table();
         let provider = source_as_provider(&scan.source).ok();
         if let Some(rows) = provider.as_ref().and_then(|provider| provider.downcast_ref::<TypedRows>()) {
-            return rows.types.iter().map(|ty| Some(ty.item()).filter(is_special)).collect();
+            return rows.types.iter().map(|ty| Nominal::of(*ty)).collect();
         }
         if let Some(table) = provider.as_ref().and_then(|provider| provider.downcast_ref::<SiltTable>()) {
-            return table.columns().iter().map(|column| Some(column.ty.item()).filter(is_special)).collect();
+            return table.columns().iter().map(|column| Nominal::of(column.ty)).collect();
         }
         if provider.is_some_and(|provider| provider.is::<CteWorkTable>()) {
             return self
@@ -207,6 +267,13 @@ impl Resolver {
             Ok(Transformed::yes(operand))
         });
         let mut expr = resolved?.data;
+        if let Some(ty) = SystemType::unmark(&mut expr) {
+            return Ok((expr, Some(Nominal::System(ty))));
+        }
+        let system_types = Vec::from_iter(types.iter().map(|ty| ty.and_then(Nominal::system)));
+        if let Some(ty) = system_types::apply(&mut expr, &system_types, schema, self.oid_names)? {
+            return Ok((expr, Some(Nominal::System(ty))));
+        }
         let ty = match &mut expr {
             Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => find(&self.scopes, column),
             Expr::Alias(_) => types[0],
@@ -214,8 +281,8 @@ impl Resolver {
             Expr::Exists(exists) => self.subquery(&mut exists.subquery).map(|_| None)?,
             Expr::InSubquery(within) => self.compare_with_rows(&mut within.expr, types[0], &mut within.subquery)?,
             Expr::SetComparison(set) => self.compare_with_rows(&mut set.expr, types[0], &mut set.subquery)?,
-            Expr::ScalarFunction(call) if call.func == *TO_JSON => Some(ColumnType::Json),
-            Expr::ScalarFunction(call) if call.func == *TO_JSONB => Some(ColumnType::Jsonb),
+            Expr::ScalarFunction(call) if call.func == *TO_JSON => Some(Nominal::Json),
+            Expr::ScalarFunction(call) if call.func == *TO_JSONB => Some(Nominal::Jsonb),
             Expr::ScalarFunction(call) if Overloads::of(&call.func).is_some() => by_signature(call, &types, schema)?,
             _ if types.iter().any(|&ty| is_json(ty)) => over_json(&mut expr, &types, schema)?,
             Expr::ScalarFunction(call) if call.func == *NAMED_CAST => declared_by_cast(&call.args),
@@ -226,8 +293,8 @@ impl Resolver {
 
     fn compare_with_rows(&mut self, value: &mut Expr, ty: TextType, rows: &mut Subquery) -> Result<TextType> {
         match self.subquery(rows)? {
-            Some(ColumnType::Jsonb) => {
-                require(value, ty, ColumnType::Jsonb)?;
+            Some(Nominal::Jsonb) => {
+                require(value, ty, Nominal::Jsonb)?;
                 use_key(value);
                 rows.subquery = keys_of_rows(Arc::clone(&rows.subquery))?;
                 Ok(None)
@@ -247,11 +314,11 @@ fn find(scopes: &[(DFSchemaRef, Vec<TextType>)], column: &Column) -> TextType {
 fn declared_by_cast(arguments: &[Expr]) -> TextType {
     let name = arguments.get(1)?.as_literal()?.try_as_str()??;
     let ty = column_type(&data_type(name).ok()?).ok()?;
-    matches!(ty, ColumnType::Varchar { .. } | ColumnType::Numeric { .. }).then_some(ty)
+    Nominal::of(ty).filter(|ty| matches!(ty, Nominal::Varchar { .. } | Nominal::Numeric { .. }))
 }
 
 fn is_json(ty: TextType) -> bool {
-    matches!(ty, Some(ColumnType::Json | ColumnType::Jsonb))
+    matches!(ty, Some(Nominal::Json | Nominal::Jsonb))
 }
 
 fn refusal(what: impl std::fmt::Display) -> DataFusionError {
@@ -271,11 +338,12 @@ fn is_null(expr: &Expr) -> bool {
 }
 
 /// Checks that an expression is of the wanted type, or reads it as that type if it has none yet.
-fn require(expr: &mut Expr, ty: TextType, wanted: ColumnType) -> Result<()> {
+fn require(expr: &mut Expr, ty: TextType, wanted: Nominal) -> Result<()> {
     match expr {
         _ if ty == Some(wanted) => {}
         Expr::Literal(value, _) if value.is_null() => {}
         Expr::Literal(text @ ScalarValue::Utf8(_), _) => {
+            let wanted = wanted.shown_as().expect("it is a kind of JSON");
             let json = convert(&text.to_array()?, wanted.into(), &TimeZone::utc()).map_err(to_datafusion)?;
             *text = ScalarValue::try_from_array(&json, 0)?.cast_to(&DataType::Utf8)?;
         }
@@ -289,8 +357,8 @@ fn require(expr: &mut Expr, ty: TextType, wanted: ColumnType) -> Result<()> {
     Ok(())
 }
 
-fn cast_to_json(expr: Expr, ty: ColumnType) -> Expr {
-    if ty == ColumnType::Json { &TO_JSON } else { &TO_JSONB }.call(vec![expr])
+fn cast_to_json(expr: Expr, ty: Nominal) -> Expr {
+    if ty == Nominal::Json { &TO_JSON } else { &TO_JSONB }.call(vec![expr])
 }
 
 /// The common type of values of which any may be the result.
@@ -305,7 +373,7 @@ fn unify<'a>(values: impl Iterator<Item = (&'a mut Expr, TextType)>) -> Result<T
 fn compare<'a>(values: impl Iterator<Item = (&'a mut Expr, TextType)>) -> Result<TextType> {
     let mut values: Vec<_> = values.collect();
     match unify(values.iter_mut().map(|(value, ty)| (&mut **value, *ty)))? {
-        Some(ColumnType::Jsonb) => values.into_iter().for_each(|(value, _)| use_key(value)),
+        Some(Nominal::Jsonb) => values.into_iter().for_each(|(value, _)| use_key(value)),
         Some(_) => return Err(refusal("this comparison")),
         None => {}
     }
@@ -318,8 +386,8 @@ fn common_column_type(sides: &[(DFSchemaRef, Vec<TextType>)], index: usize) -> R
     match types[..] {
         [first, ..] if types.iter().all(|&ty| ty == first) => Ok(first),
         _ if types.iter().any(|&ty| is_json(ty)) => Err(refusal("UNION")),
-        [_, ..] if types.iter().all(|ty| matches!(ty, Some(ColumnType::Varchar { .. }))) => {
-            Ok(Some(ColumnType::Varchar { max_chars: None }))
+        [_, ..] if types.iter().all(|ty| matches!(ty, Some(Nominal::Varchar { .. }))) => {
+            Ok(Some(Nominal::Varchar { max_chars: None }))
         }
         _ => Ok(None),
     }
@@ -332,9 +400,10 @@ fn by_signature(call: &mut ScalarFunction, types: &[TextType], schema: &DFSchema
         return Ok(None);
     }
     let (parameters, returns) = overloads.signature_for(&call.args, schema)?;
-    let as_json = |ty: Type| ty.concrete().and_then(|ty| ty.as_column()).filter(|&ty| is_json(Some(ty)));
+    let as_json =
+        |ty: Type| ty.concrete().and_then(|ty| ty.as_column()).and_then(Nominal::of).filter(|&ty| is_json(Some(ty)));
     // These four are listed for JSONB, and do the same for JSON.
-    let reads_json = ["->", "->>", "#>", "#>>"].contains(&call.func.name()) && types[0] == Some(ColumnType::Json);
+    let reads_json = ["->", "->>", "#>", "#>>"].contains(&call.func.name()) && types[0] == Some(Nominal::Json);
     let as_json = |ty: Type| as_json(if reads_json && ty == Type::Jsonb { Type::Json } else { ty });
     let parameters_are_index = parameters.get(1) == Some(&Type::Int4);
     let mut elements = Vec::new();
@@ -390,7 +459,7 @@ fn over_json(expr: &mut Expr, types: &[TextType], schema: &DFSchema) -> Result<T
         Expr::IsNull(_) | Expr::IsNotNull(_) => Ok(None),
         Expr::BinaryExpr(BinaryExpr { left, op: StringConcat, right }) => {
             // Beside text, JSON is joined as text.
-            let is_jsonb = |operand: &Expr, ty| ty == Some(ColumnType::Jsonb) || is_untyped(operand);
+            let is_jsonb = |operand: &Expr, ty| ty == Some(Nominal::Jsonb) || is_untyped(operand);
             if !is_jsonb(left, types[0]) || !is_jsonb(right, types[1]) {
                 return Ok(None);
             }
@@ -418,8 +487,8 @@ fn over_json(expr: &mut Expr, types: &[TextType], schema: &DFSchema) -> Result<T
             let to = explicit.field.data_type();
             let wanted = match to {
                 _ if to.is_string() || to.is_nested() => return Ok(None),
-                DataType::Boolean if types[0] == Some(ColumnType::Jsonb) => "boolean",
-                _ if to.is_numeric() && types[0] == Some(ColumnType::Jsonb) => "number",
+                DataType::Boolean if types[0] == Some(Nominal::Jsonb) => "boolean",
+                _ if to.is_numeric() && types[0] == Some(Nominal::Jsonb) => "number",
                 _ => return Err(refusal("this cast")),
             };
             let scalar = listed_call("jsonb_of_type", vec![std::mem::take(&mut explicit.expr), lit(wanted)]);
@@ -427,12 +496,12 @@ fn over_json(expr: &mut Expr, types: &[TextType], schema: &DFSchema) -> Result<T
             Ok(None)
         }
         Expr::ScalarFunction(call) => match call.func.name() {
-            "nullif" if types.contains(&Some(ColumnType::Jsonb)) => {
+            "nullif" if types.contains(&Some(Nominal::Jsonb)) => {
                 let ty = unify(call.args.iter_mut().zip(each))?;
                 *expr = listed_call("jsonb_nullif", std::mem::take(&mut call.args));
                 Ok(ty)
             }
-            "array_sort" if types[0] == Some(ColumnType::Jsonb) => {
+            "array_sort" if types[0] == Some(Nominal::Jsonb) => {
                 let defaults = ["ASC", "NULLS FIRST", "ALL"].into_iter().skip(call.args.len() - 1).map(lit);
                 *expr = listed_call("jsonb_sort", std::mem::take(&mut call.args).into_iter().chain(defaults).collect());
                 Ok(types[0])
@@ -451,11 +520,11 @@ fn over_json(expr: &mut Expr, types: &[TextType], schema: &DFSchema) -> Result<T
             "coalesce" | "make_array" => unify(call.args.iter_mut().zip(each)),
             "pg_typeof" => {
                 let is_array = call.args[0].get_type(schema)?.is_nested();
-                let name = if types[0] == Some(ColumnType::Json) { "json" } else { "jsonb" };
+                let name = if types[0] == Some(Nominal::Json) { "json" } else { "jsonb" };
                 *expr = lit(ScalarValue::Utf8View(Some(format!("{name}{}", if is_array { "[]" } else { "" }))));
                 Ok(None)
             }
-            "numeric" if types[0] == Some(ColumnType::Jsonb) => Ok(None),
+            "numeric" if types[0] == Some(Nominal::Jsonb) => Ok(None),
             "named_cast" | "typed_case" | "rectangular" | "array_sort" => Ok(types[0]),
             "record" | "ordinals" => Ok(None),
             name => Err(refusal(name)),
@@ -484,7 +553,7 @@ fn over_json(expr: &mut Expr, types: &[TextType], schema: &DFSchema) -> Result<T
 }
 
 fn use_keys<'a>(values: impl Iterator<Item = &'a mut Expr>, types: &[TextType]) {
-    values.zip(types).filter(|(_, ty)| **ty == Some(ColumnType::Jsonb)).for_each(|(value, _)| use_key(value));
+    values.zip(types).filter(|(_, ty)| **ty == Some(Nominal::Jsonb)).for_each(|(value, _)| use_key(value));
 }
 
 fn listed_call(name: &str, arguments: Vec<Expr>) -> Expr {

@@ -5,7 +5,9 @@ use crate::functions::signature::Type::*;
 use crate::functions::{casts, limits};
 
 pub(super) fn list(list: &mut List) {
-    list.type_names(&["oid", "regclass", "regtype", "regproc", "regnamespace", "regrole"]);
+    list.type_names(&["oid", "regclass", "regtype", "regproc", "regprocedure", "regnamespace", "regrole"]);
+    list.type_names(&["regcollation", "regconfig", "regdictionary", "regoper", "regoperator"]);
+    list.type_names(&["aclitem", "sql_identifier", "character_data", "yes_or_no", "cardinal_number"]);
     list.casts(&[Record], &[Text]);
     list.operator("= <> < <= > >=").native(&[Record], &[Record]);
 
@@ -22,9 +24,24 @@ pub(super) fn list(list: &mut List) {
          to_regclass to_regtype current_schemas pg_my_temp_schema pg_is_other_temp_schema",
     )
     .planned();
+    list.postgres(
+        "set_config pg_advisory_unlock_all pg_client_encoding getdatabaseencoding acldefault aclexplode pg_get_keywords
+         pg_options_to_table pg_database_size pg_indexes_size pg_tablespace_size pg_tablespace_location
+         pg_collation_is_visible pg_conversion_is_visible pg_opclass_is_visible pg_operator_is_visible
+         pg_opfamily_is_visible pg_statistics_obj_is_visible pg_ts_config_is_visible has_function_privilege
+         has_sequence_privilege has_type_privilege pg_relation_is_publishable pg_get_function_arguments
+         pg_get_function_identity_arguments pg_get_function_result pg_get_function_sqlbody pg_get_ruledef pg_get_triggerdef
+         pg_get_partition_constraintdef pg_get_statisticsobjdef pg_get_statisticsobjdef_columns to_regnamespace to_regproc
+         to_regprocedure to_regrole",
+    )
+    .planned();
     list.extension("ifnull nvl", "`coalesce` of two values.");
     list.extension("range", "Like `generate_series`, without its last value.");
-    list.internal("regclass regtype").planned();
+    list.internal(
+        "regclass regcollation regconfig regdictionary regnamespace regoper regoperator regproc regprocedure regrole regtype
+         oid_name",
+    )
+    .planned();
     list.internal("pg_cast named_cast typed_case numeric").scalars(casts::all());
     list.internal("within_memory room_to_repeat only_row").scalars(limits::all());
     list.internal("struct named_struct get_field");

@@ -17,7 +17,7 @@ use crate::functions::limits::check_size;
 use crate::types::convert::output_text;
 
 /// The words that PostgreSQL 15 does not allow as a name in every place.
-const KEYWORDS: &str = "\
+pub const KEYWORDS: &str = "\
     all analyse analyze and any array as asc asymmetric authorization between bigint binary bit boolean both case \
     cast char character check coalesce collate collation column concurrently constraint create cross \
     current_catalog current_date current_role current_schema current_time current_timestamp current_user dec \
@@ -67,7 +67,7 @@ fn build_each(call: &Call, build: fn(&[Option<&str>]) -> Result<Option<String>>)
     Ok(Arc::new(texts.collect::<Result<StringViewArray>>()?))
 }
 
-pub(crate) fn quote_identifier(name: &str) -> Cow<'_, str> {
+pub fn quote_identifier(name: &str) -> Cow<'_, str> {
     let is_plain = name.starts_with(|first: char| !first.is_ascii_digit())
         && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
         && !KEYWORDS.split(' ').contains(&name);

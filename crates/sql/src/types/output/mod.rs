@@ -71,7 +71,7 @@ impl Printer {
             BaseType::Column(Numeric { scale, .. }) => {
                 decimal(values.as_primitive::<Decimal128Type>().value(row), scale, out);
             }
-            BaseType::Column(Text | Varchar { .. } | Json | Jsonb) => {
+            BaseType::Column(Text | Varchar { .. } | Json | Jsonb) | BaseType::Char => {
                 out.put_slice(values.as_string_view().value(row).as_bytes());
             }
             BaseType::Column(Bytea) => {
@@ -117,6 +117,7 @@ impl Printer {
             BaseType::Column(Int) => out.put_i32(values.as_primitive::<Int32Type>().value(row)),
             BaseType::Column(BigInt) => out.put_i64(values.as_primitive::<Int64Type>().value(row)),
             BaseType::Oid => out.put_u32(values.as_primitive::<Int64Type>().value(row) as u32),
+            BaseType::Char => out.push(values.as_string_view().value(row).bytes().next().unwrap_or(0)),
             BaseType::Column(Real) => out.put_f32(values.as_primitive::<Float32Type>().value(row)),
             BaseType::Column(Double) => out.put_f64(values.as_primitive::<Float64Type>().value(row)),
             BaseType::Column(Numeric { scale, .. }) => {

@@ -1,0 +1,160 @@
+//! The rules for the types that only PostgreSQL's catalogs have, which [`super::text_types`] applies as it walks a plan.
+//!
+//! A `regclass` and its like are OIDs wherever they are compared, joined or sorted, and become names only where they become
+//! text: in a cast, in a function that prints its arguments, and in the result. The same goes for the text of an `int2vector`.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{ArrayRef, AsArray};
+use datafusion::arrow::datatypes::{DataType, Int32Type};
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, ScalarUDF, lit};
+use silt_sql::functions::lists::{Kind, LISTS};
+use silt_sql::functions::{Function, LazyUdf, Nulls};
+
+use crate::system::{SystemType, map_items};
+
+/// Gives the function `oid_name`, which reads the query's catalog.
+pub(crate) type OidNames<'a> = &'a dyn Fn() -> Arc<ScalarUDF>;
+
+/// The functions that take values of any type, and print them.
+const PRINTERS: [&str; 15] = [
+    "||",
+    "array_to_string",
+    "concat",
+    "concat_ws",
+    "format",
+    "json_build_array",
+    "json_build_object",
+    "json_from_collected",
+    "jsonb_build_array",
+    "jsonb_build_object",
+    "quote_literal",
+    "quote_nullable",
+    "record",
+    "to_json",
+    "to_jsonb",
+];
+
+/// Adjusts an expression to the types of its children, and returns its own.
+pub(super) fn apply(
+    expr: &mut Expr,
+    types: &[Option<SystemType>],
+    schema: &DFSchema,
+    names: OidNames<'_>,
+) -> Result<Option<SystemType>> {
+    use SystemType::*;
+    if let Expr::ScalarFunction(call) = expr
+        && let Some(ty) = SystemType::named(call.name().trim_start_matches("to_").trim_start_matches("as_"))
+        && ty != Char
+    {
+        return Ok(Some(ty));
+    }
+    if types.iter().all(Option::is_none) {
+        return Ok(None);
+    }
+    let first = types[0];
+    let is_zero_based = matches!(first, Some(Vector | ZeroBased));
+    let of_items = first.filter(|_| !is_zero_based);
+    let print = |value: &mut Expr, ty: Option<SystemType>| *value = as_text(std::mem::take(value), ty, names);
+    Ok(match expr {
+        Expr::Alias(_) => first,
+        Expr::Cast(cast) => match cast.field.data_type() {
+            DataType::List(item) if is_zero_based && !item.data_type().is_string() => Some(ZeroBased),
+            DataType::List(item) if is_zero_based || !item.data_type().is_string() => None,
+            to if to.is_string() || to.is_nested() => {
+                print(&mut cast.expr, first);
+                None
+            }
+            _ => None,
+        },
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::StringConcat, right }) if !is_zero_based => {
+            print(left, first);
+            print(right, types[1]);
+            None
+        }
+        Expr::Case(case) => {
+            let tests = usize::from(case.expr.is_some());
+            let results = case.when_then_expr.iter().map(|(_, then)| &**then).zip(types[tests + 1..].iter().step_by(2));
+            common(results.chain(case.else_expr.as_deref().zip(types.last())))
+        }
+        Expr::ScalarFunction(call) => match call.func.name() {
+            "named_cast" | "typed_case" | "rectangular" | "array_sort" | "nullif" => first,
+            "coalesce" | "greatest" | "least" => common(call.args.iter().zip(types)),
+            "make_array" => common(call.args.iter().zip(types)).filter(|_| !is_zero_based),
+            "array_flatten" => of_items,
+            "array_subscript" | "array_part" => {
+                for subscript in call.args.iter_mut().skip(1).filter(|_| is_zero_based) {
+                    *subscript = SHIFTED.call(vec![std::mem::take(subscript), lit(1)]);
+                }
+                of_items
+            }
+            "generate_subscripts" | "array_lower" | "array_upper" | "array_position" | "array_positions"
+                if is_zero_based =>
+            {
+                *expr = SHIFTED.call(vec![std::mem::take(expr), lit(-1)]);
+                None
+            }
+            "pg_typeof" if let Some(OidAlias(name)) = first => {
+                let suffix = if call.args[0].get_type(schema)?.is_nested() { "[]" } else { "" };
+                *expr = lit(ScalarValue::Utf8View(Some(format!("{name}{suffix}"))));
+                None
+            }
+            // Between arrays, `||` prints nothing.
+            "||" if call.args.iter().any(|it| it.get_type(schema).is_ok_and(|ty| ty.is_nested())) => of_items,
+            name if PRINTERS.contains(&name) => {
+                let aliases = call.args.iter_mut().zip(types).filter(|(_, ty)| matches!(ty, Some(OidAlias(_))));
+                aliases.for_each(|(value, ty)| print(value, *ty));
+                None
+            }
+            _ => None,
+        },
+        Expr::AggregateFunction(call) => match call.func.name() {
+            "array_agg" => of_items,
+            "min" | "max" | "any_value" => first,
+            _ => None,
+        },
+        Expr::WindowFunction(call) => {
+            first.filter(|_| ["min", "max", "first_value", "last_value", "lag", "lead"].contains(&call.fun.name()))
+        }
+        _ => None,
+    })
+}
+
+/// The type of values of which any may be the result. A constant takes the type of the others, if it can.
+fn common<'a>(values: impl Iterator<Item = (&'a Expr, &'a Option<SystemType>)>) -> Option<SystemType> {
+    let is_adaptable = |value: &Expr| {
+        let value = if let Expr::Cast(cast) = value { &cast.expr } else { value };
+        value.as_literal().is_some_and(|constant| constant.is_null() || constant.data_type().is_integer())
+    };
+    let mut types = values.filter(|(value, ty)| ty.is_some() || !is_adaptable(value)).map(|(_, ty)| *ty);
+    let first = types.next()?;
+    types.all(|ty| ty == first).then_some(first)?
+}
+
+/// Whether the text of such a value differs from that of the value that holds it.
+pub(super) fn has_own_text(ty: SystemType) -> bool {
+    matches!(ty, SystemType::OidAlias(_) | SystemType::Vector)
+}
+
+pub(super) fn as_text(value: Expr, ty: Option<SystemType>, names: OidNames<'_>) -> Expr {
+    match ty {
+        Some(SystemType::OidAlias(alias)) => names().call(vec![value, lit(alias)]),
+        Some(SystemType::Vector) => {
+            LISTS.overloaded(Kind::Function, "array_to_string").expect("it is listed").call(vec![value, lit(" ")])
+        }
+        _ => value,
+    }
+}
+
+/// `shifted(subscripts, by)` adds a constant to a subscript, or to each of an array of them.
+static SHIFTED: LazyUdf = LazyUdf::new(|| {
+    let returns = |types: &[&DataType]| Some(if types[0].is_nested() { types[0].clone() } else { DataType::Int32 });
+    Function::udf("shifted", Nulls::Whenever, returns, |call| {
+        let by = call.array_as(1, &DataType::Int32)?.as_primitive::<Int32Type>().values().first().copied().unwrap_or(0);
+        map_items(call, &DataType::Int32, |subscripts| {
+            let shifted = subscripts.as_primitive::<Int32Type>().unary::<_, Int32Type>(|at| at.saturating_add(by));
+            Ok(Arc::new(shifted) as ArrayRef)
+        })
+    })
+});
