@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, AsArray, Int64Array, ListBuilder, StringViewArray, StringViewBuilder};
+use datafusion::arrow::array::{
+    ArrayRef, AsArray, Int32Array, Int64Array, ListBuilder, StringViewArray, StringViewBuilder,
+};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::ScalarUDF;
@@ -65,6 +67,14 @@ pub(crate) fn function(name: &str, catalog: Arc<Catalog>, settings: &Arc<QuerySe
         }
         "pg_encoding_to_char" | "pg_client_encoding" | "getdatabaseencoding" => {
             constant(name, ScalarValue::Utf8View(Some("UTF8".to_owned())))
+        }
+        "pg_char_to_encoding" => {
+            let returns = |types: &[&DataType]| (types.len() == 1).then_some(DataType::Int32);
+            Function::stable(name, Nulls::Whenever, returns, |call| {
+                let number = |name: &str| if name.replace('-', "").eq_ignore_ascii_case("utf8") { 6 } else { -1 };
+                let names = call.array_as(0, &DataType::Utf8View)?;
+                Ok(Arc::new(names.as_string_view().iter().map(|name| name.map(number)).collect::<Int32Array>()))
+            })
         }
         "current_setting" | "set_config" => variables::function(name, Arc::clone(settings)),
         // A privilege is always on all of a table's columns, and on its sequences.

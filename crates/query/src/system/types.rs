@@ -145,6 +145,8 @@ pub(crate) enum SystemType {
     Oid,
     /// The single letter that PostgreSQL calls `"char"`.
     Char,
+    /// An identifier, whose subscripts give its characters, counted from 0.
+    Name,
     /// An OID that is written as the name of its object. This is the name of its type, one of [`OID_ALIASES`].
     OidAlias(&'static str),
     /// An array whose subscripts begin at 0, and which is written with spaces, as in `1 2`.
@@ -182,6 +184,7 @@ impl SystemType {
         match name {
             "oid" => Some(Self::Oid),
             "char" => Some(Self::Char),
+            "name" => Some(Self::Name),
             "int2vector" | "oidvector" => Some(Self::Vector),
             _ => OID_ALIASES.into_iter().find(|alias| *alias == name).map(Self::OidAlias),
         }
@@ -191,6 +194,7 @@ impl SystemType {
         let name = match self {
             Self::Oid => "oid",
             Self::Char => "char",
+            Self::Name => "name",
             Self::OidAlias(name) => name,
             Self::Vector | Self::ZeroBased => "int2vector",
         };

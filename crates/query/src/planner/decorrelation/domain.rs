@@ -17,7 +17,7 @@ use datafusion::functions::core::expr_fn::{get_field, r#struct};
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
     Distinct, Expr, ExprSchemable, Filter, Join, JoinConstraint, JoinType, LogicalPlan, LogicalPlanBuilder, Operator,
-    Projection, binary_expr, cast, lit,
+    Projection, TableScan, binary_expr, cast, lit,
 };
 use silt_core::Error;
 use silt_core::error::SqlState;
@@ -158,11 +158,15 @@ fn origin<'a>(plan: &'a LogicalPlan, columns: &[&Column]) -> &'a LogicalPlan {
     }
 }
 
+pub(super) fn is_work_table(scan: &TableScan) -> bool {
+    source_as_provider(&scan.source).is_ok_and(|table| table.is::<CteWorkTable>())
+}
+
 /// Whether it reads the last round of a recursive query that encloses it. Those rows can be read only once.
 fn reads_work_table(plan: &LogicalPlan) -> bool {
     match plan {
         LogicalPlan::RecursiveQuery(_) => false,
-        LogicalPlan::TableScan(scan) => source_as_provider(&scan.source).is_ok_and(|table| table.is::<CteWorkTable>()),
+        LogicalPlan::TableScan(scan) => is_work_table(scan),
         _ => plan.inputs().into_iter().any(reads_work_table),
     }
 }

@@ -6,18 +6,21 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::datatypes::{DataType, Field, Schema};
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, NullEquality, Result, ScalarValue, not_impl_err};
+use datafusion::datasource::cte_worktable::CteWorkTable;
+use datafusion::datasource::provider_as_source;
 use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::expr::Case;
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
-    Aggregate, Distinct, DistinctOn, Expr, Join, JoinType, Limit, LogicalPlan, LogicalPlanBuilder, SortExpr, Union,
-    Unnest, Values, Window, WindowFrame, cast, lit, when,
+    Aggregate, Distinct, DistinctOn, Expr, Join, JoinType, Limit, LogicalPlan, LogicalPlanBuilder, Operator,
+    RecursiveQuery, SortExpr, TableScan, Union, Unnest, Values, Window, WindowFrame, binary_expr, cast, lit, when,
 };
 use silt_sql::functions::arrays::ORDINALS;
 
-use super::domain::{Domain, FreshNames, column, columns_of, filtered, joined, projected, relabelled};
+use super::domain::{Domain, FreshNames, column, columns_of, filtered, is_work_table, joined, projected, relabelled};
 use super::references::{self, as_lateral, is_correlated, is_lateral};
 use crate::planner::rewrite::each_expr;
 use crate::planner::workarounds::ordering::missing_order;
@@ -140,8 +143,46 @@ impl Pusher<'_> {
                 let columns = rows.schema().columns();
                 relabelled(rows, columns, &union.schema, self.domain.columns()).map(Pushed::from)
             }
-            _ => not_impl_err!("a recursive query cannot refer to an outer query"),
+            LogicalPlan::RecursiveQuery(query) => self.recursive_query(query).map(Pushed::from),
+            other => not_impl_err!("{} cannot refer to an outer query", other.display()),
         }
+    }
+
+    /// The rows of each round carry the domain's columns into the next. The work table is filtered by those, which makes it
+    /// one more correlated part of the recursive term.
+    fn recursive_query(&self, query: RecursiveQuery) -> Result<LogicalPlan> {
+        let with_domain = |term: LogicalPlan| {
+            let values = [columns_of(term.schema()), self.domain.columns()].concat();
+            projected(self.push(term)?.rows, values).map(Arc::new)
+        };
+        let later_rounds = Arc::unwrap_or_clone(query.recursive_term).transform_up(|node| match node {
+            LogicalPlan::TableScan(scan) if is_work_table(&scan) && scan.table_name.table() == query.name => {
+                self.work_table(&scan).map(Transformed::yes)
+            }
+            other => Ok(Transformed::no(other)),
+        })?;
+        let terms = (with_domain(Arc::unwrap_or_clone(query.static_term))?, with_domain(later_rounds.data)?);
+        let rows =
+            LogicalPlan::RecursiveQuery(RecursiveQuery::try_new(query.name, terms.0, terms.1, query.is_distinct)?);
+        let columns = rows.schema().columns();
+        relabelled(rows, columns, &query.schema, self.domain.columns())
+    }
+
+    /// The rows of the last round that belong to the outer row.
+    fn work_table(&self, scan: &TableScan) -> Result<LogicalPlan> {
+        let mut fields = scan.source.schema().fields().to_vec();
+        let mut conditions = Vec::new();
+        for outer in self.domain.rows.schema().fields() {
+            let name = self.names.fresh("carried");
+            fields.push(Arc::new(Field::new(&name, outer.data_type().clone(), true)));
+            let reference = Expr::OuterReferenceColumn(Arc::clone(outer), Column::new_unqualified(outer.name()));
+            let carried = Expr::Column(Column::new(Some(scan.table_name.clone()), name));
+            conditions.push(binary_expr(carried, Operator::IsNotDistinctFrom, reference));
+        }
+        let table = CteWorkTable::new(scan.table_name.table(), Arc::new(Schema::new(fields)));
+        let rows =
+            LogicalPlanBuilder::scan(scan.table_name.clone(), provider_as_source(Arc::new(table)), None)?.build()?;
+        projected(conjunction(conditions).into_iter().try_fold(rows, filtered)?, columns_of(&scan.projected_schema))
     }
 
     fn push_input(&self, input: &Arc<LogicalPlan>) -> Result<Pushed> {

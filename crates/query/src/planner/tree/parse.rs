@@ -36,6 +36,7 @@ pub fn parse(sql: &str) -> Result<Statement> {
 
 /// Parses one statement from tokens. They must have come from [`tokens`], which bounds the depth of the tree.
 pub(crate) fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Statement> {
+    let tokens = with_plain_quantified_operators(tokens);
     let mut tokens = create_table::respell(with_stars_as_fields(without_casts_of_offsets(tokens)));
     if writes::has_exclusion(&tokens) {
         return Err(Error::unsupported("an EXCLUDE constraint is not supported"));
@@ -72,6 +73,27 @@ fn without_casts_of_offsets(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan
     });
     for at in casts.flatten().collect_vec() {
         tokens[at].token = Token::Whitespace(Whitespace::Space);
+    }
+    tokens
+}
+
+/// The parser cannot read `OPERATOR(pg_catalog.=) ANY (…)`. So only the operator's symbol is kept.
+fn with_plain_quantified_operators(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let is_any_of =
+        |token: &Token, keywords: &[Keyword]| matches!(token, Token::Word(word) if keywords.contains(&word.keyword));
+    for at in 0..tokens.len() {
+        if !is_any_of(&tokens[at].token, &[Keyword::OPERATOR]) {
+            continue;
+        }
+        let solid = (at..tokens.len()).filter(|&at| !matches!(tokens[at].token, Token::Whitespace(_)));
+        let Some([word, open, schema, dot, _, close, next]) = solid.take(7).collect_array() else { break };
+        if [open, dot, close].map(|at| &tokens[at].token) == [&Token::LParen, &Token::Period, &Token::RParen]
+            && is_any_of(&tokens[next].token, &[Keyword::ANY, Keyword::ALL, Keyword::SOME])
+        {
+            for at in [word, open, schema, dot, close] {
+                tokens[at].token = Token::Whitespace(Whitespace::Space);
+            }
+        }
     }
     tokens
 }

@@ -46,7 +46,7 @@ pub(super) fn apply(
     use SystemType::*;
     if let Expr::ScalarFunction(call) = expr
         && let Some(ty) = SystemType::named(call.name().trim_start_matches("to_").trim_start_matches("as_"))
-        && ty != Char
+        && matches!(ty, Oid | OidAlias(_))
     {
         return Ok(Some(ty));
     }
@@ -83,6 +83,11 @@ pub(super) fn apply(
             "coalesce" | "greatest" | "least" => common(call.args.iter().zip(types)),
             "make_array" => common(call.args.iter().zip(types)).filter(|_| !is_zero_based),
             "array_flatten" => of_items,
+            "array_subscript" if first == Some(Name) && !call.args[0].get_type(schema)?.is_nested() => {
+                let position = SHIFTED.call(vec![call.args.swap_remove(1), lit(1)]);
+                *expr = listed_call("substr", vec![call.args.swap_remove(0), position, lit(1)]);
+                None
+            }
             "array_subscript" | "array_part" => {
                 for subscript in call.args.iter_mut().skip(1).filter(|_| is_zero_based) {
                     *subscript = SHIFTED.call(vec![std::mem::take(subscript), lit(1)]);
@@ -140,11 +145,13 @@ pub(super) fn has_own_text(ty: SystemType) -> bool {
 pub(super) fn as_text(value: Expr, ty: Option<SystemType>, names: OidNames<'_>) -> Expr {
     match ty {
         Some(SystemType::OidAlias(alias)) => names().call(vec![value, lit(alias)]),
-        Some(SystemType::Vector) => {
-            LISTS.overloaded(Kind::Function, "array_to_string").expect("it is listed").call(vec![value, lit(" ")])
-        }
+        Some(SystemType::Vector) => listed_call("array_to_string", vec![value, lit(" ")]),
         _ => value,
     }
+}
+
+pub(super) fn listed_call(name: &str, arguments: Vec<Expr>) -> Expr {
+    LISTS.overloaded(Kind::Function, name).expect("it is listed").call(arguments)
 }
 
 /// `shifted(subscripts, by)` adds a constant to a subscript, or to each of an array of them.

@@ -43,7 +43,7 @@ use silt_sql::types::declared::column_type;
 use silt_sql::types::{BaseType, TimeZone, convert};
 
 use super::jsonb_keys::{group_by_keys, is_row, keys_of_rows, use_key};
-use super::system_types::{self, OidNames};
+use super::system_types::{self, OidNames, listed_call};
 use crate::planner::tree::syntax::data_type;
 use crate::system::SystemType;
 
@@ -78,11 +78,16 @@ impl TableProvider for TypedRows {
 /// A type that Arrow cannot tell from another.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Nominal {
-    Varchar { max_chars: Option<u32> },
+    Varchar {
+        max_chars: Option<u32>,
+    },
     Json,
     Jsonb,
     /// A `NUMERIC` whose digits were declared, and not computed.
-    Numeric { precision: u8, scale: u8 },
+    Numeric {
+        precision: u8,
+        scale: u8,
+    },
     System(SystemType),
 }
 
@@ -554,8 +559,4 @@ fn over_json(expr: &mut Expr, types: &[TextType], schema: &DFSchema) -> Result<T
 
 fn use_keys<'a>(values: impl Iterator<Item = &'a mut Expr>, types: &[TextType]) {
     values.zip(types).filter(|(_, ty)| **ty == Some(Nominal::Jsonb)).for_each(|(value, _)| use_key(value));
-}
-
-fn listed_call(name: &str, arguments: Vec<Expr>) -> Expr {
-    LISTS.overloaded(Kind::Function, name).expect("it is listed").call(arguments)
 }

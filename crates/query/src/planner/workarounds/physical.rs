@@ -19,6 +19,7 @@ use datafusion::physical_plan::ExecutionPlanProperties;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::limit::LocalLimitExec;
+use datafusion::physical_plan::placeholder_row::PlaceholderRowExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::union::UnionExec;
@@ -62,7 +63,8 @@ impl PhysicalOptimizerRule for RepairRule {
     }
 }
 
-/// DataFusion believes that a constant column stays so through an outer join, and then does not sort by it.
+/// DataFusion believes that a constant column stays so through an outer join, and then does not sort by it. If the
+/// other side is one row of constants, it leaves the sort out too, and then refuses its own plan.
 fn hide_outer_constants(plan: Plan) -> Result<Transformed<Plan>> {
     let kind = plan.downcast_ref::<HashJoinExec>().map(HashJoinExec::join_type);
     let mut gets_nulls = match kind.or(plan.downcast_ref::<NestedLoopJoinExec>().map(NestedLoopJoinExec::join_type)) {
@@ -74,7 +76,8 @@ fn hide_outer_constants(plan: Plan) -> Result<Transformed<Plan>> {
     .into_iter();
     plan.map_children(|side| {
         let constants = side.equivalence_properties().constants();
-        if gets_nulls.next() != Some(true) || constants.is_empty() {
+        let is_constant_row = side.exists(|node| Ok(node.is::<PlaceholderRowExec>()))?;
+        if (gets_nulls.next() != Some(true) && !is_constant_row) || constants.is_empty() {
             return Ok(Transformed::no(side));
         }
         let columns = constants.iter().flat_map(|constant| collect_columns(&constant.expr));

@@ -106,6 +106,7 @@ fn building(list: &mut List) {
     list.postgres("concat_ws").kernel(&[Text, Any, More], Text, format::concat_with_separator);
     list.postgres("format").kernel(&[Text], Text, format::format).kernel(&[Text, Any, More], Text, format::format);
     list.postgres("quote_ident").kernel(&[Text], Text, |call| call.map1(|name| Ok(format::quote_identifier(name))));
+    list.postgres("parse_ident").kernel(&[Text], TEXT_ARRAY, text::parse_identifier);
     list.postgres("quote_literal").kernel(&[Any], Text, |call| format::quote(call, None));
     list.postgres("quote_nullable").kernel(&[Any], Text, |call| format::quote(call, Some("NULL")));
 }

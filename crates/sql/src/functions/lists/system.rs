@@ -32,7 +32,7 @@ pub(super) fn list(list: &mut List) {
          has_sequence_privilege has_type_privilege pg_relation_is_publishable pg_get_function_arguments
          pg_get_function_identity_arguments pg_get_function_result pg_get_function_sqlbody pg_get_ruledef pg_get_triggerdef
          pg_get_partition_constraintdef pg_get_statisticsobjdef pg_get_statisticsobjdef_columns to_regnamespace to_regproc
-         to_regprocedure to_regrole",
+         to_regprocedure to_regrole pg_char_to_encoding",
     )
     .planned();
     list.extension("ifnull nvl", "`coalesce` of two values.");

@@ -10,6 +10,7 @@ use std::ops::Range;
 
 use datafusion::arrow::array::ArrayRef;
 use silt_core::error::SqlState;
+use silt_core::names::split_names;
 use silt_core::{Error, Result};
 
 use super::Call;
@@ -137,6 +138,23 @@ pub(super) fn string_to_array(call: &Call) -> Result<ArrayRef> {
             .into_iter()
             .map(|part| Some(part).filter(|&part| Some(part) != row.optional_text(2)))
             .collect::<TextArray>())
+    })
+}
+
+/// The parts of a name such as `shop."Visit Log"`.
+pub(super) fn parse_identifier(call: &Call) -> Result<ArrayRef> {
+    call.map_arguments_if_first(|row| {
+        let text = row.text(0);
+        // Outside quotes, a part does not begin with a digit, and has no punctuation.
+        let mut bare_parts = text.split('"').step_by(2).flat_map(|run| run.split('.')).map(str::trim);
+        let is_word = |part: &str| {
+            !part.starts_with(|first: char| first.is_ascii_digit() || first == '$')
+                && part.chars().all(|it| !it.is_ascii() || it.is_ascii_alphanumeric() || it == '_' || it == '$')
+        };
+        let parts = split_names(text, '.').filter(|parts| !parts.is_empty() && !parts.contains(&String::new()));
+        let parts = parts.filter(|_| bare_parts.all(is_word));
+        let parts = parts.ok_or_else(|| invalid_argument(format!("string is not a valid identifier: \"{text}\"")))?;
+        Ok(Vec::from_iter(parts.into_iter().map(Some)))
     })
 }
 
