@@ -55,6 +55,9 @@ These are the worst dashboards in milliseconds while growing, and in brackets wh
 The last three `rescale` runs also had cheaper plans for the two heaviest tiles. **Four runs of five pass, and the quiet one does not.** The remaining waits go with bursts of page faults, when twenty new processes each touch the memory for their first large tile on the same
 six cores. The undisturbed 44 have such waits too, of 277 to 862 ms. In the quiet run the slowest tile was still a look-up that met the compactions.
 
+**A whole hour of quiet passed, on a smaller fleet.** That was on a VM of 4 cores, with `--orders 6000000 --rate 1500 --sources 8 --tables 20 --dashboards 2 --fleets 4,16,4 --quiet 3600`, and
+a build from halfway through this work. The worst dashboard while growing was 323 ms, where 371 were allowed. The joiners fetched 1.00 times what they hold.
+
 `--kill-halfway` now kills its leaver as soon as one is seen to drain, when it is still serving. It kills its joiner four seconds after the last one has appeared.
 
 ## Shuffles
