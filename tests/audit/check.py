@@ -10,8 +10,12 @@ from workloads import WORKLOADS
 RETRYABLE = {"40001", "40003", "53000", "broken", "57P01"}
 LAST_READS = ["feed read", "receipts", "list read", "cell read", "version read", "total", "shape read"]
 LAST_READS += ["tile read", "token read", "patient read"]
-LONE_STATEMENTS = ["append", "cell", "move", "raise"]
-ASKED_FOR = {("skip", "55000"), ("hasty read", "57014")}
+LAST_READS += ["batch read", "ticket read", "merge read", "swap read", "temp read", "temps left", "load list", "load read"]
+LAST_READS += ["kind read"]
+LONE_STATEMENTS = ["append", "cell", "move", "raise", "merge", "touch"]
+ASKED_FOR = {("skip", "55000"), ("hasty read", "57014"), ("add key", "23505"), ("ticket", "23505"), ("temp", "55000")}
+# These clients name a table by the clock, so it may not have been made.
+ASKED_FOR |= {("race", "42P01"), ("load read", "42P01")}
 
 
 def check_errors(ops):
@@ -32,8 +36,9 @@ def check_ending(ops):
 
 
 def check_snapshots(ops):
-    """Only a full delta or log may end a snapshot."""
-    if not any(op.code == "53000" for some in ops.values() for op in some):
+    """Only a full delta or log may end a snapshot. A node that refuses a query for lack of cores has the same code."""
+    refusals = (op for some in ops.values() for op in some if op.code == "53000")
+    if all("more queries than" in op.message for op in refusals):
         for op in ops["read again"] + ops["late tile read"]:
             if op.code and "too old" in op.message:
                 yield "a snapshot lasts", op.message, op
@@ -60,7 +65,7 @@ def describe(ops):
         outcomes = Counter(op.outcome for op in some)
         slowest = max(op.end - op.start for op in some)
         print(
-            f"{kind:14}{outcomes['ok']:9} ok{outcomes['refused']:7} refused{outcomes['unknown']:6} unknown   slowest {slowest:.1f} s"
+            f"{kind:17}{outcomes['ok']:9} ok{outcomes['refused']:7} refused{outcomes['unknown']:6} unknown   slowest {slowest:.1f} s"
         )
     print("in all", len(everything), dict(Counter(op.outcome for op in everything)))
     errors = Counter((op.code, re.sub(r"\d+", "N", op.message.split("\n")[0])[:130]) for op in everything if op.code)

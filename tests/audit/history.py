@@ -67,3 +67,32 @@ def rising(name, writes, reads):
             yield "real time", f"{name} is {value}, but an earlier query saw {seen.before(op.start)}", op
         if sent.get(value, NEVER) > op.end:
             yield "never written", f"{name} is {value}, which was refused or not yet sent", op
+
+
+def growing(name, writes, reads, part=lambda item: None):
+    """Checks a set to which items are only added, each with contents that never change.
+
+    A write is `(operation, item, contents)`, and several may try to add one item. A read is `(operation, {item: contents})`. It
+    covers the items whose `part` is its `op.part`, or all of them if that is `None`.
+    """
+    sent, known, first_seen = defaultdict(list), {}, {}
+    for op, item, contents in writes:
+        if op.outcome != "refused":
+            sent[item].append((op.start, contents))
+        if op.outcome == "ok":
+            known[item] = min(op.end, known.get(item, NEVER))
+    for op, items in reads:
+        for item in items:
+            known[item] = min(op.end, known.get(item, NEVER))
+    parts = group(sorted(known, key=known.get), part)
+    parts[None] = sorted(known, key=known.get)
+    for op, items in reads:
+        due = itertools.takewhile(lambda item: known[item] < op.start, parts[op.part])
+        if missing := [item for item in due if item not in items]:
+            yield "lost or stale", f"{name} lacks {missing[:5]}, which were acknowledged or seen before", op
+        for item, contents in items.items():
+            tries = [contents for start, contents in sent[item] if start < op.end]
+            if not tries:
+                yield "never written", f"{name} has {item}, which was refused or not yet sent", op
+            elif contents not in tries or first_seen.setdefault(item, contents) != contents:
+                yield "exactly once", f"{name} has {item} as {contents}, but it was sent as {tries}", op

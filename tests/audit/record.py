@@ -32,6 +32,7 @@ def main():
     parser.add_argument("--seconds", type=float, default=60)
     parser.add_argument("--pause", type=float, default=0, help="seconds that each client adds between operations")
     parser.add_argument("--snapshot-seconds", type=float, default=310, help="how long to keep a REPEATABLE READ open")
+    parser.add_argument("--location", default="s3://audit", help="a bucket that the nodes allow COPY to use")
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
     options.record.mkdir(parents=True)

@@ -4,7 +4,8 @@ import unittest
 
 import check
 from history import Op, group
-from workloads import bank, cells, feeds, lists, shapes, tiles, tokens, versions, waiters
+from workloads import bank, cells, feeds, heaps, kinds, lists, loads, merges, serials, shapes, swaps, temps, tiles, tokens
+from workloads import versions, waiters
 
 
 def op(kind, start, outcome="ok", **fields):
@@ -177,7 +178,9 @@ class Others(unittest.TestCase):
     def test_a_lost_snapshot(self):
         lost = op("read again", 0, "refused", code="40001", message="the snapshot is too old")
         self.assertEqual(broken(check.check_snapshots, lost), {"a snapshot lasts"})
-        self.assertEqual(broken(check.check_snapshots, lost, op("feed", 0, "refused", code="53000")), set())
+        self.assertEqual(broken(check.check_snapshots, lost, op("feed", 0, "refused", code="53000", message="")), set())
+        busy = op("total", 0, "refused", code="53000", message="this node has more queries than it can answer in time")
+        self.assertEqual(broken(check.check_snapshots, lost, busy), {"a snapshot lasts"})
 
     def test_errors(self):
         for code, promises in [("40001", set()), ("XX000", {"error codes"}), ("hung", {"no request waits forever"})]:
@@ -185,3 +188,115 @@ class Others(unittest.TestCase):
 
     def test_a_record_without_last_reads(self):
         self.assertEqual(broken(check.check_ending, feed(0, 1)), {"recovery"})
+
+
+class KeysSchemasAndLoads(unittest.TestCase):
+    def expect(self, workload, cases):
+        for promises, ops in cases:
+            with self.subTest(ops=ops):
+                self.assertEqual(broken(workload.check, *ops), promises)
+
+    def test_heaps(self):
+        def batch(start, outcome="ok", attempt=1):
+            return op("batch", start, outcome, table="heap", batch=2, attempt=attempt)
+
+        def read(start, *rows, part=None):
+            return op("batch read", start, table="heap", part=part, rows=rows)
+
+        whole = [2, 3, 1, 1, False]
+        cases = [
+            (set(), [batch(0, "unknown"), read(2), batch(4, attempt=2), read(6, whole), read(6, part=3)]),
+            ({"lost or stale"}, [batch(0), read(2, part=2)]),
+            ({"lost or stale"}, [batch(0, "unknown"), read(2, whole), read(4)]),
+            ({"never written"}, [batch(0, "refused"), read(2, whole)]),
+            ({"never written"}, [batch(4), read(2, whole)]),
+            ({"exactly once"}, [batch(0), read(2, [2, 6, 1, 1, False])]),
+            ({"exactly once"}, [batch(0), read(2, [2, 2, 1, 1, False])]),
+            ({"exactly once"}, [batch(0), read(2, [2, 3, 1, 1, True])]),
+            ({"exactly once"}, [batch(0), read(2, whole), batch(4, attempt=2), read(6, [2, 3, 2, 2, False])]),
+            ({"row counts"}, [op("touch", 0, batch=2, count=1)]),
+            ({"one version a key"}, [op("add key", 0, twins=[[0, 0]])]),
+        ]
+        self.expect(heaps, cases)
+
+    def test_serials(self):
+        def ticket(holder, id, stub, how="lone"):
+            return op("ticket", 2, holder=holder, size=1, how=how, given=[[id, stub]])
+
+        def read(*rows):
+            return op("ticket read", 4, part=None, rows=rows)
+
+        squat = op("squat", 0, holder=7, id=1, count=1)
+        collision = op("ticket", 2, "refused", code="23505", holder=4, size=1, how="lone", given=[])
+        cases = [
+            (set(), [squat, collision, ticket(5, 2, 2), read([7, 1, 1], [5, 2, 2])]),
+            ({"never given twice"}, [ticket(4, 1, 1, "rollback"), ticket(5, 1, 2)]),
+            ({"never given twice"}, [ticket(4, 1, 1), ticket(5, 2, 1)]),
+            ({"never given twice"}, [ticket(4, 1, 1), op("nextval", 0, value=1)]),
+            ({"never given twice"}, [collision]),
+            ({"lost or stale"}, [squat, ticket(4, 1, 2), read([4, 1, 2])]),
+            ({"never written"}, [ticket(4, 1, 1, "rollback"), read([4, 1, 1])]),
+        ]
+        self.expect(serials, cases)
+
+    def test_two_merges_that_both_insert(self):
+        writes = [op("merge", 0, k=1, item="a", how="upsert", count=1)]
+        writes += [op("merge in a block", 0, k=1, item="b", how="upsert", count=1)]
+        for promises, items in [(set(), "b a"), ({"lost or stale"}, "a"), ({"lost or stale"}, "b")]:
+            self.assertEqual(broken(merges.check, *writes, op("merge read", 2, k=1, rows=[[1, items]])), promises)
+
+    def test_swaps(self):
+        def history(*rows):
+            return [op("swap", 0, n=1), op("swap read", 2, rows=rows)]
+
+        cases = [
+            (set(), history([1, 5 * swaps.ROWS])),
+            ({"lost or stale"}, history([0, 5 * swaps.ROWS])),
+            ({"atomic swaps"}, history([0, 3 * swaps.ROWS], [1, 2 * swaps.ROWS])),
+            ({"atomic swaps"}, history([1, swaps.ROWS])),
+        ]
+        self.expect(swaps, cases)
+
+    def test_temps(self):
+        cases = [
+            (set(), [op("temp", 0, owner="a", n=2, rows=[["a", 2, 2]]), op("temp", 0, owner="b", n=0, rows=[])]),
+            ({"temporary tables"}, [op("temp", 0, owner="a", n=2, rows=[["a", 1, 2]])]),
+            ({"temporary tables"}, [op("temp", 0, owner="a", n=2, rows=[["a", 2, 2], ["b", 1, 1]])]),
+            ({"temporary tables"}, [op("temp read", 0, rows=[["a", 1]])]),
+            ({"temporary tables"}, [op("temps left", 0, rows=[["pg_temp_1"]])]),
+        ]
+        self.expect(temps, cases)
+
+    def test_loads(self):
+        def read(twice=0, keys=loads.ROWS, loaded=loads.ROWS, misplaced=0, snapshots=1, raced=None):
+            return op("load read", 6, table=1, part=None, summary=[twice, keys, loaded, misplaced, snapshots, raced])
+
+        load, failed = op("load", 2, table=1), op("load", 2, "refused", table=1)
+        early, late = op("race", 0, table=1, j=1), op("race", 4, table=1, j=1)
+        cases = [
+            (set(), [early, load, read(raced=[-1])]),
+            (set(), [load, late, read(raced=[-1, loads.STRIDE])]),
+            (set(), [failed, read(keys=0, loaded=0, snapshots=0)]),
+            ({"lost or stale"}, [load, read(keys=0, loaded=0, snapshots=0)]),
+            ({"lost or stale"}, [load, op("load read", 6, "refused", code="42P01", table=1, part=None)]),
+            ({"lost or stale"}, [early, load, read()]),
+            ({"never written"}, [failed, read()]),
+            ({"one commit"}, [load, read(keys=9, loaded=9)]),
+            ({"one commit"}, [load, read(snapshots=2)]),
+            ({"one version a key"}, [load, read(twice=1)]),
+            ({"one version a key"}, [load, read(misplaced=1)]),
+            ({"real time"}, [load, late, read(raced=[-1])]),
+            ({"real time"}, [early, load, read(raced=[-1, loads.STRIDE])]),
+        ]
+        self.expect(loads, cases)
+
+    def test_kinds(self):
+        def history(*rows):
+            return [op("kind", 0, n=5), op("kind read", 2, rows=rows)]
+
+        cases = [
+            (set(), history([1, 5, repr(kinds.values(5))])),
+            ({"values are kept"}, history([1, 5, repr(kinds.values(1))])),
+            ({"lost or stale"}, history()),
+        ]
+        self.expect(kinds, cases)
