@@ -7,6 +7,8 @@ import subprocess
 import time
 import urllib.request
 
+import boto3
+
 from client import connect
 
 
@@ -24,6 +26,11 @@ def http(url, body=None):
         else urllib.request.Request(url, json.dumps(body).encode(), method="PUT")
     )
     return urllib.request.urlopen(request, timeout=10).read().decode()
+
+
+def create_bucket(emulator_url, name):
+    keys = {"aws_access_key_id": "silt", "aws_secret_access_key": "silt"}
+    boto3.client("s3", "us-east-1", endpoint_url=emulator_url, **keys).create_bucket(Bucket=name)
 
 
 class Cluster:

@@ -19,15 +19,25 @@ from pathlib import Path
 import psycopg
 from psycopg.types.json import Json, Jsonb
 
-from cluster import until
+from cluster import create_bucket, until
 
 from .common import answer, expect, fill, probe
 
 
 @probe()
 def statements(cluster):
+    follow_script(cluster, "statements.txt")
+
+
+@probe("--allow-location", "s3://audit/in", "--set", "load.min_bulk_in_block_bytes=1")
+def keys_and_loads(cluster):
+    create_bucket(cluster.status()["emulator"]["url"], "audit")
+    follow_script(cluster, "keys_and_loads.txt")
+
+
+def follow_script(cluster, name):
     a, b, wrong = cluster.connect(0), cluster.connect(1), []
-    for line in Path(__file__).with_name("statements.txt").read_text().splitlines():
+    for line in Path(__file__).with_name(name).read_text().splitlines():
         if line and not line.startswith("#"):
             request, _, wanted = line.removeprefix("b: ").partition(" => ")
             sql, _, data = request.partition(" << ")
