@@ -77,3 +77,4 @@ each new one, at the end. Bugs that were planted on purpose are not here.
 | The planner knew a table by the last part of its name. | In the first version with schemas, `a.t JOIN b.t USING (k)` was a cross join, and a subquery on `b.t` could capture `a.t.k`. | Comparing with PostgreSQL by hand | Namesakes get aliases first. `schemas.slt`; [schemas](schemas-and-temporary-tables.md) |
 | `JSONB` was compared, sorted and grouped as its text. | `'1.0'::jsonb = '1'` was false, and 10 sorted before 9. | PostgreSQL's regression queries | Keys in PostgreSQL's order take its place. `analyst_forms.slt`, `edges/json.txt` |
 | `right(s, -2147483648)` skipped every character. | It gave an empty text, where PostgreSQL gives the whole. | Edge values | It has its own kernel. `edges/strings.txt` |
+| `ON COMMIT DELETE ROWS` leaves a transaction's writes out of its commit, but a bulk load is not among those writes. | A temporary table kept the rows that `COPY … FROM 's3://…'` had put there. | An independent audit, by reading | Such a load goes through the log. `a_bulk_load_commits_only_into_the_table_that_it_found_empty` |

@@ -172,6 +172,11 @@ async fn a_bulk_load_commits_only_into_the_table_that_it_found_empty() {
         assert_eq!(all_of(&client, "t").await, expected);
         rows(&client, "TRUNCATE t").await;
     }
+
+    // This table is always empty, and must be so again after the load.
+    rows(&client, "CREATE TEMPORARY TABLE fleeting (LIKE t) ON COMMIT DELETE ROWS").await;
+    rows(&client, &copy("fleeting", "parquet")).await;
+    assert!(all_of(&client, "fleeting").await.is_empty());
 }
 
 #[tokio::test(flavor = "multi_thread")]

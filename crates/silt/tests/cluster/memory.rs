@@ -131,7 +131,6 @@ async fn the_tasks_of_a_spread_query_share_one_limit_on_each_node() {
     assert!(held_mib("all queries ") < QUERY_MIB * 5 / 4, "{message}");
 }
 
-/// Several inputs of one exchange spill at once here, which used to deadlock it.
 #[tokio::test]
 async fn the_last_query_in_stages_leaves_no_memory_reserved() {
     let (_cluster, client) = star_schema(2).await;
@@ -151,6 +150,7 @@ async fn the_last_query_in_stages_leaves_no_memory_reserved() {
     .await;
 }
 
+/// Several inputs of one exchange spill at once here, which used to deadlock it.
 #[tokio::test]
 async fn queries_whose_exchanges_spill_come_to_an_end() {
     let cluster = Cluster::with(&["--query-nodes=1", "--set=engine.memory_bytes=100000000"]).await;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parquet::arrow::arrow_reader::ArrowReaderMetadata;
-use silt_core::catalog::Table;
+use silt_core::catalog::{OnCommit, Table};
 use silt_core::error::SqlState;
 use silt_core::{Column, Error, Result};
 use silt_fold::load::{ShuffleObject, TableLoader};
@@ -103,7 +103,10 @@ pub(crate) async fn load(workspace: &mut Workspace, sql: &str, bindings: &Bindin
 
 /// Whether the table is empty at the snapshot, and the transaction has done nothing that a bulk load could not precede.
 async fn is_empty(loader: &TableLoader, workspace: &Workspace, snapshot: &Snapshot, table: &Table) -> Result<bool> {
-    Ok(workspace.writes().may_bulk_load(table.id) && loader.is_empty(snapshot, table).await?)
+    // `ON COMMIT DELETE ROWS` works by leaving writes out of the commit, and a bulk load is not among those.
+    let keeps_rows =
+        snapshot.catalog.annotations.get(&table.name).is_none_or(|it| it.on_commit == OnCommit::PreserveRows);
+    Ok(keeps_rows && workspace.writes().may_bulk_load(table.id) && loader.is_empty(snapshot, table).await?)
 }
 
 /// Checks that other nodes can take values from the sequences of these columns. Returns whether one is a part of the key.
