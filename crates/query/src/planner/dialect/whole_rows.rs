@@ -199,9 +199,12 @@ impl References<'_> {
         self.own.iter().find(is_it).map(|column| column.expr.clone())
     }
 
+    fn fields_of(&self, table: &str) -> impl Iterator<Item = &Visible> + Clone {
+        self.own.iter().filter(move |column| column.table.as_deref() == Some(table) && column.name != HIDDEN_KEY)
+    }
+
     fn columns_of(&self, table: &str) -> Result<Vec<Expr>> {
-        let columns =
-            self.own.iter().filter(|column| column.table.as_deref() == Some(table) && column.name != HIDDEN_KEY);
+        let columns = self.fields_of(table);
         if !columns.clone().map(|column| &column.name).all_unique() {
             return Err(Error::unsupported(format!(
                 "the row of \"{table}\" is no value, as its columns' names repeat"
@@ -367,11 +370,8 @@ fn add_rows(joins: &mut TableWithJoins, references: &References<'_>) -> Result<(
                     "to make JSON of \"{table}\", rename its columns in a subquery"
                 )));
             }
-            let own = references.own.iter().filter(|column| column.table.as_ref() == Some(&table));
-            added.push((
-                json_of_row(own.map(|column| (column.name.clone(), column.expr.clone())).collect()),
-                JSON_COLUMN,
-            ));
+            let fields = references.fields_of(&table).map(|column| (column.name.clone(), column.expr.clone()));
+            added.push((json_of_row(fields.collect()), JSON_COLUMN));
         }
         let added = added.into_iter().map(|(expr, name)| SelectItem::ExprWithAlias { expr, alias: quoted(name) });
         let columns = columns.into_iter().chain(references.hidden_key_of(&table));
