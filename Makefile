@@ -4,13 +4,15 @@
 
 export PATH := $(CURDIR)/.venv/bin:$(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 
-.PHONY: test quick formats settings fuzz lint tools compare oracle regress tpch tpcds
+.PHONY: test quick formats settings fuzz lint tools compare oracle regress dbt-suite tpch tpcds
 
 test: tools lint
 	cargo test --workspace --locked --no-fail-fast
 	tests/simulation/random_faults/planted_bugs.py --check
 	.venv/bin/python tests/differential/written.py
 	.venv/bin/python tests/differential/edges.py target/debug/silt
+	.venv/bin/python tests/dbt/run.py target/debug/silt
+	.venv/bin/python tests/superset/run.py target/debug/silt
 	.venv/bin/python -m unittest discover tools/peers
 	.venv/bin/python -m unittest discover tests/audit
 	.venv/bin/python -m unittest discover tests/repository
@@ -54,6 +56,11 @@ regress: tools
 	@test -d "$(REGRESS)/sql" || { echo "Set REGRESS to src/test/regress of PostgreSQL 15's source." >&2; exit 1; }
 	cargo build --workspace --locked
 	.venv/bin/python tests/differential/regress.py target/debug/silt $(REGRESS) $(OPTIONS)
+
+# All of dbt's suite for adapters, on Silt and on PostgreSQL. `make test` has only its basic tests.
+dbt-suite: tools
+	cargo build --workspace --locked
+	.venv/bin/python tests/dbt/run.py target/debug/silt whole-suite
 
 # TPC-H against stock DataFusion. It needs 25 GB of memory and of disk. For example: make tpch OPTIONS="--scale 1"
 tpch:

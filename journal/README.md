@@ -46,6 +46,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [Dates and times of our own](dates-and-times.md)
 - [Rows, frames and grouping sets](rows-frames-and-grouping-sets.md)
 - [Keys that Silt makes, `MERGE`, and columns of arrays](keys-that-silt-makes.md)
+- [Running dbt and Superset](dbt.md)
 
 **Keeping the promises**
 - [A snapshot that outlasts its replicas](lasting-snapshots.md)

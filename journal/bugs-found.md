@@ -79,3 +79,4 @@ each new one, at the end. Bugs that were planted on purpose are not here.
 | `right(s, -2147483648)` skipped every character. | It gave an empty text, where PostgreSQL gives the whole. | Edge values | It has its own kernel. `edges/strings.txt` |
 | `ON COMMIT DELETE ROWS` leaves a transaction's writes out of its commit, but a bulk load is not among those writes. | A temporary table kept the rows that `COPY … FROM 's3://…'` had put there. | An independent audit, by reading | Such a load goes through the log. `a_bulk_load_commits_only_into_the_table_that_it_found_empty` |
 | The JSON of a whole row was made from all the columns of its table, and the target of an `UPDATE`, a `DELETE` or a `MERGE` has its hidden key among those. | `SET v = row_to_json(t)` stored the hidden key as one more member. | An independent audit, by hand | `write_no_key.slt` |
+| `CREATE TABLE … AS` gave a computed `NUMERIC` the digits of its expression. | The later runs of an incremental model could be rounded silently, or overflow. | Reading | It becomes a plain `NUMERIC`. `write_derived.slt`; [dbt](dbt.md) |

@@ -76,6 +76,21 @@ class PgDump(ToolTest):
         added = restored.texts("INSERT INTO shop.customers (name) VALUES ('Cy') RETURNING id > 2")
         self.assertEqual(added, [["t"]])
 
+    def test_a_dump_of_either_server_restores_into_silt(self):
+        for source in self.postgres, self.silt:
+            with self.subTest(source):
+                source.execute(
+                    """CREATE TABLE scratch.t (id SERIAL PRIMARY KEY, n BIGINT GENERATED ALWAYS AS IDENTITY, note TEXT);
+                    INSERT INTO scratch.t (note) VALUES ('a'), ('b');
+                    CREATE VIEW scratch.v AS SELECT note, id > 2 AND n > 2 AS is_later FROM scratch.t"""
+                )
+                dump = run("pg_dump", source.url(), "--schema=scratch")
+                self.silt.execute("DROP SCHEMA scratch CASCADE")
+                run("psql", self.silt.url(), "-Xq", "-v", "ON_ERROR_STOP=1", stdin=dump)
+                self.silt.execute("INSERT INTO scratch.t (note) VALUES ('c')")
+                self.assertEqual(self.silt.texts("SELECT * FROM scratch.v ORDER BY 1"), [["a", "f"], ["b", "f"], ["c", "t"]])
+                self.silt.execute("DROP TABLE scratch.t CASCADE")
+
     def test_table_options_can_be_left_out(self):
         self.silt.execute("CREATE TABLE scratch.t (k INT PRIMARY KEY, at DATE) WITH (order_by = 'at')")
         command = "pg_dump", self.silt.url(), "--schema=scratch"

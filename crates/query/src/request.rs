@@ -90,6 +90,12 @@ impl ResultColumn {
         Self { name: name.into(), ty, is_declared: true }
     }
 
+    /// What the catalog shows after the name of its type, if it is a view's column. A tool may cast other values to
+    /// that type, so a computed `NUMERIC` shows no digits.
+    pub(crate) fn modifier(&self) -> i32 {
+        if self.is_declared { self.ty.modifier() } else { -1 }
+    }
+
     /// The type of a table's column that is made from this one. As in PostgreSQL, a computed `NUMERIC` becomes a plain
     /// one, so that rows which are added later are not rounded to the digits that the first ones happened to have.
     pub fn stored_type(&self) -> ColumnType {

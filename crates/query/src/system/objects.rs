@@ -192,7 +192,8 @@ impl RowSource {
                 columns.map(|(name, ty)| ListedColumn { is_required: true, ..plain(name, ty.into()) }).collect()
             }
             ListedRelation::View(name, _) => {
-                self.view_columns(name).await.iter().map(|column| plain(&column.name, column.ty)).collect()
+                let listed = |it: &ResultColumn| ListedColumn { modifier: it.modifier(), ..plain(&it.name, it.ty) };
+                self.view_columns(name).await.iter().map(listed).collect()
             }
             ListedRelation::System(system) => Vec::from_iter(system.columns.iter().map(|column| ListedColumn {
                 type_oid: column.type_oid,

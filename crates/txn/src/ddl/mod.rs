@@ -117,7 +117,7 @@ pub(crate) async fn define(workspace: &mut Workspace, statement: &Statement, bin
             ("DROP MATERIALIZED VIEW", Vec::new())
         }
         _ => {
-            let text = statement.to_string();
+            let text = statement.to_string().replacen(" OR REPLACE", "", 1);
             return Err(syntax::unsupported(text.split(' ').take(2).collect::<Vec<_>>().join(" ")));
         }
     };

@@ -1,0 +1,3 @@
+{{ config(materialized=['view', 'table', 'view'][var('round') - 1]) }}
+
+select * from {{ ref('totals') }}

@@ -1,0 +1,1 @@
+select count(*) as people, sum(price) as price from {{ ref('shouted') }}
