@@ -194,8 +194,8 @@ fn index_definition(oid: i64, position: Option<i64>, is_pretty: bool, context: &
 fn stored_bytes(catalog: &Catalog, table: &Table, function: &str) -> i64 {
     let files = catalog.tablets_of(table).flat_map(|tablet| tablet.files.values());
     let sizes = files.map(|file| match function {
-        "pg_indexes_size" => u64::from(file.index.size_bytes),
-        "pg_total_relation_size" => file.size_bytes() + u64::from(file.index.size_bytes),
+        "pg_indexes_size" => file.index.size_bytes,
+        "pg_total_relation_size" => file.size_bytes() + file.index.size_bytes,
         _ => file.size_bytes(),
     });
     sizes.sum::<u64>() as i64
