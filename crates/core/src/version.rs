@@ -32,7 +32,8 @@ use crate::{Error, Result};
 /// 8. Tables have sequences and named constraints. Columns may be times, intervals or arrays, and may round seconds.
 /// 9. The catalog has loads, and `cluster.json` has the locations that `COPY` may use.
 /// 10. A schema has the sequences that no column uses yet.
-pub const DATA_VERSION: u16 = 10;
+/// 11. A view has an id.
+pub const DATA_VERSION: u16 = 11;
 
 /// The version of the messages between nodes. It need not be raised together with [`DATA_VERSION`].
 pub const PROTOCOL_VERSION: u16 = 11;

@@ -197,6 +197,7 @@ impl Catalog {
                 assert!(before <= Some(*count), "a sequence's values are never reserved twice");
             }
             Edit::PutView { name, view } => {
+                self.next.view = self.next.view.max(view.id.map_or(0, |id| id + 1));
                 self.names.insert(name.clone(), Relation::View(view.clone()));
             }
             Edit::DropView { name } => {

@@ -159,6 +159,8 @@ pub struct NextIds {
     pub table: TableId,
     pub tablet: TabletId,
     pub job: JobId,
+    #[serde(deserialize_with = "crate::version::since::<11, _, _>")]
+    pub view: u64,
 }
 
 impl Catalog {
@@ -183,7 +185,7 @@ impl Catalog {
             retired: Vector::new(),
             folding: true,
             heat: HeatMap::default(),
-            next: NextIds { table: TableId(1), tablet: TabletId(1), job: JobId(1) },
+            next: NextIds { table: TableId(1), tablet: TabletId(1), job: JobId(1), view: 0 },
         }
     }
 

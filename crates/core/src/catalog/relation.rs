@@ -19,6 +19,10 @@ pub struct View {
     /// Which of those each name in the query means. Read it through [`Self::bindings`].
     #[serde(deserialize_with = "crate::version::since::<7, _, _>")]
     pub bound_names: BTreeMap<WrittenName, RelationName>,
+    /// It survives a renaming and a replacement. The log chooses it, whatever was proposed. A view from before there were ids
+    /// has none, and a replayed entry must not give it one.
+    #[serde(deserialize_with = "crate::version::since::<11, _, _>")]
+    pub id: Option<u64>,
 }
 
 impl View {
@@ -26,7 +30,7 @@ impl View {
         let mut depends_on = Vec::from_iter(bound_names.values().cloned());
         depends_on.sort();
         depends_on.dedup();
-        Self { query, depends_on, bound_names }
+        Self { query, depends_on, bound_names, id: Some(0) }
     }
 
     /// What each name of a user's table or view in the query means.
@@ -45,7 +49,7 @@ impl View {
     /// The same view after some relations have been given new names.
     pub(super) fn following(&self, renamed: &BTreeMap<RelationName, RelationName>) -> Self {
         let follow = |(written, old)| (written, renamed.get(&old).cloned().unwrap_or(old));
-        Self::new(self.query.clone(), self.bindings().into_iter().map(follow).collect())
+        Self { id: self.id, ..Self::new(self.query.clone(), self.bindings().into_iter().map(follow).collect()) }
     }
 }
 

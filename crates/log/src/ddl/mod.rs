@@ -213,7 +213,8 @@ impl Ddl {
                 if view.depends_on.iter().any(|used| used == name || above.contains(used)) {
                     return Err(bad_definition(format!("view \"{name}\" would depend on itself")));
                 }
-                Ok(vec![Edit::PutView { name: name.clone(), view: Arc::new(view.clone()) }])
+                let id = catalog.view_named(name).map_or(view.id.and(Some(catalog.next.view)), |replaced| replaced.id);
+                Ok(vec![Edit::PutView { name: name.clone(), view: Arc::new(View { id, ..view.clone() }) }])
             }
             Self::DropView { name, cascade, .. } => {
                 match catalog.names.get(name).ok_or_else(|| no_such_relation(name))? {

@@ -67,12 +67,23 @@ fn nothing_is_ever_in_a_schema_that_does_not_exist() {
 #[test]
 fn a_view_from_before_schemas_follows_its_table() {
     let mut script = Script::new();
-    let old = View { query: String::new(), depends_on: vec!["t".into()], bound_names: Default::default() };
+    let old = View { query: String::new(), depends_on: vec!["t".into()], bound_names: Default::default(), id: None };
     let create = Ddl::CreateView { name: "v".into(), view: old, or_replace: false };
     run(&mut script, [(create, "ok"), (rename("t", "u"), "ok"), (table("t"), "ok")]);
     let view = script.follower.view_named(&"v".into()).unwrap();
-    assert_eq!(view.depends_on, ["u".into()]);
+    assert_eq!((&view.depends_on[..], view.id), (&["u".into()][..], None));
     assert_eq!(view.bindings()[&WrittenName { schema: None, name: "t".into() }], "u".into());
+}
+
+#[test]
+fn a_view_keeps_its_id_and_no_other_gets_it() {
+    let mut script = Script::new();
+    let Ddl::CreateView { view: same, .. } = view("w", "u") else { unreachable!() };
+    let replace = Ddl::CreateView { name: name("w"), view: same, or_replace: true };
+    let drop = Ddl::DropView { name: name("gone"), if_exists: false, cascade: false };
+    let steps = [view("v", "t"), view("gone", "t"), drop, rename("t", "u"), rename("v", "w"), replace, view("v", "u")];
+    run(&mut script, steps.map(|ddl| (ddl, "ok")));
+    assert_eq!(["w", "v"].map(|text| script.follower.view_named(&name(text)).unwrap().id), [Some(0), Some(2)]);
 }
 
 #[test]

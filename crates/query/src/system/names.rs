@@ -14,7 +14,7 @@ use datafusion::logical_expr::ScalarUDF;
 use itertools::Itertools;
 use silt_core::access::RoleId;
 use silt_core::catalog::{Catalog, Relation, SearchPath, Table, View};
-use silt_core::names::{SYSTEM_SCHEMAS, WrittenName, split_names};
+use silt_core::names::{SYSTEM_SCHEMAS, WrittenName, quoted_in_full, split_names};
 use silt_core::{ColumnId, RelationName, TableId};
 use silt_sql::error::from_datafusion;
 use silt_sql::functions::{Call, Function, Nulls, quote_identifier};
@@ -38,10 +38,11 @@ pub(super) fn table_oid(table: TableId) -> i64 {
     FIRST_OID + 2 * i64::from(table.0)
 }
 
-/// Views have no ids, only names.
-fn view_oid(name: &RelationName) -> i64 {
-    let seed = xxhash_rust::xxh3::xxh3_64(name.schema().as_bytes());
-    FIRST_VIEW_OID + (xxhash_rust::xxh3::xxh3_64_with_seed(name.name().as_bytes(), seed) % OIDS_OF_A_KIND as u64) as i64
+/// A view from before there were ids is known by a hash of its name, in the upper half of the range.
+fn view_oid(name: &RelationName, view: &View) -> i64 {
+    const HALF: u64 = OIDS_OF_A_KIND as u64 / 2;
+    let by_name = || HALF + xxhash_rust::xxh3::xxh3_64(quoted_in_full(name).as_bytes()) % HALF;
+    FIRST_VIEW_OID + view.id.map_or_else(by_name, |id| id % HALF) as i64
 }
 
 /// The OID of the sequence of the table's column at `index`.
@@ -93,7 +94,7 @@ impl ListedRelation {
             Self::Table(table) => table_oid(table.id),
             Self::Key(table) => table_oid(table.id) + 1,
             Self::Sequence(table, index) => sequence_oid(table, *index),
-            Self::View(name, _) => view_oid(name),
+            Self::View(name, view) => view_oid(name, view),
             Self::System(system) => system.oid,
         }
     }
