@@ -13,6 +13,7 @@ test: tools lint
 	.venv/bin/python tests/differential/edges.py target/debug/silt
 	.venv/bin/python tests/dbt/run.py target/debug/silt
 	.venv/bin/python tests/superset/run.py target/debug/silt
+	.venv/tools/bin/python -m unittest discover tests/tools
 	.venv/bin/python -m unittest discover tools/peers
 	.venv/bin/python -m unittest discover tests/audit
 	.venv/bin/python -m unittest discover tests/repository

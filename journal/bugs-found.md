@@ -80,3 +80,6 @@ each new one, at the end. Bugs that were planted on purpose are not here.
 | `ON COMMIT DELETE ROWS` leaves a transaction's writes out of its commit, but a bulk load is not among those writes. | A temporary table kept the rows that `COPY … FROM 's3://…'` had put there. | An independent audit, by reading | Such a load goes through the log. `a_bulk_load_commits_only_into_the_table_that_it_found_empty` |
 | The JSON of a whole row was made from all the columns of its table, and the target of an `UPDATE`, a `DELETE` or a `MERGE` has its hidden key among those. | `SET v = row_to_json(t)` stored the hidden key as one more member. | An independent audit, by hand | `write_no_key.slt` |
 | `CREATE TABLE … AS` gave a computed `NUMERIC` the digits of its expression. | The later runs of an incremental model could be rounded silently, or overflow. | Reading | It becomes a plain `NUMERIC`. `write_derived.slt`; [dbt](dbt.md) |
+| `::regclass` gave the OID of a name and the name of an OID, and nothing remembered which. | `'t'::regclass::text` printed a number. | Comparing with PostgreSQL by hand | The plan carries the type. `tests/tools/catalog.sql`; [the catalogs](catalogs-for-tools.md) |
+| A `SELECT` from a catalog that was always empty was answered without being planned. | `SELECT max(tgname) FROM pg_trigger` would give no row, where it must give one null. | Reading | They are real, empty relations. `tests/tools/catalog.sql` |
+| A view's OID was a hash of its name. | It changed with a renaming, and two views could share one. | Comparing with PostgreSQL by hand | Views have ids. `test_oids_survive_a_rename` |

@@ -36,3 +36,7 @@ SELECT * FROM information_schema.constraint_column_usage WHERE table_schema = 's
 SELECT * FROM information_schema.role_table_grants WHERE table_name = 'orders' ORDER BY grantee, privilege_type;
 SELECT * FROM information_schema.view_table_usage WHERE view_schema = 'shop';
 SELECT relname[0], relname[2] FROM pg_class WHERE relname = 'orders' AND relkind OPERATOR(pg_catalog.=) ANY (ARRAY['r', 'v']);
+SELECT ARRAY(SELECT t FROM (VALUES ('shop.orders'::regclass), ('pg_class'::regclass)) v(t) ORDER BY t), row_to_json(r)
+FROM (SELECT 'shop.totals'::regclass AS t) r;
+SELECT '{1}'::pg_catalog.int2[], 'a'::pg_catalog."char", 'b'::information_schema.sql_identifier, 1::pg_catalog."int4";
+SELECT name, unit FROM pg_settings WHERE name IN ('TimeZone', 'DateStyle') ORDER BY 1;

@@ -2,6 +2,7 @@
 
 import dataclasses
 import re
+import tempfile
 
 from harness import ToolTest, run
 
@@ -90,6 +91,13 @@ class PgDump(ToolTest):
                 self.silt.execute("INSERT INTO scratch.t (note) VALUES ('c')")
                 self.assertEqual(self.silt.texts("SELECT * FROM scratch.v ORDER BY 1"), [["a", "f"], ["b", "f"], ["c", "t"]])
                 self.silt.execute("DROP TABLE scratch.t CASCADE")
+
+    def test_a_dump_of_inserts_in_the_custom_format_restores_too(self):
+        database = self.restored("")
+        with tempfile.NamedTemporaryFile() as archive:
+            run("pg_dump", self.silt.url(), "--format=custom", "--inserts", f"--file={archive.name}")
+            run("pg_restore", "--exit-on-error", f"--dbname={database.url()}", archive.name)
+        self.assertEqual(database.texts("SELECT * FROM shop.totals ORDER BY 1"), [["1", "2"], ["2", "1"]])
 
     def test_table_options_can_be_left_out(self):
         self.silt.execute("CREATE TABLE scratch.t (k INT PRIMARY KEY, at DATE) WITH (order_by = 'at')")

@@ -123,6 +123,10 @@ class Adbc(ToolTest):
                 schema = connection.adbc_get_table_schema("customers", db_schema_filter="shop")
                 objects = connection.adbc_get_objects(catalog_filter="silt", db_schema_filter="shop").read_all().to_pylist()
                 tables = objects[0]["catalog_db_schemas"][0]["db_schema_tables"]
+                # The driver collects a key's columns without ORDER BY, so a server may give them in any order.
+                for table in tables:
+                    for constraint in table["table_constraints"]:
+                        constraint["constraint_column_names"].sort()
                 return ingested, orders, str(schema), sorted(tables, key=lambda table: table["table_name"])
 
         self.assert_same(job)

@@ -11,11 +11,11 @@ use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr, Value};
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result};
 use silt_sql::error::from_datafusion;
-use silt_sql::types::{Parameter, PgType, TimeZone};
+use silt_sql::types::{BaseType, Parameter, PgType, TimeZone};
 use silt_sql::walk::walk_expressions_mut;
 
 use super::relations::Relations;
-use super::tree::syntax::{cast, data_type, flow, literal, null, outcome, string, take};
+use super::tree::syntax::{cast, data_type, flow, last_name, literal, null, outcome, string, take};
 use crate::request::ResultColumn;
 
 /// The protocol counts parameters in 16 bits.
@@ -108,6 +108,10 @@ fn named_type(name: &ast::DataType, relations: &Relations<'_>) -> Option<PgType>
     match name {
         ast::DataType::JSON => Some(ColumnType::Json.into()),
         ast::DataType::JSONB => Some(ColumnType::Jsonb.into()),
+        ast::DataType::Custom(name, _) if last_name(name) == "oid" => Some(BaseType::Oid.into()),
+        ast::DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) => {
+            Some(PgType { is_array: true, ..named_type(item, relations)? })
+        }
         _ => {
             let (schema, mut context) = (datafusion::common::DFSchema::empty(), PlannerContext::new());
             match SqlToRel::new(relations).sql_to_expr(cast(null(), name.clone()), &schema, &mut context).ok()? {

@@ -164,8 +164,14 @@ pub(crate) fn function(name: &str, catalog: Arc<Catalog>, settings: &Arc<QuerySe
             })
         }
         "pg_database_size" | "pg_tablespace_size" => size(name, move |call| {
+            let only = if name == "pg_database_size" { [crate::DATABASE, "1"] } else { ["pg_default", "1663"] };
+            let asked = call.array_as(0, &DataType::Utf8View)?;
+            if let Some(other) = asked.as_string_view().iter().flatten().find(|asked| !only.contains(asked)) {
+                return Err(Error::invalid(SqlState::UNDEFINED_OBJECT, format!("\"{other}\" does not exist")));
+            }
             let bytes = catalog.tables.values().map(|table| stored_bytes(&catalog, table, "pg_total_relation_size"));
-            Ok(Int64Array::from_value(bytes.sum(), call.rows()))
+            let bytes = bytes.sum::<i64>();
+            Ok(asked.as_string_view().iter().map(|asked| asked.map(|_| bytes)).collect())
         }),
         _ if name == "oid_name" || name.trim_start_matches("to_").starts_with("reg") => {
             return aliases::function(name, context);

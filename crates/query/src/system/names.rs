@@ -152,7 +152,7 @@ pub(super) struct NameContext {
     path: SearchPath,
     role: RoleId,
     /// These are made when they are first needed, so that a function of every row of `pg_class` takes linear time.
-    relations: OnceLock<HashMap<i64, ListedRelation>>,
+    views: OnceLock<HashMap<i64, RelationName>>,
     namespaces: OnceLock<HashMap<i64, String>>,
 }
 
@@ -167,7 +167,7 @@ pub(super) struct ListedComment<'a> {
 impl NameContext {
     pub fn new(catalog: Arc<Catalog>, settings: &QuerySettings) -> Self {
         let path = settings.search_path.clone();
-        Self { catalog, path, role: settings.role, relations: OnceLock::new(), namespaces: OnceLock::new() }
+        Self { catalog, path, role: settings.role, views: OnceLock::new(), namespaces: OnceLock::new() }
     }
 
     pub fn find(&self, written: &WrittenName) -> Option<RelationName> {
@@ -186,17 +186,21 @@ impl NameContext {
     }
 
     pub fn relation(&self, oid: i64) -> Option<ListedRelation> {
-        if (FIRST_OID..FIRST_SCHEMA_OID).contains(&oid) {
-            let table = Arc::clone(self.catalog.tables.get(&TableId(((oid - FIRST_OID) / 2) as u32))?);
-            let is_table = oid == table_oid(table.id);
-            let has_key = !table.schema.has_hidden_key();
-            return if is_table {
-                Some(ListedRelation::Table(table))
-            } else {
-                has_key.then(|| ListedRelation::Key(table))
-            };
+        let table = |id: i64| self.catalog.tables.get(&TableId(id.try_into().ok()?));
+        let part_of = |table| ListedRelation::parts_of(table).find(|part| part.oid() == oid);
+        match oid {
+            ..FIRST_OID => CATALOGS.iter().find(|system| system.oid == oid).map(ListedRelation::System),
+            FIRST_OID..FIRST_VIEW_OID => {
+                let table = table((oid - FIRST_OID) / 2)?;
+                if oid == table_oid(table.id) { Some(ListedRelation::Table(Arc::clone(table))) } else { part_of(table) }
+            }
+            FIRST_VIEW_OID..FIRST_SEQUENCE_OID => {
+                let all = || self.catalog.views().map(|(name, view)| (view_oid(name, view), name.clone())).collect();
+                ListedRelation::named(&self.catalog, self.views.get_or_init(all).get(&oid)?)
+            }
+            FIRST_SEQUENCE_OID.. => part_of(table((oid - FIRST_SEQUENCE_OID) / MAX_LISTED_SEQUENCES as i64)?),
         }
-        self.relations.get_or_init(|| self.relations().map(|it| (it.oid(), it)).collect()).get(&oid).cloned()
+        .filter(|relation| !self.path.hides(relation.name().schema()))
     }
 
     pub fn namespace(&self, oid: i64) -> Option<&str> {

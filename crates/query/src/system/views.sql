@@ -124,7 +124,9 @@ CREATE VIEW pg_catalog.pg_auth_members AS
 SELECT role_oid AS roleid, member_oid AS member, 10 AS grantor FROM silt.role_members;
 
 CREATE VIEW pg_catalog.pg_settings AS
-SELECT name, value AS setting, 'user' AS context, CASE WHEN value IN ('on', 'off') THEN 'bool' ELSE 'string' END AS vartype,
+SELECT CASE name WHEN 'datestyle' THEN 'DateStyle' WHEN 'intervalstyle' THEN 'IntervalStyle' WHEN 'timezone' THEN 'TimeZone'
+                 ELSE name END AS name,
+       value AS setting, 'user' AS context, CASE WHEN value IN ('on', 'off') THEN 'bool' ELSE 'string' END AS vartype,
        CASE WHEN value = default_value THEN 'default' ELSE 'session' END AS source, default_value AS boot_val,
        default_value AS reset_val, false AS pending_restart
 FROM silt.settings WHERE name NOT IN ('is_superuser', 'role', 'session_authorization');

@@ -353,6 +353,19 @@ fn numeric(text: &str) -> Result<Expr> {
     Ok(cast(string(text), DataType::Numeric(ExactNumberInfo::PrecisionAndScale(precision.into(), scale.into()))))
 }
 
+/// Every type is in `pg_catalog` or `information_schema`, and the parser knows them only by their bare names.
+fn drop_schema(ty: &mut DataType) -> Result<()> {
+    match ty {
+        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) => drop_schema(item)?,
+        // Without its quotes, `"char"` would be `char(1)`.
+        DataType::Custom(name, _) if name.0.len() > 1 && last_name(name) != "char" => {
+            *ty = data_type(&last_name(name))?
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
 /// The name of the type, or of its elements, if that is `regclass` or one of its like.
 pub(crate) fn oid_alias(ty: &DataType) -> Option<&'static str> {
     match ty {
@@ -365,16 +378,7 @@ pub(crate) fn oid_alias(ty: &DataType) -> Option<&'static str> {
 
 /// Casts to types that Arrow cannot tell from others become calls.
 fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<Expr>> {
-    if let DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) = ty
-        && let DataType::Custom(name, _) = &**item
-    {
-        **item = data_type(&name.0[name.0.len() - 1].to_string())?;
-    }
-    if let DataType::Custom(name, _) = ty
-        && name.0.len() > 1
-    {
-        *ty = data_type(&name.0[name.0.len() - 1].to_string())?;
-    }
+    drop_schema(ty)?;
     let alias = oid_alias(ty);
     Ok(match ty {
         // The number of dimensions is no part of an array's type.

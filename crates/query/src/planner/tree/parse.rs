@@ -36,7 +36,7 @@ pub fn parse(sql: &str) -> Result<Statement> {
 
 /// Parses one statement from tokens. They must have come from [`tokens`], which bounds the depth of the tree.
 pub(crate) fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Statement> {
-    let tokens = with_plain_quantified_operators(tokens);
+    let tokens = without_only(with_plain_quantified_operators(tokens));
     let mut tokens = create_table::respell(with_stars_as_fields(without_casts_of_offsets(tokens)));
     if writes::has_exclusion(&tokens) {
         return Err(Error::unsupported("an EXCLUDE constraint is not supported"));
@@ -94,6 +94,21 @@ fn with_plain_quantified_operators(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenW
                 tokens[at].token = Token::Whitespace(Whitespace::Space);
             }
         }
+    }
+    tokens
+}
+
+/// No table inherits from another, so `FROM ONLY t` is `FROM t`. The parser would take `ONLY` for the table.
+fn without_only(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let solid = tokens.iter().enumerate().filter(|(_, token)| !matches!(token.token, Token::Whitespace(_)));
+    let places = solid.tuple_windows().filter_map(|((_, before), (at, only), (_, name))| {
+        let [Token::Word(before), Token::Word(only), Token::Word(_)] = [before, only, name].map(|it| &it.token) else {
+            return None;
+        };
+        (matches!(before.keyword, Keyword::FROM | Keyword::JOIN) && only.keyword == Keyword::ONLY).then_some(at)
+    });
+    for at in places.collect_vec() {
+        tokens[at].token = Token::Whitespace(Whitespace::Space);
     }
     tokens
 }

@@ -18,7 +18,7 @@ use crate::system::{SystemType, map_items};
 pub(crate) type OidNames<'a> = &'a dyn Fn() -> Arc<ScalarUDF>;
 
 /// The functions that take values of any type, and print them.
-const PRINTERS: [&str; 15] = [
+const PRINTERS: [&str; 16] = [
     "||",
     "array_to_string",
     "concat",
@@ -27,6 +27,7 @@ const PRINTERS: [&str; 15] = [
     "json_build_array",
     "json_build_object",
     "json_from_collected",
+    "json_of_row",
     "jsonb_build_array",
     "jsonb_build_object",
     "quote_literal",
@@ -79,7 +80,7 @@ pub(super) fn apply(
             common(results.chain(case.else_expr.as_deref().zip(types.last())))
         }
         Expr::ScalarFunction(call) => match call.func.name() {
-            "named_cast" | "typed_case" | "rectangular" | "array_sort" | "nullif" => first,
+            "named_cast" | "typed_case" | "rectangular" | "array_sort" | "or_empty_array" | "nullif" => first,
             "coalesce" | "greatest" | "least" => common(call.args.iter().zip(types)),
             "make_array" => common(call.args.iter().zip(types)).filter(|_| !is_zero_based),
             "array_flatten" => of_items,

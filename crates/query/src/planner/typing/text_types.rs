@@ -208,7 +208,10 @@ impl Resolver<'_> {
                 let types: Vec<_> = in_order(0).collect();
                 let column = |index: usize| {
                     let cells = values.values.iter_mut().map(|row| &mut row[index]);
-                    unify(cells.zip(types.iter().copied().skip(index).step_by(width)))
+                    let types = types.iter().copied().skip(index).step_by(width);
+                    let alias =
+                        types.clone().flatten().find(|ty| matches!(ty, Nominal::System(SystemType::OidAlias(_))));
+                    Ok(unify(cells.zip(types))?.or(alias))
                 };
                 (0..width).map(column).collect::<Result<_>>()?
             }
