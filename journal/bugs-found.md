@@ -70,7 +70,6 @@ each new one, at the end. Bugs that were planted on purpose are not here.
 | Joins of tables under 2 million rows built on the larger side, and each join multiplied the lists of string buffers. Windows, `array_agg` and `repeat` also held memory that nothing counted. | A star join never ended, and took its node to 16 GB. | TPC-DS q99, and then the peak memory of each operator | Sides are always chosen, and the memory is counted. `tests/cluster/memory.rs`; [uncounted-memory](uncounted-memory.md) |
 | A worker could not tell that a window's input was sorted, and a recursion read a stage twice. | Internal errors, only when shuffled | TPC-DS q57, and a recursive query | The order is declared, and a recursion is not cut into stages. `joins.slt` |
 | When two inputs of one of DataFusion's exchanges spilled at once, its reader could wait at the end of one open file while its batch was in the other. | A query that was short of memory hung for ever, with no fault. | The audit's fourth round | Each spill file of an exchange is closed after one batch. `queries_whose_exchanges_spill_come_to_an_end` |
-| DataFusion 55.3's `RepartitionExec` can wait on the wrong file when two of its inputs spill at once. This cause was found by reading, and matches a known bug there. | An aggregate that is short of memory hangs until it is cancelled. | The audit's fourth round, with no fault | **Open.** The audit's `a_query_is_right_or_out_of_memory` |
 | DataFusion grouped a correlated subquery by a column, where the condition matched a cast of that column. | If the cast made one value of several, the outer row was repeated, each time with a partial aggregate. | Random queries, seed 9101 | The cast is computed first. `subqueries.slt` |
 | The leader forgot a node's heartbeats as soon as it asked to be removed. Until that was applied it seemed silent, and marking it as down brought it back. | The node that had left stayed in `silt.nodes` for ten minutes. | `scale_grows_and_drains_the_query_tier`, in 5 runs of 30 | It is forgotten afterwards. The first guess, a late heartbeat, was wrong, although the leader now ignores that too. |
 | A transaction found the tables of its DDL by name at its commit, and those of its blind writes in its first snapshot. | If someone swapped two tables by renaming them, it could truncate one and fill the other, or write to the one that had been swapped out. | Reading, and then a test | The log checks what each name means. `a_transaction_fails_if_its_table_was_swapped_or_its_lock_was_broken`; [schemas](schemas-and-temporary-tables.md) |
@@ -83,3 +82,4 @@ each new one, at the end. Bugs that were planted on purpose are not here.
 | `::regclass` gave the OID of a name and the name of an OID, and nothing remembered which. | `'t'::regclass::text` printed a number. | Comparing with PostgreSQL by hand | The plan carries the type. `tests/tools/catalog.sql`; [the catalogs](catalogs-for-tools.md) |
 | A `SELECT` from a catalog that was always empty was answered without being planned. | `SELECT max(tgname) FROM pg_trigger` would give no row, where it must give one null. | Reading | They are real, empty relations. `tests/tools/catalog.sql` |
 | A view's OID was a hash of its name. | It changed with a renaming, and two views could share one. | Comparing with PostgreSQL by hand | Views have ids. `test_oids_survive_a_rename` |
+| A download of a key index kept its permit while it waited to try again. Once 32 were failing on a full disk, the next never tried, and so never reported that. | Every fold waited for that replica until `fold.index_timeout`. | The test of full disks, in 2 runs of about 15 on a busy machine | The permit is given back between tries. `every_download_onto_a_full_disk_reports_its_setback_however_many_there_are` |

@@ -115,9 +115,9 @@ impl TableLoader {
         let max_bytes = for_each_core.max(AMPLE_STRETCH_BYTES.min(memory_bytes / 2)).min(2 * AMPLE_STRETCH_BYTES);
         let mut tasks = Vec::new();
         for (tablet, hashes) in load.hash_ranges().into_iter().enumerate() {
-            let segments = shuffled.iter().filter_map(|object| object.segment(tablet)).collect();
-            let stretches = write::stretches(segments, max_bytes).into_iter();
-            tasks.extend(stretches.map(|segments| WriteFiles { shape: shape(hashes), segments }));
+            let parcels = shuffled.iter().filter_map(|object| object.parcel(tablet)).collect();
+            let stretches = write::stretches(parcels, max_bytes).into_iter();
+            tasks.extend(stretches.map(|parcels| WriteFiles { shape: shape(hashes), parcels }));
         }
         tasks
     }

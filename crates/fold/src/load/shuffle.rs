@@ -1,15 +1,15 @@
 //! The shuffle: how rows pass through the store from the tasks that read them to the tasks that write them.
 //!
-//! A reading task divides its rows by tablet. Whenever it has gathered enough, it uploads one object with a **segment** for
+//! A reading task divides its rows by tablet. Whenever it has gathered enough, it uploads one object with a **parcel** for
 //! each tablet:
 //!
 //! ```text
 //!             tablet 0   tablet 1   tablet 2
-//! object 0   [ segment ][ segment ][ segment ]     The objects are in the order of the input, and so are the rows of a
-//! object 1   [ segment ][ segment ][ segment ]     segment. Reading down a column gives a tablet's rows in that order.
+//! object 0   [ parcel ][ parcel ][ parcel ]     The objects are in the order of the input, and so are the rows of a
+//! object 1   [ parcel ][ parcel ][ parcel ]     parcel. Reading down a column gives a tablet's rows in that order.
 //! ```
 //!
-//! A segment is a compressed [`Batch`], as the log would carry it. Each is written once and read once.
+//! A parcel is a compressed [`Batch`], as the log would carry it. Each is written once and read once.
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
@@ -24,7 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::tasks::TableLoader;
 
-pub(crate) const SEGMENT: Format = Format { name: "a segment of a load's rows", magic: *b"SSEG" };
+pub(crate) const SEGMENT: Format = Format { name: "a parcel of a load's rows", magic: *b"SSEG" };
 /// LZ4 cannot shrink anything more than this.
 const MAX_COMPRESSION: usize = 256;
 
@@ -41,20 +41,20 @@ pub struct ShuffleTarget {
 pub struct ShuffleObject {
     name: ObjectName,
     /// One for each tablet, in the order in which they lie in the object.
-    sizes: Vec<SegmentSize>,
+    sizes: Vec<ParcelSize>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(super) struct SegmentSize {
+pub(super) struct ParcelSize {
     stored_bytes: u32,
     pub plain_bytes: u32,
     pub rows: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct ShuffleSegment {
+pub(super) struct ShuffleParcel {
     extent: Extent,
-    pub size: SegmentSize,
+    pub size: ParcelSize,
 }
 
 impl ShuffleTarget {
@@ -76,11 +76,11 @@ impl ShuffleObject {
     }
 
     /// `None` if the object has no rows for that tablet.
-    pub(super) fn segment(&self, tablet: usize) -> Option<ShuffleSegment> {
+    pub(super) fn parcel(&self, tablet: usize) -> Option<ShuffleParcel> {
         let start: u64 = self.sizes[..tablet].iter().map(|size| u64::from(size.stored_bytes)).sum();
         let size = self.sizes[tablet];
         let extent = || Extent { object: self.name.clone(), bytes: start..start + u64::from(size.stored_bytes) };
-        (size.rows > 0).then(|| ShuffleSegment { extent: extent(), size })
+        (size.rows > 0).then(|| ShuffleParcel { extent: extent(), size })
     }
 }
 
@@ -101,7 +101,7 @@ impl Gathered {
         Ok(())
     }
 
-    fn take_object(&mut self, table: TableId, schema: SchemaVersion) -> (Bytes, Vec<SegmentSize>) {
+    fn take_object(&mut self, table: TableId, schema: SchemaVersion) -> (Bytes, Vec<ParcelSize>) {
         let mut object = Vec::with_capacity(std::mem::take(&mut self.size_bytes) as usize);
         let sizes = self.builders.iter_mut().map(|builder| {
             let batch = std::mem::take(builder).finish(table, schema);
@@ -110,7 +110,7 @@ impl Gathered {
                 encode(&batch, &mut object);
             }
             let stored_bytes = (object.len() - start) as u32;
-            SegmentSize { stored_bytes, plain_bytes: batch.size_bytes() as u32, rows: batch.len() as u32 }
+            ParcelSize { stored_bytes, plain_bytes: batch.size_bytes() as u32, rows: batch.len() as u32 }
         });
         let sizes = sizes.collect();
         (object.into(), sizes)
@@ -207,23 +207,23 @@ impl TableLoader {
     /// The rows of a load that goes through the log, in the order of its input.
     pub fn read_shuffled(&self, objects: &[ShuffleObject]) -> BoxStream<'static, Result<Batch>> {
         assert!(objects.iter().all(|object| object.sizes.len() == 1), "such a load's rows are not divided");
-        self.read_segments(objects.iter().filter_map(|object| object.segment(0)).collect(), 2)
+        self.read_parcels(objects.iter().filter_map(|object| object.parcel(0)).collect(), 2)
     }
 
-    pub(super) fn read_segments(
+    pub(super) fn read_parcels(
         &self,
-        segments: Vec<ShuffleSegment>,
+        parcels: Vec<ShuffleParcel>,
         at_once: usize,
     ) -> BoxStream<'static, Result<Batch>> {
         let context = self.context.clone();
         // Each read is a task, so that a slow one does not keep the others from being decoded.
-        let reads = stream::iter(segments).map(move |ShuffleSegment { extent, size }| {
+        let reads = stream::iter(parcels).map(move |ShuffleParcel { extent, size }| {
             let (store, cores) = (context.store.clone(), context.host.cores.clone());
             AbortOnDropHandle::new(tokio::spawn(async move {
                 let bytes = store.get_extent(&extent).await?;
                 let batch = cores.background(move || decode(&bytes)).await?;
                 if batch.len() != size.rows as usize {
-                    return Err(Error::corrupt(format!("a segment of {} has the wrong number of rows", extent.object)));
+                    return Err(Error::corrupt(format!("a parcel of {} has the wrong number of rows", extent.object)));
                 }
                 Ok(batch)
             }))

@@ -1,7 +1,7 @@
 //! Writes the base files of one **stretch**: as many of one tablet's rows, consecutive in the input, as a task can sort in
 //! memory.
 //!
-//! It is a fold whose input is segments instead of chunks. So a load's files overlap in the sort order only as far as its
+//! It is a fold whose input is parcels instead of chunks. So a load's files overlap in the sort order only as far as its
 //! input is out of that order, and compactions treat them as they would a fold's.
 
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use silt_core::{Error, KeyHash, Result, Schema};
 use silt_host::rpc::{Lane, Request};
 use silt_part::{BLOCK_ROWS, VectorBuilder};
 
-use super::shuffle::ShuffleSegment;
+use super::shuffle::ShuffleParcel;
 use super::tasks::{LoadTask, TableLoader};
 use crate::rewrite::{OutputShape, Rewrite, SortedBlock, SortedRun};
 
@@ -29,7 +29,7 @@ const ROWS_AT_ONCE: usize = 512;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct WriteFiles {
     pub(super) shape: OutputShape,
-    pub(super) segments: Vec<ShuffleSegment>,
+    pub(super) parcels: Vec<ShuffleParcel>,
 }
 
 impl Request for WriteFiles {
@@ -40,37 +40,37 @@ impl Request for WriteFiles {
 
 impl LoadTask for WriteFiles {
     fn memory_bytes(&self) -> u64 {
-        self.segments.iter().map(memory_for).sum()
+        self.parcels.iter().map(memory_for).sum()
     }
 
     fn input_bytes(&self) -> u64 {
-        self.segments.iter().map(|segment| u64::from(segment.size.plain_bytes)).sum()
+        self.parcels.iter().map(|parcel| u64::from(parcel.size.plain_bytes)).sum()
     }
 }
 
-/// A segment's values are held as rows or as columns, and then again in the file and in the blocks on their way to it.
-fn memory_for(segment: &ShuffleSegment) -> u64 {
-    3 * u64::from(segment.size.plain_bytes) + ROW_OVERHEAD_BYTES * u64::from(segment.size.rows)
+/// A parcel's values are held as rows or as columns, and then again in the file and in the blocks on their way to it.
+fn memory_for(parcel: &ShuffleParcel) -> u64 {
+    3 * u64::from(parcel.size.plain_bytes) + ROW_OVERHEAD_BYTES * u64::from(parcel.size.rows)
 }
 
-/// Divides a tablet's segments into stretches of about equal size, which each need at most `max_memory_bytes` or so.
-pub(super) fn stretches(segments: Vec<ShuffleSegment>, max_memory_bytes: u64) -> Vec<Vec<ShuffleSegment>> {
-    let total_bytes: u64 = segments.iter().map(memory_for).sum();
+/// Divides a tablet's parcels into stretches of about equal size, which each need at most `max_memory_bytes` or so.
+pub(super) fn stretches(parcels: Vec<ShuffleParcel>, max_memory_bytes: u64) -> Vec<Vec<ShuffleParcel>> {
+    let total_bytes: u64 = parcels.iter().map(memory_for).sum();
     let count = total_bytes.div_ceil(max_memory_bytes.max(1));
     let mut before_bytes = 0;
-    let numbered = segments.into_iter().chunk_by(|segment| {
+    let numbered = parcels.into_iter().chunk_by(|parcel| {
         let stretch = u128::from(before_bytes) * u128::from(count) / u128::from(total_bytes);
-        before_bytes += memory_for(segment);
+        before_bytes += memory_for(parcel);
         stretch
     });
-    numbered.into_iter().map(|(_, segments)| segments.collect()).collect()
+    numbered.into_iter().map(|(_, parcels)| parcels.collect()).collect()
 }
 
 pub(super) async fn write_files(loader: TableLoader, task: WriteFiles) -> Result<Vec<Arc<File>>> {
     let _memory = loader.reserve(task.memory_bytes()).await?;
     let input_bytes = task.input_bytes();
     let cores = &loader.context.host.cores;
-    let batches: Vec<_> = loader.read_segments(task.segments, SEGMENTS_AT_ONCE).try_collect().await?;
+    let batches: Vec<_> = loader.read_parcels(task.parcels, SEGMENTS_AT_ONCE).try_collect().await?;
     let (winners, batches) = cores.background(move || (winners(&batches), batches)).await;
     let winners = winners?;
     let rows: usize = winners.iter().map(Vec::len).sum();
