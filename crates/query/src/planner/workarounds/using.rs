@@ -15,19 +15,22 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, OrderByKind, Query, Select, SelectItem, SetExpr, TableFactor, TableWithJoins, VisitorMut,
+    Distinct, Expr, GroupByExpr, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, TableFactor, TableWithJoins,
+    VisitorMut,
 };
 use silt_core::{Error, Result};
-use silt_sql::walk::{walk_expressions_mut, walk_mut};
+use silt_sql::walk::walk_mut;
 
 use crate::planner::tree::columns::{NameLookup, Visible, VisibleColumns, merging};
-use crate::planner::tree::syntax::{flow, name_of, outcome, quoted};
+use crate::planner::tree::syntax::{flow, literal, name_of, number, outcome, quoted};
 
 pub(crate) fn spell_out(query: &mut Query, relations: &dyn NameLookup) -> Result<()> {
     if walk_mut(query, &mut FindsUsing).is_continue() {
         return Ok(());
     }
-    outcome(walk_mut(query, &mut UsingRewriter { columns: VisibleColumns::new(relations), scopes: Vec::new() }))
+    let columns = VisibleColumns::new(relations);
+    let mut rewriter = UsingRewriter { columns, scopes: Vec::new(), hidden_scopes: Vec::new(), orders: Vec::new() };
+    outcome(walk_mut(query, &mut rewriter))
 }
 
 struct FindsUsing;
@@ -52,17 +55,40 @@ struct UsingRewriter<'a> {
     columns: VisibleColumns<'a>,
     /// The columns of each enclosing `SELECT`, innermost last.
     scopes: Vec<Vec<Visible>>,
+    /// The columns of each `FROM` clause from which a subquery in that clause is being visited.
+    hidden_scopes: Vec<Vec<Visible>>,
+    /// The `ORDER BY` of each enclosing query. It lies outside its `SELECT` in the tree, where its names would be taken for
+    /// those of an outer query. So it is spelled out first, and kept here until its query has been visited.
+    orders: Vec<Option<OrderBy>>,
 }
 
 impl VisitorMut for UsingRewriter<'_> {
     type Break = Error;
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
-        flow(self.columns.enter(query).and_then(|()| self.spell_order(query)))
+        flow(self.columns.enter(query).and_then(|()| self.spell_order(query)))?;
+        self.orders.push(query.order_by.take());
+        ControlFlow::Continue(())
     }
 
-    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Error> {
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
+        query.order_by = self.orders.pop().flatten();
         self.columns.leave();
+        ControlFlow::Continue(())
+    }
+
+    /// A subquery in `FROM` does not see the columns of that same clause.
+    fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        if matches!(factor, TableFactor::Derived { lateral: false, .. }) {
+            self.hidden_scopes.extend(self.scopes.pop());
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        if matches!(factor, TableFactor::Derived { lateral: false, .. }) {
+            self.scopes.extend(self.hidden_scopes.pop());
+        }
         ControlFlow::Continue(())
     }
 
@@ -72,6 +98,7 @@ impl VisitorMut for UsingRewriter<'_> {
                 spell_items(&mut select.projection, &columns);
             }
             self.scopes.push(columns);
+            self.spell_aliases(select);
         }))
     }
 
@@ -81,10 +108,7 @@ impl VisitorMut for UsingRewriter<'_> {
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
-        let Expr::Identifier(ident) = expr else { return ControlFlow::Continue(()) };
-        let name = name_of(ident);
-        let scope = self.scopes.iter().rev().find(|scope| scope.iter().any(|column| column.name == name));
-        if let Some(merged) = scope.and_then(|scope| merged(scope, &name)) {
+        if let Some(merged) = bare_name(expr).and_then(|name| self.merged_in_scope(&name)) {
             *expr = merged;
         }
         ControlFlow::Continue(())
@@ -92,20 +116,57 @@ impl VisitorMut for UsingRewriter<'_> {
 }
 
 impl UsingRewriter<'_> {
-    /// `ORDER BY` lies outside its `SELECT` in the tree, and a bare name in it means a result column first.
+    fn merged_in_scope(&self, name: &str) -> Option<Expr> {
+        merged(self.scopes.iter().rev().find(|scope| scope.iter().any(|column| column.name == name))?, name)
+    }
+
+    /// A key of `ORDER BY` that is only a name means a result column first. After a set operation, it can mean no other.
     fn spell_order(&mut self, query: &mut Query) -> Result<()> {
         let (SetExpr::Select(select), Some(order)) = (&*query.body, &mut query.order_by) else { return Ok(()) };
         let OrderByKind::Expressions(keys) = &mut order.kind else { return Ok(()) };
-        let (results, columns) = (self.columns.of_select(select)?, self.columns.of_from(&mut select.from.clone())?);
-        outcome(walk_expressions_mut(keys, |expr| {
-            if let Expr::Identifier(ident) = expr
-                && !results.contains(&name_of(ident))
-                && let Some(merged) = merged(&columns, &name_of(ident))
-            {
-                *expr = merged;
+        let results = self.columns.of_select(select)?;
+        let columns = self.columns.of_from(&mut select.from.clone())?;
+        self.scopes.push(columns);
+        for key in keys.iter_mut().filter(|key| bare_name(&key.expr).is_none_or(|name| !results.contains(&name))) {
+            outcome(walk_mut(&mut key.expr, self))?;
+        }
+        self.scopes.pop();
+        Ok(())
+    }
+
+    /// The alias of a result column hides a merged column from `DISTINCT ON`, and that of an outer query from `GROUP BY`.
+    /// Such a key is replaced by the expression that it names.
+    fn spell_aliases(&self, select: &mut Select) {
+        let own_columns = self.scopes.last().expect("the scope of the SELECT is open");
+        let mut keys = Vec::new();
+        if let Some(Distinct::On(on)) = &mut select.distinct {
+            keys.extend(on);
+        }
+        if let GroupByExpr::Expressions(groups, _) = &mut select.group_by {
+            let is_own = |name: String| own_columns.iter().any(|column| column.name == name);
+            keys.extend(groups.iter_mut().filter(|key| !bare_name(key).is_some_and(is_own)));
+        }
+        for key in keys {
+            let Some(name) = bare_name(key).filter(|name| self.merged_in_scope(name).is_some()) else { continue };
+            let named = select.projection.iter().enumerate().find_map(|(index, item)| match item {
+                SelectItem::ExprWithAlias { expr, alias } if name_of(alias) == name => Some((index, expr)),
+                _ => None,
+            });
+            // A number would be read as a position, so its own position is given instead.
+            match named {
+                Some((index, expr)) if literal(expr).is_some() => *key = number(index + 1),
+                Some((_, expr)) => *key = expr.clone(),
+                None => {}
             }
-            ControlFlow::Continue(())
-        }))
+        }
+    }
+}
+
+fn bare_name(expr: &Expr) -> Option<String> {
+    match expr {
+        Expr::Identifier(ident) => Some(name_of(ident)),
+        Expr::Nested(inner) => bare_name(inner),
+        _ => None,
     }
 }
 
