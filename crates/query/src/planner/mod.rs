@@ -43,6 +43,7 @@ use silt_sql::types::{Parameter, PgType};
 use self::checks::allow;
 pub(crate) use self::checks::listed::ListedOperators;
 pub use self::dialect::namesakes::MAYBE_TARGET;
+pub use self::dialect::set_returning::returns_set;
 pub(crate) use self::parameters::describe as describe_parameters;
 pub(crate) use self::relations::{Relations, Sources, names_a_relation};
 pub use self::tree::create_table::{LIKE_CLAUSE, TYPE_FROM_QUERY};

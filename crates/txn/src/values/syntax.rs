@@ -95,12 +95,19 @@ pub(crate) fn assignments<'a>(table: &Table, list: &'a [ast::Assignment]) -> Res
     let indexes = columns(table, pairs.iter().map(|(name, _)| parts(name).join(".")))?;
     let assignments: Vec<_> = indexes.into_iter().zip(pairs.into_iter().map(|(_, value)| value)).collect();
     for &(index, value) in &assignments {
+        refuse_set(value, "SET")?;
         let column = &table.schema.columns[index];
         if column.sequence().is_some_and(|it| it.kind == SequenceKind::Always) && !is_default_keyword(value) {
             return Err(generated_always(column));
         }
     }
     Ok(assignments)
+}
+
+/// Refuses a function that would make several rows of the one that is being written.
+pub(crate) fn refuse_set(value: &Expr, clause: &str) -> Result<()> {
+    let refusal = || Error::unsupported(format!("set-returning functions are not allowed in {clause}"));
+    if silt_query::returns_set(value) { Err(refusal()) } else { Ok(()) }
 }
 
 pub(crate) fn generated_always(column: &Column) -> Error {

@@ -13,12 +13,12 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     self, AccessExpr, BinaryOperator, DataType, Expr, FunctionArg, FunctionArgExpr, Ident, Select, SelectItem,
-    TableAlias, TableAliasColumnDef, TableFactor,
+    TableAlias, TableAliasColumnDef, TableFactor, Visitor,
 };
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
-use silt_sql::walk::walk_expressions;
+use silt_sql::walk::{walk, walk_expressions};
 
 use crate::planner::tree::columns::SCALAR_RESULT;
 use crate::planner::tree::parse::too_complex;
@@ -52,6 +52,34 @@ fn two_columns(function: &str) -> Option<[(&'static str, &'static str); 2]> {
         "_pg_expandarray" => [("x", "array_flatten"), ("n", "element_numbers")],
         _ => return None,
     })
+}
+
+/// Whether an expression, as it was written, calls such a function outside its subqueries.
+pub fn returns_set(expr: &Expr) -> bool {
+    struct Finder {
+        subquery_depth: usize,
+    }
+    impl Visitor for Finder {
+        type Break = ();
+
+        fn pre_visit_query(&mut self, _: &ast::Query) -> ControlFlow<()> {
+            self.subquery_depth += 1;
+            ControlFlow::Continue(())
+        }
+
+        fn post_visit_query(&mut self, _: &ast::Query) -> ControlFlow<()> {
+            self.subquery_depth -= 1;
+            ControlFlow::Continue(())
+        }
+
+        fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+            let Expr::Function(function) = expr else { return ControlFlow::Continue(()) };
+            let name = last_name(&function.name);
+            let is_set = name == "unnest" || OF_ONE_COLUMN.contains(&&*name) || two_columns(&name).is_some();
+            if is_set && self.subquery_depth == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        }
+    }
+    walk(expr, &mut Finder { subquery_depth: 0 }).is_break()
 }
 
 /// Respells a call whose arguments have been respelled already.
