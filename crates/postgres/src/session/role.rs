@@ -72,6 +72,15 @@ impl Session {
             None => (login.role, NO_ROLE, login.attributes.is_superuser),
             Some(name) => {
                 let catalog = self.client.watch(Box::pin(self.server.engine.log().snapshot())).await?.catalog;
+                if let Some(writes) = &mut self.block.writes {
+                    let pending = self.client.watch(Box::pin(writes.catalog())).await?;
+                    // Until the commit, another transaction may create a role with the same id, and other rights.
+                    if pending.access.id_of(name).is_ok_and(|role| catalog.access.id_of(name).ok() != Some(role)) {
+                        let refusal =
+                            format!("SET ROLE cannot choose \"{name}\" in the transaction that gave a role that name");
+                        return Err(Error::unsupported(refusal).with_hint("Commit first."));
+                    }
+                }
                 let role = assumable(&catalog.access, login.role, name)?;
                 (role, name, catalog.access.is_superuser(role))
             }

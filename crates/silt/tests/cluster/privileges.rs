@@ -227,6 +227,8 @@ async fn views_run_as_their_owners_and_rights_follow_membership() {
 
     rows(&admin, "CREATE ROLE readers; CREATE ROLE staff IN ROLE readers ROLE bob; GRANT SELECT ON t TO readers").await;
     assert_eq!(error_code(&admin, "GRANT bob TO readers").await, "0LP01");
+    assert_eq!(error_code(&admin, "CREATE ROLE fresh; SET ROLE fresh").await, "0A000");
+    assert_eq!(error_code(&admin, "SET ROLE fresh").await, "22023");
     let asked = "SELECT has_table_privilege('t', 'SELECT'), has_table_privilege('ann', 't', 'SELECT, INSERT'),
         pg_has_role('readers', 'MEMBER'), count(*) FROM t";
     assert_eq!(rows(&bob, asked).await, ["t|f|t|1"]);
