@@ -301,7 +301,8 @@ fn one_row() -> Result<LogicalPlan> {
 /// A column that came from a subquery may have been declared never to be null, and now comes from an outer join.
 fn with_fresh_schema(node: LogicalPlan) -> Result<LogicalPlan> {
     let LogicalPlan::Union(union) = node else { return node.recompute_schema() };
-    push::union_of(union.inputs.iter().map(|side| (LogicalPlan::clone(side), side.schema().columns())), &[])
+    let sides = union.inputs.iter().map(|side| Ok((push::with_own_names(side)?, side.schema().columns())));
+    push::union_of(sides.collect::<Result<Vec<_>>>()?.into_iter(), &[])
         .and_then(|sides| relabelled(sides.clone(), sides.schema().columns(), &union.schema, Vec::new()))
 }
 

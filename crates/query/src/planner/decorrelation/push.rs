@@ -137,7 +137,8 @@ impl Pusher<'_> {
             LogicalPlan::Join(join) => self.join(join).map(Pushed::from),
             LogicalPlan::Values(values) => values_over(self.domain.rows.clone(), &values, self.names).map(Pushed::from),
             LogicalPlan::Union(union) => {
-                let push_side = |side: &Arc<LogicalPlan>| Ok((self.push_input(side)?.rows, side.schema().columns()));
+                let push_side =
+                    |side: &Arc<LogicalPlan>| Ok((self.push(with_own_names(side)?)?.rows, side.schema().columns()));
                 let sides = union.inputs.iter().map(push_side).collect::<Result<Vec<_>>>()?;
                 let rows = union_of(sides.into_iter(), &self.domain.columns())?;
                 let columns = rows.schema().columns();
@@ -363,6 +364,17 @@ pub(super) fn values_over(rows: LogicalPlan, values: &Values, names: &FreshNames
         columns.push(chosen.alias_qualified(table.cloned(), field.name()));
     }
     projected(joined(rows, numbers, JoinType::Inner, [])?, columns)
+}
+
+/// DataFusion's analyser declares a union's side to have the union's column names, whatever it selects. Anything else that
+/// reads the side by those names would lose them at the next change, and so here they become aliases.
+pub(super) fn with_own_names(side: &LogicalPlan) -> Result<LogicalPlan> {
+    let LogicalPlan::Projection(projection) = side else { return Ok(side.clone()) };
+    let named = |(value, own): (&Expr, Column)| match value.qualified_name() {
+        (table, name) if table == own.relation && name == own.name => value.clone(),
+        _ => value.clone().unalias().alias_qualified(own.relation, own.name),
+    };
+    projected(LogicalPlan::clone(&projection.input), projection.expr.iter().zip(side.schema().columns()).map(named))
 }
 
 /// The union of the given columns of each side, followed by the `shared` ones that all sides have.

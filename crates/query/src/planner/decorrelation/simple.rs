@@ -41,12 +41,13 @@ fn is_simple(expr: &Expr, node: &LogicalPlan) -> bool {
     match expr {
         Expr::InSubquery(within) if has_subquery(&within.expr) => false,
         Expr::SetComparison(set) => references.is_empty() && is_condition && !has_subquery(&set.expr),
-        _ => references.is_empty() || has_simple_shape(query, is_scalar, is_condition && !is_scalar),
+        _ => references.is_empty() || has_simple_shape(expr, query, is_condition && !is_scalar),
     }
 }
 
-fn has_simple_shape(query: &LogicalPlan, is_scalar: bool, takes_any_condition: bool) -> bool {
+fn has_simple_shape(expr: &Expr, query: &LogicalPlan, takes_any_condition: bool) -> bool {
     use LogicalPlan::*;
+    let is_scalar = matches!(expr, Expr::ScalarSubquery(_));
     let mut nodes = vec![query];
     while let [.., last @ (Limit(_) | Projection(_) | Sort(_) | Aggregate(_))] = nodes[..] {
         let mut is_plain = true;
@@ -72,12 +73,22 @@ fn has_simple_shape(query: &LogicalPlan, is_scalar: bool, takes_any_condition: b
         }
         _ => return false,
     };
-    // Below `LIMIT 1`, only a plain column can be matched.
-    let needs_column = matches!(query, Limit(_));
+    // Below `LIMIT 1`, and in an `IN` that is recast as counts, only a plain column can be matched.
+    let needs_column = matches!(query, Limit(_)) || matches!(expr, Expr::InSubquery(_));
     let mut matching = split_conjunction(&filter.predicate).into_iter().filter(|condition| condition.contains_outer());
     !is_correlated(&filter.input)
-        && matching
-            .all(|condition| !has_subquery(condition) && (takes_any_condition || is_equality(condition, needs_column)))
+        && matching.all(|condition| {
+            !has_subquery(condition)
+                && !is_hidden_by_alias(condition, &nodes)
+                && (takes_any_condition || is_equality(condition, needs_column))
+        })
+}
+
+/// DataFusion moves the columns of the condition up through these nodes, and fails if an alias there has the name of one.
+fn is_hidden_by_alias(condition: &Expr, nodes: &[&LogicalPlan]) -> bool {
+    let columns = condition.column_refs();
+    let hides = |item: &Expr| matches!(item, Expr::Alias(alias) if columns.iter().any(|it| it.name == alias.name));
+    nodes.iter().any(|node| matches!(node, LogicalPlan::Projection(projection) if projection.expr.iter().any(hides)))
 }
 
 /// Whether it equates something of the subquery's rows with something of the outer row.
