@@ -25,6 +25,9 @@ use crate::planner::tree::syntax::{call, flow, is_mark, last_name, outcome, take
 /// What the name of a call begins with, if it stands for an operator before its operand.
 pub(crate) const PREFIX_OPERATOR: &str = "operator ";
 
+/// The functions whose arguments are all brought to one type.
+pub(crate) const OF_ONE_TYPE: [&str; 5] = ["coalesce", "nullif", "greatest", "least", "make_array"];
+
 pub(crate) fn check_names(query: &ast::Query) -> Result<()> {
     struct NameChecker;
     impl Visitor for NameChecker {
@@ -143,11 +146,7 @@ fn check_operands(expr: &Expr, schema: &DFSchema) -> DataFusionResult<()> {
             }
             check_alike(case.when_then_expr.iter().map(|(_, then)| &**then).chain(case.else_expr.as_deref()), schema)
         }
-        Expr::ScalarFunction(call)
-            if ["coalesce", "nullif", "greatest", "least", "make_array"].contains(&call.name()) =>
-        {
-            check_alike(call.args.iter(), schema)
-        }
+        Expr::ScalarFunction(call) if OF_ONE_TYPE.contains(&call.name()) => check_alike(call.args.iter(), schema),
         Expr::InList(within) => {
             let unlike = within.list.iter().dedup_by(|a, b| a.get_type(schema).ok() == b.get_type(schema).ok());
             unlike.into_iter().try_for_each(|item| check("=", &[&within.expr, item]))

@@ -7,16 +7,17 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Query, UnaryOperator,
+    BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Query, UnaryOperator, Value,
 };
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_sql::walk::walk_expressions_mut;
 
+use crate::planner::checks::listed::OF_ONE_TYPE;
 use crate::planner::tree::parse::too_complex;
 use crate::planner::tree::syntax::{
-    MAX_COPIED_BYTES, arguments, binary, call, flow, last_name, literal, narrow, outcome, take,
+    MAX_COPIED_BYTES, arguments, binary, call, flow, last_name, literal, mark, narrow, outcome, take,
 };
 
 /// Each field of a compared row makes the tree deeper.
@@ -34,12 +35,27 @@ pub(crate) fn spell_out(query: &mut Query) -> Result<()> {
         {
             *expr = call("make_array", std::mem::take(&mut array.elem));
         }
+        if let Expr::Function(function) = expr
+            && has_untyped_argument(function)
+        {
+            *expr = mark(expr);
+        }
         // DataFusion would take a `count(t.*)` that is still here for `count(*)`.
         match has_table_wildcard(expr) {
             true => ControlFlow::Break(Error::unsupported("table.* is a value only in the query that reads the table")),
             false => ControlFlow::Continue(()),
         }
     }))
+}
+
+/// Whether an argument must be given the type of the others before DataFusion checks the call.
+fn has_untyped_argument(function: &mut Function) -> bool {
+    let name = last_name(&function.name);
+    let is_untyped = |argument: &mut Expr| match literal(argument) {
+        Some(Value::SingleQuotedString(_)) => name == "make_array",
+        value => value == Some(&Value::Null),
+    };
+    OF_ONE_TYPE.contains(&&*name) && arguments(function).any(is_untyped)
 }
 
 /// The fields of a row that is written out.

@@ -21,8 +21,8 @@ use crate::planner::checks::listed;
 use crate::planner::tree::names;
 use crate::planner::tree::parse::too_complex;
 use crate::planner::tree::syntax::{
-    MAX_COPIED_BYTES, arguments, binary, call, cast, data_type, flow, last_name, literal, mark, name_of, narrow, null,
-    number, operator, outcome, string, string_in, take,
+    MAX_COPIED_BYTES, NEGATED_MARK, arguments, binary, call, cast, data_type, flow, last_name, literal, mark, mark_as,
+    name_of, narrow, null, number, operator, outcome, string, string_in, take,
 };
 use crate::settings::QuerySettings;
 use crate::system::OID_ALIASES;
@@ -157,6 +157,10 @@ impl Dialect<'_> {
             // DataFusion would negate only the first of a literal interval's parts.
             Expr::UnaryOp { expr, .. } if matches!(**expr, Expr::Interval(_)) => {
                 **expr = Expr::Nested(take(expr).into());
+                None
+            }
+            Expr::UnaryOp { op: UnaryOperator::Minus, expr } if literal(expr).is_none() => {
+                **expr = mark_as(expr, NEGATED_MARK);
                 None
             }
             Expr::UnaryOp { op, expr } => listed::respell_prefix(op, expr),

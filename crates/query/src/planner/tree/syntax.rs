@@ -152,15 +152,20 @@ pub(crate) fn narrow(expr: &mut Expr) {
 }
 
 const MARK: &str = "once typed";
+pub(crate) const NEGATED_MARK: &str = "to be negated";
 
 /// Wraps an expression that must be adjusted as soon as its operands have types, before anything is built on it.
 ///
 /// DataFusion lets a planner step in at a binary operator, with the schema at hand, but not at a `CASE` or a call. So
 /// the expression becomes the operand of an operator that nobody can write, and `typing::operands` unwraps it.
 pub(crate) fn mark(expr: &mut Expr) -> Expr {
-    Expr::Nested(binary(take(expr), BinaryOperator::Custom(MARK.to_owned()), null()).into())
+    mark_as(expr, MARK)
+}
+
+pub(crate) fn mark_as(expr: &mut Expr, mark: &str) -> Expr {
+    Expr::Nested(binary(take(expr), BinaryOperator::Custom(mark.to_owned()), null()).into())
 }
 
 pub(crate) fn is_mark(op: &BinaryOperator) -> bool {
-    matches!(op, BinaryOperator::Custom(name) if name == MARK)
+    matches!(op, BinaryOperator::Custom(name) if name == MARK || name == NEGATED_MARK)
 }

@@ -33,7 +33,7 @@ use super::{calls, quotients};
 use crate::planner::checks::listed;
 use crate::planner::dialect::collectors;
 use crate::planner::rewrite;
-use crate::planner::tree::syntax::{is_mark, last_name};
+use crate::planner::tree::syntax::{NEGATED_MARK, is_mark, last_name};
 use crate::planner::workarounds::correlated::Unnester;
 use crate::planner::workarounds::{case_types, correlated, grouping, structure};
 
@@ -61,6 +61,13 @@ impl ExprPlanner for Operators {
     fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
         use BinaryOperator::*;
         let RawBinaryExpr { op, mut left, mut right } = raw;
+        if matches!(&op, Custom(mark) if mark == NEGATED_MARK) {
+            // DataFusion negates an interval, but not the duration that a difference of timestamps is.
+            if matches!(left.get_type(schema), Ok(DataType::Duration(_))) {
+                cast_to(&mut left, PgType::from(BaseType::Interval).arrow());
+            }
+            return Ok(PlannerResult::Planned(left));
+        }
         if is_mark(&op) {
             return adjust_marked(left, schema).map(PlannerResult::Planned);
         }
@@ -145,6 +152,12 @@ fn target(ty: &DataType, quoted: Option<&str>, known: &[DataType], usage: Use) -
         Decimal128(..) if usage == Use::Chosen && !any(|ty| *ty == Float64) && any(|ty| *ty == Float32) => Float32,
         Decimal128(..) if any(DataType::is_floating) => Float64,
         Float32 if usage != Use::Chosen && any(|ty| exact_scale(ty).is_some()) => Float64,
+        // DataFusion finds no common type for a null and bytes.
+        Null if usage == Use::Chosen
+            && let Some(bytes) = known.iter().find(|ty| matches!(ty, Binary | BinaryView | FixedSizeBinary(_))) =>
+        {
+            bytes.clone()
+        }
         // Ranks are unsigned, and would make decimals of the integers beside them.
         UInt64 => Int64,
         Date32 | Timestamp(..) if any(|ty| matches!(ty, Timestamp(_, Some(_)))) => arrow_type(ColumnType::TimestampTz),
@@ -237,7 +250,10 @@ fn divide(binary: BinaryExpr, inputs: &[LogicalPlan], schema: &DFSchema, is_stal
     let function = match op {
         Operator::Divide if *is_stale => arithmetic(&BinaryOperator::Divide, &mut left, &mut right, schema)?,
         Operator::Multiply if *is_stale => arithmetic(&BinaryOperator::Multiply, &mut left, &mut right, schema)?,
-        _ if *is_stale => align(vec![&mut left, &mut right], schema, Use::Computed).map(|()| None)?,
+        // Beside `||`, a quoted literal is a text, whatever the other operand is.
+        _ if *is_stale && op != Operator::StringConcat => {
+            align(vec![&mut left, &mut right], schema, Use::Computed).map(|()| None)?
+        }
         _ => None,
     };
     Ok(match function {
@@ -272,7 +288,7 @@ fn align_list(expr: &mut Expr, schema: &DFSchema) -> Result<()> {
             }
             align(thens.into_iter().chain(case.else_expr.as_deref_mut()).collect(), schema, Use::Chosen)
         }
-        Expr::ScalarFunction(call) if ["coalesce", "nullif", "greatest", "least"].contains(&call.name()) => {
+        Expr::ScalarFunction(call) if listed::OF_ONE_TYPE.contains(&call.name()) => {
             align(call.args.iter_mut().collect(), schema, Use::Chosen)
         }
         _ => Ok(()),
@@ -308,18 +324,23 @@ fn align_union(union: Union, is_stale: &mut bool) -> Result<LogicalPlan> {
             false => LogicalPlanBuilder::from(input).project(row)?.build().map(Arc::new),
         };
     let inputs: Vec<_> = union.inputs.into_iter().zip(rows).map(project).collect::<Result<_>>()?;
-    let schema = with_fractions(&union.schema, &inputs)?;
+    let schema = with_common_types(&union.schema, &inputs)?;
     *is_stale |= schema != *union.schema;
     Ok(LogicalPlan::Union(Union { inputs, schema: schema.into() }))
 }
 
-/// Until it is analysed, a union has its first side's types. A quotient above it must know of the others' fractions.
-fn with_fractions(union: &DFSchema, sides: &[Arc<LogicalPlan>]) -> Result<DFSchema> {
+/// Until it is analysed, a union has its first side's types. The quotients and calls above it are settled before that, so
+/// they must be told of the others'.
+fn with_common_types(union: &DFSchema, sides: &[Arc<LogicalPlan>]) -> Result<DFSchema> {
     let fields = union.iter().enumerate().map(|(index, (table, field))| {
-        let mut types = sides.iter().map(|side| side.schema().field(index).data_type());
-        let common = types.try_fold(field.data_type().clone(), |common, ty| binary_numeric_coercion(&common, ty));
-        let is_numeric = sides.iter().all(|side| side.schema().field(index).data_type().is_numeric());
-        let ty = common.filter(|common| is_numeric && !common.is_integer());
+        let types = sides.iter().map(|side| side.schema().field(index).data_type().clone());
+        let mut types = types.filter(|ty| !ty.is_null());
+        let ty = types.next().and_then(|first| {
+            types.try_fold(first, |common, ty| match common == ty {
+                true => Some(common),
+                false => binary_numeric_coercion(&common, &ty),
+            })
+        });
         (table.cloned(), ty.map_or(field.clone(), |ty| Arc::new(Field::clone(field).with_data_type(ty))))
     });
     DFSchema::new_with_metadata(fields.collect(), union.metadata().clone())

@@ -13,6 +13,7 @@
 //! | [`optimiser`], [`ordering`], [`physical`] | `random_finds.slt` |
 //! | [`options`] | `traps.slt`, `random_finds.slt` |
 //! | [`structure`] | `structure.slt`, `rows.slt` |
+//! | [`union_nulls`] | `random_finds.slt` |
 //! | [`using`] | `joins.slt` |
 
 pub(crate) mod case_types;
@@ -27,4 +28,5 @@ pub(crate) mod options;
 pub(crate) mod ordering;
 pub(crate) mod physical;
 pub(crate) mod structure;
+mod union_nulls;
 pub(crate) mod using;

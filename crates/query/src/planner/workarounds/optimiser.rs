@@ -25,6 +25,7 @@ use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRul
 use itertools::Itertools;
 
 use super::correlated_casts::ComputeCorrelatedCasts;
+use super::union_nulls::RefreshUnionNulls;
 use crate::planner::rewrite::each_expr;
 use crate::planner::rewrites::RewriteRule;
 
@@ -51,6 +52,7 @@ pub(crate) fn rules() -> Vec<Rule> {
     rules.insert(decorrelation.expect("DataFusion has this rule"), Arc::new(ComputeCorrelatedCasts));
     let distinct = rules.iter().position(|rule| rule.name() == "single_distinct_aggregation_to_group_by");
     rules.insert(distinct.expect("DataFusion has this rule"), Arc::new(RewriteRule));
+    rules.push(Arc::new(RefreshUnionNulls));
     rules
 }
 

@@ -12,19 +12,23 @@ use datafusion::config::ConfigOptions;
 use datafusion::functions::math::random;
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::utils::collect_columns;
-use datafusion::physical_expr::{AcrossPartitions, PhysicalExpr, ScalarFunctionExpr};
+use datafusion::physical_expr::{
+    AcrossPartitions, Distribution, OrderingRequirements, PhysicalExpr, ScalarFunctionExpr,
+};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
-use datafusion::physical_plan::ExecutionPlanProperties;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::limit::LocalLimitExec;
 use datafusion::physical_plan::placeholder_row::PlaceholderRowExec;
 use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::repartition::RepartitionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::sorts::sort_preserving_merge::SortPreservingMergeExec;
 use datafusion::physical_plan::union::UnionExec;
 use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
+use datafusion::physical_plan::{ChildSatisfactionOptions, ExecutionPlanProperties};
 use silt_sql::functions::casts::NAMED_CAST;
 use silt_sql::functions::limits::ROOM_TO_REPEAT;
 
@@ -37,6 +41,8 @@ pub(crate) fn rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
     rules.retain(|rule| !rule.name().starts_with("FilterPushdown"));
     let selection = rules.iter().position(|rule| rule.name() == "join_selection").expect("it is DataFusion's own");
     rules.insert(selection + 1, Arc::new(ChooseSides));
+    let check = rules.iter().position(|rule| rule.name() == "SanityCheckPlan").expect("it is DataFusion's own");
+    rules.insert(check, Arc::new(RepairRule("RestoreRequirements", restore_requirements)));
     rules.insert(0, Arc::new(RepairRule("HideOuterConstants", hide_outer_constants)));
     rules.insert(0, Arc::new(RepairRule("HideRunningExtremes", hide_running_extremes)));
     rules.insert(0, Arc::new(RepairRule("HideComputedOrders", hide_computed_orders)));
@@ -126,6 +132,30 @@ fn hide_equal_columns(plan: Plan) -> Result<Transformed<Plan>> {
         let copies = Vec::from_iter(copies.map(Column::index));
         if copies.is_empty() { Ok(Transformed::no(side)) } else { hide(side, &copies).map(Transformed::yes) }
     })
+}
+
+/// DataFusion leaves out a sort by constants, and with it the exchange below. It then refuses its own plan, because the
+/// input of a merge or of a window seems not to be sorted, or is not divided by the window's keys.
+fn restore_requirements(plan: Plan) -> Result<Transformed<Plan>> {
+    if !(plan.is::<SortPreservingMergeExec>() || plan.is::<WindowAggExec>() || plan.is::<BoundedWindowAggExec>()) {
+        return Ok(Transformed::no(plan));
+    }
+    let mut rows = Arc::clone(plan.children()[0]);
+    let wanted = plan.input_distribution_requirements();
+    if let Some(by_keys @ Distribution::KeyPartitioned(_)) = wanted.child_distribution(0)
+        && !wanted
+            .child_satisfaction(0, &*rows, ChildSatisfactionOptions::new().with_allow_subset(true))?
+            .is_satisfied()
+    {
+        let partitioning = by_keys.clone().create_partitioning(rows.output_partitioning().partition_count());
+        rows = Arc::new(RepartitionExec::try_new(rows, partitioning)?);
+    }
+    if let Some(order) = plan.required_input_ordering().swap_remove(0).map(OrderingRequirements::into_single)
+        && !rows.equivalence_properties().ordering_satisfy_requirement(order.clone())?
+    {
+        rows = Arc::new(SortExec::new(order.into(), rows).with_preserve_partitioning(true));
+    }
+    plan.map_children(|old| Ok(Transformed::new_transformed(Arc::clone(&rows), !Arc::ptr_eq(&old, &rows))))
 }
 
 /// The same rows, with nothing known about these columns.
