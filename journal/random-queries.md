@@ -80,6 +80,26 @@ because tiny tables reach neither the scan's kernels nor a summary.
 
 So old causes still come at about one in 80,000 queries. There are probably more.
 
+## Errors are worth following
+
+A query that Silt fails is only counted, since failing is allowed. After general unnesting and the rewrites of joins had landed, we shrank
+every internal or misleading error instead (`--errors '^(XX|42)'`). None of the queries had a wrong answer, but one of the causes could give one.
+
+| error | cause | now |
+|---|---|---|
+| A missing table, a missing or ungrouped column, or `DISTINCT ON` that did not match its `ORDER BY`, all beside `USING` | Our rewrite gave a subquery's `ORDER BY` the merged column of the outer query. In a scalar subquery that is a legal outer reference, so **the answer was wrong**. | `ORDER BY` is spelled out in its own scope. |
+| "Physical input schema should be the same" | A union kept saying that a column is never null after the optimiser had changed a side. | A last rule tells it. DataFusion's check can be turned off, but it also guards types, so it stays. |
+| A merge or a window whose input was not sorted or divided as it needs | DataFusion drops a sort by constants, and the exchange below it. | They are put back before the plan is checked. |
+| A lost column in a correlated union | DataFusion declares a union's side to have the union's names without giving it aliases, and our unnesting relied on those names. | The side gets aliases. We first qualified the keys of joins afterwards, which mended only one symptom. |
+| A repeated column, or "try a join" | An alias had the name of a matched column, or an `IN` was matched by an expression. | Silt unnests these itself. |
+| "expected integer but found bigint" | A call above a union was settled for the type of its first side. | It is settled for the common type. |
+| `date \|\| date` | Once any type in a query had changed, a quoted literal beside `\|\|` was read as the other operand's type. | It stays a text. |
+| `-(t - d)`, `ARRAY[uuid, NULL]` | DataFusion refuses the types while it builds the plan. | They are cast first. |
+
+Seed 7102, query 953, differed because PostgreSQL 15 is wrong. `SELECT DISTINCT k, 10 FROM a WHERE k = 1 GROUP BY ROLLUP (k)` loses its
+total there, as it takes `k` to be still constant. The generator no longer puts `DISTINCT` on a query that has both a `WHERE` and
+grouping sets.
+
 ## The written answers
 
 The `.slt` files had been compared only with their authors' answers. `tests/differential/written.py` replays their writes on DuckDB, by

@@ -39,4 +39,4 @@ to 3,322 of 5,618 (`make regress`). `tests/differential/correlated.py --queries 
 
 Each domain is a copy of a part of the plan, so the plan grows quickly with nesting. With `--depth 2`, which makes queries of up to twenty or so
 subqueries on three or more levels, some are refused as too complex and others took over five seconds, in an unoptimised build on a very
-busy machine. Two failed with an error about a lost or repeated column, whose cause was not found. Sharing one computation among the copies would stop the growth. The speed of these plans on large tables has not been measured.
+busy machine. Two failed with an error about a lost or repeated column. [Two causes of such errors](random-queries.md#errors-are-worth-following) have been mended since. Sharing one computation among the copies would stop the growth. The speed of these plans on large tables has not been measured.

@@ -190,7 +190,10 @@ class Generator:
             items = [special(kind) if index in places else self.expr(kind, scope, self.pick([0, 0, 1, 2])) for index, kind in enumerate(kinds)]
         items = [self.value(kind) if kind != "rough" and self.chance(0.1) else item for item, kind in zip(items, kinds)]
         items = [Node(Node(item, simpler=[self.value(kind) if kind != "rough" else "0"]), f" AS c{index}") for index, (item, kind) in enumerate(zip(items, kinds))]
-        return Node("SELECT ", self.maybe(0.12 * ("rough" not in kinds), "DISTINCT "), listed(items), " FROM ", source, *rest)
+        # PostgreSQL 15 takes a key that WHERE has fixed to be constant above a grouping set too, and DISTINCT then drops the total.
+        is_risky = re.search(r"GROUP BY (ROLLUP|CUBE|GROUPING SETS)", "".join(map(str, rest[1:]))) and rest[0]
+        distinct = self.maybe(0.12 * ("rough" not in kinds and not is_risky), "DISTINCT ")
+        return Node("SELECT ", distinct, listed(items), " FROM ", source, *rest)
 
     def query(self, kinds, depth):
         kind, body = tuple(kinds), self.select(kinds, depth)
