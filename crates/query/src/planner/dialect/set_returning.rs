@@ -56,10 +56,10 @@ fn two_columns(function: &str) -> Option<[(&'static str, &'static str); 2]> {
 
 /// Whether an expression, as it was written, calls such a function outside its subqueries.
 pub fn returns_set(expr: &Expr) -> bool {
-    struct Finder {
+    struct SetFinder {
         subquery_depth: usize,
     }
-    impl Visitor for Finder {
+    impl Visitor for SetFinder {
         type Break = ();
 
         fn pre_visit_query(&mut self, _: &ast::Query) -> ControlFlow<()> {
@@ -79,7 +79,7 @@ pub fn returns_set(expr: &Expr) -> bool {
             if is_set && self.subquery_depth == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         }
     }
-    walk(expr, &mut Finder { subquery_depth: 0 }).is_break()
+    walk(expr, &mut SetFinder { subquery_depth: 0 }).is_break()
 }
 
 /// Respells a call whose arguments have been respelled already.
