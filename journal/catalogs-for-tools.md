@@ -52,7 +52,12 @@ optimisation, and the machine had a load of about 70 on 32 cores, so they are up
 | `SELECT count(*) FROM information_schema.columns` | 0.18 |
 | `\d+` of one table | 0.87 |
 | The first `\d`, which plans every view | 1.61 |
-| `pg_dump --schema-only` | 41 |
+| `pg_dump --schema-only` | 7 |
+
+The dump first took 52 seconds. We blamed its 800 calls of `pg_get_viewdef`, each of which indexed every relation, but fixing that left
+41. `pg_dump --verbose` showed 36 of those in one query, of all columns, with a correlated subquery. Decorrelation took every `silt` table
+for one that may change between two scans, and so kept 50,000 outer rows as one constant array. Only the tables that ask other nodes
+can change. With the others scanned again, that query takes 1.6 seconds.
 
 ## What is left
 

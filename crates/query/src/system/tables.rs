@@ -74,7 +74,14 @@ pub(crate) fn table(
         declared.columns.iter().map(|it| Field::new(it.name, held_as(it.type_oid).0.arrow(), true)).collect_vec();
     let (node, settings) = (Arc::clone(node), Arc::clone(settings));
     let source = RowSource { node, scope: scope.clone(), settings, needed: Vec::new(), wanted: Vec::new() };
-    Arc::new(SystemTable { schema: Arc::new(ArrowSchema::new(fields)), fill: fill_of(declared.name), source })
+    Arc::new(SystemTable { schema: Arc::new(ArrowSchema::new(fields)), name: declared.name, source })
+}
+
+/// Whether it is one of the system tables that ask other nodes, so that two scans of it in one query may differ. The others are
+/// made from the query's snapshot.
+pub(crate) fn shows_the_present(table: &dyn TableProvider) -> bool {
+    const ASKING: [&str; 6] = ["loads", "node_settings", "nodes", "queries", "sources", "tables"];
+    table.downcast_ref::<SystemTable>().is_some_and(|table| ASKING.contains(&table.name))
 }
 
 fn types() -> Vec<SystemRow> {
@@ -125,7 +132,7 @@ fn functions() -> Vec<SystemRow> {
 
 struct SystemTable {
     schema: SchemaRef,
-    fill: Fill,
+    name: &'static str,
     source: RowSource,
 }
 
@@ -155,7 +162,8 @@ impl TableProvider for SystemTable {
         let schema = Arc::new(self.schema.project(&indices)?);
         let needed = schema.fields().iter().map(|field| field.name().clone()).collect();
         let wanted = filters.iter().filter_map(wanted_values).collect();
-        let rows = (self.fill)(&RowSource { needed, wanted, ..self.source.clone() }).await.map_err(to_datafusion)?;
+        let rows =
+            fill_of(self.name)(&RowSource { needed, wanted, ..self.source.clone() }).await.map_err(to_datafusion)?;
         let columns = indices.iter().map(|&index| column(&rows, index, self.schema.field(index).data_type()));
         let columns = columns.collect::<Result<_>>().map_err(to_datafusion)?;
         let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));

@@ -24,6 +24,7 @@ use silt_core::error::SqlState;
 use silt_sql::error::to_datafusion;
 
 use super::references::{each_subexpression, free_references, scalar_subquery};
+use crate::system::shows_the_present;
 
 /// Makes names for the columns that this pass adds. No two are alike, so no query can hide one with its own.
 #[derive(Default)]
@@ -177,8 +178,7 @@ fn is_repeatable(plan: &LogicalPlan) -> bool {
     const EXACT: [&str; 7] = ["count", "min", "max", "float_min", "float_max", "bool_and", "bool_or"];
     let mut is_sure = match plan {
         LogicalPlan::Limit(_) | LogicalPlan::Window(_) | LogicalPlan::Distinct(Distinct::On(_)) => false,
-        // The system tables show the present moment.
-        LogicalPlan::TableScan(scan) => scan.table_name.schema() != Some("silt"),
+        LogicalPlan::TableScan(scan) => !source_as_provider(&scan.source).is_ok_and(|table| shows_the_present(&*table)),
         _ => true,
     };
     each_subexpression(plan, |expr| match expr {

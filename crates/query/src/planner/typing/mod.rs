@@ -3,6 +3,7 @@
 pub(crate) mod calls;
 mod jsonb_keys;
 pub(crate) mod limits;
+pub(crate) mod nominal;
 pub(crate) mod operands;
 pub(crate) mod quotients;
 pub(crate) mod strict;

@@ -1,0 +1,58 @@
+//! What [`super::text_types`] knows of a value beyond its Arrow type.
+
+use silt_core::ColumnType;
+use silt_sql::types::BaseType;
+
+use crate::system::SystemType;
+
+/// A type that Arrow cannot tell from another.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Nominal {
+    Varchar {
+        max_chars: Option<u32>,
+    },
+    Json,
+    Jsonb,
+    /// A `NUMERIC` whose digits were declared, and not computed.
+    Numeric {
+        precision: u8,
+        scale: u8,
+    },
+    System(SystemType),
+}
+
+impl Nominal {
+    pub(super) fn of(ty: ColumnType) -> Option<Self> {
+        match ty.item() {
+            ColumnType::Varchar { max_chars } => Some(Self::Varchar { max_chars }),
+            ColumnType::Numeric { precision, scale } => Some(Self::Numeric { precision, scale }),
+            ColumnType::Json => Some(Self::Json),
+            ColumnType::Jsonb => Some(Self::Jsonb),
+            _ => None,
+        }
+    }
+
+    /// What a client is told that such a value is, unless that follows from its Arrow type.
+    pub fn shown_as(self) -> Option<BaseType> {
+        Some(match self {
+            Self::Varchar { max_chars } => BaseType::Column(ColumnType::Varchar { max_chars }),
+            Self::Json => BaseType::Column(ColumnType::Json),
+            Self::Jsonb => BaseType::Column(ColumnType::Jsonb),
+            Self::System(SystemType::Oid) => BaseType::Oid,
+            Self::System(SystemType::Char) => BaseType::Char,
+            Self::System(_) | Self::Numeric { .. } => return None,
+        })
+    }
+
+    /// Whether a column or a cast declared exactly the type that a value has come to have.
+    pub fn is_declaration_of(self, actual: BaseType) -> bool {
+        match self {
+            Self::Numeric { precision, scale } => actual == BaseType::Column(ColumnType::Numeric { precision, scale }),
+            other => other.system().is_none(),
+        }
+    }
+
+    pub(super) fn system(self) -> Option<SystemType> {
+        if let Self::System(ty) = self { Some(ty) } else { None }
+    }
+}
