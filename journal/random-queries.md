@@ -90,6 +90,7 @@ every internal or misleading error instead (`--errors '^(XX|42)'`). None of the 
 | A missing table, a missing or ungrouped column, or `DISTINCT ON` that did not match its `ORDER BY`, all beside `USING` | Our rewrite gave a subquery's `ORDER BY` the merged column of the outer query. In a scalar subquery that is a legal outer reference, so **the answer was wrong**. | `ORDER BY` is spelled out in its own scope. |
 | "Physical input schema should be the same" | A union kept saying that a column is never null after the optimiser had changed a side. | A last rule tells it. DataFusion's check can be turned off, but it also guards types, so it stays. |
 | A merge or a window whose input was not sorted or divided as it needs | DataFusion drops a sort by constants, and the exchange below it. | They are put back before the plan is checked. |
+| A projection that did not match its input | DataFusion answered a total that has a `FILTER` from the statistics of the total below it. Only the difference of their names kept that from being a wrong answer. | That rule is kept from such plans. |
 | A lost column in a correlated union | DataFusion declares a union's side to have the union's names without giving it aliases, and our unnesting relied on those names. | The side gets aliases. We first qualified the keys of joins afterwards, which mended only one symptom. |
 | A repeated column, or "try a join" | An alias had the name of a matched column, or an `IN` was matched by an expression. | Silt unnests these itself. |
 | "expected integer but found bigint" | A call above a union was settled for the type of its first side. | It is settled for the common type. |

@@ -39,6 +39,9 @@ pub(crate) fn rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
     let mut rules = PhysicalOptimizer::new().rules;
     // It finds columns by name, and so reads `a.x OR b.x` as `a.x OR a.x`. The logical rule has done its work already.
     rules.retain(|rule| !rule.name().starts_with("FilterPushdown"));
+    let statistics =
+        rules.iter_mut().find(|rule| rule.name() == "aggregate_statistics").expect("it is DataFusion's own");
+    *statistics = Arc::new(UnlessTotalsAreFiltered(Arc::clone(statistics)));
     let selection = rules.iter().position(|rule| rule.name() == "join_selection").expect("it is DataFusion's own");
     rules.insert(selection + 1, Arc::new(ChooseSides));
     let check = rules.iter().position(|rule| rule.name() == "SanityCheckPlan").expect("it is DataFusion's own");
@@ -66,6 +69,30 @@ impl PhysicalOptimizerRule for RepairRule {
 
     fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
         Ok(plan.transform_up(self.1)?.data)
+    }
+}
+
+/// DataFusion answers a total such as `count(*)` from statistics. If a total has a `FILTER`, it looks on below for one that
+/// has none, and puts that one's answer in its place. So the rule is kept away from such a plan.
+#[derive(Debug)]
+struct UnlessTotalsAreFiltered(Arc<dyn PhysicalOptimizerRule + Send + Sync>);
+
+impl PhysicalOptimizerRule for UnlessTotalsAreFiltered {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn schema_check(&self) -> bool {
+        self.0.schema_check()
+    }
+
+    fn optimize(&self, plan: Plan, options: &ConfigOptions) -> Result<Plan> {
+        let is_filtered =
+            |totals: &AggregateExec| totals.group_expr().is_empty() && totals.filter_expr().iter().any(Option::is_some);
+        if plan.exists(|node| Ok(node.downcast_ref().is_some_and(is_filtered)))? {
+            return Ok(plan);
+        }
+        self.0.optimize(plan, options)
     }
 }
 
