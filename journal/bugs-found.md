@@ -85,3 +85,4 @@ each new one, at the end. Bugs that were planted on purpose are not here.
 | A download of a key index kept its permit while it waited to try again. Once 32 were failing on a full disk, the next never tried, and so never reported that. | Every fold waited for that replica until `fold.index_timeout`. | The test of full disks, in 2 runs of about 15 on a busy machine | The permit is given back between tries. `every_download_onto_a_full_disk_reports_its_setback_however_many_there_are` |
 | Our rewrite of `USING` took a name in a subquery's `ORDER BY` for the merged column of the query around it. It also let a merged column hide an alias from `DISTINCT ON`, and let an alias hide it inside a computed sort key. | `(SELECT v FROM t ORDER BY id DESC LIMIT 1)` beside `USING (id)` sorted by a constant, and gave any row. In `FROM`, the same mistake gave five different errors. | Following an error of the random queries to its cause | Each `ORDER BY` is spelled out in the scope of its own `SELECT`. `joins.slt`; [random-queries](random-queries.md#errors-are-worth-following) |
 | A function that returns a set was accepted in `UPDATE … SET` and in the actions of `MERGE`. | One row was written several times, and counted each time. | By hand | It is refused, as in PostgreSQL. `write_merge.slt` |
+| DataFusion says that a scalar subquery cannot be null if its column cannot, although it may have no row. The unnesting of subqueries believed it. | A correlated subquery that read such a value was matched to it with `=`, so a `count` came out null. | Random queries, seed 54003 | The plan is corrected before anything is unnested. `correlated.slt` |

@@ -97,6 +97,10 @@ every internal or misleading error instead (`--errors '^(XX|42)'`). None of the 
 | `date \|\| date` | Once any type in a query had changed, a quoted literal beside `\|\|` was read as the other operand's type. | It stays a text. |
 | `-(t - d)`, `ARRAY[uuid, NULL]` | DataFusion refuses the types while it builds the plan. | They are cast first. |
 
+The random queries also found one wrong answer directly, at seed 54003. DataFusion says that a scalar subquery is never null if its column
+is never null, and the unnesting matched such a value with `=`. Of seven queries that we then wrote around it, five were answered wrongly,
+with `NOT IN`, `ANY` and `IS NULL`. `workarounds/scalar_nulls.rs` corrects the plan before anything is unnested.
+
 Seed 7102, query 953, differed because PostgreSQL 15 is wrong. `SELECT DISTINCT k, 10 FROM a WHERE k = 1 GROUP BY ROLLUP (k)` loses its
 total there, as it takes `k` to be still constant. The generator no longer puts `DISTINCT` on a query that has both a `WHERE` and
 grouping sets.

@@ -35,7 +35,7 @@ use crate::planner::dialect::collectors;
 use crate::planner::rewrite;
 use crate::planner::tree::syntax::{NEGATED_MARK, is_mark, last_name};
 use crate::planner::workarounds::correlated::Unnester;
-use crate::planner::workarounds::{case_types, correlated, grouping, structure};
+use crate::planner::workarounds::{case_types, correlated, grouping, scalar_nulls, structure};
 
 /// Past this, the exact scale of a product leaves too few of 38 digits before the point.
 const MAX_PRODUCT_SCALE: i8 = 20;
@@ -211,6 +211,11 @@ pub(crate) fn align_all(plan: LogicalPlan, unnester: Unnester) -> Result<Logical
                 Expr::ScalarFunction(mut call) if call.func == *TYPED_CASE => Ok(call.args.swap_remove(0)),
                 Expr::ScalarFunction(call) => Ok(calls::adapt(call, &schema)),
                 Expr::BinaryExpr(binary) => divide(binary, &inputs, &schema, &mut is_stale),
+                Expr::OuterReferenceColumn(field, column) => Ok(scalar_nulls::outer_reference(&field, column)),
+                Expr::ScalarSubquery(query) if scalar_nulls::hides_null(&query) => {
+                    is_stale = true;
+                    scalar_nulls::admit_null(query, &schema, unnester)
+                }
                 other if unnester == Unnester::Silt => correlated::by_length(other, &schema),
                 other => correlated::recast(other, &schema, is_filter),
             }
@@ -341,7 +346,9 @@ fn with_common_types(union: &DFSchema, sides: &[Arc<LogicalPlan>]) -> Result<DFS
                 false => binary_numeric_coercion(&common, &ty),
             })
         });
-        (table.cloned(), ty.map_or(field.clone(), |ty| Arc::new(Field::clone(field).with_data_type(ty))))
+        let is_nullable = sides.iter().any(|side| side.schema().field(index).is_nullable());
+        let field = Field::clone(field).with_data_type(ty.unwrap_or_else(|| field.data_type().clone()));
+        (table.cloned(), Arc::new(field.with_nullable(is_nullable)))
     });
     DFSchema::new_with_metadata(fields.collect(), union.metadata().clone())
 }

@@ -12,6 +12,7 @@
 //! | [`grouping`] | `grouping.slt` |
 //! | [`optimiser`], [`ordering`], [`physical`] | `random_finds.slt` |
 //! | [`options`] | `traps.slt`, `random_finds.slt` |
+//! | [`scalar_nulls`] | `correlated.slt` |
 //! | [`structure`] | `structure.slt`, `rows.slt` |
 //! | [`union_nulls`] | `random_finds.slt` |
 //! | [`using`] | `joins.slt` |
@@ -27,6 +28,7 @@ pub(crate) mod optimiser;
 pub(crate) mod options;
 pub(crate) mod ordering;
 pub(crate) mod physical;
+pub(crate) mod scalar_nulls;
 pub(crate) mod structure;
 mod union_nulls;
 pub(crate) mod using;
