@@ -89,7 +89,7 @@ every internal or misleading error instead (`--errors '^(XX|42)'`). None of the 
 |---|---|---|
 | A missing table, a missing or ungrouped column, or `DISTINCT ON` that did not match its `ORDER BY`, all beside `USING` | Our rewrite gave a subquery's `ORDER BY` the merged column of the outer query. In a scalar subquery that is a legal outer reference, so **the answer was wrong**. | `ORDER BY` is spelled out in its own scope. |
 | "Physical input schema should be the same" | A union kept saying that a column is never null after the optimiser had changed a side. | A last rule tells it. DataFusion's check can be turned off, but it also guards types, so it stays. |
-| A merge or a window whose input was not sorted or divided as it needs | DataFusion drops a sort by constants, and the exchange below it. | They are put back before the plan is checked. |
+| A merge, a window or an aggregate whose input was not sorted or divided as it needs | DataFusion drops a sort by constants, or an exchange by an equal column, and later forgets why. | They are put back before the plan is checked. |
 | A projection that did not match its input | DataFusion answered a total that has a `FILTER` from the statistics of the total below it. Only the difference of their names kept that from being a wrong answer. | That rule is kept from such plans. |
 | A lost column in a correlated union | DataFusion declares a union's side to have the union's names without giving it aliases, and our unnesting relied on those names. | The side gets aliases. We first qualified the keys of joins afterwards, which mended only one symptom. |
 | A repeated column, or "try a join" | An alias had the name of a matched column, or an `IN` was matched by an expression. | Silt unnests these itself. |
@@ -100,6 +100,10 @@ every internal or misleading error instead (`--errors '^(XX|42)'`). None of the 
 The random queries also found one wrong answer directly, at seed 54003. DataFusion says that a scalar subquery is never null if its column
 is never null, and the unnesting matched such a value with `=`. Of seven queries that we then wrote around it, five were answered wrongly,
 with `NOT IN`, `ANY` and `IS NULL`. `workarounds/scalar_nulls.rs` corrects the plan before anything is unnested.
+
+Three errors from the last run, seeds 56000 to 56011 with `--scale 6`, are not mended. Query 117 of seed 56002 meets DataFusion's "Ordering
+direction required for DISTINCT with limit". `7 IN (SELECT h FROM b WHERE h = outer.id)`, where `h` is a `SMALLINT`, fails with
+"Projections require unique expression names", and so does one other query.
 
 Seed 7102, query 953, differed because PostgreSQL 15 is wrong. `SELECT DISTINCT k, 10 FROM a WHERE k = 1 GROUP BY ROLLUP (k)` loses its
 total there, as it takes `k` to be still constant. The generator no longer puts `DISTINCT` on a query that has both a `WHERE` and

@@ -161,10 +161,11 @@ fn hide_equal_columns(plan: Plan) -> Result<Transformed<Plan>> {
     })
 }
 
-/// DataFusion leaves out a sort by constants, and with it the exchange below. It then refuses its own plan, because the
-/// input of a merge or of a window seems not to be sorted, or is not divided by the window's keys.
+/// DataFusion leaves out a sort by constants, and an exchange by a column that equals the one that divides the rows. A later
+/// rule may forget why. It then refuses its own plan, because an input seems not to be sorted or divided as it must be.
 fn restore_requirements(plan: Plan) -> Result<Transformed<Plan>> {
-    if !(plan.is::<SortPreservingMergeExec>() || plan.is::<WindowAggExec>() || plan.is::<BoundedWindowAggExec>()) {
+    let is_window = plan.is::<WindowAggExec>() || plan.is::<BoundedWindowAggExec>();
+    if !(is_window || plan.is::<SortPreservingMergeExec>() || plan.is::<AggregateExec>()) {
         return Ok(Transformed::no(plan));
     }
     let mut rows = Arc::clone(plan.children()[0]);
