@@ -9,7 +9,6 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::client::{Connection, Failure};
 
@@ -18,7 +17,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const PERSISTENCE: Duration = Duration::from_secs(300);
 
 pub struct Fleet {
-    nodes: RwLock<Vec<(Arc<Node>, AbortOnDropHandle<()>)>>,
+    nodes: RwLock<Vec<Arc<Node>>>,
     /// How long a node may take over a probe.
     patience: Duration,
 }
@@ -42,11 +41,12 @@ impl Fleet {
             return;
         }
         let mut nodes = self.nodes.write();
-        nodes.retain(|(node, _)| addresses.contains(&node.address));
+        nodes.retain(|node| addresses.contains(&node.address));
         for address in addresses {
-            if nodes.iter().all(|(node, _)| node.address != address) {
+            if nodes.iter().all(|node| node.address != address) {
                 let node = Arc::new(Node { address, answers: watch::Sender::new(true), spare: Mutex::default() });
-                nodes.push((node.clone(), AbortOnDropHandle::new(tokio::spawn(node.probe(self.patience)))));
+                nodes.push(node.clone());
+                tokio::spawn(node.probe(self.patience));
             }
         }
     }
@@ -54,8 +54,8 @@ impl Fleet {
     /// The node for a client's `turn`. Turns are spread evenly over the nodes that answer.
     pub fn pick(&self, turn: usize) -> Arc<Node> {
         let nodes = self.nodes.read();
-        let answering: Vec<_> = nodes.iter().filter(|(node, _)| *node.answers.borrow()).collect();
-        answering.get(turn % answering.len().max(1)).copied().unwrap_or(&nodes[turn % nodes.len()]).0.clone()
+        let answering: Vec<_> = nodes.iter().filter(|node| *node.answers.borrow()).collect();
+        answering.get(turn % answering.len().max(1)).copied().unwrap_or(&nodes[turn % nodes.len()]).clone()
     }
 
     /// Does work that is safe to repeat, going round the nodes until it succeeds or fails for good.
@@ -109,9 +109,11 @@ impl Node {
         }
     }
 
+    /// Goes on for as long as the fleet or any client has the node. One that has left the fleet may still have requests,
+    /// which would otherwise wait for it without end.
     async fn probe(self: Arc<Node>, patience: Duration) {
         let mut kept = None;
-        loop {
+        while Arc::strong_count(&self) > 1 {
             let ask = async {
                 let mut connection = match kept.take() {
                     Some(connection) => connection,
@@ -126,5 +128,21 @@ impl Node {
             }
             sleep(PROBE_INTERVAL).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_request_is_given_up_even_if_its_silent_node_has_already_left_the_fleet() {
+        let listeners = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let [silent, other] = listeners.each_ref().map(|listener| listener.local_addr().unwrap().to_string());
+        let fleet = Fleet::new(vec![silent], Duration::from_millis(50));
+        let node = fleet.pick(0);
+        fleet.set(vec![other]);
+        let request = node.while_reachable(std::future::pending::<Result<(), Failure>>());
+        assert!(timeout(Duration::from_secs(30), request).await.is_ok_and(|outcome| outcome.is_err()));
     }
 }
