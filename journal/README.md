@@ -59,6 +59,6 @@ Many early figures come from a machine that was busy with other work, and say so
 
 **Measuring**
 - [Two billion rows, and two hundred nodes](two-hundred-nodes.md), and [the cost of a larger fleet](cost-of-a-larger-fleet.md)
-- [The morning rush: 8 to 200 query nodes and back](morning-rush.md), and [why its changes were noticed](unnoticed-changes.md)
+- [The morning rush: 8 to 200 query nodes and back](morning-rush.md), in two rounds, and [why its changes were noticed](unnoticed-changes.md)
 - [Look-ups by key, idle nodes and the autoscaler](look-ups.md)
 - [The baseline](baseline.md), [checking every answer](checking-every-answer.md), and [the peers](peers.md)
