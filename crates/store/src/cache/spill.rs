@@ -84,12 +84,14 @@ impl<V: Cached> Code for Encoded<V> {
     fn encode(&self, writer: &mut impl Write) -> foyer::Result<()> {
         let mut bytes = Vec::with_capacity(self.0.weight_bytes());
         self.0.encode(&mut bytes);
+        metrics::counter!("silt_cache_disk_written_bytes_total").increment(bytes.len() as u64);
         writer.write_all(&bytes).map_err(foyer::Error::io_error)
     }
 
     fn decode(reader: &mut impl Read) -> foyer::Result<Self> {
         let mut bytes = Vec::new();
         reader.read_to_end(&mut bytes).map_err(foyer::Error::io_error)?;
+        metrics::counter!("silt_cache_disk_read_bytes_total").increment(bytes.len() as u64);
         V::decode(&bytes).map(Self).map_err(|error| foyer::Error::new(foyer::ErrorKind::Parse, error.message))
     }
 
