@@ -241,7 +241,7 @@ impl ReadContext {
     pub fn needs_store(&self, block: &BlockId, columns: &[Column]) -> bool {
         let is_large_file =
             matches!(&block.part.origin, PartOrigin::File { footer, .. } if footer.bytes.end > SMALL_FILE_BYTES);
-        let is_cached = |column: &Column| self.has_vector(&(block.clone(), column.id));
+        let is_cached = |column: &Column| self.reader.0.cache.contains(&self.vector_key(&(block.clone(), column.id)));
         is_large_file && !written(std::slice::from_ref(block), columns).all(|(_, column)| is_cached(column))
     }
 
@@ -259,6 +259,7 @@ impl ReadContext {
         let _permit = self.reserve_vectors(&ids).await?;
         let this = self.clone();
         let fetch = async move |absent: Vec<PartCacheKey>| {
+            missed.add(absent.len());
             // `absent` is a subsequence of the keys, so one pass finds the vector that each stands for.
             let mut absent_keys = absent.iter().copied().peekable();
             let mut missing = Vec::with_capacity(absent.len());
@@ -267,20 +268,10 @@ impl ReadContext {
                     missing.push(id);
                 }
             }
-            let on_disk = this.decode_from_disk(&missing).await;
-            let ids =
-                missing.into_iter().zip(&on_disk).filter(|(_, found)| found.is_none()).map(|(id, _)| id).collect_vec();
-            if ids.is_empty() {
-                return Ok(on_disk.into_iter().flatten().collect());
-            }
-            missed.add(ids.len());
-            let absent = ids.iter().map(|id| this.vector_key(id)).collect_vec();
+            let ids = missing;
             let parts = this.describe_parts(ids.iter().map(|(block, _)| &*block.part));
             let lenders = ids.iter().map(|(block, _)| this.lenders_of_vectors(block)).collect();
-            let fetched =
-                waiting_for(|| parts, this.read_or_borrow(&absent, lenders, this.decode_from_store(ids))).await?;
-            let mut fetched = fetched.into_iter();
-            Ok(on_disk.into_iter().filter_map(|found| found.or_else(|| fetched.next())).collect())
+            waiting_for(|| parts, this.read_or_borrow(&absent, lenders, this.decode_from_store(ids))).await
         };
         self.reader.0.cache.get_or_fetch_many(&keys, fetch).await
     }
@@ -300,7 +291,6 @@ impl ReadContext {
         };
         let remote = ids.iter().filter(|(block, _)| block.footer().whole_file().is_none());
         let mut fetched = self.read_store(&remote.map(extent).collect_vec()).await?.into_iter();
-        let this = self.clone();
         let mut decode = move |id: &VectorId| {
             let (block, column) = id;
             let bytes = match block.footer().whole_file() {
@@ -311,10 +301,7 @@ impl ReadContext {
                 }
                 None => fetched.next().expect("there is one result for each request"),
             };
-            let vector = block.footer().layout.decode(block.block, *column, bytes.clone());
-            if vector.is_ok() && block.footer().whole_file().is_none() {
-                this.reader.keep_column_chunk(&this.vector_key(id), &bytes);
-            }
+            let vector = block.footer().layout.decode(block.block, *column, bytes);
             Ok(CacheEntry::Vector(Arc::new(vector.map_err(|error| error.context(block.part.id))?)))
         };
         let footers = ids.iter().map(|(block, _)| self.key(&block.part, CacheItem::Footer, 0)).dedup().collect_vec();

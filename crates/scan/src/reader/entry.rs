@@ -42,11 +42,6 @@ pub(super) enum CacheItem {
         column: ColumnId,
         first_row: u32,
     },
-    /// A vector of a file as it is in the store. It is only ever on the disk.
-    ColumnChunk {
-        block: u32,
-        column: ColumnId,
-    },
 }
 
 #[derive(Clone)]
@@ -57,7 +52,6 @@ pub(super) enum CacheEntry {
     Tombstones(TombstonePrefix),
     /// `None` says that the file is too old to have one.
     PageDirectory(Option<Arc<PageDirectory>>),
-    ColumnChunk(Bytes),
 }
 
 /// A file's footer, and the rest of the file too if it is small.
@@ -116,14 +110,12 @@ const FOOTER: u8 = 0;
 const VECTOR: u8 = 1;
 const TOMBSTONES: u8 = 2;
 const PAGE_DIRECTORY: u8 = 3;
-const COLUMN_CHUNK: u8 = 4;
 
 impl Cached for CacheEntry {
     fn weight_bytes(&self) -> usize {
         match self {
             Self::Footer(footer) => footer.layout.size_bytes() + footer.bytes.len(),
             Self::Vector(vector) => vector.size_bytes(),
-            Self::ColumnChunk(bytes) => bytes.len(),
             Self::Tombstones(tombstones) => tombstones.size_bytes,
             Self::PageDirectory(directory) => directory.as_ref().map_or(0, |directory| directory.size_bytes()),
         }
@@ -136,10 +128,6 @@ impl Cached for CacheEntry {
             Self::Vector(vector) => {
                 out.push(VECTOR);
                 return vector.encode(out);
-            }
-            Self::ColumnChunk(bytes) => {
-                out.push(COLUMN_CHUNK);
-                return out.extend_from_slice(bytes);
             }
             Self::PageDirectory(directory) => {
                 out.push(PAGE_DIRECTORY);
@@ -159,7 +147,6 @@ impl Cached for CacheEntry {
             Some((&TOMBSTONES, rest)) => {
                 Self::Tombstones(postcard::from_bytes::<FlatTombstones>(rest).map_err(Error::corrupt)?.try_into()?)
             }
-            Some((&COLUMN_CHUNK, rest)) => Self::ColumnChunk(Bytes::copy_from_slice(rest)),
             Some((&PAGE_DIRECTORY, [])) => Self::PageDirectory(None),
             Some((&PAGE_DIRECTORY, rest)) => Self::PageDirectory(Some(Arc::new(PageDirectory::decode(rest)?))),
             _ => return Err(Error::corrupt("a cache entry of no known kind")),

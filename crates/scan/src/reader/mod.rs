@@ -22,7 +22,6 @@
 //! heat map, and [`preload`] fetches entries that no query has asked for yet.
 
 mod cached_parts;
-mod column_chunks;
 mod context;
 mod entry;
 #[cfg(test)]
@@ -100,7 +99,6 @@ struct ReaderState {
     random: Random,
     cache: PartCache,
     cache_bytes: u64,
-    parquet_on_disk: bool,
     in_flight: InFlight,
     prefixes: Arc<Prefixes>,
     listings: PartListings,
@@ -126,11 +124,7 @@ impl TableReader {
         folder: &Path,
         size: CacheSettings,
     ) -> Self {
-        let cache = if size.parquet_on_disk > 0 {
-            PartCache::open_spilling(folder, size, |key| column_chunks::column_chunk_key(key).is_none()).await
-        } else {
-            PartCache::open(folder, size).await
-        };
+        let cache = PartCache::open(folder, size).await;
         let latest = log.watch();
         let epoch = latest.borrow().epoch;
         Self(Arc::new(ReaderState {
@@ -145,7 +139,6 @@ impl TableReader {
             prefixes: Prefixes::new(cache.clone()),
             cache,
             cache_bytes: size.memory_bytes + size.disk_bytes,
-            parquet_on_disk: size.parquet_on_disk > 0,
             in_flight: InFlight::new(size.in_flight_bytes),
             listings: PartListings::new(),
             cached_parts: CachedParts::default(),

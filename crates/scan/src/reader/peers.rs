@@ -136,14 +136,9 @@ impl TableReader {
             CacheItem::Tombstones => {
                 self.0.prefixes.peek(key)?.into_tombstones().first(key.length).map(CacheEntry::Tombstones)
             }
-            CacheItem::Vector { .. } => match self.0.cache.get_without_fetching(key).await {
-                None => self.decode_for_peer(key).await,
-                found => found,
-            },
-            CacheItem::Footer
-            | CacheItem::ColumnChunk { .. }
-            | CacheItem::PageDirectory { .. }
-            | CacheItem::Page { .. } => self.0.cache.get_without_fetching(key).await,
+            CacheItem::Footer | CacheItem::Vector { .. } | CacheItem::PageDirectory { .. } | CacheItem::Page { .. } => {
+                self.0.cache.get_without_fetching(key).await
+            }
         }
     }
 

@@ -51,7 +51,7 @@ impl ReadContext {
                 let cache = &self.reader.0.cache;
                 let is_cached = cache.contains(&self.key(part, CacheItem::Footer, 0))
                     && (footer.bytes.end <= SMALL_FILE_BYTES
-                        || columns.iter().all(|column| self.reader.has_in_any_form(&key(column))));
+                        || columns.iter().all(|column| cache.contains(&key(column))));
                 if is_few
                     && footer.bytes.end > WHOLE_FILE_BYTES
                     && !is_cached

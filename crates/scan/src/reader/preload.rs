@@ -47,7 +47,7 @@ impl ReadContext {
 
     /// Whether it has this vector of a file.
     pub(crate) fn has_vector(&self, id: &VectorId) -> bool {
-        self.reader.has_in_any_form(&self.vector_key(id))
+        self.reader.0.cache.contains(&self.vector_key(id))
     }
 
     /// Whether reading the part's tombstones would take a request to the store, because none of them are cached.

@@ -56,8 +56,6 @@ silt_core::settings! {
         /// Memory for data on its way to the cache, and for what scans have read ahead. A node derives it from
         /// `--memory`.
         pub in_flight_bytes: u64 = 512 * MIB,
-        /// An experiment. If it is 1, the disk holds the column chunks of files as they came from the store, not vectors.
-        pub parquet_on_disk: u32 = 0,
     }
 }
 
@@ -66,7 +64,7 @@ silt_core::settings! {
 pub struct Cache<K: CacheKey, V: Cached>(Arc<Tiers<K, V>>);
 
 struct Tiers<K: CacheKey, V: Cached> {
-    memory: quick_cache::sync::Cache<K, V, ValueWeighter, DefaultHashBuilder, ToDisk<K, V>>,
+    memory: quick_cache::sync::Cache<K, V, ValueWeighter, DefaultHashBuilder, ToDisk<V>>,
     disk: Option<Spill<V>>,
     loading: Mutex<HashMap<K, Loading<K, V>>>,
 }
@@ -84,35 +82,26 @@ struct Loading<K, V> {
 impl<K: CacheKey, V: Cached> Cache<K, V> {
     /// Empties `folder`, and keeps it for itself. If the disk cannot be used, it does without.
     pub async fn open(folder: &Path, settings: CacheSettings) -> Self {
-        Self::open_spilling(folder, settings, |_| true).await
-    }
-
-    /// As [`Self::open`], but an evicted value goes to the disk only if `spills` is true of its key.
-    pub async fn open_spilling(folder: &Path, settings: CacheSettings, spills: fn(&K) -> bool) -> Self {
         let disk = Spill::open(folder, settings.disk_bytes, settings.disk_buffer_bytes).await.unwrap_or_else(|error| {
             tracing::warn!(%error, folder = %folder.display(), "caching in memory only");
             None
         });
-        Self::new(settings.memory_bytes, disk, spills)
+        Self::new(settings.memory_bytes, disk)
     }
 
     pub fn in_memory(memory_bytes: u64) -> Self {
-        Self::new(memory_bytes, None, |_| false)
+        Self::new(memory_bytes, None)
     }
 
-    fn new(memory_bytes: u64, disk: Option<Spill<V>>, spills: fn(&K) -> bool) -> Self {
+    fn new(memory_bytes: u64, disk: Option<Spill<V>>) -> Self {
         let options = OptionsBuilder::new()
             .weight_capacity(memory_bytes)
             .estimated_items_capacity((memory_bytes / TYPICAL_VALUE_BYTES).clamp(64, 1 << 20) as usize)
             .shards(1 << (memory_bytes / SMALLEST_SHARD_BYTES).clamp(1, MOST_SHARDS).ilog2())
             .build()
             .expect("both capacities are given");
-        let memory = quick_cache::sync::Cache::with_options(
-            options,
-            ValueWeighter,
-            <_>::default(),
-            ToDisk { disk: disk.clone(), spills },
-        );
+        let memory =
+            quick_cache::sync::Cache::with_options(options, ValueWeighter, <_>::default(), ToDisk(disk.clone()));
         Self(Arc::new(Tiers { memory, disk, loading: Mutex::default() }))
     }
 
@@ -126,13 +115,6 @@ impl<K: CacheKey, V: Cached> Cache<K, V> {
         match self.get(key) {
             None => self.0.disk.as_ref()?.read(key).await,
             found => found,
-        }
-    }
-
-    /// Queues a value for the disk, without keeping it in memory. The value is made only if there is a disk.
-    pub fn write_to_disk(&self, key: &K, value: impl FnOnce() -> V) {
-        if let Some(disk) = &self.0.disk {
-            disk.write(key, value());
         }
     }
 
@@ -331,12 +313,9 @@ impl<K, V: Cached> Weighter<K, V> for ValueWeighter {
 
 /// Hands evicted values to the disk, once their shard is unlocked.
 #[derive(Clone)]
-struct ToDisk<K, V: Cached> {
-    disk: Option<Spill<V>>,
-    spills: fn(&K) -> bool,
-}
+struct ToDisk<V: Cached>(Option<Spill<V>>);
 
-impl<K: CacheKey, V: Cached> Lifecycle<K, V> for ToDisk<K, V> {
+impl<K: CacheKey, V: Cached> Lifecycle<K, V> for ToDisk<V> {
     type RequestState = Vec<(K, V)>;
 
     fn begin_request(&self) -> Self::RequestState {
@@ -344,13 +323,11 @@ impl<K: CacheKey, V: Cached> Lifecycle<K, V> for ToDisk<K, V> {
     }
 
     fn on_evict(&self, evicted: &mut Self::RequestState, key: K, value: V) {
-        if (self.spills)(&key) {
-            evicted.push((key, value));
-        }
+        evicted.push((key, value));
     }
 
     fn end_request(&self, evicted: Self::RequestState) {
-        if let Some(disk) = &self.disk {
+        if let Some(disk) = &self.0 {
             evicted.into_iter().for_each(|(key, value)| disk.write(&key, value));
         }
     }
