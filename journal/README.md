@@ -30,6 +30,7 @@ Many early figures come from a machine that was busy with other work, and say so
 
 **Reading**
 - [The object client](object-client.md), [the cache](cache.md), and [why it holds no LSNs](counts-not-snapshots.md)
+- [Should the disk cache hold vectors or Parquet?](disk-cache-form.md)
 - [One memory budget for a node](one-memory-budget.md)
 - [Sharing a load among waiters](single-flight.md), and saying what a stalled statement waits for
 - [A heat map, and where a new node gets its rows](heat-and-warming.md)

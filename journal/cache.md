@@ -21,8 +21,8 @@ table then never touch a disk that log nodes may be syncing on.
 folder that may be old, or from another epoch. The cost is that a restarted query node is cold.
 
 **`--cache-size` goes to memory first,** up to the node's share of the machine, and the rest to disk. The disk holds the
-same decoded form, not Parquet. For a cache much smaller than the data, compressed bytes might hold more of it; that is
-not measured.
+same decoded form, not Parquet. Parquet holds about a third more rows in the same space, and costs about a third more CPU;
+[both were built and measured](disk-cache-form.md).
 
 ## The stall in `cold` was not the cache
 

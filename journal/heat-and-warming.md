@@ -87,4 +87,4 @@ The table was not measured again with those changes.
 - **A swap stopped waiting for a paused reader after six seconds,** whatever `fold.warm_timeout` said, because the connection's
   keep-alive ended the call. A test of an outage caught it on a busy machine. The runner now asks again until the deadline.
 
-A disk cache of Parquet, in place of the present one of vectors, was not built.
+A disk cache of Parquet was later built and [compared with the present one of vectors](disk-cache-form.md), which we kept.
