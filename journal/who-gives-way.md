@@ -51,3 +51,10 @@ With 15 million orders, such a machine answered 39.6 dashboards a second when sa
 1,399 tiles, with the stream held. The benchmark's driver has only 450 connections and sends refused tiles again, so most of the excess waited in the driver.
 With `engine.max_queue_wait=500ms` it refused 22,268 and answered only 29.1 a second, because **a query is refused only after it has been planned,** and a client that retries
 at once makes that add up. Refusing by the shape of a query, before planning it, would be the next step.
+
+## What a real fleet then showed
+
+Giving up permits while the cores are idle was still too generous. On [eight VMs that had lost a node](morning-rush.md), queries waited for
+their caches to be filled, so the cores were not saturated, and up to 713 ran at once. The fleet did not recover in 100 s. A query now gives up its permit
+outright only if it is waiting for its client. Otherwise it takes one of a second kind, of which there are eight for each core. A unit test shows that
+bound, but **the run on VMs has not been repeated with it,** so we do not know that it is enough for such a fleet to recover.

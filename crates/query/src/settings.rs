@@ -36,7 +36,7 @@ silt_core::settings! {
         /// A query that has had the equivalent of all the node's cores for this long gives way to other queries. Zero means
         /// that no query, connection or role ever does.
         pub demote_after: Duration = Duration::from_millis(250),
-        /// While the cores are saturated and a large query has waited this long to start, new ones are refused. For those that
+        /// While the node is fully busy and a large query has waited this long to start, new ones are refused. For those that
         /// give way to others, the limit is twenty times as long.
         pub max_queue_wait: Duration = Duration::from_secs(2),
         /// Cache warming.

@@ -271,7 +271,7 @@ impl Execution {
         let late = primary.until_late(&result);
         let primary = primary.enter(&result).expect("the result is new");
         let work = primary.send_rows(batches.clone());
-        let primary = pin!(primary.supervise(threads.run_large(&self.cpu, work)));
+        let primary = pin!(primary.supervise(threads.run_large(&self.cpu, batches, work)));
 
         let hedge = pin!(async {
             late.await;
@@ -312,6 +312,7 @@ impl Execution {
     ) -> Result<Arc<dyn ExecutionPlan>> {
         let running = Arc::clone(&physical);
         let context = Arc::clone(&self.context);
+        let output = batches.clone();
         let work = async move {
             let mut stream =
                 execute_counted(&context, || execute_stream(running, context.clone())).map_err(from_datafusion)?;
@@ -325,7 +326,7 @@ impl Execution {
         if rows_handled(&*physical) <= self.engine.0.settings.small_query_rows {
             work.await?;
         } else {
-            self.engine.0.threads.run_large(&self.cpu, work).await?;
+            self.engine.0.threads.run_large(&self.cpu, &output, work).await?;
         }
         Ok(physical)
     }

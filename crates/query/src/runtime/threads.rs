@@ -13,6 +13,7 @@ use std::any::Any;
 use std::sync::Arc;
 use std::time::Instant;
 
+use datafusion::arrow::array::RecordBatch;
 use datafusion::common::runtime::{JoinSetTracer, set_join_set_tracer};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -23,6 +24,7 @@ use silt_host::{Cores, ThreadPriority, memory};
 use silt_sql::error::from_join;
 use silt_sql::scratch;
 use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::admission::QueryAdmission;
@@ -102,10 +104,12 @@ impl Threads {
         self.spawn(&self.small, Instant::now(), work)
     }
 
-    /// Waits for admission, and then runs `work` in the pool for large queries. Dropping the future stops it.
+    /// Waits for admission, and then runs `work` in the pool for large queries. Dropping the future stops it. The work
+    /// sends its rows to `output`, which is full if it is waiting for its client.
     pub(crate) async fn run_large<T: Send + 'static>(
         &self,
         account: &CpuAccount,
+        output: &mpsc::Sender<RecordBatch>,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
         let queued = Instant::now();
@@ -113,7 +117,7 @@ impl Threads {
             let _running = Arc::clone(&self.running);
             self.spawn(&self.large, queued, work).await
         };
-        self.admission.run(account, start).await
+        self.admission.run(account, || output.capacity() == 0, start).await
     }
 
     /// Starts `work` at once in the pool for large queries. It is for the hedge of a query that was already admitted,
