@@ -80,6 +80,7 @@ fn has_simple_shape(expr: &Expr, query: &LogicalPlan, takes_any_condition: bool)
         && matching.all(|condition| {
             !has_subquery(condition)
                 && !is_hidden_by_alias(condition, &nodes)
+                && !mentions_result_of_in(condition, expr)
                 && (takes_any_condition || is_equality(condition, needs_column))
         })
 }
@@ -89,6 +90,13 @@ fn is_hidden_by_alias(condition: &Expr, nodes: &[&LogicalPlan]) -> bool {
     let columns = condition.column_refs();
     let hides = |item: &Expr| matches!(item, Expr::Alias(alias) if columns.iter().any(|it| it.name == alias.name));
     nodes.iter().any(|node| matches!(node, LogicalPlan::Projection(projection) if projection.expr.iter().any(hides)))
+}
+
+/// DataFusion may cast the result of an `IN` subquery, and fails if it then moves the same column up beside that cast.
+fn mentions_result_of_in(condition: &Expr, subquery: &Expr) -> bool {
+    let Expr::InSubquery(within) = subquery else { return false };
+    let columns = condition.column_refs();
+    within.subquery.subquery.expressions().iter().flat_map(Expr::column_refs).any(|column| columns.contains(column))
 }
 
 /// Whether it equates something of the subquery's rows with something of the outer row.
