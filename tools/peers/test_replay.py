@@ -36,6 +36,8 @@ class ReplayAgreesWithDuckDb(unittest.TestCase):
             self.assertEqual(report["violations"], [])
             # The exit code also depends on whether the stream was held, which is a matter of speed.
             self.assertEqual((report["rules"][0]["passed"], report["answers_checked"]), (True, 8 * len(loads)))
+            passes = all(verdict["passed"] for verdict in report["rules"] + report["targets"])
+            self.assertEqual(report["exit_code"], 0 if passes else 1)
             self.assertEqual(len({answer["tile"]["kind"] for answer in answers if answer["rows"]}), 16)
 
             # And the agreement means something: with one row missing from each, they are all refused.
@@ -44,3 +46,4 @@ class ReplayAgreesWithDuckDb(unittest.TestCase):
                 answer["rows"] = answer["rows"].split("\n", 1)[1]
             report = workload.judge(run.history)
             self.assertEqual((report["exit_code"], report["violations_found"]), (1, len(with_rows)))
+            self.assertFalse(report["rules"][0]["passed"])

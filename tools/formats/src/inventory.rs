@@ -58,5 +58,6 @@ fn postcard_is_decoded_only_where_a_version_has_been_checked() {
         let decodes = text.contains("postcard::from_") || text.contains("postcard::take_from_");
         let is_allowed = POSTCARD_DECODERS.iter().any(|allowed| path.ends_with(allowed));
         assert!(!decodes || is_allowed, "{}: use a `Format`, so that the bytes have a version", path.display());
+        assert!(!path.ends_with("log/src/snapshot.rs") || text.matches("postcard::from_").count() == 1);
     }
 }

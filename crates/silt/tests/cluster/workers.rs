@@ -58,6 +58,11 @@ async fn a_big_table_is_spread_and_a_small_one_read_in_place() {
     assert!(!plan("SELECT sum(other) FROM d").await.contains("Gather"));
     let joined = plan("SELECT other, sum(k) FROM t JOIN d ON v = id GROUP BY other").await;
     assert!(joined.matches("GatherExec").count() == 1 && !joined.contains("Repartition"), "{joined}");
+    // A join on the key would otherwise become a look-up.
+    rows(&client, "SET silt.key_filters = off").await;
+    let by_key = plan("SELECT other, sum(v) FROM t JOIN d ON k = id GROUP BY other").await;
+    assert!(by_key.matches("GatherExec").count() == 1 && !by_key.contains("Repartition"), "{by_key}");
+    rows(&client, "RESET silt.key_filters").await;
 
     // A little of a big table is read by the node that has it, whichever node is asked.
     rows(&client, "CHECKPOINT").await;

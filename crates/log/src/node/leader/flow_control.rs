@@ -433,7 +433,7 @@ mod tests {
         node.receives(5, 60, 2000).await;
         tokio::time::advance(node.settings.down_after).await;
         assert_eq!((node.passing_writes(), node.is_awaited()), (1000, true));
-        tokio::time::advance(patience(&node.settings)).await;
+        tokio::time::advance(patience(&node.settings) - node.settings.down_after).await;
         assert_eq!((node.passing_writes(), node.is_awaited()), (1000, false));
     }
 
