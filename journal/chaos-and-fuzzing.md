@@ -100,3 +100,8 @@ Parquet's own decoder is not fuzzed. No byte reaches it without passing a checks
 
 `silt chaos --seconds 300` ran once on each of 26 VMs of 4 cores, with seeds 61002 to 61027, on the engine of `ce8cade`. That is 130 minutes and
 2,627 faults. Every promise held, and nothing hung.
+
+## After schemas, loads, and the new flow control
+
+The same 26 runs were made again with seeds 72014 to 72039, on the engine of `130d421`, with three or four faults at a time. That is 130 minutes and
+3,145 faults. Every promise held, and nothing hung. The workload of `silt chaos` does not yet use schemas, `MERGE`, generated keys or loads; [the audit](../docs/promises.md) does.
