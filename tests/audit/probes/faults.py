@@ -172,7 +172,7 @@ def a_snapshot_is_paused_in_its_first_query(cluster):
     db, other, pid = cluster.connect(0), cluster.connect(1), cluster.nodes("query")[0]["pid"]
     fill(other)
     db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
-    slow = "SELECT max(md5(n::text)) FROM generate_series(1, 10000000) n"
+    slow = "SELECT max(md5(n::text)) FROM generate_series(1, 100000000) n"
     with ThreadPoolExecutor(1) as pool:
         first = pool.submit(answer, db, slow)
         time.sleep(0.2)
