@@ -65,6 +65,8 @@ The claims of all 76,850 answers held, and the 87 that were replayed were right.
 two calls for each task. So the calls follow the tiles times the size of a group. Two of the four delta nodes, which held the same tablets, then fell behind the log, at times by most of a
 second. Reads waited for them, and the query nodes that we sampled were about 30% idle. Those two delta nodes had idle cores. Their tunnels were busy and one had a slower processor, but we
 did not establish what held them back. The four also reopened key indexes 34,000 times a second, because each has about 700 and keeps 256 open.
+Deriving that number from the limit on open files was tried afterwards and taken back: a node whose limit was then lowered never recovered. It would first have to
+close indexes when it runs out of descriptors.
 
 **The 14.4 depends on when the eight are measured.** They were saturated four minutes after the load, and the 200 eleven minutes later. Dead rows and new files had meanwhile
 taken the working set from 26 GB to 30, and eight nodes have 34 GB of cache in memory. Saturated again at the very end, with `--at-once 8 --measure 40`, the eight answered 2.88 a second,

@@ -28,7 +28,6 @@ silt_core::settings! {
         /// Memory for the pages of key indexes, their filters included.
         pub index_cache_bytes: u64 = GIB,
         /// How many key indexes are kept open. Any other is opened again when one of its pages is needed.
-        /// A node derives it from its limit on open files.
         pub max_open_indexes: usize = 256,
         /// Memory for the bitmaps that say which rows of base files are dead. Beyond it, their cold pages go to local
         /// disk.

@@ -330,13 +330,8 @@ def delta_nodes_come_and_go_during_a_load(cluster):
 def a_delta_node_has_more_indexes_than_descriptors(cluster):
     """It may open 400 files, and must find keys in 640 key indexes, from several clients at once."""
     db, tables = cluster.connect(), [f"t{n}" for n in range(20)]
-    # A node reads its limit when it starts.
-    cluster.kill(*(deltas := cluster.nodes("delta")))
-    for node in deltas:
-        start = [cluster.binary, "start", "--dir", cluster.folder, node["name"]]
-        subprocess.run(["prlimit", "--nofile=400:400", *start], check=True, stdout=subprocess.DEVNULL)
-    cluster.settle()
-    assert all(resource.prlimit(node["pid"], resource.RLIMIT_NOFILE) == (400, 400) for node in cluster.nodes("delta"))
+    for node in cluster.nodes("delta"):
+        resource.prlimit(node["pid"], resource.RLIMIT_NOFILE, (400, 400))
     for table in tables:
         db.execute(f"CREATE TABLE {table} (k INT PRIMARY KEY, n INT) WITH (tablets = 32)")
         db.execute(f"INSERT INTO {table} SELECT k, 0 FROM generate_series(1, 5000) k")

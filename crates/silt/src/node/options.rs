@@ -5,7 +5,6 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use nix::sys::resource::{Resource, getrlimit};
 use silt_core::catalog::{Member, MemberState, Role};
 use silt_core::settings::parse_size;
 use silt_store::BucketLocation;
@@ -16,8 +15,6 @@ use crate::memory::MemoryLimit;
 use crate::process;
 use crate::settings::{Overrides, Settings};
 
-/// Indexes may take a quarter of the files that a delta node is allowed to open, up to this many.
-const MAX_OPEN_INDEXES: u64 = 16 << 10;
 const POSTGRES_PORT: u16 = 5432;
 const HTTP_OFFSET: u16 = 100;
 const SQL_OFFSET: u16 = 200;
@@ -91,9 +88,6 @@ impl NodeOptions {
     pub fn settings(&self) -> Result<Settings> {
         let mut settings = Settings::default();
         settings.delta.budget_bytes = self.delta_budget.unwrap_or(settings.delta.budget_bytes);
-        if let Ok((open_files, _)) = getrlimit(Resource::RLIMIT_NOFILE) {
-            settings.delta.max_open_indexes = (open_files / 4).min(MAX_OPEN_INDEXES) as usize;
-        }
         self.memory().divide(self.role, self.cache_size, &mut settings);
         settings.with(&self.overrides.read()?.unwrap_or_default())
     }
