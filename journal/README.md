@@ -62,4 +62,5 @@ Many early figures come from a machine that was busy with other work, and say so
 - [Two billion rows, and two hundred nodes](two-hundred-nodes.md), and [the cost of a larger fleet](cost-of-a-larger-fleet.md)
 - [The morning rush: 8 to 200 query nodes and back](morning-rush.md), in two rounds, and [why its changes were noticed](unnoticed-changes.md)
 - [Look-ups by key, idle nodes and the autoscaler](look-ups.md)
+- [The cost of a build](build-time.md)
 - [The baseline](baseline.md), [checking every answer](checking-every-answer.md), and [the peers](peers.md)

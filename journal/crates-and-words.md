@@ -29,7 +29,21 @@ renames changed no stored byte. The methods of RPCs keep their old names, becaus
 
 ## That nothing was lost
 
-All 16 planted bugs were caught afterwards. The speed is in [the performance page](../docs/performance.md#after-the-rewrite-of-the-sql-functions).
+All 16 planted bugs were caught afterwards. The speed was compared with
+`silt bench --size quick --warm-up 20 --measure 50`, in alternating runs on an idle machine, with new seeds. Old is `1ec471a`. New is
+`c1f6626`, which has Silt's own functions for numbers, text and time, and the new layout of crates. It does not yet have rosters,
+hedging or the memory limit. Every run counted. Each has only about 250 dashboards, so its p99 is nearly its worst.
+
+| in order | dashboard p50 / p99 | acknowledgment p50 / p99 | query CPU for a dashboard, ms | GiB | load, rows a second |
+|---|---|---|---|---|---|
+| old | 89 / 818 | 20 / 44 | 989 | 24.9 | 1,064,000 |
+| new | 90 / 242 | 20 / 46 | 932 | 23.9 | 1,198,000 |
+| old | 86 / 276 | 18 / 39 | 913 | 22.7 | 1,182,000 |
+| new | 85 / 350 | 19 / 45 | 929 | 23.4 | 1,144,000 |
+| old | 89 / 254 | 18 / 41 | 896 | 23.2 | 1,191,000 |
+| new | 92 / 258 | 20 / 44 | 940 | 23.5 | 1,084,000 |
+
+The dashboards are as fast as before. Acknowledgments may be a tenth slower at p99, which three runs cannot settle.
 
 ## Wrong guesses
 

@@ -58,7 +58,18 @@ check in place of addresses, so that an autoscaled node needs no certificate of 
 ## What it costs
 
 TLS on every connection costs about 6% more CPU on the query nodes and 20% more on the log nodes, and adds 3 ms to an acknowledgment.
-[The performance page](../docs/performance.md#with-rosters-hedging-and-the-memory-limit) has the runs. They alternated these commands, with
+These runs are of `f6a08ed` on an idle machine, with new seeds, and every one counted. Waits are in milliseconds.
+
+| in order | dashboard p50 / p99 | acknowledgment p50 / p99 | query CPU for a dashboard, ms | cores: query, delta, log | GiB |
+|---|---|---|---|---|---|
+| plain | 88 / 240 | 20 / 43 | 1,012 | 5.2, 3.0, 1.8 | 29.0 |
+| secure, with 91 s of CPU lost to the host | 102 / 377 | 24 / 74 | 1,082 | 5.9, 3.5, 2.3 | 28.5 |
+| plain | 87 / 194 | 19 / 41 | 1,036 | 4.8, 2.9, 1.8 | 28.2 |
+| secure | 90 / 186 | 22 / 48 | 1,070 | 5.3, 3.2, 2.2 | 28.6 |
+| plain | 87 / 220 | 18 / 47 | 1,025 | 4.9, 2.9, 1.8 | 28.2 |
+| secure | 91 / 224 | 22 / 49 | 1,102 | 5.2, 3.1, 2.2 | 27.8 |
+
+They alternated these commands, with
 `--warm-up 20 --measure 50`:
 
 ```
