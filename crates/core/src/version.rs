@@ -33,10 +33,11 @@ use crate::{Error, Result};
 /// 9. The catalog has loads, and `cluster.json` has the locations that `COPY` may use.
 /// 10. A schema has the sequences that no column uses yet.
 /// 11. A view has an id.
-pub const DATA_VERSION: u16 = 11;
+/// 12. A commit names what it relied on in the catalog.
+pub const DATA_VERSION: u16 = 12;
 
 /// The version of the messages between nodes. It need not be raised together with [`DATA_VERSION`].
-pub const PROTOCOL_VERSION: u16 = 11;
+pub const PROTOCOL_VERSION: u16 = 12;
 
 thread_local! {
     /// Serde has no way to hand context to a nested field. Decoding never yields, so the thread can carry it.
