@@ -4,6 +4,12 @@
 
 export PATH := $(CURDIR)/.venv/bin:$(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 
+# A newer clippy or rustfmt finds other faults, so the tests use one version of Rust, whichever is the default.
+RUST := $(shell cat .ci/rust-version)
+ifneq ($(word 2,$(shell PATH="$(PATH)" rustc --version 2>/dev/null)),$(RUST))
+export RUSTUP_TOOLCHAIN := $(RUST)
+endif
+
 .PHONY: test quick formats settings fuzz lint tools compare oracle regress dbt-suite tpch tpcds
 
 test: tools lint
@@ -17,6 +23,8 @@ test: tools lint
 	.venv/bin/python -m unittest discover tools/peers
 	.venv/bin/python -m unittest discover tests/audit
 	.venv/bin/python -m unittest discover tests/repository
+	.venv/bin/python -m unittest discover tests/bugs
+	.venv/bin/python tests/bugs/run.py target/debug/silt
 
 quick:
 	cargo fmt --all --check
@@ -31,7 +39,7 @@ tools:
 
 # The benchmark against Silt and its peers, drawn. For example: make compare OPTIONS="--size full"
 compare: tools
-	.venv/bin/pip install --quiet --disable-pip-version-check chdb matplotlib
+	.venv/bin/pip install --quiet --disable-pip-version-check chdb==4.6.0 matplotlib==3.11.2
 	cargo build --workspace --locked --release
 	.venv/bin/python tools/peers/compare.py $(OPTIONS)
 
@@ -47,7 +55,7 @@ settings:
 fuzz:
 	tools/fuzz/run 60
 
-# Random queries, with Debian's `postgresql` as the judge. For example: make oracle OPTIONS="--seeds 100 200 --scale 6"
+# Random queries, with PostgreSQL 15 as the judge. For example: make oracle OPTIONS="--seeds 100 200 --scale 6"
 oracle: tools
 	cargo build --workspace --locked
 	tests/differential/run target/debug/silt $(OPTIONS)

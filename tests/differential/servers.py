@@ -2,7 +2,6 @@
 
 import contextlib
 import dataclasses
-import glob
 import os
 import shutil
 import subprocess
@@ -40,7 +39,7 @@ class Servers:
 
 @contextlib.contextmanager
 def started(binary, port):
-    programs = max(glob.glob("/usr/lib/postgresql/*/bin"))
+    programs = "/usr/lib/postgresql/15/bin"
     # PostgreSQL will not run as root.
     user = {"user": "postgres"} if os.geteuid() == 0 else {}
     with tempfile.TemporaryDirectory() as folder:
