@@ -1,0 +1,53 @@
+"""Which cases there are, what is expected of each, and what its verdicts come to."""
+
+from dataclasses import dataclass, field
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+TRIES = 3
+
+
+@dataclass
+class Case:
+    bug: str
+    name: str
+    traits: list
+    expected: str  # `holds`, `broken` or `race`.
+    verdicts: list = field(default_factory=list)
+
+    def result(self):
+        """`passed`, `failed` or `skipped`, or None if it has yet to be run, or must be run again.
+
+        A broken assertion is evidence, and is never tried again. An error in the set-up is none. Nor is it evidence of a
+        fix that a case holds once, since a busy machine can hide a bug. So those two fail only if no try gives another verdict.
+        """
+        if not self.verdicts:
+            return None
+        last = self.verdicts[-1]
+        if last in ("lacks", "slow"):
+            return "skipped"
+        if self.expected == "race":
+            return "skipped" if last == "error" else "passed"
+        if last == self.expected:
+            return "passed"
+        return "failed" if last == "broken" or len(self.verdicts) == TRIES else None
+
+
+def rows(file):
+    return [words for line in (HERE / file).read_text().splitlines() if (words := line.partition("#")[0].split())]
+
+
+def open_bugs():
+    return {bug: marks for bug, *marks in rows("open.txt")}
+
+
+def expectation(marks, name):
+    function = name.partition(".")[2]
+    if marks is None or f"fixed:{function}" in marks:
+        return "holds"
+    return "race" if "race" in marks or f"race:{function}" in marks else "broken"
+
+
+def cases():
+    marks = open_bugs()
+    return [Case(bug, name, traits, expectation(marks.get(bug), name)) for bug, name, *traits in rows("cases.txt")]

@@ -1,0 +1,167 @@
+"""What the cases share: a real cluster, and a real PostgreSQL as the judge. `run.py` calls `main`, in namespaces, for each case.
+
+A case is a function marked `@case` that asserts the *right* behaviour, with a message. So it is broken while its bug is there, and
+holds once that is fixed. An `assert` with no message only checks the set-up. If that fails, or anything else is raised, the case
+has met an error, and proves nothing.
+"""
+
+import contextlib
+import importlib
+import itertools
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
+import urllib.request
+
+import psycopg
+
+SILT = os.path.abspath(os.environ.get("SILT", "target/debug/silt"))
+at_the_end = contextlib.ExitStack()  # For servers that last as long as their case.
+_ports = itertools.cycle(range(10_000, 30_000, 1000))
+
+
+class TooSlow(Exception):
+    """The machine cannot make the load that the case needs, so the case is skipped."""
+
+
+def until(condition, seconds=60, what="the condition"):
+    """Waits for a step of the set-up. A case that tests for a hang should assert on `happens` instead."""
+    if not happens(condition, seconds):
+        raise TimeoutError(f"waited {seconds} s for {what}")
+
+
+def happens(condition, seconds):
+    deadline = time.monotonic() + seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.1)
+    return True
+
+
+def outcome(connection, statement, parameters=None):
+    """The rows of a query, the tag of any other statement, or the SQLSTATE of its error."""
+    try:
+        cursor = connection.execute(statement, parameters)
+        return cursor.fetchall() if cursor.description else cursor.statusmessage
+    except psycopg.Error as error:
+        return error.sqlstate or "broken connection"
+
+
+class Cluster:
+    """`silt up` with these options, in a folder that is removed afterwards unless KEEP=1."""
+
+    def __init__(self, *options):
+        self.dir = tempfile.mkdtemp(prefix="silt-")
+        self.options = ["--port", next(_ports), *options]
+        for flag in ("--query-memory", "--delta-memory"):
+            if flag not in options:
+                self.options += [flag, "2GiB"]
+
+    def __enter__(self):
+        self.up()
+        return self
+
+    def __exit__(self, *_):
+        for node in self.nodes():
+            if node["state"] != "down":
+                self.signal(node, signal.SIGCONT)
+        subprocess.run([SILT, "down", "--now", "--dir", self.dir], capture_output=True, timeout=120)
+        if not os.environ.get("KEEP"):
+            shutil.rmtree(self.dir, ignore_errors=True)
+
+    def silt(self, verb, *arguments, timeout=180):
+        line = [SILT, verb, "--dir", self.dir, *map(str, arguments)]
+        done = subprocess.run(line, capture_output=True, text=True, timeout=timeout)
+        if done.returncode:
+            raise RuntimeError(f"silt {verb} failed: {done.stderr.strip()[-600:]}")
+        return done.stdout
+
+    def up(self):
+        self.silt("up", *self.options)
+
+    def status(self):
+        return json.loads(self.silt("status", "--json"))
+
+    def nodes(self, role=None):
+        return [node for node in self.status()["nodes"] if role in (None, node["role"])]
+
+    def leader(self):
+        return next(node for node in self.nodes("log") if node["leader"])
+
+    def connect(self, i=0, user="silt", **options):
+        address = self.nodes("query")[i]["sql"]
+        return psycopg.connect(f"postgresql://{user}@{address}/silt", autocommit=True, **options)
+
+    def signal(self, node, number):
+        try:
+            if node["pid"]:
+                os.kill(node["pid"], number)
+        except ProcessLookupError:
+            pass
+
+    def kill(self, *nodes):
+        for node in nodes:
+            self.signal(node, signal.SIGKILL)
+        names = {node["name"] for node in nodes}
+        until(lambda: all(n["state"] == "down" for n in self.nodes() if n["name"] in names), what="the kill")
+
+    def store_faults(self, **faults):
+        url = self.status()["emulator"]["url"] + "/_emulator/faults"
+        urllib.request.urlopen(urllib.request.Request(url, json.dumps(faults).encode(), method="PUT"), timeout=10).read()
+
+
+class Postgres:
+    """PostgreSQL 15, with the locale that Silt documents."""
+
+    def __enter__(self):
+        self.dir, self.port = tempfile.mkdtemp(prefix="silt-pg-"), next(_ports)
+        shutil.chown(self.dir, "postgres")
+        self._run("initdb", "-U", "silt", "-A", "trust", "--locale", "C.UTF-8", "--no-sync")
+        self._run("pg_ctl", "-w", "-l", f"{self.dir}/log", "-o", f"-p {self.port} -k '' -c fsync=off -c timezone=UTC", "start")
+        return self
+
+    def __exit__(self, *_):
+        self._run("pg_ctl", "-m", "immediate", "stop")
+        shutil.rmtree(self.dir, ignore_errors=True)
+
+    def _run(self, program, *arguments):
+        path = f"/usr/lib/postgresql/15/bin/{program}"
+        subprocess.run([path, "-D", self.dir, *arguments], user="postgres", cwd="/", check=True, capture_output=True)
+
+    def connect(self, user="silt", **options):
+        return psycopg.connect(f"postgresql://{user}@127.0.0.1:{self.port}/postgres", autocommit=True, **options)
+
+
+def case(function):
+    function.is_case = True
+    return function
+
+
+def verdict_of(function):
+    """One of `holds`, `broken`, `slow` and `error`, and why."""
+    try:
+        function()
+        return "holds", ""
+    except TooSlow as error:
+        return "slow", str(error)
+    except Exception as error:
+        traceback.print_exc()
+        if isinstance(error, AssertionError) and error.args:
+            return "broken", str(error)
+        return "error", repr(error)
+
+
+def main():
+    name, report = sys.argv[1:]
+    module, function = name.split(".")
+    with open(report, "w") as file:
+        json.dump(verdict_of(getattr(importlib.import_module(module), function)), file)
+    # The end of the namespaces ends every server and thread, and `run.py` removes their folders.
+    os._exit(0)

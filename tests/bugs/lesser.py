@@ -1,0 +1,210 @@
+"""Valid queries that fail, differences from PostgreSQL that change an answer, and faults that stop work for a while."""
+
+import time
+
+import network
+from audit import attempt
+from harness import Cluster, case, happens, outcome, until
+from known import SMALL, agree, both, is_refusal, servers, sql_case
+from network import Session, ask, both_ways, one_way
+
+NUMBERS = "CREATE TABLE t (id INT PRIMARY KEY, x INT, s TEXT)", "INSERT INTO t VALUES (1, 3, '7'), (2, -2, 'n/a'), (3, 3, '2')"
+
+
+def answers_alike(*queries, distribute="auto"):
+    silt, postgres = both(*NUMBERS)
+    silt.execute(f"SET silt.distribute = {distribute}")
+    for query in queries:
+        postgres.execute(query)  # The control: the query is valid.
+    agree(silt, postgres, *queries)
+
+
+@case
+def a_checkpoint_that_the_store_refuses_fails_with_a_documented_code():
+    """A-10. The delta nodes' clocks are nine days ahead, so the store refuses their signatures."""
+    with network.Cluster(queries=1, skewed=True) as cluster:
+        session = Session(cluster.of("query")[0].ip)
+        session.run("CREATE TABLE t (k INT PRIMARY KEY); INSERT INTO t VALUES (1)")
+        for node in cluster.of("delta"):
+            node.set_clock(9 * 86400)
+        time.sleep(3)
+        session.run("SET statement_timeout = '75s'")
+        found = attempt(session, "CHECKPOINT")
+        assert found != "XX000", f"CHECKPOINT gave {found}"
+
+
+@case
+def a_checkpoint_passes_over_a_delta_node_that_cannot_reach_the_store():
+    """A-11. The other two delta nodes can."""
+    with network.Cluster(queries=1, deltas=3) as cluster:
+        session = Session(cluster.of("query")[0].ip)
+        session.run("CREATE TABLE t (k INT PRIMARY KEY) WITH (tablets = 12); INSERT INTO t SELECT generate_series(1, 1000)")
+        cluster.set_rules("cut", both_ways(cluster.of("delta")[:1], [cluster.store]))
+        session.run("SET statement_timeout = '65s'")
+        assert happens(lambda: attempt(session, "CHECKPOINT") == [], 60), "no CHECKPOINT succeeded in a minute"
+
+
+@case
+def a_leader_whose_link_drops_large_packets_gives_way():
+    """A-12. Its heartbeats still pass. The other two log nodes are well, so a write must come to succeed."""
+    with network.Cluster(queries=1) as cluster:
+        session = Session(cluster.of("query")[0].ip)
+        insert = "INSERT INTO t SELECT k, md5(k::text) FROM generate_series(1, 500) k"
+        session.run(f"CREATE TABLE t (k INT PRIMARY KEY, pad TEXT); {insert}")
+        cluster.set_rules("cut", one_way([cluster.leader()], cluster.of("log"), "meta length gt 1000"))
+        assert happens(lambda: attempt(session, insert) == [], 30), "no write succeeded in 30 s"
+
+
+@case
+def two_processes_of_one_name_are_not_both_up():
+    """A-13. Either may give way."""
+    with network.Cluster(queries=1) as cluster:
+        first = cluster.of("query")[0]
+        ask(first.ip, "CREATE TABLE t (k INT PRIMARY KEY)")
+        second = cluster.node("query", first.name)
+        second.start()
+        if happens(second.is_up, 20):
+            assert happens(lambda: not (first.is_up() and second.is_up()), 20), "both were up for 20 s"
+
+
+@sql_case
+def the_action_of_a_foreign_key_is_carried_out_or_refused():
+    """K-18."""
+    silt, postgres = both("CREATE TABLE parents (id INT PRIMARY KEY)", "INSERT INTO parents VALUES (1)")
+    create = "CREATE TABLE children (parent INT REFERENCES parents ON DELETE CASCADE)"
+    if not is_refusal(outcome(silt, create)):
+        postgres.execute(create)
+        agree(silt, postgres, "INSERT INTO children VALUES (1)")
+        if not is_refusal(outcome(silt, "DELETE FROM parents")):
+            postgres.execute("DELETE FROM parents")
+            agree(silt, postgres, "SELECT count(*) FROM children")
+
+
+@sql_case
+def a_check_and_a_foreign_key_are_enforced_or_refused():
+    """K-19."""
+    db = servers()[0].connect()
+    db.execute("CREATE TABLE parents (id INT PRIMARY KEY)")
+    for number, constraint in enumerate(["CHECK (n > 0)", "REFERENCES parents"]):
+        if not is_refusal(outcome(db, f"CREATE TABLE t{number} (n INT {constraint})")):
+            tag = outcome(db, f"INSERT INTO t{number} VALUES (-1)")
+            assert is_refusal(tag), f"a row that breaks {constraint} gave {tag}"
+
+
+@sql_case
+def arithmetic_at_the_edge_of_a_type_is_right_or_an_error():
+    """K-20. A small quotient, a float that overflows, and the microseconds of a far year."""
+    silt, postgres = both()
+    for query in (
+        "SELECT round(1::numeric / 3000000000000000 * 3000000000000000, 3)::text",
+        "SELECT 1e308::float8 * 10",
+        "SELECT extract(epoch FROM timestamp '2300-01-01 00:00:00.000001')::numeric(20, 6)::text",
+    ):
+        if not is_refusal(outcome(silt, query)):
+            agree(silt, postgres, query)
+
+
+@sql_case
+def a_transaction_has_one_timestamp():
+    """K-21."""
+    db = servers()[0].connect()
+    db.execute("BEGIN")
+    first = db.execute("SELECT transaction_timestamp()").fetchone()
+    time.sleep(0.1)
+    second = db.execute("SELECT transaction_timestamp()").fetchone()
+    assert first == second, f"it was {first}, and then {second}"
+
+
+@sql_case
+def set_config_takes_effect_in_its_own_statement():
+    """K-22."""
+    query = "SELECT set_config('application_name', 'new', false), current_setting('application_name')"
+    agree(*both(), query, may_refuse=True)
+
+
+@sql_case
+def an_upsert_that_its_version_voids_is_not_counted():
+    """K-23. `DO NOTHING` and `UPDATE` count only what takes effect."""
+    db = servers()[0].connect()
+    db.execute("CREATE TABLE t (id INT PRIMARY KEY, v INT) WITH (version_column = 'v'); INSERT INTO t VALUES (1, 5)")
+    told = outcome(db, "INSERT INTO t VALUES (1, 3)"), outcome(db, "INSERT INTO t VALUES (1, 3) RETURNING v")
+    assert told == ("INSERT 0 0", []), f"two upserts that changed nothing gave {told}"
+
+
+@case
+def two_log_nodes_with_sound_disks_go_on_after_one_restarts():
+    """K-24. The third is away."""
+    with Cluster(*SMALL) as cluster:
+        db = cluster.connect()
+        db.execute("CREATE TABLE t (id INT PRIMARY KEY)")
+        writes = lambda: outcome(db, "INSERT INTO t VALUES (1)") == "INSERT 0 1"
+        away, restarted, _ = cluster.nodes("log")
+        cluster.kill(away)
+        until(writes, what="a write with two log nodes")
+        cluster.kill(restarted)
+        cluster.silt("start", restarted["name"])
+        assert happens(writes, 30), "no write succeeded in 30 s"
+
+
+@sql_case
+def a_quoted_date_in_values_takes_its_neighbours_type():
+    """K-25."""
+    answers_alike("VALUES ('2020-01-01'::date), ('2020-01-02')")
+
+
+@sql_case
+def a_minus_may_follow_an_operator_without_a_space():
+    """N-19."""
+    answers_alike(*(f"SELECT id FROM t WHERE x{operator}-1 ORDER BY id" for operator in (">", ">=", "<>")), "SELECT '[1, 2]'::jsonb->-1")
+
+
+@sql_case
+def a_boolean_case_keeps_its_guard():
+    """N-20."""
+    answers_alike("SELECT CASE WHEN s ~ '^[0-9]+$' THEN s::int > 5 END FROM t ORDER BY id")
+
+
+@sql_case
+def aggregates_that_print_alike_may_stand_together():
+    """N-21."""
+    counted = "sum(CASE WHEN x IN (SELECT {} FROM t) THEN 1 END)".format
+    answers_alike("SELECT sum((id + x) * x), sum(id + x * x) FROM t", f"SELECT {counted('id')}, {counted('x')} FROM t")
+
+
+@sql_case
+def a_window_may_be_ordered_at_random():
+    """N-22."""
+    answers_alike(*(f"SELECT max(n) FROM (SELECT {call} OVER (ORDER BY random()) AS n FROM t) s" for call in ("rank()", "ntile(10)")))
+
+
+@sql_case
+def an_exists_of_no_columns_may_stand_beside_or():
+    """S-10."""
+    answers_alike("SELECT id FROM t WHERE EXISTS (SELECT FROM t WHERE true) OR x > 0 ORDER BY id")
+
+
+@sql_case
+def an_ordered_min_of_arrays_can_be_spread():
+    """S-11."""
+    answers_alike("SELECT x, min(ARRAY[id] ORDER BY s) FROM t GROUP BY x ORDER BY x", distribute="shuffle")
+
+
+@sql_case
+def a_catalog_function_of_a_column_can_be_spread():
+    """S-12. It fails only now and then."""
+    for node in (0, 1):
+        db = servers()[0].connect(node, options="-c silt.distribute=shuffle", prepare_threshold=None)
+        db.execute(f"CREATE TABLE t{node} (id INT PRIMARY KEY, x BIGINT); INSERT INTO t{node} SELECT i, i % 5 FROM generate_series(1, 3000) i")
+        for _ in range(50):
+            found = outcome(db, f"SELECT pg_size_pretty(a.x), b.x FROM t{node} a JOIN t{node} b USING (id)")
+            assert isinstance(found, list), f"it gave {found}"
+
+
+@case
+def a_cross_join_of_three_series_meets_no_internal_error():
+    """X-18. It may time out, or run out of memory."""
+    with Cluster(*SMALL, "--query-nodes", 1) as cluster:
+        db = cluster.connect(options="-c statement_timeout=10s")
+        series = ", ".join(f"generate_series(1, 100000) {name}" for name in "abc")
+        found = outcome(db, f"SELECT count(*) FROM {series} WHERE a + b + c = 0")
+        assert found != "XX000", f"it gave {found}"

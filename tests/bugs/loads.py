@@ -1,0 +1,237 @@
+"""Loads and exports (D)."""
+
+import contextlib
+import datetime
+import decimal
+import tempfile
+import time
+
+import duckdb
+import pyarrow as pa
+
+from harness import Cluster, Postgres, case, outcome
+from storage import ALLOW, Bucket, SlowPuts, columns, impatient, parquet, within_memory
+
+# D-4 and D-13
+
+
+@case
+def an_export_that_succeeded_keeps_all_its_objects():
+    """An export times out while its first PUT is slow, and the client runs it again. The first then deletes the second's object."""
+    export = "COPY (SELECT g FROM generate_series(1, 500000) g) TO 's3://data/out'"
+    with Bucket() as bucket, SlowPuts() as store, Cluster(*ALLOW, "--set", "load.export_object_bytes=1MiB") as cluster:
+        store.hold.set()
+        first = outcome(impatient(cluster, 2), export)
+        store.hold.clear()
+        second = outcome(impatient(cluster, 20, 1), export)
+        store.release.set()
+        time.sleep(3)
+        if "COPY 500000" in (first, second):
+            assert bucket.rows("out") == 500000, f"{first}, then {second}; {bucket.rows('out')} rows are left in {bucket.keys('out')}"
+
+
+@case
+def a_cancelled_export_leaves_no_object():
+    """It is cancelled after its last row was encoded, while an upload is in flight."""
+    with Bucket() as bucket, SlowPuts() as store, Cluster(*ALLOW) as cluster:
+        store.hold.set()
+        result = outcome(impatient(cluster, 1), "COPY (SELECT 1 AS a) TO 's3://data/out'")
+        store.hold.clear()
+        store.release.set()
+        time.sleep(5)
+        assert result == "COPY 1" or not bucket.keys("out"), f"it failed with {result}, and left {bucket.keys('out')}"
+
+
+# D-5
+
+
+def loaded(body, definition, query="SELECT v::text FROM t ORDER BY id", options="FORMAT parquet"):
+    """The result of a query after one object is loaded, or None if the load is refused."""
+    with Bucket() as bucket, Cluster(*ALLOW) as cluster:
+        bucket.put("in/a", body)
+        c = cluster.connect()
+        c.execute(f"CREATE TABLE t ({definition})")
+        result = outcome(c, f"COPY t FROM 's3://data/in' ({options})")
+        return None if result[:2] in ("22", "23", "42", "0A") else outcome(c, query)
+
+
+@case
+def int96_timestamps_are_loaded_as_they_are():
+    """Spark and Hive write INT96. Those outside 1677 to 2262 wrap around. The third is the control."""
+    times = [datetime.datetime(9999, 12, 31, 23, 59, 59), datetime.datetime(1, 1, 1), datetime.datetime(2020, 1, 1)]
+    body = parquet({"id": [1, 2, 3], "v": times}, use_deprecated_int96_timestamps=True, store_schema=False)
+    rows = loaded(body, "id INT PRIMARY KEY, v TIMESTAMP")
+    assert rows in (None, [("9999-12-31 23:59:59",), ("0001-01-01 00:00:00",), ("2020-01-01 00:00:00",)]), rows
+
+
+@case
+def parquet_intervals_keep_their_months():
+    """DuckDB writes Parquet's own INTERVAL, and reads it back whole."""
+    with tempfile.NamedTemporaryFile(suffix=".parquet") as file:
+        duckdb.sql(f"COPY (SELECT 1 AS id, INTERVAL '1 year 2 days' AS v) TO '{file.name}' (USE_TMP_FILE false)")
+        if duckdb.sql(f"SELECT v::text FROM '{file.name}'").fetchall() != [("1 year 2 days",)]:
+            raise RuntimeError("the file does not hold the interval")
+        rows = loaded(open(file.name, "rb").read(), "id INT PRIMARY KEY, v INTERVAL")
+    assert rows in (None, [("1 year 2 days",)]), rows
+
+
+@case
+def a_loaded_time_equals_the_time_that_it_shows():
+    """Nanoseconds are stored although a TIME has microseconds, so one key has two rows, and no filter finds either."""
+    body = parquet({"id": pa.array([1_000_000_001, 1_000_000_002], pa.time64("ns"))})
+    rows = loaded(body, "id TIME PRIMARY KEY", "SELECT id::text, id = '00:00:01' FROM t")
+    assert rows in (None, [("00:00:01", True)]), rows
+
+
+@case
+def a_loaded_time_is_within_a_day():
+    """A TIME from Parquet has no check of its range."""
+    body = parquet({"id": [1], "v": pa.array([25 * 3600 * 10**6], pa.int64()).view(pa.time64("us"))})
+    rows = loaded(body, "id INT PRIMARY KEY, v TIME")
+    assert rows is None, rows
+
+
+@case
+def a_wide_decimal_is_converted_straight_to_its_column():
+    """It passes through a NUMERIC of 38 digits, whatever the column's type."""
+    body = parquet({"id": [1], "v": pa.array([decimal.Decimal("1e-45")], pa.decimal256(76, 50))})
+    rows = loaded(body, "id INT PRIMARY KEY, v DOUBLE PRECISION")
+    assert rows in (None, [("1e-45",)]), rows
+
+
+@case
+def a_struct_loaded_as_json_keeps_its_values():
+    """An infinity becomes null, where PostgreSQL's to_jsonb gives "Infinity". A far date becomes the text of an error."""
+    value = pa.array([{"f": float("inf"), "d": 2**31 - 1}], pa.struct([("f", pa.float64()), ("d", pa.date32())]))
+    rows = loaded(parquet({"id": [1], "v": value}), "id INT PRIMARY KEY, v JSONB")
+    assert rows is None or not ("null" in rows[0][0] or "ERROR" in rows[0][0]), rows
+
+
+@case
+def a_parquet_page_that_fails_its_checksum_is_refused():
+    """The writer gave each page a CRC, and one byte of a value has changed since."""
+    body = parquet({"id": [1], "v": ["QQQQQQQQ"]}, compression="none", write_page_checksum=True, write_statistics=False)
+    rows = loaded(body.replace(b"QQQQQQQQ", b"QQQQXQQQ"), "id INT PRIMARY KEY, v TEXT")
+    assert rows is None, f"it succeeded with {rows}"
+
+
+@case
+def silt_load_keeps_the_bytes_of_a_local_parquet_file():
+    """Strings that are not marked as text become hex, and sixteen bytes become the text of a UUID. From a bucket both are right."""
+    body = parquet({"t": pa.array([b"ab"]), "b": pa.array([b"0123456789abcdef"], pa.binary(16))})
+    with Cluster() as cluster:
+        c = cluster.connect()
+        c.execute("CREATE TABLE t (t TEXT, b BYTEA)")
+        with open(f"{cluster.dir}/a.parquet", "wb") as file:
+            file.write(body)
+        with contextlib.suppress(RuntimeError):
+            cluster.silt("load", "t", file.name)
+        rows = outcome(c, "SELECT * FROM t")
+        assert rows in ([], [("ab", b"0123456789abcdef")]), rows
+
+
+# D-9
+
+
+def loaded_locally(name, text, query, *options):
+    """The result of a query after `silt load --create`, or None if that is refused."""
+    with Cluster() as cluster:
+        with open(f"{cluster.dir}/{name}", "w", newline="") as file:
+            file.write(text)
+        try:
+            cluster.silt("load", "t", file.name, "--create", *options)
+        except RuntimeError:
+            return None
+        return outcome(cluster.connect(), query)
+
+
+@case
+def csv_whose_lines_end_in_carriage_returns_is_not_skipped_as_a_header():
+    """PostgreSQL, the control, loads both rows."""
+    text = b"id,v\r1,a\r2,b\r"
+    with Postgres() as postgres:
+        c = postgres.connect()
+        c.execute("CREATE TABLE t (id INT PRIMARY KEY, v TEXT)")
+        with c.cursor().copy("COPY t FROM STDIN (FORMAT csv, HEADER)") as copy:
+            copy.write(text)
+        right = outcome(c, "SELECT v FROM t ORDER BY id")
+    rows = loaded(text, "id INT PRIMARY KEY, v TEXT", options="FORMAT csv, HEADER")
+    assert rows in (None, right), f"it succeeded with {rows}, and PostgreSQL has {right}"
+
+
+@case
+def a_json_array_that_is_cut_short_is_refused():
+    """Brackets and commas between objects are skipped unchecked."""
+    rows = loaded(b'[{"id": 1},\n{"id": 2},\n', "id INT PRIMARY KEY", "SELECT id FROM t", "FORMAT json")
+    assert rows is None, f"it succeeded with {rows}"
+
+
+@case
+def silt_load_reads_a_csv_file_to_its_end():
+    """A value of backslash and dot ends a local file early. From a bucket the same file loads whole."""
+    rows = loaded_locally("a.csv", "a\nx\n\\.\ny\nz\n", "SELECT count(*) FROM t")
+    assert rows in (None, [(4,)]), f"it succeeded with {rows} of 4 rows"
+
+
+# D-10
+
+
+@case
+def a_small_parquet_object_does_not_kill_a_query_node():
+    """The object has 58 kB: one binary value of 250 kB, which its dictionary gives to 8,192 rows."""
+    with Bucket() as bucket, within_memory(*ALLOW) as (_, c):
+        c.execute("CREATE TABLE t (id INT PRIMARY KEY, v BYTEA)")
+        values = pa.DictionaryArray.from_arrays(pa.array([0] * 8192, pa.int32()), pa.array([b"x" * 250000]))
+        bucket.put("in/a", parquet({"id": range(8192), "v": values}, store_schema=False))
+        outcome(c, "COPY t FROM 's3://data/in' (FORMAT parquet)")
+
+
+@case
+def a_bulk_load_of_mostly_null_rows_does_not_kill_the_query_nodes():
+    """A null is one bit in the shuffle, by which a task's memory is reserved, and eight bytes in its vectors."""
+    with Bucket() as bucket, within_memory(*ALLOW) as (_, c):
+        c.execute(f"CREATE TABLE t (id INT PRIMARY KEY, {columns(600, 'DOUBLE PRECISION')})")
+        bucket.put("in/a", parquet({"id": range(1000000)}))
+        outcome(c, "COPY t FROM 's3://data/in' (FORMAT parquet)")
+
+
+@case
+def a_deeply_nested_parquet_schema_does_not_kill_a_query_node():
+    """The object is a footer of 24 kB with 3,000 groups, one inside the other. The control has three."""
+
+    def nested(depth):
+        count = depth + 2
+        length = bytes([count]) if count < 128 else bytes([count & 127 | 128, count >> 7])
+        root, group, leaf = b"\x48\x01r\x15\x02\0", b"\x35\x02\x18\x01v\x15\x02\0", b"\x15\x02\x25\x02\x18\x01v\0"
+        footer = b"\x15\x02\x19\xfc" + length + root + group * depth + leaf + b"\x16\x00\x19\x0c\0"
+        return b"PAR1" + footer + len(footer).to_bytes(4, "little") + b"PAR1"
+
+    with Bucket() as bucket, Cluster(*ALLOW) as cluster:
+        c = cluster.connect()
+        c.execute("CREATE TABLE t (id INT, v JSONB)")
+        bucket.put("shallow", nested(3))
+        bucket.put("deep", nested(3000))
+        c.execute("COPY t FROM 's3://data/shallow' (FORMAT parquet)")
+        result = outcome(c, "COPY t FROM 's3://data/deep' (FORMAT parquet)")
+        time.sleep(1)
+        down = [node["name"] for node in cluster.nodes() if node["state"] == "down"]
+        assert not down, f"{result}, and {down} died"
+
+
+# D-14
+
+
+@case
+def silt_load_guesses_no_type_that_changes_a_value():
+    """A column of integers with one fraction is taken for DOUBLE PRECISION, so two keys become one."""
+    text = "id,v\n9007199254740993,a\n9007199254740992,b\n1.5,c\n"
+    rows = loaded_locally("a.csv", text, "SELECT v FROM t ORDER BY v", "--key", "id")
+    assert rows in (None, [("a",), ("b",), ("c",)]), rows
+
+
+@case
+def silt_load_refuses_a_later_row_that_its_guess_would_change():
+    """After the first 4 MiB come a code with leading zeros and a time of day. They are stored as 7 and a bare date."""
+    text = "code,at\n" + "".join(f"{n},2020-01-01\n" for n in range(1000, 301000)) + "007,2020-01-01 10:11:12\n"
+    rows = loaded_locally("a.csv", text, "SELECT code::text, at::text FROM t WHERE length(code::text) < 4")
+    assert rows in (None, [("007", "2020-01-01 10:11:12")]), rows

@@ -1,0 +1,169 @@
+"""Input that takes a query node past its memory (X)."""
+
+import contextlib
+import resource
+import socket
+import struct
+import threading
+import time
+
+import psycopg
+from harness import case, happens
+from security import Guarded, message, send, within
+
+# X-7
+
+
+def nested(form, depth, innermost):
+    for _ in range(depth):
+        innermost = form.replace("@", innermost)
+    return innermost
+
+
+def assert_is_harmless(statement, seconds=40):
+    with Guarded() as cluster:
+        ann = cluster.ann()
+        ann.execute("SET statement_timeout = '2s'")
+        send(ann, statement)
+        ann.close()
+        happens(lambda: cluster.over or within(3, lambda: cluster.busy_cores() < 0.3) is not False, seconds)
+        cluster.assert_unharmed(1)
+        assert cluster.busy_cores() < 0.5, f"it is still running, {seconds} s after its timeout"
+
+
+@case
+def nested_coalesce_stays_within_memory():
+    """500 bytes of SQL make the planner double an expression 40 times."""
+    assert_is_harmless(f"SELECT {nested('coalesce(@, 1)', 40, 'nullif(a, 2)')} FROM generate_series(1, 3) a")
+
+
+@case
+def nested_between_stays_within_memory():
+    """The same with BETWEEN, whose subject is written out twice."""
+    assert_is_harmless(f"SELECT {nested('((@) BETWEEN true AND true)', 40, 'a > 1')} FROM generate_series(1, 3) a")
+
+
+@case
+def a_filter_over_nested_projections_stays_within_memory():
+    """The same when a filter is pushed through projections that each use their column twice."""
+    inner = nested("SELECT a + a AS a FROM (@) t", 40, "SELECT a FROM generate_series(1, 3) a")
+    assert_is_harmless(f"SELECT * FROM ({inner}) t WHERE a > 0")
+
+
+@case
+def a_merge_of_many_clauses_stays_within_memory():
+    """Each clause's value repeats the conditions of all the clauses, in a syntax tree that nothing counts."""
+    with Guarded() as cluster:
+        clauses = " ".join(f"WHEN MATCHED AND x = {i} THEN UPDATE SET word = x::text" for i in range(3000))
+        send(cluster.admin, f"MERGE INTO secrets USING (SELECT 1 AS x) s ON true {clauses}")
+        cluster.assert_unharmed(1)
+
+
+# X-8
+
+LONG_LIST = "1 IN (" + "1," * 7_000_000 + "1)"
+
+
+@case
+def a_wide_row_of_a_result_stays_within_memory():
+    """A row is copied whole into the reply buffer, which no budget counts: 2 kB of SQL take 3 GB."""
+    assert_is_harmless(f"SELECT {', '.join(['x'] * 1000)} FROM (SELECT repeat('a', 3000000 + a) AS x FROM generate_series(1, 1) a) t")
+
+
+@case
+def a_long_copy_to_stays_within_memory():
+    """COPY (…) TO is parsed with no room reserved. The same query alone is refused."""
+    with Guarded() as cluster:
+        ann = cluster.ann()
+        assert send(ann, f"SELECT {LONG_LIST}") == b"54000"
+        send(ann, f"COPY (SELECT {LONG_LIST}) TO STDOUT")
+        cluster.assert_unharmed(1)
+
+
+@case
+def a_long_query_after_a_write_stays_within_memory():
+    """So is a query in a transaction that has written."""
+    with Guarded() as cluster:
+        send(cluster.admin, f"BEGIN; INSERT INTO secrets VALUES (2, ''); SELECT {LONG_LIST}")
+        cluster.assert_unharmed(1)
+
+
+@case
+def a_quote_in_a_comment_does_not_hide_a_long_statement():
+    """The estimate of a syntax tree takes everything after /* ' */ for one string."""
+    assert_is_harmless(f"SELECT /* it's long */ {LONG_LIST}", 90)
+
+
+@case
+def a_parameter_that_is_used_often_stays_within_memory():
+    """An INSERT copies a parameter of 15 MB for each of 256 rows before it counts any."""
+    with Guarded() as cluster:
+        statement = "INSERT INTO secrets VALUES " + ", ".join(f"({i}, $1)" for i in range(256))
+        within(60, lambda: cluster.admin.pgconn.exec_params(statement.encode(), [b"a" * 15_000_000]))
+        cluster.assert_unharmed(1)
+
+
+@case
+def unfinished_rows_of_copies_stay_within_memory():
+    """Each COPY may keep 80 MiB of an unfinished row, and nothing adds the connections up."""
+    with Guarded() as cluster, contextlib.ExitStack() as open_sockets:
+        clients = [open_sockets.enter_context(cluster.socket("silt")) for _ in range(24)]
+        for client in clients:
+            client.sendall(message(b"Q", b"COPY secrets FROM STDIN (FORMAT binary)\0"))
+            client.recv(4096)
+        data = message(b"d", b"PGCOPY\n\xff\r\n\0" + bytes(8) + struct.pack("!hiii", 2, 4, 1, 79_000_000) + b"a" * 66_000_000)
+        for client in clients:
+            threading.Thread(target=within, args=(60, lambda client=client: client.sendall(data)), daemon=True).start()
+        cluster.assert_unharmed(40)
+
+
+@case
+def a_projection_larger_than_the_overflow_stays_within_memory():
+    """One batch of 30 long strings is built to its end, on the heap once the overflow is full. The setting spares the disk."""
+    with Guarded("--set", "engine.spill_bytes=1GiB") as cluster:
+        columns = ", ".join(f"length(x || g || {i})" for i in range(30))
+        send(cluster.ann(), f"SELECT {columns} FROM (SELECT repeat('a', 200000) AS x) a, generate_series(1, 8192) g")
+        cluster.assert_unharmed(10)
+
+
+@case
+def names_of_savepoints_stay_within_memory():
+    """One connection may keep 10,000 names of any length."""
+    with Guarded() as cluster:
+        ann = cluster.ann()
+        ann.execute("BEGIN")
+        any(send(ann, "SAVEPOINT " + "a" * 8_000_000) or cluster.over for _ in range(200))
+        cluster.assert_unharmed(1)
+
+
+@case
+def prepared_statements_stay_within_memory():
+    """Each connection may keep 128 MiB of them, and nothing adds the connections up."""
+    with Guarded() as cluster, contextlib.suppress(psycopg.OperationalError):
+        text = b"SELECT '" + b"a" * 8_000_000 + b"'"
+        connections = [cluster.ann() for _ in range(14)]
+        for connection in connections:
+            for number in range(15):
+                if not cluster.over:
+                    within(60, lambda: connection.pgconn.prepare(b"s%d" % number, text))
+        cluster.assert_unharmed(1)
+
+
+# X-9
+
+
+@case
+def unfinished_http_requests_stay_within_memory():
+    """The HTTP port, which needs no login, keeps any number of unfinished requests of 400 kB, for ever."""
+    hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (min(hard, 20_000), hard))
+    with Guarded() as cluster, contextlib.ExitStack() as open_sockets:
+        host, port = cluster.nodes("query")[0]["http"].split(":")
+        deadline = time.monotonic() + 80
+        for _ in range(4000):
+            if cluster.over or time.monotonic() > deadline:
+                break
+            with contextlib.suppress(OSError):
+                client = open_sockets.enter_context(socket.create_connection((host, int(port)), timeout=1))
+                client.sendall(b"GET /healthz HTTP/1.1\r\nX: " + b"a" * 400_000)
+        cluster.assert_unharmed(10)
