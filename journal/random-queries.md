@@ -101,9 +101,9 @@ The random queries also found one wrong answer directly, at seed 54003. DataFusi
 is never null, and the unnesting matched such a value with `=`. Of seven queries that we then wrote around it, five were answered wrongly,
 with `NOT IN`, `ANY` and `IS NULL`. `workarounds/scalar_nulls.rs` corrects the plan before anything is unnested.
 
-Three errors from the last run, seeds 56000 to 56011 with `--scale 6`, are not mended. Query 117 of seed 56002 meets DataFusion's "Ordering
+Three errors from the last run, seeds 56000 to 56011 with `--scale 6`, were not mended then. Query 117 of seed 56002 meets DataFusion's "Ordering
 direction required for DISTINCT with limit". `7 IN (SELECT h FROM b WHERE h = outer.id)`, where `h` is a `SMALLINT`, fails with
-"Projections require unique expression names", and so does one other query.
+"Projections require unique expression names", and so does one other query. `93438b2` has since mended that `IN`. The other two became the bugs K-10 and K-16.
 
 Seed 7102, query 953, differed because PostgreSQL 15 is wrong. `SELECT DISTINCT k, 10 FROM a WHERE k = 1 GROUP BY ROLLUP (k)` loses its
 total there, as it takes `k` to be still constant. The generator no longer puts `DISTINCT` on a query that has both a `WHERE` and

@@ -20,7 +20,7 @@ pub(super) fn list(list: &mut List) {
     list.postgres("lag lead nth_value").windows(offsets::all());
     list.postgres("ntile").windows([buckets::ntile()]);
     list.extension("any_value", "One of the group's values that is not null.");
-    list.extension("median", "The middle value, in the type of the values.");
+    list.extension("median", "The middle value, or the mean of the middle two. Of integers it is a float.");
     list.extension("approx_distinct", "An estimate of `count(DISTINCT x)`, by HyperLogLog.");
     list.extension("approx_median approx_percentile_cont", "An estimate of a percentile, by t-digest.");
     list.internal("float_min float_max")
