@@ -80,6 +80,22 @@ async fn write(client: &Client, expected: &mut Contents) {
     expected.get_mut("altered").unwrap().retain(|row| !row.starts_with("1|") && !row.starts_with("51|"));
 }
 
+/// Uses the sequences, defaults and long keys that `catalog` made under this suffix, and leaves the rows as they were.
+async fn use_catalog(client: &Client, suffix: &str) {
+    let run = async |sql: &str| rows_with_retry(client, &sql.replace('$', suffix)).await;
+    run("INSERT INTO orders_$ (amount) VALUES (99)").await;
+    let defaults = "SELECT id > 3, ticket > 102, note, due > now() FROM orders_$ WHERE amount = 99";
+    assert_eq!(run(defaults).await, ["t|t|new|t"]);
+    run("DELETE FROM orders_$ WHERE amount = 99").await;
+
+    run("UPDATE long_$ SET n = n + 10").await;
+    run("INSERT INTO long_$ (k, n) VALUES ('new', 0)").await;
+    let lengths = "SELECT n, length(k), length(body) FROM long_$ ORDER BY n";
+    assert_eq!(run(lengths).await, ["0|3|200000", "11|20001|0", "12|20001|0", "13|5|200000"]);
+    run("DELETE FROM long_$ WHERE n = 0").await;
+    run("UPDATE long_$ SET n = n - 10").await;
+}
+
 #[tokio::test]
 async fn older_data_is_read_written_and_folded() {
     for archive in archives() {
@@ -94,6 +110,10 @@ async fn older_data_is_read_written_and_folded() {
         assert_eq!(rows_with_retry(&client, "SELECT name, sequence FROM silt.sources").await, ["feed|3"]);
 
         write(&client, &mut expected).await;
+        // The archive of version 1 is older than roles and sequences.
+        for suffix in expected.keys().filter_map(|relation| relation.strip_prefix("orders_")) {
+            use_catalog(&client, suffix).await;
+        }
         assert_contents(&client, &expected).await;
         rows_with_retry(&client, "ALTER SYSTEM SET folding = on").await;
         rows_with_retry(&client, "CHECKPOINT").await;
