@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use silt_core::access::{RoleId, before_password};
 use silt_host::rpc::Request;
 
-use crate::request::{Query, Sql};
+use crate::request::Query;
 
 #[derive(Default)]
 pub(crate) struct Activity(Mutex<ActivityState>);
@@ -48,7 +48,7 @@ pub(crate) struct ActivityEntry<'a> {
 
 impl Activity {
     pub(crate) fn register(&self, query: &Query) -> ActivityEntry<'_> {
-        let text = if let Sql::Text(text) = &query.sql { Some(Arc::clone(text)) } else { None };
+        let text = query.sql.text().cloned();
         let mut state = self.0.lock();
         state.last_id += 1;
         let id = state.last_id;

@@ -29,11 +29,29 @@ pub enum Sql {
     Text(Arc<str>),
     /// It must come from [`crate::parse`], which bounds its depth.
     Parsed(Box<ast::Statement>),
+    /// The same, for a query that is part of a longer statement, whose text is what `silt.queries` shows.
+    Within(Box<ast::Statement>, Arc<str>),
+}
+
+impl Sql {
+    /// What the client sent, if that is known.
+    pub fn text(&self) -> Option<&Arc<str>> {
+        match self {
+            Self::Text(text) | Self::Within(_, text) => Some(text),
+            Self::Parsed(_) => None,
+        }
+    }
 }
 
 impl From<&str> for Sql {
     fn from(text: &str) -> Self {
         Self::Text(text.into())
+    }
+}
+
+impl From<&Arc<str>> for Sql {
+    fn from(text: &Arc<str>) -> Self {
+        Self::Text(Arc::clone(text))
     }
 }
 
@@ -54,11 +72,14 @@ pub struct QueryScope {
     pub substitutes: Vec<(RelationName, Arc<dyn TableProvider>)>,
     /// Whether the snapshot was taken during this statement. If not, the engine looks up the present privileges.
     pub is_fresh: bool,
+    /// The one table that the query may read without `SELECT`, because its caller shows the client nothing of the rows.
+    pub unchecked_read: Option<RelationName>,
 }
 
 impl QueryScope {
     pub fn at(snapshot: ReadSnapshot) -> Self {
-        Self { catalog: Arc::clone(snapshot.catalog()), snapshot, substitutes: Vec::new(), is_fresh: false }
+        let catalog = Arc::clone(snapshot.catalog());
+Self { catalog, snapshot, substitutes: Vec::new(), is_fresh: false, unchecked_read: None }
     }
 }
 

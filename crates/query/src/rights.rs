@@ -25,6 +25,7 @@ pub(crate) struct Rights {
     /// The privileges as they are now, if the query reads an older snapshot. A `REVOKE` must take effect at once even then.
     /// Those of the old snapshot are checked too, because a name may have meant another table in it.
     present: Option<Arc<Access>>,
+    unchecked_read: Option<RelationName>,
 }
 
 impl Rights {
@@ -32,7 +33,8 @@ impl Rights {
         let role = query.settings.role;
         let may_be_outdated = role != RoleId::ADMIN && query.scope.as_ref().is_some_and(|scope| !scope.is_fresh);
         let present = if may_be_outdated { Some(log.snapshot().await?.catalog.access.clone()) } else { None };
-        Ok(Self { role, present })
+        let unchecked_read = query.scope.as_ref().and_then(|scope| scope.unchecked_read.clone());
+        Ok(Self { role, present, unchecked_read })
     }
 
     /// `catalog` is the one in which the plan's names were resolved.
@@ -40,6 +42,7 @@ impl Rights {
         for access in self.present.iter().chain([&catalog.access]) {
             for RelationRead { name, through } in reads {
                 match through {
+                    None if self.unchecked_read.as_ref() == Some(name) => {}
                     None => access.check_named(self.role, name, Privileges::SELECT)?,
                     Some(view) => access.check_relation(access.relation(view).owner, name, Privileges::SELECT)?,
                 }

@@ -7,6 +7,7 @@
 
 pub mod error;
 pub mod functions;
+pub mod print;
 pub mod scratch;
 pub mod types;
 pub mod walk;

@@ -4,18 +4,20 @@
 //! that need them.
 
 use std::borrow::Cow;
+use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::Expr;
+use datafusion::sql::sqlparser::ast::{self, Expr};
 use futures::TryStreamExt;
 use silt_core::{Column, ColumnDefault, Error, Result, SequenceKind, Value};
 use silt_query::Overriding;
+use silt_sql::walk::walk_expressions_mut;
 
 use crate::table_write::TableWrite;
 use crate::values::assign::{self, OutputColumn};
 use crate::values::hidden_keys::HiddenKeys;
-use crate::values::literal::Bindings;
+use crate::values::literal::{self, Bindings};
 use crate::values::rows::{RowWriter, Supply};
-use crate::values::syntax;
+use crate::values::{stored, syntax};
 use crate::workspace::Workspace;
 
 /// The most defaults that are drawn at a time.
@@ -62,7 +64,13 @@ pub(crate) async fn draw_defaults(
         Assigned::Expression(expr) => expr.into_owned(),
         Assigned::Generated => return Err(Error::internal("a sequence's values are borrowed, not drawn")),
     };
-    let mut series = syntax::query(&format!("SELECT 1 FROM generate_series(1, {count})"))?;
+    let mut series = syntax::query("SELECT 1 FROM generate_series(1, $1)");
+    let _ = walk_expressions_mut(&mut series, |part| {
+        if literal::as_parameter(part).is_some() {
+            *part = Expr::value(ast::Value::Number(count.to_string(), false));
+        }
+        ControlFlow::<()>::Continue(())
+    });
     let query = syntax::select(vec![expr], syntax::select_of(&mut series).from.split_off(0), None);
     let mut rows = workspace.query(query, bindings).await?;
     let mut values = Vec::new();
@@ -90,7 +98,7 @@ pub(crate) fn assigned<'a>(expr: &'a Expr, column: &Column, bindings: &Bindings)
         _ if !syntax::is_default_keyword(expr) => Cow::Borrowed(expr),
         ColumnDefault::Constant(value) => return Ok(Assigned::Value(value.clone())),
         ColumnDefault::Sequence(_) => return Ok(Assigned::Generated),
-        ColumnDefault::Expression(sql) => Cow::Owned(syntax::expression(sql)?),
+        ColumnDefault::Expression(sql) => Cow::Owned(stored::expression(sql)?),
     };
     Ok(bindings.literal(&expr, column.ty)?.map_or(Assigned::Expression(expr), Assigned::Value))
 }

@@ -348,7 +348,7 @@ impl Workspace {
             substitutes.extend(self.overlay().substitute(table, &snapshot, keys, &memory).await?);
         }
         self.overlay_memory = Some(memory);
-        Ok(QueryScope { snapshot, catalog, substitutes, is_fresh: true })
+        Ok(QueryScope { snapshot, catalog, substitutes, is_fresh: true, unchecked_read: None })
     }
 
     /// A table with its hidden key, as the steps so far leave it. It is for the query whose scope was made last.

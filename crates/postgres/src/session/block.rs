@@ -17,7 +17,7 @@ use std::time::Duration;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_log::{CommitDelay, SourcePosition};
-use silt_query::QueryScope;
+use silt_query::{QueryScope, Sql};
 use silt_scan::reader::DeferredPin;
 use silt_txn::{Savepoint, Transaction};
 use tokio::time::Instant;
@@ -201,12 +201,17 @@ impl Session {
     }
 
     /// What a query in this block reads, or `None` for a fresh snapshot.
-    pub(super) async fn scope(&mut self, sql: &str) -> Result<Option<QueryScope>> {
+    pub(super) async fn scope(&mut self, sql: &Sql) -> Result<Option<QueryScope>> {
         let is_repeatable = self.isolation() != Isolation::ReadCommitted;
         match self.block.writes.as_mut().filter(|writes| !writes.is_empty()) {
             Some(_) if is_repeatable => Err(self.mixed_read_and_write()),
             Some(writes) => {
-                self.client.watch(writes.scope(&silt_query::parse(sql)?, &self.variables.query)).await.map(Some)
+                let statement = match sql {
+#[expect(clippy::disallowed_methods, reason = "the text is the client's own")]
+                    Sql::Text(text) => &silt_query::parse(text)?,
+                    Sql::Parsed(statement) | Sql::Within(statement, _) => &**statement,
+                };
+                self.client.watch(writes.scope(statement, &self.variables.query)).await.map(Some)
             }
             None if is_repeatable && self.block.pinned.is_none() => {
                 let (snapshot, durable_pin) = self.client.watch(self.server.engine.reader().durable_snapshot()).await?;

@@ -2,13 +2,12 @@
 //!
 //! A `COPY` from or to object storage needs neither, and is only handed to the transaction manager.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
-use datafusion::sql::sqlparser::ast::{self, CopySource, CopyTarget};
+use datafusion::sql::sqlparser::ast::{self, CopyTarget};
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
+use silt_query::{ParsePermit, Sql};
 use silt_sql::types::output::Printer;
 use silt_txn::{CopyFormat, CopyHeader, CopyOptions, Transaction};
 
@@ -101,21 +100,17 @@ impl Session {
         words.next();
         let options = words.rest();
         let head = &sql[..sql.len() - options.len()];
+        let permit = self.client.watch(self.server.engine.admit(head)).await?;
+#[expect(clippy::disallowed_methods, reason = "the text is the client's own")]
         let ast::Statement::Copy { source, target, .. } = silt_query::parse(head)? else {
             return Err(Error::internal("a COPY was parsed as something else"));
         };
-        let query = match source {
-            CopySource::Query(query) => query.to_string(),
-            CopySource::Table { table_name, columns } if columns.is_empty() => format!("SELECT * FROM {table_name}"),
-            CopySource::Table { table_name, columns } => {
-                format!("SELECT {} FROM {table_name}", columns.iter().join(", "))
-            }
-        };
+        let query = Sql::Within(ast::Statement::Query(silt_query::copied_query(source)?).into(), head.into());
         match target {
-            CopyTarget::Stdout => self.send_copy(&query.into(), CopyOptions::for_copy_to(options)?).await,
+            CopyTarget::Stdout => self.send_copy(query, permit, CopyOptions::for_copy_to(options)?).await,
             CopyTarget::File { filename } if filename.contains("://") => {
                 CopyOptions::check_for_export(options)?;
-                self.export(&query.into(), &filename).await
+                self.export(query, permit, &filename).await
             }
             _ => {
                 let message = "COPY writes only to STDOUT or to s3://…; psql's \\copy writes a file";
@@ -124,17 +119,19 @@ impl Session {
         }
     }
 
-    async fn export(&mut self, query: &Arc<str>, url: &str) -> Result<u64> {
+    async fn export(&mut self, query: Sql, permit: ParsePermit, url: &str) -> Result<u64> {
         let role = self.role();
         let export = self.client.watch(self.server.transactions.export(role, url)).await?;
         let query = self.query_request(query, &[]).await?;
         let rows = self.client.watch(self.server.engine.run(query)).await?;
+        drop(permit);
         self.client.watch(export.write(rows, &self.variables.query.time_zone)).await
     }
 
-    async fn send_copy(&mut self, query: &Arc<str>, options: CopyOptions) -> Result<u64> {
+    async fn send_copy(&mut self, query: Sql, permit: ParsePermit, options: CopyOptions) -> Result<u64> {
         let lines = LineWriter { options: &options };
         let mut cursor = self.query(query, &[]).await?;
+        drop(permit);
         let names = cursor.columns.iter().map(|column| &*column.name).collect_vec();
         let replies = &mut self.client.replies;
         replies.begin_copy_out(options.format == CopyFormat::Binary, names.len());

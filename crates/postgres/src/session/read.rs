@@ -16,9 +16,10 @@ const MAX_HELD_BYTES: usize = 1 << 20;
 
 impl Session {
     /// Starts a query. Its rows are computed as the cursor is read.
-    pub(super) async fn query(&mut self, sql: &Arc<str>, parameters: &[Parameter]) -> Result<ResultCursor> {
+    pub(super) async fn query(&mut self, sql: impl Into<Sql>, parameters: &[Parameter]) -> Result<ResultCursor> {
         let mut query = self.query_request(sql, parameters).await?;
-        let may_set = sql.as_bytes().windows(SET_CONFIG.len()).any(|word| word.eq_ignore_ascii_case(SET_CONFIG));
+        let text = query.sql.text().map_or("", |text| text);
+        let may_set = text.as_bytes().windows(SET_CONFIG.len()).any(|word| word.eq_ignore_ascii_case(SET_CONFIG));
         let changes = may_set.then(Arc::<SettingChanges>::default);
         if may_set {
             Arc::make_mut(&mut query.settings).changes.clone_from(&changes);
@@ -50,11 +51,12 @@ impl Session {
         Ok(())
     }
 
-    /// Joins a query's text with the session's settings, and with the snapshot and writes that its block must see.
-    pub(super) async fn query_request(&mut self, sql: &Arc<str>, parameters: &[Parameter]) -> Result<Query> {
-        let scope = Box::pin(self.scope(sql)).await?;
+    /// Joins a query with the session's settings, and with the snapshot and writes that its block must see.
+    pub(super) async fn query_request(&mut self, sql: impl Into<Sql>, parameters: &[Parameter]) -> Result<Query> {
+        let sql = sql.into();
+        let scope = Box::pin(self.scope(&sql)).await?;
         let settings = Arc::clone(&self.variables.query);
-        Ok(Query { sql: Sql::Text(Arc::clone(sql)), parameters: parameters.to_vec(), settings, scope })
+        Ok(Query { sql, parameters: parameters.to_vec(), settings, scope })
     }
 
     /// The result of `SHOW name`, or of `SHOW ALL` if there is no name.

@@ -289,8 +289,9 @@ impl Engine {
         timings: &mut Timings,
     ) -> Result<(Box<ast::Query>, WantedResult, Option<QueryScope>)> {
         let statement = match sql {
+#[expect(clippy::disallowed_methods, reason = "the text is the client's own")]
             Sql::Text(text) => planner::parse(&text)?,
-            Sql::Parsed(statement) => *statement,
+            Sql::Parsed(statement) | Sql::Within(statement, _) => *statement,
         };
         let (syntax, wanted) = planner::query_of(statement)?;
         let parsed_at = Instant::now();

@@ -49,6 +49,7 @@ pub(crate) use self::relations::{Relations, Sources, names_a_relation};
 pub use self::tree::create_table::{LIKE_CLAUSE, TYPE_FROM_QUERY};
 use self::tree::names;
 pub use self::tree::parse::parse;
+pub use self::tree::syntax::{copied_query, table_named};
 pub use self::tree::writes::Overriding;
 use self::typing::nominal::Nominal;
 pub(crate) use self::typing::operands::Operators;

@@ -10,9 +10,10 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::ast::{self, Expr, Ident, TableAlias, TableFactor, VisitorMut};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
-use silt_core::RelationName;
 use silt_core::catalog::View;
 use silt_core::names::WrittenName;
+use silt_core::{Error, RelationName, Result};
+use silt_sql::print::print;
 use silt_sql::walk::walk_mut;
 
 use super::names::NameContext;
@@ -28,11 +29,18 @@ fn query_text(view: &View, context: &NameContext) -> String {
     if misleading.is_empty() {
         return view.query.clone();
     }
-    // The text passed the planner's limits on depth when the view was made.
-    let parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(&view.query);
-    let Ok(mut query) = parser.and_then(|mut parser| parser.parse_query()) else { return view.query.clone() };
-    let _ = walk_mut(&mut query, &mut PresentNames { misleading, with_clauses: Vec::new() });
-    query.to_string()
+    let printed = parse(&view.query).and_then(|mut query| {
+        let _ = walk_mut(&mut query, &mut PresentNames { misleading, with_clauses: Vec::new() });
+        print(query, parse)
+    });
+    printed.unwrap_or_else(|_| view.query.clone())
+}
+
+/// The text passed the planner's limits on depth when the view was made.
+#[expect(clippy::disallowed_methods, reason = "a view's text is checked when it is printed")]
+fn parse(sql: &str) -> Result<Box<ast::Query>> {
+    let parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(sql);
+    parser.and_then(|mut parser| parser.parse_query()).map_err(Error::internal)
 }
 
 struct PresentNames {

@@ -36,6 +36,7 @@ mod plans;
 mod privileges;
 mod protocol;
 mod query_cost;
+mod quoting;
 mod races;
 mod reuse;
 mod rosters;

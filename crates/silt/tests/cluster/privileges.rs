@@ -218,7 +218,8 @@ async fn views_run_as_their_owners_and_rights_follow_membership() {
     rows(&ann, "CREATE TABLE own (k INT PRIMARY KEY); GRANT SELECT ON own TO bob").await;
     rows(&admin, "CREATE VIEW above AS SELECT * FROM own").await;
     rows(&ann, "ALTER TABLE own RENAME TO renamed; ALTER TABLE renamed ADD COLUMN n INT").await;
-    assert_eq!(error_code(&ann, r#"ALTER TABLE renamed RENAME k TO "a\""b""#).await, "2BP01");
+    rows(&ann, r#"INSERT INTO renamed VALUES (7); ALTER TABLE renamed RENAME k TO "a\"" FROM secret --""#).await;
+    assert_eq!(rows(&admin, "SELECT k FROM above").await, ["7"]);
     rows(&bob, "SELECT * FROM renamed").await;
     assert_denied(&ann, "SELECT * FROM above").await;
     assert_eq!(error_code(&admin, "DROP ROLE ann").await, "2BP01");

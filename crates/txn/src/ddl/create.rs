@@ -102,6 +102,7 @@ fn column_definition(name: &str, ty: ColumnType, is_nullable: bool) -> Result<Co
 }
 
 /// Parses what this module has put together to go between the parentheses of a `CREATE TABLE`.
+#[expect(clippy::disallowed_methods, reason = "the text has only types, and names that Silt has quoted")]
 fn table_items(sql: &str) -> Result<ast::CreateTable> {
     match silt_query::parse(&format!("CREATE TABLE t ({sql})"))? {
         Statement::CreateTable(create) => Ok(create),

@@ -3,14 +3,14 @@
 //! The transaction looks for a null, and puts the whole table in its read set. A transaction that was open meanwhile
 //! meets the new schema at its own commit, and [has its rows checked](crate::convert::check_nulls) then.
 
+use datafusion::sql::sqlparser::ast::Expr;
 use futures::TryStreamExt;
 use silt_core::error::SqlState;
-use silt_core::names::quoted_in_full;
 use silt_core::{Error, RelationName, Result};
 use silt_log::{Alteration, Ddl};
 
 use crate::values::literal::Bindings;
-use crate::values::syntax::{self, quoted};
+use crate::values::syntax;
 use crate::workspace::Workspace;
 
 pub(super) async fn set_not_null(
@@ -24,8 +24,11 @@ pub(super) async fn set_not_null(
     if !column.nullable {
         return Ok(());
     }
-    let search = format!("SELECT 1 FROM {} WHERE {} IS NULL LIMIT 1", quoted_in_full(&table.name), quoted(name));
-    let nulls: Vec<_> = workspace.query(syntax::query(&search)?, bindings).await?.try_collect().await?;
+    let mut search = syntax::query("SELECT 1 LIMIT 1");
+    let select = syntax::select_of(&mut search);
+    select.from.push(syntax::from(&table.name, "searched"));
+    select.selection = Some(Expr::IsNull(syntax::field("searched", column).into()));
+    let nulls: Vec<_> = workspace.query(search, bindings).await?.try_collect().await?;
     if nulls.iter().any(|batch| batch.num_rows() > 0) {
         let message = format!("column \"{name}\" of relation \"{}\" contains null values", table.name);
         return Err(Error::invalid(SqlState::NOT_NULL_VIOLATION, message));

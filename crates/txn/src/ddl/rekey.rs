@@ -34,7 +34,7 @@ pub(super) async fn rekey(workspace: &mut Workspace, rekeying: Rekeying, binding
     let (filled, kept): (Vec<_>, Vec<_>) =
         old.schema.visible_columns().iter().enumerate().partition(|(_, it)| numbered.contains(&it.name));
     let fields = kept.iter().map(|(_, column)| syntax::field("old", column)).collect();
-    let mut rows = workspace.query(syntax::select(fields, vec![syntax::from(&name, "old")?], None), bindings).await?;
+    let mut rows = workspace.query(syntax::select(fields, vec![syntax::from(&name, "old")], None), bindings).await?;
     workspace.read_whole_table(old.id).await?;
 
     let mut alterations = vec![Alteration::SetKey { table: old.id, columns: key }];

@@ -18,6 +18,7 @@ use super::identity;
 use crate::defaults::draw_defaults;
 use crate::values::literal::{self, Bindings};
 use crate::values::rows::DELETED;
+use crate::values::stored;
 use crate::values::syntax::{self, refuse, unsupported};
 use crate::workspace::Workspace;
 
@@ -134,7 +135,7 @@ pub(super) async fn define_default(
         return Ok(ColumnDefault::Constant(value));
     }
     // Try it now, so that a mistake fails this statement and not every later write.
-    let column = Column { default: ColumnDefault::Expression(syntax::to_sql(expr.clone())), ..column.clone() };
+    let column = Column { default: stored::default(expr.clone())?, ..column.clone() };
     draw_defaults(workspace, &column, 1, bindings).await.map_err(located)?;
     Ok(column.default)
 }

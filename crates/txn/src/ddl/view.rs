@@ -17,7 +17,7 @@ use itertools::Itertools;
 use silt_core::access::Privileges;
 use silt_core::catalog::{Catalog, Table, View};
 use silt_core::error::SqlState;
-use silt_core::names::{WrittenName, quoted_in_full};
+use silt_core::names::WrittenName;
 use silt_core::{Error, ErrorKind, RelationName, Result};
 use silt_log::Ddl;
 use silt_query::{QueryDescription, ResultColumn};
@@ -25,6 +25,7 @@ use silt_sql::walk::{walk_expressions, walk_mut};
 
 use super::{Defined, temporary};
 use crate::values::literal::{self, Bindings};
+use crate::values::stored;
 use crate::values::syntax::{self, quoted, refuse};
 use crate::workspace::Workspace;
 
@@ -36,8 +37,8 @@ pub(super) async fn create_view(
     refuse(create.materialized, "a materialized view")?;
     refuse(create.if_not_exists || create.options != CreateTableOptions::None, "this CREATE VIEW")?;
     refuse(!literal::parameters_in(&create.query).is_empty(), "a parameter in a view")?;
-    let mut query = syntax::to_sql(create.query.clone());
-    let described = describe_view(workspace, &query, bindings).await?;
+    let mut query = (*create.query).clone();
+    let described = describe_view(workspace, query.clone(), bindings).await?;
     let catalog = workspace.catalog().await?;
     for used in described.relations.values() {
         // Queries of the view check only the privileges on the tables themselves.
@@ -50,15 +51,12 @@ pub(super) async fn create_view(
             return Err(syntax::syntax_error("CREATE VIEW has more column names than columns"));
         }
         let given = create.columns.iter().map(|column| syntax::name(&column.name));
-        let names: Vec<_> =
-            given.chain(described.columns[create.columns.len()..].iter().map(|column| column.name.clone())).collect();
-        query = format!(
-            "SELECT * FROM ({query}) AS {}({})",
-            quoted(name.name()),
-            names.iter().map(|name| quoted(name)).join(", ")
-        );
+        let names = given.chain(described.columns[create.columns.len()..].iter().map(|column| column.name.clone()));
+        let columns = names.map(|name| ast::TableAliasColumnDef { name: quoted(&name), data_type: None }).collect();
+        let relation = derived(query, TableAlias { columns, ..syntax::alias(name.name()) });
+        query = syntax::select_all(ast::TableWithJoins { relation, joins: Vec::new() });
     }
-    let columns = describe_view(workspace, &query, bindings).await?.columns;
+    let columns = describe_view(workspace, query.clone(), bindings).await?.columns;
     if create.or_replace {
         check_replacement(workspace, &name, &columns, bindings).await?;
     }
@@ -69,9 +67,14 @@ pub(super) async fn create_view(
         ));
     }
     let notice = (reads_temporary && !create.temporary).then(|| format!("view \"{name}\" will be a temporary view"));
-    let view = View::new(query, described.relations);
+    let view = stored::view(query, described.relations)?;
     workspace.push_ddl(Ddl::CreateView { name, view, or_replace: create.or_replace }).await?;
     Ok(Defined::noting("CREATE VIEW", notice))
+}
+
+/// `(query) AS alias`.
+fn derived(query: ast::Query, alias: TableAlias) -> TableFactor {
+    TableFactor::Derived { lateral: false, subquery: query.into(), alias: Some(alias), sample: None }
 }
 
 /// Other views may use the old columns, so a replacement can only add more at the end.
@@ -97,8 +100,7 @@ async fn check_replacement(
     })
 }
 
-async fn describe_view(workspace: &mut Workspace, query: &str, bindings: &Bindings) -> Result<QueryDescription> {
-    let query = syntax::query(query)?;
+async fn describe_view(workspace: &mut Workspace, query: ast::Query, bindings: &Bindings) -> Result<QueryDescription> {
     let scope = workspace.scope_to_describe(&query, bindings).await?;
     workspace.resources().engine.describe(bindings.query(query, &scope)).await
 }
@@ -109,7 +111,7 @@ pub(super) async fn columns_of(
     name: &RelationName,
     bindings: &Bindings,
 ) -> Result<Vec<ResultColumn>> {
-    Ok(describe_view(workspace, &format!("SELECT * FROM {}", quoted_in_full(name)), bindings).await?.columns)
+    Ok(describe_view(workspace, syntax::select_all(syntax::from(name, "view")), bindings).await?.columns)
 }
 
 /// The names of a view's columns, or `None` if it no longer makes sense.
@@ -148,13 +150,7 @@ pub(super) async fn alter_under_views(
         if column_names(workspace, &name, bindings).await?.as_ref() == Some(&columns) {
             continue;
         }
-        // Names are about to be printed into SQL that runs with the view's rights, and the parser's printer does not always
-        // escape a quote. So another role must not be able to put one there.
-        let has_quote = |table: &Table| table.schema.columns.iter().any(|column| column.name.contains('"'));
         let owner = catalog.access.relation(&name).owner;
-        if (has_quote(before) || has_quote(&after)) && !catalog.access.has_rights_of(workspace.role(), owner) {
-            return Err(in_the_way(&name, &before.name));
-        }
         let view = catalog.view_named(&name).expect("it was found in this catalog");
         // The rewritten table goes by an alias, so a column's schema could no longer tell it from a namesake.
         let bound_names = view.bindings();
@@ -168,12 +164,12 @@ pub(super) async fn alter_under_views(
         {
             return Err(in_the_way(&name, &before.name));
         }
-        let mut query = syntax::query(&view.query)?;
+        let mut query = stored::query_of(view)?;
         let mut as_created = AsCreated { before, after: &after, bound_names };
         if let ControlFlow::Break(error) = walk_mut(&mut query, &mut as_created) {
             return Err(error);
         }
-        let view = View::new(syntax::to_sql(query), as_created.bound_names);
+        let view = stored::view(query, as_created.bound_names)?;
         workspace.push_ddl(Ddl::RewriteView { name: name.clone(), view, owner }).await?;
         if column_names(workspace, &name, bindings).await? != Some(columns) {
             return Err(in_the_way(&name, &before.name));
@@ -183,7 +179,7 @@ pub(super) async fn alter_under_views(
 }
 
 fn has_column_with_schema(view: &View) -> Result<bool> {
-    let found = walk_expressions(&syntax::query(&view.query)?, |expr| match expr {
+    let found = walk_expressions(&stored::query_of(view)?, |expr| match expr {
         Expr::CompoundIdentifier(path) if path.len() > 2 => ControlFlow::Break(()),
         _ => ControlFlow::Continue(()),
     });
@@ -224,18 +220,12 @@ impl AsCreated<'_> {
 
     fn rewrite(&self, factor: &mut TableFactor) -> Result<()> {
         if let Some((table, alias)) = self.alias_in(factor).filter(|_| !self.is_marked(factor)) {
-            let names = self
-                .before
-                .schema
-                .visible_columns()
-                .iter()
-                .map(|column| format!("{0} AS {0}", quoted(&column.name)))
-                .join(", ");
-            let bare = quoted(&syntax::written(table)?.name);
-            let mark = quoted(Self::MARK);
-            let alias = alias.map_or_else(|| format!("AS {bare}"), ToString::to_string);
-            let mut wrapped = syntax::query(&format!("SELECT 1 FROM (SELECT {names} FROM {table} AS {mark}) {alias}"))?;
-            *factor = syntax::select_of(&mut wrapped).from.remove(0).relation;
+            let mut columns = syntax::select_all(silt_query::table_named(table.clone(), Some(syntax::alias(Self::MARK))));
+            let item = |name: &str| SelectItem::ExprWithAlias { expr: Expr::Identifier(quoted(name)), alias: quoted(name) };
+            syntax::select_of(&mut columns).projection =
+                self.before.schema.visible_columns().iter().map(|column| item(&column.name)).collect();
+            let bare = syntax::alias(&syntax::written(table)?.name);
+            *factor = derived(columns, alias.cloned().unwrap_or(bare));
         }
         if let TableFactor::Derived { subquery, .. } = factor
             && let SetExpr::Select(select) = &mut *subquery.body

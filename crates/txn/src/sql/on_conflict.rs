@@ -77,7 +77,7 @@ impl<'a> OnConflict<'a> {
             .map(|column| both(syntax::field(&alias, column), BinaryOperator::Eq, syntax::field("excluded", column)));
         let conditions = same_key.chain(update.selection.clone().map(|filter| Expr::Nested(Box::new(filter))));
         let filter = conditions.reduce(|left, right| both(left, BinaryOperator::And, right));
-        let (table, others) = (table.clone(), vec![syntax::from(PROPOSED, "excluded")?]);
+        let (table, others) = (table.clone(), vec![syntax::from(PROPOSED, "excluded")]);
         Ok(Self::Update(Box::new(UpdateRequest {
             table,
             alias,

@@ -104,7 +104,7 @@ impl<'a> UpdateRequest<'a> {
     }
 
     pub fn query(&self, outputs: Vec<Expr>) -> Result<ast::Query> {
-        let target = target::from(&self.table, &self.alias)?;
+        let target = target::from(&self.table, &self.alias);
         let from = [target].into_iter().chain(self.others.iter().cloned()).collect();
         let mut query = ast::Query { with: self.with.cloned(), ..syntax::select(outputs, from, self.filter.clone()) };
         // The target now goes by an alias, which has no schema.

@@ -68,7 +68,7 @@ impl Returning {
         let (name, alias) = target_of(statement).ok_or_else(|| syntax::unsupported("RETURNING from this target"))?;
         let table = bindings.table(catalog, name)?;
         let alias = alias.map_or_else(|| table.name.name().to_owned(), syntax::name);
-        let mut query = syntax::select(Vec::new(), vec![syntax::from(WRITTEN, &alias)?], None);
+        let mut query = syntax::select(Vec::new(), vec![syntax::from(WRITTEN, &alias)], None);
         syntax::select_of(&mut query).projection = items.clone();
         query.with = with.cloned();
         Ok(Some(Self { query, table, deletes: matches!(statement, Statement::Delete(_)) }))

@@ -17,7 +17,7 @@ use crate::workspace::Workspace;
 const KEYED: &str = "keyed rows";
 
 /// The target, for a `FROM`.
-pub(super) fn from(table: &Table, alias: &str) -> Result<TableWithJoins> {
+pub(super) fn from(table: &Table, alias: &str) -> TableWithJoins {
     if table.schema.has_hidden_key() { syntax::from(KEYED, alias) } else { syntax::from(&table.name, alias) }
 }
 

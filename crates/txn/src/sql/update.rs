@@ -13,7 +13,7 @@ use bytes::Bytes;
 use datafusion::sql::sqlparser::ast::{self, Statement};
 use futures::TryStreamExt;
 use futures::future::BoxFuture;
-use silt_core::access::{Privileges, RoleId};
+use silt_core::access::Privileges;
 use silt_core::catalog::Table;
 use silt_core::error::SqlState;
 use silt_core::{Datum, Error, Result, key};
@@ -124,18 +124,16 @@ pub(super) async fn prepare(
         outputs.len() - 1
     });
     let query = request.query(outputs)?;
-    // A statement such as `DELETE FROM t` shows its client nothing of the rows, so it needs no SELECT privilege. None of
-    // the client's text is in its query, which can therefore run with every right.
+    // A statement such as `DELETE FROM t` shows its client nothing of the rows, so it needs no SELECT privilege.
     let computes = columns.iter().any(|(_, source)| matches!(source, ColumnSource::Computed(_)));
-    let mut bindings = bindings.clone();
-    if !computes && request.filter.is_none() && request.others.is_empty() && request.with.is_none() {
-        bindings.settings = bindings.settings.with_role(RoleId::ADMIN);
-    } else if table.schema.has_hidden_key() {
+    let shows_nothing = !computes && request.filter.is_none() && request.others.is_empty() && request.with.is_none();
+    if !shows_nothing && table.schema.has_hidden_key() {
         workspace.authorize(table, Privileges::SELECT).await?;
     }
     // So that the cost of a statement on one key does not grow with the transaction's other changes.
-    let keys = point::keys_read(&query, request, &bindings);
+    let keys = point::keys_read(&query, request, bindings);
     let mut scope = workspace.scope_for(&query, &keys).await?;
+    scope.unchecked_read = shows_nothing.then(|| table.name.clone());
     scope.substitutes.extend(target::rows_with_key(workspace, table).await?);
     let is_promised = workspace.is_lone() && !request.is_given_rows;
     Ok(PreparedUpdate {
@@ -149,7 +147,7 @@ pub(super) async fn prepare(
         deletes: assignments.is_none(),
         moves_keys,
         joins: !request.others.is_empty(),
-        bindings,
+        bindings: bindings.clone(),
     })
 }
 
@@ -164,7 +162,7 @@ pub(super) async fn update_rows(
     if !rows.is_empty() {
         let mut query = update.query.clone();
         let mut scope = update.scope.clone();
-        syntax::select_of(&mut query).from[0] = syntax::from(CHOSEN, &update.alias)?;
+        syntax::select_of(&mut query).from[0] = syntax::from(CHOSEN, &update.alias);
         let schema = &update.table.schema;
         scope.substitutes.push((CHOSEN.into(), overlay::table_of(&schema.columns, schema, rows)?));
         scope.substitutes.extend(other);

@@ -4,4 +4,5 @@ pub mod assign;
 pub mod hidden_keys;
 pub mod literal;
 pub mod rows;
+pub mod stored;
 pub mod syntax;

@@ -7,9 +7,8 @@ use std::sync::{Arc, LazyLock};
 use datafusion::sql::sqlparser::ast::{self, Expr, Ident, ObjectName, SelectItem, SetExpr, Statement, TableWithJoins};
 use silt_core::catalog::{Catalog, Relation, Table};
 use silt_core::error::SqlState;
-use silt_core::names::{WrittenName, no_such_relation, quoted_in_full};
+use silt_core::names::{WrittenName, no_such_relation};
 use silt_core::{Column, Error, RelationName, Result, SequenceKind};
-use silt_sql::walk::{Tree, walk_expressions_mut};
 
 pub(crate) fn refuse(is_used: bool, feature: impl std::fmt::Display) -> Result<()> {
     if is_used { Err(unsupported(feature)) } else { Ok(()) }
@@ -119,27 +118,6 @@ pub(crate) fn is_default_keyword(expr: &Expr) -> bool {
     matches!(expr, Expr::Identifier(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("default"))
 }
 
-/// SQL to be stored. Left alone, `- -x` would be printed as `--x`, which is a comment.
-pub(crate) fn to_sql(mut tree: impl Tree + std::fmt::Display) -> String {
-    let _ = walk_expressions_mut(&mut tree, |expr| {
-        if let Expr::UnaryOp { expr: operand, .. } = expr
-            && matches!(**operand, Expr::UnaryOp { .. })
-        {
-            **operand = Expr::Nested(operand.clone());
-        }
-        std::ops::ControlFlow::<()>::Continue(())
-    });
-    tree.to_string()
-}
-
-/// Parses a stored default.
-pub(crate) fn expression(sql: &str) -> Result<Expr> {
-    match select_of(&mut query(&format!("SELECT {sql}"))?).projection.pop() {
-        Some(SelectItem::UnnamedExpr(expr)) => Ok(expr),
-        _ => Err(Error::corrupt(format!("{sql} is not an expression"))),
-    }
-}
-
 pub(crate) fn quoted(name: &str) -> Ident {
     Ident::with_quote('"', name)
 }
@@ -148,11 +126,12 @@ pub(crate) fn field(relation: &str, column: &Column) -> Expr {
     Expr::CompoundIdentifier(vec![quoted(relation), quoted(&column.name)])
 }
 
-/// Parses SQL that this crate has put together.
-pub(crate) fn query(sql: &str) -> Result<ast::Query> {
-    match silt_query::parse(sql)? {
-        Statement::Query(query) => Ok(*query),
-        _ => Err(Error::internal(format!("{sql} is not a query"))),
+/// Parses a query whose text is fixed. Names and values are then put in its tree.
+#[expect(clippy::disallowed_methods, reason = "the text is fixed")]
+pub(crate) fn query(sql: &'static str) -> ast::Query {
+    match silt_query::parse(sql) {
+        Ok(Statement::Query(query)) => *query,
+        _ => panic!("{sql} is not a query"),
     }
 }
 
@@ -164,13 +143,24 @@ pub(crate) fn select_of(query: &mut ast::Query) -> &mut ast::Select {
 }
 
 /// `relation AS alias`, for a `FROM`. The name has its schema, so neither a `WITH` query nor the search path can hide it.
-pub(crate) fn from(relation: impl Into<RelationName>, alias: &str) -> Result<TableWithJoins> {
-    let sql = format!("SELECT 1 FROM {} AS {}", quoted_in_full(&relation.into()), quoted(alias));
-    Ok(select_of(&mut query(&sql)?).from.remove(0))
+pub(crate) fn from(relation: impl Into<RelationName>, alias: &str) -> TableWithJoins {
+    let relation = relation.into();
+    silt_query::table_named(vec![quoted(relation.schema()), quoted(relation.name())].into(), Some(self::alias(alias)))
+}
+
+pub(crate) fn alias(name: &str) -> ast::TableAlias {
+    ast::TableAlias { explicit: true, name: quoted(name), columns: Vec::new(), at: None }
+}
+
+/// `SELECT * FROM from`.
+pub(crate) fn select_all(from: TableWithJoins) -> ast::Query {
+    let mut query = query("SELECT *");
+    select_of(&mut query).from.push(from);
+    query
 }
 
 pub(crate) fn select(outputs: Vec<Expr>, from: Vec<TableWithJoins>, filter: Option<Expr>) -> ast::Query {
-    static BARE: LazyLock<ast::Query> = LazyLock::new(|| query("SELECT 1").expect("it is valid SQL"));
+    static BARE: LazyLock<ast::Query> = LazyLock::new(|| query("SELECT 1"));
     let mut query = BARE.clone();
     let select = select_of(&mut query);
     // The same expression may come twice, and DataFusion wants names to differ.

@@ -48,6 +48,7 @@ pub(crate) fn call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Exp
 }
 
 /// `SELECT items`, with no `FROM`.
+#[expect(clippy::disallowed_methods, reason = "the text is fixed")]
 pub(crate) fn select_of(items: Vec<ast::SelectItem>) -> Result<Box<ast::Query>> {
     let template = Parser::new(&PostgreSqlDialect {}).try_with_sql("SELECT 1").and_then(|mut sql| sql.parse_query());
     let mut query = template.map_err(Error::internal)?;
@@ -64,6 +65,37 @@ pub(crate) fn select_from(items: Vec<ast::SelectItem>, table: ast::TableFactor) 
     Ok(query)
 }
 
+/// `name AS alias`, for a `FROM`.
+pub fn table_named(name: ObjectName, alias: Option<ast::TableAlias>) -> ast::TableWithJoins {
+    let relation = ast::TableFactor::Table {
+        name,
+        alias,
+        args: None,
+        with_hints: vec![],
+        version: None,
+        with_ordinality: false,
+        partitions: vec![],
+        json_path: None,
+        sample: None,
+        index_hints: vec![],
+    };
+    ast::TableWithJoins { relation, joins: Vec::new() }
+}
+
+/// The query whose rows a `COPY … TO` writes.
+pub fn copied_query(source: ast::CopySource) -> Result<Box<ast::Query>> {
+    match source {
+        ast::CopySource::Query(query) => Ok(query),
+        ast::CopySource::Table { table_name, columns } => {
+            let mut items = Vec::from_iter(columns.into_iter().map(Expr::Identifier).map(ast::SelectItem::UnnamedExpr));
+            if items.is_empty() {
+                items.push(ast::SelectItem::Wildcard(ast::WildcardAdditionalOptions::default()));
+            }
+            select_from(items, table_named(table_name, None).relation)
+        }
+    }
+}
+
 /// `(query) AS alias(columns)`.
 pub(crate) fn derived(
     query: Box<ast::Query>,
@@ -76,11 +108,13 @@ pub(crate) fn derived(
 }
 
 /// The operator that has this spelling.
+#[expect(clippy::disallowed_methods, reason = "only an operator is taken from the text")]
 pub(crate) fn operator(symbol: &str) -> Option<BinaryOperator> {
     let parsed = Parser::new(&PostgreSqlDialect {}).try_with_sql(&format!("a {symbol} b")).ok()?.parse_expr().ok()?;
     if let Expr::BinaryOp { op, .. } = parsed { Some(op) } else { None }
 }
 
+#[expect(clippy::disallowed_methods, reason = "only a type is taken from the text")]
 pub(crate) fn data_type(name: &str) -> Result<DataType> {
     let parsed = Parser::new(&PostgreSqlDialect {}).try_with_sql(name).and_then(|mut parser| parser.parse_data_type());
     parsed.map_err(|_| Error::unsupported(format!("type {name} is not supported")))

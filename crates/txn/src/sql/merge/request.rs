@@ -169,7 +169,7 @@ impl<'a> MergeRequest<'a> {
         let join = if inserts { JoinOperator::Left } else { JoinOperator::Inner };
         let join_operator = join(JoinConstraint::On(Expr::clone(&self.merge.on)));
         from.joins.push(ast::Join {
-            relation: target::from(&self.table, &self.alias)?.relation,
+            relation: target::from(&self.table, &self.alias).relation,
             global: false,
             join_operator,
         });

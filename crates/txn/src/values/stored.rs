@@ -1,0 +1,115 @@
+//! The SQL that the catalog keeps as text: the queries of views, and defaults.
+//!
+//! Text is stored only if the function that reads it back gives the tree from which it was [printed](silt_sql::print).
+
+#![expect(clippy::disallowed_methods, reason = "what is parsed here was checked when it was printed")]
+
+use std::collections::BTreeMap;
+
+use datafusion::sql::sqlparser::ast::{self, Expr, SelectItem, SetExpr, Statement};
+use silt_core::catalog::View;
+use silt_core::names::WrittenName;
+use silt_core::{ColumnDefault, Error, RelationName, Result};
+use silt_sql::print::print;
+
+pub(crate) fn view(query: ast::Query, bound_names: BTreeMap<WrittenName, RelationName>) -> Result<View> {
+    Ok(View::new(print(query, query_in)?, bound_names))
+}
+
+pub(crate) fn query_of(view: &View) -> Result<ast::Query> {
+    query_in(&view.query)
+}
+
+pub(crate) fn default(expr: Expr) -> Result<ColumnDefault> {
+    print(expr, expression).map(ColumnDefault::Expression)
+}
+
+/// Parses the text of a [`ColumnDefault::Expression`].
+pub(crate) fn expression(sql: &str) -> Result<Expr> {
+    if let SetExpr::Select(mut select) = *query_in(&format!("SELECT {sql}"))?.body
+        && let Some(SelectItem::UnnamedExpr(expr)) = select.projection.pop()
+    {
+        return Ok(expr);
+    }
+    Err(Error::corrupt(format!("{sql} is not an expression")))
+}
+
+fn query_in(sql: &str) -> Result<ast::Query> {
+    match silt_query::parse(sql)? {
+        Statement::Query(query) => Ok(*query),
+        _ => Err(Error::corrupt(format!("{sql} is not a query"))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// `@n` stands for a name, and `@s`, `@e` and `@u` for the ways to write a string.
+    const QUERIES: &[&str] = &[
+        "SELECT @n, @n.@n AS @n, @n.*, count(@n.*), (@n).@n FROM @n.@n AS @n (@n, b) WHERE @n = @s",
+        "WITH @n (@n) AS (VALUES (@e), (@u), (N@s)) SELECT * FROM (SELECT 1) @n (@n) ORDER BY @n COLLATE @n",
+        "SELECT 1 FROM a JOIN b USING (@n) LEFT JOIN (c FULL JOIN d USING (@n, k)) AS @n ON @n LIKE @s ESCAPE @s",
+        "SELECT @n(@s) OVER @n, sum(1) OVER (@n ORDER BY @n) FROM t WINDOW @n AS (PARTITION BY @n), w AS (@n)",
+        "SELECT * FROM unnest(ARRAY[@s]) @n (@n), LATERAL @n(@s) @n, json_to_record(@s) AS @n (@n text)",
+        "SELECT DATE @s, INTERVAL @s, @s::text, trim(BOTH @s FROM @n), @n AT TIME ZONE @s, @n -> @s ->> @e",
+        "SELECT CASE @n WHEN @s THEN @e END FROM t WHERE @n IN (@s, @u) UNION SELECT (SELECT @s AS @n)",
+    ];
+
+    fn hostile() -> impl Strategy<Value = String> {
+        let pieces = ["'", "\"", "\\", "''", "\"\"", "--", "/*", "*/", "$$", ";", " ", "\n", ")", "a", "é", " OR true"];
+        prop::collection::vec(prop::sample::select(pieces.to_vec()), 1..7).prop_map(|pieces| pieces.concat())
+    }
+
+    fn filled(template: &str, name: &str, text: &str) -> String {
+        let escaped = text.replace('\\', "\\\\").replace('\'', "''");
+        template
+            .replace("@n", &format!("\"{}\"", name.replace('"', "\"\"")))
+            .replace("@s", &format!("'{}'", text.replace('\'', "''")))
+            .replace("@e", &format!("E'{escaped}'"))
+            .replace("@u", &format!("U&'{escaped}'"))
+    }
+
+    proptest! {
+        #[test]
+        fn hostile_names_and_literals_are_stored_as_they_were_written(name in hostile(), text in hostile()) {
+            for template in QUERIES {
+                let sql = filled(template, &name, &text);
+                let query = query_in(&sql).expect(&sql);
+                let stored = view(query.clone(), BTreeMap::new()).expect(&sql);
+                prop_assert_eq!(query_of(&stored).unwrap(), query);
+            }
+            let expr = expression(&filled("lower(@s) || @e || @u", &name, &text)).unwrap();
+            let ColumnDefault::Expression(sql) = default(expr.clone()).unwrap() else { panic!() };
+            prop_assert_eq!(expression(&sql).unwrap(), expr);
+        }
+    }
+
+    #[test]
+    fn text_that_would_mean_something_else_is_refused() {
+        // No type has such a name, so its quotes are not doubled.
+        let query = query_in(r#"SELECT 1::"a\"" FROM secrets --""#).unwrap();
+        assert_eq!(view(query, BTreeMap::new()).unwrap_err().sql_state().as_str(), "0A000");
+    }
+
+    /// The refusal must not meet ordinary SQL, whatever the parser learns to read.
+    #[test]
+    fn every_query_of_the_sql_tests_can_be_stored() {
+        let mut count = 0;
+        let mut refused = Vec::new();
+        for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../silt/tests/sql")).unwrap() {
+            for record in std::fs::read_to_string(file.unwrap().path()).unwrap().split("\n\n") {
+                let mut lines = record.lines().skip_while(|line| !line.starts_with("query "));
+                let succeeds = lines.next().is_some_and(|heading| !heading.starts_with("query error"));
+                let sql = Vec::from_iter(lines.take_while(|&line| line != "----")).join("\n");
+                let Some(query) = query_in(&sql).ok().filter(|_| succeeds) else { continue };
+                count += 1;
+                let writes = matches!(*query.body, SetExpr::Insert(_) | SetExpr::Merge(_));
+                refused.extend((!writes && view(query, BTreeMap::new()).is_err()).then_some(sql));
+            }
+        }
+        assert!(count > 500 && refused.is_empty(), "of {count} queries, these are refused: {refused:#?}");
+    }
+}
