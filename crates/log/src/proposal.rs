@@ -127,6 +127,7 @@ impl ProposalBuilder {
             Op::Ddl(ddl) => Op::Ddl(ddl.clone()),
             Op::Rekey(table) => Op::Rekey(*table),
             Op::Load(load) => Op::Load(*load),
+            &Op::CheckLogin { login, role } => Op::CheckLogin { login, role },
             Op::ActAs { role, needs } => Op::ActAs { role: *role, needs: needs.clone() },
             &Op::UsedValues { table, sequence, count } => Op::UsedValues { table, sequence, count },
             Op::Write(batch) => Op::Write(self.batch_header(batch)),

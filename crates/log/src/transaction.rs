@@ -9,7 +9,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use silt_core::access::{Privileges, RoleId};
+use silt_core::access::{Login, Privileges, RoleId};
 use silt_core::change::{Batch, KeyHashes};
 use silt_core::{Error, JobId, Lsn, SequenceId, TableId};
 
@@ -66,6 +66,9 @@ pub enum Op<B = Batch> {
     },
     /// Commits a bulk load. It comes before the transaction's writes, and only a superuser may send it.
     Load(JobId),
+    /// Says that the transaction's session has this login, which must still be allowed to act as `role`. It comes before
+    /// any change, and is left out if the login [is simply](Login::is_simply) that role.
+    CheckLogin { login: Login, role: RoleId },
 }
 
 impl From<Ddl> for Op {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use silt_core::access::RoleId;
+use silt_core::access::{Access, Login, RoleId};
 use silt_core::catalog::SearchPath;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
@@ -50,6 +50,9 @@ pub struct QuerySettings {
     /// The role whose rights the query has. By default it has none. Rights are checked before a plan leaves its node,
     /// and workers use the role only to share out their cores.
     pub role: RoleId,
+    /// The login of the query's session, which must be allowed to act as that role.
+    #[serde(skip)]
+    pub login: Option<Login>,
     /// Names are resolved before a plan leaves its node.
     #[serde(skip)]
     pub search_path: SearchPath,
@@ -131,9 +134,13 @@ impl SettingChanges {
 }
 
 impl QuerySettings {
-    /// The same settings for a query of this role.
+    /// The same settings for a query of this role. The caller answers for the right to use it.
     pub fn with_role(self: &Arc<Self>, role: RoleId) -> Arc<Self> {
-        if self.role == role { Arc::clone(self) } else { Arc::new(Self { role, ..Self::clone(self) }) }
+        if self.role == role { Arc::clone(self) } else { Arc::new(Self { role, login: None, ..Self::clone(self) }) }
+    }
+
+    pub fn check_login(&self, access: &Access) -> Result<()> {
+        self.login.map_or(Ok(()), |login| access.check_login(login, self.role))
     }
 }
 
@@ -141,6 +148,7 @@ impl Default for QuerySettings {
     fn default() -> Self {
         Self {
             role: RoleId::default(),
+            login: None,
             search_path: SearchPath::default(),
             time_zone: TimeZone::utc(),
             reuse_aggregates: Reuse::On,

@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicBool;
 
 use datafusion::arrow::array::RecordBatch;
 use datafusion::sql::sqlparser::ast::Statement;
-use silt_core::access::{RoleId, stored_source_name};
+use silt_core::access::{Login, RoleId, stored_source_name};
 use silt_core::catalog::Catalog;
 use silt_core::{Error, RelationName, Result, Value};
 use silt_log::{Alteration, CommitDelay, Ddl, SourcePosition};
@@ -44,6 +44,12 @@ impl Transaction {
     /// Makes it note the values that it takes from sequences in those of its session.
     pub fn with_current_values(mut self, values: CurrentValues) -> Self {
         self.workspace.current_values = Some(values);
+        self
+    }
+
+    /// Makes it fail unless this login may act as its role, at each statement and at the commit.
+    pub fn with_login(mut self, login: Login) -> Self {
+        self.workspace.login = Some(login).filter(|login| !login.is_simply(self.role()));
         self
     }
 

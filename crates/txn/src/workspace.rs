@@ -9,7 +9,7 @@ use std::sync::Arc;
 use datafusion::catalog::TableProvider;
 use datafusion::sql::sqlparser::ast;
 use futures::future::BoxFuture;
-use silt_core::access::{Privileges, RoleId};
+use silt_core::access::{Login, Privileges, RoleId};
 use silt_core::catalog::{Catalog, SearchPath, Table, TemporarySchema};
 use silt_core::change::Batch;
 use silt_core::{Column, Error, ErrorKind, RelationName, Result, TableId};
@@ -31,6 +31,9 @@ use crate::write_set::{Savepoint, WriteSet, WriteStep};
 pub(crate) struct Workspace {
     resources: Arc<Resources>,
     role: RoleId,
+    /// The login of its session, unless that [is simply](Login::is_simply) the role. Each snapshot is checked for it, and so
+    /// is the commit.
+    pub login: Option<Login>,
     /// The privileges that its writes have needed. The log checks them again at the commit.
     needs: BTreeMap<TableId, Privileges>,
     /// The tables that blind writes found in an earlier statement's snapshot, with their names there. The log checks that
@@ -75,6 +78,7 @@ impl Workspace {
             writes: WriteSet::new(&resources),
             resources,
             role,
+            login: None,
             needs: BTreeMap::new(),
             assumed_names: BTreeMap::new(),
             search_path: SearchPath::default(),
@@ -107,6 +111,9 @@ impl Workspace {
             self.assumed_names.entry(table.id).or_insert_with(|| stored.name.clone());
         }
         self.writes.refuse_if_loaded(table)?;
+        if self.login.is_some() {
+            Box::pin(self.fresh_catalog()).await?;
+        }
         if self.role == RoleId::ADMIN {
             return Ok(());
         }
@@ -125,10 +132,11 @@ impl Workspace {
         Ok(())
     }
 
-    /// The operation that tells the log whose transaction this is. One of `silt` needs none.
-    pub fn act_as(&self) -> Option<Op> {
+    /// The operations that tell the log whose transaction this is. One of `silt` needs none.
+    pub fn act_as(&self) -> Vec<Op> {
         let needs = || self.needs.iter().map(|(&table, &needed)| (table, needed)).collect();
-        (self.role != RoleId::ADMIN).then(|| Op::ActAs { role: self.role, needs: needs() })
+        let role = (self.role != RoleId::ADMIN).then(|| Op::ActAs { role: self.role, needs: needs() });
+        role.into_iter().chain(self.login.map(|login| Op::CheckLogin { login, role: self.role })).collect()
     }
 
     /// Borrows at least one value of a table's sequence, and at most `wanted`.
@@ -269,6 +277,9 @@ impl Workspace {
     }
 
     pub async fn move_to(&mut self, snapshot: Snapshot) -> Result<Arc<Catalog>> {
+        if let Some(login) = self.login {
+            snapshot.catalog.access.check_login(login, self.role)?;
+        }
         // Replaying the steps for each statement would make a transaction of many DDL statements quadratic.
         let catalog = match self.view.as_ref().filter(|view| Arc::ptr_eq(&view.snapshot().catalog, &snapshot.catalog)) {
             Some(view) => view.catalog().clone(),

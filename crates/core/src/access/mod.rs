@@ -10,6 +10,7 @@
 //! - A role that has been dropped has no rights at all. Its id is never given to another.
 //! - A table or view with no [`Acl`] belongs to `silt` alone. That is how a catalog from before roles existed is read.
 
+mod login;
 mod password;
 mod privileges;
 
@@ -20,6 +21,7 @@ use std::time::Duration;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
+pub use self::login::Login;
 pub use self::password::{Secret, Verifier, before_password};
 pub use self::privileges::{Acl, Object, Privileges};
 use crate::error::SqlState;

@@ -158,6 +158,7 @@ impl StateMachine {
                         plan.catalog.access.check_named(actor, &table.name, *needed)?;
                     }
                 }
+                &Op::CheckLogin { login, role } => self.catalog.access.check_login(login, role)?,
                 Op::Ddl(ddl) => {
                     for edit in ddl.edits(&plan.catalog, plan.catalog.next.table, actor)? {
                         if let (Ddl::CreateTable { alias, .. }, Edit::CreateTable { table, .. }) = (&**ddl, &edit) {

@@ -189,9 +189,7 @@ impl Session {
     /// back to back, so only one that pauses between transactions gets it.
     fn begin_writes(&mut self) -> Transaction {
         let pause = std::mem::replace(&mut self.last_began_writing, Instant::now()).elapsed();
-        self.server
-            .transactions
-            .begin(self.role(), if pause > COMMIT_DELAY_AFTER { CommitDelay::On } else { CommitDelay::Off })
+        self.begin_transaction(if pause > COMMIT_DELAY_AFTER { CommitDelay::On } else { CommitDelay::Off })
             .with_current_values(self.current_values.clone())
     }
 

@@ -120,7 +120,7 @@ impl Session {
     }
 
     async fn export(&mut self, query: Sql, permit: ParsePermit, url: &str) -> Result<u64> {
-        let role = self.role();
+        let role = self.confirmed_role().await?;
         let export = self.client.watch(self.server.transactions.export(role, url)).await?;
         let query = self.query_request(query, &[]).await?;
         let rows = self.client.watch(self.server.engine.run(query)).await?;

@@ -142,7 +142,7 @@ impl Session {
                 (description.parameters.into_iter().map(Some).collect(), columns)
             }
             Statement::Write(sql) => {
-                let mut fresh = self.server.transactions.begin(self.role(), CommitDelay::Off);
+                let mut fresh = self.begin_transaction(CommitDelay::Off);
                 let writes = self.block.writes.as_mut().unwrap_or(&mut fresh);
                 match self.client.watch(self.server.sql_writer.describe(writes, sql, &self.variables.query)).await {
                     Ok(description) => description,

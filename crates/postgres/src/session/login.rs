@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use aws_lc_rs::hmac;
 use pgwire::api::auth::sasl::scram::{ScramSecret, ScramServerAuth};
-use silt_core::access::{Access, Privileges, RoleId, Secret, SqlRole, Verifier, denied};
+use silt_core::access::{Access, Login, Privileges, RoleId, Secret, SqlRole, Verifier, denied};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_log::LogClient;
@@ -36,17 +36,14 @@ pub struct ClientSecurity {
 }
 
 /// A client that has been let in.
-pub(super) struct Login {
-    pub role: RoleId,
+pub(super) struct Admission {
+    pub login: Login,
     pub attributes: Arc<SqlRole>,
-    /// Whether it gave no password, and the log could not confirm in time that it needed none.
-    pub is_provisional: bool,
 }
 
 /// The role, if a local client may log in as it without a password.
-pub(super) fn passwordless<'a>(access: &'a Access, user: &str) -> Option<(RoleId, &'a Arc<SqlRole>)> {
-    let is_open = access.roles.get(&RoleId::ADMIN).is_some_and(|admin| admin.password.is_none());
-    access.find(user).filter(|(_, role)| is_open && role.password.is_none())
+fn passwordless<'a>(access: &'a Access, user: &str) -> Option<(RoleId, &'a Arc<SqlRole>)> {
+    access.find(user).filter(|(role, _)| access.is_passwordless(*role))
 }
 
 pub(super) async fn log_in(
@@ -54,13 +51,13 @@ pub(super) async fn log_in(
     user: &str,
     security: &ClientSecurity,
     log: &LogClient,
-) -> Result<Login> {
+) -> Result<Admission> {
     let is_local = client.is_on_loopback() || security.is_insecure;
     if !is_local && !client.is_encrypted() {
         return Err(Error::invalid(SqlState::INVALID_AUTHORIZATION, "a client on another machine must use TLS"));
     }
     // A new snapshot has every role and password that has been acknowledged. But an open cluster lets its operator in even
-    // while the log has no leader.
+    // while the log has no leader. That login is provisional: whatever later reads or changes data checks it again.
     let known = log.latest();
     let fresh = if is_local && passwordless(&known.catalog.access, user).is_some() {
         timeout(OPEN_LOGIN_WAIT, log.snapshot()).await.ok().and_then(Result::ok)
@@ -88,7 +85,7 @@ pub(super) async fn log_in(
     if !access.has(role, &access.database, Privileges::CONNECT) {
         return Err(denied("permission denied for database silt: this needs CONNECT"));
     }
-    Ok(Login { role, attributes: Arc::clone(attributes), is_provisional })
+    Ok(Admission { login: Login { role, is_provisional }, attributes: Arc::clone(attributes) })
 }
 
 fn wrong_password(user: &str) -> Error {

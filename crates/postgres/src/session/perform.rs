@@ -39,7 +39,6 @@ impl Session {
     ) -> Result<StatementOutcome> {
         self.refuse_if_failed(statement)?;
         let is_alone = position.is_first && position.is_last && self.block.state == BlockState::Implicit;
-        let role = self.role();
         let tag = match statement {
             Statement::Empty => "",
             Statement::Query(sql) => {
@@ -130,6 +129,7 @@ impl Session {
                 Box::pin(self.discard_temporary_tables()).await.map(|()| "DISCARD TEMP")?
             }
             Statement::Checkpoint => {
+                let role = self.confirmed_role().await?;
                 // A client that sends `INSERT …; CHECKPOINT` in one string expects that insert to be folded.
                 if self.block.writes.is_some() {
                     self.commit_if_implicit().await?;
@@ -138,6 +138,7 @@ impl Session {
             }
             Statement::SetFolding(folding) => {
                 self.refuse_in_block("ALTER SYSTEM")?;
+                let role = self.confirmed_role().await?;
                 Box::pin(self.server.transactions.set_folding(role, *folding)).await.map(|()| "ALTER SYSTEM")?
             }
             Statement::Prepare { name, types, statement } => {

@@ -1,32 +1,36 @@
 //! The roles of a session: the one that logged in, and the one that `SET ROLE` chose.
 //!
-//! Privileges are not checked here, but by the engine and the transaction manager for each statement. The session only
-//! follows its role's limits, and ends once its role is gone.
+//! Privileges are not checked here, but by the engine and the transaction manager for each statement. They also check
+//! [the login](Login), against the statement's own snapshot. The session only follows its role's limits, and ends once its
+//! node hears that its role is gone.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use silt_core::access::{Access, RoleId, denied};
+use silt_core::access::{Access, Login, RoleId, SqlRole, denied};
 use silt_core::catalog::Catalog;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
+use silt_log::CommitDelay;
+use silt_txn::Transaction;
 use tokio::sync::watch;
 
 use super::Session;
-use super::login::{Login, passwordless};
+use super::login::Admission;
 use super::variables::NO_ROLE;
 
 /// Keeps a session's login up to date with the catalog.
 pub(super) struct LoginWatch {
     login: Login,
+    attributes: Arc<SqlRole>,
     catalog: watch::Receiver<Arc<Catalog>>,
 }
 
 impl LoginWatch {
-    pub fn new(login: Login, mut catalog: watch::Receiver<Arc<Catalog>>) -> Self {
+    pub fn new(Admission { login, attributes }: Admission, mut catalog: watch::Receiver<Arc<Catalog>>) -> Self {
         // The role may have changed while its client was proving its password.
         catalog.mark_changed();
-        Self { login, catalog }
+        Self { login, attributes, catalog }
     }
 
     /// Fails if the session must end. Unless the catalog has changed, it costs one atomic load.
@@ -35,15 +39,9 @@ impl LoginWatch {
             return Ok(());
         }
         let access = Arc::clone(&self.catalog.borrow_and_update().access);
-        let ended = |why: &str| Err(Error::invalid(SqlState::INVALID_AUTHORIZATION, why));
-        let Some(attributes) = access.roles.get(&self.login.role) else { return ended("this role has been dropped") };
-        if self.login.is_provisional && passwordless(&access, &attributes.name).is_none() {
-            return ended("this role now needs a password; connect again");
-        }
-        if !access.may_become(self.login.role, current_role) {
-            return ended("the role that SET ROLE chose has been revoked");
-        }
-        self.login.attributes = Arc::clone(attributes);
+        let ended = |why: Error| Error::invalid(SqlState::INVALID_AUTHORIZATION, why);
+        access.check_login(self.login, current_role).map_err(ended)?;
+        self.attributes = Arc::clone(&access.roles[&self.login.role]);
         Ok(())
     }
 }
@@ -58,20 +56,34 @@ impl Session {
         self.login.refresh(self.variables.query.role)
     }
 
+    /// The role of a statement that has no snapshot of its own, once the log has confirmed that the session may be it.
+    pub(super) async fn confirmed_role(&mut self) -> Result<RoleId> {
+        if !self.login.login.is_simply(self.role()) {
+            let catalog = self.client.watch(Box::pin(self.server.engine.log().snapshot())).await?.catalog;
+            self.variables.query.check_login(&catalog.access)?;
+        }
+        Ok(self.role())
+    }
+
+    pub(super) fn begin_transaction(&self, commit_delay: CommitDelay) -> Transaction {
+        self.server.transactions.begin(self.role(), commit_delay).with_login(self.login.login)
+    }
+
     /// Starts a statement's clock, with the least of the session's own timeout, its role's limit and the node's.
     pub(super) fn begin_statement(&mut self) {
         let node_limit = Some(self.server.settings.max_statement_timeout).filter(|limit| *limit != Duration::ZERO);
-        let limits = [self.variables.statement_timeout, self.login.login.attributes.max_statement_timeout, node_limit];
+        let limits = [self.variables.statement_timeout, self.login.attributes.max_statement_timeout, node_limit];
         self.client.begin_statement(limits.into_iter().flatten().min());
     }
 
     /// `SET ROLE`. Without a name, it goes back to the role that logged in.
     pub(super) async fn set_role(&mut self, name: Option<&str>, is_local: bool) -> Result<()> {
-        let login = &self.login.login;
+        let login = self.login.login;
         let (role, name, is_superuser) = match name.filter(|&name| name != NO_ROLE) {
-            None => (login.role, NO_ROLE, login.attributes.is_superuser),
+            None => (login.role, NO_ROLE, self.login.attributes.is_superuser),
             Some(name) => {
                 let catalog = self.client.watch(Box::pin(self.server.engine.log().snapshot())).await?.catalog;
+                catalog.access.check_login(login, login.role)?;
                 if let Some(writes) = &mut self.block.writes {
                     let pending = self.client.watch(Box::pin(writes.catalog())).await?;
                     // Until the commit, another transaction may create a role with the same id, and other rights.

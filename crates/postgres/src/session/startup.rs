@@ -12,7 +12,7 @@ use silt_query::DATABASE;
 use tokio::sync::watch;
 
 use super::Server;
-use super::login::{Login, log_in};
+use super::login::{Admission, log_in};
 use super::variables::SessionVariables;
 use crate::wire::{Client, Greeting};
 
@@ -57,7 +57,7 @@ pub(super) async fn greet(
     client: &mut Client,
     cancel: watch::Sender<()>,
     server: &Arc<Server>,
-) -> Result<Option<(Registration, Login, Arc<SessionVariables>)>> {
+) -> Result<Option<(Registration, Admission, Arc<SessionVariables>)>> {
     let (minor_version, options) = match client.greeting().await? {
         Greeting::Start { minor_version, options } => (minor_version, options),
         Greeting::Cancel { connection, secret } => {
@@ -72,28 +72,28 @@ pub(super) async fn greet(
         client.replies.negotiate_version(&extensions);
     }
     let user = option(&options, "user").unwrap_or_default();
-    let login = log_in(client, user, &server.security, server.engine.log()).await?;
+    let admission = log_in(client, user, &server.security, server.engine.log()).await?;
     let secret = rand::random();
     let temporary = Arc::new(TemporarySchema::new(rand::random(), server.node.clone()));
     let registration = register(
         server,
-        &login,
-        ListedSession { role: login.role, secret, cancel, temporary: Arc::clone(&temporary) },
+        &admission,
+        ListedSession { role: admission.login.role, secret, cancel, temporary: Arc::clone(&temporary) },
     )?;
-    let values = initial_variables(registration.connection, &login, temporary, &options)?;
+    let values = initial_variables(registration.connection, &admission, temporary, &options)?;
     client.replies.welcome(registration.connection, secret);
-    Ok(Some((registration, login, values)))
+    Ok(Some((registration, admission, values)))
 }
 
-fn register(server: &Arc<Server>, login: &Login, session: ListedSession) -> Result<Registration> {
+fn register(server: &Arc<Server>, admission: &Admission, session: ListedSession) -> Result<Registration> {
     let mut sessions = server.sessions.0.lock();
-    let role = &login.attributes;
+    let role = &admission.attributes;
     // Other roles cannot take the last few places, so that they cannot lock the administrators out.
     let reserved = if role.is_superuser { 0 } else { RESERVED_CONNECTIONS };
     if sessions.len() + reserved >= server.settings.max_connections {
         return Err(Error::invalid(SqlState::TOO_MANY_CONNECTIONS, "this node has too many connections"));
     }
-    let is_reached = |limit: u32| sessions.values().filter(|it| it.role == login.role).count() >= limit as usize;
+    let is_reached = |limit: u32| sessions.values().filter(|it| it.role == session.role).count() >= limit as usize;
     if !role.is_superuser && role.max_connections.is_some_and(is_reached) {
         let message = format!("too many connections for role \"{}\"", role.name);
         return Err(Error::invalid(SqlState::TOO_MANY_CONNECTIONS, message));
@@ -110,7 +110,7 @@ fn option<'a>(options: &'a [(String, String)], wanted: &str) -> Option<&'a str> 
 
 fn initial_variables(
     connection: i32,
-    login: &Login,
+    admission: &Admission,
     temporary: Arc<TemporarySchema>,
     options: &[(String, String)],
 ) -> Result<Arc<SessionVariables>> {
@@ -124,9 +124,9 @@ fn initial_variables(
     let flags = flags.filter_map(|flag| flag.trim_start_matches("--").trim_start_matches("-c").split_once('='));
     let is_setting = |name: &str| !["user", "database", "options"].contains(&name) && !name.starts_with("_pq_.");
     let settings = options.iter().map(|(name, value)| (&**name, &**value)).filter(|(name, _)| is_setting(name));
-    let of_role = login.attributes.search_path.iter().map(|path| ("search_path", &**path));
+    let of_role = admission.attributes.search_path.iter().map(|path| ("search_path", &**path));
     of_role.chain(flags).chain(settings).try_fold(
-        SessionVariables::new(connection, login.role, &login.attributes, temporary),
+        SessionVariables::new(connection, admission.login, &admission.attributes, temporary),
         |values, (name, value)| values.with(&name.to_lowercase(), value),
     )
 }

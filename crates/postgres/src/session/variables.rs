@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use silt_core::access::{RoleId, SqlRole};
+use silt_core::access::{Login, RoleId, SqlRole};
 use silt_core::catalog::{SearchPath, TemporarySchema};
 use silt_core::error::SqlState;
 use silt_core::names::split_names;
@@ -108,12 +108,12 @@ pub(super) struct SessionVariables {
 }
 
 impl SessionVariables {
-    pub fn new(connection: i32, role: RoleId, attributes: &SqlRole, temporary: Arc<TemporarySchema>) -> Arc<Self> {
+    pub fn new(connection: i32, login: Login, attributes: &SqlRole, temporary: Arc<TemporarySchema>) -> Arc<Self> {
         let defaults = KNOWN.iter().copied().chain([("session_authorization", &*attributes.name)]);
         let variables = Arc::new(defaults.map(|(name, value)| (name.to_owned(), value.to_owned())).collect());
         let search_path = SearchPath { temporary: Some(temporary), ..SearchPath::default() };
         let query =
-            Arc::new(QuerySettings { connection, variables, search_path, defaults: KNOWN, ..QuerySettings::default() });
+            Arc::new(QuerySettings { login: Some(login), connection, variables, search_path, defaults: KNOWN, ..QuerySettings::default() });
         let values = Self {
             query,
             statement_timeout: None,
@@ -121,7 +121,7 @@ impl SessionVariables {
             isolation: Isolation::default(),
             read_only: false,
         };
-        values.with_role(role, NO_ROLE, attributes.is_superuser)
+        values.with_role(login.role, NO_ROLE, attributes.is_superuser)
     }
 
     /// The caller must have checked that the session may take this role. `shown` is what `SHOW role` gives.

@@ -41,7 +41,7 @@ use crate::planner::{self, ExplainOptions, Relations, Sources, WantedResult};
 use crate::request::{Query, QueryDescription, QueryScope, ResultColumn, Sql};
 use crate::rights::Rights;
 use crate::runtime::{ParseBudget, ParsePermit, QueryMemory, Sessions, Threads};
-use crate::settings::{EngineSettings, PlanCacheMode};
+use crate::settings::{EngineSettings, PlanCacheMode, QuerySettings};
 use crate::system::{FetchSettings, Introspection, ViewColumns};
 
 /// Plans and runs the queries of one node. It is cheap to clone.
@@ -165,7 +165,7 @@ impl Engine {
                 return Execution::new(engine.clone(), state).send_bound_rows(bound, rows).await;
             }
             let (began, mut timings) = (Instant::now(), Timings::default());
-            let (syntax, wanted, scope) = engine.parse_and_take_snapshot(query.sql, query.scope, &mut timings).await?;
+            let (syntax, wanted, scope) = engine.parse_and_take_snapshot(query.sql, query.scope, &query.settings, &mut timings).await?;
             let (plan, columns, optimised) = {
                 let relations = Relations::new(engine.sources(), &state, &query.settings, scope.as_ref());
                 let (plan, columns) = planner::plan(syntax, &query.parameters, &relations)?;
@@ -190,13 +190,15 @@ impl Engine {
     }
 
     /// Plans a query to find its columns and the types of its parameters. The values of the parameters are not used,
-    /// and their types may be missing. As in PostgreSQL, this needs no privilege: the names and types of columns are public.
+    /// and their types may be missing. As in PostgreSQL, this needs no privilege: the names and types of columns are public
+    /// to whoever may log in.
     pub async fn describe(&self, query: Query) -> Result<QueryDescription> {
         let _permit = self.admit_query(&query).await?;
         let engine = self.clone();
         let task = self.0.threads.spawn_small(async move {
+            Rights::of(&query, &engine.0.log).await?;
             let (syntax, wanted, scope) =
-                engine.parse_and_take_snapshot(query.sql, query.scope, &mut Timings::default()).await?;
+                engine.parse_and_take_snapshot(query.sql, query.scope, &query.settings, &mut Timings::default()).await?;
             let state = engine.0.sessions.for_query(&query.settings);
             let relations = Relations::new(engine.sources(), &state, &query.settings, scope.as_ref());
             let (parameters, columns) = planner::describe_parameters(syntax, &query.parameters, &relations)?;
@@ -215,7 +217,7 @@ impl Engine {
         rights: &Rights,
     ) -> Result<Option<BoundPlan>> {
         let Some(plan) = text.and_then(|text| self.0.plan_cache.find_text(text)) else { return Ok(None) };
-        let scope = self.scope_of(&mut query.scope).await?;
+        let scope = self.scope_of(&mut query.scope, &query.settings).await?;
         if !plan.holds_in(&scope.catalog, &query.settings) {
             return Ok(None);
         }
@@ -238,11 +240,16 @@ impl Engine {
         Some(optimised)
     }
 
+    async fn fresh_scope(&self, settings: &QuerySettings) -> Result<QueryScope> {
+        let scope = QueryScope::at(self.0.reader.snapshot().await?);
+        settings.check_login(&scope.catalog.access).map(|()| scope)
+    }
+
     /// Takes a snapshot for a query that has none yet.
-    async fn scope_of<'a>(&self, scope: &'a mut Option<QueryScope>) -> Result<&'a QueryScope> {
+    async fn scope_of<'a>(&self, scope: &'a mut Option<QueryScope>, settings: &QuerySettings) -> Result<&'a QueryScope> {
         let taken = match scope.take() {
             Some(scope) => scope,
-            None => QueryScope::at(self.0.reader.snapshot().await?),
+            None => self.fresh_scope(settings).await?,
         };
         Ok(scope.insert(taken))
     }
@@ -266,7 +273,7 @@ impl Engine {
             cache.keep(&shape, None);
             return Ok(None);
         }
-        let scope = self.scope_of(&mut query.scope).await?;
+        let scope = self.scope_of(&mut query.scope, settings).await?;
         let plan = match found {
             CacheLookup::Made(plan) if plan.holds_in(&scope.catalog, settings) => Some(plan),
             _ => {
@@ -286,6 +293,7 @@ impl Engine {
         &self,
         sql: Sql,
         scope: Option<QueryScope>,
+        settings: &QuerySettings,
         timings: &mut Timings,
     ) -> Result<(Box<ast::Query>, WantedResult, Option<QueryScope>)> {
         let statement = match sql {
@@ -296,7 +304,7 @@ impl Engine {
         let (syntax, wanted) = planner::query_of(statement)?;
         let parsed_at = Instant::now();
         let scope = match scope {
-            None if planner::names_a_relation(&syntax) => Some(QueryScope::at(self.0.reader.snapshot().await?)),
+            None if planner::names_a_relation(&syntax) => Some(self.fresh_scope(settings).await?),
             scope => scope,
         };
         timings.snapshot = parsed_at.elapsed();

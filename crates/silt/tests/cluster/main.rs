@@ -39,6 +39,7 @@ mod query_cost;
 mod quoting;
 mod races;
 mod reuse;
+mod revoked_logins;
 mod rosters;
 mod scans;
 mod schemas;

@@ -1,0 +1,93 @@
+//! A login and its `SET ROLE` are checked against each statement's own snapshot, and again at the commit.
+
+use std::time::Duration;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use tokio::time::sleep;
+use tokio_postgres::Client;
+
+use crate::harness::{Cluster, connect, error_code, rows, rows_with_retry, try_rows};
+
+const SETUP: &str = "CREATE TABLE t (k SERIAL PRIMARY KEY); INSERT INTO t VALUES (1);
+    CREATE ROLE boss SUPERUSER; CREATE USER ann";
+
+async fn ann(cluster: &Cluster) -> Client {
+    connect(&cluster.url(1).replace("silt@", "ann@")).await.unwrap()
+}
+
+#[tokio::test]
+async fn what_was_written_under_a_revoked_role_does_not_commit() {
+    let cluster = Cluster::start().await;
+    let admin = cluster.client(0).await;
+    rows(&admin, SETUP).await;
+    // A transaction of `silt` names no role to the log.
+    for role in ["boss", "silt"] {
+        rows(&admin, &format!("GRANT {role} TO ann")).await;
+        let ann = ann(&cluster).await;
+        rows(&ann, &format!("BEGIN; SET ROLE {role}; DELETE FROM t; ALTER ROLE ann SUPERUSER; RESET ROLE")).await;
+        rows(&admin, &format!("REVOKE {role} FROM ann")).await;
+        assert_eq!(error_code(&ann, "COMMIT").await, "42501");
+        assert_eq!(rows(&admin, "SELECT rolsuper, k FROM pg_roles, t WHERE rolname = 'ann'").await, ["f|1"]);
+    }
+}
+
+#[tokio::test]
+async fn no_statement_runs_as_a_role_that_was_revoked_before_it_began() {
+    let cluster = Cluster::start().await;
+    let admin = cluster.client(0).await;
+    rows(&admin, SETUP).await;
+    for role in ["boss", "silt"] {
+        for (before, sql) in [
+            ("", "TABLE t"),
+            ("TABLE t; TABLE t; TABLE t", "TABLE t"),
+            ("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; TABLE t", "TABLE t"),
+            ("INSERT INTO t VALUES (2)", "TABLE t"),
+            ("INSERT INTO t VALUES (2)", "INSERT INTO t VALUES (3)"),
+            ("", "SELECT nextval('t_k_seq')"),
+            ("", "COPY t TO STDOUT"),
+            ("", "COMMIT; DROP TABLE t"),
+            ("", "COMMIT; CHECKPOINT"),
+            ("", "COMMIT; ALTER SYSTEM SET folding = off"),
+        ] {
+            rows(&admin, &format!("GRANT {role} TO ann")).await;
+            let ann = ann(&cluster).await;
+            rows(&ann, &format!("SET ROLE {role}")).await;
+            rows(&ann, &format!("BEGIN; {before}; SAVEPOINT chosen; RESET ROLE")).await;
+            rows(&admin, &format!("REVOKE {role} FROM ann")).await;
+            // The session looks at its role only between messages, and this one gets the role back halfway through.
+            assert_eq!(error_code(&ann, &format!("ROLLBACK TO chosen; {sql}")).await, "42501", "{role}: {sql}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_missed_the_first_password_runs_nothing_without_it() {
+    const LOGS: [&str; 3] = ["log-1", "log-2", "log-3"];
+    let cluster = Cluster::start().await;
+    let admin = cluster.client(0).await;
+    rows(&admin, SETUP).await;
+    let pid = async |name| Pid::from_raw(cluster.node(name).await.pid.unwrap());
+    let (behind, logs) = (pid("query-2").await, [pid(LOGS[0]).await, pid(LOGS[1]).await, pid(LOGS[2]).await]);
+    let signal = |pid, signal| kill(pid, signal).unwrap();
+
+    signal(behind, Signal::SIGSTOP);
+    // This answers the poll that the node had open, so that it hears of nothing later.
+    rows(&admin, "CREATE ROLE filler").await;
+    sleep(Duration::from_millis(500)).await;
+    rows(&admin, "ALTER ROLE silt PASSWORD 'secret'").await;
+    logs.iter().for_each(|&log| signal(log, Signal::SIGSTOP));
+    signal(behind, Signal::SIGCONT);
+
+    let url = cluster.url(1);
+    let attempts = ["TABLE t", "CREATE USER intruder SUPERUSER", "ALTER SYSTEM SET folding = off"]
+        .map(async |sql| try_rows(&connect(&url).await?, sql).await);
+    let resume = async {
+        sleep(Duration::from_secs(1)).await;
+        logs.iter().for_each(|&log| signal(log, Signal::SIGCONT));
+    };
+    let (outcomes, ()) = tokio::join!(futures::future::join_all(attempts), resume);
+    assert!(outcomes.iter().all(Result::is_err), "{outcomes:?}");
+    let owner = connect(&cluster.url(0).replace("silt@", "silt:secret@")).await.unwrap();
+    assert_eq!(rows_with_retry(&owner, "SELECT count(*) FROM pg_roles WHERE rolname = 'intruder'").await, ["0"]);
+}
