@@ -213,6 +213,8 @@ async fn views_run_as_their_owners_and_rights_follow_membership() {
     assert_denied(&ann, "CREATE OR REPLACE VIEW keys AS SELECT k, n FROM secret").await;
     let default = "CREATE TABLE bait (k INT PRIMARY KEY, n INT DEFAULT (SELECT n FROM secret))";
     assert_eq!(error_code(&ann, default).await, "0A000");
+    let default = "CREATE TABLE decoy (n INT); CREATE TABLE bait (loot INT[] DEFAULT ARRAY(SELECT n FROM decoy))";
+    assert_eq!(error_code(&ann, default).await, "0A000");
 
     // An owner may alter a table that is under another's view, and grants follow the table to its new name.
     rows(&ann, "CREATE TABLE own (k INT PRIMARY KEY); GRANT SELECT ON own TO bob").await;

@@ -11,7 +11,7 @@ use silt_core::{
 };
 use silt_log::Ddl;
 use silt_sql::types::declared::{declared_type, second_digits};
-use silt_sql::walk::walk_expressions;
+use silt_sql::walk::{walk, walk_expressions};
 
 use super::constraints::DeclaredConstraints;
 use super::identity;
@@ -126,10 +126,7 @@ pub(super) async fn define_default(
         walk_expressions(expr, |part| if test(part) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
             .is_break()
     };
-    let reads = has(|part| {
-        matches!(part, Expr::Subquery(_) | Expr::InSubquery { .. } | Expr::Exists { .. })
-            || literal::as_parameter(part).is_some()
-    });
+    let reads = has_query(expr) || has(|part| literal::as_parameter(part).is_some());
     refuse(reads, "a subquery or parameter in a default")?;
     if let Some(value) = bindings.literal(expr, column.ty).map_err(located)?.filter(|_| !has(literal::is_now)) {
         return Ok(ColumnDefault::Constant(value));
@@ -138,6 +135,18 @@ pub(super) async fn define_default(
     let column = Column { default: stored::default(expr.clone())?, ..column.clone() };
     draw_defaults(workspace, &column, 1, bindings).await.map_err(located)?;
     Ok(column.default)
+}
+
+fn has_query(expr: &Expr) -> bool {
+    struct Finder;
+    impl ast::Visitor for Finder {
+        type Break = ();
+
+        fn pre_visit_query(&mut self, _: &ast::Query) -> ControlFlow<()> {
+            ControlFlow::Break(())
+        }
+    }
+    walk(expr, &mut Finder).is_break()
 }
 
 pub(super) fn column_name(ident: &ast::Ident) -> Result<String> {

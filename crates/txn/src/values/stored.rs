@@ -5,12 +5,14 @@
 #![expect(clippy::disallowed_methods, reason = "what is parsed here was checked when it was printed")]
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{self, Expr, SelectItem, SetExpr, Statement};
+use datafusion::sql::sqlparser::ast::{self, Expr, SelectItem, SetExpr, Statement, TableFactor};
 use silt_core::catalog::View;
 use silt_core::names::WrittenName;
 use silt_core::{ColumnDefault, Error, RelationName, Result};
 use silt_sql::print::print;
+use silt_sql::walk::walk;
 
 pub(crate) fn view(query: ast::Query, bound_names: BTreeMap<WrittenName, RelationName>) -> Result<View> {
     Ok(View::new(print(query, query_in)?, bound_names))
@@ -21,11 +23,32 @@ pub(crate) fn query_of(view: &View) -> Result<ast::Query> {
 }
 
 pub(crate) fn default(expr: Expr) -> Result<ColumnDefault> {
-    print(expr, expression).map(ColumnDefault::Expression)
+    print(expr, expression_in).map(ColumnDefault::Expression)
 }
 
-/// Parses the text of a [`ColumnDefault::Expression`].
+/// Parses the text of a [`ColumnDefault::Expression`]. A default is computed with the names and the rights of whoever
+/// writes, so it must name no relation. No new one can, but an old one may have an `ARRAY(SELECT …)`.
 pub(crate) fn expression(sql: &str) -> Result<Expr> {
+    struct Finder;
+    impl ast::Visitor for Finder {
+        type Break = ();
+
+        fn pre_visit_table_factor(&mut self, factor: &TableFactor) -> ControlFlow<()> {
+            match factor {
+                TableFactor::Table { args: None, .. } => ControlFlow::Break(()),
+                _ => ControlFlow::Continue(()),
+            }
+        }
+    }
+    let expr = expression_in(sql)?;
+    if walk(&expr, &mut Finder).is_break() {
+        let refusal = Error::unsupported("a default that reads a table is not supported");
+        return Err(refusal.with_hint("Give the column a value, or change its default."));
+    }
+    Ok(expr)
+}
+
+fn expression_in(sql: &str) -> Result<Expr> {
     if let SetExpr::Select(mut select) = *query_in(&format!("SELECT {sql}"))?.body
         && let Some(SelectItem::UnnamedExpr(expr)) = select.projection.pop()
     {
@@ -92,6 +115,12 @@ mod tests {
         // No type has such a name, so its quotes are not doubled.
         let query = query_in(r#"SELECT 1::"a\"" FROM secrets --""#).unwrap();
         assert_eq!(view(query, BTreeMap::new()).unwrap_err().sql_state().as_str(), "0A000");
+    }
+
+    #[test]
+    fn a_default_that_is_already_stored_names_no_relation() {
+        assert_eq!(expression("ARRAY(SELECT word FROM secrets)").unwrap_err().sql_state().as_str(), "0A000");
+        expression("ARRAY(SELECT n FROM generate_series(1, 3) AS n)").unwrap();
     }
 
     /// The refusal must not meet ordinary SQL, whatever the parser learns to read.
