@@ -1,5 +1,6 @@
 //! A node's HTTP port: `/healthz` (it runs), `/readyz` (it is up), `/status`, `/settings` and Prometheus `/metrics`.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -7,7 +8,11 @@ use anyhow::Result;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::routing::get;
+use axum::serve::Listener;
 use axum::{Json, Router};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto::Builder;
+use hyper_util::service::TowerToHyperService;
 use metrics::gauge;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder};
 use nix::sys::resource::{UsageWho, getrusage};
@@ -17,12 +22,16 @@ use silt_core::NodeName;
 use silt_core::catalog::{Duty, MemberState};
 use silt_store::Store;
 use tokio::net::TcpListener;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::settings::Settings;
 
 const SECONDS: [f64; 14] = [0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 10.0, 60.0];
 /// Samples pile up until they are counted, which must not depend on anyone scraping.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_CONNECTIONS: usize = 64;
+const MAX_REQUEST_BYTES: usize = 16 << 10;
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// What `/status` answers.
 #[derive(Serialize, Deserialize)]
@@ -100,10 +109,29 @@ pub fn serve(listener: TcpListener, vitals: Vitals, settings: Settings) -> Resul
     };
     Ok(async move {
         tokio::select! {
-            outcome = axum::serve(listener, router) => Ok(outcome?),
+            never = accept(listener, router) => never,
             never = upkeep => never,
         }
     })
+}
+
+/// Anyone can connect, so a connection gets one small request, and little time. When there are too many, the oldest is
+/// closed. If the newest had to wait instead, a stranger could make the node fail its probes.
+async fn accept(mut listener: TcpListener, router: Router) -> ! {
+    let mut server = Builder::new(TokioExecutor::new()).http1_only();
+    server.http1().keep_alive(false).max_buf_size(MAX_REQUEST_BYTES);
+    let mut open = VecDeque::<AbortOnDropHandle<()>>::new();
+    loop {
+        let (socket, _) = Listener::accept(&mut listener).await;
+        open.retain(|connection| !connection.is_finished());
+        if open.len() == MAX_CONNECTIONS {
+            open.pop_front();
+        }
+        let service = TowerToHyperService::new(router.clone());
+        let connection = server.serve_connection(TokioIo::new(socket), service).into_owned();
+        let answer = async { drop(tokio::time::timeout(CONNECTION_TIMEOUT, connection).await) };
+        open.push_back(AbortOnDropHandle::new(tokio::spawn(answer)));
+    }
 }
 
 async fn ready(State(vitals): State<Vitals>) -> (StatusCode, String) {

@@ -45,6 +45,7 @@ mod scans;
 mod schemas;
 mod sql;
 mod stored_types;
+mod strangers;
 mod tls;
 mod tpch;
 mod upgrades;
