@@ -19,6 +19,7 @@ mod delta_nodes;
 mod durability;
 mod elastic;
 mod explain;
+mod fatal_statements;
 mod fused;
 mod hedging;
 mod local_files;

@@ -9,12 +9,14 @@
 
 use std::any::TypeId;
 use std::cell::Cell;
+use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{Expr, Statement};
+use datafusion::sql::sqlparser::ast::{Expr, Statement, Visitor};
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
+use silt_sql::walk::walk;
 
 use super::syntax::cast;
 use super::writes::parse_merge;
@@ -25,15 +27,43 @@ const POSTGRES: PostgreSqlDialect = PostgreSqlDialect {};
 pub(crate) struct Grammar {
     steps_left: Cell<usize>,
     is_merge: bool,
+    /// The depth that no operand may reach, if the tokens have not already shown that none can.
+    max_depth: Option<usize>,
+    /// How many more expressions may be visited to measure depths. A chain is measured again at each of its operators.
+    visits_left: Cell<usize>,
 }
 
 impl Grammar {
-    pub(crate) fn for_tokens(count: usize, is_merge: bool) -> Self {
-        Self { steps_left: Cell::new(10_000 + 16 * count), is_merge }
+    pub(crate) fn for_tokens(count: usize, is_merge: bool, max_depth: Option<usize>) -> Self {
+        Self { steps_left: Cell::new(10_000 + 16 * count), is_merge, max_depth, visits_left: Cell::new(10_000_000 + 16 * count) }
     }
 
     pub(crate) fn is_exhausted(&self) -> bool {
         self.steps_left.get() == 0
+    }
+}
+
+/// Breaks when it is too deep in a tree, or has visited too much.
+struct DepthGauge<'a> {
+    levels_left: usize,
+    visits_left: &'a Cell<usize>,
+}
+
+impl Visitor for DepthGauge<'_> {
+    type Break = ();
+
+    fn pre_visit_expr(&mut self, _: &Expr) -> ControlFlow<()> {
+        if self.levels_left == 0 || self.visits_left.get() == 0 {
+            return ControlFlow::Break(());
+        }
+        self.levels_left -= 1;
+        self.visits_left.update(|visits| visits - 1);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, _: &Expr) -> ControlFlow<()> {
+        self.levels_left += 1;
+        ControlFlow::Continue(())
     }
 }
 
@@ -67,6 +97,12 @@ impl Dialect for Grammar {
     /// The parser would read `a IS DISTINCT FROM b OR c` as `a IS DISTINCT FROM (b OR c)`.
     fn parse_infix(&self, parser: &mut Parser, left: &Expr, precedence: u8) -> Option<Result<Expr, ParserError>> {
         use Keyword::{DISTINCT, FROM, IS, NOT};
+        if let Some(levels_left) = self.max_depth
+            && walk(left, &mut DepthGauge { levels_left, visits_left: &self.visits_left }).is_break()
+        {
+            self.steps_left.set(0);
+            return Some(Err(ParserError::RecursionLimitExceeded));
+        }
         let is_distinct = parser.parse_keywords(&[IS, DISTINCT, FROM]);
         (is_distinct || parser.parse_keywords(&[IS, NOT, DISTINCT, FROM])).then(|| {
             let test = if is_distinct { Expr::IsDistinctFrom } else { Expr::IsNotDistinctFrom };

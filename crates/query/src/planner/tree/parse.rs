@@ -2,6 +2,9 @@
 //!
 //! The parser limits its own recursion, but builds `1 + 1 + 1 + …` in a loop. Copying or dropping such a tree
 //! recurses, and a stack overflow would end the process. So the depth is bounded first, from the tokens.
+//!
+//! The tokens cannot tell whether a `WHEN` ends a chain of operators. The chain may go on after `END`, or the word may be a
+//! name. If that could matter, the [`Grammar`] measures each tree as it grows.
 
 use datafusion::sql::sqlparser::ast::Statement;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
@@ -45,7 +48,8 @@ pub(crate) fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Statement> {
     if !is_merge {
         writes::respell(&mut tokens);
     }
-    let grammar = Grammar::for_tokens(tokens.len(), is_merge);
+    let may_be_too_deep = tokens.len() > MAX_DEPTH && check_depth(&tokens, false).is_err();
+    let grammar = Grammar::for_tokens(tokens.len(), is_merge, may_be_too_deep.then_some(MAX_DEPTH));
     let mut parser = Parser::new(&grammar).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);
     match parser.parse_statements() {
         _ if grammar.is_exhausted() => Err(too_complex()),
@@ -130,6 +134,12 @@ pub(crate) fn tokens(sql: &str) -> Result<Vec<TokenWithSpan>> {
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql)
         .tokenize_with_location()
         .map_err(|error| from_parser(&error.to_string()))?;
+    check_depth(&tokens, true).map(|()| tokens)
+}
+
+/// `when_ends_item` takes the branches of a `CASE` to lie side by side, as they usually do. Without it the bound is sure, but
+/// far too high for a long `CASE`.
+fn check_depth(tokens: &[TokenWithSpan], when_ends_item: bool) -> Result<()> {
     let mut open = vec![Bracketed::default()];
     let mut nots = 0;
     for token in tokens.iter().filter(|token| !matches!(token.token, Token::Whitespace(_))) {
@@ -150,7 +160,7 @@ pub(crate) fn tokens(sql: &str) -> Result<Vec<TokenWithSpan>> {
                 open[nesting - 2].inner = open[nesting - 2].inner.max(depth);
             }
             Token::Word(word) if is_chained(word.keyword) => group.chained += 1,
-            Token::Word(word) if matches!(word.keyword, Keyword::WHEN) => group.next_item(),
+            Token::Word(word) if when_ends_item && word.keyword == Keyword::WHEN => group.next_item(),
             Token::Comma => group.next_item(),
             Token::Word(word) if word.keyword == Keyword::NoKeyword => {}
             Token::Number(..) | Token::SingleQuotedString(_) | Token::Period => {}
@@ -160,7 +170,7 @@ pub(crate) fn tokens(sql: &str) -> Result<Vec<TokenWithSpan>> {
             return Err(too_complex());
         }
     }
-    Ok(tokens)
+    Ok(())
 }
 
 /// What is between a pair of brackets. Its items lie side by side in the tree, so only the deepest counts.

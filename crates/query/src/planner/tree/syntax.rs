@@ -12,6 +12,7 @@ use silt_core::{Error, Result};
 
 /// The longest operand that a rewrite may repeat. Without a bound, nested rewrites would double the query at each level.
 pub(crate) const MAX_COPIED_BYTES: usize = 16 << 10;
+const MAX_TYPE_NAME_BYTES: usize = 256;
 
 pub(crate) fn null() -> Expr {
     Expr::value(Value::Null)
@@ -116,6 +117,10 @@ pub(crate) fn operator(symbol: &str) -> Option<BinaryOperator> {
 
 #[expect(clippy::disallowed_methods, reason = "only a type is taken from the text")]
 pub(crate) fn data_type(name: &str) -> Result<DataType> {
+    // Each `[]` would deepen the tree.
+    if name.len() > MAX_TYPE_NAME_BYTES {
+        return Err(Error::unsupported("no type has so long a name"));
+    }
     let parsed = Parser::new(&PostgreSqlDialect {}).try_with_sql(name).and_then(|mut parser| parser.parse_data_type());
     parsed.map_err(|_| Error::unsupported(format!("type {name} is not supported")))
 }

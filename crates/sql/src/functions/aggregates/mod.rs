@@ -2,6 +2,7 @@
 
 pub(super) mod buckets;
 pub mod collected;
+pub(super) mod digest;
 mod moments;
 pub(super) mod offsets;
 pub(super) mod statistics;
