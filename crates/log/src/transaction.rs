@@ -68,7 +68,10 @@ pub enum Op<B = Batch> {
     Load(JobId),
     /// Says that the transaction's session has this login, which must still be allowed to act as `role`. It comes before
     /// any change, and is left out if the login [is simply](Login::is_simply) that role.
-    CheckLogin { login: Login, role: RoleId },
+    CheckLogin {
+        login: Login,
+        role: RoleId,
+    },
 }
 
 impl From<Ddl> for Op {

@@ -79,7 +79,7 @@ pub struct QueryScope {
 impl QueryScope {
     pub fn at(snapshot: ReadSnapshot) -> Self {
         let catalog = Arc::clone(snapshot.catalog());
-Self { catalog, snapshot, substitutes: Vec::new(), is_fresh: false, unchecked_read: None }
+        Self { catalog, snapshot, substitutes: Vec::new(), is_fresh: false, unchecked_read: None }
     }
 }
 

@@ -36,7 +36,8 @@ impl Access {
         if login.is_provisional && !self.is_passwordless(login.role) {
             return ended("this role now needs a password; connect again");
         }
-        if login.is_provisional && !(attributes.can_log_in && self.has(login.role, &self.database, Privileges::CONNECT)) {
+        if login.is_provisional && !(attributes.can_log_in && self.has(login.role, &self.database, Privileges::CONNECT))
+        {
             return ended("this role may no longer log in");
         }
         if login.role != role && !self.may_become(login.role, role) {

@@ -205,7 +205,7 @@ impl Session {
             Some(_) if is_repeatable => Err(self.mixed_read_and_write()),
             Some(writes) => {
                 let statement = match sql {
-#[expect(clippy::disallowed_methods, reason = "the text is the client's own")]
+                    #[expect(clippy::disallowed_methods, reason = "the text is the client's own")]
                     Sql::Text(text) => &silt_query::parse(text)?,
                     Sql::Parsed(statement) | Sql::Within(statement, _) => &**statement,
                 };

@@ -101,7 +101,7 @@ impl Session {
         let options = words.rest();
         let head = &sql[..sql.len() - options.len()];
         let permit = self.client.watch(self.server.engine.admit(head)).await?;
-#[expect(clippy::disallowed_methods, reason = "the text is the client's own")]
+        #[expect(clippy::disallowed_methods, reason = "the text is the client's own")]
         let ast::Statement::Copy { source, target, .. } = silt_query::parse(head)? else {
             return Err(Error::internal("a COPY was parsed as something else"));
         };

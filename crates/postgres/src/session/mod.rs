@@ -55,8 +55,8 @@ use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use self::block::{BlockState, TransactionBlock};
-pub use self::login::ClientSecurity;
 use self::login::Admission;
+pub use self::login::ClientSecurity;
 use self::portal::Portal;
 use self::prepared::Prepared;
 use self::role::LoginWatch;

@@ -112,8 +112,14 @@ impl SessionVariables {
         let defaults = KNOWN.iter().copied().chain([("session_authorization", &*attributes.name)]);
         let variables = Arc::new(defaults.map(|(name, value)| (name.to_owned(), value.to_owned())).collect());
         let search_path = SearchPath { temporary: Some(temporary), ..SearchPath::default() };
-        let query =
-            Arc::new(QuerySettings { login: Some(login), connection, variables, search_path, defaults: KNOWN, ..QuerySettings::default() });
+        let query = Arc::new(QuerySettings {
+            login: Some(login),
+            connection,
+            variables,
+            search_path,
+            defaults: KNOWN,
+            ..QuerySettings::default()
+        });
         let values = Self {
             query,
             statement_timeout: None,

@@ -165,7 +165,8 @@ impl Engine {
                 return Execution::new(engine.clone(), state).send_bound_rows(bound, rows).await;
             }
             let (began, mut timings) = (Instant::now(), Timings::default());
-            let (syntax, wanted, scope) = engine.parse_and_take_snapshot(query.sql, query.scope, &query.settings, &mut timings).await?;
+            let (syntax, wanted, scope) =
+                engine.parse_and_take_snapshot(query.sql, query.scope, &query.settings, &mut timings).await?;
             let (plan, columns, optimised) = {
                 let relations = Relations::new(engine.sources(), &state, &query.settings, scope.as_ref());
                 let (plan, columns) = planner::plan(syntax, &query.parameters, &relations)?;
@@ -197,8 +198,9 @@ impl Engine {
         let engine = self.clone();
         let task = self.0.threads.spawn_small(async move {
             Rights::of(&query, &engine.0.log).await?;
-            let (syntax, wanted, scope) =
-                engine.parse_and_take_snapshot(query.sql, query.scope, &query.settings, &mut Timings::default()).await?;
+            let (syntax, wanted, scope) = engine
+                .parse_and_take_snapshot(query.sql, query.scope, &query.settings, &mut Timings::default())
+                .await?;
             let state = engine.0.sessions.for_query(&query.settings);
             let relations = Relations::new(engine.sources(), &state, &query.settings, scope.as_ref());
             let (parameters, columns) = planner::describe_parameters(syntax, &query.parameters, &relations)?;
@@ -246,7 +248,11 @@ impl Engine {
     }
 
     /// Takes a snapshot for a query that has none yet.
-    async fn scope_of<'a>(&self, scope: &'a mut Option<QueryScope>, settings: &QuerySettings) -> Result<&'a QueryScope> {
+    async fn scope_of<'a>(
+        &self,
+        scope: &'a mut Option<QueryScope>,
+        settings: &QuerySettings,
+    ) -> Result<&'a QueryScope> {
         let taken = match scope.take() {
             Some(scope) => scope,
             None => self.fresh_scope(settings).await?,
@@ -297,7 +303,7 @@ impl Engine {
         timings: &mut Timings,
     ) -> Result<(Box<ast::Query>, WantedResult, Option<QueryScope>)> {
         let statement = match sql {
-#[expect(clippy::disallowed_methods, reason = "the text is the client's own")]
+            #[expect(clippy::disallowed_methods, reason = "the text is the client's own")]
             Sql::Text(text) => planner::parse(&text)?,
             Sql::Parsed(statement) | Sql::Within(statement, _) => *statement,
         };

@@ -231,7 +231,7 @@ impl<'a> Relations<'a> {
             return Err(Error::invalid(SqlState::TOO_COMPLEX, format!("view \"{name}\" is recursive, or too deep")));
         }
         self.open_views.borrow_mut().push(view);
-#[expect(clippy::disallowed_methods, reason = "a view's text was checked when it was printed")]
+        #[expect(clippy::disallowed_methods, reason = "a view's text was checked when it was printed")]
         let plan = parse(sql).and_then(query_of).and_then(|(query, _)| self.plan(query));
         self.open_views.borrow_mut().pop();
         let plan = plan.map_err(|error| error.context(format_args!("view \"{name}\"")))?;

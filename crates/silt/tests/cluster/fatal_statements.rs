@@ -7,7 +7,8 @@ async fn a_huge_number_of_centroids_is_refused() {
     let cluster = Cluster::with(&["--query-nodes=1"]).await;
     let client = cluster.client(0).await;
     for call in ["(g, 0.5, #)", "(g, 0.5, # + 0) OVER ()", "(0.5, #) WITHIN GROUP (ORDER BY g)"] {
-        let query = |count| format!("SELECT approx_percentile_cont{} FROM generate_series(1, 3) g", call.replace('#', count));
+        let query =
+            |count| format!("SELECT approx_percentile_cont{} FROM generate_series(1, 3) g", call.replace('#', count));
         assert_eq!(error_code(&client, &query("100000000000000")).await, "54000", "{call}");
         assert_eq!(rows(&client, &query("10000")).await[0], "2", "{call}");
     }

@@ -16,7 +16,8 @@ async fn the_http_port_keeps_few_unfinished_requests_and_still_answers() {
         socket
     };
     // This is less than the time after which any connection is closed.
-    let is_closed = async |mut socket: TcpStream| timeout(PATIENCE / 6, socket.read_to_end(&mut Vec::new())).await.is_ok();
+    let is_closed =
+        async |mut socket: TcpStream| timeout(PATIENCE / 6, socket.read_to_end(&mut Vec::new())).await.is_ok();
     assert!(is_closed(begin(100_000).await).await, "a long request is kept");
 
     let mut unfinished = Vec::new();

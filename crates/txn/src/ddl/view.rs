@@ -220,8 +220,10 @@ impl AsCreated<'_> {
 
     fn rewrite(&self, factor: &mut TableFactor) -> Result<()> {
         if let Some((table, alias)) = self.alias_in(factor).filter(|_| !self.is_marked(factor)) {
-            let mut columns = syntax::select_all(silt_query::table_named(table.clone(), Some(syntax::alias(Self::MARK))));
-            let item = |name: &str| SelectItem::ExprWithAlias { expr: Expr::Identifier(quoted(name)), alias: quoted(name) };
+            let mut columns =
+                syntax::select_all(silt_query::table_named(table.clone(), Some(syntax::alias(Self::MARK))));
+            let item =
+                |name: &str| SelectItem::ExprWithAlias { expr: Expr::Identifier(quoted(name)), alias: quoted(name) };
             syntax::select_of(&mut columns).projection =
                 self.before.schema.visible_columns().iter().map(|column| item(&column.name)).collect();
             let bare = syntax::alias(&syntax::written(table)?.name);

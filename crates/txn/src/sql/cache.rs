@@ -24,7 +24,7 @@ impl ParseCache {
         Self { statements: Cache::new(1024), copies: Cache::new(8192) }
     }
 
-#[expect(clippy::disallowed_methods, reason = "the text is the client's own")]
+    #[expect(clippy::disallowed_methods, reason = "the text is the client's own")]
     pub async fn statement(&self, sql: &str, cores: &Cores) -> Result<Arc<Statement>> {
         if sql.len() > Self::MAX_INLINE_BYTES {
             let sql = sql.to_owned();

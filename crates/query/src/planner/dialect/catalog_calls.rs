@@ -109,7 +109,7 @@ fn with_argument(body: &str, argument: Option<&Expr>) -> Result<Box<ast::Query>>
             ControlFlow::Continue(())
         }
     }
-#[expect(clippy::disallowed_methods, reason = "the text is fixed")]
+    #[expect(clippy::disallowed_methods, reason = "the text is fixed")]
     let ast::Statement::Query(mut query) = parse(body)? else { unreachable!("each body is a query") };
     outcome(walk_mut(&mut query, &mut Substitution(argument))).map(|()| query)
 }

@@ -112,7 +112,7 @@ mod tests {
     use super::super::parse::parse;
 
     #[test]
-#[expect(clippy::disallowed_methods, reason = "nothing is printed")]
+    #[expect(clippy::disallowed_methods, reason = "nothing is printed")]
     fn fuzz_create_table() {
         let examples = [
             "CREATE UNLOGGED TABLE t (a, \"b\") WITH (tablets = 2) AS SELECT 1, 2 WITH NO DATA;",

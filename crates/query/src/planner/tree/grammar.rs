@@ -35,7 +35,12 @@ pub(crate) struct Grammar {
 
 impl Grammar {
     pub(crate) fn for_tokens(count: usize, is_merge: bool, max_depth: Option<usize>) -> Self {
-        Self { steps_left: Cell::new(10_000 + 16 * count), is_merge, max_depth, visits_left: Cell::new(10_000_000 + 16 * count) }
+        Self {
+            steps_left: Cell::new(10_000 + 16 * count),
+            is_merge,
+            max_depth,
+            visits_left: Cell::new(10_000_000 + 16 * count),
+        }
     }
 
     pub(crate) fn is_exhausted(&self) -> bool {

@@ -22,7 +22,8 @@ pub(super) fn list(list: &mut List) {
     list.extension("any_value", "One of the group's values that is not null.");
     list.extension("median", "The middle value, or the mean of the middle two. Of integers it is a float.");
     list.extension("approx_distinct", "An estimate of `count(DISTINCT x)`, by HyperLogLog.");
-    list.extension("approx_median approx_percentile_cont", "An estimate of a percentile, by t-digest.").aggregates([digest::approx_percentile_cont()]);
+    list.extension("approx_median approx_percentile_cont", "An estimate of a percentile, by t-digest.")
+        .aggregates([digest::approx_percentile_cont()]);
     list.internal("float_min float_max")
         .aggregates([&extremes::FLOAT_MIN, &extremes::FLOAT_MAX].map(|it| Arc::clone(it)));
     list.internal("bitmap_word bitmap_bit bitmap_count").scalars(bitmaps::all());

@@ -116,7 +116,7 @@ impl CopyOptions {
         syntax::refuse(format != CopyFormat::Parquet, "COPY to object storage in any format but parquet")
     }
 
-#[expect(clippy::disallowed_methods, reason = "the text is the client's own")]
+    #[expect(clippy::disallowed_methods, reason = "the text is the client's own")]
     fn parse(text: &str, direction: CopyDirection) -> Result<Self> {
         Self::read(&mut Parser::new(&PostgreSqlDialect {}).try_with_sql(text).map_err(syntax_error)?, direction)
     }

@@ -31,7 +31,7 @@ impl CopyStatement {
         (self.options.format == CopyFormat::Binary, self.columns.len())
     }
 
-#[expect(clippy::disallowed_methods, reason = "the text is the client's own")]
+    #[expect(clippy::disallowed_methods, reason = "the text is the client's own")]
     pub fn parse(sql: &str) -> Result<Self> {
         let parser = &mut Parser::new(&PostgreSqlDialect {}).try_with_sql(sql).map_err(syntax_error)?;
         parser.expect_keyword(Keyword::COPY).map_err(syntax_error)?;
