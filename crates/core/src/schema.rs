@@ -79,6 +79,10 @@ pub struct Schema {
     /// A primary key is among them only if it was given a name.
     #[serde(deserialize_with = "crate::version::since::<8, _, _>")]
     pub constraints: Vec<Constraint>,
+    /// The version at which a transaction last reshaped the table and also read or removed its rows. Changes that were made
+    /// for an earlier version have missed that, so they must not be converted to this one.
+    #[serde(deserialize_with = "crate::version::since::<12, _, _>")]
+    pub migrated_in: Option<SchemaVersion>,
 }
 
 impl Schema {
@@ -99,6 +103,7 @@ impl Schema {
             key,
             version_column: None,
             constraints: Vec::new(),
+            migrated_in: None,
         }
     }
 

@@ -30,7 +30,7 @@ pub mod transaction;
 pub use self::access::{AccessDdl, PUBLIC, RoleOption};
 pub use self::client::{DurablePin, Incoming, LogClient, OpenLoad, Stager, TableLock};
 pub use self::commit_delay::CommitDelay;
-pub use self::ddl::{Alteration, Ddl, NamingDdl, SequenceDdl};
+pub use self::ddl::{Alteration, Ddl, NamingDdl, Premise, SequenceDdl};
 pub use self::maintenance::{Accepted, FoldEverything, JobPlan, LoadCommand, Maintenance, WarmOutput};
 pub use self::node::LogNode;
 pub use self::record::{Feed, Record, Step};

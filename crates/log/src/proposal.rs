@@ -128,6 +128,7 @@ impl ProposalBuilder {
             Op::Rekey(table) => Op::Rekey(*table),
             Op::Load(load) => Op::Load(*load),
             &Op::CheckLogin { login, role } => Op::CheckLogin { login, role },
+            Op::Expect(premises) => Op::Expect(premises.clone()),
             Op::ActAs { role, needs } => Op::ActAs { role: *role, needs: needs.clone() },
             &Op::UsedValues { table, sequence, count } => Op::UsedValues { table, sequence, count },
             Op::Write(batch) => Op::Write(self.batch_header(batch)),

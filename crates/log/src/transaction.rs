@@ -13,7 +13,7 @@ use silt_core::access::{Login, Privileges, RoleId};
 use silt_core::change::{Batch, KeyHashes};
 use silt_core::{Error, JobId, Lsn, SequenceId, TableId};
 
-use crate::{CommitDelay, Ddl};
+use crate::{CommitDelay, Ddl, Premise};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct CommitRequest {
@@ -72,6 +72,8 @@ pub enum Op<B = Batch> {
         login: Login,
         role: RoleId,
     },
+    /// Refuses the transaction unless these hold in the catalog as the earlier operations left it.
+    Expect(Vec<Premise>),
 }
 
 impl From<Ddl> for Op {
@@ -137,6 +139,8 @@ pub enum Outcome {
     /// This table was altered or dropped. Nothing was written and the stagings are gone, so the caller must start again
     /// from a new snapshot.
     SchemaChanged(TableId),
+    /// A [`Premise`] no longer holds. Nothing was written, and the stagings are gone.
+    CatalogChanged,
 }
 
 /// Names a staging: batches of one table and schema version that are in the log, but not yet committed. It is drawn at

@@ -4,9 +4,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use silt_core::access::{Access, Privileges, RoleId};
-use silt_core::catalog::Catalog;
-use silt_core::{RelationName, Result};
+use silt_core::access::{Privileges, RoleId};
+use silt_core::catalog::{Catalog, Relation};
+use silt_core::{Error, RelationName, Result};
 use silt_log::LogClient;
 
 use crate::request::Query;
@@ -22,9 +22,8 @@ pub(crate) struct RelationRead {
 /// The rights that one query runs with.
 pub(crate) struct Rights {
     role: RoleId,
-    /// The privileges as they are now, if the query reads an older snapshot. A `REVOKE` must take effect at once even then.
-    /// Those of the old snapshot are checked too, because a name may have meant another table in it.
-    present: Option<Arc<Access>>,
+    /// The catalog as it is now, if the query reads an older snapshot. A `REVOKE` must take effect at once even then.
+    present: Option<Arc<Catalog>>,
     unchecked_read: Option<RelationName>,
 }
 
@@ -34,9 +33,9 @@ impl Rights {
         let role = query.settings.role;
         let is_irrevocable = role == RoleId::ADMIN && query.settings.login.is_none_or(|login| login.is_simply(role));
         let may_be_outdated = !is_irrevocable && query.scope.as_ref().is_some_and(|scope| !scope.is_fresh);
-        let present = if may_be_outdated { Some(log.snapshot().await?.catalog.access.clone()) } else { None };
+        let present = if may_be_outdated { Some(log.snapshot().await?.catalog) } else { None };
         if let Some(scope) = &query.scope {
-            query.settings.check_login(present.as_ref().unwrap_or(&scope.snapshot.catalog().access))?;
+            query.settings.check_login(&present.as_deref().unwrap_or(scope.snapshot.catalog()).access)?;
         }
         let unchecked_read = query.scope.as_ref().and_then(|scope| scope.unchecked_read.clone());
         Ok(Self { role, present, unchecked_read })
@@ -44,15 +43,39 @@ impl Rights {
 
     /// `catalog` is the one in which the plan's names were resolved.
     pub fn check(&self, reads: &BTreeSet<RelationRead>, catalog: &Catalog) -> Result<()> {
-        for access in self.present.iter().chain([&catalog.access]) {
-            for RelationRead { name, through } in reads {
-                match through {
-                    None if self.unchecked_read.as_ref() == Some(name) => {}
-                    None => access.check_named(self.role, name, Privileges::SELECT)?,
-                    Some(view) => access.check_relation(access.relation(view).owner, name, Privileges::SELECT)?,
-                }
+        for read in reads {
+            self.check_read(read, catalog)?;
+            if let Some(present) = self.present.as_ref().filter(|present| !present.access.is_superuser(self.role)) {
+                let follow = |name| present_name(name, catalog, present);
+                let through = read.through.as_ref().map(follow).transpose()?;
+                self.check_read(&RelationRead { name: follow(&read.name)?, through }, present)?;
             }
         }
         Ok(())
     }
+
+    fn check_read(&self, RelationRead { name, through }: &RelationRead, catalog: &Catalog) -> Result<()> {
+        let access = &catalog.access;
+        match through {
+            None if self.unchecked_read.as_ref() == Some(name) => Ok(()),
+            None => access.check_named(self.role, name, Privileges::SELECT),
+            Some(view) => access.check_relation(access.relation(view).owner, name, Privileges::SELECT),
+        }
+    }
+}
+
+/// What a table or view of an older catalog is called now. Privileges are kept by name, and those of a namesake say nothing
+/// about it.
+fn present_name(name: &RelationName, older: &Catalog, present: &Catalog) -> Result<RelationName> {
+    let found = match older.names.get(name) {
+        Some(Relation::Table(id)) => present.tables.get(id).map(|table| &table.name),
+        Some(Relation::View(old)) if present.view_named(name).is_some_and(|view| view.id == old.id) => Some(name),
+        Some(Relation::View(old)) => {
+            present.views().find(|(_, view)| view.id.is_some() && view.id == old.id).map(|(name, _)| name)
+        }
+        None => Some(name),
+    };
+    found
+        .cloned()
+        .ok_or_else(|| Error::retry(format!("{name} has been dropped since the snapshot, with its privileges")))
 }

@@ -1,8 +1,8 @@
 //! The catalog as a transaction sees it: a snapshot's, with the transaction's own DDL on top.
 //!
-//! Statements that only write share the transaction's first snapshot, since the log checks schemas at the commit. Each
-//! statement that reads takes a new one, as under PostgreSQL's `READ COMMITTED`. The view is *fresh* if its snapshot
-//! was taken during the present statement.
+//! Each statement takes a new snapshot, as under PostgreSQL's `READ COMMITTED`. Even one that only writes must, or it could
+//! miss DDL that was acknowledged before it began. The view is *fresh* if its snapshot was taken during the present
+//! statement.
 
 use std::sync::Arc;
 
@@ -32,10 +32,6 @@ impl CatalogView {
 
     pub fn is_fresh(&self) -> bool {
         self.is_fresh
-    }
-
-    pub fn has_older_names_than(&self, other: &Snapshot) -> bool {
-        self.snapshot.lsn < other.lsn && !self.snapshot.catalog.names.ptr_eq(&other.catalog.names)
     }
 
     pub fn begin_statement(&mut self) {

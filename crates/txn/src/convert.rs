@@ -4,7 +4,7 @@
 
 use silt_core::catalog::Table;
 use silt_core::change::{Action, Batch, BatchBuilder, Change};
-use silt_core::{Column, Datum, Error, Result, Schema, row};
+use silt_core::{Column, ColumnDefault, Datum, Error, Result, Schema, Value, row};
 
 /// A column's value in a row of an older schema, by the rule that stored parts are read by.
 pub(crate) fn value_in<'a>(column: &'a Column, older: &Schema, value_at: impl FnOnce(usize) -> Datum<'a>) -> Datum<'a> {
@@ -24,6 +24,25 @@ pub(crate) fn named_bits(schema: &Schema, mut is_named: impl FnMut(usize, &Colum
         named[index / 8] |= u8::from(is_named(index, column)) << (index % 8);
     }
     named
+}
+
+/// Whether a statement that wrote a row to the table as it was would have written the same to the table as it becomes.
+pub(crate) fn takes_same_writes(before: &Table, after: &Table) -> bool {
+    let is_alike = |new: &Column| match before.schema.column(new.id) {
+        Some(old) => {
+            // `setval` usually reads the table, and does not keep writers out in PostgreSQL either.
+            let is_renumbered = old.sequence().is_some() && new.sequence().is_some();
+            (&old.name, old.ty, old.second_digits) == (&new.name, new.ty, new.second_digits)
+                && (old.default == new.default || is_renumbered)
+        }
+        None => match &new.default {
+            ColumnDefault::Constant(value) => *value == new.backfill,
+            _ => new.backfill != Value::Null,
+        },
+    };
+    before.name == after.name
+        && before.schema.columns.iter().all(|old| after.schema.column(old.id).is_some())
+        && after.schema.columns.iter().all(is_alike)
 }
 
 /// Fails if a batch, once converted, has a null in a column that has become `NOT NULL` since it was written.
@@ -46,6 +65,18 @@ pub(crate) fn check_nulls(batch: &Batch, written_in: &Schema, table: &Table) -> 
         }
     }
     Ok(())
+}
+
+/// Upserts, as partial updates that set every column of their schema. They have no hints yet.
+pub(crate) fn as_partial_updates(batch: &Batch, schema: &Schema) -> Result<Batch> {
+    let named = named_bits(schema, |_, _| true);
+    let mut merges = BatchBuilder::default();
+    for change in batch.iter() {
+        let (_, change) = change?;
+        let Action::Upsert { row } = change.action else { return Err(Error::internal("only an upsert names columns")) };
+        merges.push(Change { action: Action::Merge { row, named: &named, hint: None }, ..change });
+    }
+    Ok(merges.finish(batch.table, batch.schema))
 }
 
 /// The same changes under a later schema, as if they had been written just before the `ALTER`.

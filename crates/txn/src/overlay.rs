@@ -81,6 +81,11 @@ impl<'a> Overlay<'a> {
         !self.own(self.writes.len(), table).writes.is_empty()
     }
 
+    /// Whether a table's committed rows still count, because the steps have neither created nor truncated it.
+    pub fn keeps_stored(&self, table: TableId) -> bool {
+        self.own(self.writes.len(), table).keeps_stored
+    }
+
     /// What a query must read in place of a table to see these keys, or `None` if the snapshot's table will do.
     pub async fn substitute(
         &self,

@@ -25,8 +25,21 @@ pub(crate) struct TableWrite {
     pub staged: Option<StagingId>,
     /// It deletes the keys that rows have moved from.
     pub rekeys: bool,
+    pub coverage: ColumnCoverage,
     void: HashSet<KeyHash>,
     pub void_since_staged: Vec<Bytes>,
+}
+
+/// Whether a write also sets the columns that someone adds to its table before it commits.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum ColumnCoverage {
+    /// Each change says so itself: an upsert does, and a partial update does not.
+    AsEncoded,
+    /// It does not. Its changes are upserts only because the columns that its statement named are all that there are.
+    NamedColumns,
+    /// It was [`Self::NamedColumns`] and a column has been added, so its changes have become partial updates. They need
+    /// hints before they can be committed.
+    LacksHints,
 }
 
 /// The read that a write was computed from. The keys that were read are exactly the keys that it changes.
@@ -93,6 +106,7 @@ impl TableWrite {
             basis,
             staged: None,
             rekeys: false,
+            coverage: ColumnCoverage::AsEncoded,
             void: HashSet::new(),
             void_since_staged: vec![],
         }

@@ -57,17 +57,8 @@ impl<'a> TableWriter<'a> {
         mode: WriteMode,
         columns: &[&str],
     ) -> Result<Self> {
-        if mode == WriteMode::PartialUpdate {
-            // It will read hints, and they must be in the schema that it writes.
-            workspace.fresh_catalog().await?;
-        }
-        let (table, columns) = workspace
-            .bind(|catalog| {
-                let table = syntax::table(catalog, table)?;
-                let columns = syntax::columns(&table, columns)?;
-                Ok((table, columns))
-            })
-            .await?;
+        let table = syntax::table(&*workspace.fresh_catalog().await?, table)?;
+        let columns = syntax::columns(&table, columns)?;
         if mode != WriteMode::Upsert {
             syntax::require_key(&table, "changing rows by key")?;
         }

@@ -12,9 +12,10 @@ use futures::future::BoxFuture;
 use silt_core::access::{Login, Privileges, RoleId};
 use silt_core::catalog::{Catalog, SearchPath, Table, TemporarySchema};
 use silt_core::change::Batch;
-use silt_core::{Column, Error, ErrorKind, RelationName, Result, TableId};
+use silt_core::names::WrittenName;
+use silt_core::{Column, Error, Lsn, RelationName, Result, TableId};
 use silt_host::Reservation;
-use silt_log::{CommitDelay, Ddl, NamingDdl, Op, ReadSet, ReadSetKind, Snapshot};
+use silt_log::{CommitDelay, Ddl, NamingDdl, Op, Premise, ReadSet, ReadSetKind, Snapshot};
 use silt_query::{QueryScope, QuerySettings, RowStream};
 use silt_scan::reader::ReadSnapshot;
 use silt_sql::types::Parameter;
@@ -36,21 +37,21 @@ pub(crate) struct Workspace {
     pub login: Option<Login>,
     /// The privileges that its writes have needed. The log checks them again at the commit.
     needs: BTreeMap<TableId, Privileges>,
-    /// The tables that blind writes found in an earlier statement's snapshot, with their names there. The log checks that
-    /// those names have not gone to other tables.
-    assumed_names: BTreeMap<TableId, RelationName>,
+    /// The committed tables whose rows its statements have read, each as it was at the first such read, with its LSN.
+    tables_read: BTreeMap<TableId, (Arc<Table>, Lsn)>,
     /// What the names in the present statement mean.
     search_path: SearchPath,
     /// The session's temporary schema, if a step has created it. That step may since have been rolled back.
     new_temporary_schema: Option<Arc<TemporarySchema>>,
     writes: WriteSet,
-    /// Absent until the first statement, and after a rollback or a change of names.
+    /// Absent until the first statement, and after a rollback.
     view: Option<CatalogView>,
     /// Whether the first snapshot may be delayed, to share a round trip with others.
     commit_delay: CommitDelay,
     /// Pays for the overlays that the latest query reads.
     overlay_memory: Option<Reservation>,
-    is_lone: bool,
+    /// Where the lone statement began, if there is one.
+    lone_start: Option<Savepoint>,
     redo: Option<Arc<dyn Redo>>,
     began_micros: i64,
     private_sequences: PrivateSequences,
@@ -80,13 +81,13 @@ impl Workspace {
             role,
             login: None,
             needs: BTreeMap::new(),
-            assumed_names: BTreeMap::new(),
+            tables_read: BTreeMap::new(),
             search_path: SearchPath::default(),
             new_temporary_schema: None,
             view: None,
             commit_delay,
             overlay_memory: None,
-            is_lone: false,
+            lone_start: None,
             redo: None,
             private_sequences: PrivateSequences::default(),
             current_values: None,
@@ -102,31 +103,14 @@ impl Workspace {
     }
 
     /// Checks that the role may write to a table in this way. Every write passes through here.
-    ///
-    /// A blind write takes no snapshot of its own, so it may miss a `REVOKE` or a swap of tables of the last few
-    /// milliseconds. Its commit then fails instead.
     pub async fn authorize(&mut self, table: &Table, needed: Privileges) -> Result<()> {
-        let earlier = self.view.as_ref().filter(|view| !view.is_fresh());
-        if let Some(stored) = earlier.and_then(|view| view.snapshot().catalog.tables.get(&table.id)) {
-            self.assumed_names.entry(table.id).or_insert_with(|| stored.name.clone());
-        }
         self.writes.refuse_if_loaded(table)?;
-        if self.login.is_some() {
-            Box::pin(self.fresh_catalog()).await?;
-        }
         if self.role == RoleId::ADMIN {
             return Ok(());
         }
-        let role = self.role;
-        let check = |catalog: &Catalog| match catalog.tables.get(&table.id) {
-            Some(table) => catalog.access.check_named(role, &table.name, needed),
-            None => Err(Error::retry(format!("{} was dropped meanwhile; nothing was written", table.name))),
-        };
-        let latest = self.resources.engine.log().latest();
-        let is_up_to_date = |view: &&CatalogView| Arc::ptr_eq(&view.snapshot().catalog.access, &latest.catalog.access);
-        if self.view.as_ref().filter(is_up_to_date).is_none_or(|view| check(view.catalog()).is_err()) {
-            check(&*Box::pin(self.fresh_catalog()).await?)?;
-        }
+        let catalog = Box::pin(self.fresh_catalog()).await?;
+        let dropped = || Error::retry(format!("{} was dropped meanwhile; nothing was written", table.name));
+        catalog.access.check_named(self.role, &catalog.tables.get(&table.id).ok_or_else(dropped)?.name, needed)?;
         let needs = self.needs.entry(table.id).or_default();
         *needs = *needs | needed;
         Ok(())
@@ -160,10 +144,8 @@ impl Workspace {
         &self.private_sequences
     }
 
-    /// The operations that check the names which blind writes relied on. They come before any step.
-    pub fn name_checks(&self) -> impl Iterator<Item = Op> {
-        let check = |(&table, name): (&TableId, &RelationName)| NamingDdl::ExpectTable { name: name.clone(), table };
-        self.assumed_names.iter().map(check).map(|check| Ddl::Naming(check).into())
+    pub fn tables_read(&self) -> &BTreeMap<TableId, (Arc<Table>, Lsn)> {
+        &self.tables_read
     }
 
     pub fn writes(&self) -> &WriteSet {
@@ -181,12 +163,15 @@ impl Workspace {
     /// Whether the transaction is one statement, whose client has been told nothing yet. A conflict may then still
     /// change the statement's result, and need not fail it.
     pub fn is_lone(&self) -> bool {
-        self.is_lone
+        self.lone_start.is_some()
     }
 
-    pub fn make_lone(&mut self) {
-        assert!(self.writes.is_empty(), "a lone statement is its transaction's first");
-        self.is_lone = true;
+    /// Makes the next statement lone, unless an earlier one has done something that starting over would undo.
+    pub fn try_make_lone(&mut self) -> bool {
+        if self.writes.is_empty() && self.writes.table_reads().is_empty() {
+            self.lone_start = Some(self.writes.savepoint());
+        }
+        self.is_lone()
     }
 
     pub fn redo(&self) -> Option<Arc<dyn Redo>> {
@@ -194,7 +179,7 @@ impl Workspace {
     }
 
     pub fn set_redo(&mut self, redo: Arc<dyn Redo>) {
-        assert!(self.is_lone, "a statement whose result the client has seen cannot be redone");
+        assert!(self.is_lone(), "a statement whose result the client has seen cannot be redone");
         self.redo = Some(redo);
     }
 
@@ -206,10 +191,10 @@ impl Workspace {
 
     /// Forgets every step and gives back its buffer space, so that a lone statement can run again.
     pub fn start_over(&mut self) {
-        self.roll_back_to(Savepoint::default());
-        self.writes = WriteSet::new(&self.resources);
+        self.roll_back_to(self.lone_start.expect("only a lone statement starts over"));
+        self.writes.renew_buffer(&self.resources);
         self.private_sequences = PrivateSequences::default();
-        self.assumed_names.clear();
+        self.tables_read.clear();
     }
 
     /// The statement's queries run as the transaction's role, whichever role `settings` names.
@@ -225,8 +210,6 @@ impl Workspace {
     pub fn begin_query(&mut self, settings: &QuerySettings) {
         self.expire_snapshot();
         self.search_path = settings.search_path.clone();
-        // If this node has heard that names have changed, even a blind write takes a new snapshot.
-        self.view.take_if(|view| view.has_older_names_than(&self.resources.engine.log().latest()));
     }
 
     /// Makes the next read take a new snapshot.
@@ -240,18 +223,7 @@ impl Workspace {
         self.view.as_ref().is_some_and(CatalogView::is_fresh)
     }
 
-    /// Whether a statement may have failed only because it has not heard of someone's DDL.
-    pub fn may_be_stale<T>(&self, result: &Result<T>) -> bool {
-        !self.is_fresh() && matches!(result, Err(Error { kind: ErrorKind::Invalid(_), .. }))
-    }
-
-    /// Looks up the names of a blind write. Only if that fails does it pay for a new snapshot, and try again.
-    pub async fn bind<T>(&mut self, bind: impl Fn(&Catalog) -> Result<T>) -> Result<T> {
-        let bound = bind(&*self.catalog().await?);
-        if self.may_be_stale(&bound) { bind(&*Box::pin(self.refresh()).await?) } else { bound }
-    }
-
-    /// The catalog as of any of the transaction's snapshots, which is enough for a blind write.
+    /// The catalog as of the latest snapshot that the transaction took. A statement must begin with [`Self::fresh_catalog`].
     pub async fn catalog(&mut self) -> Result<Arc<Catalog>> {
         match &self.view {
             Some(view) => Ok(view.catalog().clone()),
@@ -276,6 +248,12 @@ impl Workspace {
         self.move_to(snapshot).await
     }
 
+    /// Makes the next move rebase the write set, even if the catalog is the same. A step can be older than the view, if
+    /// that moved while the step was being built.
+    pub fn forget_view(&mut self) {
+        self.view = None;
+    }
+
     pub async fn move_to(&mut self, snapshot: Snapshot) -> Result<Arc<Catalog>> {
         if let Some(login) = self.login {
             snapshot.catalog.access.check_login(login, self.role)?;
@@ -291,17 +269,34 @@ impl Workspace {
 
     /// Returns false if `IF [NOT] EXISTS` left nothing to do.
     pub async fn push_ddl(&mut self, ddl: Ddl) -> Result<bool> {
-        let expectations = expectations(&ddl, &*self.fresh_catalog().await?);
+        let premises = ddl.premises(&*self.fresh_catalog().await?);
+        self.rely_on(premises);
+        self.push_ddl_without_premises(ddl).await
+    }
+
+    /// The same for DDL that is right whatever others have done, so long as the earlier steps are.
+    pub async fn push_ddl_without_premises(&mut self, ddl: Ddl) -> Result<bool> {
+        self.fresh_catalog().await?;
         let view = self.view.as_mut().expect("a refresh leaves a view");
         let has_effect = view.apply(&ddl, self.role)?;
         if has_effect {
-            // A lone statement has told its client nothing, so it may as well have found whatever has the name at its commit.
-            for expectation in expectations.into_iter().filter(|_| !self.is_lone) {
-                self.writes.push_ddl(expectation, view.catalog());
-            }
             self.writes.push_ddl(ddl, view.catalog());
         }
         Ok(has_effect)
+    }
+
+    /// Makes the commit depend on these facts about the present statement's catalog.
+    pub fn rely_on(&mut self, premises: impl IntoIterator<Item = Premise>) {
+        let committed = &self.view.as_ref().expect("a premise comes from a view").snapshot().catalog;
+        premises.into_iter().filter(|it| !it.is_about_own(committed)).for_each(|it| self.writes.add_premise(it));
+    }
+
+    /// Makes the commit depend on a name still meaning nothing, because `IF EXISTS` has skipped a statement for that reason.
+    pub fn rely_on_absence(&mut self, catalog: &Catalog, written: &WrittenName) -> Result<()> {
+        let schemas = self.search_path.searched(catalog, self.role, written)?;
+        let absent = |schema| Premise::name(catalog, &RelationName::new(schema, &written.name));
+        self.rely_on(Vec::from_iter(schemas.into_iter().map(absent)));
+        Ok(())
     }
 
     pub async fn create_temporary_schema(&mut self, schema: &Arc<TemporarySchema>) -> Result<()> {
@@ -350,6 +345,30 @@ impl Workspace {
 
     /// The same for a query that wants only the rows of these keys. It may see others without the transaction's changes.
     pub async fn scope_for(&mut self, query: &(impl Tree + Sync), keys: &KeySelection) -> Result<QueryScope> {
+        let scope = self.scope_without_noting(query, keys).await?;
+        if !matches!(keys, KeySelection::Only(none) if none.is_empty()) {
+            for table in self.tables_behind(query, &scope.catalog) {
+                self.note_read(table.id, &scope.snapshot);
+            }
+        }
+        Ok(scope)
+    }
+
+    fn note_read(&mut self, table: TableId, snapshot: &ReadSnapshot) {
+        if let Some(committed) = snapshot.catalog().tables.get(&table)
+            && !self.tables_read.contains_key(&table)
+            && self.overlay().keeps_stored(table)
+        {
+            self.tables_read.insert(table, (committed.clone(), snapshot.lsn()));
+        }
+    }
+
+    /// The same for a query from whose rows nothing is computed, and which so does not count among [`Self::tables_read`].
+    pub async fn scope_without_noting(
+        &mut self,
+        query: &(impl Tree + Sync),
+        keys: &KeySelection,
+    ) -> Result<QueryScope> {
         let catalog = self.fresh_catalog().await?;
         let snapshot = self.snapshot().await?;
         self.overlay_memory = None;
@@ -365,6 +384,7 @@ impl Workspace {
     /// A table with its hidden key, as the steps so far leave it. It is for the query whose scope was made last.
     pub async fn table_with_key(&mut self, table: &Arc<Table>) -> Result<Arc<dyn TableProvider>> {
         let snapshot = self.snapshot().await?;
+        self.note_read(table.id, &snapshot);
         let memory = self.overlay_memory.as_ref().expect("a query's scope is made first");
         self.overlay().with_key(table, &snapshot, memory).await
     }
@@ -382,15 +402,4 @@ impl Workspace {
         let scope = self.scope_of(&query).await?;
         self.resources.engine.run(bindings.query(query, &scope)).await
     }
-}
-
-/// The checks that the tables which some DDL names are still, at the commit, the ones that have those names in `catalog`.
-fn expectations(ddl: &Ddl, catalog: &Catalog) -> Vec<Ddl> {
-    let used = match ddl {
-        Ddl::CreateView { view, .. } | Ddl::RewriteView { view, .. } => &view.depends_on[..],
-        _ => &[],
-    };
-    let tables = ddl.target().into_iter().chain(used).filter_map(|name| catalog.table_named(name));
-    let expect = |table: &Arc<Table>| NamingDdl::ExpectTable { name: table.name.clone(), table: table.id };
-    tables.filter(|table| !Ddl::is_alias(table.id)).map(expect).map(Ddl::Naming).collect()
 }

@@ -3,6 +3,7 @@
 //! While statements run, steps are only appended. So a savepoint is a length, and rolling back is truncating. Only the
 //! commit edits earlier steps, when it repairs a conflict.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use silt_core::access::RoleId;
@@ -11,15 +12,19 @@ use silt_core::change::Batch;
 use silt_core::error::SqlState;
 use silt_core::{Column, Error, Result, Sequence, TableId};
 use silt_host::Host;
-use silt_log::{Ddl, Incoming, OpenLoad, ReadSet, Snapshot};
+use silt_log::{Ddl, Incoming, OpenLoad, Premise, ReadSet, Snapshot};
 
 use crate::buffer::Buffer;
 use crate::convert;
 use crate::resources::Resources;
-use crate::table_write::{ConflictRepair, KeySelection, TableWrite};
+use crate::table_write::{ColumnCoverage, ConflictRepair, KeySelection, TableWrite};
 
 pub(crate) struct WriteSet {
     steps: Vec<WriteStep>,
+    /// How many of the steps are DDL.
+    ddl_steps: usize,
+    /// What its statements relied on in the catalog, in order, each with the number of DDL steps that came before it.
+    premises: Vec<(usize, Premise)>,
     /// Tables that it has locked or that it has searched, and that nobody else may write before it commits.
     table_reads: Vec<ReadSet>,
     /// Bulk loads that are ready to commit. They come before every step.
@@ -45,6 +50,8 @@ fn truncated_by(ddl: &Ddl, catalog: &Catalog) -> Option<TableId> {
 #[derive(Clone, Copy, Default)]
 pub struct Savepoint {
     steps: usize,
+    ddl_steps: usize,
+    premises: usize,
     table_reads: usize,
     loads: usize,
 }
@@ -53,12 +60,20 @@ impl WriteSet {
     pub fn new(resources: &Resources) -> Self {
         Self {
             steps: Vec::new(),
+            ddl_steps: 0,
+            premises: Vec::new(),
             table_reads: Vec::new(),
             loads: Vec::new(),
             saved_steps: 0,
             buffer: Buffer::new(&resources.budgets, &resources.settings),
             incoming: resources.engine.log().incoming(),
         }
+    }
+
+    /// Gives back the buffer space of the steps, which must all have been rolled back.
+    pub fn renew_buffer(&mut self, resources: &Resources) {
+        assert!(self.is_empty(), "no step outlives its buffer");
+        *self = Self { premises: std::mem::take(&mut self.premises), ..Self::new(resources) };
     }
 
     /// The number of steps.
@@ -120,13 +135,46 @@ impl WriteSet {
         self.table_reads.push(read);
     }
 
+    pub fn truncated_tables(&self) -> impl Iterator<Item = TableId> {
+        self.steps.iter().filter_map(|step| if let WriteStep::Ddl(_, truncated) = step { *truncated } else { None })
+    }
+
+    pub fn has_ddl(&self) -> bool {
+        self.ddl_steps > 0
+    }
+
+    pub fn add_premise(&mut self, premise: Premise) {
+        if !self.premises_after(self.ddl_steps).any(|known| *known == premise) {
+            self.premises.push((self.ddl_steps, premise));
+        }
+    }
+
+    /// Adds a fact about the committed catalog. Only the commit may, since a savepoint would not undo it.
+    pub fn add_premise_before_ddl(&mut self, premise: Premise) {
+        self.premises.insert(self.premises_after(0).count(), (0, premise));
+    }
+
+    /// What must hold once so many DDL steps have been carried out.
+    pub fn premises_after(&self, ddl_steps: usize) -> impl Iterator<Item = &Premise> {
+        let from_first = &self.premises[self.premises.partition_point(|(before, _)| *before < ddl_steps)..];
+        from_first.iter().take_while(move |(before, _)| *before == ddl_steps).map(|(_, premise)| premise)
+    }
+
     pub fn savepoint(&mut self) -> Savepoint {
         self.saved_steps = self.steps.len();
-        Savepoint { steps: self.steps.len(), table_reads: self.table_reads.len(), loads: self.loads.len() }
+        Savepoint {
+            steps: self.steps.len(),
+            ddl_steps: self.ddl_steps,
+            premises: self.premises.len(),
+            table_reads: self.table_reads.len(),
+            loads: self.loads.len(),
+        }
     }
 
     pub fn roll_back_to(&mut self, savepoint: Savepoint) {
         self.steps.truncate(savepoint.steps);
+        self.ddl_steps = savepoint.ddl_steps;
+        self.premises.truncate(savepoint.premises);
         self.table_reads.truncate(savepoint.table_reads);
         self.loads.truncate(savepoint.loads);
         self.saved_steps = self.steps.len();
@@ -134,13 +182,14 @@ impl WriteSet {
 
     /// The id by which later steps will know a table that the next DDL creates, until the log gives it a real one.
     pub fn next_alias(&self) -> TableId {
-        Ddl::alias(self.steps.iter().filter(|step| matches!(step, WriteStep::Ddl(..))).count() as u32)
+        Ddl::alias(self.ddl_steps as u32)
     }
 
     /// `catalog` is as the DDL leaves it.
     pub fn push_ddl(&mut self, ddl: Ddl, catalog: &Catalog) {
         let truncated = truncated_by(&ddl, catalog);
         self.steps.push(WriteStep::Ddl(ddl, truncated));
+        self.ddl_steps += 1;
     }
 
     /// Order matters only within a table, so a blind write is appended to that table's last write if that is blind too.
@@ -154,6 +203,7 @@ impl WriteSet {
             Some(last)
                 if last.basis.is_none()
                     && write.basis.is_none()
+                    && last.coverage == write.coverage
                     && last.table.schema.version == write.table.schema.version =>
             {
                 last.batches.append(&mut write.batches);
@@ -186,15 +236,21 @@ impl WriteSet {
     }
 
     /// Brings the steps in line with the DDL that others have committed by this snapshot. Returns the snapshot's catalog
-    /// with the transaction's own DDL on top.
+    /// with the transaction's own DDL on top. It fails if a premise no longer holds, as the commit would.
     pub async fn rebase(&mut self, resources: &Resources, snapshot: &Snapshot, role: RoleId) -> Result<Arc<Catalog>> {
         let mut catalog = snapshot.catalog.clone();
-        for step in &mut self.steps {
-            let write = match step {
+        let mut ddl_steps = 0;
+        let mut emptied = BTreeSet::new();
+        self.premises_after(ddl_steps).try_for_each(|premise| premise.check(&catalog))?;
+        for index in 0..self.steps.len() {
+            let write = match &mut self.steps[index] {
                 WriteStep::Write(write) => write,
                 WriteStep::Ddl(ddl, truncated) => {
                     *truncated = truncated_by(ddl, &catalog);
+                    emptied.extend(*truncated);
                     ddl.preview(Arc::make_mut(&mut catalog), role)?;
+                    ddl_steps += 1;
+                    self.premises_after(ddl_steps).try_for_each(|premise| premise.check(&catalog))?;
                     continue;
                 }
             };
@@ -212,8 +268,14 @@ impl WriteSet {
                 continue;
             }
             // With an ALTER of its own as well, a column id that it predicted may have gone to another column.
-            if snapshot.catalog.tables.get(&table.id).is_none_or(|committed| committed.schema != table.schema) {
+            let committed = snapshot.catalog.tables.get(&table.id).filter(|committed| committed.schema == table.schema);
+            // A converted write counts as made before the other's ALTER, but its own transaction's DDL comes after that.
+            let follows_ddl = |committed: &Arc<Table>| committed.name != table.name || emptied.contains(&table.id);
+            if committed.is_none_or(|it| follows_ddl(it) && !convert::takes_same_writes(&write.table, table)) {
                 return Err(Error::retry(format!("{name} was altered meanwhile; nothing was written")));
+            }
+            if table.schema.migrated_in > Some(write.table.schema.version) {
+                return Err(Error::retry(format!("the rows of {name} were migrated meanwhile; nothing was written")));
             }
             let has_lost = |sequence: &Sequence| !table.schema.has_sequence(sequence.id);
             let was_renumbered = write.table.schema.columns.iter().filter_map(Column::sequence).any(has_lost);
@@ -224,11 +286,17 @@ impl WriteSet {
             }
             let mut converted = TableWrite::new(table, write.basis.clone());
             converted.rekeys = write.rekeys;
+            let has_gained = table.schema.columns.iter().any(|column| write.table.schema.column(column.id).is_none());
+            let becomes_partial = write.coverage == ColumnCoverage::NamedColumns && has_gained;
+            converted.coverage = if becomes_partial { ColumnCoverage::LacksHints } else { write.coverage };
             if let Some(basis) = converted.basis.as_mut().filter(|basis| basis.repair.is_bound_to_schema()) {
                 basis.repair = ConflictRepair::StartOver;
             }
             for buffered in &write.batches {
-                let batch = write.load(buffered, &KeySelection::All, &resources.host.cores).await?;
+                let mut batch = write.load(buffered, &KeySelection::All, &resources.host.cores).await?;
+                if becomes_partial {
+                    batch = convert::as_partial_updates(&batch, &write.table.schema)?;
+                }
                 let batch = convert::convert(&batch, &write.table.schema, &table.schema)?;
                 convert::check_nulls(&batch, &write.table.schema, table)?;
                 converted.batches.push(self.buffer.keep(&resources.host, batch).await?);

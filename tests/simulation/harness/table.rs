@@ -90,7 +90,7 @@ impl Table {
         match eventually("a commit", async || cluster.client.log.commit(transaction.clone()).await).await {
             Outcome::Committed(_) | Outcome::Resent => self.sequence += 1,
             Outcome::Conflict { .. } => return false,
-            Outcome::SchemaChanged(_) => panic!("nobody else alters this table"),
+            Outcome::SchemaChanged(_) | Outcome::CatalogChanged => panic!("nobody else alters this table"),
         }
         true
     }

@@ -130,7 +130,7 @@ impl Oracle {
             Ok(Outcome::Committed(_)) => "committed",
             Ok(Outcome::Resent) => "resent",
             Ok(Outcome::Conflict { .. }) => "conflict",
-            Ok(Outcome::SchemaChanged(_)) => "schema changed",
+            Ok(Outcome::SchemaChanged(_) | Outcome::CatalogChanged) => "schema changed",
             Err(error) if error.kind == ErrorKind::OutcomeUnknown => "unknown",
             Err(error) if error.kind == ErrorKind::OverBudget => "over budget",
             Err(error) if is_passing(error) => "refused",

@@ -63,6 +63,8 @@ pub enum Alteration {
         name: String,
         digits: Option<u8>,
     },
+    /// Sets [`Schema::migrated_in`].
+    MarkMigrated,
 }
 
 /// `is_meant` says whether an id that the sender gave names the table that is being altered.
@@ -157,6 +159,7 @@ pub(super) fn alter_column(
             }
             schema.columns[index].second_digits = *digits;
         }
+        Alteration::MarkMigrated => schema.migrated_in = Some(schema.version),
         Alteration::RenameTable { .. } => {}
     }
     Ok(())

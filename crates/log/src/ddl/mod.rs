@@ -1,11 +1,12 @@
 //! Statements that change what exists, and the edits that they come to.
 //!
-//! They name things as the user did, and are checked against the catalog at their own LSN. So two that race behave as
-//! if one had run first. The rights of the role that runs them are checked then too.
+//! They name things as the user did, and are checked against the catalog at their own LSN. So are the rights of the
+//! role that runs them, and their [`Premise`]s, which make two that race behave as if one had run first, or refuse the second.
 
 mod alteration;
 mod dependents;
 mod naming;
+mod premise;
 mod sequence;
 
 use std::sync::Arc;
@@ -23,6 +24,7 @@ use self::dependents::{check_unused, drop_with_views, views_over};
 pub use self::naming::NamingDdl;
 use self::naming::check_free;
 pub(crate) use self::naming::drop_schema;
+pub use self::premise::Premise;
 pub use self::sequence::SequenceDdl;
 use crate::AccessDdl;
 

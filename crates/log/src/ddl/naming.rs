@@ -55,8 +55,8 @@ pub enum NamingDdl {
         name: RelationName,
         action: OnCommit,
     },
-    /// Fails the transaction if the name has come to mean anything but this table. DDL finds a table by its name and writes
-    /// find it by its id, so without this a transaction could truncate one table and then fill another.
+    /// Only older log entries have this. It fails the transaction if the name has come to mean anything but this table. See
+    /// [`Premise`](super::Premise).
     ExpectTable {
         name: RelationName,
         table: TableId,

@@ -168,6 +168,11 @@ impl StateMachine {
                         plan.decisions.push(Decision::Edit(edit));
                     }
                 }
+                Op::Expect(premises) => {
+                    if premises.iter().any(|premise| premise.check(&plan.catalog).is_err()) {
+                        return Err(Refusal::Outcome(Outcome::CatalogChanged));
+                    }
+                }
                 Op::Write(batch_header) => {
                     plan.decisions.push(match resolve(batch_header.table, batch_header.schema)? {
                         table if table == batch_header.table => Decision::Write(batch..batch + 1),

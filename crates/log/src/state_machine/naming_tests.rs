@@ -6,7 +6,7 @@ use silt_core::names::WrittenName;
 use silt_core::{ColumnType, RelationName, Schema, TableId};
 
 use super::tests::Script;
-use crate::{CommitRequest, Ddl, Maintenance, NamingDdl};
+use crate::{CommitRequest, Ddl, Maintenance, NamingDdl, Op, Premise};
 
 fn name(text: &str) -> RelationName {
     text.split_once('.').map_or(text.into(), |(schema, name)| RelationName::new(schema, name))
@@ -97,6 +97,27 @@ fn a_swap_that_lost_a_race_leaves_no_trace() {
     let before = script.follower.clone();
     assert_eq!(script.commit(swap("second")), "40001");
     assert_eq!(script.follower, before);
+}
+
+#[test]
+fn only_a_commit_with_premises_is_refused_when_its_ddl_would_do_nothing() {
+    let mut script = Script::new();
+    let Ddl::CreateTable { name, schema, tablets, alias, .. } = table("u") else { unreachable!() };
+    let create = Ddl::CreateTable { name, schema, tablets, alias, if_not_exists: true };
+    let premises = Op::Expect(create.premises(&script.follower));
+    let commit = || CommitRequest::of([premises.clone(), create.clone().into()]);
+    assert_eq!([script.commit(commit()), script.commit(commit())], ["ok", "catalog changed"]);
+    // This is what entries were like before there were premises.
+    assert_eq!(script.ddl(create), "ok");
+}
+
+/// The log's entries have digests, and are decided again by later builds.
+#[test]
+fn the_digest_of_a_view_never_changes() {
+    let mut script = Script::new();
+    run(&mut script, [(view("v", "t"), "ok")]);
+    let expected = Premise::View { name: name("v"), id: Some(0), digest: Some(1_138_950_911_570_747_862) };
+    assert_eq!(Premise::definition(&script.follower, &name("v")), expected);
 }
 
 #[test]

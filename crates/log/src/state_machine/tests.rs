@@ -57,6 +57,7 @@ impl Script {
             Ok(Outcome::Committed(_)) => "ok".into(),
             Ok(Outcome::Resent) => "resent".into(),
             Ok(Outcome::SchemaChanged(_)) => "schema changed".into(),
+            Ok(Outcome::CatalogChanged) => "catalog changed".into(),
             Ok(Outcome::Conflict { conflicts, .. }) => match &conflicts[0].conflicting_keys {
                 Some(conflicting_keys) => format!("{} conflicting", conflicting_keys.len()),
                 None => "all conflicting".into(),

@@ -168,7 +168,11 @@ impl Session {
         // it sends that message.
         let depends_on_position = matches!(
             self.underlying(&portal.prepared)?.statement,
-            Statement::Write(_) | Statement::Load(_) | Statement::Lock { .. } | Statement::Set { is_local: true, .. }
+            Statement::Write(_)
+                | Statement::Command(_)
+                | Statement::Load(_)
+                | Statement::Lock { .. }
+                | Statement::Set { is_local: true, .. }
         );
         let is_last =
             depends_on_position && self.block.state == BlockState::Implicit && self.client.sync_is_next().await?;

@@ -46,13 +46,13 @@ impl Session {
                 return Ok(StatementOutcome::Rows { cursor, verb: "SELECT" });
             }
             Statement::Write(sql) => return Box::pin(self.write(sql, parameters, position.is_last)).await,
-            Statement::Command(sql) => return Box::pin(self.command(sql)).await,
+            Statement::Command(sql) => return Box::pin(self.command(sql, position.is_last)).await,
             Statement::Lock { sql, excludes_writers } => {
                 if is_alone {
                     self.refuse_outside_block("LOCK TABLE")?;
                 }
                 if *excludes_writers {
-                    return Box::pin(self.command(sql)).await;
+                    return Box::pin(self.command(sql, false)).await;
                 }
                 "LOCK TABLE"
             }

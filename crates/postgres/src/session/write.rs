@@ -3,11 +3,11 @@
 //! A write usually only adds to its block's write set. If it is the last statement of an implicit block, the transaction
 //! manager runs and commits it in one call, so that it can run the statement again after a conflict.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::FutureExt;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_sql::Parameter;
@@ -34,7 +34,7 @@ impl Session {
         if self.block.resent.is_none() {
             let writes = self.take_writes()?;
             let done = if is_last && self.block.state == BlockState::Implicit {
-                self.write_and_commit(writes, sql, parameters).await
+                self.write_and_commit(writes, sql, Some(parameters)).await
             } else {
                 self.add_write(writes, sql, parameters).await
             };
@@ -48,14 +48,17 @@ impl Session {
     }
 
     /// Runs a [`Statement::Command`](super::statement::Statement::Command).
-    pub(super) async fn command(&mut self, sql: &str) -> Result<StatementOutcome> {
+    pub(super) async fn command(&mut self, sql: &str, is_last: bool) -> Result<StatementOutcome> {
         if self.block.resent.is_none() {
             let mut writes = self.take_writes()?;
-            let done = self
-                .client
-                .watch(self.server.sql_writer.execute_command(&mut writes, sql, &self.variables.query))
-                .await;
-            self.block.writes = Some(writes);
+            let done = if is_last && self.block.state == BlockState::Implicit {
+                self.write_and_commit(writes, sql, None).await
+            } else {
+                let work = self.server.sql_writer.execute_command(&mut writes, sql, &self.variables.query);
+                let done = self.client.watch(work).await;
+                self.block.writes = Some(writes);
+                done
+            };
             match done {
                 Ok(done) => return Ok(self.outcome_of(done)),
                 Err(error) => self.fail_unless_resend(error).await?,
@@ -71,13 +74,22 @@ impl Session {
         done
     }
 
-    async fn write_and_commit(&mut self, mut writes: Transaction, sql: &str, parameters: &[Parameter]) -> Result<Done> {
+    /// A command has no `parameters`.
+    async fn write_and_commit(
+        &mut self,
+        mut writes: Transaction,
+        sql: &str,
+        parameters: Option<&[Parameter]>,
+    ) -> Result<Done> {
         if let Some(source) = self.source()? {
             writes.set_source(source);
         }
         let settings = Arc::clone(&self.variables.query);
         let is_committing = writes.commit_in_flight();
-        let mut work = pin!(self.server.sql_writer.execute_and_commit(writes, sql, parameters, &settings));
+        let mut work = match parameters {
+            Some(parameters) => self.server.sql_writer.execute_and_commit(writes, sql, parameters, &settings).boxed(),
+            None => self.server.sql_writer.execute_command_and_commit(writes, sql, &settings).boxed(),
+        };
         let mut is_finished = false;
         let until_finished = async {
             let done = work.as_mut().await;

@@ -14,6 +14,7 @@ mod chaos;
 mod client_commands;
 mod commands;
 mod copy_objects;
+mod ddl_races;
 mod delta_memory;
 mod delta_nodes;
 mod durability;

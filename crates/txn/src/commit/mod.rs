@@ -8,6 +8,7 @@
 //! Read sets alone keep the commit correct. A lock that expires costs only another round, with a longer lock. So a lone
 //! statement, which can always be run again, commits in the end.
 
+mod migration;
 mod repair;
 mod retry;
 mod temporary;
@@ -24,9 +25,9 @@ use silt_log::{CommitDelay, CommitRequest, Ddl, Op, Outcome, ReadSet, SourcePosi
 use self::retry::RetryPolicy;
 use crate::buffer;
 use crate::resources::Resources;
-use crate::table_write::{ConflictRepair, KeySelection, TableWrite};
+use crate::table_write::{ColumnCoverage, ConflictRepair, KeySelection, TableWrite};
 use crate::workspace::Workspace;
-use crate::write_set::WriteStep;
+use crate::write_set::{WriteSet, WriteStep};
 
 /// A write with more void keys than this is staged again without them.
 const MAX_VOID_KEYS: usize = 1 << 20;
@@ -77,11 +78,20 @@ impl OptimisticCommit {
         if let Some(schema) = temporary::schema_used(workspace.writes()) {
             Box::pin(temporary::apply_commit_actions(workspace, &schema)).await?;
         }
+        if workspace.writes().has_ddl() {
+            Box::pin(migration::protect(workspace)).await?;
+        }
         let mut stager = None;
         let mut rows_dropped = 0;
         loop {
             if workspace.writes().is_empty() && self.source.is_none() {
                 return Ok(CommitEnding::Committed { rows_dropped });
+            }
+            if workspace.writes_mut().table_writes_mut().any(|write| write.coverage == ColumnCoverage::LacksHints) {
+                if workspace.is_lone() {
+                    return Ok(CommitEnding::StartOver);
+                }
+                Box::pin(repair::add_hints(workspace)).await?;
             }
             let (covered_steps, read_sets) = read_sets(workspace);
             let outcome = match self.propose(workspace, &mut stager, read_sets.clone()).await {
@@ -95,11 +105,16 @@ impl OptimisticCommit {
             let is_done = matches!(outcome, Some(Outcome::Committed(_) | Outcome::Resent));
             self.in_flight.store(is_done, Ordering::Release);
             let was_too_busy = outcome.is_none();
-            let was_altered = matches!(outcome, Some(Outcome::SchemaChanged(_)));
+            let was_altered = matches!(outcome, Some(Outcome::SchemaChanged(_) | Outcome::CatalogChanged));
             let (mut checked, mut conflicts) = match outcome {
                 Some(Outcome::Committed(_) | Outcome::Resent) => return Ok(CommitEnding::Committed { rows_dropped }),
                 Some(Outcome::Conflict { checked, conflicts }) => (checked, conflicts),
-                Some(Outcome::SchemaChanged(_)) | None => {
+                // With no read set it has nothing to lock, and it has lost to DDL that is done.
+                Some(Outcome::CatalogChanged) if workspace.is_lone() && read_sets.is_empty() => {
+                    return Ok(CommitEnding::StartOver);
+                }
+                Some(Outcome::SchemaChanged(_) | Outcome::CatalogChanged) | None => {
+                    workspace.forget_view();
                     stager = None;
                     workspace.writes_mut().table_writes_mut().for_each(|write| write.staged = None);
                     (Lsn::ZERO, Vec::new())
@@ -174,16 +189,24 @@ async fn ops(
     memory: &Reservation,
 ) -> Result<Vec<Op>> {
     let resources = workspace.resources().clone();
-    let mut ops = Vec::from_iter(workspace.act_as().into_iter().chain(workspace.name_checks()));
+    let mut ops = Vec::from_iter(workspace.act_as());
     let writes = workspace.writes_mut();
     let total_bytes = writes.table_writes_mut().map(|write| write.size_bytes()).sum();
     let Resources { engine, host, settings, .. } = &*resources;
+    let expect = |writes: &WriteSet, ddl_steps| {
+        let premises = Vec::from_iter(writes.premises_after(ddl_steps).cloned());
+        (!premises.is_empty()).then_some(Op::Expect(premises))
+    };
+    let mut ddl_steps = 0;
+    ops.extend(expect(writes, ddl_steps));
     ops.extend(writes.loads().iter().map(|open| Op::Load(open.load.id)));
-    for step in writes.steps_mut() {
-        let write = match step {
+    for step in 0..writes.len() {
+        let write = match &mut writes.steps_mut()[step] {
             WriteStep::Write(write) => write,
             WriteStep::Ddl(ddl, _) => {
                 ops.push(ddl.clone().into());
+                ddl_steps += 1;
+                ops.extend(expect(writes, ddl_steps));
                 continue;
             }
         };

@@ -6,8 +6,9 @@ use silt_log::{Conflict, ReadSetKind};
 
 use crate::generated_keys::check_absent;
 use crate::partial_update::hint;
-use crate::table_write::{self, ConflictRepair, KeySelection, ReadBasis, TableWrite};
+use crate::table_write::{self, ColumnCoverage, ConflictRepair, KeySelection, ReadBasis, TableWrite};
 use crate::workspace::Workspace;
+use crate::write_set::WriteStep;
 
 /// Makes a step's basis true as of `checked`. Returns how many rows that cost it, or `None` if it cannot be done.
 pub(super) async fn repair(
@@ -86,6 +87,22 @@ pub(super) async fn repair(
     let dropped = conflicting.live_hashes().count().saturating_sub(redone.len());
     workspace.writes_mut().insert_after(step, redone);
     Ok(Some(dropped as u64))
+}
+
+/// Fetches the hints of the writes that became partial updates when someone added a column.
+pub(super) async fn add_hints(workspace: &mut Workspace) -> Result<()> {
+    // The last statement's snapshot may be too old to read.
+    workspace.refresh().await?;
+    for step in 0..workspace.writes().len() {
+        if let WriteStep::Write(write) = &workspace.writes().steps()[step]
+            && write.coverage == ColumnCoverage::LacksHints
+        {
+            let write = write.clone();
+            let hinted = hint(workspace, &write, &[], None, step).await?;
+            *workspace.writes_mut().table_write_at(step) = hinted;
+        }
+    }
+    Ok(())
 }
 
 /// A step's changes to these keys, gathered into full batches so that each can be read again in one request.

@@ -11,7 +11,7 @@ use silt_core::access::Privileges;
 use silt_core::catalog::{Catalog, OnCommit};
 use silt_core::names::quote_if_needed;
 use silt_core::{ColumnDefault, ColumnType, RelationName, Result, SequenceKind};
-use silt_log::{Ddl, NamingDdl};
+use silt_log::{Ddl, NamingDdl, Premise};
 use silt_query::{LIKE_CLAUSE, ResultColumn, TYPE_FROM_QUERY};
 
 use super::{Defined, already_exists, apply, constraints, table, temporary};
@@ -30,6 +30,7 @@ pub(super) async fn create_table(
     let catalog = workspace.catalog().await?;
     catalog.access.check_schema(workspace.role(), name.schema(), Privileges::CREATE)?;
     if create.if_not_exists && catalog.names.contains_key(&name) {
+        workspace.rely_on([Premise::name(&catalog, &name)]);
         return Ok(Defined::noting(verb, Some(already_exists(&name))));
     }
     let mut plain = ast::CreateTable { temporary: false, global: None, on_commit: None, query: None, ..create.clone() };
@@ -220,6 +221,7 @@ async fn spell_out_likes(
             }
         };
         catalog.access.check_named(workspace.role(), &original.name, Privileges::SELECT)?;
+        workspace.rely_on([Premise::definition(&catalog, &original.name)]);
         match catalog.table_named(&original.name).map(|table| &table.schema) {
             Some(schema) => {
                 for column in schema.visible_columns() {

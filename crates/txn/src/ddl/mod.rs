@@ -56,13 +56,16 @@ pub(crate) async fn define(workspace: &mut Workspace, statement: &Statement, bin
     let mut not_null = Vec::new();
     let mut rekeying = None;
     let mut notice = None;
-    let mut find = |names: &[&ast::ObjectName], if_exists| {
+    let mut find = |workspace: &mut Workspace, names: &[&ast::ObjectName], if_exists| {
         let mut found = Vec::new();
         for name in names {
             let written = syntax::written(name)?;
             match bindings.find(&catalog, &written)? {
                 Some(name) => found.push(name),
-                None if if_exists => notice = Some(does_not_exist(&written)),
+                None if if_exists => {
+                    workspace.rely_on_absence(&catalog, &written)?;
+                    notice = Some(does_not_exist(&written));
+                }
                 None => return Err(no_such_relation(written)),
             }
         }
@@ -79,7 +82,7 @@ pub(crate) async fn define(workspace: &mut Workspace, statement: &Statement, bin
         }
         Statement::AlterTable(alter) => {
             let mut ddls = Vec::new();
-            if let Some(name) = find(&[&alter.name], alter.if_exists)?.pop() {
+            if let Some(name) = find(workspace, &[&alter.name], alter.if_exists)?.pop() {
                 let plan = alter::alter_table(workspace, name, alter, bindings).await?;
                 notice = constraints::notice(&plan.ddl);
                 ddls.push(plan.ddl);
@@ -91,7 +94,7 @@ pub(crate) async fn define(workspace: &mut Workspace, statement: &Statement, bin
             // No foreign key is enforced, so CASCADE has nothing more to do.
             syntax::refuse(truncate.partitions.is_some() || truncate.on_cluster.is_some(), "this TRUNCATE")?;
             let names = Vec::from_iter(truncate.table_names.iter().map(|target| &target.name));
-            let names = find(&names, truncate.if_exists)?;
+            let names = find(workspace, &names, truncate.if_exists)?;
             let restarted = names.iter().filter(|_| truncate.identity == Some(ast::TruncateIdentityOption::Restart));
             let restarted = restarted.filter_map(|name| catalog.table_named(name));
             let restarts = Vec::from_iter(restarted.flat_map(|table| identity::restarts(workspace, table)));
@@ -105,13 +108,13 @@ pub(crate) async fn define(workspace: &mut Workspace, statement: &Statement, bin
             temporary: false,
             ..
         } => {
-            let names = find(&Vec::from_iter(names), *if_exists)?;
+            let names = find(workspace, &Vec::from_iter(names), *if_exists)?;
             let verb = if *kind == ObjectType::Table { "DROP TABLE" } else { "DROP VIEW" };
             (verb, drops(&catalog, *kind, names, *if_exists, *cascade))
         }
         // Silt has none, so each name is either absent or of another kind.
         Statement::Drop { object_type: ObjectType::MaterializedView, if_exists, names, .. } => {
-            if let Some(name) = find(&Vec::from_iter(names), *if_exists)?.first() {
+            if let Some(name) = find(workspace, &Vec::from_iter(names), *if_exists)?.first() {
                 return Err(wrong_kind(name, "materialized view"));
             }
             ("DROP MATERIALIZED VIEW", Vec::new())

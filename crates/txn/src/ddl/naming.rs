@@ -8,7 +8,7 @@ use silt_core::error::SqlState;
 use silt_core::names::{WrittenName, is_temporary_schema, no_such_relation};
 use silt_core::{ColumnId, Error, RelationName, Result};
 use silt_log::ddl::wrong_kind;
-use silt_log::{AccessDdl, Ddl, NamingDdl};
+use silt_log::{AccessDdl, Ddl, NamingDdl, Premise};
 
 use super::sequence::{self, SequenceChange};
 use super::tokens::Tokens;
@@ -171,8 +171,14 @@ pub(super) async fn perform(workspace: &mut Workspace, request: NamingRequest, b
             let owner = role_name(owner.flatten())?;
             let name = name.unwrap_or_else(|| owner.clone());
             let skipped = format!("schema \"{name}\" already exists, skipping");
-            let create = NamingDdl::CreateSchema { name, owner: catalog.access.id_of(&owner)?, if_not_exists };
-            notice = (!workspace.push_ddl(Ddl::Naming(create)).await?).then_some(skipped);
+            let is_given = catalog.access.id_of(&owner)? != actor;
+            let create = NamingDdl::CreateSchema { name: name.clone(), owner: actor, if_not_exists };
+            if !workspace.push_ddl(Ddl::Naming(create)).await? {
+                notice = Some(skipped);
+            } else if is_given {
+                // The owner goes by its name, because the id of a role that this transaction creates is only a prediction.
+                workspace.push_ddl(Ddl::Access(AccessDdl::SetSchemaOwner { schema: name, owner })).await?;
+            }
             "CREATE SCHEMA"
         }
         NamingRequest::DropSchemas { names, if_exists, cascade } => {
@@ -207,7 +213,10 @@ pub(super) async fn perform(workspace: &mut Workspace, request: NamingRequest, b
                     sequence::alter(workspace, found, SequenceChange::Owner(owner.clone()), bindings).await?;
                     return Ok(Defined::noting(verb, None));
                 }
-                None if if_exists => return Ok(Defined::noting(verb, Some(does_not_exist(&written)))),
+                None if if_exists => {
+                    workspace.rely_on_absence(&catalog, &written)?;
+                    return Ok(Defined::noting(verb, Some(does_not_exist(&written))));
+                }
                 None => return Err(no_such_relation(written)),
             };
             let rename = |to| Ddl::Naming(NamingDdl::Rename { name: name.clone(), to });
@@ -295,6 +304,7 @@ async fn lock(workspace: &mut Workspace, catalog: &Catalog, name: &RelationName)
     let table = catalog.table_named(name).ok_or_else(|| syntax::unsupported("locking a view"))?;
     let has = |privilege| catalog.access.check_named(workspace.role(), name, privilege);
     has(Privileges::TRUNCATE).or_else(|_| has(Privileges::DELETE)).or_else(|_| has(Privileges::UPDATE))?;
+    workspace.rely_on([Premise::identity(catalog, name)]);
     workspace.read_whole_table(table.id).await
 }
 

@@ -9,6 +9,7 @@ use silt_core::error::SqlState;
 use silt_core::{Error, RelationName, Result};
 use silt_log::{Alteration, Ddl};
 
+use crate::table_write::KeySelection;
 use crate::values::literal::Bindings;
 use crate::values::syntax;
 use crate::workspace::Workspace;
@@ -28,7 +29,8 @@ pub(super) async fn set_not_null(
     let select = syntax::select_of(&mut search);
     select.from.push(syntax::from(&table.name, "searched"));
     select.selection = Some(Expr::IsNull(syntax::field("searched", column).into()));
-    let nulls: Vec<_> = workspace.query(search, bindings).await?.try_collect().await?;
+    let scope = workspace.scope_without_noting(&search, &KeySelection::All).await?;
+    let nulls: Vec<_> = workspace.resources().engine.run(bindings.query(search, &scope)).await?.try_collect().await?;
     if nulls.iter().any(|batch| batch.num_rows() > 0) {
         let message = format!("column \"{name}\" of relation \"{}\" contains null values", table.name);
         return Err(Error::invalid(SqlState::NOT_NULL_VIOLATION, message));

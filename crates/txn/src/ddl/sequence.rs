@@ -134,7 +134,10 @@ pub(super) async fn perform(
             Some(found) => {
                 alter(workspace, found, change, bindings).await.map(|()| Defined::noting("ALTER SEQUENCE", None))
             }
-            None if if_exists => Ok(Defined::noting("ALTER SEQUENCE", Some(does_not_exist(&name)))),
+            None if if_exists => {
+                workspace.rely_on_absence(&catalog, &name)?;
+                Ok(Defined::noting("ALTER SEQUENCE", Some(does_not_exist(&name))))
+            }
             None => Err(no_such_sequence(name)),
         },
         SequenceRequest::Drop { names, if_exists } => {
@@ -149,7 +152,10 @@ pub(super) async fn perform(
                             format!("cannot drop sequence {written}, because {}.{} uses it", table.name, column.name);
                         return Err(Error::invalid(SqlState::DEPENDENT_OBJECTS, message));
                     }
-                    None if if_exists => notice = Some(does_not_exist(written)),
+                    None if if_exists => {
+                        workspace.rely_on_absence(&catalog, written)?;
+                        notice = Some(does_not_exist(written));
+                    }
                     None => return Err(no_such_sequence(written)),
                 }
             }

@@ -52,6 +52,7 @@ pub(super) async fn create_table(
         order_by: key.clone(),
         key,
         version_column: None,
+        migrated_in: None,
         constraints: constraints.named,
     };
     let tablets = apply_options(&name, &create.table_options, &mut schema)?;

@@ -126,12 +126,8 @@ pub(super) async fn insert(
     with: Option<&ast::With>,
     bindings: &Bindings,
 ) -> Result<Done> {
-    let mut target = InsertTarget::read(&*workspace.catalog().await?, insert, with, bindings)?;
-    let mut on_conflict = OnConflict::read(&target.table, insert)?;
-    if !matches!((&target.source, &on_conflict), (InsertSource::Values(_), OnConflict::Replace)) {
-        target = InsertTarget::read(&*workspace.fresh_catalog().await?, insert, with, bindings)?;
-        on_conflict = OnConflict::read(&target.table, insert)?;
-    }
+    let target = InsertTarget::read(&*workspace.fresh_catalog().await?, insert, with, bindings)?;
+    let on_conflict = OnConflict::read(&target.table, insert)?;
     workspace.authorize(&target.table, privileges_for(insert)).await?;
     let mut write = TableWrite::new(&target.table, None);
     let resources = workspace.resources().clone();

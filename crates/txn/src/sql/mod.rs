@@ -88,12 +88,7 @@ impl SqlWriter {
         let workspace = transaction.workspace();
         let (statement, _permit) = self.parse(workspace, sql).await?;
         let bindings = workspace.begin_statement(parameters, settings);
-        let mut done = perform(workspace, &statement, &bindings).await;
-        if workspace.may_be_stale(&done) {
-            workspace.refresh().await?;
-            done = perform(workspace, &statement, &bindings).await;
-        }
-        done
+        perform(workspace, &statement, &bindings).await
     }
 
     /// Runs a last statement, and commits. If it is also the first, other writers cannot make it fail.
@@ -104,12 +99,11 @@ impl SqlWriter {
         parameters: &[Parameter],
         settings: &Arc<QuerySettings>,
     ) -> Result<Done> {
-        if !transaction.is_empty() {
+        if !transaction.workspace().try_make_lone() {
             let done = self.execute(&mut transaction, sql, parameters, settings).await?;
             transaction.commit().await?;
             return Ok(done);
         }
-        transaction.workspace().make_lone();
         let (statement, _permit) = self.parse(transaction.workspace(), sql).await?;
         let (mut workspace, mut commit) = transaction.begin_commit();
         loop {
@@ -137,6 +131,25 @@ impl SqlWriter {
         let workspace = transaction.workspace();
         let bindings = workspace.begin_statement(&[], settings);
         ddl::define_from_text(workspace, sql, &bindings).await.map(Done::from)
+    }
+
+    /// Runs such a statement as the last, and commits. If it is also the first, other writers cannot make it fail.
+    pub async fn execute_command_and_commit(
+        &self,
+        mut transaction: Transaction,
+        sql: &str,
+        settings: &Arc<QuerySettings>,
+    ) -> Result<Done> {
+        transaction.workspace().try_make_lone();
+        let (mut workspace, mut commit) = transaction.begin_commit();
+        loop {
+            let bindings = workspace.begin_statement(&[], settings);
+            let defined = ddl::define_from_text(&mut workspace, sql, &bindings).await?;
+            match commit.attempt(&mut workspace).await? {
+                CommitEnding::Committed { .. } => return Ok(defined.into()),
+                CommitEnding::StartOver => workspace.start_over(),
+            }
+        }
     }
 
     /// Starts a `COPY … FROM STDIN`.

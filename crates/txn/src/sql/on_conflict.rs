@@ -21,7 +21,7 @@ use super::request::UpdateRequest;
 use super::update::{PreparedUpdate, prepare, update_rows};
 use crate::buffer::KeySet;
 use crate::partial_update::{self, cannot_insert, hint};
-use crate::table_write::{self, ConflictRepair, KeySelection, ReadBasis, TableWrite};
+use crate::table_write::{self, ColumnCoverage, ConflictRepair, KeySelection, ReadBasis, TableWrite};
 use crate::values::literal::Bindings;
 use crate::values::{rows, syntax};
 use crate::workspace::{Redo, Workspace};
@@ -32,7 +32,11 @@ const PROPOSED: &str = "proposed rows";
 
 pub(super) enum OnConflict<'a> {
     Replace,
-    Merge { named: Vec<u8> },
+    /// It sets every column that the table has so far.
+    SetAll,
+    Merge {
+        named: Vec<u8>,
+    },
     Nothing,
     Update(Box<UpdateRequest<'a>>),
 }
@@ -64,7 +68,7 @@ impl<'a> OnConflict<'a> {
                 assignments.iter().any(|&(assigned, _)| assigned == index)
             });
             let is_whole = (0..schema.columns.len()).all(|index| convert::is_named(&named, index));
-            return Ok(if is_whole { Self::Replace } else { Self::Merge { named } });
+            return Ok(if is_whole { Self::SetAll } else { Self::Merge { named } });
         }
 
         let alias = insert
@@ -93,7 +97,7 @@ impl<'a> OnConflict<'a> {
     /// them, but then a feed could not send a partial update without knowing the whole row.
     pub fn may_leave_out(&self, schema: &Schema, given: &[usize]) -> Vec<usize> {
         let is_kept = |index: usize| match self {
-            Self::Replace | Self::Nothing => false,
+            Self::Replace | Self::SetAll | Self::Nothing => false,
             Self::Merge { named } => !convert::is_named(named, index),
             Self::Update(_) => {
                 let id = schema.columns[index].id;
@@ -131,13 +135,17 @@ pub(super) struct Resolution {
 pub(super) async fn apply_on_conflict(
     workspace: &mut Workspace,
     on_conflict: OnConflict<'_>,
-    proposed: TableWrite,
+    mut proposed: TableWrite,
     missing: Option<ColumnId>,
     bindings: &Bindings,
 ) -> Result<TableWrite> {
     let end = workspace.writes().len();
     let update = match on_conflict {
         OnConflict::Replace => return Ok(proposed),
+        OnConflict::SetAll => {
+            proposed.coverage = ColumnCoverage::NamedColumns;
+            return Ok(proposed);
+        }
         OnConflict::Merge { named } => return hint(workspace, &proposed, &named, missing, end).await,
         OnConflict::Nothing => None,
         OnConflict::Update(request) => Some(prepare(workspace, &request, bindings).await?),

@@ -57,17 +57,9 @@ impl CopyIn {
     ) -> Result<Self> {
         let workspace = transaction.workspace();
         let bindings = workspace.begin_statement(&[], settings);
-        let resources = workspace.resources().clone();
-        let loader = workspace
-            .bind(|catalog| {
-                CopyDecoder::new(
-                    statement,
-                    &syntax::table(catalog, &bindings.existing(catalog, &statement.table)?)?,
-                    bindings.zone(),
-                    &resources.settings,
-                )
-            })
-            .await?;
+        let catalog = workspace.fresh_catalog().await?;
+        let table = syntax::table(&catalog, &bindings.existing(&catalog, &statement.table)?)?;
+        let loader = CopyDecoder::new(statement, &table, bindings.zone(), &workspace.resources().settings)?;
         workspace.authorize(&loader.row.writer.table, loader.row.privileges()).await?;
         Ok(Self { write: TableWrite::new(&loader.row.writer.table, None), loader, bindings })
     }

@@ -1,0 +1,229 @@
+//! What a transaction relied on in the catalog.
+//!
+//! DDL names things as the user did, and the log carries it out when the transaction commits. By then a name may mean
+//! something else, and a table may have other columns than those that the statement was planned for:
+//!
+//! ```text
+//! A: CREATE TABLE IF NOT EXISTS t (…)      relies on: no relation is called t
+//! B: CREATE TABLE t (…), and commits
+//! A: ALTER TABLE t ADD PRIMARY KEY (id)    would rewrite B's table with A's rows, of which there are none
+//! ```
+//!
+//! So each statement comes with its premises, which are checked at its place in the transaction. If they all hold, the DDL
+//! does in the log just what it did in the transaction's own copy of the catalog. Otherwise nothing is committed.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use silt_core::access::{Object, RoleId};
+use silt_core::catalog::{Catalog, Relation, View};
+use silt_core::{Error, KeyHash, RelationName, Result, SchemaVersion, TableId};
+
+use super::{Alteration, Ddl, NamingDdl, SequenceDdl};
+use crate::AccessDdl;
+
+/// One fact about the catalog. An id of `None` says that nothing has the name.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Premise {
+    /// Whether any table, view or unused sequence has this name.
+    Name {
+        name: RelationName,
+        is_taken: bool,
+    },
+    /// The name means this table. The version is given if its columns mattered too.
+    Table {
+        name: RelationName,
+        id: TableId,
+        version: Option<SchemaVersion>,
+    },
+    /// The name means this view. The digest is given if its definition mattered too.
+    View {
+        name: RelationName,
+        id: Option<u64>,
+        digest: Option<u64>,
+    },
+    /// No views read the table but these, which have these digests. Any other would not have been made to follow an `ALTER`.
+    ViewsOver {
+        table: RelationName,
+        views: BTreeMap<RelationName, u64>,
+    },
+    Schema {
+        name: String,
+        id: Option<u64>,
+    },
+    Role {
+        name: String,
+        id: Option<RoleId>,
+    },
+    Owner {
+        object: Object,
+        owner: RoleId,
+    },
+}
+
+impl Premise {
+    /// That a name is still taken, or still free.
+    pub fn name(catalog: &Catalog, name: &RelationName) -> Self {
+        let is_taken = catalog.names.contains_key(name) || catalog.namespaces.unused_sequence(name).is_some();
+        Self::Name { name: name.clone(), is_taken }
+    }
+
+    /// That a name still means the same table or view, however that has been altered.
+    pub fn identity(catalog: &Catalog, name: &RelationName) -> Self {
+        match catalog.names.get(name) {
+            Some(&Relation::Table(id)) => Self::Table { name: name.clone(), id, version: None },
+            Some(Relation::View(view)) => Self::View { name: name.clone(), id: view.id, digest: None },
+            None => Self::name(catalog, name),
+        }
+    }
+
+    /// That a name still means the same table or view, with the same definition.
+    pub fn definition(catalog: &Catalog, name: &RelationName) -> Self {
+        match catalog.names.get(name) {
+            Some(&Relation::Table(id)) => {
+                Self::Table { name: name.clone(), id, version: Some(catalog.tables[&id].schema.version) }
+            }
+            Some(Relation::View(view)) => Self::View { name: name.clone(), id: view.id, digest: Some(digest(view)) },
+            None => Self::name(catalog, name),
+        }
+    }
+
+    fn views_over(catalog: &Catalog, table: &RelationName) -> Self {
+        let views = users(catalog, table).map(|(name, digest)| (name.clone(), digest)).collect();
+        Self::ViewsOver { table: table.clone(), views }
+    }
+
+    fn schema(catalog: &Catalog, name: &str) -> Self {
+        Self::Schema { name: name.to_owned(), id: catalog.namespaces.by_name.get(name).map(|it| it.id) }
+    }
+
+    fn role(catalog: &Catalog, name: &str) -> Self {
+        Self::Role { name: name.to_owned(), id: catalog.access.find(name).map(|(id, _)| id) }
+    }
+
+    fn owner(catalog: &Catalog, object: Object) -> Self {
+        Self::Owner { owner: catalog.access.acl(&object).owner, object }
+    }
+
+    /// Fails with `40001` if it no longer holds.
+    pub fn check(&self, catalog: &Catalog) -> Result<()> {
+        let holds = match self {
+            Self::Name { name, .. } => *self == Self::name(catalog, name),
+            Self::Table { name, version: None, .. } | Self::View { name, digest: None, .. } => {
+                *self == Self::identity(catalog, name)
+            }
+            Self::Table { name, .. } | Self::View { name, .. } => *self == Self::definition(catalog, name),
+            Self::ViewsOver { table, views } => {
+                users(catalog, table).all(|(name, digest)| views.get(name) == Some(&digest))
+            }
+            Self::Schema { name, .. } => *self == Self::schema(catalog, name),
+            Self::Role { name, id: Some(id) } => catalog.access.name_of(*id) == Some(name),
+            Self::Role { name, id: None } => catalog.access.find(name).is_none(),
+            Self::Owner { object, owner } => catalog.access.acl(object).owner == *owner,
+        };
+        if holds {
+            return Ok(());
+        }
+        let subject = match self {
+            Self::Name { name, .. } | Self::Table { name, .. } | Self::View { name, .. } => {
+                format!("relation \"{name}\"")
+            }
+            Self::ViewsOver { table, .. } => format!("a view over \"{table}\""),
+            Self::Schema { name, .. } => format!("schema \"{name}\""),
+            Self::Role { name, .. } => format!("role \"{name}\""),
+            Self::Owner { object, .. } => format!("the owner of {object}"),
+        };
+        Err(Error::retry(format!("another transaction created, changed or dropped {subject}; nothing was written")))
+    }
+
+    /// Whether it has an id that `committed` had not given out, and so is about something that the transaction created.
+    /// Nobody else can have changed that, and the log may give it another id.
+    pub fn is_about_own(&self, committed: &Catalog) -> bool {
+        match *self {
+            Self::Table { id, .. } => Ddl::is_alias(id),
+            Self::View { id: Some(id), .. } => id >= committed.next.view,
+            Self::Schema { id: Some(id), .. } => id >= committed.namespaces.next_id,
+            Self::Role { id: Some(id), .. } | Self::Owner { owner: id, .. } => id >= committed.access.next_role,
+            _ => false,
+        }
+    }
+}
+
+/// The views that name this table, with their digests.
+fn users<'a>(catalog: &'a Catalog, table: &'a RelationName) -> impl Iterator<Item = (&'a RelationName, u64)> {
+    catalog.views().filter(|(_, view)| view.depends_on.contains(table)).map(|(name, view)| (name, digest(view)))
+}
+
+/// Stands for a view's text and for what the names in it mean. Entries of the log have these, so it must never change.
+fn digest(view: &View) -> u64 {
+    let bindings = view.bindings();
+    let names = bindings.iter().flat_map(|(written, meant)| {
+        [written.schema.as_deref().unwrap_or_default(), &written.name, meant.schema(), meant.name()]
+    });
+    let hashes = names.chain([&*view.query]).flat_map(|text| KeyHash::of(text.as_bytes()).0.to_le_bytes());
+    KeyHash::of(&Vec::from_iter(hashes)).0
+}
+
+impl Ddl {
+    /// What it relies on, if it is planned against this catalog. Privileges are left out, since the log checks those anew.
+    pub fn premises(&self, catalog: &Catalog) -> Vec<Premise> {
+        let identity = |name| Premise::identity(catalog, name);
+        let definition = |name| Premise::definition(catalog, name);
+        let schema = |name| Premise::schema(catalog, name);
+        let role = |name| Premise::role(catalog, name);
+        let owner = |object| Premise::owner(catalog, object);
+        let place = |name: &RelationName| vec![Premise::name(catalog, name), Premise::schema(catalog, name.schema())];
+        let with_used = |first: Vec<Premise>, view: &View| {
+            first.into_iter().chain(view.depends_on.iter().map(|used| Premise::definition(catalog, used))).collect()
+        };
+        match self {
+            Self::CreateTable { name, .. } | Self::Sequence(SequenceDdl::Create { name, .. }) => place(name),
+            Self::AlterTable { name, alterations, .. } => {
+                let new_names = alterations.iter().flat_map(|alteration| match alteration {
+                    Alteration::RenameTable { to } => place(to),
+                    _ => Vec::new(),
+                });
+                new_names.chain([definition(name), Premise::views_over(catalog, name)]).collect()
+            }
+            Self::Truncate { name } | Self::DropTable { name, .. } | Self::DropView { name, .. } => {
+                vec![identity(name)]
+            }
+            Self::CreateView { name, view, .. } => with_used(vec![definition(name), schema(name.schema())], view),
+            Self::RewriteView { name, view, .. } => {
+                with_used(vec![definition(name), owner(Object::Relation(name.clone()))], view)
+            }
+            Self::Naming(ddl) => match ddl {
+                NamingDdl::CreateSchema { name, .. }
+                | NamingDdl::DropSchema { name, .. }
+                | NamingDdl::CommentOnSchema { name, .. } => vec![schema(name)],
+                NamingDdl::RenameSchema { name, to } => vec![schema(name), schema(to)],
+                NamingDdl::Rename { name, to } => [vec![identity(name)], place(to)].concat(),
+                NamingDdl::Comment { name, column: Some(_), .. } => vec![definition(name)],
+                NamingDdl::Comment { name, .. } | NamingDdl::SetOnCommit { name, .. } => vec![identity(name)],
+                // Only its own session can name a temporary schema.
+                NamingDdl::CreateTemporarySchema { .. } | NamingDdl::ExpectTable { .. } => Vec::new(),
+            },
+            Self::Access(ddl) => match ddl {
+                AccessDdl::CreateRole { name, .. }
+                | AccessDdl::AlterRole { name, .. }
+                | AccessDdl::DropRole { name, .. } => vec![role(name)],
+                AccessDdl::SetMembership { group, member, .. } => vec![role(group), role(member)],
+                AccessDdl::SetPrivileges { object, grantee, .. } => match object {
+                    Object::Relation(name) => vec![identity(name), role(grantee)],
+                    Object::Namespace(name) => vec![schema(name), role(grantee)],
+                    Object::PublicSchema | Object::Database => vec![role(grantee)],
+                },
+                // `REASSIGN OWNED` chooses what to give away by its present owner.
+                AccessDdl::SetOwner { relation, owner: new } => {
+                    vec![identity(relation), role(new), owner(Object::Relation(relation.clone()))]
+                }
+                AccessDdl::SetSchemaOwner { schema: name, owner: new } => {
+                    vec![schema(name), role(new), owner(Object::Namespace(name.clone()))]
+                }
+                AccessDdl::OfferDecoyKey(_) => Vec::new(),
+            },
+            Self::Sequence(SequenceDdl::SetOwner { name, owner, .. }) => vec![identity(name), role(owner)],
+            Self::Sequence(SequenceDdl::Remove { name, .. }) => vec![identity(name)],
+        }
+    }
+}
