@@ -37,6 +37,7 @@ pub struct EmulatorOptions {
 
 pub async fn run(options: EmulatorOptions) -> Result<()> {
     let stop = process::stop_signal()?;
+    process::keep_files_private();
     if let Some(path) = &options.pid_file {
         pid_file::claim(path).await?;
     }

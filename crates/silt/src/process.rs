@@ -1,10 +1,14 @@
 //! What a Silt process sets up for itself: its runtime, limits, log, signals and sockets.
 
+use std::fs::{self, Permissions};
 use std::io::{ErrorKind, IsTerminal};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::sys::stat::{Mode, umask};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
@@ -109,4 +113,18 @@ pub async fn listen_now(address: &str) -> std::io::Result<TcpListener> {
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(BACKLOG)
+}
+
+/// Keeps the machine's other users from whatever this process makes from now on. Files hold rows and password verifiers.
+pub fn keep_files_private() {
+    umask(Mode::S_IRWXG | Mode::S_IRWXO);
+}
+
+/// Does the same for a folder that an earlier release may have made. It must hold nothing but Silt's own files.
+pub fn close_folder(path: &Path) {
+    if let Err(error) = fs::set_permissions(path, Permissions::from_mode(0o700))
+        && error.kind() != ErrorKind::NotFound
+    {
+        tracing::warn!(%error, path = %path.display(), "other users may be able to read this folder");
+    }
 }

@@ -97,9 +97,13 @@ impl Up {
         let dir = &self.cluster.dir;
         let overrides = self.overrides.read()?;
         Settings::default().with(overrides.as_deref().unwrap_or_default())?;
+        crate::process::keep_files_private();
         std::fs::create_dir_all(dir).with_context(|| dir.display().to_string())?;
         let _lock = ClusterSpec::lock(dir).await?;
         let old = ClusterSpec::find(dir)?;
+        if old.is_some() {
+            crate::process::close_folder(&dir.join("store"));
+        }
         let mut plan = match &old {
             Some(old) => self.amend(old, overrides).await?,
             None => self.create(overrides.unwrap_or_default()).await?,

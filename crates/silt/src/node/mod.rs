@@ -43,6 +43,8 @@ pub async fn run(options: NodeOptions) -> Result<()> {
     let settings = options.settings()?;
     let credentials = options.security.apply(&options.listen_addresses()).await?;
     let folder = &options.data_dir;
+    process::keep_files_private();
+    process::close_folder(&folder.join("disk"));
     std::fs::create_dir_all(folder).with_context(|| folder.display().to_string())?;
     for path in options.pid_file.iter().chain([&folder.join("lock")]) {
         pid_file::claim(path).await?;

@@ -1,10 +1,14 @@
 //! What someone with no login can do to a node.
 
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::harness::{Cluster, PATIENCE, get};
+use crate::harness::{Cluster, PATIENCE, get, rows};
 
 #[tokio::test]
 async fn the_http_port_keeps_few_unfinished_requests_and_still_answers() {
@@ -28,4 +32,19 @@ async fn the_http_port_keeps_few_unfinished_requests_and_still_answers() {
     for socket in unfinished.drain(..100) {
         assert!(is_closed(socket).await, "too many requests are kept");
     }
+}
+
+#[tokio::test]
+async fn other_users_of_the_machine_can_read_no_row() {
+    let cluster = Cluster::with(&["--query-nodes=1"]).await;
+    rows(&cluster.client(0).await, "CREATE TABLE t (k INT PRIMARY KEY); INSERT INTO t VALUES (1); CHECKPOINT").await;
+    let closed = [cluster.dir.join("store"), cluster.node("log-1").await.dir.join("disk")];
+    cluster.down().await;
+    let open = Command::new("find").args(&closed).args(["-perm", "/077"]).output().unwrap();
+    assert_eq!((open.status.success(), String::from_utf8(open.stdout).unwrap()), (true, String::new()));
+
+    // This is how an earlier release left them.
+    closed.iter().for_each(|folder| std::fs::set_permissions(folder, Permissions::from_mode(0o755)).unwrap());
+    cluster.up().await;
+    assert_eq!(closed.map(|folder| folder.metadata().unwrap().permissions().mode() & 0o777), [0o700; 2]);
 }
