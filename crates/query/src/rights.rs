@@ -41,6 +41,12 @@ impl Rights {
         Ok(Self { role, present, unchecked_read })
     }
 
+    /// Whether the role could itself read whatever its query reads through views. If not, `EXPLAIN` must show no values.
+    pub fn sees_through_views(&self, reads: &BTreeSet<RelationRead>, catalog: &Catalog) -> bool {
+        let directly = |read: &RelationRead| RelationRead { through: None, ..read.clone() };
+        self.check(&reads.iter().map(directly).collect(), catalog).is_ok()
+    }
+
     /// `catalog` is the one in which the plan's names were resolved.
     pub fn check(&self, reads: &BTreeSet<RelationRead>, catalog: &Catalog) -> Result<()> {
         for read in reads {

@@ -110,11 +110,13 @@ impl Execution {
             }
         };
         timings.execution = began.elapsed();
-        let lines = if options.is_json {
-            let operators = distributed::operators(&physical, options.analyze).await?;
-            vec![explain::json(&operators, options.analyze.then_some(&timings))]
-        } else if options.analyze && !options.verbose {
-            explain::text(&distributed::operators(&physical, true).await?, &timings)
+        let lines = if options.is_json || options.hides_details || (options.analyze && !options.verbose) {
+            let mut operators = distributed::operators(&physical, options.analyze).await?;
+            if options.hides_details {
+                operators.iter_mut().for_each(explain::ShownOperator::hide_details);
+            }
+            let timings = options.analyze.then_some(&timings);
+            if options.is_json { vec![explain::json(&operators, timings)] } else { explain::text(&operators, timings) }
         } else {
             distributed::explain(&physical, options.analyze).await?.lines().map(str::to_owned).collect()
         };

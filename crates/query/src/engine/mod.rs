@@ -165,13 +165,16 @@ impl Engine {
                 return Execution::new(engine.clone(), state).send_bound_rows(bound, rows).await;
             }
             let (began, mut timings) = (Instant::now(), Timings::default());
-            let (syntax, wanted, scope) =
+            let (syntax, mut wanted, scope) =
                 engine.parse_and_take_snapshot(query.sql, query.scope, &query.settings, &mut timings).await?;
             let (plan, columns, optimised) = {
                 let relations = Relations::new(engine.sources(), &state, &query.settings, scope.as_ref());
                 let (plan, columns) = planner::plan(syntax, &query.parameters, &relations)?;
                 if let Some(scope) = &scope {
                     rights.check(&relations.named().reads, &scope.catalog)?;
+                    if let WantedResult::Plan(options) = &mut wanted {
+                        options.hides_details = !rights.sees_through_views(&relations.named().reads, &scope.catalog);
+                    }
                 }
                 let text = text.filter(|_| matches!(wanted, WantedResult::Rows));
                 let optimised = text.and_then(|text| engine.optimise_and_keep(text, &plan, &columns, &relations));

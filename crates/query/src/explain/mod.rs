@@ -139,6 +139,11 @@ impl ShownOperator {
         vec![operator]
     }
 
+    pub fn hide_details(&mut self) {
+        self.detail.clear();
+        self.inputs.iter_mut().for_each(Self::hide_details);
+    }
+
     fn count(&mut self, name: &str, value: u64) {
         if value > 0 {
             *self.counters.entry(name.to_owned()).or_default() += value;

@@ -24,9 +24,11 @@ const MAX_INDENT: usize = 30;
 const MAX_DETAIL_LINES: usize = 2;
 const MAX_WORKERS: usize = 5;
 
-pub(crate) fn text(roots: &[ShownOperator], timings: &Timings) -> Vec<String> {
+/// A query has timings only if it was run.
+pub(crate) fn text(roots: &[ShownOperator], timings: Option<&Timings>) -> Vec<String> {
     let mut lines = Vec::new();
     roots.iter().for_each(|root| write_operator(root, 0, &mut lines));
+    let Some(timings) = timings else { return lines };
     let total = |part: &dyn Fn(&ShownOperator) -> Duration| roots.iter().map(|root| root.sum(part)).sum::<Duration>();
     let steps = [
         ("Snapshot Time", timings.snapshot, ""),

@@ -73,6 +73,8 @@ pub(crate) struct ExplainOptions {
     /// Whether to show every operator and metric of a run, on lines of any length.
     pub verbose: bool,
     pub is_json: bool,
+    /// Whether to leave out each operator's expressions, which may hold values that a view hides.
+    pub hides_details: bool,
 }
 
 impl ExplainOptions {
@@ -102,7 +104,7 @@ pub(crate) fn query_of(statement: ast::Statement) -> Result<(Box<ast::Query>, Wa
             let ast::Statement::Query(query) = *statement else {
                 return Err(Error::unsupported("only a query can be explained"));
             };
-            let mut wanted = ExplainOptions { analyze, verbose, is_json: false };
+            let mut wanted = ExplainOptions { analyze, verbose, ..ExplainOptions::default() };
             options.iter().flatten().try_for_each(|option| wanted.set(option))?;
             Ok((query, WantedResult::Plan(wanted)))
         }

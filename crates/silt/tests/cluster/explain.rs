@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 
-use crate::harness::{Cluster, error_code, rows};
+use crate::harness::{Cluster, connect, error_code, rows};
 
 const QUERY: &str = "SELECT label, count(*), sum(a_column_with_a_long_name * 2 + facts.id) AS total FROM facts
     JOIN labels ON labels.id = kind WHERE a_column_with_a_long_name > (SELECT min(id) FROM labels) GROUP BY label ORDER BY total";
@@ -46,4 +46,21 @@ async fn explain_fits_a_terminal_and_says_where_the_time_went() {
         }
     }
     assert_eq!(error_code(&client, "EXPLAIN (FORMAT XML) SELECT 1").await, "0A000");
+}
+
+#[tokio::test]
+async fn explain_shows_no_value_that_a_view_hides() {
+    let cluster = Cluster::with(&["--query-nodes=1"]).await;
+    let admin = cluster.client(0).await;
+    let setup = "CREATE TABLE staff (name TEXT PRIMARY KEY, salary INT); INSERT INTO staff VALUES ('a', 123456789), ('b', 5);
+        CREATE VIEW masked AS SELECT md5(name || (SELECT max(salary) FROM staff)) FROM staff ORDER BY salary DESC LIMIT 1;
+        CREATE USER ann; GRANT SELECT ON masked TO ann";
+    rows(&admin, setup).await;
+    let ann = connect(&cluster.url(0).replace("silt@", "ann@")).await.unwrap();
+    for options in ["", "ANALYZE", "ANALYZE VERBOSE", "(FORMAT JSON)", "(ANALYZE, FORMAT JSON)"] {
+        let plan = rows(&ann, &format!("EXPLAIN {options} SELECT * FROM masked")).await.concat();
+        assert!(plan.contains("Scan") && !plan.contains("123456789"), "{plan}");
+    }
+    rows(&admin, "GRANT SELECT ON staff TO ann").await;
+    assert!(rows(&ann, "EXPLAIN SELECT * FROM masked").await.concat().contains("123456789"));
 }
