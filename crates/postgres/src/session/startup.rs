@@ -73,6 +73,7 @@ pub(super) async fn greet(
     }
     let user = option(&options, "user").unwrap_or_default();
     let admission = log_in(client, user, &server.security, server.engine.log()).await?;
+    client.long_messages.charge_to(admission.login.role);
     let secret = rand::random();
     let temporary = Arc::new(TemporarySchema::new(rand::random(), server.node.clone()));
     let registration = register(

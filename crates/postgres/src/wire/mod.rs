@@ -45,7 +45,7 @@ pub(crate) struct Client {
     copy_bytes_left: usize,
     pub replies: ReplyBuffer,
     max_message_bytes: usize,
-    long_messages: LongMessages,
+    pub long_messages: LongMessages,
     /// Room for the long message that is arriving, and then for the one that is being answered.
     arriving: Option<MessageRoom>,
     answering: Option<MessageRoom>,
@@ -174,7 +174,10 @@ impl Client {
             Some(room) => room.deadline,
             None => {
                 self.flush().await?;
-                self.arriving.insert(self.long_messages.reserve(bytes).await).deadline
+                let room = self.long_messages.reserve(bytes).await;
+                // The buffer would otherwise grow by doubling.
+                self.input.reserve(HEADER_BYTES + bytes + BUFFER_BYTES);
+                self.arriving.insert(room).deadline
             }
         };
         let filled = tokio::time::timeout_at(deadline, self.fill(HEADER_BYTES + bytes)).await;

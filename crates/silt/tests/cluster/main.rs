@@ -22,6 +22,7 @@ mod elastic;
 mod explain;
 mod fatal_statements;
 mod fused;
+mod greedy_roles;
 mod hedging;
 mod local_files;
 mod log_disks;
