@@ -24,6 +24,8 @@ pub(super) struct ResultCursor {
     /// The present batch, and its rows that are still to be sent.
     printers: Vec<Printer>,
     rows: std::ops::Range<usize>,
+    /// Whether stopping halfway loses nothing, unlike the rows that a write has returned.
+    is_query: bool,
 }
 
 impl ResultCursor {
@@ -35,6 +37,7 @@ impl ResultCursor {
             zone: zone.clone(),
             printers: vec![],
             rows: 0..0,
+            is_query: true,
         })
     }
 
@@ -42,7 +45,7 @@ impl ResultCursor {
         let columns = returned.columns.clone();
         // The stream owns all of `returned`, so the memory reservation lasts until the last row has been sent.
         let batches = stream::iter(std::iter::from_fn(move || returned.next_batch().map(Ok))).boxed();
-        Self { columns, batches, zone: zone.clone(), printers: vec![], rows: 0..0 }
+        Self { columns, batches, zone: zone.clone(), printers: vec![], rows: 0..0, is_query: false }
     }
 
     /// Columns of text, each with its name.
@@ -52,7 +55,14 @@ impl ResultCursor {
             .map(|(name, values)| (name, Arc::new(StringViewArray::from_iter_values(values)) as ArrayRef));
         let batch = RecordBatch::try_from_iter(arrays).map_err(Error::internal);
         let columns = columns.iter().map(|&(name, _)| ResultColumn::new(name, PgType::TEXT)).collect();
-        Self { columns, batches: stream::iter([batch]).boxed(), zone: TimeZone::utc(), printers: vec![], rows: 0..0 }
+        Self {
+            columns,
+            batches: stream::iter([batch]).boxed(),
+            zone: TimeZone::utc(),
+            printers: vec![],
+            rows: 0..0,
+            is_query: false,
+        }
     }
 
     /// Computes rows without sending them, until it holds about `max_bytes`. Says whether the result has ended.
@@ -103,6 +113,10 @@ impl ResultCursor {
                 client.flush().await?;
                 // A fast reader would otherwise keep this thread from other connections, and from heartbeats.
                 tokio::task::yield_now().await;
+                // One batch can be many gigabytes of rows.
+                if self.is_query {
+                    client.check()?;
+                }
             }
         }
         Ok(count)

@@ -271,7 +271,7 @@ impl Client {
     }
 
     /// Work that is always ready would otherwise never be interrupted.
-    fn check(&self) -> Result<()> {
+    pub fn check(&self) -> Result<()> {
         if self.cancel.has_changed().unwrap_or(false) {
             return Err(cancelled("user request"));
         }

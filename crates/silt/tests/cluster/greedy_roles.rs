@@ -1,9 +1,11 @@
 //! A role with no privilege cannot take a node from the others, or outrun its own limits.
 
-use tokio::time::timeout;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
 
 use crate::harness::{Cluster, PATIENCE, rows};
-use crate::wire::{Wire, untagged};
+use crate::wire::{Wire, message, untagged};
 
 #[tokio::test]
 async fn unsent_long_messages_do_not_block_those_of_other_roles() {
@@ -20,4 +22,23 @@ async fn unsent_long_messages_do_not_block_those_of_other_roles() {
     }
     let long = format!("SELECT length('{}')", "a".repeat(100_000));
     assert_eq!(timeout(PATIENCE, rows(&admin, &long)).await.unwrap(), ["100000"]);
+}
+
+#[tokio::test]
+async fn a_statement_times_out_in_the_middle_of_a_batch() {
+    let cluster = Cluster::with(&["--query-nodes=1"]).await;
+    let mut wire = Wire::open(cluster.port).await;
+    let query = "SET statement_timeout = '2s'; SELECT repeat('a', 100000) FROM generate_series(1, 2000)\0";
+    wire.send(&[untagged(b"\0\x03\0\0user\0silt\0\0"), message('Q', query)]).await;
+    // The sockets hold only a small part of the batch, so the rest is sent after the deadline.
+    sleep(Duration::from_secs(4)).await;
+    let mut sent = 0;
+    loop {
+        match wire.reply().await.unwrap().tag {
+            'D' => sent += 1,
+            'E' => break,
+            _ => {}
+        }
+    }
+    assert!(sent < 1000, "{sent} rows were sent");
 }
