@@ -104,6 +104,12 @@ impl OptimisticCommit {
             }
             let is_done = matches!(outcome, Some(Outcome::Committed(_) | Outcome::Resent));
             self.in_flight.store(is_done, Ordering::Release);
+            if is_done
+                && workspace.writes().steps().iter().any(|step| matches!(step, WriteStep::Ddl(Ddl::Access(_), _)))
+            {
+                // Sessions follow their node's catalog, so it should have the new roles before the client hears of them.
+                log.snapshot().await.ok();
+            }
             let was_too_busy = outcome.is_none();
             let was_altered = matches!(outcome, Some(Outcome::SchemaChanged(_) | Outcome::CatalogChanged));
             let (mut checked, mut conflicts) = match outcome {
