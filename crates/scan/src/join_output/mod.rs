@@ -1,10 +1,12 @@
-//! An operator that stands above each of DataFusion's joins and does three things to its output.
+//! An operator that stands above each of DataFusion's joins and does four things.
 //!
 //! - It yields now and then. A query can be cancelled, and its thread given to another, only when it yields. Scans
 //!   yield between blocks, but a join can make hours of work out of one block, and DataFusion yields only once in 128
 //!   batches of a leaf.
 //! - It prunes the lists of [`string_buffers`], which would otherwise multiply from one join to the next.
 //! - If the join carries arrays, it asks for short batches. A join copies an array once for each row that it matches.
+//! - It keeps a nested-loop join from spilling, since one that does repeats or loses its unmatched rows. Another of these
+//!   operators stands above each input of such a join, and lets that input spill again.
 //!
 //! It never changes a row, so [`crate::fused`] skips it when it takes over a join.
 
@@ -15,11 +17,14 @@ use std::sync::Arc;
 
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
+use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
+use datafusion::prelude::SessionConfig;
 use futures::StreamExt;
 
 use crate::yielding::yield_periodically;
@@ -31,7 +36,15 @@ const NESTED_BATCH_ROWS: usize = 64;
 pub fn wrap_joins(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
     let wrap = |plan: Arc<dyn ExecutionPlan>| {
         let is_join = plan.is::<HashJoinExec>() || plan.is::<CrossJoinExec>() || plan.is::<NestedLoopJoinExec>();
-        Ok(if is_join { Transformed::yes(JoinOutputExec::over(plan)) } else { Transformed::no(plan) })
+        if !is_join {
+            return Ok(Transformed::no(plan));
+        }
+        let may_not_spill = plan.is::<NestedLoopJoinExec>();
+        let join = plan.map_children(|input| match may_not_spill && !input.is::<JoinOutputExec>() {
+            true => Ok(Transformed::yes(JoinOutputExec::over(input))),
+            false => Ok(Transformed::no(input)),
+        })?;
+        Ok(Transformed::yes(JoinOutputExec::over(join.data)))
     };
     plan.transform_up(wrap).data()
 }
@@ -74,27 +87,88 @@ impl ExecutionPlan for JoinOutputExec {
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         let is_nested = self.schema().fields().iter().any(|field| field.data_type().is_nested());
-        let context = if is_nested { with_short_batches(&context) } else { context };
+        let config = context.session_config();
+        let context = match is_nested {
+            true => changed(&context, config.clone().with_batch_size(NESTED_BATCH_ROWS), context.runtime_env()),
+            false => context,
+        };
+        let context = with_spilling(context, !self.input.is::<NestedLoopJoinExec>())?;
         let batches = self.input.execute(partition, context)?.map(|batch| string_buffers::prune(batch?));
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), yield_periodically(batches))))
     }
 }
 
-fn with_short_batches(context: &TaskContext) -> Arc<TaskContext> {
+/// The runtime that a query had before a nested-loop join was denied its disk.
+struct RuntimeWithDisk(Arc<RuntimeEnv>);
+
+fn with_spilling(context: Arc<TaskContext>, may_spill: bool) -> Result<Arc<TaskContext>> {
+    let config = context.session_config();
+    let runtime = match config.get_extension::<RuntimeWithDisk>() {
+        Some(original) => Arc::clone(&original.0),
+        None if may_spill => return Ok(context),
+        None => context.runtime_env(),
+    };
+    if may_spill {
+        return Ok(changed(&context, config.clone(), runtime));
+    }
+    let disk_manager = Arc::new(DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled).build()?);
+    let without_disk = Arc::new(RuntimeEnv { disk_manager, ..RuntimeEnv::clone(&runtime) });
+    Ok(changed(&context, config.clone().with_extension(Arc::new(RuntimeWithDisk(runtime))), without_disk))
+}
+
+fn changed(context: &TaskContext, config: SessionConfig, runtime: Arc<RuntimeEnv>) -> Arc<TaskContext> {
     Arc::new(TaskContext::new(
         context.task_id(),
         context.session_id(),
-        context.session_config().clone().with_batch_size(NESTED_BATCH_ROWS),
+        config,
         context.scalar_functions().clone(),
         context.higher_order_functions().clone(),
         context.aggregate_functions().clone(),
         context.window_functions().clone(),
-        context.runtime_env(),
+        runtime,
     ))
 }
 
 impl DisplayAs for JoinOutputExec {
     fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("JoinOutputExec")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use datafusion::common::DataFusionError;
+    use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+    use datafusion::physical_plan::collect;
+    use datafusion::prelude::SessionContext;
+
+    use super::*;
+
+    /// How many rows a query returns with 4 MiB of memory. Its joins keep their sides.
+    async fn rows_of(query: &str) -> Result<usize> {
+        let mut config = SessionConfig::new().with_target_partitions(2);
+        config.options_mut().optimizer.join_reordering = false;
+        let runtime = RuntimeEnvBuilder::new().with_memory_limit(4 << 20, 1.0).build_arc()?;
+        let session = SessionContext::new_with_config_rt(config, runtime);
+        let plan = wrap_joins(session.sql(query).await?.create_physical_plan().await?)?;
+        Ok(collect(plan, session.task_ctx()).await?.iter().map(|batch| batch.num_rows()).sum())
+    }
+
+    #[tokio::test]
+    async fn a_nested_loop_join_that_is_short_of_memory_fails_and_repeats_no_row() {
+        let query = "SELECT a.value FROM range(1000000) a LEFT JOIN (VALUES (1), (2) UNION ALL VALUES (3)) b (n)
+                     ON a.value + n < 0";
+        let outcome = rows_of(query).await;
+        let is_refused = |error: &DataFusionError| matches!(error.find_root(), DataFusionError::ResourcesExhausted(_));
+        assert!(outcome.as_ref().is_err_and(is_refused), "{outcome:?}");
+    }
+
+    #[test]
+    fn the_inputs_of_such_a_join_may_spill_again() {
+        let may_spill = |context: &TaskContext| context.runtime_env().disk_manager.tmp_files_enabled();
+        let join = with_spilling(Arc::default(), false).unwrap();
+        let input = with_spilling(Arc::clone(&join), true).unwrap();
+        let inner_join = with_spilling(Arc::clone(&input), false).unwrap();
+        assert_eq!([&join, &input, &inner_join].map(|context| may_spill(context)), [false, true, false]);
     }
 }
