@@ -9,11 +9,17 @@ use datafusion::common::{Result, not_impl_err};
 use datafusion::execution::{FunctionRegistry, SessionState, TaskContext};
 use datafusion::logical_expr::{AggregateUDF, HigherOrderUDF, ScalarUDF};
 use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::empty::EmptyExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion_proto::bytes::{
+    physical_plan_from_bytes_with_extension_codec, physical_plan_to_bytes_with_extension_codec,
+};
 use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConverterExtension};
 use serde::{Deserialize, Serialize};
 use silt_core::{Error, NodeName};
 use silt_scan::fused::FusedExec;
 use silt_scan::join_output::JoinOutputExec;
+use silt_scan::known_order::KnownOrderExec;
 use silt_scan::leaf::{ScanExec, ScanSpec};
 use silt_scan::reader::TableReader;
 use silt_sql::error::to_datafusion;
@@ -46,13 +52,18 @@ pub enum DividedScan {
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Operator {
-    Scan { spec: Arc<ScanSpec>, assigned_to: Option<NodeName> },
+    Scan {
+        spec: Arc<ScanSpec>,
+        assigned_to: Option<NodeName>,
+    },
     DividedScan(Box<ScanSpec>),
     TaskRoot,
     Yield,
     Fused,
     CountedWindow,
     Heads(Ranking),
+    /// Its order, if it claims one, is encoded as a sort of no rows.
+    KnownOrder(Option<Vec<u8>>),
 }
 
 impl PhysicalExtensionCodec for Codec {
@@ -79,6 +90,10 @@ impl PhysicalExtensionCodec for Codec {
             Operator::CountedWindow
         } else if let Some(heads) = node.downcast_ref::<HeadsExec>() {
             Operator::Heads(heads.ranking)
+        } else if let Some(known) = node.downcast_ref::<KnownOrderExec>() {
+            let sort = known.order().map(|order| SortExec::new(order.clone(), Arc::new(EmptyExec::new(node.schema()))));
+            let encoded = sort.map(|sort| physical_plan_to_bytes_with_extension_codec(Arc::new(sort), self));
+            Operator::KnownOrder(encoded.transpose()?.map(Vec::from))
         } else {
             return not_impl_err!("{} cannot be sent to another node", node.name());
         };
@@ -89,7 +104,7 @@ impl PhysicalExtensionCodec for Codec {
         &self,
         bytes: &[u8],
         inputs: &[Arc<dyn ExecutionPlan>],
-        _: &TaskContext,
+        context: &TaskContext,
         _: &dyn PhysicalProtoConverterExtension,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         let scan = |spec, assigned_to| Ok(Arc::new(ScanExec::new(self.reader.clone(), spec, assigned_to)) as _);
@@ -104,6 +119,11 @@ impl PhysicalExtensionCodec for Codec {
             (Ok(Operator::Fused), [input]) => Ok(FusedExec::over(input.clone())),
             (Ok(Operator::CountedWindow), [input]) => Ok(CountedWindowExec::over(input.clone())),
             (Ok(Operator::Heads(ranking)), [input]) => Ok(HeadsExec::over(input.clone(), ranking)),
+            (Ok(Operator::KnownOrder(None)), [input]) => Ok(KnownOrderExec::over(input.clone(), None)),
+            (Ok(Operator::KnownOrder(Some(sort))), [input]) => {
+                let sort = physical_plan_from_bytes_with_extension_codec(&sort, context, self)?;
+                Ok(KnownOrderExec::over(input.clone(), sort.downcast_ref().map(SortExec::expr).cloned()))
+            }
             _ => Err(to_datafusion(Error::corrupt("a plan holds an operator that this node does not know"))),
         }
     }

@@ -45,6 +45,8 @@ use super::tree::columns::NameLookup;
 use super::tree::parse::parse;
 use super::tree::syntax::{last_name, name_of};
 use super::typing::operands::TypeNames;
+use super::workarounds::dependencies::ForgetDependencies;
+use super::workarounds::series::NamesSeries;
 use super::workarounds::{frames, grouping, ignored, using};
 use crate::request::QueryScope;
 use crate::rights::RelationRead;
@@ -388,7 +390,8 @@ impl ContextProvider for Relations<'_> {
     }
 
     fn get_relation_planners(&self) -> &[Arc<dyn RelationPlanner>] {
-        static PLANNERS: LazyLock<[Arc<dyn RelationPlanner>; 1]> = LazyLock::new(|| [Arc::new(MarksLateral)]);
+        static PLANNERS: LazyLock<[Arc<dyn RelationPlanner>; 3]> =
+            LazyLock::new(|| [Arc::new(MarksLateral), Arc::new(NamesSeries), Arc::new(ForgetDependencies)]);
         &*PLANNERS
     }
 

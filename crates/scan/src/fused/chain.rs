@@ -34,6 +34,7 @@ use super::layouts::{KeepLayouts, LayoutCache};
 use super::mask::SelectionMask;
 use super::{Expr, Plan};
 use crate::join_output::JoinOutputExec;
+use crate::known_order::KnownOrderExec;
 use crate::leaf::{ScanBlock, ScanExec};
 
 /// A frame's arrays stay in the processor's cache from one step to the next.
@@ -95,7 +96,7 @@ impl Chain {
             let outputs = projection.expr().iter().map(|column| chain.resolve(&column.expr)).collect::<Option<_>>()?;
             Some(Self { outputs, ..chain })
         } else {
-            plan.is::<JoinOutputExec>().then(input)?
+            (plan.is::<JoinOutputExec>() || plan.is::<KnownOrderExec>()).then(input)?
         }
     }
 

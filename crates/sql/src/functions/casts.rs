@@ -11,9 +11,9 @@ use super::arithmetic::QUOTIENT_SCALE;
 use super::{Call, Function, LazyUdf, Nulls};
 use crate::types::{PgType, convert};
 
-/// `pg_cast(value, NULL::target)`.
+/// `pg_cast(value, NULL::target)`. A further argument only tells one call from another.
 pub static PG_CAST: LazyUdf = LazyUdf::new(|| {
-    let returns = |types: &[&DataType]| (types.len() == 2).then(|| types[1].clone());
+    let returns = |types: &[&DataType]| types.get(1).copied().cloned();
     Function::udf("pg_cast", Nulls::IfFirstArgumentIs, returns, cast_to_result)
 });
 

@@ -52,6 +52,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use silt_scan::fused::FusedExec;
 use silt_scan::join_output::JoinOutputExec;
+use silt_scan::known_order::KnownOrderExec;
 use silt_scan::leaf::{ScanExec, ScanSpec};
 use silt_sql::error::to_datafusion;
 
@@ -172,6 +173,7 @@ fn divided_scan<'a>(plan: &'a Plan, workers: &WorkerSet) -> Option<&'a Arc<ScanS
             || plan.is::<ProjectionExec>()
             || plan.is::<LocalLimitExec>()
             || plan.is::<JoinOutputExec>()
+            || plan.is::<KnownOrderExec>()
     };
     if !is_indifferent {
         return None;

@@ -9,6 +9,7 @@
 //! FROM t, LATERAL (SELECT unnest(keys), unnest(values), unnest(ordinals(keys, values))) AS e(key, value, ordinality)
 //! ```
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
@@ -85,7 +86,7 @@ pub fn returns_set(expr: &Expr) -> bool {
 /// Respells a call whose arguments have been respelled already.
 pub(crate) fn respell_call(function: &mut ast::Function) -> Result<Option<Expr>> {
     let name = last_name(&function.name);
-    let unnest = |array| call("unnest", [array]);
+    let unnest = |array| call("unnest", [told_apart(array)]);
     if let Some(columns) = two_columns(&name) {
         let values = arguments(function).map(take).collect_vec();
         check_copies(&values)?;
@@ -95,7 +96,7 @@ pub(crate) fn respell_call(function: &mut ast::Function) -> Result<Option<Expr>>
     Ok(match &*name {
         // It gives the elements of an array, however many dimensions that has.
         "unnest" => {
-            arguments(function).for_each(|array| *array = call("array_flatten", [take(array)]));
+            arguments(function).for_each(|array| *array = told_apart(call("array_flatten", [take(array)])));
             None
         }
         // The arguments are the other columns of a function `WITH ORDINALITY`. One that is not a set has a single row.
@@ -115,6 +116,25 @@ pub(crate) fn respell_call(function: &mut ast::Function) -> Result<Option<Expr>>
         }
         _ => OF_ONE_COLUMN.contains(&&*name).then(|| unnest(Expr::Function(function.clone()))),
     })
+}
+
+/// DataFusion takes two arrays for one if their names are the same, and a name leaves out casts, parentheses and subqueries.
+/// So an array that may have any of those is named by a hash of how it is written.
+fn told_apart(array: Expr) -> Expr {
+    let plain = |expr: &Expr| match expr {
+        Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Value(_) | Expr::Array(_) => {
+            ControlFlow::Continue(())
+        }
+        Expr::Function(function) if !matches!(function.args, ast::FunctionArguments::Subquery(_)) => {
+            ControlFlow::Continue(())
+        }
+        _ => ControlFlow::Break(()),
+    };
+    if walk_expressions(&array, plain).is_continue() {
+        return array;
+    }
+    let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(&array);
+    call("named_cast", [array, string(hash.to_string())])
 }
 
 fn check_copies(values: &[Expr]) -> Result<()> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use datafusion::arrow::datatypes::DataType as ArrowType;
 use datafusion::catalog::TableProvider;
 use datafusion::catalog::view::ViewTable;
-use datafusion::common::{DFSchema, Result as DataFusionResult, ScalarValue, UnnestOptions};
+use datafusion::common::{DFSchema, Result as DataFusionResult, ScalarValue, TableReference, UnnestOptions};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{self as logical, ExprSchemable, LogicalPlanBuilder, col};
 use datafusion::sql::sqlparser::ast::{
@@ -207,8 +207,13 @@ pub(crate) fn series(
     let stop = constant(stop, item.data_type())?;
     let step = constant(step, &ScalarValue::IntervalMonthDayNano(None).data_type())?;
     let plan = match evenly_spaced(&start, &stop, &step, planner.zone()) {
-        Some(micros) => LogicalPlanBuilder::scan("micros", provider_as_source(planner.integers(micros)?), None)?
-            .project([function("from_micros").call(vec![col("value"), start]).alias("value")])?,
+        // Two scans are taken for the same if their names are.
+        Some(micros) => LogicalPlanBuilder::scan(
+            TableReference::bare(format!("{micros:?}")),
+            provider_as_source(planner.integers(micros)?),
+            None,
+        )?
+        .project([function("from_micros").call(vec![col("value"), start]).alias("value")])?,
         None => LogicalPlanBuilder::empty(true)
             .project([array.alias("value")])?
             .unnest_column_with_options("value", UnnestOptions::new().with_preserve_nulls(false))?,

@@ -29,6 +29,7 @@ use datafusion::physical_plan::sorts::sort_preserving_merge::SortPreservingMerge
 use datafusion::physical_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
 use itertools::Itertools;
 use silt_core::TableId;
+use silt_scan::known_order::KnownOrderExec;
 use silt_scan::leaf::ScanExec;
 
 use super::logical::{BoundPlan, rewrite};
@@ -147,6 +148,7 @@ fn can_be_copied(plan: &Plan) -> Result<bool> {
         || plan.is::<SortPreservingMergeExec>()
         || plan.is::<CoalescePartitionsExec>()
         || plan.is::<RepartitionExec>()
+        || plan.is::<KnownOrderExec>()
         || plan.is::<GlobalLimitExec>()
         || plan.is::<LocalLimitExec>();
     Ok(is_known_kind && !has_unknown)

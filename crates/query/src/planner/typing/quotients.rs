@@ -88,7 +88,9 @@ impl Trace {
                     .iter()
                     .try_fold(Width::Int, |widest, input| Some(widest.max(self.output(input, index)?)));
             }
-            LogicalPlan::TableScan(scan) if scan.table_name.table() == "generate_series()" => return Some(Width::Int),
+            LogicalPlan::TableScan(scan) if scan.table_name.table().starts_with("generate_series(") => {
+                return Some(Width::Int);
+            }
             _ if inputs.is_empty() => return Some(of_type(plan.schema().field(index).data_type())),
             _ => None,
         };

@@ -20,6 +20,7 @@ use silt_sql::functions::limits::WITHIN_MEMORY;
 use silt_sql::types::{TimeZone, convert};
 
 use crate::planner::rewrite;
+use crate::planner::workarounds::filters::may_fail;
 use crate::planner::workarounds::ordering;
 
 pub(crate) fn apply(plan: LogicalPlan, zone: &TimeZone) -> Result<LogicalPlan> {
@@ -34,7 +35,8 @@ pub(crate) fn apply(plan: LogicalPlan, zone: &TimeZone) -> Result<LogicalPlan> {
         if let LogicalPlan::Aggregate(totals) = &mut strict.data
             && let [sets @ Expr::GroupingSet(_)] = &mut totals.group_expr[..]
         {
-            *sets = std::mem::take(sets).map_children(|key| Ok(Transformed::yes(unpredictable(key))))?.data;
+            let mut seen = Vec::new();
+            *sets = std::mem::take(sets).map_children(|key| Ok(Transformed::yes(unpredictable(key, &mut seen))))?.data;
         }
         Ok(strict)
     })?;
@@ -73,14 +75,18 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
         },
         Expr::Cast(cast) => {
             let to = cast.field.data_type();
+            let from = cast.expr.get_type(schema)?;
+            // DataFusion believes that times of day are in the order of their timestamps.
+            let wraps_around = matches!((&from, to), (DataType::Timestamp(..), DataType::Time64(_)));
             match *cast.expr {
-                _ if !convert::differs_from_arrow(&cast.expr.get_type(schema)?, to, zone) => Expr::Cast(cast),
+                _ if !convert::differs_from_arrow(&from, to, zone) && !wraps_around => Expr::Cast(cast),
                 // At once, so that a bad literal is an error even if no row reaches it.
                 Expr::Literal(value, _) => {
                     let converted = convert::cast(&value.to_array()?, to, zone).map_err(to_datafusion)?;
                     lit(ScalarValue::try_from_array(&converted, 0)?)
                 }
-                value => PG_CAST.call(vec![value, lit(ScalarValue::try_new_null(to)?)]),
+                // The nulls of two types of timestamp compare as equal, so the type is named too.
+                value => PG_CAST.call(vec![value, lit(ScalarValue::try_new_null(to)?), lit(to.to_string())]),
             }
         }
         Expr::ScalarFunction(mut call) if call.func == *NAMED_CAST || call.func == *TYPED_CASE => {
@@ -131,35 +137,15 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
     })
 }
 
-/// Whether computing it could raise an error for some rows and not for others. When in doubt, it could.
-fn may_fail(value: &Expr, schema: &DFSchema) -> bool {
-    let type_of = |expr: &Expr| expr.get_type(schema).unwrap_or(DataType::Null);
-    let has_room = |ty: DataType| ty.is_floating() || matches!(ty, DataType::Decimal128(..38, _));
-    let is_risky = |expr: &Expr| {
-        Ok(match expr {
-            Expr::BinaryExpr(BinaryExpr { op: Operator::Plus | Operator::Minus | Operator::Multiply, .. }) => {
-                !has_room(type_of(expr))
-            }
-            Expr::BinaryExpr(BinaryExpr { op, .. }) => !op.supports_propagation() && !op.is_logic_operator(),
-            Expr::Cast(cast) => match (type_of(&cast.expr), cast.field.data_type()) {
-                (from, to) if from.is_integer() && to.is_integer() => from.primitive_width() > to.primitive_width(),
-                (from, DataType::Decimal128(precision, scale)) if from.is_integer() => (*precision as i8) - scale < 19,
-                (DataType::Decimal128(digits, places), DataType::Decimal128(precision, scale)) => {
-                    places > *scale || digits as i8 - places > *precision as i8 - scale
-                }
-                (from, to) => !(from.is_numeric() && *to == DataType::Float64),
-            },
-            Expr::ScalarFunction(call) => call.func != *ONE_NAN,
-            _ => false,
-        })
-    };
-    (value.any_column_refs() || value.contains_outer()) && value.exists(is_risky).unwrap_or(true)
-}
-
 /// If a key of `ROLLUP` is constant or sorted, DataFusion believes that it stays so, though some rows make it null.
-fn unpredictable(key: Expr) -> Expr {
+/// It believes the same of two keys that are equal, so each is given its position among those `seen`.
+fn unpredictable(key: Expr, seen: &mut Vec<Expr>) -> Expr {
+    let position = seen.iter().position(|other| *other == key).unwrap_or(seen.len());
+    if position == seen.len() {
+        seen.push(key.clone());
+    }
     let (table, name) = key.qualified_name();
-    NAMED_CAST.call(vec![key.unalias(), random()]).alias_qualified(table, name)
+    NAMED_CAST.call(vec![key.unalias(), random(), lit(position as u64)]).alias_qualified(table, name)
 }
 
 /// The sign of a NaN matters only once the arithmetic is done.

@@ -154,7 +154,13 @@ fn scalar(query: Subquery) -> Result<Expr> {
                 let subquery = Arc::new(totals.project(projection.expr.clone())?.build()?);
                 return Ok(Expr::ScalarSubquery(Subquery { subquery, ..query }));
             }
-            rows if rows.max_rows().is_none_or(|rows| rows > 1) => {
+            rows if rows
+                .clone()
+                .transform_up(super::dependencies::forget)?
+                .data
+                .max_rows()
+                .is_none_or(|rows| rows > 1) =>
+            {
                 let value = aggregate(rows.clone(), max(projection.expr[0].clone().unalias()), &query)?;
                 return Ok(ONLY_ROW.call(vec![value, aggregate(rows.clone(), count(lit(1)), &query)?]));
             }

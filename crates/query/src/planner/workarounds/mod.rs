@@ -7,12 +7,16 @@
 //! |---|---|
 //! | [`case_types`], [`ignored`] | `structure.slt` |
 //! | [`correlated`], [`correlated_casts`] | `subqueries.slt` |
+//! | [`dependencies`] | `dependencies.slt` |
 //! | [`distinct_texts`] | `tests/cluster/memory_limit.rs` |
+//! | [`filters`] | `filters.slt`, `random_finds.slt` |
 //! | [`frames`] | `windows.slt` |
 //! | [`grouping`] | `grouping.slt` |
 //! | [`optimiser`], [`ordering`], [`physical`] | `random_finds.slt` |
 //! | [`options`] | `traps.slt`, `random_finds.slt` |
+//! | [`requirements`], [`limits`] | `limits.slt`, `orderings.slt` |
 //! | [`scalar_nulls`] | `correlated.slt` |
+//! | [`series`] | `lookalikes.slt` |
 //! | [`structure`] | `structure.slt`, `rows.slt` |
 //! | [`union_nulls`] | `random_finds.slt` |
 //! | [`using`] | `joins.slt` |
@@ -20,15 +24,20 @@
 pub(crate) mod case_types;
 pub(crate) mod correlated;
 mod correlated_casts;
+pub(crate) mod dependencies;
 pub(crate) mod distinct_texts;
+pub(crate) mod filters;
 pub(crate) mod frames;
 pub(crate) mod grouping;
 pub(crate) mod ignored;
+mod limits;
 pub(crate) mod optimiser;
 pub(crate) mod options;
 pub(crate) mod ordering;
 pub(crate) mod physical;
+mod requirements;
 pub(crate) mod scalar_nulls;
+pub(crate) mod series;
 pub(crate) mod structure;
 mod union_nulls;
 pub(crate) mod using;

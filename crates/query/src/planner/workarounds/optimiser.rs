@@ -1,30 +1,31 @@
-//! DataFusion's optimiser, kept away from what its rules get wrong.
+//! The logical rules that may run, and the fences that keep them from what they get wrong.
+//!
+//! A rule of DataFusion's runs only if [`rules`] names it, and a test fails if an upgrade brings one that has not been judged.
 //!
 //! | rule | takes | for |
 //! |---|---|---|
 //! | simplifying | `a IN (1, b) AND a IN (2, 3)` | false, as if lists were sets of distinct values and `a` never null |
-//! | pushing filters down | a constant filter above a total | one below it, which leaves the total's row |
-//! | | `1 / a.k > 0` above `a.k = b.k` | a filter of `b` too, which may divide by a zero that `a` lacks |
-//! | | `1 = a AND a = 1` | a contradiction |
-//! | | `f >= 0` beside `f > '-0'` | the tighter bound |
 //! | reordering joins | `=` beside a join on `IS NOT DISTINCT FROM` | the same kind of equality |
 //! | | the key of `ON a.x + b.x = c.x` | unwanted, if no join of the new order has it for a key |
+//! | | a volatile condition of one join | that of any other |
 //! | propagating emptiness | some `ROLLUP`s of no rows | empty, though they have a total |
+//! | sharing expressions | a `TIMESTAMP` literal | the `TIMESTAMPTZ` that is stored as the same number |
 //!
-//! The queries in `random_finds.slt` show when each of these can go.
+//! The queries in `random_finds.slt` and `lookalikes.slt` show when each of these can go.
 
 use std::sync::Arc;
 
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{NullEquality, Result, ScalarValue};
-use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{
-    Aggregate, BinaryExpr, Expr, ExprSchemable, Filter, LogicalPlan, Operator, binary_expr, lit, when,
-};
+use datafusion::logical_expr::utils::conjunction;
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, lit, when};
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 use itertools::Itertools;
 
 use super::correlated_casts::ComputeCorrelatedCasts;
+use super::dependencies::ForgetDependencies;
+use super::filters::{self, has_sets};
 use super::union_nulls::RefreshUnionNulls;
 use crate::planner::rewrite::each_expr;
 use crate::planner::rewrites::RewriteRule;
@@ -35,25 +36,57 @@ const SCREEN: &str = "__screen";
 type Rule = Arc<dyn OptimizerRule + Send + Sync>;
 type RuleWrapper = fn(&Rule, LogicalPlan, &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>>;
 
+/// The rules in their order, each with why it is trusted.
 pub(crate) fn rules() -> Vec<Rule> {
-    let wrap = |rule: Rule| -> Rule {
-        match rule.name() {
-            "simplify_expressions" => Arc::new(WrappedRule(rule, simplify)),
-            "push_down_filter" => Arc::new(WrappedRule(rule, push_down_filter)),
-            "extract_equijoin_predicate" => Arc::new(WrappedRule(rule, extract_join_keys)),
-            "eliminate_cross_join" => Arc::new(WrappedRule(rule, reorder_joins)),
-            "propagate_empty_relation" => Arc::new(WrappedRule(rule, propagate_emptiness)),
-            "single_distinct_aggregation_to_group_by" => Arc::new(WrappedRule(rule, count_distinct)),
-            _ => rule,
-        }
-    };
-    let mut rules = Vec::from_iter(Optimizer::new().rules.into_iter().map(wrap));
-    let decorrelation = rules.iter().position(|rule| rule.name() == "decorrelate_predicate_subquery");
-    rules.insert(decorrelation.expect("DataFusion has this rule"), Arc::new(ComputeCorrelatedCasts));
-    let distinct = rules.iter().position(|rule| rule.name() == "single_distinct_aggregation_to_group_by");
-    rules.insert(distinct.expect("DataFusion has this rule"), Arc::new(RewriteRule));
-    rules.push(Arc::new(RefreshUnionNulls));
-    rules
+    let all = Optimizer::new().rules;
+    let stock = |name: &str| Arc::clone(all.iter().find(|rule| rule.name() == name).expect("DataFusion has this rule"));
+    let fenced = |name: &str, fence: RuleWrapper| Arc::new(WrappedRule(stock(name), fence)) as Rule;
+    vec![
+        // It spells out `ANY` and `ALL` by their definition, which nothing else could run.
+        stock("rewrite_set_comparison"),
+        // It only flattens nested unions.
+        stock("optimize_unions"),
+        // Functions depend on it to be run at all. What it misjudges is screened here, or hidden by `typing::strict`.
+        fenced("simplify_expressions", simplify),
+        Arc::new(ForgetDependencies),
+        // With no dependency to go by, it turns each `DISTINCT` into groups, which nothing else could run.
+        stock("replace_distinct_aggregate"),
+        Arc::new(ComputeCorrelatedCasts),
+        // These three get only the correlated subqueries that `decorrelation::simple` has passed.
+        stock("decorrelate_predicate_subquery"),
+        stock("scalar_subquery_to_join"),
+        stock("decorrelate_lateral_join"),
+        // It only moves equalities from a join's condition to its keys.
+        fenced("extract_equijoin_predicate", extract_join_keys),
+        Arc::new(ForgetDependencies),
+        // With no dependency to go by, it drops only a key that is repeated.
+        fenced("eliminate_duplicated_expr", drop_repeated_keys),
+        // It looks only at a filter that is a literal.
+        stock("eliminate_filter"),
+        // Inner joins commute. It is kept from the plans whose conditions it would lose or move.
+        fenced("eliminate_cross_join", reorder_joins),
+        // It looks only at `LIMIT 0`, and at an `OFFSET 0` with no limit.
+        stock("eliminate_limit"),
+        // It acts only on an input that is empty whatever the tables hold.
+        fenced("propagate_empty_relation", propagate_emptiness),
+        // It acts only on a list of conditions that are never true of a null.
+        stock("eliminate_outer_join"),
+        // A limit passes only a projection, and becomes part of the sort just below it. Below a union or a join it is a copy.
+        stock("push_down_limit"),
+        // It is given only the conditions that mean the same below the node.
+        fenced("push_down_filter", |rule, node, config| filters::push_down(&**rule, node, config)),
+        Arc::new(RewriteRule),
+        // Grouping by a value first is what `DISTINCT` means in an aggregate.
+        fenced("single_distinct_aggregation_to_group_by", count_distinct),
+        // It goes by the keys' own expressions, and leaves a key, so that no rows still make no group.
+        stock("eliminate_group_by_constant"),
+        // It shares only equal expressions that are neither volatile nor conditional.
+        fenced("common_sub_expression_eliminate", share_expressions),
+        Arc::new(ForgetDependencies),
+        // With no dependency to go by, it drops only the columns that nothing reads.
+        stock("optimize_projections"),
+        Arc::new(RefreshUnionNulls),
+    ]
 }
 
 #[derive(Debug)]
@@ -73,74 +106,13 @@ impl OptimizerRule for WrappedRule {
     }
 }
 
-fn push_down_filter(rule: &Rule, node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    let node = columns_first(node)?;
-    let mut below = &node;
-    while let LogicalPlan::Filter(filter) = below {
-        below = &filter.input;
-    }
-    match below {
-        LogicalPlan::Aggregate(totals) if totals.group_expr.is_empty() || has_sets(totals) => Ok(Transformed::no(node)),
-        LogicalPlan::Join(join) if let LogicalPlan::Filter(filter) = &node => {
-            let keys: Vec<_> =
-                join.on.iter().flat_map(|(left, right)| [left, right]).filter_map(Expr::try_as_col).collect();
-            let (held, pushed): (Vec<_>, Vec<_>) =
-                split_conjunction(&filter.predicate).into_iter().cloned().partition(|condition| {
-                    divides(condition) && condition.column_refs().iter().any(|column| keys.contains(column))
-                });
-            match (conjunction(held), conjunction(pushed)) {
-                (None, _) => rule.rewrite(node, config),
-                (_, None) => Ok(Transformed::no(node)),
-                (Some(held), Some(pushed)) => {
-                    let below =
-                        rule.rewrite(LogicalPlan::Filter(Filter::try_new(pushed, filter.input.clone())?), config)?;
-                    Ok(Transformed::yes(LogicalPlan::Filter(Filter::try_new(held, below.data.into())?)))
-                }
-            }
-        }
-        _ => rule.rewrite(node, config),
-    }
-}
-
-/// Turns `1 < a` into `a > 1`, and `-0` into `0`, in this filter and those just below it.
-fn columns_first(node: LogicalPlan) -> Result<LogicalPlan> {
-    let LogicalPlan::Filter(mut filter) = node else { return Ok(node) };
-    let turned = filter.predicate.transform_down(|expr| {
-        Ok(match expr {
-            Expr::BinaryExpr(BinaryExpr { op: Operator::And, .. }) => Transformed::no(expr),
-            Expr::BinaryExpr(BinaryExpr { left, op, right })
-                if let (Expr::Literal(..), Expr::Column(_), Some(op)) = (&*left, &*right, op.swap())
-                    && op.supports_propagation() =>
-            {
-                Transformed::new(binary_expr(*right, op, *left), true, TreeNodeRecursion::Jump)
-            }
-            _ => Transformed::new(expr, false, TreeNodeRecursion::Jump),
-        })
-    })?;
-    filter.predicate = turned.data.transform_up(one_zero)?.data;
-    if matches!(*filter.input, LogicalPlan::Filter(_)) {
-        filter.input = columns_first(Arc::unwrap_or_clone(filter.input))?.into();
-    }
-    Ok(LogicalPlan::Filter(filter))
-}
-
-/// The two zeros compare alike, so a comparison need only ever name one.
-fn one_zero(mut expr: Expr) -> Result<Transformed<Expr>> {
-    if let Expr::BinaryExpr(BinaryExpr { op, right, .. }) = &mut expr
-        && op.supports_propagation()
-    {
-        match &mut **right {
-            Expr::Literal(ScalarValue::Float64(Some(float)), _) => *float += 0.0,
-            Expr::Literal(ScalarValue::Float32(Some(float)), _) => *float += 0.0,
-            _ => {}
-        }
-    }
-    Ok(Transformed::no(expr))
-}
-
 /// A join in which nulls match becomes an ordinary one, on keys with their nulls filled in, and then a filter.
 fn extract_join_keys(rule: &Rule, node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    let mut extracted = rule.rewrite(node, config)?;
+    if !matches!(node, LogicalPlan::Join(_)) {
+        return Ok(Transformed::no(node));
+    }
+    // A volatile key would be drawn once for each row, and not for each pair of rows.
+    let mut extracted = filters::with_join_screened(node, false, |node| rule.rewrite(node, config))?;
     if let LogicalPlan::Join(join) = &mut extracted.data
         && extracted.transformed
         && join.null_equality == NullEquality::NullEqualsNull
@@ -160,6 +132,24 @@ fn extract_join_keys(rule: &Rule, node: LogicalPlan, config: &dyn OptimizerConfi
     Ok(extracted)
 }
 
+/// An aggregate panics if its `ORDER BY` repeats a key, as one that stands for `DISTINCT ON` may.
+fn drop_repeated_keys(
+    rule: &Rule,
+    node: LogicalPlan,
+    config: &dyn OptimizerConfig,
+) -> Result<Transformed<LogicalPlan>> {
+    let repeats_a_key = |call: &Expr| matches!(call.clone().unalias(), Expr::AggregateFunction(call) if !call.params.order_by.iter().map(|key| &key.expr).all_unique());
+    if !matches!(&node, LogicalPlan::Aggregate(totals) if totals.aggr_expr.iter().any(repeats_a_key)) {
+        return rule.rewrite(node, config);
+    }
+    each_expr(node, |mut expr| {
+        if let Expr::AggregateFunction(call) = &mut expr {
+            call.params.order_by = call.params.order_by.drain(..).unique_by(|key| key.expr.clone()).collect();
+        }
+        Ok(expr)
+    })
+}
+
 /// It is given the whole plan.
 fn reorder_joins(rule: &Rule, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     let spans_tables = |key: &Expr| {
@@ -171,6 +161,7 @@ fn reorder_joins(rule: &Rule, plan: LogicalPlan, config: &dyn OptimizerConfig) -
             LogicalPlan::Join(join) if join.on.iter().any(|(a, b)| spans_tables(a) || spans_tables(b)) => {
                 TreeNodeRecursion::Stop
             }
+            _ if filters::has_volatile_condition(node) => TreeNodeRecursion::Stop,
             _ => TreeNodeRecursion::Continue,
         })
     })?;
@@ -192,24 +183,21 @@ fn count_distinct(rule: &Rule, node: LogicalPlan, config: &dyn OptimizerConfig) 
     rule.rewrite(node, config)?.transform_data(super::distinct_texts::rewrite)
 }
 
-fn has_sets(totals: &Aggregate) -> bool {
-    totals.group_expr.iter().any(|key| key.exists(|expr| Ok(matches!(expr, Expr::GroupingSet(_)))).unwrap_or(true))
-}
-
-/// Whether it divides by a column.
-fn divides(condition: &Expr) -> bool {
-    let found = condition.exists(|expr| {
-        Ok(match expr {
-            Expr::BinaryExpr(BinaryExpr { op: Operator::Divide | Operator::Modulo, right, .. }) => {
-                right.any_column_refs()
-            }
-            Expr::ScalarFunction(call) => {
-                call.name().ends_with("_div") && call.args.last().is_some_and(Expr::any_column_refs)
-            }
-            _ => false,
-        })
-    });
-    found.unwrap_or(true)
+/// It is given the whole plan.
+fn share_expressions(rule: &Rule, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    let mut timestamps = Vec::new();
+    let mut note = |expr: &Expr| {
+        if let Expr::Literal(value, _) = expr
+            && matches!(value.data_type(), DataType::Timestamp(..))
+        {
+            timestamps.push(value.clone());
+        }
+        Ok(TreeNodeRecursion::Continue)
+    };
+    plan.apply_with_subqueries(|node| node.apply_expressions(|root| root.apply(&mut note)))?;
+    let types_by_value = timestamps.into_iter().into_group_map_by(ScalarValue::clone);
+    let are_told_apart = types_by_value.values().all(|equal| equal.iter().map(ScalarValue::data_type).all_equal());
+    if are_told_apart { rule.rewrite(plan, config) } else { Ok(Transformed::no(plan)) }
 }
 
 fn simplify(rule: &Rule, node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
@@ -253,4 +241,35 @@ fn lists_a_subject_twice(root: &Expr) -> Result<bool> {
         Ok(TreeNodeRecursion::Continue)
     })?;
     Ok(root.contains_outer() || !subjects.into_iter().all_unique())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The rules of DataFusion's that do not run.
+    const TURNED_OFF: [&str; 5] = [
+        // It drops joins on the word of functional dependencies.
+        "eliminate_join",
+        // These two are off in DataFusion too.
+        "unions_to_filter",
+        "filter_null_join_keys",
+        // These two move expressions towards scans that can compute them, which Silt's cannot.
+        "extract_leaf_expressions",
+        "push_down_leaf_projections",
+    ];
+
+    #[test]
+    fn every_logical_rule_has_been_judged() {
+        let running = rules();
+        for rule in Optimizer::new().rules {
+            let runs = running.iter().any(|listed| listed.name() == rule.name());
+            assert_ne!(runs, TURNED_OFF.contains(&rule.name()), "{} must be on one list", rule.name());
+        }
+        let analysers = datafusion::optimizer::Analyzer::new().rules;
+        assert_eq!(
+            analysers.iter().map(|rule| rule.name()).collect_vec(),
+            ["resolve_grouping_function", "type_coercion"]
+        );
+    }
 }

@@ -8,9 +8,6 @@ pub(crate) fn turn_off_faulty_rules(options: &mut ConfigOptions) {
     options.optimizer.enable_join_dynamic_filter_pushdown = false;
     options.optimizer.enable_topk_dynamic_filter_pushdown = false;
     options.optimizer.enable_aggregate_dynamic_filter_pushdown = false;
-    // A top-k aggregate allocates for as many groups as the LIMIT says, outside the memory pool, so a large limit ends
-    // the process (see `random_finds.slt`).
-    options.optimizer.enable_topk_aggregation = false;
     // Queries rely on the order of a sorted subquery, as in `array_agg` over one (see `random_finds.slt`).
     options.sql_parser.enable_subquery_sort_elimination = false;
     // When two inputs of an exchange spill at once, its reader can wait for ever at the end of one open file while its
