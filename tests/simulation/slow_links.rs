@@ -209,8 +209,10 @@ fn a_hopeless_replica_comes_back_during_the_load_once_its_link_is_mended() {
 fn a_hopeless_replica_rebuilds_at_once_when_it_is_the_last() {
     simulate(async {
         let mut load = Load::start().await;
-        load.narrow("delta-2", FLOOR_BYTES_PER_SECOND / 2);
+        // At half the floor, compression makes the link measure as the floor itself, and it is given up only by chance.
+        load.narrow("delta-2", FLOOR_BYTES_PER_SECOND / 5);
         load.run_for(60 * SECOND).await;
+        assert_eq!(load.cluster.machines.delta_node("delta-2").unwrap().applied(), Lsn::ZERO, "it should be resting");
         load.cluster.machines.kill("delta-1").await;
         load.run_for(20 * SECOND).await;
         assert!(load.cluster.machines.delta_node("delta-2").unwrap().applied() > Lsn::ZERO);

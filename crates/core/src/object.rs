@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! cluster                                    the epoch and first voters, put once
+//! line/{epoch}/{number}-{renewal}            the latest marks of the log that owns the bucket
 //! {epoch}/jobs/{job}/{attempt}-{n}.parquet       a base file
 //! {epoch}/jobs/{job}/{attempt}-{n}.index         its key index
 //! {epoch}/jobs/{job}/{attempt}-{n}.bitmaps       delete bitmaps of other files
@@ -38,7 +39,23 @@ impl ObjectName {
         Self::from("cluster")
     }
 
-    /// The folder of everything that this epoch writes.
+    /// The folder of the marks of this epoch's log.
+    pub fn line_prefix(epoch: Epoch) -> Self {
+        Self(format!("line/{}", Self::epoch_prefix(epoch)).into())
+    }
+
+    /// The names sort as their places do.
+    pub fn in_line(epoch: Epoch, (number, renewal): (u64, u64)) -> Self {
+        Self(format!("{}/{number:016}-{renewal:012}", Self::line_prefix(epoch)).into())
+    }
+
+    /// The number and the renewal in a name from [`Self::in_line`].
+    pub fn place_in_line(&self) -> Option<(u64, u64)> {
+        let (number, renewal) = self.0.rsplit('/').next()?.split_once('-')?;
+        number.parse().ok().zip(renewal.parse().ok())
+    }
+
+    /// The folder of everything that this epoch's jobs and checkpoints write.
     pub fn epoch_prefix(epoch: Epoch) -> Self {
         Self(format!("{:016x}", epoch.0).into())
     }

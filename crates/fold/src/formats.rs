@@ -1,8 +1,11 @@
 //! The recorded formats of the messages that run jobs and loads, and of the rows that a load passes through the store.
 
+use silt_core::catalog::LineMark;
 use silt_core::change::Batch;
+use silt_core::{Epoch, ObjectName};
 use silt_formats::Record;
 
+use crate::line::MARK;
 use crate::load::{FindDuplicates, RemoveDuplicates, SEGMENT, WriteFiles};
 use crate::runner::{HasJob, RunJob};
 
@@ -15,5 +18,13 @@ fn fold_messages() {
         .request::<FindDuplicates>()
         .request::<RemoveDuplicates>()
         .envelope::<Batch>(SEGMENT)
+        .check();
+}
+
+#[test]
+fn line() {
+    Record::stored("line")
+        .envelope::<LineMark>(MARK)
+        .constant("name", ObjectName::in_line(Epoch(0xab), (12, 3)))
         .check();
 }

@@ -73,6 +73,9 @@ silt_core::settings! {
 
         /// How often the delta is checkpointed to the object store, so that the log can be truncated.
         pub checkpoint_interval: Duration = Duration::from_secs(30),
+        /// How often the leader marks the bucket as its log's. After a restart of all log nodes, folds and checkpoints wait
+        /// four times this long, in case another copy of the cluster is running.
+        pub lease_interval: Duration = Duration::from_secs(2),
         /// How far the horizon trails the log. This protects a new snapshot until its pin has been reported.
         pub horizon_lag: Duration = Duration::from_secs(3),
         /// How long a snapshot stays readable while it is in use.

@@ -81,6 +81,11 @@ pub enum Maintenance {
         count: u32,
     },
     Load(LoadCommand),
+    /// Makes the next mark of the bucket's line. It does nothing unless the last mark has the number `after`.
+    ExtendLine {
+        after: u64,
+        token: u64,
+    },
 }
 
 /// A step of a load, other than its commit. That is an [`Op::Load`](crate::Op::Load) of a transaction.
@@ -119,7 +124,7 @@ impl Maintenance {
                 | FinishCheckpoint(_)
                 | RaiseHorizon { .. }
                 | ForgetRetired { .. }
-        ) || matches!(self, Pin { .. } | SavePin { .. } | Unpin(_) | AddHeat(_))
+        ) || matches!(self, Pin { .. } | SavePin { .. } | Unpin(_) | AddHeat(_) | ExtendLine { .. })
     }
 }
 

@@ -10,15 +10,13 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
-use object_store::client::{HttpClient, HttpConnector};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
-use object_store::{ClientOptions, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use silt_core::error::SqlState;
@@ -29,7 +27,6 @@ use crate::request::AttemptFailure;
 use crate::store::if_present;
 use crate::{PutOutcome, Store, StoreSettings};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// How many requests of one read are in flight at once.
 const READS_AT_ONCE: usize = 8;
 /// A listing is held in memory, and so is what a load knows of each object.
@@ -80,7 +77,7 @@ impl ExternalStores {
 impl ExternalStore {
     /// The bucket of a location, by the usual `AWS_*` variables. It checks no policy.
     pub fn open(location: &BucketLocation, settings: StoreSettings) -> Result<Self> {
-        let builder = AmazonS3Builder::from_env().with_bucket_name(location.bucket()).with_http_connector(NoRedirects);
+        let builder = AmazonS3Builder::from_env().with_bucket_name(location.bucket());
         let store = Store::s3(builder, "")?.with_settings(settings).background();
         let s3 = store.s3.clone().expect("it was opened as S3");
         Ok(Self { bucket: location.bucket().into(), store, s3 })
@@ -231,14 +228,3 @@ fn failure(error: object_store::Error) -> AttemptFailure {
 }
 
 const REDIRECTED: &str = "the store answered with a redirect, which is not followed; is the bucket in another region?";
-
-#[derive(Debug)]
-struct NoRedirects;
-
-impl HttpConnector for NoRedirects {
-    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
-        let builder = reqwest::Client::builder().redirect(reqwest::redirect::Policy::none());
-        let client = builder.connect_timeout(CONNECT_TIMEOUT).http1_only().build();
-        client.map(HttpClient::new).map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })
-    }
-}

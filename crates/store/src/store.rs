@@ -12,19 +12,20 @@ use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use metrics::counter;
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
-use object_store::{ClientConfigKey, GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
 use silt_core::{Error, Extent, ObjectName, Result, UnixMillis};
 use silt_host::Random;
 use silt_host::stall::waiting_for;
 
-use crate::StoreSettings;
 use crate::diagnosis::StoreProblem;
 use crate::folder::FolderStore;
+use crate::http::NoRedirects;
 use crate::request::{AttemptFailure, Priority, RequestSender, StoreRequest};
 use crate::settings::MAX_REQUESTS_PER_CALL;
+use crate::{StoreSettings, WritePermit};
 
 /// Extents this close together are read as one, because the gap costs less than another request.
 const COALESCE_GAP_BYTES: u64 = 256 << 10;
@@ -45,6 +46,7 @@ pub struct Store {
     priority: Priority,
     is_windowed: bool,
     received_bytes: Option<Arc<AtomicU64>>,
+    pub(crate) permit: Option<WritePermit>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -73,6 +75,7 @@ impl Store {
             priority: Priority::Query,
             is_windowed: false,
             received_bytes: None,
+            permit: None,
         }
     }
 
@@ -101,7 +104,7 @@ impl Store {
         // Retries and deadlines are ours. The library's would hide throttling, and that a put was sent twice.
         let s3 = builder
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h")
+            .with_http_connector(NoRedirects)
             .with_allow_http(true)
             .build();
         let s3 = Arc::new(s3.map_err(Error::internal)?);
@@ -139,6 +142,12 @@ impl Store {
     #[must_use]
     pub fn paced(&self) -> Self {
         Self { priority: Priority::Paced, ..self.clone() }
+    }
+
+    /// The same store, whose puts and deletes wait until `permit` is granted. It replaces any earlier permit.
+    #[must_use]
+    pub fn writing_with(&self, permit: &WritePermit) -> Self {
+        Self { permit: Some(permit.clone()), ..self.clone() }
     }
 
     /// Waits as a [paced](Self::paced) request would. It is for a loader that then sends one request unpaced, because
@@ -222,6 +231,7 @@ impl Store {
     /// Deleting an object that is absent is not an error.
     pub async fn delete(&self, names: &[ObjectName]) -> Result<()> {
         for batch in names.chunks(DELETES_PER_REQUEST) {
+            self.until_writable().await?;
             let delete = || async {
                 let paths = Vec::from_iter(batch.iter().map(|name| Ok(self.path(name))));
                 let mut outcomes = self.objects.delete_stream(stream::iter(paths).boxed());

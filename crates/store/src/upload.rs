@@ -60,6 +60,7 @@ impl Store {
         bytes: Bytes,
         failure: fn(object_store::Error) -> AttemptFailure,
     ) -> Result<PutOutcome> {
+        self.until_writable().await?;
         let attempts = AtomicU32::new(0);
         let put = || async {
             attempts.fetch_add(1, Ordering::Relaxed);
@@ -81,6 +82,7 @@ impl Store {
     }
 
     async fn put_in_parts(&self, s3: &AmazonS3, path: &Path, bytes: &Bytes) -> Result<()> {
+        self.until_writable().await?;
         let begin = || async { Ok(s3.create_multipart(path).await?) };
         let upload = self.sender.send(self.request("begin_upload", 0, false), begin).await?;
         let outcome = self.finish_upload(s3, path, &upload, bytes).await;

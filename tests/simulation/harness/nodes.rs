@@ -48,7 +48,7 @@ impl Equipment {
         let _serving = self.network.serve(name, routes);
         let scheduling = async {
             if !settings.has_no_scheduler {
-                scheduler.run(self.connect().await, Default::default()).await;
+                scheduler.run(self.connect().await, Default::default()).await.expect("the bucket is this log's");
             }
             std::future::pending::<Infallible>().await
         };

@@ -153,6 +153,10 @@ pub enum Edit {
         name: RelationName,
         unused: Option<UnusedSequence>,
     },
+    /// Makes this entry the log's next mark.
+    ExtendLine {
+        token: u64,
+    },
 }
 
 impl Catalog {
@@ -259,6 +263,7 @@ impl Catalog {
                 self.checkpoint = Some(checkpoint.clone());
                 self.open_checkpoint = None;
             }
+            &Edit::ExtendLine { token } => self.line = super::LineMark { number: self.line.number + 1, lsn, token },
             Edit::RaiseHorizon { to } => self.horizon = *to,
             Edit::ForgetRetired { through } => {
                 while self.retired.front().is_some_and(|retired| retired.at <= *through) {

@@ -75,6 +75,9 @@ pub struct Catalog {
     pub checkpoint: Option<Checkpoint>,
     /// The LSN of the checkpoint that is being written, if any. Beginning a newer checkpoint abandons it.
     pub open_checkpoint: Option<Lsn>,
+    /// The log's last mark, by which the bucket tells it from its copies and from its own past.
+    #[serde(deserialize_with = "crate::version::since::<12, _, _>")]
+    pub line: LineMark,
     /// Objects that the catalog stopped referring to, oldest first. Older snapshots and recovery may still need them.
     pub retired: Vector<Retired>,
     /// Whether the scheduler may start folds.
@@ -135,6 +138,21 @@ pub struct Checkpoint {
     pub manifest: ObjectName,
 }
 
+/// A point in the history of one log. The token is random, so two logs have the same mark only if they agree up to `lsn`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LineMark {
+    /// Marks are numbered from 1.
+    pub number: u64,
+    pub lsn: Lsn,
+    pub token: u64,
+}
+
+impl Default for LineMark {
+    fn default() -> Self {
+        Self { number: 0, lsn: Lsn::ZERO, token: 0 }
+    }
+}
+
 /// A snapshot that has been promised to a client, whatever becomes of the nodes that could answer for it.
 ///
 /// Neither the horizon nor the last checkpoint may advance past a pin until the pin has been saved as a checkpoint of its
@@ -182,6 +200,7 @@ impl Catalog {
             pins: OrdMap::new(),
             checkpoint: None,
             open_checkpoint: None,
+            line: LineMark::default(),
             retired: Vector::new(),
             folding: true,
             heat: HeatMap::default(),

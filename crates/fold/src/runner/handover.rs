@@ -6,8 +6,8 @@
 //! | replicas and readers | the store | then |
 //! |---|---|---|
 //! | all have what they need | | swap |
-//! | some do not, in time | answers | swap: the trouble is their own, and must not stop all folding |
-//! | some do not, in time | is away | the job fails, and is done again when the store is back |
+//! | some do not, in time | has every object | swap: the trouble is their own, and must not stop all folding |
+//! | some do not, in time | is away, or lacks one | the job fails, and is done again |
 //!
 //! A reader is waited for only until `warm_timeout`, which a large compaction extends, or until the log marks it down. None is
 //! waited for while the delta is under pressure, since the swap is what relieves that.
@@ -20,7 +20,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use itertools::Itertools;
 use silt_core::catalog::{Job, JobOutput, Member, MemberState, Role};
-use silt_core::{Extent, Result};
+use silt_core::{Extent, ObjectName, Result};
 use silt_host::rpc::CallError;
 use silt_log::WarmOutput;
 use tokio::time::{sleep, timeout};
@@ -52,11 +52,14 @@ pub(super) async fn wait(context: &Context, job: &Arc<Job>, output: &Arc<JobOutp
     if have_indexes && are_warm {
         return Ok(());
     }
-    // Someone is not ready. Reading one byte tells whether the store is to blame.
-    let indexes = output.files.iter().map(|file| &file.index.object);
-    if let Some(object) = indexes.chain(output.bitmaps.iter().map(|(_, bitmap)| &bitmap.extent.object)).next() {
-        store.get_extent(&Extent { object: object.clone(), bytes: 0..1 }).await?;
-    }
+    // Someone is not ready. The last byte of each thing that was written tells whether the store is to blame.
+    let last_byte =
+        |object: &ObjectName, end: u64| Extent { object: object.clone(), bytes: end.saturating_sub(1)..end };
+    let footers = output.files.iter().filter_map(|file| file.footer.as_ref());
+    let bitmaps = output.bitmaps.iter().map(|(_, bitmap)| &bitmap.extent);
+    let indexes = output.files.iter().map(|file| last_byte(&file.index.object, file.index.size_bytes));
+    let ends = footers.chain(bitmaps).map(|extent| last_byte(&extent.object, extent.bytes.end)).chain(indexes);
+    store.get_extents(&ends.collect_vec()).await?;
     Ok(())
 }
 

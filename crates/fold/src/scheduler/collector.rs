@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{Housekeeping, note_failure};
 use crate::Context;
+use crate::line::Line;
 use crate::plan::garbage;
 
 pub(super) async fn run(context: &Context, housekeeping: &Housekeeping) {
@@ -56,10 +57,11 @@ async fn collect(context: &Context, housekeeping: &Housekeeping, swept: &mut Swe
 /// Deletes the retired objects that nothing needs, and returns the LSN through which they may be forgotten. Those that
 /// were retired after `needs_after` are spared.
 pub async fn collect_retired(context: &Context, needs_after: Option<Lsn>) -> Result<Option<Lsn>> {
-    let Some((garbage, through)) = garbage::retired(&context.log.latest().catalog, needs_after) else {
+    let latest = context.log.latest();
+    let Some((garbage, through)) = garbage::retired(&latest.catalog, needs_after) else {
         return Ok(None);
     };
-    delete(context, &garbage, "retired").await?;
+    delete(context, &garbage, latest.lsn, "retired").await?;
     Ok(Some(through))
 }
 
@@ -82,11 +84,17 @@ pub async fn sweep(context: &Context, prefix: &ObjectName, needs_after: Option<L
     for checkpoint in Vec::from_iter(snapshot.catalog.checkpoints()) {
         needed.extend(Manifest::read(&context.store, checkpoint).await?.objects());
     }
-    delete(context, &garbage::orphans(listed, &snapshot.catalog, snapshot.lsn, &needed), "orphan").await?;
+    delete(context, &garbage::orphans(listed, &snapshot.catalog, snapshot.lsn, &needed), snapshot.lsn, "orphan")
+        .await?;
     Ok(true)
 }
 
-async fn delete(context: &Context, garbage: &[ObjectName], kind: &'static str) -> Result<()> {
+/// The catalog at `judged_at` has made these garbage. They may not be so to a copy of the log, until the bucket has shut out
+/// every copy that lacks that entry.
+async fn delete(context: &Context, garbage: &[ObjectName], judged_at: Lsn, kind: &'static str) -> Result<()> {
+    if !garbage.is_empty() {
+        Line::cover(context, judged_at).await?;
+    }
     context.store.delete(garbage).await?;
     metrics::counter!("silt_objects_collected_total", "kind" => kind).increment(garbage.len() as u64);
     Ok(())

@@ -1,4 +1,4 @@
-//! The scheduler: seven loops, in the process of the log's leader, that act on the [plans](crate::plan).
+//! The scheduler: eight loops, in the process of the log's leader, that act on the [plans](crate::plan).
 //!
 //! The loops do not wait for each other, so an unavailable store or a lagging delta node delays only the work that
 //! needs it. None keeps state that the next leader would miss.
@@ -7,6 +7,7 @@ mod active_set;
 mod checkpoints;
 mod collector;
 mod horizon;
+mod lease;
 mod loads;
 mod monitor;
 mod placement;
@@ -22,7 +23,9 @@ use silt_core::{Error, Lsn, Result};
 use silt_host::rpc::Routes;
 use silt_host::watch;
 use silt_log::{FoldEverything, Maintenance};
+use silt_store::WritePermit;
 use tokio::sync::watch::Receiver;
+use tokio::time::timeout;
 
 pub use self::checkpoints::save_pin;
 pub use self::collector::{collect_retired, sweep};
@@ -44,17 +47,28 @@ impl Scheduler {
         scheduler
     }
 
-    /// Returns only when the log node has stopped.
-    pub async fn run(mut self, context: Context, roster_settings: RosterSettings) {
-        let context = Context { store: context.store.background(), ..context };
+    /// Returns when the log node has stopped, or with the reason why it must: the bucket is another log's.
+    pub async fn run(mut self, context: Context, roster_settings: RosterSettings) -> Result<()> {
+        let checked = Context { store: context.store.background(), ..context };
+        let mark_at_start = lease::last_mark(&checked).await;
         while self.leading.wait_for(|&leading| leading).await.is_ok() {
-            tracing::info!(node = %context.name, "the scheduler starts");
+            tracing::info!(node = %checked.name, "the scheduler starts");
+            let permit = WritePermit::default();
+            let context = Context { store: checked.store.writing_with(&permit), ..checked.clone() };
             let housekeeping = Housekeeping::default();
             let traffic = Traffic::default();
-            let work = async {
+            let uploads = async {
+                // These have other nodes write, under names that no other log uses. If the store is away they begin
+                // all the same, so that their failures are reported.
+                timeout(lease::longest_watch(&context.settings), permit.granted()).await.ok();
                 futures::join!(
                     rewrites::run(&context, &self.requests, &traffic),
-                    checkpoints::run(&context, &housekeeping),
+                    checkpoints::run(&context, &housekeeping)
+                )
+            };
+            let work = async {
+                futures::join!(
+                    uploads,
                     horizon::run(&context, &housekeeping),
                     collector::run(&context, &housekeeping),
                     loads::run(&context),
@@ -65,9 +79,11 @@ impl Scheduler {
             tokio::select! {
                 biased;
                 _ = self.leading.wait_for(|&leading| !leading) => {}
+                mismatch = lease::run(&checked, mark_at_start, &permit, &self.requests) => return Err(mismatch),
                 _ = work => {}
             }
         }
+        Ok(())
     }
 
     async fn fold_everything(self, request: FoldEverything) -> Result<bool> {
@@ -82,7 +98,7 @@ impl Scheduler {
         });
         let mut progress = self.requests.progress.subscribe();
         let is_done = |progress: &FoldProgress| progress.folded_through >= through;
-        let is_done = tokio::time::timeout(FoldEverything::MAX_WAIT, progress.wait_for(is_done)).await.is_ok();
+        let is_done = timeout(FoldEverything::MAX_WAIT, progress.wait_for(is_done)).await.is_ok();
         match &progress.borrow().stuck {
             Some(error) if !is_done => Err(error.clone().context("CHECKPOINT")),
             _ => Ok(is_done),

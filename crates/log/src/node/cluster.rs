@@ -175,3 +175,9 @@ impl IdentityFile {
         self.host.cores.foreground(write).await
     }
 }
+
+/// The epoch of the cluster that was founded in this store, unless its record is absent or damaged.
+pub async fn epoch_of(store: &Store) -> Result<Option<Epoch>> {
+    let bytes = store.get_if_present(&ObjectName::cluster()).await?.unwrap_or_default();
+    Ok(CLUSTER.decode_unless_damaged::<Cluster>(&bytes)?.map(|cluster| cluster.epoch))
+}

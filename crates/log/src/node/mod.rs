@@ -37,6 +37,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::applier::{Applier, StateImage};
 use self::cluster::IdentityFile;
+pub use self::cluster::epoch_of;
 use self::downloads::Downloads;
 use self::leader::Leadership;
 use self::peers::Peer;

@@ -136,6 +136,9 @@ impl StateMachine {
                 require(catalog.oldest_unsaved_pin().is_none_or(|at| at >= checkpoint.lsn), "a pin is not saved")?;
                 Some(Edit::FinishCheckpoint(checkpoint))
             }
+            Maintenance::ExtendLine { after, token } => {
+                (catalog.line.number == after).then_some(Edit::ExtendLine { token })
+            }
             Maintenance::RaiseHorizon { to } => {
                 let in_use = catalog.jobs.values().map(|job| job.begun).chain(catalog.oldest_unsaved_pin());
                 let to = in_use.fold(to.min(self.lsn), Lsn::min);

@@ -74,6 +74,15 @@ pub struct Down {
 
 impl Down {
     pub async fn run(self) -> Result<()> {
+        // A command that holds the lock may start more nodes. It gives up when those that it waits for have stopped.
+        let interrupt = || async {
+            if ClusterSpec::find(&self.cluster.dir)?.is_some() { self.stop_everything().await } else { Ok(()) }
+        };
+        let _lock = ClusterSpec::lock_while(&self.cluster.dir, interrupt).await?;
+        self.stop_everything().await
+    }
+
+    async fn stop_everything(&self) -> Result<()> {
         // First, because until then the plan may change.
         daemon::stop_all(ClusterSpec::load(&self.cluster.dir)?.autoscaler().as_slice(), DOWN_GRACE).await?;
         let plan = ClusterSpec::load(&self.cluster.dir)?;

@@ -100,6 +100,11 @@ impl ClusterSpec {
 
     /// Commands that change the plan hold this lock, so they run one at a time.
     pub async fn lock(dir: &Path) -> Result<File> {
+        Self::lock_while(dir, || std::future::ready(Ok(()))).await
+    }
+
+    /// As [`Self::lock`], and runs `meanwhile` each time that it finds the lock taken.
+    pub async fn lock_while<F: Future<Output = Result<()>>>(dir: &Path, meanwhile: impl Fn() -> F) -> Result<File> {
         let file = File::open(dir).with_context(|| no_cluster(dir))?;
         let deadline = tokio::time::Instant::now() + LOCK_WAIT;
         loop {
@@ -107,8 +112,9 @@ impl ClusterSpec {
                 Ok(()) => return Ok(file),
                 Err(TryLockError::Error(error)) => return Err(error.into()),
                 Err(_) if tokio::time::Instant::now() > deadline => bail!("another command is changing this cluster"),
-                Err(_) => tokio::time::sleep(POLL_INTERVAL).await,
+                Err(_) => meanwhile().await?,
             }
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
 

@@ -7,13 +7,14 @@ use silt_core::ObjectName;
 use silt_core::catalog::Role;
 use silt_core::settings::parse_size;
 use silt_store::{BucketLocation, Store, StoreProblem};
+use tokio::time::{Instant, sleep};
 
 use super::daemon::{self, Daemon};
 use super::plan::{AutoscaleRange, ClusterSpec, MOST_DELTA_NODES, MOST_QUERY_NODES};
 use super::readiness::wait_until_up;
 use super::{ClusterDir, DOWN_GRACE, scale};
 use crate::memory::MemoryLimit;
-use crate::process;
+use crate::process::{self, POLL_INTERVAL, PREDECESSOR_WAIT};
 use crate::settings::{Overrides, Settings};
 
 const USUAL_PORT: u16 = 5432;
@@ -108,6 +109,7 @@ impl Up {
             Some(old) => self.amend(old, overrides).await?,
             None => self.create(overrides.unwrap_or_default()).await?,
         };
+        check_ports(&plan).await?;
         check_store(&plan).await?;
         if old.as_ref() != Some(&plan) {
             plan.save()?;
@@ -226,9 +228,24 @@ async fn check_store(plan: &ClusterSpec) -> Result<()> {
     checking.await.with_context(|| format!("cannot use {}", plan.store))
 }
 
+/// Another cluster may have been given these ports while this one was down. Nodes whose own ports are free would join it.
+async fn check_ports(plan: &ClusterSpec) -> Result<()> {
+    // A process that has just been killed may keep its ports for a moment.
+    let deadline = Instant::now() + PREDECESSOR_WAIT;
+    while let Some(address) = first_taken(plan).await {
+        ensure!(
+            Instant::now() < deadline,
+            "{address} is in use by a process that is not this cluster's; nothing was started"
+        );
+        sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
+/// The first address that is needed by a process that is not running, and that is not free.
 async fn first_taken(plan: &ClusterSpec) -> Option<String> {
-    let addresses = plan.daemons().into_iter().flat_map(|daemon| [daemon.sql, Some(daemon.rpc), Some(daemon.http)]);
-    for address in addresses.flatten() {
+    let stopped = plan.daemons().into_iter().filter(|daemon| !daemon.is_running());
+    for address in stopped.flat_map(|daemon| [daemon.sql, Some(daemon.rpc), Some(daemon.http)]).flatten() {
         if process::listen_now(&address).await.is_err() {
             return Some(address);
         }

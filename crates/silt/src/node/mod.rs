@@ -7,18 +7,20 @@ mod http;
 mod options;
 mod roles;
 mod security;
+mod store_check;
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use silt_core::catalog::Role;
 use silt_host::Host;
-use silt_store::{ExternalStores, Store, StoreProblem};
+use silt_store::{ExternalStores, Store};
 
 pub use self::http::{Health, NodeStatus, Vitals, serve as serve_http};
 pub use self::options::NodeOptions;
 use self::roles::RunningNode;
 pub use self::security::read_password;
+use self::store_check::StoreCheck;
 use crate::pid_file;
 use crate::process::{self, ThreadCounts};
 
@@ -66,9 +68,11 @@ pub async fn run(options: NodeOptions) -> Result<()> {
         // These decode what is fetched. The two extra threads are for transactions that wait for their spill files.
         Role::Query => host.cores.with_foreground_threads(options.memory().cores() + 2)?,
     };
+    let store_check = Arc::new(StoreCheck::new(&options.store, store));
     let node = RunningNode {
         host,
-        store: store.clone(),
+        store: store_check.store(),
+        store_check: store_check.clone(),
         external_stores: Arc::new(ExternalStores::new(
             options.allow_location.clone(),
             &options.store,
@@ -87,18 +91,8 @@ pub async fn run(options: NodeOptions) -> Result<()> {
     tokio::select! {
         outcome = tokio::spawn(node.run(sockets.rpc, sockets.sql)) => outcome??,
         outcome = http => outcome?,
-        Err(refusal) = check_store(&store, &options.store) => return Err(refusal),
+        Err(refusal) = store_check.run() => return Err(refusal),
     }
     tracing::info!("stopped");
-    Ok(())
-}
-
-/// A node stops if the store refuses it from the start. It keeps running if the store is away, because much works without it.
-async fn check_store(store: &Store, url: &str) -> Result<()> {
-    match store.check().await {
-        Err(StoreProblem::Refused(why)) => bail!("cannot use {url}: {why}"),
-        Err(why) => tracing::warn!("cannot use {url} yet: {why}"),
-        Ok(()) => {}
-    }
     Ok(())
 }

@@ -32,6 +32,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use super::security::{Credentials, set_first_password};
+use super::store_check::StoreCheck;
 use super::{NodeStatus, Vitals};
 use crate::memory::{MemoryLimit, allocator};
 use crate::settings::{Settings, report};
@@ -41,6 +42,7 @@ const FAREWELL_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct RunningNode {
     pub host: Host,
     pub store: Store,
+    pub store_check: Arc<StoreCheck>,
     pub external_stores: Arc<ExternalStores>,
     pub member: Member,
     pub memory: MemoryLimit,
@@ -65,7 +67,8 @@ impl RunningNode {
     async fn log(&self, rpc: TcpListener) -> Result<()> {
         Governor::start(self.memory.bytes(), allocator::purge, None)?;
         let mut routes = self.host.rpc.routes();
-        let (host, store, settings) = (self.host.clone(), self.store.clone(), self.settings.log.clone());
+        let (host, store, settings) =
+            (self.host.clone(), self.store_check.store_to_bootstrap(), self.settings.log.clone());
         let (node, running) =
             LogNode::start(host, store, self.member.clone(), self.join.clone(), settings, &mut routes);
         let scheduler = Scheduler::new(node.leading(), &mut routes);
@@ -80,7 +83,7 @@ impl RunningNode {
         };
         tokio::select! {
             () = stopping => Ok(()),
-            _ = scheduling => bail!("the scheduler has stopped"),
+            outcome = scheduling => bail!(outcome.err().map_or("the scheduler has stopped".into(), |it| it.message)),
             outcome = running => Ok(outcome?),
             outcome = grpc::serve(rpc, routes, <_>::default()) => Ok(outcome?),
         }
@@ -224,7 +227,9 @@ impl RunningNode {
     }
 
     async fn connect(&self) -> LogClient {
-        LogClient::connect(&self.host, &self.join, self.settings.log.clone()).await
+        let log = LogClient::connect(&self.host, &self.join, self.settings.log.clone()).await;
+        self.store_check.joined(&log).await;
+        log
     }
 }
 

@@ -48,6 +48,7 @@ mod scans;
 mod schemas;
 mod sql;
 mod stored_types;
+mod stores;
 mod strangers;
 mod tls;
 mod tpch;

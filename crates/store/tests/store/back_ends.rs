@@ -10,7 +10,8 @@ use object_store::memory::InMemory;
 use silt_core::{ErrorKind, Extent, ObjectName};
 use silt_emulator::{BUCKET, Emulator, FaultModel, KEY};
 use silt_host::Random;
-use silt_store::{PutOutcome, Store, StoreSettings};
+use silt_store::{PutOutcome, Store, StoreSettings, WritePermit};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 
 /// Serves until the test's runtime ends.
@@ -106,4 +107,37 @@ async fn s3_lists_and_deletes_more_than_a_page() {
     assert!(store.list(&"many".into()).await.unwrap().iter().map(|it| &it.name).eq(&names));
     store.delete(&names).await.unwrap();
     assert_eq!(store.list(&"many".into()).await.unwrap(), []);
+}
+
+/// A gateway may answer with `303 See Other`, and a page that says that it is down for maintenance.
+#[tokio::test]
+async fn a_put_that_is_redirected_to_a_page_is_not_stored() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let builder = AmazonS3Builder::new().with_endpoint(format!("http://{}", listener.local_addr().unwrap()));
+    let builder = builder.with_bucket_name(BUCKET).with_access_key_id(KEY).with_secret_access_key(KEY);
+    let settings = StoreSettings { request_timeout: Duration::from_secs(2), ..StoreSettings::default() };
+    let store = Store::s3(builder, "").unwrap().with_settings(settings);
+    tokio::spawn(async move {
+        while let Ok((mut socket, _)) = listener.accept().await {
+            let mut request = Vec::new();
+            while !request.ends_with(b"\r\n\r\n") && socket.read_buf(&mut request).await.is_ok_and(|read| read > 0) {}
+            let status = if request.starts_with(b"PUT") { "303 See Other\r\nlocation: /page" } else { "200 OK" };
+            let reply = format!("HTTP/1.1 {status}\r\netag: \"1\"\r\ncontent-length: 0\r\nconnection: close\r\n\r\n");
+            socket.write_all(reply.as_bytes()).await.ok();
+        }
+    });
+    assert!(store.put(&"object".into(), Bytes::new()).await.unwrap_err().is_retry());
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_put_or_deleted_without_the_permit() {
+    let (store, permit) = (Store::new(Arc::new(InMemory::new()), Random::seeded(0)), WritePermit::default());
+    let (held_back, names) = (store.writing_with(&permit).background(), ["old", "new"].map(ObjectName::from));
+    store.put(&names[0], pattern(1)).await.unwrap();
+    assert!(held_back.put(&names[1], pattern(1)).await.unwrap_err().is_retry());
+    assert!(held_back.delete(&names).await.unwrap_err().is_retry());
+    assert_eq!(held_back.get(&names[0]).await.unwrap(), pattern(1));
+    assert_eq!(held_back.get_if_present(&names[1]).await.unwrap(), None);
+    let (put, ()) = tokio::join!(held_back.put(&names[1], pattern(1)), async { permit.grant() });
+    put.unwrap();
 }

@@ -1,0 +1,164 @@
+//! Ties a node to its store, and the store to one log.
+//!
+//! Copies of a log share its epoch, and so does the log as it was yesterday. Each would take the objects of the other for
+//! its own garbage. So the bucket holds a *line* of marks. A mark is committed to the log first, and then put under its
+//! number if that name is free. A log makes its next mark only once it has seen its last one at the head of the line.
+//!
+//! ```text
+//! the log         ── 6 ──── 7a ──── 8a ──▶
+//! a copy of it    ── 6 ──── 7b            stops: the head is 7a or later, which it never made
+//! an old copy     ── 6                    stops, likewise
+//! the bucket         6      7a      8a    of which the last two are kept
+//! ```
+//!
+//! This is fencing, and no clock is involved: whichever log goes on has every entry up to the head. Garbage is final along
+//! one history, so what is garbage at a mark that has been the head may be deleted at any later time.
+//!
+//! The leader also *renews* the head, by putting it again under a further name. That is a lease, which only decides who
+//! wins: a copy that starts beside a live cluster sees the renewals, and stops before it has written anything.
+
+use silt_core::catalog::{Catalog, LineMark};
+use silt_core::envelope::Format;
+use silt_core::error::SqlState;
+use silt_core::{Epoch, Error, ErrorKind, Lsn, ObjectName, Result};
+use silt_log::{LogClient, Maintenance};
+use silt_store::Store;
+
+use crate::Context;
+
+pub(crate) const MARK: Format = Format { name: "a mark of the line", magic: *b"SMRK" };
+/// One more than is needed, so that a lost record is harmless.
+const RECORDS_KEPT: usize = 2;
+/// Covering an LSN takes at most three rounds, unless another task is doing the same.
+const MAX_ROUNDS: usize = 6;
+/// A listing may be cut short, so this many in a row must show that the store is behind the log.
+const LISTINGS_BELIEVED: usize = 3;
+
+/// The bucket's line, as one listing showed it.
+pub struct Line {
+    epoch: Epoch,
+    /// The number and the renewal of each record, in order.
+    records: Vec<(u64, u64)>,
+    /// What the last record holds, unless it is damaged.
+    head: Option<LineMark>,
+}
+
+impl Line {
+    async fn read(store: &Store, epoch: Epoch) -> Result<Self> {
+        let listed = store.list(&ObjectName::line_prefix(epoch)).await?;
+        let records = Vec::from_iter(listed.iter().filter_map(|listed| listed.name.place_in_line()));
+        let Some(&place) = records.last() else { return Ok(Self { epoch, records, head: None }) };
+        let bytes = store.get_if_present(&ObjectName::in_line(epoch, place)).await?;
+        let bytes = bytes.ok_or_else(|| Error::retry("the line has moved on"))?;
+        Ok(Self { epoch, records, head: MARK.decode_unless_damaged(&bytes)? })
+    }
+
+    /// Reads the line, if this is the store of the cluster whose catalog is given. That catalog may be stale.
+    pub async fn find(store: &Store, catalog: &Catalog) -> Result<Self> {
+        let epoch = catalog.epoch;
+        let (founded, mut line) = futures::try_join!(silt_log::epoch_of(store), Self::read(store, epoch))?;
+        match founded {
+            Some(theirs) if theirs != epoch => {
+                return Err(mismatch("it belongs to another cluster than the log does. Check --store and --join"));
+            }
+            // Marks are put only in the right store, so they stand in for an object `cluster` that is lost or damaged.
+            None if line.is_empty() => {
+                return Err(mismatch(
+                    "it does not hold this cluster: its object `cluster` is absent or damaged. Check --store, \
+                     AWS_ENDPOINT_URL, and that a shared folder is mounted",
+                ));
+            }
+            _ => {}
+        }
+        for _ in 0..LISTINGS_BELIEVED {
+            if line.is_empty() || line.place().0 + 1 >= catalog.line.number {
+                return Ok(line);
+            }
+            line = Self::read(store, epoch).await?;
+        }
+        Err(mismatch(format!(
+            "it is an old copy of this cluster's store: it has mark {}, and the log has mark {}. Check --store, or see \
+             \"A log that does not match its bucket\" in docs/deploy.md",
+            line.place().0,
+            catalog.line.number
+        )))
+    }
+
+    /// Checks that the head is a mark of this log. It needs a leader only if the latest catalog does not show that.
+    pub async fn check(&self, log: &LogClient) -> Result<()> {
+        if self.check_against(log.latest().catalog.line).is_ok() {
+            return Ok(());
+        }
+        self.check_against(log.snapshot().await?.catalog.line)
+    }
+
+    /// `ours` must be from a snapshot that was taken after the line was read.
+    fn check_against(&self, ours: LineMark) -> Result<()> {
+        let (number, _) = self.place();
+        if number < ours.number || (number == ours.number && self.head.is_none_or(|head| head == ours)) {
+            return Ok(());
+        }
+        Err(mismatch(format!(
+            "the bucket has mark {number}{}, which this log never made: its last is mark {}, at LSN {}. Either the log has \
+             gone back in time, or another copy of the cluster has used the bucket since. Nothing was deleted. Bring back the \
+             log's latest disks, or see \"A log that does not match its bucket\" in docs/deploy.md",
+            self.head.map_or(String::new(), |head| format!(", at LSN {}", head.lsn)),
+            ours.number,
+            ours.lsn
+        )))
+    }
+
+    /// Reads the line and checks it. Also returns the log's last mark.
+    pub(crate) async fn compare(context: &Context) -> Result<(Self, LineMark)> {
+        let line = Self::read(&context.store, context.log.latest().catalog.epoch).await?;
+        let ours = context.log.snapshot().await?.catalog.line;
+        line.check_against(ours).map(|()| (line, ours))
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.records.is_empty()
+    }
+
+    /// The number and the renewal of the head.
+    pub(crate) fn place(&self) -> (u64, u64) {
+        self.records.last().copied().unwrap_or_default()
+    }
+
+    /// Returns once the head is a mark of this log, made at `lsn` or later. It also returns that mark.
+    pub(crate) async fn cover(context: &Context, lsn: Lsn) -> Result<(Self, LineMark)> {
+        let Context { log, host, store, .. } = context;
+        // A mark tells the other log nodes that their cluster holds the lease, so it must not be made any sooner.
+        store.until_writable().await?;
+        for _ in 0..MAX_ROUNDS {
+            let (line, mut ours) = Self::compare(context).await?;
+            if line.place().0 == ours.number {
+                if ours.number > 0 && ours.lsn >= lsn {
+                    return Ok((line, ours));
+                }
+                log.propose(Maintenance::ExtendLine { after: ours.number, token: host.random.next_u64() }).await?;
+                ours = log.snapshot().await?.catalog.line;
+            }
+            // Winning proves nothing, since the name may be free because it has been collected. The next round decides.
+            store.put_if_absent(&ObjectName::in_line(line.epoch, (ours.number, 0)), MARK.encode(&ours).into()).await?;
+        }
+        Err(Error::retry("the bucket does not list the log's last mark"))
+    }
+
+    /// Puts the head again, and deletes the records that are no longer needed.
+    pub(crate) async fn renew(mut self, store: &Store, head: LineMark) -> Result<()> {
+        let place = (head.number, self.place().1 + 1);
+        store.put_if_absent(&ObjectName::in_line(self.epoch, place), MARK.encode(&head).into()).await?;
+        self.records.truncate((self.records.len() + 1).saturating_sub(RECORDS_KEPT));
+        store.delete(&Vec::from_iter(self.records.iter().map(|&place| ObjectName::in_line(self.epoch, place)))).await
+    }
+}
+
+/// The error with which a node stops, because it must not use its store.
+pub(crate) fn mismatch(why: impl ToString) -> Error {
+    Error::invalid(SqlState::OUT_OF_SEQUENCE, why)
+}
+
+/// Whether an error of this module is final. After any other, the store or the log may only have been away.
+pub fn is_mismatch(error: &Error) -> bool {
+    matches!(error.kind, ErrorKind::Invalid(_))
+}

@@ -1,0 +1,114 @@
+//! Keeps the bucket's [line](crate::line) close behind the log, and ends if the bucket is another log's.
+//!
+//! Log nodes that have all just started may be a copy of a cluster that is still running, and if that one is idle they
+//! have all its marks. So their leader first watches the line for a few intervals, and writes nothing. A cluster that has
+//! made a mark since this node started has been through that already, so an ordinary change of leader does not wait.
+
+use std::time::Duration;
+
+use silt_core::object::Publisher;
+use silt_core::{Error, Lsn, ObjectName, Result};
+use silt_store::WritePermit;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::{FoldRequests, note_failure};
+use crate::line::{Line, is_mismatch, mismatch};
+use crate::{Context, FoldSettings};
+
+/// For how many intervals the line must stand still.
+const QUIET_INTERVALS: u32 = 4;
+/// Fewer renewals than this could be late puts of this log's own earlier leaders.
+const RENEWALS_OF_A_RIVAL: u64 = 3;
+
+/// About the longest that the watch takes, if the store answers.
+pub(super) fn longest_watch(settings: &FoldSettings) -> Duration {
+    settings.lease_interval * (QUIET_INTERVALS + RENEWALS_OF_A_RIVAL as u32)
+}
+
+/// The number of the log's last mark, as a node that has just started finds it.
+pub(super) async fn last_mark(context: &Context) -> u64 {
+    loop {
+        match context.log.snapshot().await {
+            Ok(snapshot) => return snapshot.catalog.line.number,
+            Err(_) => sleep(context.settings.scheduler_interval).await,
+        }
+    }
+}
+
+/// Grants `permit` once this log may use the bucket, and returns why it may not.
+pub(super) async fn run(context: &Context, mark_at_start: u64, permit: &WritePermit, requests: &FoldRequests) -> Error {
+    let mut wanted = requests.wanted.subscribe();
+    loop {
+        let next_at = Instant::now() + context.settings.lease_interval;
+        let round = async {
+            if permit.is_granted() {
+                return renew(context, Lsn::ZERO).await;
+            }
+            let lsn = acquire(context, mark_at_start).await?;
+            permit.grant();
+            renew(context, lsn).await
+        };
+        match round.await {
+            Err(error) if is_mismatch(&error) => return error,
+            Err(error) => note_failure("lease", &error),
+            Ok(()) => {}
+        }
+        // Whoever runs `CHECKPOINT` may be about to stop the cluster.
+        timeout_at(next_at, wanted.changed()).await.ok();
+    }
+}
+
+/// Waits until no other log is using the bucket, and returns the log's end.
+async fn acquire(context: &Context, mark_at_start: u64) -> Result<Lsn> {
+    let interval = context.settings.lease_interval;
+    context.store.until_writable().await?;
+    let (first, ours) = Line::compare(context).await?;
+    if first.is_empty() && ours.number == 0 {
+        check_unmarked(context).await?;
+    } else if !first.is_empty() && ours.number == mark_at_start {
+        let (mut place, mut still_since) = (first.place(), Instant::now());
+        loop {
+            sleep(interval / 2).await;
+            let is_last_look = still_since.elapsed() >= interval * QUIET_INTERVALS;
+            let seen = Line::compare(context).await?.0.place();
+            if seen.0 == first.place().0 && seen.1 >= first.place().1 + RENEWALS_OF_A_RIVAL {
+                return Err(mismatch(
+                    "another copy of this cluster is running on the same bucket. Nothing was written to it. \
+                     Give this one its own copy of the bucket",
+                ));
+            } else if seen > place {
+                (place, still_since) = (seen, Instant::now());
+            } else if is_last_look {
+                break;
+            }
+        }
+    }
+    Ok(context.log.snapshot().await?.lsn)
+}
+
+/// Builds before data version 12 kept no line, but the names of their objects also show a log that has gone back.
+async fn check_unmarked(context: &Context) -> Result<()> {
+    let listed = context.store.list(&ObjectName::epoch_prefix(context.log.latest().catalog.epoch)).await?;
+    let snapshot = context.log.snapshot().await?;
+    let is_ahead = |name: &&ObjectName| match name.publisher() {
+        Some(Publisher::Job(job)) => job >= snapshot.catalog.next.job,
+        Some(Publisher::Checkpoint { lsn }) => lsn > snapshot.lsn,
+        None => false,
+    };
+    listed.iter().map(|listed| &listed.name).find(is_ahead).map_or(Ok(()), |name| {
+        Err(mismatch(format!(
+            "the bucket has {name}, which this log never reached, so the log has gone back in time. Nothing was deleted. \
+             Bring back the log's latest disks, or see \"A log that does not match its bucket\" in docs/deploy.md"
+        )))
+    })
+}
+
+/// Marks the log if it has changed, or if `at_least` is later than its mark. An idle log gets no entry.
+async fn renew(context: &Context, at_least: Lsn) -> Result<()> {
+    let (line, head) = Line::cover(context, context.log.reports().await?.last_change.max(at_least)).await?;
+    // A deposed leader would look like a rival to its successor.
+    if context.log.leader().as_ref() != Some(&context.name) {
+        return Ok(());
+    }
+    line.renew(&context.store, head).await
+}

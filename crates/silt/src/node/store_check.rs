@@ -1,0 +1,83 @@
+//! A node puts and deletes nothing until it has found its own cluster in its store, and stops if it finds anything else.
+//!
+//! A store that does not answer delays only those writes. The node does the rest of its work, and keeps asking.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use silt_fold::line::{Line, is_mismatch};
+use silt_log::LogClient;
+use silt_store::{Store, StoreProblem, WritePermit};
+use tokio::sync::SetOnce;
+use tokio::time::{sleep, timeout};
+
+/// How long a starting node waits for its store's answer, so that it does not join the cluster only to leave again.
+const ANSWER_WAIT: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+pub struct StoreCheck {
+    url: String,
+    store: Store,
+    permit: WritePermit,
+    log: SetOnce<LogClient>,
+    has_answered: SetOnce<()>,
+}
+
+impl StoreCheck {
+    pub fn new(url: &str, store: Store) -> Self {
+        Self { url: url.into(), store, permit: <_>::default(), log: SetOnce::new(), has_answered: SetOnce::new() }
+    }
+
+    /// The store that all of the node's work must use.
+    pub fn store(&self) -> Store {
+        self.store.writing_with(&self.permit)
+    }
+
+    /// The same with no check, for the log nodes to found their cluster in.
+    pub fn store_to_bootstrap(&self) -> Store {
+        self.store.clone()
+    }
+
+    /// Says which log the node has joined. Returns once the check has passed, or if the store is slow to answer.
+    pub async fn joined(&self, log: &LogClient) {
+        self.log.set(log.clone()).ok();
+        if timeout(ANSWER_WAIT, self.has_answered.wait()).await.is_ok() {
+            self.permit.granted().await;
+        }
+    }
+
+    /// An error means that the node must stop.
+    pub async fn run(&self) -> Result<()> {
+        let checks = futures::future::try_join(self.check_access(), self.check_owner());
+        checks.await.map(drop).with_context(|| format!("cannot use {}", self.url))
+    }
+
+    /// The store may refuse the node from the start, long before there is a log to join.
+    async fn check_access(&self) -> Result<()> {
+        match self.store.check().await {
+            Err(StoreProblem::Refused(why)) => bail!(why),
+            Err(why) => tracing::warn!("cannot use {} yet: {why}", self.url),
+            Ok(()) => {}
+        }
+        Ok(())
+    }
+
+    async fn check_owner(&self) -> Result<()> {
+        let log = self.log.wait().await;
+        let line = until_decided(|| async { Line::find(&self.store, &log.latest().catalog).await }).await?;
+        self.has_answered.set(()).ok();
+        until_decided(|| line.check(log)).await?;
+        self.permit.grant();
+        Ok(())
+    }
+}
+
+async fn until_decided<T, F: Future<Output = silt_core::Result<T>>>(attempt: impl Fn() -> F) -> Result<T> {
+    loop {
+        match attempt().await {
+            Err(error) if !is_mismatch(&error) => tracing::debug!(%error, "cannot check the store yet"),
+            outcome => return Ok(outcome?),
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+}

@@ -1,0 +1,191 @@
+//! A store belongs to one cluster, and to one history of its log.
+
+use std::path::{Path, PathBuf};
+use std::process::{Output, Stdio};
+
+use tokio::process::Command;
+use tokio::time::timeout;
+
+use crate::damage::{Damage, files_in};
+use crate::harness::{Cluster, PATIENCE, SILT, eventually, rows, rows_with_retry};
+
+const LOG_NODES: [&str; 3] = ["log-1", "log-2", "log-3"];
+const QUICK: &str = "--set=fold.checkpoint_interval=500ms,fold.gc_interval=200ms,fold.lease_interval=200ms";
+
+async fn silt(arguments: &[&str], dir: &Path) -> Output {
+    let mut command = Command::new(SILT);
+    command.args(arguments).arg("--dir").arg(dir).stdin(Stdio::null()).kill_on_drop(true);
+    timeout(PATIENCE, command.output()).await.expect("silt did not return").unwrap()
+}
+
+fn complaint(output: &Output) -> String {
+    assert!(!output.status.success(), "it succeeded");
+    String::from_utf8_lossy(&output.stderr).into_owned()
+}
+
+fn copy_folder(from: &Path, to: &Path) {
+    assert!(std::process::Command::new("cp").arg("-a").arg(from).arg(to).status().unwrap().success());
+}
+
+/// The objects of jobs and checkpoints.
+fn data_in(store: &Path) -> Vec<PathBuf> {
+    let is_data = |path: &PathBuf| path.iter().any(|step| step == "jobs" || step == "checkpoints");
+    files_in(store).into_iter().filter(is_data).collect()
+}
+
+/// The number of the bucket's latest mark.
+fn last_mark(cluster: &Cluster) -> u64 {
+    let number = |path: &PathBuf| path.file_name()?.to_str()?.split_once('-')?.0.parse().ok();
+    files_in(&cluster.dir.join("store/line")).iter().filter_map(number).max().unwrap_or(0)
+}
+
+/// Writes a row, and waits until the bucket has a later mark than it had.
+async fn write_and_mark(cluster: &Cluster, id: u32) {
+    let before = last_mark(cluster);
+    rows_with_retry(&cluster.client(0).await, &format!("INSERT INTO t VALUES ({id})")).await;
+    eventually("a mark", async || (last_mark(cluster) > before).then_some(())).await;
+}
+
+/// A second cluster, in a folder within the test's own.
+struct Other(PathBuf);
+
+impl Drop for Other {
+    fn drop(&mut self) {
+        std::process::Command::new(SILT).args(["down", "--now", "--dir"]).arg(&self.0).output().ok();
+    }
+}
+
+/// Runs a node of the cluster's log with another store, until it stops by itself.
+async fn run_with_store(cluster: &Cluster, role: &str, store: &Path) -> String {
+    let status = cluster.status().await;
+    let join = Vec::from_iter(status.nodes.iter().filter(|node| node.role == "log").map(|node| &*node.rpc)).join(",");
+    let spare = |offset: u16| format!("127.0.0.1:{}", cluster.port + offset);
+    let (name, listen) = if role == "log" { ("log-3", cluster.node("log-3").await.rpc) } else { ("extra", spare(50)) };
+    let mut node = Command::new(SILT);
+    node.args(["node", "--memory=1GiB", "--role", role, "--name", name, "--join", &join, "--listen", &listen]);
+    node.args(["--http-listen", &spare(51)]).args((role == "query").then(|| format!("--sql-listen={}", spare(52))));
+    node.arg("--data-dir").arg(cluster.dir.join(name)).arg("--store").arg(store).kill_on_drop(true);
+    complaint(&timeout(PATIENCE, node.output()).await.expect("the node runs with the wrong store").unwrap())
+}
+
+#[tokio::test]
+async fn a_node_with_the_wrong_store_stops_and_writes_nothing() {
+    let cluster = Cluster::with(&[QUICK]).await;
+    let [empty, foreign, stale] = ["empty", "foreign", "stale"].map(|name| cluster.dir.join(name));
+    cluster.down().await;
+    let other = Other(cluster.dir.join("other"));
+    assert!(silt(&["up", &format!("--port={}", cluster.port)], &other.0).await.status.success());
+    drop(other);
+    copy_folder(&cluster.dir.join("other/store"), &foreign);
+    cluster.up().await;
+    rows(&cluster.client(0).await, "CREATE TABLE t (id INT PRIMARY KEY)").await;
+    write_and_mark(&cluster, 0).await;
+    cluster.down().await;
+    copy_folder(&cluster.dir.join("store"), &stale);
+    cluster.up().await;
+    for id in 1..=3 {
+        write_and_mark(&cluster, id).await;
+    }
+
+    cluster.kill("log-3").await;
+    for (store, why) in [(empty, "does not hold this cluster"), (foreign, "another cluster"), (stale, "an old copy")] {
+        let before = files_in(&store);
+        for role in ["log", "delta", "query"] {
+            let said = run_with_store(&cluster, role, &store).await;
+            assert!(said.contains(why), "{role}: {said}");
+        }
+        assert_eq!(files_in(&store), before);
+    }
+    cluster.up().await;
+    assert_eq!(rows_with_retry(&cluster.client(0).await, "SELECT count(*) FROM t").await, ["4"]);
+}
+
+#[tokio::test]
+async fn a_damaged_cluster_object_or_mark_stops_nothing() {
+    let cluster = Cluster::with(&[QUICK]).await;
+    rows(&cluster.client(0).await, "CREATE TABLE t (id INT PRIMARY KEY)").await;
+    write_and_mark(&cluster, 0).await;
+    cluster.down().await;
+    Damage::Flipped.apply(&cluster.dir.join("store/cluster"));
+    Damage::Flipped.apply(files_in(&cluster.dir.join("store/line")).last().unwrap());
+    cluster.up().await;
+    write_and_mark(&cluster, 1).await;
+    rows_with_retry(&cluster.client(0).await, "CHECKPOINT").await;
+}
+
+#[tokio::test]
+async fn silt_up_starts_nothing_while_another_cluster_has_its_ports() {
+    let cluster = Cluster::with(&["--delta-nodes=3"]).await;
+    cluster.down().await;
+    let other = Other(cluster.dir.join("other"));
+    assert!(silt(&["up", &format!("--port={}", cluster.port)], &other.0).await.status.success());
+    assert!(complaint(&cluster.try_silt(&["up"]).await).contains("nothing was started"));
+    assert!(cluster.status().await.nodes.iter().all(|node| node.pid.is_none()));
+}
+
+#[tokio::test]
+async fn silt_down_waits_for_a_command_that_is_starting_nodes() {
+    let cluster = Cluster::start().await;
+    // The test stands in for `silt scale`, which holds this lock while it starts nodes.
+    let lock = std::fs::File::open(&cluster.dir).unwrap();
+    lock.lock().unwrap();
+    let running = async || cluster.status().await.nodes.iter().filter(|node| node.pid.is_some()).count();
+    let scale = async {
+        eventually("every node to stop", async || (running().await == 0).then_some(())).await;
+        cluster.try_silt(&["start", "query-2"]).await;
+        drop(lock);
+    };
+    tokio::join!(cluster.silt(&["down", "--now"]), scale);
+    assert_eq!(running().await, 0);
+}
+
+/// Puts all three log disks back to before a table's second row, and tries to start. Returns the folder of the later disks.
+async fn start_an_old_log(cluster: &Cluster) -> PathBuf {
+    rows(&cluster.client(0).await, "CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (0)").await;
+    cluster.down().await;
+    let [old, latest] = ["old", "latest"].map(|name| cluster.dir.join(name));
+    std::fs::create_dir(&old).and(std::fs::create_dir(&latest)).unwrap();
+    LOG_NODES.iter().for_each(|name| copy_folder(&cluster.dir.join(name), &old));
+    cluster.up().await;
+    write_and_mark(cluster, 1).await;
+    write_and_mark(cluster, 2).await;
+    rows_with_retry(&cluster.client(0).await, "CHECKPOINT").await;
+    cluster.down().await;
+    for name in LOG_NODES {
+        std::fs::rename(cluster.dir.join(name), latest.join(name)).unwrap();
+        std::fs::rename(old.join(name), cluster.dir.join(name)).unwrap();
+    }
+
+    let before = files_in(&cluster.dir.join("store"));
+    let said = complaint(&cluster.try_silt(&["up"]).await);
+    assert!(said.contains("gone back in time"), "{said}");
+    cluster.down().await;
+    assert_eq!(files_in(&cluster.dir.join("store")), before);
+    latest
+}
+
+#[tokio::test]
+async fn a_log_that_has_gone_back_stops_and_its_latest_disks_still_work() {
+    let cluster = Cluster::with(&[QUICK]).await;
+    let latest = start_an_old_log(&cluster).await;
+    for name in LOG_NODES {
+        cluster.wipe(name);
+        std::fs::rename(latest.join(name), cluster.dir.join(name)).unwrap();
+    }
+    cluster.up().await;
+    assert_eq!(rows_with_retry(&cluster.client(0).await, "SELECT count(*) FROM t").await, ["3"]);
+}
+
+#[tokio::test]
+async fn removing_the_line_consents_to_a_log_that_has_gone_back() {
+    let cluster = Cluster::with(&["--set=fold.checkpoint_interval=1h,fold.lease_interval=200ms"]).await;
+    start_an_old_log(&cluster).await;
+    assert!(!data_in(&cluster.dir.join("store")).is_empty());
+    std::fs::remove_dir_all(cluster.dir.join("store/line")).unwrap();
+    cluster.up().await;
+    // The lost future used the same job ids, and its files must not be taken for those of the new jobs.
+    let client = cluster.client(0).await;
+    rows_with_retry(&client, "INSERT INTO t VALUES (7)").await;
+    rows_with_retry(&client, "CHECKPOINT").await;
+    assert_eq!(rows_with_retry(&client, "SELECT id FROM t ORDER BY id").await, ["0", "7"]);
+}
