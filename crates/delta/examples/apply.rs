@@ -194,6 +194,7 @@ impl Stream {
                 tablet: tablet.id,
                 begun: Lsn(self.records.len() as u64 + 1),
                 begun_at: UnixMillis::ZERO,
+                steady_time: None,
                 folds_delta: true,
                 files: Vec::new(),
                 schema: catalog.tables[&BIG].schema.clone(),

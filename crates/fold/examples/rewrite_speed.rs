@@ -37,6 +37,7 @@ async fn main() -> Result<()> {
         tablet: TabletId(1),
         begun: Lsn(1),
         begun_at: UnixMillis(0),
+        steady_time: None,
         folds_delta: true,
         files: vec![],
         schema: schema.clone(),

@@ -68,7 +68,8 @@ silt_core::settings! {
         pub warm_timeout: Duration = Duration::from_secs(5),
         /// How long a swap waits for a replica to fetch the new key indexes.
         pub index_timeout: Duration = Duration::from_secs(20),
-        /// How long the version of a deleted key is remembered, in a table that has a `version_column`.
+        /// How long the version of a deleted key is remembered, in a table that has a `version_column`. Only time
+        /// during which the log has a leader counts.
         pub marker_lifetime: Duration = Duration::from_secs(8 * 86_400),
 
         /// How often the delta is checkpointed to the object store, so that the log can be truncated.

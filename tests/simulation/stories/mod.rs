@@ -13,7 +13,8 @@
 //! fold | compact                      whole jobs, on every tablet
 //! begin split | finish split
 //! checkpoint | horizon | collect      a checkpoint; raising the horizon as far as it goes; garbage collection
-//! restart PREFIX | days N | lose f1.0 bitmap
+//! days N | jump N                     time passes; or only the wall clocks say so
+//! restart PREFIX | lose f1.0 bitmap
 //! pin name | unpin                    a snapshot that is pinned in the log; ending all such
 //! snapshot name | scan [name] | parts | objects
 //! ```
@@ -34,6 +35,10 @@ use silt_log::{Alteration, JobPlan, Maintenance};
 
 use crate::harness::{Cluster, ClusterSettings, Moment, Row, Table, Write, simulate};
 
+const DAY: Duration = Duration::from_secs(86_400);
+/// A story's day takes a minute, and the lifetime of its markers is shortened to match.
+const TIME_SCALE: u32 = 24 * 60;
+
 #[test]
 #[expect(clippy::disallowed_methods, reason = "the stories are real files")]
 fn every_story_ends_as_written() {
@@ -48,7 +53,9 @@ fn every_story_ends_as_written() {
 }
 
 async fn tell(text: &str) -> String {
-    let cluster = Cluster::start(0, ClusterSettings { has_no_scheduler: true, ..ClusterSettings::default() }).await;
+    let mut settings = ClusterSettings { has_no_scheduler: true, ..ClusterSettings::default() };
+    settings.fold.marker_lifetime /= TIME_SCALE;
+    let cluster = Cluster::start(0, settings).await;
     let table = Table::create(&cluster, "t", text.lines().any(|line| line == "create versioned")).await;
     let mut story = Story { cluster, table, moments: BTreeMap::new(), runners: BTreeMap::new(), printed: Vec::new() };
     let mut paragraphs = Vec::new();
@@ -158,7 +165,8 @@ impl Story {
                 self.cluster.machines.restart(prefix.trim_start_matches("all")).await;
                 self.cluster.await_up().await;
             }
-            ["days", days] => cluster.machines.jump_clocks(Duration::from_secs(86_400) * days.parse().unwrap()),
+            ["days", days] => tokio::time::sleep(DAY / TIME_SCALE * days.parse().unwrap()).await,
+            ["jump", days] => cluster.machines.jump_clocks(DAY * days.parse().unwrap()),
             ["lose", file, "bitmap"] => {
                 let bitmap = file_named(&snapshot.catalog, file).bitmap.clone().unwrap();
                 cluster.client.store.delete(&[bitmap.extent.object]).await?;

@@ -1,5 +1,7 @@
 //! What the catalog knows of a base file: enough to prune it, and to find its rows, index and delete bitmap.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +53,23 @@ pub struct KeyIndex {
     pub markers: u32,
     pub first_key: Bytes,
     pub last_key: Bytes,
+    /// Ties the object to its file. The checksums of its pages would hold in any other index too.
+    #[serde(deserialize_with = "crate::version::since::<12, _, _>")]
+    pub digest: Option<u64>,
+}
+
+impl KeyIndex {
+    const DIGEST_PIECE_BYTES: u64 = 256 << 10;
+
+    /// The digest of an index of this size, which is read a piece at a time.
+    ///
+    /// A CRC would not do: that of pages which each end with their own CRC depends only on their lengths.
+    pub fn digest_of<T: AsRef<[u8]>, E>(size_bytes: u64, read: impl Fn(Range<u64>) -> Result<T, E>) -> Result<u64, E> {
+        (0..size_bytes).step_by(Self::DIGEST_PIECE_BYTES as usize).try_fold(0, |digest, start| {
+            let piece = read(start..size_bytes.min(start + Self::DIGEST_PIECE_BYTES))?;
+            Ok(xxhash_rust::xxh3::xxh3_64_with_seed(piece.as_ref(), digest))
+        })
+    }
 }
 
 /// Bounds on one column of a part, dead rows included.

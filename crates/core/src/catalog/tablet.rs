@@ -51,6 +51,9 @@ pub struct Job {
     pub tablet: TabletId,
     pub begun: Lsn,
     pub begun_at: UnixMillis,
+    /// The same moment by the log's steady clock, which counts only time that has really passed. Markers age by it.
+    #[serde(deserialize_with = "crate::version::since::<12, _, _>")]
+    pub steady_time: Option<UnixMillis>,
     /// Whether the inputs include every chunk alive at `begun`. A tablet has at most one such job open.
     pub folds_delta: bool,
     /// No file is the input of two open jobs.

@@ -261,6 +261,11 @@ impl LocalCopy {
         self.shared.open_files.insert(serial, file);
         let source =
             OnDisk { shared: self.shared.clone(), serial, name: self.name.clone(), damaged: self.damaged.clone() };
+        if let Some(digest) = self.index.digest
+            && digest != KeyIndex::digest_of(self.index.size_bytes, |bytes| source.read(bytes))?
+        {
+            return Err(Error::corrupt("the key index is damaged, or is another file's"));
+        }
         let reader = IndexReader::open(source, self.index.size_bytes, self.shared.room.clone())?;
         reader.verify().map(|()| reader)
     }
@@ -303,8 +308,9 @@ impl Source for OnDisk {
 #[cfg(test)]
 mod tests {
     use object_store::memory::InMemory;
-    use silt_core::ObjectName;
+    use silt_core::{ObjectName, Position};
     use silt_host::simulated::World;
+    use silt_part::index::{Entry, IndexWriter};
 
     use super::*;
 
@@ -319,11 +325,40 @@ mod tests {
         for number in 0..2 * DOWNLOADS_AT_ONCE {
             let object = ObjectName::from(format!("{number}.index").as_str());
             store.put(&object, "index".into()).await.unwrap();
-            let index = KeyIndex { object, size_bytes: 5, markers: 0, first_key: Bytes::new(), last_key: Bytes::new() };
+            let index = KeyIndex {
+                object,
+                size_bytes: 5,
+                markers: 0,
+                first_key: Bytes::new(),
+                last_key: Bytes::new(),
+                digest: None,
+            };
             let download = indexes.want(&index);
             let outcome = tokio::time::timeout(Duration::from_secs(60), download.finished_or_set_back()).await;
             assert!(matches!(outcome, Ok(Err(_))), "download {number} reported nothing");
             downloads.push(download);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_sound_index_of_another_file_is_not_trusted() {
+        let world = World::new(0);
+        let host = world.host("delta-1", &world.disk());
+        let store = Store::new(Arc::new(InMemory::new()), world.random.clone());
+        let [(ours, index), (theirs, _)] = [b"a", b"b"].map(|key| {
+            let mut writer = IndexWriter::default();
+            writer.push(key, Entry::Row { position: Position(0), version: 0 }).unwrap();
+            writer.finish("x".into())
+        });
+        assert_eq!(ours.len(), theirs.len());
+        let indexes = Indexes::new(&host, store.clone(), &DeltaSettings::default());
+        store.put(&index.object, theirs.clone()).await.unwrap();
+        assert!(indexes.want(&index).finished().await.is_err_and(|error| error.kind == ErrorKind::Corrupt));
+
+        // The other index is still on the node's disk.
+        assert_eq!(host.disk.read("index-x").unwrap().unwrap(), theirs);
+        store.delete(std::slice::from_ref(&index.object)).await.unwrap();
+        store.put(&index.object, ours).await.unwrap();
+        indexes.want(&index).finished().await.unwrap().for_each(|key, _| assert_eq!(key, b"a")).unwrap();
     }
 }

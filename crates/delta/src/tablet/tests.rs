@@ -42,6 +42,7 @@ fn fold(schema: &Arc<Schema>, output: &[Arc<File>]) -> Job {
         tablet: TabletId(1),
         begun: Lsn(3),
         begun_at: UnixMillis::ZERO,
+        steady_time: None,
         folds_delta: true,
         files: Vec::new(),
         schema: schema.clone(),

@@ -271,7 +271,7 @@ mod tests {
             block_bytes: 0,
             footer: None,
             footer_checksum: 0,
-            index: KeyIndex { object: "index".into(), size_bytes, markers: 0, first_key, last_key },
+            index: KeyIndex { object: "index".into(), size_bytes, markers: 0, first_key, last_key, digest: None },
             columns: Vec::new(),
             bitmap: None,
         }

@@ -33,7 +33,11 @@ pub(super) struct JobReader {
 impl JobReader {
     /// Also returns the markers that the job takes from the delta.
     pub async fn open(context: &Context, catalog: &Catalog, job: &Arc<Job>) -> Result<(Self, Vec<Marker>)> {
-        let input = context.delta.job_input(catalog, job).await?;
+        let mut input = context.delta.job_input(catalog, job).await?;
+        // The delta has their times by a wall clock, which may have been wrong. So a marker begins to age only in a file.
+        if let Some(now) = job.steady_time {
+            input.markers.iter_mut().for_each(|marker| marker.deleted_at = now);
+        }
         let files = job.files.iter().map(|id| catalog.tablets[&job.tablet].files[id].clone()).collect();
         Ok((Self { context: context.clone(), job: job.clone(), view: Arc::new(input.view), files }, input.markers))
     }
@@ -69,7 +73,8 @@ impl JobReader {
             return Ok(Vec::new());
         }
         let Context { host, store, settings, .. } = &self.context;
-        let oldest = self.job.begun_at.0.saturating_sub(settings.marker_lifetime.as_millis() as u64);
+        let now = self.job.steady_time.unwrap_or(self.job.begun_at);
+        let oldest = now.0.saturating_sub(settings.marker_lifetime.as_millis() as u64);
         let index =
             store.get_extent(&Extent { object: file.index.object.clone(), bytes: 0..file.index.size_bytes }).await?;
         let read = move || {

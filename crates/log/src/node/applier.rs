@@ -139,6 +139,7 @@ impl Applied {
         let open_checkpoint = state.catalog().open_checkpoint;
         let cost_bytes = header.command.batch_headers().map(BatchHeader::cost_bytes).sum();
         let is_routine = matches!(&header.command, Command::Maintain(command) if command.is_routine());
+        state.set_steady_clock(stamped.tenure);
         state.set_clock(stamped.at);
         let (reply, decisions) = state.decide(header);
         self.history.push(state.now(), decisions, stamped.proposal.size_bytes(), cost_bytes);

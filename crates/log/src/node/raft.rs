@@ -12,6 +12,7 @@ use silt_core::{Error, Result, UnixMillis};
 use super::runtime::Runtime;
 use crate::LogSettings;
 use crate::proposal::{Proposal, Reply};
+use crate::state_machine::Tenure;
 
 openraft::declare_raft_types!(
     pub(super) Types:
@@ -33,10 +34,12 @@ pub(super) type Vote = VoteOf<Types>;
 /// A proposal that is about to be appended, and the channel for its reply.
 pub(super) type Append = (Stamped, Option<WriteResponderOf<Types>>);
 
-/// A proposal, with the leader's clock.
+/// A proposal, with the leader's clocks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Stamped {
     pub at: UnixMillis,
+    #[serde(deserialize_with = "silt_core::version::since::<12, _, _>")]
+    pub tenure: Option<Tenure>,
     pub proposal: Proposal,
 }
 

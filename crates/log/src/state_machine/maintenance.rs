@@ -64,6 +64,7 @@ impl StateMachine {
             tablet: id,
             begun: self.lsn,
             begun_at: self.now,
+            steady_time: self.steady.map(|clock| clock.now()),
             folds_delta,
             files,
             schema: self.catalog.tables[&tablet.table].schema.clone(),

@@ -19,6 +19,7 @@ mod naming_tests;
 mod recent;
 mod replies;
 mod scripted;
+mod steady_clock;
 #[cfg(test)]
 mod tests;
 
@@ -34,6 +35,8 @@ pub(crate) use self::commit::Staging;
 pub use self::load::{check_unchanged, open_load};
 use self::recent::RecentWrites;
 use self::replies::Replies;
+use self::steady_clock::SteadyClock;
+pub(crate) use self::steady_clock::Tenure;
 use crate::proposal::{Command, Decision, ProposalHeader, Reply};
 use crate::{Snapshot, StagingId};
 
@@ -45,6 +48,9 @@ const MEMORY_MS: u64 = 5 * 60 * 1000;
 pub struct StateMachine {
     lsn: Lsn,
     now: UnixMillis,
+    /// It starts at the first entry that has a [`Tenure`].
+    #[serde(deserialize_with = "silt_core::version::since::<12, _, _>")]
+    steady: Option<SteadyClock>,
     catalog: Arc<Catalog>,
     /// Each source's last committed sequence.
     #[serde(deserialize_with = "silt_core::envelope::bounded_map")]
@@ -88,6 +94,7 @@ impl StateMachine {
         Self {
             lsn: Lsn::ZERO,
             now: UnixMillis::ZERO,
+            steady: None,
             catalog: Arc::new(Catalog { rules: limits.rules, ..Catalog::new(epoch) }),
             sources: OrdMap::new(),
             stagings: BTreeMap::new(),
@@ -127,6 +134,14 @@ impl StateMachine {
             self.recent.forget_through(stale);
             self.replies.forget_through(stale);
             self.expiry = (self.lsn, UnixMillis(self.now.0.saturating_add(MEMORY_MS)));
+        }
+    }
+
+    /// Call it before [`Self::set_clock`]. The steady clock then starts from the time of the last older entry, which is at or
+    /// after that of every marker so far.
+    pub(crate) fn set_steady_clock(&mut self, stamp: Option<Tenure>) {
+        if let Some(stamp) = stamp {
+            self.steady.get_or_insert(SteadyClock::starting_at(self.now)).advance(stamp);
         }
     }
 

@@ -2,6 +2,9 @@
 
 use std::mem::take;
 
+use std::convert::Infallible;
+use std::ops::Range;
+
 use bytes::Bytes;
 use silt_core::catalog::KeyIndex;
 use silt_core::{Error, KeyHash, ObjectName, Result};
@@ -64,7 +67,9 @@ impl IndexWriter {
         self.root.write(&directory_bounds, &mut self.out);
         let root_bytes = (self.out.len() - start) as u32;
         self.out.extend_from_slice(&root_bytes.to_le_bytes());
+        let piece = |bytes: Range<u64>| Ok::<_, Infallible>(&self.out[bytes.start as usize..bytes.end as usize]);
         let index = KeyIndex {
+            digest: KeyIndex::digest_of(self.out.len() as u64, piece).ok(),
             object,
             size_bytes: self.out.len() as u64,
             markers: self.markers,

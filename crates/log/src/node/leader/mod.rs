@@ -41,11 +41,13 @@ use crate::messages::{
 };
 use crate::proposal::{Command, Proposal, ProposalHeader, Reply};
 use crate::settings::STAGING_IDLE_TIMEOUT;
+use crate::state_machine::Tenure;
 use crate::{Maintenance, Report, Reports, StagingId};
 
 /// The state that a node keeps during one term as leader.
 pub(super) struct Leadership {
     term: u64,
+    since: Instant,
     reads: Rounds,
     members: Mutex<Members>,
     flow: Mutex<FlowControl>,
@@ -57,6 +59,7 @@ impl Leadership {
     pub fn new(term: u64) -> Self {
         Self {
             term,
+            since: Instant::now(),
             reads: Rounds::default(),
             members: Mutex::new(Members::new()),
             flow: Mutex::new(FlowControl::new()),
@@ -274,7 +277,9 @@ impl LeaderContext {
         }
         let began = Instant::now();
         let (responder, written) = ProgressResponder::complete_only();
-        let append = (Stamped { at: host.clock.now(), proposal }, Some(responder));
+        let tenure =
+            Tenure { term: self.leadership.term, elapsed_ms: self.leadership.since.elapsed().as_millis() as u64 };
+        let append = (Stamped { at: host.clock.now(), tenure: Some(tenure), proposal }, Some(responder));
         appends.send((append, commit_delay)).await.ok();
         let written = written.await.map_err(Error::outcome_unknown)?;
         metrics::histogram!("silt_log_consensus_seconds").record(began.elapsed());

@@ -229,7 +229,7 @@ mod tests {
         let command = Command::Commit(vec![builder.commit(&CommitRequest::of([write]))]);
         let proposal =
             Proposal::new(&ProposalHeader { id: 99, after: state.lsn(), command }, builder.body(Compression::Zstd));
-        let payload = EntryPayload::Normal(Stamped { at: UnixMillis(5), proposal });
+        let payload = EntryPayload::Normal(Stamped { at: UnixMillis(5), tenure: None, proposal });
 
         silt_fuzz::fuzz(&[ENTRY.encode(&RaftEntry { log_id: log_id(1, 2), payload })], |input| {
             decode(input, 0).ok();
@@ -238,7 +238,7 @@ mod tests {
             else {
                 return;
             };
-            let EntryPayload::Normal(Stamped { at, proposal }) = entry.payload else { return };
+            let EntryPayload::Normal(Stamped { at, proposal, .. }) = entry.payload else { return };
             let proposal = Proposal { header: silt_fuzz::reseal(&proposal.header).into(), ..proposal };
             let Ok(header) = proposal.header() else { return };
             let Ok(record) = proposal.record(state.lsn(), at, &state.clone().decide(header).1) else { return };

@@ -14,7 +14,7 @@ use crate::proposal::Proposal;
 
 fn entry(log_id: LogId) -> RaftEntry {
     let proposal = Proposal { header: log_id.to_string().into(), body: vec![7; 200].into() };
-    RaftEntry { log_id, payload: EntryPayload::Normal(Stamped { at: UnixMillis::ZERO, proposal }) }
+    RaftEntry { log_id, payload: EntryPayload::Normal(Stamped { at: UnixMillis::ZERO, tenure: None, proposal }) }
 }
 
 async fn open(world: &World, disk: &MemoryDisk, snapshot: LogId) -> Wal {
