@@ -4,6 +4,7 @@
 //! - [`stories`] are races, scripted one step at a time.
 //! - [`histories`] run one random history under many settings and faults.
 //! - [`keys`] numbers rows, merges them and changes their key, on a lossy network while log nodes crash.
+//! - [`line`] and [`damaged_objects`] have a bucket that is another log's, or that has lost an object.
 //! - [`scheduling`] checks what a cluster does when it is left to itself.
 //! - [`random_faults`] runs many clients at once under every fault that we know of.
 //! - [`rosters`] changes the query nodes while log nodes fail.
@@ -12,9 +13,11 @@
 //! - [`stalls`] are statements that are stuck, and must say why.
 //! - [`typed_writes`] are transactions without SQL text, as a feed makes them.
 
+mod damaged_objects;
 mod harness;
 mod histories;
 mod keys;
+mod line;
 mod random_faults;
 mod rosters;
 mod scheduling;

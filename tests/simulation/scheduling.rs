@@ -22,7 +22,7 @@ pub fn upserts(keys: Range<i64>) -> Vec<Write> {
     keys.map(|key| Write::Upsert((1..).map(ColumnId).zip(values(key)).collect())).collect()
 }
 
-fn deletes(keys: impl Iterator<Item = i64>) -> Vec<Write> {
+pub fn deletes(keys: impl Iterator<Item = i64>) -> Vec<Write> {
     keys.map(|key| Write::Delete(Row::from([(ColumnId(1), Value::Int(key))]))).collect()
 }
 

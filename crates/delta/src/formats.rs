@@ -26,6 +26,7 @@ fn delta_messages() {
         .request::<Ask<DeletedVersions>>()
         .request::<Ask<GetJobInput>>()
         .request::<Ask<GetMarkers>>()
+        .request::<Ask<GetDeadRows>>()
         .request::<Ask<Stats>>()
         .request::<Ask<pack::Pack>>()
         .request::<AwaitIndexes>()

@@ -171,6 +171,10 @@ pub(crate) struct GetJobInput(pub JobId);
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct GetMarkers(pub Range<u64>);
 
+/// Which of these rows of a file are dead, whether or not a published bitmap has them.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct GetDeadRows(pub FileId, pub Range<u32>);
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Stats;
 
@@ -181,6 +185,7 @@ question!(Locate, "delta.locate", Quick, Vec<Option<Location>>);
 question!(DeletedVersions, "delta.deleted_versions", Quick, Vec<Option<i64>>);
 question!(GetJobInput, "delta.job_input", Quick, (TabletView, Range<u64>));
 question!(GetMarkers, "delta.markers", Bulk, Vec<Marker>);
+question!(GetDeadRows, "delta.dead_rows", Bulk, Vec<Position>);
 question!(Stats, "delta.stats", Quick, TabletStats);
 
 /// Answered once the node has the key indexes of a job's output on its disk, and has got ready for the swap.

@@ -13,17 +13,18 @@ scan
 k2 a=2, k3 a=3
 
 # A bitmap that is missing is not an empty one (Doris #41309). No scan or job may bring k1 back.
+# A job asks the replicas which rows are dead instead, and so a fold replaces the bitmap.
 lose f1.0 bitmap
 scan
 begin compaction f1.0
-publish 3
+upload 3
 abort 3
 delete k2
 fold
 parts
+scan
 ---
 scan: Corrupt
 job 3 begins
-publish 3: Corrupt
-fold: Corrupt
-tablet 1: f1.0 (rows=3 dead=2 published=1)
+tablet 1: f1.0 (rows=3 dead=2 published=2)
+k3 a=3

@@ -12,18 +12,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use itertools::Itertools;
-use silt_core::catalog::{Catalog, Job, JobOutput, Load, Member, MemberState, Table};
-use silt_core::{ColumnId, Error, KeyHash, Lsn, Result, TableId, TabletId};
+use silt_core::catalog::{Catalog, File, Job, JobOutput, Load, Member, MemberState, Table};
+use silt_core::{ColumnId, Error, KeyHash, Lsn, Position, Result, TableId, TabletId};
 use silt_host::Host;
 
 use self::replicas::Replicas;
 use crate::messages::{
-    Ask, AwaitIndexes, AwaitLoad, DeletedVersions, Describe, GetJobInput, GetMarkers, HasApplied, Locate, Stats,
-    TabletRequest,
+    Ask, AwaitIndexes, AwaitLoad, DeletedVersions, Describe, GetDeadRows, GetJobInput, GetMarkers, HasApplied, Locate,
+    Stats, TabletRequest,
 };
 use crate::{Fetched, JobInput, Location, TabletStats, TabletView, Want};
 
 const MARKERS_PER_REQUEST: u64 = 1 << 16;
+const DEAD_ROWS_PER_REQUEST: u32 = 1 << 18;
 
 silt_core::settings! {
     pub struct DeltaClientSettings {
@@ -122,6 +123,16 @@ impl DeltaClient {
             markers.extend(self.ask_one(catalog, job, GetMarkers(start..end)).await?);
         }
         Ok(JobInput { view, markers })
+    }
+
+    /// Every row of a file that was dead when a job began. A bitmap in the store has most of them, far more cheaply.
+    pub async fn dead_rows(&self, catalog: &Catalog, job: &Job, file: &File) -> Result<Vec<Position>> {
+        let mut dead = Vec::new();
+        for start in (0..file.rows).step_by(DEAD_ROWS_PER_REQUEST as usize) {
+            let rows = start..file.rows.min(start.saturating_add(DEAD_ROWS_PER_REQUEST));
+            dead.extend(self.ask_one(catalog, job, GetDeadRows(file.id, rows)).await?);
+        }
+        Ok(dead)
     }
 
     /// Figures for every tablet of the catalog, which must be that of `at`. Those that no replica answered for, when

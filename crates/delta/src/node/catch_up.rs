@@ -4,7 +4,7 @@
 //! been placed here or has failed. A second dispatcher, the *chaser*, then restores that tablet from the last checkpoint
 //! and replays the log, most of which the first dispatcher relays to it ([`tail`](super::tail)). Once the chaser is close,
 //! the first dispatcher pauses until both are at the same LSN, and adopts its tablets. The other tablets are served
-//! throughout.
+//! throughout. One that cannot be rebuilt is [set aside](super::damage).
 //!
 //! Heartbeats report the progress of the slower dispatcher, so that checkpoints and writers can wait for it.
 
@@ -19,6 +19,7 @@ use silt_core::{Lsn, Result};
 use silt_log::Feed;
 use tokio::time::{Instant, timeout_at};
 
+use super::damage::Damage;
 use super::dispatcher::{Dispatcher, DispatcherScope};
 use super::rest::until_rebuild_can_succeed;
 use super::tail::{Relay, rebuild_all, rebuild_some, truncated};
@@ -56,6 +57,10 @@ async fn follow(node: &Arc<DeltaState>, log: &impl LogFeed) -> Result<Infallible
     let mut dispatcher = rebuild_all(node, log).await?;
     let relay = &Relay::after(dispatcher.through);
     let mut chase: Option<BoxFuture<'_, Result<Dispatcher>>> = None;
+    let mut damage = Damage::new();
+    // Whether the chase is only for tablets that are set aside, so that the node stays up.
+    let mut is_retrying = false;
+    dispatcher.placement_changed |= scope_of_missing(&dispatcher, &damage).is_some();
     let mut up_at = None;
     let mut log_end = None;
     let mut checked = Instant::now();
@@ -63,14 +68,24 @@ async fn follow(node: &Arc<DeltaState>, log: &impl LogFeed) -> Result<Infallible
     loop {
         let has_failures =
             || checked.elapsed() >= FAILURE_CHECK && node.may_lack_tablets.swap(false, Ordering::Relaxed);
-        if chase.is_none() && (std::mem::take(&mut dispatcher.placement_changed) || has_failures()) {
+        // Until a leader has answered, the catalog may name a checkpoint whose objects are rightly gone.
+        let may_chase = chase.is_none() && node.first_end.get().is_some();
+        if may_chase && (std::mem::take(&mut dispatcher.placement_changed) || has_failures()) {
             checked = Instant::now();
-            chase = scope_of_missing(&dispatcher).map(|scope| run_after(node, log, scope, relay).boxed());
+            damage.review(&dispatcher, log.catalog().checkpoint.as_ref().map(|checkpoint| checkpoint.lsn));
+            node.served.send_modify(|served| served.damaged.clone_from(&damage.set_aside));
+            chase =
+                scope_of_missing(&dispatcher, &damage).map(|scope| run_after(node, log, scope, relay, false).boxed());
+        }
+        if chase.is_none() && damage.take_turn() {
+            let set_aside = dispatcher.missing().filter(|tablet| damage.set_aside.contains_key(&tablet.id));
+            chase = Some(run_after(node, log, DispatcherScope::around(set_aside), relay, true).boxed());
+            is_retrying = true;
         }
         if chase.is_none() {
             node.read_progress.end_second();
         }
-        up_at = up_at.filter(|_| chase.is_none());
+        up_at = up_at.filter(|_| (chase.is_none() && !dispatcher.placement_changed) || is_retrying);
         publish(node, &mut dispatcher, up_at, log_end);
 
         let is_chased = chase.is_some();
@@ -85,7 +100,7 @@ async fn follow(node: &Arc<DeltaState>, log: &impl LogFeed) -> Result<Infallible
         let chaser = match feed {
             Ok(Feed::Records { records, through, committed }) => {
                 log_end = Some(committed);
-                up_at = up_at.or(log_end).filter(|_| !is_chased);
+                up_at = up_at.or(log_end).filter(|_| !is_chased || is_retrying);
                 // The chaser may be waiting in line for room too, so it must go on being polled.
                 let advance = async {
                     relay.pass_on(&records, through).await;
@@ -102,7 +117,8 @@ async fn follow(node: &Arc<DeltaState>, log: &impl LogFeed) -> Result<Infallible
             }
         };
         if let Some(chaser) = chaser {
-            publish(node, &mut dispatcher, None, log_end);
+            publish(node, &mut dispatcher, up_at.filter(|_| is_retrying), log_end);
+            is_retrying = false;
             match async { run_to(node, log, chaser?, dispatcher.through).await }.await {
                 Ok(chaser) => {
                     dispatcher.adopt(chaser);
@@ -111,7 +127,8 @@ async fn follow(node: &Arc<DeltaState>, log: &impl LogFeed) -> Result<Infallible
                 Err(error) => {
                     tracing::warn!(%error, "cannot rebuild the missing tablets yet");
                     checked = Instant::now();
-                    chase = scope_of_missing(&dispatcher).map(|scope| run_after_again(node, log, scope, relay).boxed());
+                    chase = scope_of_missing(&dispatcher, &damage)
+                        .map(|scope| run_after_again(node, log, scope, relay).boxed());
                 }
             }
         }
@@ -132,8 +149,9 @@ async fn beside<T, S>(side: &mut Option<BoxFuture<'_, S>>, main: impl Future<Out
     }
 }
 
-fn scope_of_missing(dispatcher: &Dispatcher) -> Option<DispatcherScope> {
-    dispatcher.missing().next().map(|_| DispatcherScope::around(dispatcher.missing()))
+fn scope_of_missing(dispatcher: &Dispatcher, damage: &Damage) -> Option<DispatcherScope> {
+    let missing = || dispatcher.missing().filter(|tablet| !damage.set_aside.contains_key(&tablet.id));
+    missing().next().map(|_| DispatcherScope::around(missing()))
 }
 
 /// Shows readers how far the dispatcher has got.
@@ -157,8 +175,9 @@ async fn run_after(
     log: &impl LogFeed,
     scope: DispatcherScope,
     relay: &Relay,
+    is_retry: bool,
 ) -> Result<Dispatcher> {
-    let mut chaser = rebuild_some(node, log, scope, relay).await?;
+    let mut chaser = rebuild_some(node, log, scope, relay, is_retry).await?;
     let mut last_round = Duration::MAX;
     loop {
         let target = node.once_through(chaser.through, |served| served.through).await;
@@ -184,7 +203,7 @@ async fn run_after_again(
 ) -> Result<Dispatcher> {
     node.pause().await;
     until_rebuild_can_succeed(node, log).await;
-    run_after(node, log, scope, relay).await
+    run_after(node, log, scope, relay, false).await
 }
 
 pub async fn run_to(

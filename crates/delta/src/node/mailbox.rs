@@ -74,6 +74,11 @@ impl Event {
         }
     }
 
+    fn lacks_an_index(&self) -> bool {
+        let (Self::Swap { indexes, .. } | Self::Load { indexes, .. }) = self else { return false };
+        indexes.iter().any(|index| matches!(index.outcome(), Some(Err(_))))
+    }
+
     /// Roughly how much work it is.
     pub fn size_bytes(&self) -> usize {
         match self {
@@ -243,6 +248,7 @@ impl Mailbox {
             let work = works.swap_remove(0);
             works.clear();
             if let Err(error) = outcome {
+                let error = if work.event.lacks_an_index() { error } else { Error::internal(error) };
                 work.abandon(&error);
                 self.fail(error.context(format_args!("applying the log from LSN {}", work.lsn)));
             } else if let Event::FinishSplit { children } = work.event {
@@ -366,14 +372,15 @@ impl Mailbox {
     pub fn check_disk<T>(&self, outcome: Result<T>) -> Result<T> {
         match outcome {
             Err(error) if error.kind == ErrorKind::Corrupt => {
-                self.fail(error);
+                self.fail(Error::internal(error));
                 Err(self.being_rebuilt())
             }
             outcome => outcome,
         }
     }
 
-    fn fail(&self, error: Error) {
+    /// Gives the tablet up. The error is `Corrupt` only if the damage is in the store, where a rebuild would meet it again.
+    pub fn fail(&self, error: Error) {
         let abandoned = {
             let mut state = self.state.lock();
             if state.failed.is_some() {
@@ -391,6 +398,10 @@ impl Mailbox {
 
     pub fn has_failed(&self) -> bool {
         self.state.lock().failed.is_some()
+    }
+
+    pub fn damage_in_store(&self) -> Option<Error> {
+        self.state.lock().failed.clone().filter(|error| error.kind == ErrorKind::Corrupt)
     }
 
     /// The first LSN that it has been given but has not wholly applied.

@@ -11,6 +11,7 @@
 
 mod accounts;
 mod catch_up;
+mod damage;
 mod dispatcher;
 mod indexes;
 mod mailbox;
@@ -208,6 +209,8 @@ struct Served {
     through: Lsn,
     /// Retired ones too, until the horizon passes them.
     mailboxes: BTreeMap<TabletId, Arc<Mailbox>>,
+    /// Why each of the tablets that are [set aside](damage) cannot be read.
+    damaged: BTreeMap<TabletId, Error>,
     horizon: Lsn,
     /// The node is up once it has applied this much. Unknown while any tablet that is placed on it is missing.
     up_at: Option<Lsn>,
@@ -216,8 +219,14 @@ struct Served {
 }
 
 impl Served {
-    const NOTHING: Self =
-        Self { through: Lsn::ZERO, mailboxes: BTreeMap::new(), horizon: Lsn::ZERO, up_at: None, in_step_at: None };
+    const NOTHING: Self = Self {
+        through: Lsn::ZERO,
+        mailboxes: BTreeMap::new(),
+        damaged: BTreeMap::new(),
+        horizon: Lsn::ZERO,
+        up_at: None,
+        in_step_at: None,
+    };
 }
 
 #[derive(Clone)]
@@ -282,7 +291,10 @@ impl DeltaState {
         let reaching = async {
             let absent = |id| Error::retry(format!("{} does not hold tablet {id}", self.name));
             let find = |served: &Served| {
-                Vec::from_iter(tablets.iter().map(|id| served.mailboxes.get(id).cloned().ok_or_else(|| absent(id))))
+                Vec::from_iter(tablets.iter().map(|id| match served.damaged.get(id) {
+                    Some(error) => Err(error.clone()),
+                    None => served.mailboxes.get(id).cloned().ok_or_else(|| absent(id)),
+                }))
             };
             let mut mailboxes = self.once_through(at, find).await;
             self.workers.prioritize(mailboxes.iter().flatten(), at);

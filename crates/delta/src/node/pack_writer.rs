@@ -45,12 +45,14 @@ pub async fn write(node: Arc<DeltaState>, ask: Ask<Pack>) -> Result<Vec<Result<S
         None => node.reach(checkpoint_lsn, tablets).await?,
     };
     let Some((_, Pack { open_checkpoint, others })) = ask.questions.into_iter().next() else { return Ok(Vec::new()) };
-    let manifests = try_join_all(others.iter().map(|other| node.store.get(&other.manifest))).await?;
+    let manifests = try_join_all(others.iter().map(|other| node.store.get_if_present(&other.manifest))).await?;
     let planning = node.host.cores.foreground(move || {
-        let others = manifests.iter().zip(&others).map(|(bytes, other)| Manifest::decode(bytes, other));
-        Ok::<_, Error>(plan(checkpoint_lsn, is_pin, mailboxes, &others.collect::<Result<Vec<_>>>()?))
+        // An earlier manifest only saves writing its spans again, so one that is lost or damaged is done without.
+        let others =
+            manifests.iter().zip(&others).filter_map(|(bytes, other)| Manifest::decode(bytes.as_ref()?, other).ok());
+        plan(checkpoint_lsn, is_pin, mailboxes, &Vec::from_iter(others))
     });
-    let (mut answers, planned) = planning.await?;
+    let (mut answers, planned) = planning.await;
 
     let attempt = node.host.random.next_u64();
     let packs = stream::try_unfold((node, 0, planned), move |(node, serial, mut planned)| async move {

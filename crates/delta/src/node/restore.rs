@@ -2,6 +2,8 @@
 //!
 //! Spans are read some tens of megabytes at a time, into tablets that the node's upkeep can already spill. So a delta
 //! far bigger than memory can be restored.
+//!
+//! A tablet that needs a missing or damaged object fails alone: its mailbox has the error.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,7 +13,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use silt_core::catalog::{self, Catalog, Checkpoint, File};
-use silt_core::{Extent, PartId, Result, TabletId};
+use silt_core::{ErrorKind, Extent, PartId, Result, TabletId};
 use silt_part::DeleteBitmap;
 
 use super::{DeltaState, Mailbox, Purpose};
@@ -49,13 +51,18 @@ pub async fn restore(
     let mut published = published(node, &files).await?.into_iter();
     let mut opened = BTreeMap::new();
     for (file, download) in files.iter().zip(&downloads) {
-        opened.insert(file.id, (download.finished().await?, published.next().expect("there is one for each")));
+        let tombstones = published.next().expect("there is one for each");
+        opened.insert(file.id, download.finished().await.and_then(|index| Ok((index, tombstones?))));
     }
 
-    let (mut mailboxes, mut wanted) = (Vec::new(), Vec::new());
+    let (mut rebuilt, mut mailboxes, mut wanted) = (BTreeMap::new(), Vec::new(), Vec::new());
     for entry in held {
         let stored = tablets.remove(&entry.id).expect("a manifest has every tablet of its catalog");
-        let file = |id| opened.remove(&id).expect("every file was opened");
+        if let Some(error) = entry.files.keys().find_map(|id| opened[id].as_ref().err()) {
+            rebuilt.entry(entry.id).or_insert(node.new_mailbox(entry, None, purpose)).fail(error.clone());
+            continue;
+        }
+        let file = |id| opened.remove(&id).and_then(Result::ok).expect("every file was opened");
         let tablet = DeltaTablet::restore(&state.catalog, state.lsn, entry, &stored.header, file);
         let mailbox = node.new_mailbox(entry, Some(tablet), purpose);
         for ((stream, items), spans) in stored.header.streams.iter().zip(stored.spans) {
@@ -68,7 +75,8 @@ pub async fn restore(
     let loads = batches(wanted, node.settings.pack_bytes).into_iter().map(|batch| load(node, batch)).collect_vec();
     stream::iter(loads).buffer_unordered(READS_AT_ONCE).try_collect::<()>().await?;
 
-    let rebuilt = mailboxes.iter().map(|(mailbox, _)| (mailbox.id, mailbox.clone())).collect();
+    rebuilt.extend(mailboxes.iter().map(|(mailbox, _)| (mailbox.id, mailbox.clone())));
+    mailboxes.retain(|(mailbox, _)| !mailbox.has_failed());
     let mailboxes = Arc::new(parking_lot::Mutex::new(mailboxes));
     let finishing = (0..node.host.cores.background_threads()).map(|_| {
         let mailboxes = mailboxes.clone();
@@ -82,18 +90,18 @@ pub async fn restore(
 }
 
 /// The published tombstones of each file. Those that do not fit in memory go straight to local disk.
-async fn published(node: &Arc<DeltaState>, files: &[&Arc<File>]) -> Result<Vec<Tombstones>> {
-    let store = node.read_progress.counting(&node.store);
-    let mut all = Vec::<Tombstones>::new();
+async fn published(node: &Arc<DeltaState>, files: &[&Arc<File>]) -> Result<Vec<Result<Tombstones>>> {
+    let mut all = Vec::<Result<Tombstones>>::new();
     for files in files.chunks(BITMAPS_AT_ONCE) {
         let extents = files.iter().filter_map(|file| Some(file.bitmap.as_ref()?.extent.clone())).collect_vec();
-        let mut bitmaps = read(node, || store.get_extents(&extents)).await?.into_iter();
-        let mut resident_bytes: u64 = all.iter().map(|tombstones| tombstones.dead.resident_bytes()).sum();
+        let mut bitmaps = read_each(node, &extents).await?.into_iter();
+        let mut resident_bytes: u64 = all.iter().flatten().map(|tombstones| tombstones.dead.resident_bytes()).sum();
         let (shared, files) = (node.clone(), files.iter().copied().cloned().collect_vec());
         let decode = move |file: Arc<File>| {
             let Some(bitmap) = &file.bitmap else { return Ok(Tombstones::none()) };
-            let decoded = DeleteBitmap::decode(&bitmaps.next().unwrap_or_default(), PartId::File(file.id), bitmap)?;
-            let mut tombstones = Tombstones::after(decoded.dead);
+            let decoded =
+                DeleteBitmap::decode(&bitmaps.next().expect("there is one for each")?, PartId::File(file.id), bitmap);
+            let mut tombstones = Tombstones::after(decoded.map_err(|error| error.context(&bitmap.extent.object))?.dead);
             let mut excess_bytes =
                 (resident_bytes + tombstones.dead.resident_bytes()).saturating_sub(shared.settings.dead_set_bytes);
             // With no disk they stay in memory, and upkeep tries again.
@@ -101,9 +109,7 @@ async fn published(node: &Arc<DeltaState>, files: &[&Arc<File>]) -> Result<Vec<T
             resident_bytes += tombstones.dead.resident_bytes();
             Ok(tombstones)
         };
-        all.extend(
-            node.host.cores.foreground(move || files.into_iter().map(decode).collect::<Result<Vec<_>>>()).await?,
-        );
+        all.extend(node.host.cores.foreground(move || files.into_iter().map(decode).collect_vec()).await);
     }
     Ok(all)
 }
@@ -123,18 +129,40 @@ fn batches(wanted: Vec<StreamToLoad>, batch_bytes: u64) -> Vec<Vec<StreamToLoad>
 
 async fn load(node: &DeltaState, batch: Vec<StreamToLoad>) -> Result<()> {
     let extents: Vec<Extent> = batch.iter().flat_map(|wanted| &wanted.spans).map(|span| span.extent.clone()).collect();
-    let store = node.read_progress.counting(&node.store);
-    let found: Vec<Bytes> = read(node, || store.get_extents(&extents)).await?;
+    let found = read_each(node, &extents).await?;
     let restoring = node.host.cores.foreground(move || {
-        let mut found = found.iter();
+        let mut found = found.into_iter();
         batch.into_iter().try_for_each(|StreamToLoad { mailbox, stream, first_item, spans }| {
             let skip = spans.first().map_or(0, |span| first_item.saturating_sub(span.items.start));
-            let items = spans.iter().zip(&mut found).map(|(span, bytes)| pack::decode(bytes, stream, span));
-            let items = items.collect::<Result<_>>()?;
-            mailbox.update(|tablet| tablet.restore_stream(stream, skip as usize, items))
+            // All of the stream's bytes are taken, even if one span fails, or the next stream would get the rest.
+            let bytes = found.by_ref().take(spans.len()).collect_vec();
+            let items = spans.iter().zip(bytes).map(|(span, bytes)| pack::decode(&bytes?, stream, span));
+            match items.collect::<Result<_>>() {
+                Ok(_) if mailbox.has_failed() => {}
+                Ok(items) => mailbox.update(|tablet| tablet.restore_stream(stream, skip as usize, items))?,
+                Err(error) => mailbox.fail(error),
+            }
+            Ok(())
         })
     });
     restoring.await
+}
+
+/// The bytes of each extent, or the error if its own object is missing or short.
+async fn read_each(node: &DeltaState, extents: &[Extent]) -> Result<Vec<Result<Bytes>>> {
+    let store = node.read_progress.counting(&node.store);
+    match read(node, || store.get_extents(extents)).await {
+        Err(error) if error.kind == ErrorKind::Corrupt => {}
+        outcome => return Ok(outcome?.into_iter().map(Ok).collect()),
+    }
+    let store = &store;
+    let reads = extents.iter().map(|extent| async move {
+        match read(node, || store.get_extent(extent)).await {
+            Err(error) if error.kind != ErrorKind::Corrupt => Err(error),
+            outcome => Ok(outcome),
+        }
+    });
+    stream::iter(reads.collect_vec()).buffered(4 * READS_AT_ONCE).try_collect().await
 }
 
 /// Waits out an outage of the store, so that it does not cost what has been read so far.

@@ -10,8 +10,8 @@ use super::pack_writer;
 use super::{DeltaState, Mailbox};
 use crate::Want;
 use crate::messages::{
-    Ask, AwaitIndexes, AwaitLoad, DeletedVersions, Describe, GetJobInput, GetMarkers, HasApplied, Locate, Stats,
-    TabletRequest,
+    Ask, AwaitIndexes, AwaitLoad, DeletedVersions, Describe, GetDeadRows, GetJobInput, GetMarkers, HasApplied, Locate,
+    Stats, TabletRequest,
 };
 use crate::tablet::Copies;
 
@@ -22,6 +22,7 @@ pub fn add_routes(node: &Arc<DeltaState>, routes: &mut Routes) {
     routes.on(node, answer::<DeletedVersions>);
     routes.on(node, answer::<GetJobInput>);
     routes.on(node, answer::<GetMarkers>);
+    routes.on(node, answer::<GetDeadRows>);
     routes.on(node, answer::<Stats>);
     routes.on(node, reached);
     routes.on(node, await_indexes);
@@ -160,6 +161,14 @@ impl ReadRequest for DeletedVersions {
 impl ReadRequest for GetMarkers {
     fn read(&self, mailbox: &Mailbox, _: Lsn) -> Result<Self::Answer> {
         mailbox.read(|tablet| tablet.markers(self.0.clone()))
+    }
+}
+
+impl ReadRequest for GetDeadRows {
+    fn read(&self, mailbox: &Mailbox, at: Lsn) -> Result<Self::Answer> {
+        let dead = mailbox.read(|tablet| tablet.dead_rows(at, self.0, self.1.clone()))?;
+        mailbox.mark_dirty();
+        Ok(dead)
     }
 }
 

@@ -92,12 +92,14 @@ pub async fn rebuild_all(node: &Arc<DeltaState>, log: &impl LogFeed) -> Result<D
     }
 }
 
-/// The same for some tablets, while the first dispatcher goes on serving the others.
+/// The same for some tablets, while the first dispatcher goes on serving the others. A retry of tablets that are
+/// [set aside](super::damage) ends early if all are still damaged, since the log may by now be long.
 pub async fn rebuild_some(
     node: &Arc<DeltaState>,
     log: &impl LogFeed,
     scope: DispatcherScope,
     relay: &Relay,
+    is_retry: bool,
 ) -> Result<Dispatcher> {
     let (checkpoint, checkpoint_lsn) = last_checkpoint(log);
     node.read_progress.start_second(checkpoint_lsn);
@@ -106,6 +108,10 @@ pub async fn rebuild_some(
     let (keep_new, mut new) = mpsc::channel(MAX_FILES);
     let rebuild = async {
         let mut dispatcher = Dispatcher::start(node, scope, Purpose::Following, checkpoint.as_ref()).await?;
+        let damage: Option<Vec<_>> = dispatcher.mailboxes.values().map(|mailbox| mailbox.damage_in_store()).collect();
+        if let Some(error) = damage.and_then(|mut errors| errors.pop()).filter(|_| is_retry) {
+            return Err(error);
+        }
         while let Some(file) = old.recv().await {
             replay(node, &mut dispatcher, file).await?;
         }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use hashbrown::HashMap;
 use silt_core::error::SqlState;
-use silt_core::{ChunkId, ColumnId, Error, FileId, JobId, KeyHash, Lsn, PartId, Result};
+use silt_core::{ChunkId, ColumnId, Error, FileId, JobId, KeyHash, Lsn, PartId, Position, Result};
 use silt_part::index::Key;
 
 use super::chunk::{Chunk, Slice};
@@ -140,6 +140,16 @@ impl DeltaTablet {
 
     pub fn markers(&self, numbers: Range<u64>) -> Result<Vec<Marker>> {
         keys::excerpt(self.markers.list(), self.markers.numbers().start, numbers).ok_or_else(job_closed)
+    }
+
+    /// Those of a file's `rows` that were dead at `at`. It brings their pages into memory.
+    pub fn dead_rows(&self, at: Lsn, file: FileId, rows: Range<u32>) -> Result<Vec<Position>> {
+        self.check(at)?;
+        let absent = || Error::retry(format!("file {file} has left the delta"));
+        let tombstones = self.tombstones(PartId::File(file)).ok_or_else(absent)?;
+        rows.clone().try_for_each(|row| tombstones.dead.fetch(row))?;
+        let is_dead = tombstones.dead_at(at);
+        Ok(rows.map(Position).filter(|&position| is_dead(position)).collect())
     }
 
     pub(super) fn chunk(&self, id: ChunkId) -> Option<&Chunk> {

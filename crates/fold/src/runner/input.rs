@@ -11,7 +11,7 @@ use futures::stream::{self, BoxStream};
 use itertools::Itertools;
 use roaring::RoaringBitmap;
 use silt_core::catalog::{Catalog, File, Job};
-use silt_core::{Error, Extent, PartId, Result};
+use silt_core::{Error, ErrorKind, Extent, PartId, Result};
 use silt_delta::{ChunkView, Fetched, Marker, TabletView, Want};
 use silt_part::index::{Entry, IndexReader};
 use silt_part::{DeleteBitmap, Vector};
@@ -93,10 +93,21 @@ impl JobReader {
     /// The file's published bitmap, and then the tombstones that only the delta has.
     pub async fn dead_in_file(&self, file: &File) -> Result<RoaringBitmap> {
         let part = PartId::File(file.id);
+        let Context { store, delta, log, .. } = &self.context;
         let published = match &file.bitmap {
-            Some(bitmap) => {
-                DeleteBitmap::decode(&self.context.store.get_extent(&bitmap.extent).await?, part, bitmap)?.dead
-            }
+            Some(bitmap) => match store
+                .get_extent(&bitmap.extent)
+                .await
+                .and_then(|bytes| DeleteBitmap::decode(&bytes, part, bitmap))
+            {
+                // The replicas know which rows are dead too, and this job's output will replace what is lost.
+                Err(error) if error.kind == ErrorKind::Corrupt => {
+                    tracing::warn!(%error, "a bitmap cannot be read, so its rows are taken from the delta");
+                    let dead = delta.dead_rows(&log.latest().catalog, &self.job, file).await?;
+                    dead.into_iter().map(|position| position.0).collect()
+                }
+                outcome => outcome?.dead,
+            },
             None => RoaringBitmap::new(),
         };
         self.add_tombstones(part, file.rows, published, self.view.dead_in(file)).await

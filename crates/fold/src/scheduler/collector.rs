@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use silt_core::catalog::Catalog;
-use silt_core::{Lsn, ObjectName, Result};
+use silt_core::{ErrorKind, Lsn, ObjectName, Result};
 use silt_delta::checkpoint::Manifest;
 use silt_log::Maintenance;
 use tokio::time::{Instant, sleep};
@@ -82,7 +82,16 @@ pub async fn sweep(context: &Context, prefix: &ObjectName, needs_after: Option<L
     }
     let mut needed = BTreeSet::new();
     for checkpoint in Vec::from_iter(snapshot.catalog.checkpoints()) {
-        needed.extend(Manifest::read(&context.store, checkpoint).await?.objects());
+        let manifest = Manifest::read(&context.store, checkpoint).await;
+        let is_lost = manifest.as_ref().is_err_and(|error| error.kind == ErrorKind::Corrupt);
+        if is_lost
+            && snapshot.catalog.checkpoint.as_ref() == Some(checkpoint)
+            && snapshot.catalog.open_checkpoint.is_none()
+        {
+            // Only the replicas have the delta now, and an idle cluster would take no other checkpoint.
+            context.log.propose(Maintenance::BeginCheckpoint).await?;
+        }
+        needed.extend(manifest?.objects());
     }
     delete(context, &garbage::orphans(listed, &snapshot.catalog, snapshot.lsn, &needed), snapshot.lsn, "orphan")
         .await?;

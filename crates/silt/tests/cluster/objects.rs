@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use tokio_postgres::Client;
 
 use crate::damage::{Damage, OldCopy, files_in};
-use crate::harness::{Cluster, connect, error_code, eventually, rows_with_retry};
+use crate::harness::{Cluster, connect, error_code, eventually, rows_with_retry, try_rows};
 
 const DAMAGES: [Damage; 3] = [Damage::Missing, Damage::Torn, Damage::Flipped];
 const SUMMARY: &str = "SELECT count(*), sum(k), sum(v), count(DISTINCT noise) FROM t";
@@ -67,8 +67,20 @@ async fn a_bad_file_or_bitmap_fails_queries_and_is_never_rewritten_as_good() {
         assert_eq!(rows_with_retry(&client, SUMMARY).await, RIGHT);
     }
 
+    // A fold does without a bad bitmap, since the replicas know which rows are dead, and publishes a sound one.
+    objects(&cluster, "bitmaps").iter().for_each(|object| Damage::Flipped.apply(object));
+    // The query nodes warmed their caches from the sound bitmap as they started, and would never read the bad one.
+    cluster.kill("query-1").await;
+    cluster.kill("query-2").await;
+    cluster.up().await;
+    let client = cluster.client(0).await;
+    assert_eq!(error_code(&client, SUMMARY).await, "XX001");
+    rows_with_retry(&client, "CHECKPOINT").await;
+    assert!(is_delta_empty(&client).await);
+    assert_eq!(rows_with_retry(&client, SUMMARY).await, RIGHT);
+    rows_with_retry(&client, "UPDATE t SET v = v + 0 WHERE k > 950").await;
+
     // With the usual settings a fold tries to rewrite so small a table whole, and then does without the bad file.
-    // It cannot do without a bad bitmap, to which it must add the rows that have died since.
     let failed_jobs = || {
         let logs =
             ["log-1", "log-2", "log-3"].map(|name| std::fs::read_to_string(cluster.dir.join(name).join("node.log")));
@@ -78,28 +90,13 @@ async fn a_bad_file_or_bitmap_fails_queries_and_is_never_rewritten_as_good() {
             .filter(|it| it.contains("job failed") && it.contains("checksum"))
             .count()
     };
+    cluster.down().await;
     let sound = OldCopy::of(&cluster.dir.join("store"));
-    cluster.down().await;
-    let up = ["up", "--set=fold.scheduler_interval=50ms", "--set=fold.job_timeout=2s"];
-    cluster.silt(&up).await;
-    objects(&cluster, "bitmaps").iter().for_each(|object| Damage::Flipped.apply(object));
-    // The query nodes warmed their caches from the sound bitmap as they started, and would never read the bad one.
-    cluster.kill("query-1").await;
-    cluster.kill("query-2").await;
-    cluster.silt(&up).await;
-    let client = cluster.client(0).await;
-    rows_with_retry(&client, "ALTER SYSTEM SET folding = on").await;
-    assert_eq!(error_code(&client, "CHECKPOINT").await, "XX001");
-    assert!(failed_jobs() > 0 && !is_delta_empty(&client).await);
-    assert_eq!(error_code(&client, SUMMARY).await, "XX001");
-
-    // Nothing runs while the damage moves to the file, so no fold finds both sound.
-    cluster.down().await;
-    sound.repair();
     let failed_before = failed_jobs();
     objects(&cluster, "parquet").iter().for_each(|object| Damage::Flipped.apply(object));
     cluster.silt(&["up", "--set=fold.scheduler_interval=50ms"]).await;
     let client = cluster.client(0).await;
+    rows_with_retry(&client, "ALTER SYSTEM SET folding = on").await;
     rows_with_retry(&client, "CHECKPOINT").await;
     assert!(failed_jobs() > failed_before && is_delta_empty(&client).await);
     assert_eq!(error_code(&client, SUMMARY).await, "XX001");
@@ -119,15 +116,22 @@ async fn a_bad_index_bitmap_pack_or_manifest_fails_the_rebuild() {
         let nodes = cluster.status().await.nodes;
         futures::future::join_all(nodes.iter().map(|node| cluster.start_node(&node.name))).await;
 
+        // Every tablet needs the manifest. Any other object fails only its own, and the nodes are up without that one.
+        let (state, complaint, code) = match kind {
+            "manifest" => ("starting", "rebuilding every", "40001"),
+            _ => ("up", "giving up a tablet", "XX001"),
+        };
         for delta in nodes.iter().filter(|node| node.role == "delta") {
-            let complains =
-                || std::fs::read_to_string(delta.dir.join("node.log")).unwrap().contains("rebuilding every");
+            let complains = || std::fs::read_to_string(delta.dir.join("node.log")).unwrap().contains(complaint);
             eventually(&format!("a complaint of {damage:?} {kind}"), async || complains().then_some(())).await;
-            assert_eq!(cluster.node(&delta.name).await.state, "starting");
+            if kind != "manifest" {
+                cluster.wait_until_up(&delta.name).await;
+            }
+            assert_eq!(cluster.node(&delta.name).await.state, state);
         }
         let client = eventually("SQL", async || connect(&cluster.url(0)).await.ok()).await;
-        assert_eq!(error_code(&client, SUMMARY).await, "40001", "with {damage:?} {kind}");
+        assert_eq!(error_code(&client, SUMMARY).await, code, "with {damage:?} {kind}");
         sound.repair();
-        assert_eq!(rows_with_retry(&client, SUMMARY).await, RIGHT);
+        assert_eq!(eventually("the table", async || try_rows(&client, SUMMARY).await.ok()).await, RIGHT);
     }
 }
