@@ -39,7 +39,7 @@ pub fn parse(sql: &str) -> Result<Statement> {
 
 /// Parses one statement from tokens. They must have come from [`tokens`], which bounds the depth of the tree.
 pub(crate) fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Statement> {
-    let tokens = without_only(with_plain_quantified_operators(tokens));
+    let tokens = without_only(with_plain_quantified_operators(with_names_after_dots(tokens)));
     let mut tokens = create_table::respell(with_stars_as_fields(without_casts_of_offsets(tokens)));
     if writes::has_exclusion(&tokens) {
         return Err(Error::unsupported("an EXCLUDE constraint is not supported"));
@@ -58,6 +58,34 @@ pub(crate) fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Statement> {
         Err(ParserError::RecursionLimitExceeded) => Err(too_complex()),
         Err(ParserError::ParserError(message) | ParserError::TokenizerError(message)) => Err(from_parser(&message)),
     }
+}
+
+/// After a dot, every word is a name. But the parser takes `t.user` for a call of `user`, as it does with each function
+/// that needs no parentheses. So those words are quoted.
+fn with_names_after_dots(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    use Keyword::*;
+    const CALLS: [Keyword; 9] = [
+        USER,
+        CURRENT_USER,
+        SESSION_USER,
+        CURRENT_CATALOG,
+        CURRENT_DATE,
+        CURRENT_TIME,
+        CURRENT_TIMESTAMP,
+        LOCALTIME,
+        LOCALTIMESTAMP,
+    ];
+    let mut follows_dot = false;
+    for token in tokens.iter_mut().filter(|token| !matches!(token.token, Token::Whitespace(_))) {
+        if let Token::Word(word) = &token.token
+            && follows_dot
+            && CALLS.contains(&word.keyword)
+        {
+            token.token = Token::make_word(&word.value.to_lowercase(), Some('"'));
+        }
+        follows_dot = token.token == Token::Period;
+    }
+    tokens
 }
 
 /// The parser reads a quoted offset of a window frame as an interval, and then stumbles over the cast in
