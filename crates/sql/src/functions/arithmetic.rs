@@ -9,7 +9,8 @@ use datafusion::arrow::array::{ArrayRef, AsArray, Datum, Decimal128Array, Float6
 use datafusion::arrow::compute::kernels::numeric;
 use datafusion::arrow::datatypes::{DataType, Decimal128Type, Float64Type, i256};
 use datafusion::arrow::error::ArrowError;
-use datafusion::logical_expr::ScalarUDF;
+use datafusion::logical_expr::binary::BinaryTypeCoercer;
+use datafusion::logical_expr::{Operator, ScalarUDF};
 use datafusion::physical_expr_common::datum::apply;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
@@ -65,6 +66,15 @@ pub static NUMERIC_DIV: LazyUdf = LazyUdf::new(|| {
     })
 });
 
+/// DataFusion's optimiser takes `price % 1` to be 0, as it is for an integer. The type is that of its operator.
+pub static NUMERIC_REM: LazyUdf = LazyUdf::new(|| {
+    let returns = |types: &[&DataType]| match types {
+        [left, right] => BinaryTypeCoercer::new(left, &Operator::Modulo, right).get_result_type().ok(),
+        _ => None,
+    };
+    Function::udf("numeric_rem", Nulls::IfAnyArgumentIs, returns, |call| operate(call, numeric::rem))
+});
+
 /// For products whose exact scale would leave little room before the point, such as that of two quotients.
 pub static NUMERIC_MUL: LazyUdf = LazyUdf::new(|| {
     let returns = |types: &[&DataType]| rounded_type(types, i8::max);
@@ -76,7 +86,7 @@ pub static NUMERIC_MUL: LazyUdf = LazyUdf::new(|| {
 });
 
 pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
-    let exact = [&CHECKED_ADD, &CHECKED_SUB, &CHECKED_MUL, &NUMERIC_DIV, &NUMERIC_MUL];
+    let exact = [&CHECKED_ADD, &CHECKED_SUB, &CHECKED_MUL, &NUMERIC_DIV, &NUMERIC_MUL, &NUMERIC_REM];
     let others = [&FLOAT_DIV, &FLOAT_REM, &FLOAT_NULLIF, &ONE_NAN];
     exact.into_iter().chain(others).map(|function| Arc::clone(function)).collect()
 }

@@ -15,8 +15,8 @@ use datafusion::arrow::array::{
 use datafusion::arrow::buffer::OffsetBuffer;
 use datafusion::arrow::compute::{CastOptions, cast_with_options};
 use datafusion::arrow::datatypes::{
-    DataType, DurationMicrosecondType, Field, Float32Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
-    IntervalUnit, Time64NanosecondType, TimeUnit, TimestampMicrosecondType,
+    DataType, Decimal128Type, DurationMicrosecondType, Field, Float32Type, Float64Type, IntervalMonthDayNano,
+    IntervalMonthDayNanoType, IntervalUnit, Time64NanosecondType, TimeUnit, TimestampMicrosecondType,
 };
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Datum, Error, Result};
@@ -70,6 +70,10 @@ pub fn cast(values: &ArrayRef, to: &DataType, zone: &TimeZone) -> Result<ArrayRe
         Some(Route::ThroughText) => parse(&trusted_digits(values)?, PgType::of(to), zone)?,
         Some(Route::Reread) => parse(print(values, zone)?.as_string_view(), PgType::of(to), zone)?,
         Some(Route::NarrowFloat) => narrow_floats(values)?,
+        Some(Route::NearestFloat(scale)) => {
+            let decimals = values.as_primitive::<Decimal128Type>();
+            Arc::new(decimals.unary::<_, Float64Type>(|unscaled| nearest_float(unscaled, scale)))
+        }
         Some(Route::RoundFloat) => {
             let floats = plain(values, &DataType::Float64)?;
             Arc::new(floats.as_primitive::<Float64Type>().unary::<_, Float64Type>(f64::round_ties_even))
@@ -121,6 +125,8 @@ enum Route {
     OtherDimensions,
     ThroughText,
     Reread,
+    /// From a decimal of this scale.
+    NearestFloat(i8),
     RoundFloat,
     NarrowFloat,
     RoundDecimal,
@@ -158,6 +164,8 @@ impl Route {
             (Float64, Float32) => Self::NarrowFloat,
             // Arrow divides by a power of ten, and so rounds twice.
             (Decimal128(..), Float32) => Self::Reread,
+            // Up to this many digits, both sides of that division are exact.
+            (Decimal128(digits, scale), Float64) if u32::from(*digits) > f64::DIGITS => Self::NearestFloat(*scale),
             (Decimal128(_, from), Decimal128(_, to)) if to < from => Self::Rescale,
             (Interval(_), Duration(_)) => Self::Flatten,
             (Duration(_), Interval(_)) => Self::IntoDays,
@@ -182,6 +190,19 @@ fn trusted_digits(values: &ArrayRef) -> Result<StringViewArray> {
     let places = if *values.data_type() == DataType::Float64 { f64::DIGITS } else { f32::DIGITS } as usize - 1;
     let floats = plain(values, &DataType::Float64)?;
     Ok(floats.as_primitive::<Float64Type>().iter().map(|float| Some(format!("{:.places$e}", float?))).collect())
+}
+
+/// The float that is nearest to `unscaled × 10^-scale`.
+pub fn nearest_float(unscaled: i128, scale: i8) -> f64 {
+    const EXACT_POWERS: [f64; 23] = [
+        1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15, 1e16, 1e17, 1e18, 1e19,
+        1e20, 1e21, 1e22,
+    ];
+    match usize::try_from(scale).ok().and_then(|scale| EXACT_POWERS.get(scale)) {
+        // A quotient of two exact floats is rounded only once.
+        Some(power) if unscaled.unsigned_abs() <= 1 << f64::MANTISSA_DIGITS => unscaled as f64 / power,
+        _ => format!("{unscaled}e{}", -i32::from(scale)).parse().expect("it is a number"),
+    }
 }
 
 /// Arrow would give an infinity, or zero.

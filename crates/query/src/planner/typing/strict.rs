@@ -13,7 +13,7 @@ use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Ope
 use itertools::Itertools;
 use silt_sql::error::to_datafusion;
 use silt_sql::functions::arithmetic::{
-    CHECKED_ADD, CHECKED_MUL, CHECKED_SUB, FLOAT_DIV, FLOAT_NULLIF, FLOAT_REM, ONE_NAN,
+    CHECKED_ADD, CHECKED_MUL, CHECKED_SUB, FLOAT_DIV, FLOAT_NULLIF, FLOAT_REM, NUMERIC_REM, ONE_NAN,
 };
 use silt_sql::functions::casts::{NAMED_CAST, PG_CAST, TYPED_CASE};
 use silt_sql::functions::limits::WITHIN_MEMORY;
@@ -60,6 +60,7 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
                     ONE_NAN.call(vec![FLOAT_DIV.call(vec![any_nan(*left), any_nan(*right)])])
                 }
                 Modulo if a.is_floating() && a == b => ONE_NAN.call(vec![FLOAT_REM.call(vec![*left, *right])]),
+                Modulo if a.is_decimal() && b.is_decimal() => NUMERIC_REM.call(vec![*left, *right]),
                 _ if a.is_floating() && a == b => ONE_NAN.call(vec![binary_expr(any_nan(*left), op, any_nan(*right))]),
                 _ => Expr::BinaryExpr(BinaryExpr { left, op, right }),
             }
