@@ -8,6 +8,7 @@
 //! [`channels`] carries the tasks and their rows, and [`worker`] is the end that runs a task.
 
 pub(super) mod channels;
+mod limits;
 pub(super) mod worker;
 
 use std::sync::Arc;
@@ -55,7 +56,7 @@ impl StagePlanner {
     pub async fn distribute(&self, plan: Plan, workers: &Arc<WorkerSet>, state: &mut SessionState) -> Result<Plan> {
         let config = state.config_mut();
         config.set_extension(workers.clone());
-        config.set_extension(Arc::new(UndividedPlan(plan)));
+        config.set_extension(Arc::new(UndividedPlan(limits::above_their_merges(plan.clone())?)));
         config.set_distributed_worker_resolver(Urls(
             workers.router.members().iter().map(|member| url_of(member)).try_collect()?,
         ));
@@ -65,6 +66,10 @@ impl StagePlanner {
         // It would run each side of a union on only some of the nodes, away from most of that side's cache.
         config.set_distributed_children_isolator_unions(false)?;
         let staged = self.0.create_physical_plan(&LogicalPlan::default(), state).await?;
+        if limits::is_any_repeated(&staged, 1) {
+            tracing::warn!("running a query on one node, because several would each apply its limit");
+            return Ok(plan);
+        }
         staged.transform_down(read_small_tables_in_place)?.data.transform_up(add_task_root).data()
     }
 }
