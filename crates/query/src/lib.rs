@@ -17,6 +17,7 @@ mod distributed;
 mod engine;
 mod explain;
 mod joins;
+mod materialized;
 mod planner;
 mod request;
 mod rights;

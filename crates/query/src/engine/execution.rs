@@ -127,6 +127,7 @@ impl Execution {
 
     async fn optimise(&self, plan: LogicalPlan, timings: &mut Timings) -> Result<LogicalPlan> {
         let began = Instant::now();
+        subqueries::materialize(&plan, self, &self.context).await?;
         let plan = subqueries::evaluate(plan, self).await?;
         let evaluated = Instant::now();
         let plan = self.state.optimizer().optimize(plan, &self.state, |_, _| {}).map_err(from_optimiser)?;

@@ -2,20 +2,23 @@
 //!
 //! They read the same tables at the same snapshot, so the answer is the same. But the optimiser can then prune by the
 //! value, and no worker needs another's result: datafusion-distributed does not carry one (its #471).
+//! The `WITH` queries that are [`Materialized`] are run before those, since subqueries may read them.
 
 use std::collections::HashMap;
 
 use datafusion::arrow::array::RecordBatch;
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::execution::TaskContext;
 use datafusion::logical_expr::{Expr, LogicalPlan, Subquery, lit};
 use futures::future::{BoxFuture, FutureExt};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use silt_core::Result;
 use silt_sql::error::from_datafusion;
 use silt_sql::functions::limits::more_than_one_row;
 use tokio::sync::mpsc;
 
+use crate::materialized::Materialized;
 use crate::planner::rewrite::each_expr;
 
 const MAX_AT_ONCE: usize = 8;
@@ -27,6 +30,25 @@ pub(super) trait SubqueryRunner: Sync {
         plan: LogicalPlan,
         batches: mpsc::Sender<RecordBatch>,
     ) -> impl Future<Output = Result<()>> + Send;
+}
+
+/// Runs the `WITH` queries that the plan reads and that have not run yet.
+pub(super) fn materialize<'a>(
+    plan: &'a LogicalPlan,
+    runner: &'a impl SubqueryRunner,
+    context: &'a TaskContext,
+) -> BoxFuture<'a, Result<()>> {
+    async move {
+        for table in Materialized::read_by(plan).map_err(from_datafusion)? {
+            if !table.has_rows() {
+                let (sender, batches) = mpsc::channel(1);
+                let keep = table.keep(batches, context).map_err(from_datafusion);
+                tokio::try_join!(runner.run_subquery(table.query.clone(), sender), keep)?;
+            }
+        }
+        Ok(())
+    }
+    .boxed()
 }
 
 /// Subqueries are told apart by address: two with the same text may differ, as `(SELECT random())` does.

@@ -10,6 +10,7 @@
 //! | [`dialect`] | Rewrites of the syntax that DataFusion lacks, or reads with another meaning. |
 //! | [`typing`] | PostgreSQL's rules for types, arithmetic and casts. |
 //! | [`decorrelation`] | The unnesting of correlated subqueries into joins. |
+//! | [`common_tables`] | The choice of the `WITH` queries that are computed once for all their readers. |
 //! | [`rewrites`] | Optimiser rules of our own, which make a plan cheaper. |
 //! | [`plan_cache`] | Plans that are made once for all the queries of one shape, which then skip the passes. |
 //!
@@ -18,6 +19,7 @@
 //! [`analyse`] then runs the passes over that plan.
 
 mod checks;
+mod common_tables;
 mod decorrelation;
 mod dialect;
 mod parameters;
@@ -56,7 +58,7 @@ pub(crate) use self::typing::operands::Operators;
 pub use self::typing::text_types::TypedRows;
 use self::typing::{limits, operands, strict, text_types};
 use self::workarounds::correlated::Unnester;
-use self::workarounds::{correlated, frames, ordering, structure};
+use self::workarounds::{beside_sets, correlated, frames, ordering, structure};
 use crate::request::ResultColumn;
 
 /// What a statement wants of its query.
@@ -144,10 +146,11 @@ fn analyse(plan: LogicalPlan, relations: &Relations<'_>) -> Result<(LogicalPlan,
     });
     let columns = columns.collect();
     let plan = strict::apply(plan, &relations.settings.time_zone).map_err(from_datafusion)?;
-    match unnester {
-        Unnester::DataFusion => Ok((plan, columns)),
-        Unnester::Silt => Ok((decorrelation::apply(plan, state).map_err(from_datafusion)?, columns)),
-    }
+    let decorrelate = |plan| match unnester {
+        Unnester::DataFusion => Ok(plan),
+        Unnester::Silt => decorrelation::apply(plan, state),
+    };
+    Ok((common_tables::materialize(plan, &decorrelate).map_err(from_datafusion)?, columns))
 }
 
 /// Runs DataFusion's analyser, which casts operands to common types. Its checks refuse the subqueries that DataFusion
@@ -165,6 +168,7 @@ fn coerce(plan: LogicalPlan, state: &SessionState, unnester: Unnester) -> datafu
 fn prepare_nodes(plan: LogicalPlan) -> datafusion::common::Result<LogicalPlan> {
     let prepared = plan.transform_down_with_subqueries(|node| {
         structure::check(&node)?;
+        let node = beside_sets::lift_volatile_items(node)?;
         ordering::inherit(limits::resolve_counts(node)?).map(Transformed::yes)
     })?;
     Ok(prepared.data)

@@ -39,8 +39,7 @@ use silt_sql::walk::{walk, walk_expressions};
 use super::checks::{allow, listed};
 use super::decorrelation::MarksLateral;
 use super::dialect::spellings::SessionInputs;
-use super::dialect::{catalog_calls, key_groups, namesakes, rows, spellings, times, whole_rows};
-use super::query_of;
+use super::dialect::{catalog_calls, key_groups, namesakes, result_names, rows, spellings, times, whole_rows};
 use super::tree::columns::NameLookup;
 use super::tree::parse::parse;
 use super::tree::syntax::{last_name, name_of};
@@ -48,6 +47,7 @@ use super::typing::operands::TypeNames;
 use super::workarounds::dependencies::ForgetDependencies;
 use super::workarounds::series::NamesSeries;
 use super::workarounds::{frames, grouping, ignored, using};
+use super::{common_tables, query_of};
 use crate::request::QueryScope;
 use crate::rights::RelationRead;
 use crate::settings::QuerySettings;
@@ -96,6 +96,8 @@ pub(crate) struct Relations<'a> {
     named: RefCell<Named>,
     /// Whether the query names the column `tableoid`, which the catalogs have only then.
     names_table_oid: Cell<bool>,
+    /// How many `WITH` queries have been marked to be computed once.
+    marks: Cell<usize>,
 }
 
 impl<'a> Relations<'a> {
@@ -115,6 +117,7 @@ impl<'a> Relations<'a> {
             open_views: RefCell::default(),
             named: RefCell::default(),
             names_table_oid: Cell::new(false),
+            marks: Cell::new(0),
         }
     }
 
@@ -141,12 +144,20 @@ impl<'a> Relations<'a> {
         catalog_calls::spell_out(&mut query)?;
         frames::with_plain_offsets(&mut query, |query| spellings::respell(query, &self.session))?;
         ignored::check(&query, self)?;
+        let is_view = !self.open_views.borrow().is_empty();
+        result_names::resolve(&mut query, is_view, self)?;
         using::spell_out(&mut query, self)?;
         whole_rows::spell_out(&mut query, self)?;
         grouping::spell_out(&mut query)?;
         key_groups::spell_out(&mut query, self);
         rows::spell_out(&mut query)?;
-        SqlToRel::new(self).sql_statement_to_plan(ast::Statement::Query(query)).map_err(from_datafusion)
+        let names = common_tables::names_in(&query);
+        let plan = SqlToRel::new(self).sql_statement_to_plan(ast::Statement::Query(query)).map_err(from_datafusion)?;
+        // The copies of nested `WITH` queries can make a huge plan of a short text, and marking walks them all.
+        if !names.is_empty() {
+            allow::check(&plan)?;
+        }
+        common_tables::mark(plan, &names, &self.marks).map_err(from_datafusion)
     }
 
     /// Returns what a name means. If that is a table or view of the catalog, its full name is returned too.

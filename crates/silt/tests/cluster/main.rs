@@ -13,6 +13,7 @@ mod benchmark;
 mod chaos;
 mod client_commands;
 mod commands;
+mod computed_once;
 mod copy_objects;
 mod ddl_races;
 mod delta_memory;

@@ -14,7 +14,7 @@ const BIG: u32 = 2_400_000;
 const ENDLESS: &str = "SELECT count(*) FROM t a, t b, t c WHERE a.v + b.v + c.v = -1";
 
 /// A client that spreads every query, once its node knows that there are this many to spread over.
-async fn spreading(cluster: &Cluster, nodes: usize) -> Client {
+pub async fn spreading(cluster: &Cluster, nodes: usize) -> Client {
     let client = cluster.client(0).await;
     rows(&client, "SET silt.distribute = always").await;
     let workers = async || counters(&client, "SELECT sum(k) FROM t", ["parts_read"]).await[0].len();

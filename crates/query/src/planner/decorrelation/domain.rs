@@ -164,7 +164,7 @@ pub(super) fn is_work_table(scan: &TableScan) -> bool {
 }
 
 /// Whether it reads the last round of a recursive query that encloses it. Those rows can be read only once.
-fn reads_work_table(plan: &LogicalPlan) -> bool {
+pub(crate) fn reads_work_table(plan: &LogicalPlan) -> bool {
     match plan {
         LogicalPlan::RecursiveQuery(_) => false,
         LogicalPlan::TableScan(scan) => is_work_table(scan),
@@ -175,6 +175,17 @@ fn reads_work_table(plan: &LogicalPlan) -> bool {
 /// Whether the plan is sure to give the same rows each time that it runs at one snapshot. A scalar subquery always
 /// does, because the engine runs it once however many copies of it a plan has.
 fn is_repeatable(plan: &LogicalPlan) -> bool {
+    let mut is_sure = is_repeatable_step(plan);
+    each_subexpression(plan, |expr| {
+        if let Expr::InSubquery(within) = expr {
+            is_sure &= is_repeatable(&within.subquery.subquery);
+        }
+    });
+    is_sure && plan.inputs().into_iter().all(is_repeatable)
+}
+
+/// Whether a node is sure to give the same rows each time, if its inputs and its subqueries do.
+pub(crate) fn is_repeatable_step(plan: &LogicalPlan) -> bool {
     const EXACT: [&str; 7] = ["count", "min", "max", "float_min", "float_max", "bool_and", "bool_or"];
     let mut is_sure = match plan {
         LogicalPlan::Limit(_) | LogicalPlan::Window(_) | LogicalPlan::Distinct(Distinct::On(_)) => false,
@@ -187,10 +198,9 @@ fn is_repeatable(plan: &LogicalPlan) -> bool {
             let is_exact_sum = ["sum", "avg"].contains(&call.func.name()) && !call.params.args.iter().any(is_float);
             is_sure &= is_exact_sum || EXACT.contains(&call.func.name());
         }
-        Expr::InSubquery(within) => is_sure &= is_repeatable(&within.subquery.subquery),
         other => is_sure &= !other.is_volatile_node(),
     });
-    is_sure && plan.inputs().into_iter().all(is_repeatable)
+    is_sure
 }
 
 /// The same rows, read from an array that a scalar subquery collects.

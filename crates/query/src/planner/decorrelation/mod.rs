@@ -38,8 +38,9 @@ use silt_sql::error::to_datafusion;
 use silt_sql::functions::limits::ONLY_ROW;
 
 use self::domain::{Domain, FreshNames, column, columns_of, filtered, joined, projected, relabelled};
-pub(super) use self::references::MarksLateral;
-use self::references::{as_lateral, as_outer, is_correlated, subquery_in};
+pub(super) use self::domain::{is_repeatable_step, reads_work_table};
+pub(super) use self::references::{MarksLateral, is_correlated};
+use self::references::{as_lateral, as_outer, subquery_in};
 use super::checks::allow;
 use super::rewrite::each_root;
 

@@ -47,7 +47,7 @@ pub(super) fn free_references(plan: &LogicalPlan) -> BTreeMap<Column, Reference>
     free
 }
 
-pub(super) fn is_correlated(plan: &LogicalPlan) -> bool {
+pub(crate) fn is_correlated(plan: &LogicalPlan) -> bool {
     !free_references(plan).is_empty()
 }
 

@@ -6,6 +6,7 @@ pub(crate) mod collectors;
 pub(crate) mod containers;
 pub(crate) mod key_groups;
 pub(crate) mod namesakes;
+pub(crate) mod result_names;
 pub(crate) mod row_in;
 pub(crate) mod rows;
 pub(crate) mod set_returning;

@@ -312,7 +312,6 @@ fn respell_query(query: &mut ast::Query) -> Result<()> {
         let limit = Some(fetch.quantity.unwrap_or_else(|| number(1)));
         query.limit_clause = Some(LimitClause::LimitOffset { limit, offset, limit_by: vec![] });
     }
-    names::reveal_sort_keys(query);
     let mut bodies = vec![&mut *query.body];
     while let Some(body) = bodies.pop() {
         match body {

@@ -19,6 +19,7 @@ use silt_sql::types::TimeZone;
 
 use super::shape::{QueryShape, ValueSpelling};
 use super::stand_ins::{Layouts, StandIn};
+use crate::materialized::Materialized;
 use crate::planner::parameters::index_in;
 use crate::planner::{Relations, analyse};
 use crate::request::ResultColumn;
@@ -203,7 +204,7 @@ fn types_of_placeholders(plan: &LogicalPlan, spellings: &[ValueSpelling]) -> Opt
     types.into_iter().collect::<Option<_>>().filter(|_| visited.is_ok() && unexplained == 0)
 }
 
-/// Whether some function or subquery of the plan is to be replaced by its present value before the plan runs.
+/// Whether some function, subquery or `WITH` query of the plan is to be replaced by its present value before the plan runs.
 fn depends_on_moment(plan: &LogicalPlan) -> Result<bool> {
     let is_evaluated_early = |expr: &Expr| {
         Ok(match expr {
@@ -215,7 +216,7 @@ fn depends_on_moment(plan: &LogicalPlan) -> Result<bool> {
     let stop_at = |found: bool| if found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue };
     let walked =
         plan.apply_with_subqueries(|node| node.apply_expressions(|root| root.exists(is_evaluated_early).map(stop_at)));
-    walked.map(|ending| ending == TreeNodeRecursion::Stop)
+    Ok(walked? == TreeNodeRecursion::Stop || !Materialized::read_by(plan)?.is_empty())
 }
 
 /// Whether optimising this plan gives the same result at any time. That is not so if it calls a function such as `now()`, or
@@ -232,5 +233,5 @@ fn is_reusable(plan: &LogicalPlan) -> Result<bool> {
         let is_plain = !matches!(node, LogicalPlan::Subquery(_) | LogicalPlan::RecursiveQuery(_));
         Ok(!is_plain || node.expressions().iter().any(|root| root.exists(depends_on_session).unwrap_or(true)))
     });
-    found.map(|found| !found)
+    Ok(!found? && Materialized::read_by(plan)?.is_empty())
 }

@@ -5,12 +5,8 @@
 //! also gets a suffix that the client never sees.
 
 use std::collections::HashSet;
-use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{
-    AccessExpr, DataType, Expr, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, TrimWhereField,
-};
-use silt_sql::walk::walk_expressions;
+use datafusion::sql::sqlparser::ast::{AccessExpr, DataType, Expr, Select, SelectItem, SetExpr, TrimWhereField};
 
 use super::syntax::{last_name, name_of, quoted, take};
 
@@ -44,37 +40,6 @@ pub(crate) fn name_columns(select: &mut Select) {
         let repeats = !taken.insert(name.clone()) || may_be_in_wildcard;
         if repeats || (is_unnamed && !is_column(expr)) {
             let alias = quoted(if repeats { repeated(&name, index) } else { name });
-            *item = SelectItem::ExprWithAlias { expr: take(expr), alias };
-        }
-    }
-}
-
-/// In `ORDER BY`, only a bare name means a result column: `t.a` and `a + 1` mean the table's. DataFusion lets a
-/// computed column called `a` hide it, so that one gets a suffix.
-pub(crate) fn reveal_sort_keys(query: &mut Query) {
-    let (SetExpr::Select(select), Some(OrderBy { kind: OrderByKind::Expressions(keys), .. })) =
-        (&mut *query.body, &mut query.order_by)
-    else {
-        return;
-    };
-    let mentions = |expr: &Expr, name: &str, is_wanted: fn(&Expr) -> bool| {
-        let is_it = |expr: &Expr| is_wanted(expr) && of_expr(expr).as_deref() == Some(name);
-        walk_expressions(expr, |expr| if is_it(expr) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
-            .is_break()
-    };
-    for (index, item) in select.projection.iter_mut().enumerate() {
-        let Some(name) = of_item(item) else { continue };
-        let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = item else { continue };
-        let is_bare = |key: &Expr| matches!(key, Expr::Identifier(ident) if name_of(ident) == name);
-        // An alias inside a key is no column of the table, and is allowed, unless the item shows that there is one.
-        let in_table: fn(&Expr) -> bool = match mentions(expr, &name, is_column) {
-            true => is_column,
-            false => |expr| matches!(expr, Expr::CompoundIdentifier(_)),
-        };
-        let is_computed = !is_column(expr) || of_expr(expr).as_ref() != Some(&name);
-        if is_computed && keys.iter().any(|key| !is_bare(&key.expr) && mentions(&key.expr, &name, in_table)) {
-            let alias = quoted(repeated(&name, index));
-            keys.iter_mut().filter(|key| is_bare(&key.expr)).for_each(|key| key.expr = Expr::Identifier(alias.clone()));
             *item = SelectItem::ExprWithAlias { expr: take(expr), alias };
         }
     }

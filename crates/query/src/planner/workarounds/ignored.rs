@@ -5,10 +5,10 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::ast::{Expr, Function, FunctionArguments, Query, SetExpr, Visitor};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
-use silt_sql::walk::{walk, walk_expressions, walk_relations};
+use silt_sql::walk::walk;
 
 use crate::planner::tree::columns::NameLookup;
-use crate::planner::tree::syntax::{flow, last_name, name_of, outcome};
+use crate::planner::tree::syntax::{flow, last_name, outcome};
 
 pub(crate) fn check(query: &Query, relations: &dyn NameLookup) -> Result<()> {
     struct Checker<'a>(&'a dyn NameLookup);
@@ -52,34 +52,11 @@ fn check_call(call: &Function, relations: &dyn NameLookup) -> Result<()> {
 fn check_common_tables(query: &Query) -> Result<()> {
     let Some(with) = &query.with else { return Ok(()) };
     for table in &with.cte_tables {
-        let (name, inner) = (name_of(&table.alias.name), &table.query);
+        let inner = &table.query;
         let is_cut = inner.order_by.is_some() || inner.limit_clause.is_some() || inner.fetch.is_some();
         if with.recursive && is_cut && matches!(*inner.body, SetExpr::SetOperation { .. }) {
             return Err(Error::unsupported("ORDER BY, LIMIT and OFFSET are not supported in a recursive query"));
         }
-        // DataFusion runs a `WITH` query once for each mention, and PostgreSQL only once.
-        if is_random(inner) && mentions(query, &name) - mentions(inner, &name) > 1 {
-            return Err(Error::unsupported(format!("\"{name}\" has random values, so it can be read only once")));
-        }
     }
     Ok(())
-}
-
-fn is_random(query: &Query) -> bool {
-    let stop_at_random = |expr: &Expr| match expr {
-        Expr::Function(call) if ["random", "gen_random_uuid", "uuid"].contains(&&*last_name(&call.name)) => {
-            ControlFlow::Break(())
-        }
-        _ => ControlFlow::Continue(()),
-    };
-    walk_expressions(query, stop_at_random).is_break()
-}
-
-fn mentions(query: &Query, table: &str) -> usize {
-    let mut count = 0;
-    let _ = walk_relations(query, |name| {
-        count += usize::from(name.0.len() == 1 && last_name(name) == table);
-        ControlFlow::<()>::Continue(())
-    });
-    count
 }

@@ -5,6 +5,7 @@
 //!
 //! | workaround | tests |
 //! |---|---|
+//! | [`beside_sets`] | `computed_once.slt` |
 //! | [`case_types`], [`ignored`] | `structure.slt` |
 //! | [`correlated`], [`correlated_casts`] | `subqueries.slt` |
 //! | [`dependencies`] | `dependencies.slt` |
@@ -21,6 +22,7 @@
 //! | [`union_nulls`] | `random_finds.slt` |
 //! | [`using`] | `joins.slt` |
 
+pub(crate) mod beside_sets;
 pub(crate) mod case_types;
 pub(crate) mod correlated;
 mod correlated_casts;

@@ -1,0 +1,266 @@
+//! Which column a name means, when a result column and a column of a table both have it.
+//!
+//! | the name is | it means first |
+//! |---|---|
+//! | a whole key of `ORDER BY` or `DISTINCT ON` | a result column |
+//! | a whole key of `GROUP BY` | a column of the query's own tables, and then a result column |
+//! | anywhere else | a column of the query's own tables, and then one of an outer query's |
+//!
+//! DataFusion lets a result column hide the others, and takes a name that is ambiguous for an outer query's. So a result
+//! column that is in the way gets a suffix, and a query around it restores its name:
+//!
+//! ```text
+//! SELECT id AS z FROM t ORDER BY -z, z
+//! SELECT * FROM (SELECT id AS "z 0" FROM t ORDER BY -z, "z 0") AS sorted (z)
+//! ```
+//!
+//! Unlike PostgreSQL, Silt lets an expression use the name of a result column if no table has it.
+
+use std::collections::HashSet;
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    Distinct, Expr, GroupByExpr, OrderBy, OrderByKind, Query, Select, SelectItem, SelectItemQualifiedWildcardKind,
+    SetExpr, Visitor, VisitorMut,
+};
+use itertools::Itertools;
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+use silt_sql::walk::{walk, walk_expressions, walk_mut};
+
+use crate::planner::tree::columns::{NameLookup, Visible, VisibleColumns};
+use crate::planner::tree::names;
+use crate::planner::tree::syntax::{derived, flow, last_name, name_of, outcome, quoted, select_from, select_of};
+
+/// `is_view` says whether another query will look for the result's columns by name. A client is shown no suffix.
+pub(crate) fn resolve(query: &mut Query, is_view: bool, relations: &dyn NameLookup) -> Result<()> {
+    outcome(walk_mut(query, &mut Resolver { columns: VisibleColumns::new(relations), scopes: Vec::new(), is_view }))
+}
+
+struct Resolver<'a> {
+    columns: VisibleColumns<'a>,
+    /// For each enclosing query, innermost last: the columns of each of its `SELECT`s, if they could be listed.
+    scopes: Vec<Vec<Option<Vec<Visible>>>>,
+    is_view: bool,
+}
+
+impl VisitorMut for Resolver<'_> {
+    type Break = Error;
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
+        // What cannot be listed is taken to have every name.
+        self.columns.enter(query).ok();
+        let selects = selects_of(&mut query.body).into_iter().filter_map(|body| body.as_select());
+        let scopes = selects.map(|select| self.columns.of_from(&mut select.from.clone()).ok()).collect();
+        self.scopes.push(scopes);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
+        let own = self.scopes.pop().expect("it was pushed on the way in");
+        let resolved = self.resolve_query(query, own);
+        self.columns.leave();
+        flow(resolved)
+    }
+}
+
+impl Resolver<'_> {
+    fn resolve_query(&mut self, query: &mut Query, own: Vec<Option<Vec<Visible>>>) -> Result<()> {
+        let needs_names = self.is_view || !self.scopes.is_empty();
+        if let SetExpr::Select(select) = &mut *query.body {
+            let order = match &mut query.order_by {
+                Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) => &mut keys[..],
+                _ => &mut [],
+            };
+            let order = order.iter_mut().map(|key| &mut key.expr).collect();
+            let hidden = self.resolve_select(select, order, own[0].as_deref())?;
+            if needs_names && !hidden.is_empty() {
+                let (names, with) = (self.restored_names(select, &hidden)?, query.with.take());
+                *query = Query { with, ..renamed(query.clone(), names)? };
+            }
+            return Ok(());
+        }
+        for (body, own) in selects_of(&mut query.body).into_iter().zip(own) {
+            let SetExpr::Select(select) = body else { unreachable!("only those are listed") };
+            let hidden = self.resolve_select(select, Vec::new(), own.as_deref())?;
+            if !hidden.is_empty() {
+                let names = self.restored_names(select, &hidden)?;
+                let mut alone = select_of(vec![star()])?;
+                *alone.body = body.clone();
+                *body = *renamed(*alone, names)?.body;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the new names of the result columns that it has hidden.
+    fn resolve_select(
+        &self,
+        select: &mut Select,
+        order: Vec<&mut Expr>,
+        own: Option<&[Visible]>,
+    ) -> Result<Vec<String>> {
+        let is_own = |name: &str| own.is_none_or(|own| own.iter().any(|column| column.name == name));
+        let is_outer = |name: &str| {
+            let mut scopes = self.scopes.iter().flatten();
+            scopes.any(|scope| scope.as_ref().is_none_or(|scope| scope.iter().any(|column| column.name == name)))
+        };
+        let mut sort_keys = order;
+        if let Some(Distinct::On(keys)) = &mut select.distinct {
+            sort_keys.extend(keys);
+        }
+        let mut group_keys = Vec::new();
+        if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
+            keys.iter_mut().for_each(|key| list_group_keys(key, &mut group_keys));
+        }
+        let in_sort_keys = names_in(sort_keys.iter().map(|key| &**key).filter(|key| bare_name(key).is_none()));
+        let computed_keys = group_keys.iter().map(|key| &**key).filter(|key| bare_name(key).is_none());
+        let in_grouping = names_in(computed_keys.chain(&select.having));
+
+        let mut hidden = Vec::new();
+        for (index, item) in select.projection.iter_mut().enumerate() {
+            let SelectItem::ExprWithAlias { alias, .. } = item else { continue };
+            let name = name_of(alias);
+            if (in_sort_keys.contains(&name) && (is_own(&name) || is_outer(&name)))
+                || (in_grouping.contains(&name) && !is_own(&name) && is_outer(&name))
+            {
+                *alias = quoted(names::repeated(&name, index));
+                let keys = sort_keys.iter_mut().chain(group_keys.iter_mut().filter(|_| !is_own(&name)));
+                for key in keys.filter(|key| bare_name(key).as_ref() == Some(&name)) {
+                    **key = Expr::Identifier(alias.clone());
+                }
+                hidden.push(alias.value.clone());
+            }
+        }
+
+        let ambiguous: HashSet<_> = own.into_iter().flatten().map(|column| &column.name).duplicates().collect();
+        if ambiguous.is_empty() || self.scopes.is_empty() {
+            return Ok(hidden);
+        }
+        let mut others = Vec::from_iter(group_keys.into_iter().map(|key| &*key));
+        for key in sort_keys {
+            let name = bare_name(key).filter(|name| ambiguous.contains(name));
+            match name.and_then(|name| result_named(&name, &select.projection, own.unwrap_or_default())) {
+                Some(result) => *key = result,
+                None => others.push(key),
+            }
+        }
+        let items = select.projection.iter().filter_map(|item| match item {
+            SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
+            _ => None,
+        });
+        let mut others = others.into_iter().chain(items).chain(&select.selection).chain(&select.having);
+        others.try_for_each(|expr| outcome(walk(expr, &mut RefusesAmbiguous { names: &ambiguous, depth: 0 })))?;
+        Ok(hidden)
+    }
+
+    /// The names that the result's columns had before some were hidden.
+    fn restored_names(&mut self, select: &Select, hidden: &[String]) -> Result<Vec<String>> {
+        let mut taken = HashSet::new();
+        let restore = |(index, name): (usize, String)| {
+            let name = if hidden.contains(&name) { names::shown(&name).to_owned() } else { name };
+            if taken.insert(name.clone()) { name } else { names::repeated(&name, index) }
+        };
+        Ok(self.columns.of_select(select)?.into_iter().enumerate().map(restore).collect())
+    }
+}
+
+/// The `SELECT`s that a query's set operations combine, but for those in parentheses, which are queries themselves.
+fn selects_of(body: &mut SetExpr) -> Vec<&mut SetExpr> {
+    let (mut pending, mut selects) = (vec![body], Vec::new());
+    while let Some(body) = pending.pop() {
+        match body {
+            SetExpr::SetOperation { left, right, .. } => pending.extend([&mut **right, &mut **left]),
+            SetExpr::Select(_) => selects.push(body),
+            _ => {}
+        }
+    }
+    selects
+}
+
+fn list_group_keys<'a>(element: &'a mut Expr, keys: &mut Vec<&'a mut Expr>) {
+    match element {
+        Expr::Rollup(units) | Expr::Cube(units) | Expr::GroupingSets(units) => {
+            units.iter_mut().flatten().for_each(|key| list_group_keys(key, keys));
+        }
+        Expr::Tuple(members) => members.iter_mut().for_each(|key| list_group_keys(key, keys)),
+        key => keys.push(key),
+    }
+}
+
+fn bare_name(expr: &Expr) -> Option<String> {
+    match expr {
+        Expr::Identifier(ident) => Some(name_of(ident)),
+        Expr::Nested(inner) => bare_name(inner),
+        _ => None,
+    }
+}
+
+/// The names of the columns that these mention, with or without their tables.
+fn names_in<'a>(expressions: impl Iterator<Item = &'a Expr>) -> HashSet<String> {
+    let mut names = HashSet::new();
+    for root in expressions {
+        let _ = walk_expressions(root, |expr| {
+            match expr {
+                Expr::Identifier(ident) => names.extend([name_of(ident)]),
+                Expr::CompoundIdentifier(idents) => names.extend(idents.last().map(name_of)),
+                _ => {}
+            }
+            ControlFlow::<()>::Continue(())
+        });
+    }
+    names
+}
+
+/// A key that means the result column of this name, and that is not ambiguous.
+fn result_named(name: &str, items: &[SelectItem], own: &[Visible]) -> Option<Expr> {
+    items.iter().find_map(|item| match item {
+        SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), _) => {
+            let is_it = |column: &&Visible| column.name == name && column.table == Some(last_name(table));
+            own.iter().find(is_it).map(|column| column.expr.clone())
+        }
+        _ if names::of_item(item).as_deref() != Some(name) => None,
+        SelectItem::UnnamedExpr(column) => Some(column.clone()),
+        _ => Some(Expr::Identifier(quoted(name))),
+    })
+}
+
+/// Looks at the names of one query's own expressions, and not at those of their subqueries.
+struct RefusesAmbiguous<'a> {
+    names: &'a HashSet<&'a String>,
+    depth: usize,
+}
+
+impl Visitor for RefusesAmbiguous<'_> {
+    type Break = Error;
+
+    fn pre_visit_query(&mut self, _: &Query) -> ControlFlow<Error> {
+        self.depth += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &Query) -> ControlFlow<Error> {
+        self.depth -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Error> {
+        match expr {
+            Expr::Identifier(ident) if self.depth == 0 && self.names.contains(&name_of(ident)) => {
+                let message = format!("column reference \"{}\" is ambiguous", name_of(ident));
+                ControlFlow::Break(Error::invalid(SqlState::AMBIGUOUS_COLUMN, message))
+            }
+            _ => ControlFlow::Continue(()),
+        }
+    }
+}
+
+fn star() -> SelectItem {
+    SelectItem::Wildcard(Default::default())
+}
+
+/// The same rows in the same order, under these names.
+fn renamed(query: Query, names: Vec<String>) -> Result<Query> {
+    select_from(vec![star()], derived(query.into(), "renamed results", names.into_iter().map(quoted)))
+        .map(|query| *query)
+}
