@@ -5,7 +5,7 @@
 
 use std::fs;
 use std::io::{ErrorKind, Result};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -52,12 +52,22 @@ impl Folder {
     pub fn open(path: &Path) -> Result<Self> {
         fs::create_dir_all(path)?;
         let path = path.canonicalize()?;
-        // Synced files are of no use if the folder that holds them can vanish.
-        for ancestor in path.ancestors().skip(1).take(2) {
-            fs::File::open(ancestor)?.sync_all()?;
-        }
+        sync_ancestors(&path, |ancestor| fs::File::open(ancestor)?.sync_all())?;
         Ok(Self(path))
     }
+}
+
+/// Synced files are of no use if a folder above them can vanish, and any of those may be new. But a new folder is on its
+/// parent's file system, and is not one that we are forbidden to read.
+fn sync_ancestors(path: &Path, mut sync: impl FnMut(&Path) -> Result<()>) -> Result<()> {
+    let device = path.metadata()?.dev();
+    for ancestor in path.ancestors().skip(1).take_while(|it| it.metadata().is_ok_and(|it| it.dev() == device)) {
+        match sync(ancestor) {
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => {}
+            outcome => outcome?,
+        }
+    }
+    Ok(())
 }
 
 impl Disk for Folder {
@@ -118,5 +128,24 @@ impl DiskFile for fs::File {
 
     fn sync(&self) -> Result<()> {
         self.sync_data()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_folder_above_a_new_one_is_synced() {
+        let top = std::env::temp_dir().canonicalize().unwrap().join(format!("silt-folders-{}", std::process::id()));
+        let Folder(path) = Folder::open(&top.join("a/b/c/d")).unwrap();
+        let mut synced = Vec::new();
+        let outcome = sync_ancestors(&path, |ancestor| {
+            synced.push(ancestor.to_owned());
+            if ancestor == top { Err(ErrorKind::PermissionDenied.into()) } else { Ok(()) }
+        });
+        fs::remove_dir_all(&top).unwrap();
+        outcome.unwrap();
+        assert!(synced.starts_with(&Vec::from_iter(path.ancestors().skip(1).take(5).map(Path::to_owned))));
     }
 }
