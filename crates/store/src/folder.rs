@@ -11,8 +11,10 @@
     reason = "this is the real disk; a simulation brings its own"
 )]
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, fs};
 
@@ -24,6 +26,7 @@ use object_store::{
     CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore, PutMode,
     PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
+use parking_lot::Mutex;
 use silt_host::Random;
 
 /// The library hides files whose names end in `#` and digits.
@@ -35,6 +38,25 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
 pub(crate) struct FolderStore {
     root: PathBuf,
     files: LocalFileSystem,
+    unsynced: Arc<Unsynced>,
+}
+
+/// The objects whose names could not be synced. A sync that has failed once may later report a false success, so no
+/// further attempt to put one of them succeeds. The job then takes a new name.
+#[derive(Debug, Default)]
+struct Unsynced(Mutex<BTreeSet<PathBuf>>);
+
+impl Unsynced {
+    fn sync(&self, target: &std::path::Path, folder: &fs::File) -> io::Result<()> {
+        let outcome = folder.sync_all();
+        let mut failed = self.0.lock();
+        if outcome.is_err() {
+            failed.insert(target.to_owned());
+        } else if failed.contains(target) {
+            return Err(io::Error::other(format!("an earlier sync of the name {} failed", target.display())));
+        }
+        outcome
+    }
 }
 
 impl FolderStore {
@@ -47,7 +69,11 @@ impl FolderStore {
                 fs::remove_file(entry.path()).ok();
             }
         }
-        Ok(Self { files: LocalFileSystem::new_with_prefix(&root)?.with_automatic_cleanup(true), root })
+        Ok(Self {
+            files: LocalFileSystem::new_with_prefix(&root)?.with_automatic_cleanup(true),
+            root,
+            unsynced: Arc::default(),
+        })
     }
 
     fn unsupported<T>(&self, operation: &str) -> Result<T> {
@@ -56,7 +82,12 @@ impl FolderStore {
 }
 
 /// Creates the object durably, and returns whether its name was free.
-fn create(root: &std::path::Path, target: &std::path::Path, payload: &PutPayload) -> io::Result<bool> {
+fn create(
+    root: &std::path::Path,
+    target: &std::path::Path,
+    payload: &PutPayload,
+    unsynced: &Unsynced,
+) -> io::Result<bool> {
     let draft = root.join(format!("{DRAFT_PREFIX}{}", Random::from_os().next_u64()));
     let linked = fs::File::create_new(&draft).and_then(|mut file| {
         payload.iter().try_for_each(|bytes| file.write_all(bytes))?;
@@ -72,7 +103,7 @@ fn create(root: &std::path::Path, target: &std::path::Path, payload: &PutPayload
     let created = linked?;
     // The loser syncs too: it acts on the winner's object, and the winner may die before its own sync.
     for folder in target.ancestors().skip(1).take_while(|folder| folder.starts_with(root)) {
-        fs::File::open(folder)?.sync_all()?;
+        unsynced.sync(target, &fs::File::open(folder)?)?;
     }
     Ok(created)
 }
@@ -83,9 +114,9 @@ impl ObjectStore for FolderStore {
         if options.mode != PutMode::Create {
             return self.unsupported("overwriting");
         }
-        let root = self.root.clone();
+        let (root, unsynced) = (self.root.clone(), self.unsynced.clone());
         let target = self.files.path_to_filesystem(location)?;
-        match tokio::task::spawn_blocking(move || create(&root, &target, &payload)).await? {
+        match tokio::task::spawn_blocking(move || create(&root, &target, &payload, &unsynced)).await? {
             Ok(true) => Ok(PutResult { e_tag: None, version: None }),
             Ok(false) => Err(Error::AlreadyExists { path: location.to_string(), source: "the name is taken".into() }),
             Err(error) => Err(Error::Generic { store: "folder", source: error.into() }),
@@ -120,5 +151,23 @@ impl ObjectStore for FolderStore {
 impl fmt::Display for FolderStore {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.root.display().fmt(f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_put_whose_name_could_not_be_synced_is_not_believed_when_it_is_tried_again() {
+        let root = std::env::temp_dir().join(format!("silt-unsynced-{}", std::process::id()));
+        let store = FolderStore::open(&root).unwrap();
+        let put = async |name: &str| store.put_opts(&name.into(), "x".into(), PutMode::Create.into()).await;
+        put("linked").await.unwrap();
+        // A device cannot be synced.
+        store.unsynced.sync(&store.root.join("linked"), &fs::File::open("/dev/null").unwrap()).unwrap_err();
+        let (again, other) = (put("linked").await, put("other").await);
+        fs::remove_dir_all(&root).unwrap();
+        assert!(matches!(again, Err(Error::Generic { .. })) && other.is_ok(), "{again:?}, {other:?}");
     }
 }
