@@ -31,11 +31,11 @@ macro_rules! requests {
 pub(crate) use requests;
 
 requests! {
-    Watch: "log.watch" on Quick -> ClusterView;
+    Witnessed<Watch>: "log.watch" on Quick -> (ClusterView, Position);
     DownloadCatalog: "log.download" on Bulk -> PackedSnapshot;
-    Follow: "log.follow" on Bulk -> Option<FeedPage>;
-    GetSnapshot: "log.read" on Quick -> SnapshotUpdate;
-    Propose: "log.propose" on Bulk -> Proposed;
+    Witnessed<Follow>: "log.follow" on Bulk -> (Option<FeedPage>, Position);
+    Witnessed<GetSnapshot>: "log.read" on Quick -> (SnapshotUpdate, Position);
+    Witnessed<Propose>: "log.propose" on Bulk -> (Proposed, Position);
     LockTables: "log.hold" on Quick -> Option<GrantedLock>;
     RenewLock: "log.renew" on Quick -> ();
     ReleaseLock: "log.release" on Quick -> ();
@@ -46,6 +46,27 @@ requests! {
     IsResend: "log.is_resend" on Quick -> bool;
     GetCheckpointState: "log.cut" on Bulk -> CheckpointState;
     GetCatalog: "log.catalog" on Bulk -> Arc<Catalog>;
+}
+
+/// A committed entry. A log that has gone back uses LSNs and terms again, but hardly at the same time of its clock.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Position {
+    pub lsn: Lsn,
+    pub term: u64,
+    pub at: UnixMillis,
+}
+
+impl Position {
+    /// Every log begins here.
+    pub const START: Self = Self { lsn: Lsn::ZERO, term: 0, at: UnixMillis::ZERO };
+}
+
+/// A request, with the latest position that any reply has given its sender. That lets a log node notice that the log has
+/// gone back.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Witnessed<R> {
+    pub seen: Position,
+    pub request: R,
 }
 
 /// A long poll, which ends early once the node knows of a later leader, or has edits that the sender wants.
@@ -112,7 +133,7 @@ pub(crate) struct GetSnapshot {
     pub known: Lsn,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Propose {
     pub proposal: Proposal,
     pub options: AdmissionOptions,

@@ -60,6 +60,9 @@ silt_core::settings! {
         /// them. Above it they read from the other log nodes.
         pub leader_feed_bytes_per_second: u64 = 96 * MIB,
 
+        /// Lets a log that has lost writes go on from this LSN, which its refusal to start has named. Zero is no consent.
+        pub accept_loss_after_lsn: u64 = 0,
+
         /// These are read only when the cluster is created, and never change afterwards.
         pub bootstrap: Limits = Limits::default(),
     }

@@ -60,7 +60,7 @@ BUGS = {
     # A node with an empty or old disk votes as if it had lost nothing.
     "wiped-voter-votes": (
         "log/src/node/recovery.rs",
-        "self.0.lock().values().copied().max().unwrap_or_else(genesis)",
+        "self.0.lock().values().map(|it| it.last).max().unwrap_or_else(genesis)",
         "genesis()",
     ),
     # A proposal that is sent again, after a lost reply, is carried out again.

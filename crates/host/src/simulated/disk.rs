@@ -33,6 +33,7 @@ struct Names {
 struct DiskFaults {
     writes: AtomicBool,
     syncs: AtomicBool,
+    writeback: AtomicBool,
 }
 
 struct MemoryFile {
@@ -78,6 +79,12 @@ impl MemoryDisk {
 
     pub fn fail_syncs(&self, fail: bool) {
         self.faults.syncs.store(fail, Ordering::Relaxed);
+    }
+
+    /// Makes the syncs of files fail as they do on Linux: what they should have stored stays readable and counts as
+    /// clean, so no later sync stores it, and a crash loses it.
+    pub fn fail_writeback(&self, fail: bool) {
+        self.faults.writeback.store(fail, Ordering::Relaxed);
     }
 
     /// Damages a file for good.
@@ -189,6 +196,11 @@ impl DiskFile for MemoryFile {
     fn sync(&self) -> Result<()> {
         check(&self.faults.syncs, ErrorKind::Other)?;
         let FileContents { present, synced, clean_bytes } = &mut *self.contents.lock();
+        if let Err(error) = check(&self.faults.writeback, ErrorKind::Other) {
+            synced.resize(present.len(), 0);
+            *clean_bytes = present.len();
+            return Err(error);
+        }
         synced.truncate(*clean_bytes);
         synced.extend_from_slice(&present[*clean_bytes..]);
         *clean_bytes = present.len();

@@ -143,7 +143,8 @@ impl FeedReader {
         let follower = self.link.routing.lock().follower(leader.as_deref())?.to_owned();
         // A follower with nothing new keeps the request for `POLL_WAIT`, so one that is behind also times out.
         let wait = POLL_WAIT + 2 * full_page_time;
-        let page = self.link.host.rpc.call(&follower, &Follow { after }, wait).await.ok().flatten();
+        let reply = self.link.host.rpc.call(&follower, &self.link.witnessed(Follow { after }), wait).await;
+        let page = reply.ok().and_then(|reply| self.link.see(reply));
         match &page {
             Some(page) => {
                 self.link.routing.lock().hear(&follower, page.committed);
@@ -174,7 +175,7 @@ impl FeedReader {
     /// Another node stands in for the leader while that is out of touch.
     async fn ask_the_leader(&self, after: Lsn) -> Result<Option<FeedPage>> {
         let link = &self.link;
-        let request = Follow { after };
+        let request = link.witnessed(Follow { after });
         let began = Instant::now();
         loop {
             let wait = POLL_WAIT + CALL_MARGIN + self.load.lock().extra_wait;
@@ -196,7 +197,7 @@ impl FeedReader {
                     source.inspect(|address| link.routing.lock().lose_touch(address));
                     link.pause().await;
                 }
-                result => return Ok(result?),
+                result => return Ok(link.see(result?)),
             }
         }
     }

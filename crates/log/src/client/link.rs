@@ -18,7 +18,7 @@ use tokio::time::{Instant, timeout};
 use super::INLINE_BYTES;
 use super::routing::Routing;
 use crate::compression::Compression;
-use crate::messages::{AdmissionOptions, ClusterView, GetSnapshot, Leader, Propose, Proposed};
+use crate::messages::{AdmissionOptions, ClusterView, GetSnapshot, Leader, Position, Propose, Proposed, Witnessed};
 use crate::proposal::{Command, Proposal, ProposalBuilder, ProposalHeader, Reply};
 use crate::snapshot::SnapshotUpdate;
 use crate::{Accepted, LogSettings, Maintenance, Snapshot, too_busy};
@@ -47,6 +47,7 @@ pub(super) struct LeaderLink {
     pub addresses: Mutex<Vec<String>>,
     pub routing: Mutex<Routing>,
     known: Mutex<Snapshot>,
+    seen: Mutex<Position>,
 }
 
 impl LeaderLink {
@@ -60,6 +61,7 @@ impl LeaderLink {
             catalog: tokio::sync::watch::Sender::new(known.catalog.clone()),
             connected: Instant::now(),
             known: Mutex::new(known),
+            seen: Mutex::new(Position::START),
             addresses: Mutex::new(addresses),
             routing: Mutex::new(routing),
         }
@@ -85,6 +87,26 @@ impl LeaderLink {
             *catalog = known.catalog.clone();
             has_changed
         });
+    }
+
+    pub fn witnessed<R>(&self, request: R) -> Witnessed<R> {
+        Witnessed { seen: *self.seen.lock(), request }
+    }
+
+    /// Notes the position that came with a reply.
+    pub fn see<T>(&self, (reply, position): (T, Position)) -> T {
+        let mut seen = self.seen.lock();
+        if position.lsn > seen.lsn {
+            *seen = position;
+        }
+        reply
+    }
+
+    /// Brings the known snapshot up to date, with a linearizable read.
+    pub async fn read(&self) -> Result<()> {
+        let reply = self.ask(&self.witnessed(GetSnapshot { known: self.known_lsn() })).await?;
+        self.learn(self.see(reply));
+        Ok(())
     }
 
     pub fn leader_address(&self) -> Option<String> {
@@ -132,13 +154,13 @@ impl LeaderLink {
         let began = Instant::now();
         let mut time_limit = self.request_timeout();
         loop {
-            let error = match self.try_leader(&request).await {
+            let error = match self.try_leader(&self.witnessed(request.clone())).await.map(|reply| self.see(reply)) {
                 Ok(Proposed::Decided(Reply::Expired)) if request.in_doubt => {
                     return Err(Error::outcome_unknown("the log was away for too long to tell whether this committed"));
                 }
                 Ok(Proposed::Decided(Reply::Expired)) => {
                     // No other copy exists, so this one can safely be given a later `after`.
-                    self.learn(self.ask(&GetSnapshot { known: self.known_lsn() }).await?);
+                    self.read().await?;
                     header.after = self.known_lsn();
                     request.proposal = Proposal::new(&header, request.proposal.body);
                     Error::retry("this node has fallen behind the log")

@@ -51,7 +51,7 @@ pub use self::stager::Stager;
 use self::stager::Stagings;
 pub use self::table_locks::TableLock;
 use crate::commit_delay::{CommitDelay, GroupQueue};
-use crate::messages::{GetCatalog, GetCheckpointState, GetReports, GetSnapshot, GetSources, IsResend};
+use crate::messages::{GetCatalog, GetCheckpointState, GetReports, GetSources, IsResend};
 use crate::{
     Accepted, CheckpointState, FoldEverything, LogSettings, Maintenance, Report, Reports, Snapshot, SourcePosition,
 };
@@ -233,13 +233,7 @@ fn rank_among_peers(catalog: &Catalog, me: &Member) -> usize {
 /// meanwhile waits for the next one.
 async fn share_reads(link: Arc<LeaderLink>, mut waiting: GroupQueue<SnapshotWaiter>) {
     while let Some(readers) = waiting.next().await {
-        let snapshot = match link.ask(&GetSnapshot { known: link.known_lsn() }).await {
-            Ok(update) => {
-                link.learn(update);
-                Ok(link.latest())
-            }
-            Err(error) => Err(error),
-        };
+        let snapshot = link.read().await.map(|()| link.latest());
         for reader in readers {
             reader.send(snapshot.clone()).ok();
         }

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::link::{CALL_MARGIN, LeaderLink, RETRY_PAUSE};
 use super::routing::SILENCE;
 use crate::Snapshot;
-use crate::messages::{ClusterView, DownloadCatalog, Leader, Watch};
+use crate::messages::{ClusterView, DownloadCatalog, Leader, Position, Watch, Witnessed};
 use crate::settings::POLL_WAIT;
 
 /// The most nodes in a cluster whose leader sends them the catalog's edits.
@@ -46,10 +46,11 @@ pub(super) async fn first_contact(host: &Host, join: &[String]) -> (ClusterView,
 }
 
 async fn find_a_node<'a>(host: &Host, join: &'a [String]) -> (&'a String, ClusterView) {
-    let greeting = Watch { term: None, edits_after: None, is_stranded: false };
+    let request = Watch { term: None, edits_after: None, is_stranded: false };
+    let greeting = Witnessed { seen: Position::START, request };
     let greet = async |address: &'a String| loop {
         let view = host.rpc.call(address, &greeting, CALL_MARGIN).await.map_err(Error::from);
-        match view.and_then(|view| host.rpc.enter_epoch(view.epoch).map(|()| view)) {
+        match view.and_then(|(view, _)| host.rpc.enter_epoch(view.epoch).map(|()| view)) {
             Ok(view) => return (address, view),
             Err(error) => tracing::debug!(%address, %error, "waiting for the log"),
         }
@@ -124,7 +125,7 @@ impl LeaderLink {
             self.routing.lock().last_answer(&leader.address).unwrap_or(self.connected).elapsed() > SILENCE
         });
         let watch = Watch { term: Some(term), edits_after: wants_edits.then(|| self.known_lsn()), is_stranded };
-        let view = self.host.rpc.call(address, &watch, POLL_WAIT + CALL_MARGIN).await?;
+        let view = self.see(self.host.rpc.call(address, &self.witnessed(watch), POLL_WAIT + CALL_MARGIN).await?);
         self.routing.lock().hear(address, view.applied);
         if let Some(update) = view.update {
             self.learn(update);

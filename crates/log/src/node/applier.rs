@@ -4,6 +4,7 @@
 //! snapshot, or is sent it, decides every later entry again. So it can serve the feed from exactly the point at which
 //! the checkpoint in the object store ends.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -21,10 +22,11 @@ use silt_core::{Error, Lsn, Result};
 use silt_host::{Host, watch};
 
 use super::cluster::Cluster;
+use super::damage::aside_name;
 use super::history::{History, Totals};
 use super::raft::{LogId, RaftEntry, Types, genesis, snapshot_meta};
 use super::wal::Wal;
-use crate::messages::{Decided, FeedPage};
+use crate::messages::{Decided, FeedPage, Position};
 use crate::proposal::{BatchHeader, Command, Reply};
 use crate::snapshot::{CatalogUpdate, LastWrites, SnapshotUpdate};
 use crate::{LogSettings, StateMachine};
@@ -32,6 +34,7 @@ use crate::{LogSettings, StateMachine};
 pub(super) const IMAGE: Format = Format { name: "the state machine's snapshot", magic: *b"SLDG" };
 pub(super) const IMAGE_FILE: &str = "snapshot";
 const MAX_FEED_ENTRIES: usize = 4096;
+const MAX_TERMS: usize = 1024;
 
 /// The state machine after one entry.
 #[derive(Clone, Serialize, Deserialize)]
@@ -65,31 +68,59 @@ pub(super) struct Applied {
     checkpointed: Option<StateImage>,
     /// The LSN and the catalog of the latest finished checkpoint.
     origin: (Lsn, Arc<Catalog>),
+    /// The latest terms, by the first entry of each that was applied.
+    terms: BTreeMap<Lsn, u64>,
 }
 
 impl StateImage {
-    /// Loads the snapshot from disk. If there is no sound one, it saves and returns an empty state.
-    pub async fn load(host: &Host, cluster: &Cluster) -> Result<Self> {
+    /// Loads the snapshot from disk, if there is a sound one.
+    pub async fn load(host: &Host, cluster: &Cluster) -> Result<Option<Self>> {
         let disk = host.disk.clone();
-        let state = StateMachine::with_limits(cluster.epoch, cluster.limits);
-        let load = move || {
-            match disk.read(IMAGE_FILE)?.map(|bytes| IMAGE.decode_unless_damaged(&bytes)).transpose()? {
-                Some(Some(image)) => return Ok(image),
-                Some(None) => tracing::warn!("the snapshot is damaged: starting from nothing"),
-                None => {}
+        let load = move || IMAGE.decode_unless_damaged::<Self>(&disk.read(IMAGE_FILE)?.unwrap_or_default());
+        let image = host.cores.foreground(load).await?;
+        match image.as_ref().map(|image| image.state.catalog().epoch) {
+            Some(epoch) if epoch != cluster.epoch => Err(Error::internal(format!(
+                "this folder holds the log of another cluster, of epoch {epoch} and not {}: refusing to start. Bring \
+                 back this node's own folder, or give it an empty one",
+                cluster.epoch
+            ))),
+            _ => Ok(image),
+        }
+    }
+
+    /// Saves an empty state, in place of a snapshot that is missing or damaged.
+    pub async fn create(host: &Host, cluster: &Cluster) -> Result<Self> {
+        let disk = host.disk.clone();
+        let image = Self { last: genesis(), state: StateMachine::with_limits(cluster.epoch, cluster.limits) };
+        let create = move || {
+            if disk.open(IMAGE_FILE)?.is_some() {
+                disk.rename(IMAGE_FILE, &aside_name(&*disk, IMAGE_FILE)?)?;
             }
-            let image = Self { last: genesis(), state };
             disk.replace(IMAGE_FILE, &IMAGE.encode(&image))?;
             Ok(image)
         };
-        host.cores.foreground(load).await
+        host.cores.foreground(create).await
     }
 }
 
 impl Applied {
     fn at(image: StateImage) -> Self {
         let origin = (image.state.lsn(), image.state.catalog().clone());
-        Self { history: History::after(origin.0), at_checkpoint: image.clone(), now: image, checkpointed: None, origin }
+        let (history, terms) = (History::after(origin.0), BTreeMap::from([(origin.0, image.last.leader_id.term)]));
+        Self { history, at_checkpoint: image.clone(), now: image, checkpointed: None, origin, terms }
+    }
+
+    pub fn position(&self) -> Position {
+        Position { lsn: self.state().lsn(), term: self.now.last.leader_id.term, at: self.state().now() }
+    }
+
+    /// Whether `seen` cannot be a committed entry of the log that this node has applied.
+    pub fn contradicts(&self, seen: Position) -> bool {
+        if seen.lsn > self.state().lsn() {
+            return seen.term < self.now.last.leader_id.term;
+        }
+        let term = self.terms.range(..=seen.lsn).next_back().map(|(_, term)| *term);
+        term.is_some_and(|term| term != seen.term) || self.history.time_of(seen.lsn).is_some_and(|at| at != seen.at)
     }
 
     pub fn state(&self) -> &StateMachine {
@@ -129,6 +160,12 @@ impl Applied {
     fn apply(&mut self, entry: RaftEntry) -> Result<Option<Reply>> {
         let state = &mut self.now.state;
         assert_eq!(entry.log_id.index, state.lsn().next().0, "an LSN is a Raft index");
+        if entry.log_id.leader_id != self.now.last.leader_id {
+            self.terms.insert(Lsn(entry.log_id.index), entry.log_id.leader_id.term);
+            if self.terms.len() > MAX_TERMS {
+                self.terms.pop_first();
+            }
+        }
         self.now.last = entry.log_id;
         let EntryPayload::Normal(stamped) = entry.payload else {
             state.skip();

@@ -7,13 +7,15 @@
 //!
 //! **A voter is known by name,** and not by address. A node that starts at a new address claims its voter id with a
 //! higher generation. The others store the claim before they answer it, and from then on ignore the old address, in
-//! case a node is still running there.
+//! case a node is still running there. A node whose claim was accepted, and is then outbid, has been replaced. It stays
+//! out from then on, or a supervisor that restarts it would evict its replacement.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use silt_core::envelope::Format;
+use silt_core::version::since;
 use silt_core::{Epoch, Error, NodeName, ObjectName, Result};
 use silt_host::Host;
 use silt_store::{PutOutcome, Store};
@@ -52,6 +54,23 @@ pub(super) struct ClusterIdentity {
     pub name: NodeName,
     pub disk: u64,
     pub cluster: Option<Cluster>,
+    /// The generation of this node's last claim, once a peer has accepted it.
+    #[serde(deserialize_with = "since::<12, _, _>")]
+    pub held: Option<u64>,
+    /// A client has shown that the log has gone back, and the operator has not yet consented.
+    #[serde(deserialize_with = "since::<12, _, _>")]
+    pub has_gone_back: bool,
+}
+
+impl ClusterIdentity {
+    pub fn blank(name: NodeName, disk: u64) -> Self {
+        Self { name, disk, cluster: None, held: None, has_gone_back: false }
+    }
+
+    /// Whether this disk was there when the cluster was created.
+    pub fn is_founder(&self) -> bool {
+        self.cluster.iter().flat_map(|cluster| &cluster.voters).any(|voter| voter.first_disk == self.disk)
+    }
 }
 
 impl Cluster {
@@ -93,6 +112,14 @@ impl Cluster {
     }
 }
 
+pub(super) fn replaced_by(name: &NodeName, claim: &AddressClaim) -> Error {
+    Error::internal(format!(
+        "{name} has been replaced, at {}, so this node stays out. To let it take the name back, remove the file \
+         `{IDENTITY_FILE}` from its folder",
+        claim.address
+    ))
+}
+
 /// This node's [`ClusterIdentity`], kept on its disk.
 #[derive(Clone)]
 pub(super) struct IdentityFile {
@@ -104,8 +131,7 @@ pub(super) struct IdentityFile {
 
 impl IdentityFile {
     pub async fn open(host: &Host, name: &NodeName) -> Result<Self> {
-        let (disk, blank) =
-            (host.disk.clone(), ClusterIdentity { name: name.clone(), disk: host.random.next_u64(), cluster: None });
+        let (disk, blank) = (host.disk.clone(), ClusterIdentity::blank(name.clone(), host.random.next_u64()));
         let open = move || -> Result<ClusterIdentity> {
             if let Some(identity) = IDENTITY.decode_unless_damaged(&disk.read(IDENTITY_FILE)?.unwrap_or_default())? {
                 return Ok(identity);
@@ -137,29 +163,46 @@ impl IdentityFile {
     /// Joins the cluster, or takes its later claims.
     pub async fn learn(&self, heard: &Cluster) -> Result<()> {
         self.host.rpc.enter_epoch(heard.epoch)?;
-        self.update(|known| {
-            for (ours, theirs) in known.get_or_insert_with(|| heard.clone()).voters.iter_mut().zip(&heard.voters) {
+        self.update(|identity| {
+            let known = identity.cluster.get_or_insert_with(|| heard.clone());
+            for (ours, theirs) in known.voters.iter_mut().zip(&heard.voters) {
                 ours.claim = ours.claim.clone().max(theirs.claim.clone());
             }
         })
         .await
     }
 
-    /// Claims the voter id for this address, with a generation above that of the last claim.
+    /// Claims the voter id for this address, with a generation above that of the last claim. Fails if this node has been
+    /// replaced.
     pub async fn claim_address(&self, voter_id: VoterId, address: &str) -> Result<()> {
-        self.update(|known| {
-            let claim = known.as_mut().map(|cluster| &mut cluster.voters[voter_id].claim);
-            if let Some(claim) = claim.filter(|claim| claim.address != address) {
+        let mut outcome = Ok(());
+        self.update(|identity| {
+            let claim = identity.cluster.as_mut().map(|cluster| &mut cluster.voters[voter_id].claim);
+            let Some(claim) = claim.filter(|claim| claim.address != address) else { return };
+            if identity.held.is_some_and(|held| held < claim.generation) {
+                outcome = Err(replaced_by(&identity.name, claim));
+            } else {
                 *claim = AddressClaim { generation: claim.generation + 1, address: address.to_owned() };
+                identity.held = None;
             }
         })
-        .await
+        .await?;
+        outcome
     }
 
-    async fn update(&self, change: impl FnOnce(&mut Option<Cluster>)) -> Result<()> {
+    /// Notes that a peer has accepted this claim of this node's.
+    pub async fn hold(&self, claim: &AddressClaim) -> Result<()> {
+        self.update(|identity| identity.held = Some(claim.generation)).await
+    }
+
+    pub async fn set_gone_back(&self, has_gone_back: bool) -> Result<()> {
+        self.update(|identity| identity.has_gone_back = has_gone_back).await
+    }
+
+    async fn update(&self, change: impl FnOnce(&mut ClusterIdentity)) -> Result<()> {
         let writing = self.writing.clone().lock_owned().await;
         let mut identity = self.identity();
-        change(&mut identity.cluster);
+        change(&mut identity);
         if identity == *self.known.lock() {
             return Ok(());
         }

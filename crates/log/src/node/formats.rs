@@ -2,7 +2,7 @@
 
 use silt_formats::Record;
 
-use super::{applier, cluster, peers, raft, recovery, wal};
+use super::{applier, cluster, peers, raft, recovery, wal, witnesses};
 use crate::{FoldEverything, WarmOutput, messages, proposal};
 
 #[test]
@@ -20,12 +20,14 @@ fn raft_state() {
         .envelope::<applier::StateImage>(applier::IMAGE)
         .envelope::<cluster::ClusterIdentity>(cluster::IDENTITY)
         .envelope::<cluster::Cluster>(cluster::CLUSTER)
+        .envelope::<wal::StoredMark>(wal::WATERMARK)
         .constant("files", [wal::VOTE_FILE, applier::IMAGE_FILE, cluster::IDENTITY_FILE].join("+"))
+        .constant("watermark", wal::WATERMARK_FILE)
         .check();
 }
 
 #[test]
 fn log_messages() {
     let record = Record::sent("log").request::<FoldEverything>().request::<WarmOutput>();
-    recovery::add_requests(peers::add_requests(messages::add_requests(record))).check();
+    witnesses::add_requests(recovery::add_requests(peers::add_requests(messages::add_requests(record)))).check();
 }

@@ -60,6 +60,11 @@ impl History {
         self.position(lsn).checked_sub(1).map_or(self.before_start, |last| self.entries[last].totals)
     }
 
+    /// The log's clock at this entry, if it is still here.
+    pub fn time_of(&self, lsn: Lsn) -> Option<UnixMillis> {
+        Some(self.entries.get(lsn.0.checked_sub(self.start.0 + 1)? as usize)?.at)
+    }
+
     /// Of all the entries since this history began, including those that it has forgotten.
     pub fn totals(&self) -> Totals {
         self.totals_through(self.end())

@@ -6,6 +6,7 @@
 
 mod applier;
 mod cluster;
+mod damage;
 mod downloads;
 #[cfg(test)]
 mod formats;
@@ -18,6 +19,7 @@ mod recovery;
 mod runtime;
 mod stall;
 mod wal;
+mod witnesses;
 
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
@@ -41,13 +43,13 @@ pub use self::cluster::epoch_of;
 use self::downloads::Downloads;
 use self::leader::Leadership;
 use self::peers::Peer;
-use self::raft::{Append, Types, VoterId};
+use self::raft::{Append, Types, VoterId, genesis};
 use self::recovery::Floor;
 use self::runtime::seeded;
 use self::stall::Stall;
 use self::wal::Wal;
 use crate::commit_delay::{CommitDelay, GroupQueue};
-use crate::messages::{ClusterView, DownloadCatalog, FeedPage, Follow, Leader, Watch};
+use crate::messages::{ClusterView, DownloadCatalog, FeedPage, Follow, Leader, Position, Watch, Witnessed};
 use crate::settings::POLL_WAIT;
 use crate::{LogClient, LogSettings, Report};
 
@@ -69,6 +71,8 @@ struct LogNodeState {
     state: RwLock<MemberState>,
     leading: tokio::sync::watch::Sender<bool>,
     stopped: CancellationToken,
+    /// What a client has seen of the log, and the log lacks.
+    lost_position: watch::Sender<Option<Position>>,
 }
 
 /// What a node has once it has recovered.
@@ -105,16 +109,28 @@ impl LogNode {
         settings: LogSettings,
         routes: &mut Routes,
     ) -> (Self, BoxFuture<'static, Result<()>>) {
-        let (identity_file, wal, voting, leading, stopped) = Default::default();
+        let (identity_file, wal, voting, leading, stopped, lost_position) = Default::default();
         let state = RwLock::new(MemberState::Starting);
-        let node =
-            Arc::new(LogNodeState { host, settings, me, join, identity_file, wal, voting, state, leading, stopped });
+        let node = Arc::new(LogNodeState {
+            host,
+            settings,
+            me,
+            join,
+            identity_file,
+            wal,
+            voting,
+            state,
+            leading,
+            stopped,
+            lost_position,
+        });
         routes.on(&node, recovery::answer);
-        routes.on(&node, |node, watch| async move { node.voting()?.watch(watch).await });
-        routes.on(&node, |node, follow| async move { node.voting()?.follow(follow).await });
+        routes.on(&node, |node, watch: Witnessed<Watch>| async move { node.witness(watch, Voting::watch).await });
+        routes.on(&node, |node, follow: Witnessed<Follow>| async move { node.witness(follow, Voting::follow).await });
         routes.on(&node, |node, _: DownloadCatalog| async move { Ok(node.voting()?.download().await) });
         peers::serve(&node, routes);
         leader::serve(&node, routes);
+        witnesses::serve(&node, routes);
         let running = StopOnDrop(node.clone());
         (Self(node), async move { running.0.run(store).await }.boxed())
     }
@@ -152,11 +168,21 @@ impl LogNodeState {
     }
 
     async fn run(self: &Arc<Self>, store: Store) -> Result<()> {
+        let seen = tokio::select! {
+            biased;
+            seen = self.until_gone_back() => seen,
+            outcome = self.take_part(store) => return outcome,
+        };
+        Err(self.record_gone_back(seen).await?)
+    }
+
+    async fn take_part(self: &Arc<Self>, store: Store) -> Result<()> {
         let (appends, queue) = GroupQueue::new(self.settings.commit_delay);
         let (voting, wal) = self.start_voting(&store, appends).await?;
         *self.voting.write() = Some(voting.clone());
         let mut tasks = JoinSet::new();
         tasks.spawn(wal.clone().keep_syncing());
+        tasks.spawn(wal.clone().keep_watermark());
         tasks.spawn(wal.clone().keep_spares());
         tasks.spawn(self.clone().catch_up(voting.clone(), wal));
         tasks.spawn(self.clone().track_leader(voting.clone()));
@@ -183,9 +209,15 @@ impl LogNodeState {
         })?;
 
         let image = StateImage::load(host, &cluster).await?;
-        let wal = Wal::open(host, settings, image.last).await?;
+        // Entries do not name their cluster. Only the snapshot does, or the mark of a disk that founded it.
+        let snapshot = image.as_ref().map(|it| it.last).or(identity_file.identity().is_founder().then(genesis));
+        let wal = Wal::open(host, settings, snapshot).await?;
         self.wal.get_or_init(|| wal.clone());
         let floor = self.recover(voter_id, cluster.voters.len(), &wal).await?;
+        let image = match image {
+            Some(image) => image,
+            None => StateImage::create(host, &cluster).await?,
+        };
 
         let applier = Applier::new(host, settings, wal.clone(), cluster.voters.len(), image);
         let claim = identity_file.claim(voter_id).filter(|claim| claim.address == me.rpc);
@@ -280,7 +312,7 @@ impl LogNodeState {
 }
 
 impl Voting {
-    async fn watch(&self, Watch { term, edits_after, is_stranded }: Watch) -> Result<ClusterView> {
+    async fn watch(self: Arc<Self>, Watch { term, edits_after, is_stranded }: Watch) -> Result<ClusterView> {
         if is_stranded {
             *self.heard_stranded.write() = Some(Instant::now());
         }
@@ -311,7 +343,7 @@ impl Voting {
         })
     }
 
-    async fn follow(&self, Follow { after }: Follow) -> Result<Option<FeedPage>> {
+    async fn follow(self: Arc<Self>, Follow { after }: Follow) -> Result<Option<FeedPage>> {
         let mut applied = self.applier.last_applied();
         timeout(POLL_WAIT, applied.wait_for(|applied| applied.index > after.0)).await.ok();
         self.applier.page(after).await

@@ -1,5 +1,5 @@
 //! Raft's messages between log nodes, and the checks that the recovery rule adds to them. A numbered clause in the
-//! comments below is one of the four in [`recovery`](super::recovery).
+//! comments below is one of the five in [`recovery`](super::recovery).
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -245,43 +245,58 @@ impl RaftNetworkV2<Types> for Peer {
 
 pub(super) fn serve(node: &Arc<LogNodeState>, routes: &mut Routes) {
     routes.on(node, |node, signed: Signed<AppendEntries>| async move {
-        let (voting, AppendEntries(request)) = open(&node, signed)?;
-        append(&voting, request).await
+        answer(&node, signed, async |voting, AppendEntries(request)| append(voting, request).await).await
     });
     routes.on(node, |node, signed: Signed<RaftHeartbeat>| async move {
-        let (voting, RaftHeartbeat(request)) = open(&node, signed)?;
-        append(&voting, request).await
+        answer(&node, signed, async |voting, RaftHeartbeat(request)| append(voting, request).await).await
     });
-    routes.on(node, |node, signed: Signed<Ballot>| async move {
-        let (voting, Ballot { request, is_pre_vote }) = open(&node, signed)?;
-        // Clause 3.
-        if request.last_log_id < Some(voting.floor.height()) {
-            return Err(Error::retry("the candidate may lack entries that this node has lost"));
-        }
-        let reply = if is_pre_vote { voting.raft.pre_vote(request).await } else { voting.raft.vote(request).await };
-        reply.map_err(Error::retry)
-    });
+    routes.on(node, |node, signed: Signed<Ballot>| async move { answer(&node, signed, vote).await });
     routes.on(node, |node, signed: Signed<TransferLeaderRequest<Types>>| async move {
-        let (voting, request) = open(&node, signed)?;
         // Clause 3: it may still be below its floor.
         if *node.state.read() != MemberState::Up {
             return Err(super::not_ready());
         }
-        seeded(&node.host.random, voting.raft.handle_transfer_leader(request)).await.map_err(Error::retry)
+        answer(&node, signed, async |voting, request| {
+            seeded(&voting.host.random, voting.raft.handle_transfer_leader(request)).await.map_err(Error::retry)
+        })
+        .await
     });
-    routes.on(node, |node, signed: Signed<AskTerm>| async move { Ok(open(&node, signed)?.0.peers.wal.standing().0) });
+    routes.on(node, |node, signed: Signed<AskTerm>| async move {
+        answer(&node, signed, async |voting, AskTerm| Ok(voting.peers.wal.standing().0)).await
+    });
     routes.on(node, |node, signed: Signed<Install>| async move {
-        let (voting, Install { vote, meta, image }) = open(&node, signed)?;
-        let install = voting.raft.install_full_snapshot(vote, openraft::Snapshot { meta, snapshot: image });
-        seeded(&node.host.random, install).await.map_err(Error::retry)
+        answer(&node, signed, async |voting, Install { vote, meta, image }| {
+            let install = voting.raft.install_full_snapshot(vote, openraft::Snapshot { meta, snapshot: image });
+            seeded(&voting.host.random, install).await.map_err(Error::retry)
+        })
+        .await
     });
 }
 
 /// Clause 1: until it has recovered, a node is not [`Voting`].
-fn open<M>(node: &LogNodeState, signed: Signed<M>) -> Result<(Arc<Voting>, M)> {
+///
+/// The sender's claim is checked again once Raft has answered. While the message waited in Raft's queue, this node may
+/// have told the sender's replacement how far its log reaches, and must acknowledge nothing beyond that.
+async fn answer<M, T>(
+    node: &LogNodeState,
+    Signed { voter_id, claim, message }: Signed<M>,
+    handle: impl AsyncFnOnce(&Voting, M) -> Result<T>,
+) -> Result<T> {
     let voting = node.voting()?;
-    let current = node.identity_file().claim(signed.voter_id) == Some(signed.claim);
-    if current { Ok((voting, signed.message)) } else { Err(replaced()) }
+    let check_claim = || voting.identity_file.claim(voter_id).filter(|it| *it == claim).ok_or_else(replaced);
+    check_claim()?;
+    let reply = handle(&voting, message).await?;
+    check_claim()?;
+    Ok(reply)
+}
+
+async fn vote(voting: &Voting, Ballot { request, is_pre_vote }: Ballot) -> Result<VoteResponse<Types>> {
+    // Clause 3.
+    if request.last_log_id < Some(voting.floor.height()) {
+        return Err(Error::retry("the candidate may lack entries that this node has lost"));
+    }
+    let reply = if is_pre_vote { voting.raft.pre_vote(request).await } else { voting.raft.vote(request).await };
+    reply.map_err(Error::retry)
 }
 
 async fn append(voting: &Voting, request: AppendEntriesRequest<Types>) -> Result<Appended> {
@@ -325,8 +340,7 @@ mod tests {
     async fn a_followers_acknowledgment_counts_only_after_the_leaders_own_sync() {
         let (world, settings) = (World::new(0), LogSettings::default());
         let host = world.host("a", &world.disk());
-        let founders =
-            ["a", "b"].map(|it| (it.to_owned(), ClusterIdentity { name: it.into(), disk: 0, cluster: None }));
+        let founders = ["a", "b"].map(|it| (it.to_owned(), ClusterIdentity::blank(it.into(), 0)));
         let store = Store::new(Arc::new(InMemory::new()), world.random.clone());
         let identity_file = IdentityFile::open(&host, &"a".into()).await.unwrap();
         identity_file

@@ -4,12 +4,16 @@
 //! B simply rejoined, it and C would elect a leader that lacks entry 9. So a node that starts:
 //!
 //! 1. takes no part until *every* other voter has answered a fresh question with its term and last entry, unsynced ones
-//!    included. Nodes answer while they recover, so a cluster that lost power all at once comes back by itself;
+//!    included. Nodes answer while they recover, so a cluster that lost power all at once comes back by itself. An
+//!    answer counts only while every voter's claim is the one under which it was given;
 //! 2. stores the highest term, its own included, as one that it has already voted in;
 //! 3. takes the highest of those last entries as its [`Floor`]. Until its own synced log reaches it, it supports no
 //!    candidate below it, itself included, and keeps asking;
 //! 4. counts only replies to requests sent since this start, which unary calls give for free. As a leader it commits
-//!    only what it has synced itself (see [`peers`](super::peers)), and it never resumes leading after a restart.
+//!    only what it has synced itself (see [`peers`](super::peers)), and it never resumes leading after a restart;
+//! 5. stops, if it is one of a majority whose disks are empty, or have lost entries that no log reaches: a write that
+//!    only they had would be forgotten. It also stops if a client has shown that the log has gone back (see
+//!    [`witnesses`](super::witnesses)). Only the operator can let it go on.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -25,13 +29,13 @@ use silt_host::rpc::{Lane, Request};
 use silt_store::Store;
 use tokio::time::{Instant, sleep};
 
-use super::cluster::{Cluster, ClusterIdentity};
+use super::cluster::{Cluster, ClusterIdentity, replaced_by};
 use super::raft::{LogId, Vote, VoterId, genesis};
 use super::wal::Wal;
 use super::{LogNodeState, not_ready};
 use crate::messages::requests;
 
-const ASK_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const ASK_TIMEOUT: Duration = Duration::from_secs(1);
 const ASK_PAUSE: Duration = Duration::from_millis(50);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
 /// A node that has recovered still asks its peers now and then, to learn of nodes that have moved.
@@ -52,18 +56,38 @@ pub(super) struct RecoveryAnswer {
     nonce: u64,
     identity: ClusterIdentity,
     address: String,
-    /// Its term and last entry, once it has read its disk.
-    standing: Option<(u64, LogId)>,
+    /// Present once it has read its disk.
+    standing: Option<Standing>,
 }
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Standing {
+    term: u64,
+    last: LogId,
+    /// The last entry that it may have synced and then lost.
+    lost: Option<LogId>,
+    has_gone_back: bool,
+}
+
+impl Standing {
+    fn of(identity: &ClusterIdentity, wal: &Wal) -> Self {
+        // In this order, because a node forgets its loss only after its log has grown.
+        let lost = wal.lost();
+        let (term, last) = wal.standing();
+        Self { term, last, lost, has_gone_back: identity.has_gone_back }
+    }
+}
+
+type Standings = BTreeMap<VoterId, Standing>;
 
 /// The last entries that the other voters reported. This node may lack an acknowledged entry until its log reaches the
 /// highest of them. The floor is only in memory, and is emptied once it has been reached.
 #[derive(Clone, Default)]
-pub(super) struct Floor(Arc<Mutex<BTreeMap<VoterId, LogId>>>);
+pub(super) struct Floor(Arc<Mutex<Standings>>);
 
 impl Floor {
     pub fn height(&self) -> LogId {
-        self.0.lock().values().copied().max().unwrap_or_else(genesis)
+        self.0.lock().values().map(|it| it.last).max().unwrap_or_else(genesis)
     }
 }
 
@@ -72,13 +96,10 @@ pub(super) async fn answer(node: Arc<LogNodeState>, question: RecoveryQuestion) 
     if let Some(cluster) = question.cluster.filter(|cluster| cluster.id_of(&node.me.name).is_some()) {
         identity_file.learn(&cluster).await?;
     }
-    let standing = node.wal.get().map(Wal::standing);
-    Ok(RecoveryAnswer {
-        nonce: question.nonce,
-        identity: identity_file.identity(),
-        address: node.me.rpc.clone(),
-        standing,
-    })
+    // In this order, so that the standing has all that was acknowledged under any earlier claim.
+    let identity = identity_file.identity();
+    let standing = node.wal.get().map(|wal| Standing::of(&identity, wal));
+    Ok(RecoveryAnswer { nonce: question.nonce, identity, address: node.me.rpc.clone(), standing })
 }
 
 impl LogNodeState {
@@ -123,8 +144,9 @@ impl LogNodeState {
         }
     }
 
-    /// Asks everyone once, and yields the standing of each other voter that knows this node to have its voter id.
-    fn canvass(&self, voter_id: VoterId) -> impl futures::Stream<Item = Result<Option<(VoterId, u64, LogId)>>> {
+    /// Asks everyone once. Yields the standing of each other voter that agrees with this node on every claim, this
+    /// node's own included, and the cluster's record with those claims.
+    fn canvass(&self, voter_id: VoterId) -> impl futures::Stream<Item = Result<Option<(VoterId, Standing, Cluster)>>> {
         let voters = self.identity_file().cluster().into_iter().flat_map(|cluster| cluster.voters);
         let addresses: BTreeSet<_> = voters.map(|voter| voter.claim.address).chain(self.join.iter().cloned()).collect();
         let ask = move |address: String| async move {
@@ -133,49 +155,92 @@ impl LogNodeState {
             };
             let Some(theirs) = identity.cluster else { return Ok(None) };
             self.identity_file().learn(&theirs).await?;
-            let locks = |voter_id: VoterId, address: &str| {
-                self.identity_file().claim(voter_id).is_some_and(|it| it.address == address)
+            let is_at = |voter_id: VoterId, address: &str| theirs.voters[voter_id].claim.address == address;
+            let peer = theirs.id_of(&identity.name).filter(|&peer| peer != voter_id && is_at(peer, &address));
+            let Some(peer) = peer.filter(|_| is_at(voter_id, &self.me.rpc) && self.is_present(&theirs)) else {
+                return Ok(None);
             };
-            let peer = theirs.id_of(&identity.name).filter(|&peer| peer != voter_id && locks(peer, &address));
-            let fenced = theirs.voters[voter_id].claim.address == self.me.rpc;
-            Ok(peer.filter(|_| fenced).zip(standing).map(|(peer, (term, last))| (peer, term, last)))
+            self.identity_file().hold(&theirs.voters[voter_id].claim).await?;
+            Ok(standing.map(|standing| (peer, standing, theirs)))
         };
         addresses.into_iter().filter(|address| *address != self.me.rpc).map(ask).collect::<FuturesUnordered<_>>()
     }
 
-    /// Clauses 1 and 2.
+    /// Whether this node knows of no other claims than these.
+    fn is_present(&self, cluster: &Cluster) -> bool {
+        self.identity_file().cluster().as_ref() == Some(cluster)
+    }
+
+    /// Clauses 1, 2 and 5.
     pub(super) async fn recover(&self, voter_id: VoterId, voters: usize, wal: &Wal) -> Result<Floor> {
-        let floor = Floor::default();
-        let mut term = wal.standing().0;
+        let mut heard = BTreeMap::new();
         let mut complained = Instant::now();
-        let heard_all = || floor.0.lock().len() == voters - 1;
         loop {
             self.identity_file().claim_address(voter_id, &self.me.rpc).await?;
             let mut answers = self.canvass(voter_id);
-            while !heard_all()
+            while heard.len() < voters - 1
                 && let Some(answer) = answers.next().await
             {
-                if let Some((peer, their_term, last)) = answer? {
-                    term = term.max(their_term);
-                    floor.0.lock().insert(peer, last);
-                }
+                heard.extend(answer?.map(|(peer, standing, claims)| (peer, (standing, claims))));
+                heard.retain(|_, (_, claims)| self.is_present(claims));
             }
-            if heard_all() {
+            if heard.len() == voters - 1 {
                 break;
             }
             if complained.elapsed() > COMPLAIN_EVERY {
                 complained = Instant::now();
-                tracing::warn!(heard = floor.0.lock().len(), "a log node that starts must hear from every other");
+                tracing::warn!(heard = heard.len(), "a log node that starts must hear from every other");
             }
             sleep(self.host.random.jitter(ASK_PAUSE)).await;
         }
+        let peers = Standings::from_iter(heard.into_iter().map(|(peer, (standing, _))| (peer, standing)));
+        if let Err(refusal) = self.check_for_loss(wal, &peers) {
+            // The others need this node's answer to come to the same end.
+            sleep(2 * ASK_TIMEOUT).await;
+            return Err(refusal);
+        }
+        let term = peers.values().map(|it| it.term).fold(wal.standing().0, u64::max);
+        let floor = Floor(Arc::new(Mutex::new(peers)));
+        wal.limit_loss(floor.height()).await?;
         // A vote for itself keeps it from voting again in that term, yet lets it follow that term's leader.
         wal.clone().save_vote(&Vote::new(term, voter_id)).await?;
+        self.identity_file().set_gone_back(false).await?;
         tracing::info!(term, floor = %floor.height(), own = %wal.standing().1, "heard from every voter");
         Ok(floor)
     }
 
-    /// Clause 3. A peer's newer answer replaces its older one, whose entry may since have been overwritten.
+    /// Clause 5. The operator consents by naming the entry at which the longest log ends, so a consent that is left in
+    /// the settings does not cover the next loss.
+    fn check_for_loss(&self, wal: &Wal, peers: &Standings) -> Result<()> {
+        let own = Standing::of(&self.identity_file().identity(), wal);
+        let all = || peers.values().chain([&own]);
+        let end = all().map(|it| it.last).fold(genesis(), LogId::max);
+        let is_short = |standing: &&Standing| standing.lost > Some(end);
+        let why = if all().any(|it| it.has_gone_back) {
+            "a node has seen writes that the log no longer has"
+        } else if is_short(&&own) && 2 * all().filter(is_short).count() > all().count() {
+            "most of the log nodes' folders are empty or damaged, so acknowledged writes may be missing from the rest"
+        } else {
+            return Ok(());
+        };
+        let consent = match end.index {
+            0 => "No part of the log can be read".to_owned(),
+            end if end == self.settings.accept_loss_after_lsn => {
+                tracing::warn!("{why}, but the operator has accepted the loss of all after entry {end}");
+                return Ok(());
+            }
+            end => format!(
+                "If they are gone, see \"When the log has lost writes\" in docs/deploy.md: \
+                 --set log.accept_loss_after_lsn={end} goes on without those writes"
+            ),
+        };
+        Err(Error::internal(format!(
+            "{why}: refusing to start. Nothing has been removed. Bring back the newest sound copies of the folders. \
+             {consent}"
+        )))
+    }
+
+    /// Clauses 3 and 5. A peer's newer answer replaces its older one, whose entry may since have been overwritten.
     pub(super) async fn reach_floor(&self, voter_id: VoterId, wal: &Wal, floor: &Floor) -> Result<LogId> {
         let mut synced = wal.synced();
         while *synced.borrow_and_update() < floor.height() {
@@ -183,7 +248,14 @@ impl LogNodeState {
                 sleep(self.host.random.jitter(ASK_PAUSE)).await;
                 let mut answers = self.canvass(voter_id);
                 while let Some(answer) = answers.next().await {
-                    floor.0.lock().extend(answer?.map(|(peer, _, last)| (peer, last)));
+                    let Some((peer, standing, _)) = answer? else { continue };
+                    let mut peers = floor.0.lock().clone();
+                    peers.insert(peer, standing);
+                    // The floor must not sink because that peer has lost its disk too. A mark of having gone back has
+                    // been dealt with by now, though a peer may not yet have cleared its own.
+                    peers.values_mut().for_each(|it| it.has_gone_back = false);
+                    self.check_for_loss(wal, &peers)?;
+                    *floor.0.lock() = peers;
                 }
                 Ok::<_, Error>(())
             };
@@ -195,6 +267,9 @@ impl LogNodeState {
         }
         let reached = floor.height();
         floor.0.lock().clear();
+        if wal.lost().is_some() {
+            wal.limit_loss(reached).await?;
+        }
         Ok(reached)
     }
 
@@ -204,7 +279,7 @@ impl LogNodeState {
             sleep(self.host.random.jitter(GOSSIP_PAUSE)).await;
             self.canvass(voter_id).collect::<Vec<_>>().await.into_iter().try_for_each(|answer| answer.map(drop))?;
             if let Some(claim) = self.identity_file().claim(voter_id).filter(|claim| claim.address != self.me.rpc) {
-                return Err(Error::internal(format!("{} has been replaced, at {}", self.me.name, claim.address)));
+                return Err(replaced_by(&self.me.name, &claim));
             }
         }
     }

@@ -8,6 +8,7 @@ use silt_core::catalog::{Checkpoint, Member, MemberState, Role};
 use silt_core::change::{Action, Batch, BatchBuilder, Change};
 use silt_core::{ColumnType, Lsn, ObjectName, Result, Schema, SchemaVersion, TableId};
 use silt_host::simulated::{MemoryDisk, Serving, World};
+use silt_host::{Cores, Host};
 use silt_log::{CommitRequest, Ddl, Feed, LogClient, LogNode, LogSettings, Maintenance, Op, Outcome, Record, Step};
 use silt_store::Store;
 use tokio::time::{sleep, timeout};
@@ -30,6 +31,13 @@ pub struct Process {
     pub node: LogNode,
     pub task: AbortOnDropHandle<Result<()>>,
     _serving: Serving,
+}
+
+impl Process {
+    /// Waits for it to stop by itself, and returns its reason.
+    pub async fn end(&mut self) -> String {
+        timeout(secs(30), &mut self.task).await.expect("it is still running").unwrap().unwrap_err().message
+    }
 }
 
 /// So small that a test crosses every boundary.
@@ -94,13 +102,16 @@ impl Cluster {
     }
 
     pub fn run(&mut self, index: usize) {
-        let address = &self.addresses[index];
-        let host = self.world.host(address, &self.disks[index]);
+        self.nodes[index] = Some(self.spawn(index, &self.addresses[index], &self.disks[index], Cores::inline()));
+    }
+
+    pub fn spawn(&self, index: usize, address: &str, disk: &MemoryDisk, cores: Cores) -> Process {
+        let host = Host { cores, ..self.world.host(address, disk) };
         let (me, mut routes) = (member(&format!("log-{index}"), Role::Log, address), host.rpc.routes());
         let (join, settings) = (self.addresses.to_vec(), self.settings.clone());
         let (node, running) = LogNode::start(host, self.store.clone(), me, join, settings, &mut routes);
         let task = AbortOnDropHandle::new(tokio::spawn(running));
-        self.nodes[index] = Some(Process { node, task, _serving: self.world.network.serve(address, routes) });
+        Process { node, task, _serving: self.world.network.serve(address, routes) }
     }
 
     /// A power cut.

@@ -2,7 +2,9 @@
 
 mod admission;
 mod harness;
+mod losses;
 mod many_clients;
 mod random_faults;
 mod recovery;
+mod replacements;
 mod serving;

@@ -135,11 +135,11 @@ async fn restart_node(cluster: &mut Cluster, index: usize) {
     }
 }
 
-async fn run(seed: u64, hands_over: bool, commit_delay: CommitDelay) -> Vec<Record> {
+async fn run(seed: u64, faults: impl AsyncFnOnce(&mut Cluster), commit_delay: CommitDelay) -> Vec<Record> {
     let (mut cluster, client) = Cluster::start(seed, tiny()).await;
     let (other, seen) = (cluster.client("other").await, Observed { commit_delay, ..Observed::default() });
     let faults = async {
-        break_things(&mut cluster, hands_over).await;
+        faults(&mut cluster).await;
         cluster.all_up().await;
         seen.stop.set(true);
     };
@@ -168,15 +168,19 @@ async fn run(seed: u64, hands_over: bool, commit_delay: CommitDelay) -> Vec<Reco
 }
 
 fn simulate(seed: u64, hands_over: bool, commit_delay: CommitDelay) -> Vec<Record> {
+    simulate_faults(seed, async |cluster| break_things(cluster, hands_over).await, commit_delay)
+}
+
+pub fn simulate_faults(seed: u64, faults: impl AsyncFnOnce(&mut Cluster), commit_delay: CommitDelay) -> Vec<Record> {
     eprintln!("seed {seed}");
     tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap().block_on(run(
         seed,
-        hands_over,
+        faults,
         commit_delay,
     ))
 }
 
-fn seeds() -> std::ops::Range<u64> {
+pub fn seeds() -> std::ops::Range<u64> {
     let seeds = std::env::var("SILT_SEEDS").unwrap_or_else(|_| "0..20".into());
     let (first, end) = seeds.split_once("..").expect("a range");
     first.parse().unwrap()..end.parse().unwrap()

@@ -129,6 +129,24 @@ async fn three_empty_log_disks_over_a_bucket_refuse_to_start_and_harm_nothing() 
 }
 
 #[tokio::test]
+async fn two_empty_log_disks_start_only_with_the_operators_consent() {
+    let cluster = Cluster::with(NO_CHECKPOINTS).await;
+    rows_with_retry(&cluster.client(0).await, "CREATE TABLE t (k INT PRIMARY KEY); INSERT INTO t VALUES (1)").await;
+    let [_, second, third] = roles(&cluster).await;
+    cluster.silt(&["down", "--now"]).await;
+    [second, third].iter().for_each(|name| cluster.wipe(name));
+
+    let refusal = cluster.try_silt(&["up"]).await;
+    let said = String::from_utf8_lossy(&refusal.stderr);
+    let consent = said.split_whitespace().find(|word| word.starts_with("log.accept_loss_after_lsn="));
+    assert!(!refusal.status.success() && consent.is_some(), "{said}");
+    cluster.silt(&["down", "--now"]).await;
+
+    cluster.silt(&["up", "--set", consent.unwrap()]).await;
+    assert_eq!(rows_with_retry(&cluster.client(0).await, "SELECT k FROM t").await, ["1"]);
+}
+
+#[tokio::test]
 async fn a_dead_leader_is_replaced_at_a_new_address_under_load() {
     let cluster = Cluster::with(HURRIED).await;
     let mut load = Load::start(&cluster).await;

@@ -24,7 +24,7 @@ use openraft::impls::ProgressResponder;
 use parking_lot::Mutex;
 use silt_core::catalog::{MemberState, Role};
 use silt_core::error::SqlState;
-use silt_core::{Error, Result};
+use silt_core::{Error, Lsn, Result};
 use silt_host::rpc::Routes;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -37,7 +37,7 @@ use super::{LogNodeState, Voting};
 use crate::commit_delay::{CommitDelay, GroupQueue};
 use crate::messages::{
     GetCatalog, GetCheckpointState, GetReports, GetSnapshot, GetSources, IsResend, LockTables, Propose, ReleaseLock,
-    RenewLock, RenewStagings,
+    RenewLock, RenewStagings, Witnessed,
 };
 use crate::proposal::{Command, Proposal, ProposalHeader, Reply};
 use crate::settings::STAGING_IDLE_TIMEOUT;
@@ -76,7 +76,9 @@ struct LeaderContext {
 }
 
 pub(super) fn serve(node: &Arc<LogNodeState>, routes: &mut Routes) {
-    routes.on(node, |node, request: Propose| async move { node.voting()?.lead()?.propose(request).await });
+    routes.on(node, |node, request: Witnessed<Propose>| async move {
+        node.witness(request, |voting, request| async move { voting.lead()?.propose(request).await }).await
+    });
     routes.on(node, |node, request: LockTables| async move { node.voting()?.lead()?.lock(request).await });
     routes.on(node, |node, request: RenewStagings| async move { node.voting()?.lead()?.renew_stagings(request).await });
     routes.on(node, |node, report: Report| async move { node.voting()?.lead()?.hear(report).await });
@@ -90,9 +92,12 @@ pub(super) fn serve(node: &Arc<LogNodeState>, routes: &mut Routes) {
         leadership.intake.renew(lock, voting.settings.lock_lease);
         Ok(())
     });
-    routes.on(node, |node, GetSnapshot { known }| async move {
-        let LeaderContext { node: voting, leadership } = node.voting()?.lead()?;
-        voting.read(leadership.term, &leadership.reads, |applied| applied.update(Some(known))).await
+    routes.on(node, |node, request: Witnessed<GetSnapshot>| async move {
+        node.witness(request, |voting, GetSnapshot { known }| async move {
+            let LeaderContext { node: voting, leadership } = voting.lead()?;
+            voting.read(leadership.term, &leadership.reads, |applied| applied.update(Some(known))).await
+        })
+        .await
     });
     routes.on(node, |node, _: GetSources| async move {
         let LeaderContext { node: voting, leadership } = node.voting()?.lead()?;
@@ -126,6 +131,15 @@ impl Voting {
             }
             _ => Err(Error::retry("the log has no leader yet")),
         }
+    }
+
+    /// Whether this node leads a log that has not committed an entry which a client has already seen.
+    pub(super) async fn leads_without(self: &Arc<Self>, seen: Lsn) -> Result<bool> {
+        if seen <= self.applier.applied().state().lsn() {
+            return Ok(false);
+        }
+        let Ok(LeaderContext { leadership, .. }) = self.clone().lead() else { return Ok(false) };
+        self.read(leadership.term, &leadership.reads, |applied| applied.state().lsn() < seen).await
     }
 
     /// Hands proposals to Raft a round at a time, so that they share its messages and syncs.

@@ -6,19 +6,21 @@
 //!
 //! Appending only queues an entry. One task writes whatever has gathered and syncs once, so the busier the log, the
 //! more entries share a sync. After any failed write the node stops, because a sync that has failed once may later
-//! report a false success.
+//! report a false success. For the same reason, the next start writes the last file again.
 
 mod segment_file;
 mod segments;
 mod spares;
 #[cfg(test)]
 mod tests;
+mod watermark;
 
 use std::collections::VecDeque;
 use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, Range, RangeBounds};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{Stream, stream};
 use openraft::storage::{IOFlushed, RaftLogStorage};
@@ -33,13 +35,17 @@ use tokio::sync::Notify;
 pub(super) use self::segments::ENTRY;
 use self::segments::{EntryLocation, Segments};
 use self::spares::Spares;
-use super::raft::{LogId, RaftEntry, Types, Vote};
+use self::watermark::Watermark;
+#[cfg(test)]
+pub(super) use self::watermark::{StoredMark, WATERMARK, WATERMARK_FILE};
+use super::raft::{LogId, RaftEntry, Types, Vote, genesis};
 use crate::LogSettings;
 
 pub(super) const VOTE: Format = Format { name: "the vote", magic: *b"SVOT" };
 pub(super) const VOTE_FILE: &str = "vote";
 /// What an entry costs in memory beyond its proposal.
 const ENTRY_BYTES: u64 = 128;
+const WATERMARK_SYNC_PAUSE: Duration = Duration::from_secs(1);
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -53,6 +59,7 @@ struct WalShared {
     segments: tokio::sync::Mutex<Option<Segments>>,
     appended: Notify,
     spares: Arc<Spares>,
+    watermark: Arc<Watermark>,
     synced: watch::Sender<LogId>,
 }
 
@@ -112,20 +119,25 @@ impl WalState {
 }
 
 impl Wal {
-    pub async fn open(host: &Host, settings: &LogSettings, snapshot: LogId) -> Result<Self> {
+    /// `snapshot` is `None` if nothing shows that the files on this disk are this cluster's.
+    pub async fn open(host: &Host, settings: &LogSettings, snapshot: impl Into<Option<LogId>>) -> Result<Self> {
+        let snapshot = snapshot.into();
         let spares = Arc::<Spares>::default();
+        let watermark = Arc::<Watermark>::default();
+        let its_watermark = watermark.clone();
         let its_host = host.clone();
         let its_spares = spares.clone();
         let segment_bytes = settings.segment_bytes;
         let open = move || {
             // A damaged vote is a forgotten one, which recovery makes good.
             let vote = VOTE.decode_unless_damaged(&its_host.disk.read(VOTE_FILE)?.unwrap_or_default())?;
-            Ok::<_, Error>((vote, Segments::open(its_host, its_spares, segment_bytes, snapshot)?))
+            Ok::<_, Error>((vote, Segments::open(its_host, its_spares, &its_watermark, segment_bytes, snapshot)?))
         };
         let (vote, (segments, found)) = host.cores.foreground(open).await?;
         let (ids, places) = found.into_iter().unzip();
         let (tail, awaiting_sync) = Default::default();
-        let state = WalState { vote, purged: snapshot, ids, places, tail, tail_bytes: 0, awaiting_sync };
+        let purged = snapshot.unwrap_or_else(genesis);
+        let state = WalState { vote, purged, ids, places, tail, tail_bytes: 0, awaiting_sync };
         Ok(Self(Arc::new(WalShared {
             host: host.clone(),
             settings: settings.clone(),
@@ -134,6 +146,7 @@ impl Wal {
             segments: tokio::sync::Mutex::new(Some(segments)),
             appended: Notify::new(),
             spares,
+            watermark,
         })))
     }
 
@@ -142,6 +155,23 @@ impl Wal {
         let state = self.0.state.lock();
         let voted = state.vote.map_or(0, |vote| vote.leader_id.term);
         (voted.max(state.last().leader_id.term), state.last())
+    }
+
+    /// The last entry that this disk may have synced and then lost, until [`Self::limit_loss`] rules that out.
+    pub fn lost(&self) -> Option<LogId> {
+        *self.0.watermark.lost.lock()
+    }
+
+    /// Stores that nothing which this disk has lost after `through` is to be waited for.
+    pub async fn limit_loss(&self, through: LogId) -> Result<()> {
+        let mut slot = self.0.segments.lock().await;
+        let segments = slot.take().ok_or_else(disk_failed)?;
+        let (disk, watermark, synced) = (self.0.host.disk.clone(), self.0.watermark.clone(), *self.0.synced.borrow());
+        let lost = self.lost().map(|lost| lost.min(through)).filter(|&lost| lost > synced);
+        *watermark.lost.lock() = lost;
+        self.0.host.cores.foreground(move || watermark.reset(&*disk, synced)).await?;
+        *slot = Some(segments);
+        Ok(())
     }
 
     /// The last synced entry.
@@ -154,6 +184,17 @@ impl Wal {
             self.0.appended.notified().await;
             self.flush(&mut *self.0.segments.lock().await).await?;
         }
+    }
+
+    pub async fn keep_watermark(self) -> Result<()> {
+        let mut synced = self.synced();
+        while synced.changed().await.is_ok() {
+            tokio::time::sleep(WATERMARK_SYNC_PAUSE).await;
+            synced.mark_unchanged();
+            let watermark = self.0.watermark.clone();
+            self.0.host.cores.foreground(move || watermark.sync()).await?;
+        }
+        Ok(())
     }
 
     pub async fn keep_spares(self) -> Result<()> {
@@ -197,7 +238,8 @@ impl Wal {
         work: impl FnOnce(&mut Segments) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let mut segments = slot.take().ok_or_else(disk_failed)?;
-        let (result, segments) = self.0.host.cores.foreground(move || (work(&mut segments), segments)).await;
+        let work = move || (segments.clear_leftovers().and_then(|()| work(&mut segments)), segments);
+        let (result, segments) = self.0.host.cores.foreground(work).await;
         *slot = result.is_ok().then_some(segments);
         result.map_err(|error| error.context("cannot write the log"))
     }
@@ -211,7 +253,13 @@ impl Wal {
         };
         if let Some(last) = entries.last().map(|entry| entry.log_id) {
             let began = tokio::time::Instant::now();
-            let places = self.write(segments, move |segments| segments.append(&entries)).await?;
+            let watermark = self.0.watermark.clone();
+            let append = move |segments: &mut Segments| {
+                let places = segments.append(&entries)?;
+                watermark.set(last)?;
+                Ok(places)
+            };
+            let places = self.write(segments, append).await?;
             metrics::histogram!("silt_log_sync_seconds").record(began.elapsed());
             metrics::counter!("silt_log_written_bytes_total")
                 .increment(places.iter().map(|it| u64::from(it.size_bytes)).sum());
@@ -313,7 +361,7 @@ impl RaftLogStorage<Types> for Wal {
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
         let mut segments = self.settled().await?;
-        let (index, place) = {
+        let (last, place) = {
             let state = &mut *self.0.state.lock();
             let kept = state.positions(..=last.map_or(0, |last| last.index)).end;
             let Some(place) = state.places.get(kept).cloned() else { return Ok(()) };
@@ -322,9 +370,15 @@ impl RaftLogStorage<Types> for Wal {
             state.ids.truncate(kept);
             state.places.truncate(kept);
             self.0.synced.send_replace(state.last());
-            (state.last().index + 1, place)
+            (state.last(), place)
         };
-        self.write(&mut segments, move |segments| segments.truncate(index, &place)).await.map_err(io::Error::other)
+        let watermark = self.0.watermark.clone();
+        let truncate = move |segments: &mut Segments| {
+            watermark.set(last)?;
+            watermark.sync()?;
+            segments.truncate(last.index + 1, &place)
+        };
+        self.write(&mut segments, truncate).await.map_err(io::Error::other)
     }
 
     /// openraft calls this only once the snapshot that covers them is on disk.
@@ -342,7 +396,9 @@ impl RaftLogStorage<Types> for Wal {
             overtaken
         };
         if overtaken {
-            self.write(&mut segments, Segments::clear).await.map_err(io::Error::other)?;
+            let watermark = self.0.watermark.clone();
+            let clear = move |segments: &mut Segments| segments.clear().and_then(|()| watermark.set(through));
+            self.write(&mut segments, clear).await.map_err(io::Error::other)?;
             self.0.synced.send_replace(through);
         }
         Ok(())

@@ -8,9 +8,10 @@
 //! The second was a [spare](super::spares). Its name ends with a random mask, which all its lengths are XORed with. So
 //! nothing that it held before can pass for an entry, not even a row that a client made to look like one.
 //!
-//! Opening keeps the longest sequence of sound entries that continues the snapshot, and removes the rest. It need not
-//! tell a torn tail from a flipped bit: either way the disk is just an old one, which the recovery rule makes safe. But
-//! an entry that is intact and cannot be decoded was written by another build. Then opening fails, and removes nothing.
+//! Opening finds the longest sequence of sound entries that continues the snapshot. The rest stays as it is until the
+//! first write, so a node that refuses to start has destroyed nothing. Then it is removed if it is a torn tail, and set
+//! aside if the [watermark](super::watermark) shows it to be damage. An entry that is intact and cannot be decoded was
+//! written by another build, and opening fails.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -21,7 +22,9 @@ use silt_host::{Disk, Host, Random};
 
 use super::segment_file::{PREFIX, Segment, first_and_mask, name};
 use super::spares::{self, Spares};
-use crate::node::raft::{LogId, RaftEntry};
+use super::watermark::Watermark;
+use crate::node::damage::aside_name;
+use crate::node::raft::{LogId, RaftEntry, genesis, log_id};
 
 pub(in crate::node) const ENTRY: Format = Format { name: "a log entry", magic: *b"SLOG" };
 const LENGTH_BYTES: usize = 4;
@@ -38,6 +41,15 @@ pub(super) struct Segments {
     size_bytes: u64,
     stale_bytes: u64,
     buffer: Vec<u8>,
+    /// What opening found after the log's end, until the first write.
+    leftovers: Option<Leftovers>,
+}
+
+struct Leftovers {
+    /// The files that are no part of the log.
+    names: Vec<String>,
+    /// Whether they, and the rest of the last file, may hold entries that were once synced.
+    is_damage: bool,
 }
 
 /// Where an entry lies, its length included.
@@ -61,23 +73,41 @@ fn decode(bytes: &[u8], mask: u32) -> Result<Option<(RaftEntry, usize)>> {
     Ok(ENTRY.decode_unless_damaged(envelope)?.map(|entry| (entry, LENGTH_BYTES + envelope.len())))
 }
 
+/// The last sound entry anywhere in these files that would come after `last`.
+fn last_stranded(disk: &dyn Disk, masks: &BTreeMap<u64, u32>, last: LogId) -> Result<Option<LogId>> {
+    let holding_last = masks.range(..=last.index).next_back().map_or(0, |(&first, _)| first);
+    for (&first, &mask) in masks.range(holding_last..).rev() {
+        let bytes = disk.read(&name(first, mask))?.unwrap_or_default();
+        let starts = (0..bytes.len().saturating_sub(LENGTH_BYTES)).rev();
+        let starts = starts.filter(|start| bytes[start + LENGTH_BYTES..].starts_with(&ENTRY.magic));
+        let mut ids = starts.filter_map(|start| Some(decode(&bytes[start..], mask).ok()??.0.log_id));
+        if let Some(id) = ids.next().filter(|id| id.index > last.index) {
+            return Ok(Some(id));
+        }
+    }
+    Ok(None)
+}
+
 impl Segments {
-    /// Also returns the entries after `snapshot`, all of them synced.
+    /// Also returns the entries after `snapshot`, all of them synced, and tells the watermark what has been lost. Without
+    /// a snapshot no file is believed, and any entry may have been lost.
     pub fn open(
         host: Host,
         spares: Arc<Spares>,
+        watermark: &Watermark,
         segment_bytes: u64,
-        snapshot: LogId,
+        snapshot: Option<LogId>,
     ) -> Result<(Self, Vec<(LogId, EntryLocation)>)> {
         let (Host { disk, random, .. }, mut files, mut found) = (host, VecDeque::new(), Vec::new());
-        let names = disk.list()?;
-        let mut size_bytes = 0;
+        let (is_believed, snapshot) = (snapshot.is_some(), snapshot.unwrap_or_else(genesis));
+        let mut names = disk.list()?;
+        let mut last_file_bytes = Vec::new();
         let masks: BTreeMap<_, _> = names.iter().filter_map(|name| first_and_mask(name)).collect();
-        let mut next = masks.range(..=snapshot.index + 1).next_back();
+        let mut next = masks.range(..=snapshot.index + 1).next_back().filter(|_| is_believed);
         while let Some((&first, &mask)) = next
             && let Some(file) = disk.open(&name(first, mask))?
         {
-            let bytes = file.read_at(0, file.size_bytes()? as usize)?;
+            let mut bytes = file.read_at(0, file.size_bytes()? as usize)?;
             let segment = Arc::new(Segment { first, mask, file });
             let mut offset = 0;
             let mut index = first;
@@ -87,32 +117,60 @@ impl Segments {
                 found.push((entry.log_id, segment.place(offset as u64, size)));
                 (offset, index) = (offset + size, index + 1);
             }
-            if offset < bytes.len() {
-                tracing::info!(file = segment.name(), offset, "the log is stale, torn or damaged from here");
-                // Sound entries may follow a torn one, and must not come back behind its successor.
-                segment.file.truncate(offset as u64)?;
-            }
-            // After a mere kill, what was read may be only in the page cache.
-            segment.file.sync()?;
             next = masks.get_key_value(&index).filter(|_| index > first);
             files.push_back(segment);
-            size_bytes = offset as u64;
+            bytes.truncate(offset);
+            last_file_bytes = bytes;
         }
         let covered = found.partition_point(|(id, _)| id.index <= snapshot.index);
         if found.drain(..covered).next_back().is_some_and(|(id, _)| id != snapshot) || found.is_empty() {
             found.clear();
             files.clear();
         }
-        let is_kept = |name| files.iter().any(|kept| Some((kept.first, kept.mask)) == first_and_mask(name));
-        for name in names.iter().filter(|name| name.starts_with(PREFIX) || name.starts_with(spares::PREFIX)) {
-            if !is_kept(name) {
-                disk.remove(name)?;
-            }
+        let last = found.last().map_or(snapshot, |(id, _)| *id);
+        let once_synced = match Watermark::read(&*disk)? {
+            _ if !is_believed => Some(log_id(u64::MAX, u64::MAX)),
+            None => last_stranded(&*disk, &masks, last)?,
+            mark => mark,
+        };
+        let lost = once_synced.filter(|&id| id > last);
+        *watermark.lost.lock() = lost;
+
+        if let Some(segment) = files.back() {
+            // What was read may be only in the page cache. If a sync has failed, the kernel even takes those pages for
+            // clean, and no later sync would store them unless they were written again.
+            segment.file.write_at(0, &last_file_bytes)?;
+            segment.file.sync()?;
+        }
+        names.iter().filter(|name| name.starts_with(spares::PREFIX)).try_for_each(|name| disk.remove(name))?;
+        disk.sync_names()?;
+        names.retain(|name| name.starts_with(PREFIX) && !files.iter().any(|kept| kept.name() == *name));
+        let leftovers = Some(Leftovers { names, is_damage: lost.is_some() });
+        let (size_bytes, stale_bytes, buffer) = (last_file_bytes.len() as u64, 0, Vec::new());
+        Ok((Self { disk, random, spares, segment_bytes, files, size_bytes, stale_bytes, buffer, leftovers }, found))
+    }
+
+    /// This must come before any other write. Sound entries may follow a torn one, and must not come back behind its
+    /// successor.
+    pub fn clear_leftovers(&mut self) -> Result<()> {
+        let Some(Leftovers { names, is_damage }) = self.leftovers.take() else { return Ok(()) };
+        let disk = &*self.disk;
+        for name in &names {
+            if is_damage { disk.rename(name, &aside_name(disk, name)?) } else { disk.remove(name) }?;
         }
         disk.sync_names()?;
-        let stale_bytes = 0;
-        let buffer = Vec::new();
-        Ok((Self { disk, random, spares, segment_bytes, files, size_bytes, stale_bytes, buffer }, found))
+        if let Some(segment) = self.files.back()
+            && let file_bytes = segment.file.size_bytes()?
+            && file_bytes > self.size_bytes
+        {
+            tracing::info!(file = segment.name(), offset = self.size_bytes, "the log ends here");
+            if is_damage {
+                disk.replace(&aside_name(disk, &segment.name())?, &segment.file.read_at(0, file_bytes as usize)?)?;
+            }
+            segment.file.truncate(self.size_bytes)?;
+            segment.file.sync()?;
+        }
+        Ok(())
     }
 
     /// Writes them all, with one sync.
