@@ -40,9 +40,10 @@ async fn a_scan_fetches_only_what_it_lacks() {
     let cluster = Cluster::with(&["--store=emulator", "--calm", "--query-nodes=1", NO_TOP_UPS]).await;
     let client = cluster.client(0).await;
     rows(&client, "CREATE TABLE t (k BIGINT PRIMARY KEY, v BIGINT, w TEXT) WITH (tablets = 1)").await;
+    // So many rows at once would otherwise split the tablet, as soon as their rate had been measured.
+    rows(&client, "ALTER SYSTEM SET folding = off").await;
     fill(&client, "t", 0..400_000).await;
     rows(&client, "CHECKPOINT").await;
-    rows(&client, "ALTER SYSTEM SET folding = off").await;
     let (sum, traffic) = ("SELECT sum(v) FROM t", ["store_bytes", "delta_bytes", "cache_misses", "dead_rows_skipped"]);
 
     let narrow = "SELECT sum(v) FROM t WHERE k >= 399000";
