@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 /// How long a stream may run between yields. A block can take a twentieth of this, and yielding after each would cost a
 /// system call and often the contents of the processor's caches.
-const TIME_SLICE: Duration = Duration::from_millis(1);
+pub const TIME_SLICE: Duration = Duration::from_millis(1);
 
 /// Passes `items` on, and yields to other tasks before the next item once [`TIME_SLICE`] has passed.
 pub fn yield_periodically<S: Stream + Unpin>(items: S) -> impl Stream<Item = S::Item> {

@@ -115,7 +115,7 @@ impl PhysicalExtensionCodec for Codec {
                 scan(Arc::new(ScanSpec { slices, partitions, parts_pruned, ..*spec }), Some(node.clone()))
             }
             (Ok(Operator::TaskRoot), [input]) => Ok(TaskRootExec::over(input.clone())),
-            (Ok(Operator::Yield), [input]) => Ok(JoinOutputExec::over(input.clone())),
+            (Ok(Operator::Yield), [input]) => JoinOutputExec::over(input.clone()),
             (Ok(Operator::Fused), [input]) => Ok(FusedExec::over(input.clone())),
             (Ok(Operator::CountedWindow), [input]) => Ok(CountedWindowExec::over(input.clone())),
             (Ok(Operator::Heads(ranking)), [input]) => Ok(HeadsExec::over(input.clone(), ranking)),

@@ -33,7 +33,7 @@ use super::formula::{Frame, FrameFormula, StoredColumn, substitute, truths};
 use super::layouts::{KeepLayouts, LayoutCache};
 use super::mask::SelectionMask;
 use super::{Expr, Plan};
-use crate::join_output::JoinOutputExec;
+use crate::join_output::{JoinCondition, JoinOutputExec};
 use crate::known_order::KnownOrderExec;
 use crate::leaf::{ScanBlock, ScanExec};
 
@@ -178,7 +178,7 @@ impl Chain {
             let side = |side| if side == JoinSide::Left { &left } else { &right };
             self.outputs =
                 filter.column_indices().iter().map(|column| side(column.side)[column.index].clone()).collect();
-            self.filter(&self.resolve(filter.expression())?)?;
+            self.filter(&self.resolve(JoinCondition::inside(filter.expression()))?)?;
         }
         self.outputs = [left, right].concat();
         Some(self.project(join.projection.as_deref()))

@@ -2,7 +2,7 @@
 //!
 //! - It yields now and then. A query can be cancelled, and its thread given to another, only when it yields. Scans
 //!   yield between blocks, but a join can make hours of work out of one block, and DataFusion yields only once in 128
-//!   batches of a leaf.
+//!   batches of a leaf. A join that finds no rows is interrupted through its [`condition`].
 //! - It prunes the lists of [`string_buffers`], which would otherwise multiply from one join to the next.
 //! - If the join carries arrays, it asks for short batches. A join copies an array once for each row that it matches.
 //! - It keeps a nested-loop join from spilling, since one that does repeats or loses its unmatched rows. Another of these
@@ -10,9 +10,11 @@
 //!
 //! It never changes a row, so [`crate::fused`] skips it when it takes over a join.
 
+mod condition;
 mod string_buffers;
 
 use std::fmt;
+use std::future::ready;
 use std::sync::Arc;
 
 use datafusion::common::Result;
@@ -27,7 +29,8 @@ use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Pla
 use datafusion::prelude::SessionConfig;
 use futures::StreamExt;
 
-use crate::yielding::yield_periodically;
+pub(crate) use self::condition::JoinCondition;
+use crate::yielding::{TIME_SLICE, yield_periodically};
 
 /// The rows in a batch of a join that carries arrays or records.
 const NESTED_BATCH_ROWS: usize = 64;
@@ -41,10 +44,10 @@ pub fn wrap_joins(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>
         }
         let may_not_spill = plan.is::<NestedLoopJoinExec>();
         let join = plan.map_children(|input| match may_not_spill && !input.is::<JoinOutputExec>() {
-            true => Ok(Transformed::yes(JoinOutputExec::over(input))),
+            true => Ok(Transformed::yes(JoinOutputExec::over(input)?)),
             false => Ok(Transformed::no(input)),
         })?;
-        Ok(Transformed::yes(JoinOutputExec::over(join.data)))
+        Ok(Transformed::yes(JoinOutputExec::over(join.data)?))
     };
     plan.transform_up(wrap).data()
 }
@@ -56,8 +59,8 @@ pub struct JoinOutputExec {
 }
 
 impl JoinOutputExec {
-    pub fn over(input: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
-        Arc::new(Self { input })
+    pub fn over(input: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
+        Ok(Arc::new(Self { input: condition::make_interruptible(input)? }))
     }
 }
 
@@ -75,7 +78,7 @@ impl ExecutionPlan for JoinOutputExec {
     }
 
     fn with_new_children(self: Arc<Self>, mut children: Vec<Arc<dyn ExecutionPlan>>) -> Result<Arc<dyn ExecutionPlan>> {
-        Ok(Self::over(children.remove(0)))
+        Ok(Arc::new(Self { input: children.remove(0) }))
     }
 
     fn apply_expressions(
@@ -93,8 +96,9 @@ impl ExecutionPlan for JoinOutputExec {
             false => context,
         };
         let context = with_spilling(context, !self.input.is::<NestedLoopJoinExec>())?;
-        let batches = self.input.execute(partition, context)?.map(|batch| string_buffers::prune(batch?));
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), yield_periodically(batches))))
+        let steps = condition::in_steps(&*self.input, self.input.execute(partition, context)?, TIME_SLICE);
+        let batches = yield_periodically(steps).filter_map(ready).map(|batch| string_buffers::prune(batch?));
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }
 }
 
