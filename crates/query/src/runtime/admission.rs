@@ -3,8 +3,8 @@
 //! More queries at once would only share the same cores and hold more memory, so the rest queue for a permit. Ordinary and
 //! [demoted](super::fairness) queries have a queue each, so that a crowd of demoted ones keeps nobody else waiting.
 //!
-//! A permit stands for a claim on the cores. While they are not saturated, the running queries must be waiting for something
-//! else. One that is waiting for its client gives up its permit and goes on. One that is waiting for the store or for other nodes
+//! A permit stands for a claim on the cores. A query that is waiting for its client gives up its permit and goes on. While the
+//! cores are not saturated, any other running query must be waiting for the store or for other nodes, and it
 //! exchanges it for a permit of another kind, of which there are more, but not without limit: too many cold scans at once only
 //! evict each other's blocks. Once the cores or those permits are used up, a queue whose head has waited too long is not going to
 //! drain, and a query that arrives is refused at once instead of being answered late.
@@ -93,8 +93,9 @@ impl QueryAdmission {
         let mut is_off_the_cores = false;
         loop {
             sleep(REVIEW_INTERVAL).await;
-            let may_leave_the_cores = began.elapsed() >= MIN_PERMIT_TIME && !self.ledger.is_saturated();
-            if may_leave_the_cores && waits_for_client() {
+            let has_had_its_time = began.elapsed() >= MIN_PERMIT_TIME;
+            let may_leave_the_cores = has_had_its_time && !self.ledger.is_saturated();
+            if has_had_its_time && waits_for_client() {
                 break;
             } else if is_off_the_cores {
                 continue;
@@ -174,6 +175,22 @@ mod tests {
         };
         tokio::time::timeout(Duration::from_secs(100), join_all((0..100).map(query))).await.ok();
         (started.into_inner(), refused.into_inner())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn queries_that_wait_for_their_clients_keep_no_permits_on_saturated_cores() {
+        let ledger = CpuLedger::new(0, None);
+        let admission = QueryAdmission::new(ledger.clone(), 1, Duration::from_secs(2));
+        let account = ledger.open_account(1, RoleId(1));
+        account.charge(|| std::thread::sleep(Duration::from_millis(1)));
+        assert!(ledger.is_saturated());
+        let idle = (0..PERMITS_PER_CORE).map(|_| admission.run(&account, || true, std::future::pending::<Result<()>>));
+        let next = tokio::time::timeout(2 * MIN_PERMIT_TIME, admission.run(&account, || false, || async { Ok(()) }));
+        tokio::select! {
+            biased;
+            _ = join_all(idle) => unreachable!(),
+            outcome = next => assert_eq!(outcome, Ok(Ok(()))),
+        }
     }
 
     #[tokio::test(start_paused = true)]
