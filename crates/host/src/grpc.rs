@@ -1,6 +1,6 @@
 //! The real network: each call is a unary gRPC call to `/silt/{method}`, whose payload gRPC does not interpret.
 //!
-//! All traffic between nodes goes through [`channel`] and [`serve`]. So [`require_tls`] secures all of it at once, and a new
+//! All traffic between nodes goes through [`channel_with_windows`] and [`serve`]. So [`require_tls`] secures all of it at once, and a new
 //! kind of call cannot be left out by mistake.
 
 use std::collections::HashMap;
@@ -24,6 +24,9 @@ use crate::tls::{Certificates, NODE_NAME};
 const MAX_MESSAGE_BYTES: usize = 1 << 30;
 const STREAM_WINDOW_BYTES: u32 = 16 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
+/// How many streams a [`channel_for_unread_streams`] may carry, and the window of each.
+pub const MAX_UNREAD_STREAMS: u32 = 2048;
+const UNREAD_STREAM_WINDOW_BYTES: u32 = 512 << 10;
 const FRAME_BYTES: u32 = 1 << 20;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A peer that is paused or cut off closes nothing, so only an unanswered ping reveals it.
@@ -49,7 +52,18 @@ pub fn require_tls(certificates: &Certificates) -> Result<()> {
 }
 
 /// A lazy connection to `host:port` that reconnects by itself.
-pub fn channel(address: &str) -> Result<Channel> {
+fn channel(address: &str) -> Result<Channel> {
+    channel_with_windows(address, STREAM_WINDOW_BYTES, CONNECTION_WINDOW_BYTES)
+}
+
+/// A connection for streams that may be left unread for any time. Its window has room for the windows of
+/// [`MAX_UNREAD_STREAMS`], so none of that many can hold up another.
+pub fn channel_for_unread_streams(address: &str) -> Result<Channel> {
+    // The receiver gives back what it has read only once that is half of the window, so it needs twice the room.
+    channel_with_windows(address, UNREAD_STREAM_WINDOW_BYTES, 2 * MAX_UNREAD_STREAMS * UNREAD_STREAM_WINDOW_BYTES - 1)
+}
+
+fn channel_with_windows(address: &str, stream_bytes: u32, connection_bytes: u32) -> Result<Channel> {
     let endpoint = match TLS.get() {
         Some((tls, _)) => Endpoint::from_shared(format!("https://{address}")).and_then(|it| it.tls_config(tls.clone())),
         None => Endpoint::from_shared(format!("http://{address}")),
@@ -60,8 +74,8 @@ pub fn channel(address: &str) -> Result<Channel> {
         .connect_timeout(CONNECT_TIMEOUT)
         .http2_keep_alive_interval(PING_INTERVAL)
         .keep_alive_timeout(PING_TIMEOUT)
-        .initial_stream_window_size(STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .initial_stream_window_size(stream_bytes)
+        .initial_connection_window_size(connection_bytes)
         .max_frame_size(FRAME_BYTES)
         .connect_lazy())
 }

@@ -37,13 +37,27 @@ tokio::task_local! {
 pub type Traced<F> = TaskLocalFuture<Option<Arc<Wait>>, F>;
 
 /// One node of the tree.
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub struct Wait {
     /// Empty for a node that only groups others.
     what: String,
-    /// Counts the progress of the statement that began this wait.
-    progress: Arc<AtomicU64>,
+    /// Counts the progress of the watch under which this wait began.
+    progress: Arc<Progress>,
     children: Mutex<Vec<Weak<Wait>>>,
+}
+
+#[derive(Debug, Default)]
+struct Progress {
+    count: AtomicU64,
+    /// The progress of a part is also that of the whole.
+    whole: Option<Arc<Progress>>,
+}
+
+impl Progress {
+    fn note(&self) {
+        self.count.fetch_add(1, Ordering::Relaxed);
+        self.whole.iter().for_each(|whole| whole.note());
+    }
 }
 
 fn current() -> Option<Arc<Wait>> {
@@ -62,7 +76,7 @@ pub fn inherit<F: Future>(future: F) -> Traced<F> {
 
 /// Notes that the present statement has read, written or sent some rows.
 pub fn note_progress() {
-    CURRENT.try_with(|wait| wait.as_ref().map(|wait| wait.progress.fetch_add(1, Ordering::Relaxed))).ok();
+    CURRENT.try_with(|wait| wait.as_ref().map(|wait| wait.progress.note())).ok();
 }
 
 impl Wait {
@@ -119,22 +133,45 @@ impl Wait {
 }
 
 /// Watches the statements of one session. They share it because a cursor's query outlives the statement that began it.
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct StallWatch(Arc<Wait>);
 
 impl StallWatch {
+    /// A watch on one part of the present statement. Outside any statement, it stands alone.
+    pub fn of_part() -> Self {
+        let Some(whole) = current() else { return Self::default() };
+        let progress = Arc::new(Progress { count: 0.into(), whole: Some(whole.progress.clone()) });
+        let part = Arc::new(Wait { progress, ..Wait::default() });
+        whole.adopt(&part);
+        Self(part)
+    }
+
+    /// Runs `future` with its waits and its progress under this watch.
+    pub fn enclose<F: Future>(&self, future: F) -> Traced<F> {
+        self.0.clone().enclose(future)
+    }
+
+    /// The same for the tasks that `work` spawns.
+    pub fn enter<T>(&self, work: impl FnOnce() -> T) -> T {
+        CURRENT.sync_scope(Some(self.0.clone()), work)
+    }
+
+    /// How often progress has been noted under this watch.
+    pub fn progress(&self) -> u64 {
+        self.0.progress.count.load(Ordering::Relaxed)
+    }
+
     /// Runs a statement, and logs a warning for each minute in which it makes no progress.
     pub async fn run<F: Future + Unpin>(&self, connection: i32, statement: F) -> F::Output {
         // The set polls the statement only when it has been woken, so the timer below cannot hide a lost wake-up.
-        let mut statement = FuturesUnordered::from_iter([self.0.clone().enclose(statement)]);
-        let progress = || self.0.progress.load(Ordering::Relaxed);
-        let mut seen = progress();
+        let mut statement = FuturesUnordered::from_iter([self.enclose(statement)]);
+        let mut seen = self.progress();
         let mut stalled = Duration::ZERO;
         loop {
             if let Ok(Some(outcome)) = timeout(CHECK_INTERVAL, statement.next()).await {
                 return outcome;
             }
-            let latest = progress();
+            let latest = self.progress();
             stalled = if latest == seen { stalled + CHECK_INTERVAL } else { Duration::ZERO };
             seen = latest;
             let seconds = stalled.as_secs();
@@ -146,13 +183,18 @@ impl StallWatch {
 
     /// What the session's statements are waiting for now.
     pub fn waits(&self) -> String {
+        self.named_waits().unwrap_or_else(|| "nothing outside this node, so it may be computing".to_owned())
+    }
+
+    /// The same, or `None` if no wait has a name.
+    pub fn named_waits(&self) -> Option<String> {
         let mut paths = BTreeSet::new();
         self.0.collect_paths("", &mut BTreeSet::new(), &mut paths);
         let listed = Vec::from_iter(paths.iter().take(MOST_PATHS_LOGGED).map(String::as_str)).join("; ");
         match paths.len() {
-            0 => "nothing outside this node, so it may be computing".to_owned(),
-            count if count <= MOST_PATHS_LOGGED => listed,
-            count => format!("{listed}; and {} more", count - MOST_PATHS_LOGGED),
+            0 => None,
+            count if count <= MOST_PATHS_LOGGED => Some(listed),
+            count => Some(format!("{listed}; and {} more", count - MOST_PATHS_LOGGED)),
         }
     }
 }

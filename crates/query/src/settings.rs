@@ -39,6 +39,9 @@ silt_core::settings! {
         /// While the node is fully busy and a large query has waited this long to start, new ones are refused. For those that
         /// give way to others, the limit is twenty times as long.
         pub max_queue_wait: Duration = Duration::from_secs(2),
+        /// A query whose client is waiting fails with a retryable error, once it has read no block, made no rows and computed
+        /// nothing on any node for this long. Zero means no limit.
+        pub stall_timeout: Duration = Duration::from_mins(3),
         /// Cache warming.
         pub warming: WarmingSettings = WarmingSettings::default(),
     }
@@ -181,6 +184,13 @@ pub enum Distribute {
     /// The same, and every plan is cut into stages that shuffle among all of them.
     Shuffle,
     Never,
+}
+
+impl Distribute {
+    /// Whether every node is to take part in every query.
+    pub(crate) fn is_forced(self) -> bool {
+        matches!(self, Self::Always | Self::Shuffle)
+    }
 }
 
 impl FromStr for Distribute {

@@ -62,7 +62,8 @@ pub async fn start(node: &Context, workload: &Workload, routes: &mut Routes, tas
     reader.lend_to_peers(routes, u64::MAX);
     let small_query_rows = *[10, 1 << 20].choose(&mut random).unwrap();
     // With more threads DataFusion repartitions, and then wakes its outputs in the order of a randomly seeded hash map.
-    let settings = EngineSettings { threads: 1, small_query_rows, ..Default::default() };
+    // A query that hangs must fail its seed, and not be retried.
+    let settings = EngineSettings { threads: 1, small_query_rows, stall_timeout: Duration::ZERO, ..Default::default() };
     let engine = Engine::new(reader.clone(), log, delta, settings, None).unwrap();
 
     let usual = silt_txn::TxnSettings::default();

@@ -38,7 +38,7 @@ use super::hedging::{self, AfterFailure, Race, Racer, WorkerCondition};
 use super::lease::{AttemptId, LeaseUpdate, TaskId};
 use super::task_root::decode_error;
 use super::worker_set::WorkerSet;
-use crate::runtime::{QueryId, execute_counted};
+use crate::runtime::{Progress, QueryId, execute_counted};
 use crate::settings::{Hedge, QuerySettings};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
@@ -311,7 +311,7 @@ impl EnteredAttempt {
                 Err(error) => (error, false),
             },
             error = state.delivery_error.wait() => (error.clone(), false),
-            name = self.until_a_worker_is_lost() => (Error::retry(format!("lost the worker {name}")), true),
+            failure = self.until_a_worker_fails() => failure,
         };
         let after_failure = self.result.race.lock().fail(self.racer);
         let failure = match after_failure {
@@ -342,16 +342,25 @@ impl EnteredAttempt {
         }
     }
 
-    /// Keeps sending heartbeats, and returns if a worker that the attempt relies on does not answer one.
-    async fn until_a_worker_is_lost(&self) -> NodeName {
+    /// Keeps sending heartbeats, until a worker that the attempt relies on does not answer one, or answers that the query
+    /// has failed there. Returns the error, and whether the worker is lost.
+    ///
+    /// A task that has failed would say so when it was next read, but that may be never if the client is idle. Until it is
+    /// dropped it keeps its memory, and its permits to fetch.
+    async fn until_a_worker_fails(&self) -> (Error, bool) {
         let state = &self.attempt.state;
+        let progress = Progress::of(&self.attempt.context);
         loop {
             let describe =
                 || format!("the workers {}", state.busy_workers().iter().map(|worker| &worker.name).join(", "));
             waiting_for(describe, tokio::time::sleep(HEARTBEAT_INTERVAL)).await;
             let lost = self.heartbeat().await;
-            if let Some(worker) = state.workers_relied_on().iter().find(|worker| lost.contains(&worker.name)) {
-                return worker.name.clone();
+            let relied_on = state.workers_relied_on();
+            if let Some(worker) = relied_on.iter().find(|worker| lost.contains(&worker.name)) {
+                return (Error::retry(format!("lost the worker {}", worker.name)), true);
+            }
+            if let Some(error) = relied_on.iter().find_map(|worker| progress.failure_on(&worker.name)) {
+                return (error, false);
             }
         }
     }
@@ -361,13 +370,18 @@ impl EnteredAttempt {
         let state = &self.attempt.state;
         let node = &state.distribution.0;
         let timeout = if self.result.is(self.racer) { HEARTBEAT_TIMEOUT_AFTER_RELEASE } else { HEARTBEAT_TIMEOUT };
-        let renewal = LeaseUpdate { attempt: state.id, is_wanted: true };
+        let renewal = LeaseUpdate { query: state.query, attempt: state.id, is_wanted: true };
         node.leases.update(renewal);
+        let progress = &Progress::of(&self.attempt.context);
         let renew = |worker: Arc<Member>| async move {
-            let is_lost = node.host.rpc.call(&worker.rpc, &renewal, timeout).await.is_err();
+            let answer = node.host.rpc.call(&worker.rpc, &renewal, timeout).await;
+            let is_lost = answer.is_err();
+            progress.hear_from(&worker.name, answer.ok().flatten());
             is_lost.then(|| worker.name.clone())
         };
-        let lost = join_all(state.busy_workers().into_iter().map(renew)).await.into_iter().flatten().collect_vec();
+        let workers = state.busy_workers();
+        progress.retain_workers(|name| workers.iter().any(|worker| worker.name == *name));
+        let lost = join_all(workers.into_iter().map(renew)).await.into_iter().flatten().collect_vec();
         for worker in &lost {
             node.detector.health().lost(worker, Instant::now());
         }
@@ -382,7 +396,7 @@ impl Drop for Attempt {
         }
         let node = self.state.distribution.0.clone();
         let workers = self.state.busy_workers();
-        let end = LeaseUpdate { attempt: self.state.id, is_wanted: false };
+        let end = LeaseUpdate { query: self.state.query, attempt: self.state.id, is_wanted: false };
         node.leases.update(end);
         // This task outlives the query on purpose. The timeout of its calls bounds it.
         self.state.distribution.0.network.spawn(async move {

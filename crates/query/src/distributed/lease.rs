@@ -18,6 +18,8 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use crate::runtime::{ProgressReport, QueryId};
+
 const TERM: Duration = Duration::from_secs(5);
 
 /// Names one attempt at one query. The coordinator draws it at random.
@@ -28,16 +30,18 @@ pub struct AttemptId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TaskId(pub u64);
 
-/// The coordinator's heartbeat. It renews the attempt's lease if `is_wanted`, and otherwise ends it.
+/// The coordinator's heartbeat. It renews the attempt's lease if `is_wanted`, and otherwise ends it. The worker answers
+/// with how the query is doing there, if it still has some of its work.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct LeaseUpdate {
+    pub query: QueryId,
     pub attempt: AttemptId,
     pub is_wanted: bool,
 }
 
 impl Request for LeaseUpdate {
     const METHOD: &'static str = "query.keep";
-    type Reply = ();
+    type Reply = Option<ProgressReport>;
 }
 
 /// A task finds its lease among the extensions of its session.
@@ -91,7 +95,7 @@ impl Leases {
         lease
     }
 
-    pub fn update(&self, LeaseUpdate { attempt, is_wanted }: LeaseUpdate) {
+    pub fn update(&self, LeaseUpdate { attempt, is_wanted, .. }: LeaseUpdate) {
         match self.by_attempt.lock().get(&attempt).and_then(Weak::upgrade) {
             Some(lease) if is_wanted => *lease.expiry.lock() = Instant::now() + TERM,
             Some(lease) => lease.ended.cancel(),
@@ -122,8 +126,8 @@ mod tests {
         let lasts = async |lease: Arc<Lease>| (lease.over().await, started.elapsed()).1;
         let coordinator = async {
             tokio::time::sleep(TERM / 2).await;
-            leases.update(LeaseUpdate { attempt: AttemptId(1), is_wanted: true });
-            leases.update(LeaseUpdate { attempt: AttemptId(2), is_wanted: false });
+            leases.update(LeaseUpdate { query: QueryId(1), attempt: AttemptId(1), is_wanted: true });
+            leases.update(LeaseUpdate { query: QueryId(1), attempt: AttemptId(2), is_wanted: false });
             leases.any_running()
         };
         let outcome = tokio::join!(lasts(renewed.clone()), lasts(ended), lasts(forgotten), coordinator);

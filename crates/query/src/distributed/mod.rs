@@ -123,9 +123,9 @@ impl Distribution {
         let network = Handle::current();
         let leases = Arc::new(Leases::default());
         let channels = Channels::new(network.clone());
-        routes.on(&leases, |leases, update: LeaseUpdate| async move {
+        routes.on(&(leases.clone(), sessions.clone()), |(leases, sessions), update: LeaseUpdate| async move {
             leases.update(update);
-            Ok(())
+            Ok(sessions.progress_of(update.query).map(|progress| progress.report()))
         });
         reader.lend_to_peers(routes, warming.max_lent_bytes_per_second);
         let loader = Loader::new(reader.clone(), me.name.clone(), host.random.clone(), warming);
@@ -205,7 +205,7 @@ impl Distribution {
     /// The nodes for a query that scans this many rows: one replica group, unless `mode` asks for every node.
     fn available_nodes(&self, rows: u64, mode: Distribute, hedge: Hedge) -> (Router, Option<GroupLoad>) {
         let mut placement = self.placement();
-        let lagging = if hedge == Hedge::Never || mode == Distribute::Always {
+        let lagging = if hedge == Hedge::Never || mode.is_forced() {
             Vec::new()
         } else {
             self.0.detector.health().lagging(Instant::now())
@@ -250,8 +250,8 @@ impl Distribution {
         let others = silent.iter().filter(|other| *other != worker);
         let placement = others.fold(self.placement(), |placement, other| Arc::new(placement.without(other)));
         let standby = placement.standby(worker)?;
-        // That mode is for tests that expect every node to take part, however busy the machine is.
-        Some(Standby { is_warm: standby.is_warm && settings.distribute != Distribute::Always, ..standby })
+        // Those modes are for tests that expect every node to take part, however busy the machine is.
+        Some(Standby { is_warm: standby.is_warm && !settings.distribute.is_forced(), ..standby })
     }
 
     pub(crate) fn new_query_id(&self) -> QueryId {
@@ -362,6 +362,7 @@ impl Distribution {
         config.set_distributed_local_worker_context(node.stage_worker.to_local_worker_context(url_of(&node.me)?));
         config.set_distributed_passthrough_headers(headers)?;
         config.set_distributed_metrics_collection(attempt.with_metrics)?;
+        config.set_distributed_worker_connection_buffer_budget_bytes(stages::channels::BUFFER_BYTES)?;
         // LZ4 sets up megabytes of buffers for each array, however small, and does it on the network's threads.
         config.set_distributed_compression(None)
     }

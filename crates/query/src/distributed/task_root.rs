@@ -24,6 +24,8 @@ use super::lease::Lease;
 use crate::runtime::execute_counted;
 
 const ERROR_PREFIX: &str = "silt error: ";
+/// The library says this if a task's plan is ten seconds late, or if it has forgotten a task that was not read for ten minutes.
+const PLAN_IS_MISSING: &str = "timed-out while waiting for the plan";
 
 #[derive(Debug)]
 pub struct TaskRootExec {
@@ -49,6 +51,9 @@ pub fn decode_error(error: DataFusionError) -> Error {
         && let Some(Ok(decoded)) = text.strip_prefix(ERROR_PREFIX).map(serde_json::from_str)
     {
         return decoded;
+    }
+    if matches!(error.find_root(), DataFusionError::Execution(text) if text.contains(PLAN_IS_MISSING)) {
+        return Error::retry("a worker waited in vain for the plan of its task");
     }
     network_failure(&error).unwrap_or_else(|| from_datafusion(error))
 }

@@ -30,7 +30,7 @@ use crate::explain::{self, Timings};
 use crate::joins::{self, KeyScanner};
 use crate::planner::ExplainOptions;
 use crate::planner::plan_cache::BoundPlan;
-use crate::runtime::{CpuAccount, QueryId, execute_counted, sessions};
+use crate::runtime::{CpuAccount, Progress, QueryId, execute_counted, sessions};
 use crate::settings::{Distribute, QuerySettings};
 use crate::windows;
 
@@ -157,7 +157,7 @@ impl Execution {
 
     /// Whether to take every step that is allowed, as tests with tiny tables want.
     fn is_forced(&self) -> bool {
-        matches!(self.settings.distribute, Distribute::Always | Distribute::Shuffle)
+        self.settings.distribute.is_forced()
     }
 
     /// Finds the keys that the plan's joins can match, and gives them to its scans as filters. The operators stay the
@@ -273,7 +273,7 @@ impl Execution {
         let result = ResultRace::default();
         let late = primary.until_late(&result);
         let primary = primary.enter(&result).expect("the result is new");
-        let work = primary.send_rows(batches.clone());
+        let work = self.watched(batches, primary.send_rows(batches.clone()));
         let primary = pin!(primary.supervise(threads.run_large(&self.cpu, batches, work)));
 
         let hedge = pin!(async {
@@ -283,7 +283,7 @@ impl Execution {
                 return Ok(AttemptOutcome::Yielded);
             };
             metrics::counter!("silt_query_hedged_attempts_total").increment(1);
-            let work = hedge.send_rows(batches.clone());
+            let work = self.watched(batches, hedge.send_rows(batches.clone()));
             hedge.supervise(threads.run_admitted(work)).await
         });
 
@@ -296,6 +296,16 @@ impl Execution {
             AttemptOutcome::Complete(physical) => Ok(physical),
             AttemptOutcome::Yielded => unreachable!("an attempt yields only to one that is still running"),
         }
+    }
+
+    /// Makes `work`, which sends rows to `output`, fail if it stalls.
+    fn watched<F: Future<Output = Result<()>>>(
+        &self,
+        output: &mpsc::Sender<RecordBatch>,
+        work: F,
+    ) -> impl Future<Output = Result<()>> + use<F> {
+        let output = output.clone();
+        Progress::of(&self.context).watch(self.engine.0.settings.stall_timeout, move || output.capacity() == 0, work)
     }
 
     fn attempt_of(&self, placement: PlacedPlan) -> Option<Attempt> {
@@ -326,6 +336,7 @@ impl Execution {
             }
             Ok(())
         };
+        let work = self.watched(&output, work);
         if rows_handled(&*physical) <= self.engine.0.settings.small_query_rows {
             work.await?;
         } else {

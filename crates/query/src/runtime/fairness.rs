@@ -39,6 +39,8 @@ const REPORT_NS: u64 = 2_000_000;
 const ACTIVE_CORES: f64 = 0.001;
 /// The cores are saturated when queries have lately been using this fraction of them.
 const SATURATED_FRACTION: f64 = 0.7;
+/// A simulated host has so many cores that they are never saturated.
+pub(super) const SIMULATED_CORES: usize = usize::MAX;
 
 /// A thread of the demoted pool may rest this many times as long as it has run.
 const REST_RATIO: u32 = 8;
@@ -79,12 +81,13 @@ impl CpuLedger {
     }
 
     pub(crate) fn open_account(self: &Arc<Self>, connection: i32, role: RoleId) -> CpuAccount {
-        let (used_ns, is_demoted, was_admitted) = Default::default();
+        let (used_ns, stints, is_demoted, was_admitted) = Default::default();
         let account = CpuAccount(Arc::new(CpuAccountState {
             ledger: self.clone(),
             connection,
             role,
             used_ns,
+            stints,
             is_demoted,
             was_admitted,
         }));
@@ -124,6 +127,8 @@ struct CpuAccountState {
     connection: i32,
     role: RoleId,
     used_ns: AtomicU64,
+    /// How many threads are running its work at this moment.
+    stints: AtomicUsize,
     is_demoted: AtomicBool,
     was_admitted: AtomicBool,
 }
@@ -154,6 +159,24 @@ impl CpuAccount {
 
     pub(super) fn is_demoted(&self) -> bool {
         self.0.is_demoted.load(Relaxed)
+    }
+
+    pub(super) fn is_same_as(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
+    /// Whether its times are real ones that a simulation must not depend on.
+    pub(super) fn is_of_simulation(&self) -> bool {
+        self.0.ledger.cores == SIMULATED_CORES
+    }
+
+    /// The time of the stints that have ended.
+    pub(super) fn used(&self) -> Duration {
+        Duration::from_nanos(self.0.used_ns.load(Relaxed))
+    }
+
+    pub(super) fn is_running(&self) -> bool {
+        self.0.stints.load(Relaxed) > 0
     }
 
     /// Notes that the query has asked for admission, and returns whether it had already done so, as for a subquery.
@@ -223,6 +246,7 @@ impl<'a> Stint<'a> {
     fn begin(account: &'a CpuAccount) -> Self {
         let running = &account.0.ledger.running[usize::from(REST_ALLOWED.get().is_some())];
         running.fetch_add(1, Relaxed);
+        account.0.stints.fetch_add(1, Relaxed);
         CURRENT.set(Some(account.clone()));
         Self { account, running, began: Instant::now() }
     }
@@ -234,6 +258,7 @@ impl Drop for Stint<'_> {
         CURRENT.set(None);
         self.running.fetch_sub(1, Relaxed);
         self.account.add(ran);
+        self.account.0.stints.fetch_sub(1, Relaxed);
         if let Some(allowed) = REST_ALLOWED.get() {
             self.account.0.ledger.rest(allowed, ran);
         }

@@ -29,12 +29,14 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use silt_core::Result;
 use silt_host::memory::MemoryAccount;
-use silt_host::{ByteBudget, Reservation, stall};
+use silt_host::stall::note_progress;
+use silt_host::{ByteBudget, Reservation};
 use silt_scan::fused::{LayoutCache, SummaryCache};
 use silt_sql::error::{from_datafusion, to_datafusion};
 use silt_sql::scratch;
 
 use super::fairness::CpuAccount;
+use super::progress::Progress;
 use crate::settings::EngineSettings;
 
 /// Without this bound, the first partition to merge its spilled files would take the memory that the others need for
@@ -119,6 +121,11 @@ impl QueryMemory {
         self.environment(self.pool_of(query, || self.new_pool(self.new_account())))
     }
 
+    pub(super) fn progress_of(&self, query: QueryId) -> Option<Arc<Progress>> {
+        let pool = self.pools.lock().get(&query)?.upgrade()?;
+        Some(pool.downcast_ref::<QueryPool>()?.progress.clone())
+    }
+
     fn pool_of(&self, query: QueryId, first: impl FnOnce() -> Arc<dyn MemoryPool>) -> Arc<dyn MemoryPool> {
         let mut pools = self.pools.lock();
         if let Some(pool) = pools.get(&query).and_then(Weak::upgrade) {
@@ -135,6 +142,7 @@ impl QueryMemory {
 
     fn new_pool(&self, account: MemoryAccount) -> Arc<dyn MemoryPool> {
         Arc::new(QueryPool {
+            progress: Arc::new(Progress::new(account.clone())),
             account,
             cpu: OnceLock::new(),
             reservation: self.node.reserve(0),
@@ -148,6 +156,13 @@ impl QueryMemory {
     }
 }
 
+impl Progress {
+    /// That of the query that `context` belongs to, on this node.
+    pub(crate) fn of(context: &TaskContext) -> Arc<Self> {
+        context.memory_pool().downcast_ref::<QueryPool>().expect("every query has such a pool").progress.clone()
+    }
+}
+
 /// Starts a stream of a query's batches. What it allocates, and the time that it takes, are charged to the query that
 /// `context` belongs to. It ends with an error if that query's memory account fails.
 pub(crate) fn execute_counted(
@@ -155,22 +170,28 @@ pub(crate) fn execute_counted(
     start: impl FnOnce() -> DataFusionResult<SendableRecordBatchStream>,
 ) -> DataFusionResult<SendableRecordBatchStream> {
     let pool = context.memory_pool();
-    let (Some(QueryPool { account, cpu: first_cpu, .. }), Some(cpu)) = (pool.downcast_ref(), CpuAccount::of(context))
+    let (Some(QueryPool { account, cpu: first_cpu, progress, .. }), Some(cpu)) =
+        (pool.downcast_ref(), CpuAccount::of(context))
     else {
         return scratch::counted_in(pool, start);
     };
     first_cpu.get_or_init(|| cpu.clone());
-    let batches = cpu.charge(|| account.charge(|| scratch::counted_in(pool, start)))?;
+    progress.count_time_of(&cpu);
+    let waits = progress.waits.clone();
+    let batches = waits.enter(|| cpu.charge(|| account.charge(|| scratch::counted_in(pool, start))))?;
     let schema = batches.schema();
     let counted = stream::unfold(Some((batches, account.clone())), move |running| {
         let next = async move {
             let (mut batches, account) = running?;
             match account.run(batches.next().map(Ok)).await {
-                Ok(batch) => Some((batch?, Some((batches, account)))),
+                Ok(batch) => {
+                    note_progress();
+                    Some((batch?, Some((batches, account))))
+                }
                 Err(error) => Some((Err(to_datafusion(error)), None)),
             }
         };
-        cpu.clone().run(Box::pin(stall::inherit(next)))
+        cpu.clone().run(Box::pin(waits.enclose(next)))
     });
     Ok(Box::pin(RecordBatchStreamAdapter::new(schema, counted.fuse())))
 }
@@ -179,6 +200,7 @@ pub(crate) fn execute_counted(
 #[derive(Debug)]
 struct QueryPool {
     account: MemoryAccount,
+    progress: Arc<Progress>,
     /// The account of the first of its tasks to start here.
     cpu: OnceLock<CpuAccount>,
     /// The query's bytes in the node's budget.

@@ -13,6 +13,7 @@ use silt_sql::functions::lists::{LISTS, Registered};
 use super::collecting;
 use super::fairness::CpuLedger;
 use super::memory::{QueryId, QueryMemory};
+use super::progress::Progress;
 use crate::joins::JoinOptions;
 use crate::planner::rewrites::RewriteOptions;
 use crate::planner::workarounds::{self, optimiser, physical};
@@ -106,6 +107,11 @@ impl Sessions {
 
     pub(crate) fn functions(&self) -> &Arc<SessionState> {
         &self.functions
+    }
+
+    /// How a distributed query is doing on this node, if it has work here.
+    pub(crate) fn progress_of(&self, query: QueryId) -> Option<Arc<Progress>> {
+        self.memory.progress_of(query)
     }
 
     /// A context for a gather's task, whose plan is already made. Its operators can find `extension` in the

@@ -67,7 +67,7 @@ impl Threads {
         })?;
         // A simulation must not depend on how long its work really takes.
         let ledger = match settings.demote_after {
-            _ if cores.are_simulated() => CpuLedger::new(usize::MAX, None),
+            _ if cores.are_simulated() => CpuLedger::new(fairness::SIMULATED_CORES, None),
             after if after.is_zero() => CpuLedger::new(count, None),
             after => CpuLedger::new(count, Some(Demotion { after, pool: demoted.handle.clone() })),
         };

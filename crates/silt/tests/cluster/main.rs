@@ -24,6 +24,7 @@ mod explain;
 mod fatal_statements;
 mod fused;
 mod greedy_roles;
+mod hangs;
 mod hedging;
 mod local_files;
 mod log_disks;

@@ -175,6 +175,26 @@ async fn so_does_one_that_is_lost_in_mid_shuffle() {
     lose_workers("shuffle", "auto").await;
 }
 
+/// A worker that is busy or dying is silent too. A hedge against it would take the place of the retry that tests count on.
+#[tokio::test]
+async fn a_forced_shuffle_is_not_hedged_even_once_blocks_have_second_holders() {
+    let cluster = with_table(3000).await;
+    let client = spreading(&cluster, 3).await;
+    for node in NODES {
+        eventually("the working set to be known", async || {
+            rows(&client, "SELECT sum(k) FROM t").await;
+            (cluster.metric(node, "silt_cache_working_set_bytes").await > 0.0).then_some(())
+        })
+        .await;
+    }
+    // Nothing shows when the rosters have changed.
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    rows(&client, "SET silt.distribute = shuffle").await;
+    cluster.pause("query-2").await;
+    assert_eq!(rows(&client, "SELECT max(w) FROM t").await, ["w9"]);
+    assert_eq!(cluster.metric("query-1", "silt_query_hedged_attempts_total").await, 0.0);
+}
+
 async fn lose_workers(distribute: &str, hedge: &str) {
     let cluster = with_table(3000).await;
     let client = spreading(&cluster, 3).await;

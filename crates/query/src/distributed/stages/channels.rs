@@ -1,4 +1,12 @@
 //! The connections that carry stages and their rows.
+//!
+//! A partition may be left unread for any time: a merge wants another one first, or the query's client is idle. So nothing
+//! that an unread partition fills may be shared with another.
+//!
+//! - Each partition has a stream of its own. The library would send all of a task's partitions over one, and stop reading
+//!   it once those that nobody wanted yet had filled its buffer.
+//! - A connection is given only as many streams as its window has room for, and is then replaced. It closes when the last
+//!   of them ends.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -17,6 +25,7 @@ use futures::stream::BoxStream;
 use http::HeaderMap;
 use parking_lot::Mutex;
 use silt_core::Error;
+use silt_host::grpc::{MAX_UNREAD_STREAMS, channel_for_unread_streams};
 use silt_sql::error::to_datafusion;
 use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
@@ -25,13 +34,21 @@ use url::Url;
 
 use crate::distributed::task_root::network_failure;
 
-/// One connection to each worker, with the host's keep-alives and `TCP_NODELAY`. Cheap to clone.
+/// How much of one partition is read from the network ahead of its consumer.
+pub const BUFFER_BYTES: usize = 1 << 20;
+
+/// The newest connection to each worker, with the host's keep-alives and `TCP_NODELAY`. Cheap to clone.
 #[derive(Clone)]
 pub struct Channels {
-    open: Arc<Mutex<HashMap<Url, Channel>>>,
+    open: Arc<Mutex<HashMap<Url, Connection>>>,
     /// This runtime drives the connections, so that they do not wait for threads that are busy scanning.
     network: Handle,
     delivery_error: Arc<SetOnce<Error>>,
+}
+
+struct Connection {
+    channel: Channel,
+    streams_left: u32,
 }
 
 impl Channels {
@@ -48,29 +65,36 @@ impl Channels {
     pub fn retain(&self, keep: impl Fn(&Url) -> bool) {
         self.open.lock().retain(|url, _| keep(url));
     }
+
+    /// A client that may open one stream.
+    fn client_for_stream(&self, url: &Url) -> Result<Box<dyn WorkerChannel>> {
+        let mut open = self.open.lock();
+        if open.get(url).is_none_or(|connection| connection.streams_left == 0) {
+            let _on_network_runtime = self.network.enter();
+            let channel = channel_for_unread_streams(url.authority()).map_err(to_datafusion)?;
+            open.insert(url.clone(), Connection { channel, streams_left: MAX_UNREAD_STREAMS });
+        }
+        let connection = open.get_mut(url).expect("it was just opened");
+        connection.streams_left -= 1;
+        Ok(create_worker_client(BoxCloneSyncChannel::new(connection.channel.clone())))
+    }
 }
 
 #[async_trait]
 impl ChannelResolver for Channels {
     async fn get_worker_client_for_url(&self, url: &Url) -> Result<Box<dyn WorkerChannel>> {
-        let mut open = self.open.lock();
-        if !open.contains_key(url) {
-            let _on_network_runtime = self.network.enter();
-            open.insert(url.clone(), silt_host::grpc::channel(url.authority()).map_err(to_datafusion)?);
-        }
-        let client = create_worker_client(BoxCloneSyncChannel::new(open[url].clone()));
-        Ok(Box::new(Reporting { client, delivery_error: self.delivery_error.clone() }))
+        Ok(Box::new(WorkerClient { channels: self.clone(), url: url.clone() }))
     }
 }
 
-/// A connection that reports a task that it could not deliver.
-struct Reporting {
-    client: Box<dyn WorkerChannel>,
-    delivery_error: Arc<SetOnce<Error>>,
+/// Calls one worker, and reports a task that it could not deliver.
+struct WorkerClient {
+    channels: Channels,
+    url: Url,
 }
 
 #[async_trait]
-impl WorkerChannel for Reporting {
+impl WorkerChannel for WorkerClient {
     async fn coordinator_channel(
         &mut self,
         headers: HeaderMap,
@@ -79,9 +103,11 @@ impl WorkerChannel for Reporting {
         metrics: ExecutionPlanMetricsSet,
         context: &Arc<TaskContext>,
     ) -> Result<BoxStream<'static, Result<WorkerToCoordinatorMsg>>> {
-        let replies = self.client.coordinator_channel(headers, request, messages, metrics, context).await;
+        let mut client = self.channels.client_for_stream(&self.url)?;
+        let replies = client.coordinator_channel(headers, request, messages, metrics, context).await;
         if let Err(error) = &replies {
-            self.delivery_error.set(network_failure(error).unwrap_or_else(|| Error::unsupported(error))).ok();
+            let cause = network_failure(error).unwrap_or_else(|| Error::unsupported(error));
+            self.channels.delivery_error.set(cause).ok();
         }
         replies
     }
@@ -93,10 +119,22 @@ impl WorkerChannel for Reporting {
         metrics: ExecutionPlanMetricsSet,
         context: &Arc<TaskContext>,
     ) -> Result<Vec<BoxStream<'static, Result<RecordBatch>>>> {
-        self.client.execute_task(headers, request, metrics, context).await
+        let mut streams = Vec::new();
+        for partition in request.target_partition_start..request.target_partition_end {
+            let request = ExecuteTaskRequest {
+                task_key: request.task_key,
+                target_partition_start: partition,
+                target_partition_end: partition + 1,
+                producer_head: request.producer_head.clone(),
+            };
+            // This does not wait for the worker. The request is sent when its stream is first read.
+            let mut client = self.channels.client_for_stream(&self.url)?;
+            streams.extend(client.execute_task(headers.clone(), request, metrics.clone(), context).await?);
+        }
+        Ok(streams)
     }
 
     async fn get_worker_info(&mut self, request: GetWorkerInfoRequest) -> Result<GetWorkerInfoResponse> {
-        self.client.get_worker_info(request).await
+        self.channels.client_for_stream(&self.url)?.get_worker_info(request).await
     }
 }

@@ -1,0 +1,229 @@
+//! The backstop against a query that would wait for ever, or would make others do so.
+//!
+//! A query *advances* on a node when it reads a block, makes a batch or computes. Its workers [report](ProgressReport) that in
+//! their answers to heartbeats. The coordinator [watches](Progress::watch) the query once it has been admitted, and fails it in
+//! two cases:
+//!
+//! - Its client is waiting for rows, and it has advanced on no node for `engine.stall_timeout`. The error is retryable, and
+//!   says what each node was waiting for.
+//! - It is waiting for its client, and has held memory for some seconds on a node that is too full for new work. Nothing else
+//!   would ever free that memory.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use silt_core::settings::MIB;
+use silt_core::{Error, NodeName, Result};
+use silt_host::memory::{self, MemoryAccount};
+use silt_host::stall::{StallWatch, note_progress};
+use tokio::time::timeout;
+
+use super::fairness::CpuAccount;
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Computing for this long is one advance. The timers of a query that is stuck use much less in minutes.
+const TIME_PER_ADVANCE: Duration = Duration::from_millis(50);
+/// How long an idle query may keep memory that a full node needs.
+const MAX_CROWDING: Duration = Duration::from_secs(5);
+/// Failing a query that holds less would not help.
+const MIN_CROWDING_BYTES: u64 = MIB;
+
+/// How one query is doing on this node, and on its workers if this is its coordinator.
+#[derive(Debug)]
+pub(crate) struct Progress {
+    pub(super) waits: StallWatch,
+    memory: MemoryAccount,
+    times: Mutex<Vec<CpuAccount>>,
+    /// How many advances the last report had.
+    reported: AtomicU64,
+    workers: Mutex<BTreeMap<NodeName, ProgressReport>>,
+}
+
+/// How a query is doing on one worker.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ProgressReport {
+    advances: u64,
+    /// What it is waiting for, if it has not advanced since the last report.
+    waits: Option<String>,
+    /// Whether it holds memory on a node that is full.
+    is_crowding: bool,
+    /// Why its memory account has failed. None of its tasks there will run again.
+    failure: Option<Error>,
+}
+
+impl Progress {
+    pub(super) fn new(memory: MemoryAccount) -> Self {
+        let (times, reported, workers) = Default::default();
+        Self { waits: StallWatch::of_part(), memory, times, reported, workers }
+    }
+
+    pub(super) fn count_time_of(&self, account: &CpuAccount) {
+        let mut times = self.times.lock();
+        if !account.is_of_simulation() && !times.iter().any(|known| known.is_same_as(account)) {
+            times.push(account.clone());
+        }
+    }
+
+    /// A number that changes whenever the query advances here.
+    fn advances(&self) -> u64 {
+        let times = self.times.lock();
+        // A stint is counted only when it ends, and one call of a function can take minutes.
+        if times.iter().any(CpuAccount::is_running) {
+            self.waits.enter(note_progress);
+        }
+        let used: Duration = times.iter().map(CpuAccount::used).sum();
+        self.waits.progress() + (used.as_nanos() / TIME_PER_ADVANCE.as_nanos()) as u64
+    }
+
+    fn is_crowding(&self) -> bool {
+        memory::is_full() && self.memory.bytes() > MIN_CROWDING_BYTES
+    }
+
+    pub(crate) fn report(&self) -> ProgressReport {
+        let advances = self.advances();
+        let is_still = self.reported.swap(advances, Relaxed) == advances;
+        ProgressReport {
+            advances,
+            waits: is_still.then(|| self.waits.named_waits()).flatten(),
+            is_crowding: self.is_crowding(),
+            failure: self.memory.check().err(),
+        }
+    }
+
+    /// Takes a worker's answer to a heartbeat. It has no report if it has none of the query's work.
+    pub(crate) fn hear_from(&self, worker: &NodeName, report: Option<ProgressReport>) {
+        let mut workers = self.workers.lock();
+        let before = workers.remove(worker);
+        let Some(report) = report else { return };
+        if before.is_none_or(|before| before.advances != report.advances) {
+            self.waits.enter(note_progress);
+        }
+        workers.insert(worker.clone(), report);
+    }
+
+    /// Forgets a worker that is no longer asked, because its tasks have ended.
+    pub(crate) fn retain_workers(&self, is_busy: impl Fn(&NodeName) -> bool) {
+        self.workers.lock().retain(|worker, _| is_busy(worker));
+    }
+
+    pub(crate) fn failure_on(&self, worker: &NodeName) -> Option<Error> {
+        self.workers.lock().get(worker)?.failure.clone()
+    }
+
+    /// Runs the query's `work`, and drops it if the query must fail. With a `stall_timeout` of zero it may stall for ever.
+    pub(crate) async fn watch(
+        self: Arc<Self>,
+        stall_timeout: Duration,
+        waits_for_client: impl Fn() -> bool,
+        work: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        // The set polls the work only when it has been woken, so the timer below does not make it look busy.
+        let work = pin!(work);
+        let mut work = FuturesUnordered::from_iter([work]);
+        let mut seen = self.advances();
+        // Checks are counted, and not the time between them, so a pause of this whole node does not count.
+        let mut stalled = Duration::ZERO;
+        let mut crowding = Duration::ZERO;
+        loop {
+            if let Ok(Some(outcome)) = timeout(CHECK_INTERVAL, work.next()).await {
+                return outcome;
+            }
+            let latest = self.advances();
+            let is_still = std::mem::replace(&mut seen, latest) == latest;
+            let is_idle = waits_for_client();
+            let is_crowding = self.is_crowding() || self.workers.lock().values().any(|worker| worker.is_crowding);
+            stalled = if is_still && !is_idle { stalled + CHECK_INTERVAL } else { Duration::ZERO };
+            crowding = if is_still && is_idle && is_crowding { crowding + CHECK_INTERVAL } else { Duration::ZERO };
+            if crowding >= MAX_CROWDING {
+                return Err(Error::over_budget("a node is full, and needed the memory of this unread result"));
+            }
+            if stalled >= stall_timeout && !stall_timeout.is_zero() {
+                let waits = self.describe_waits();
+                tracing::warn!(waits_for = waits, "failing a query that is making no progress");
+                metrics::counter!("silt_query_stalls_total").increment(1);
+                let seconds = stalled.as_secs();
+                return Err(Error::retry(format!(
+                    "the query made no progress for {seconds} s, and waited for {waits}"
+                )));
+            }
+        }
+    }
+
+    fn describe_waits(&self) -> String {
+        let or_its_own = |waits: Option<String>| waits.unwrap_or_else(|| "rows from its own operators".to_owned());
+        let workers = self.workers.lock();
+        let there = workers.iter().map(|(name, report)| format!("on {name} for {}", or_its_own(report.waits.clone())));
+        std::iter::once(or_its_own(self.waits.named_waits())).chain(there).join(", and ")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+
+    use silt_host::stall::waiting_for;
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+    fn progress() -> Arc<Progress> {
+        Arc::new(Progress::new(MemoryAccount::new(u64::MAX)))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_query_fails_only_once_no_node_has_advanced_and_says_what_each_waited_for() {
+        let (here, there, began) = (progress(), progress(), Instant::now());
+        let advance_slowly = async |node: &Progress| {
+            for _ in 0..5 {
+                sleep(STALL_TIMEOUT / 2).await;
+                node.waits.enter(note_progress);
+            }
+        };
+        let work = async {
+            advance_slowly(&here).await;
+            advance_slowly(&there).await;
+            let stuck = there.waits.enclose(async { waiting_for(|| "a permit".into(), pending::<()>()).await });
+            tokio::select! {
+                () = stuck => Ok(()),
+                outcome = here.waits.enclose(async { waiting_for(|| "a page".into(), pending()).await }) => outcome,
+            }
+        };
+        let heartbeats = async {
+            loop {
+                sleep(CHECK_INTERVAL / 4).await;
+                here.hear_from(&"query-2".into(), Some(there.report()));
+            }
+        };
+        let error = tokio::select! {
+            outcome = here.clone().watch(STALL_TIMEOUT, || false, work) => outcome.unwrap_err(),
+            never = heartbeats => never,
+        };
+        let expected = "the query made no progress for 10 s, and waited for a page, and on query-2 for a permit";
+        assert_eq!(error, Error::retry(expected));
+        assert!((60..=61).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_query_may_wait_for_its_client_for_ever() {
+        timeout(100 * STALL_TIMEOUT, progress().watch(STALL_TIMEOUT, || true, pending())).await.unwrap_err();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn unless_a_full_node_needs_its_memory() {
+        let here = progress();
+        here.hear_from(&"query-2".into(), Some(ProgressReport { is_crowding: true, ..progress().report() }));
+        timeout(2 * MAX_CROWDING, here.clone().watch(Duration::ZERO, || false, pending())).await.unwrap_err();
+        let outcome = timeout(2 * MAX_CROWDING, here.watch(Duration::ZERO, || true, pending())).await.unwrap();
+        assert_eq!(outcome.unwrap_err().kind, Error::over_budget("").kind);
+    }
+}

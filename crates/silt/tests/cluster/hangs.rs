@@ -1,0 +1,153 @@
+//! No query waits for another's client or for its own unread rows, and one that is cancelled stops.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use tokio_postgres::Client;
+
+use crate::harness::{Cluster, error_code, eventually, rows, try_rows};
+use crate::scans::fill;
+
+async fn with_table(options: &[&str], rows_in_it: u32) -> (Cluster, Client) {
+    let cluster = Cluster::with(options).await;
+    let client = cluster.client(0).await;
+    rows(&client, "CREATE TABLE t (k BIGINT PRIMARY KEY, v BIGINT, w TEXT)").await;
+    fill(&client, "t", 0..rows_in_it).await;
+    rows(&client, "CHECKPOINT").await;
+    (cluster, client)
+}
+
+/// A client of `query-1` whose queries all give work to `query-2`.
+async fn spreading(cluster: &Cluster, mode: &str) -> Client {
+    let client = cluster.client(0).await;
+    rows(&client, &format!("SET silt.distribute = {mode}; SET silt.reuse_aggregates = off")).await;
+    eventually("query-2 to take work", async || {
+        rows(&client, "SELECT sum(k) FROM t").await;
+        (cluster.metric("query-2", "silt_query_tasks_total").await > 0.0).then_some(())
+    })
+    .await;
+    client
+}
+
+async fn open_cursor(client: &Client, sql: &str) {
+    rows(client, &format!("BEGIN; DECLARE c CURSOR FOR {sql}")).await;
+    assert_eq!(rows(client, "FETCH 1 FROM c").await.len(), 1);
+}
+
+/// Each partition of the window has its own values of `w`, so the merge reads them one after another.
+#[tokio::test]
+async fn a_merge_gets_the_partition_that_it_wants_however_much_the_others_have_to_send() {
+    let options = ["--query-nodes=2", "--query-memory=8GiB", "--set=engine.threads=4"];
+    let (cluster, _) = with_table(&options, 400_000).await;
+    let client = spreading(&cluster, "shuffle").await;
+    let numbered = "SELECT w, k, row_number() OVER (PARTITION BY w ORDER BY k) AS r FROM t";
+    let sql = format!("SELECT w, r, repeat(w, 500) || r FROM ({numbered}) n ORDER BY w, k OFFSET 399999");
+    assert!(rows(&client, &format!("EXPLAIN {sql}")).await.concat().contains("NetworkCoalesceExec"));
+    assert_eq!(rows(&client, &sql).await, [format!("w9|40000|{}40000", "w9".repeat(500))]);
+}
+
+#[tokio::test]
+async fn unread_results_of_queries_in_stages_hold_up_no_other() {
+    let (cluster, _) = with_table(&["--query-nodes=2", "--query-memory=8GiB", "--set=engine.threads=2"], 20_000).await;
+    let mut readers = Vec::new();
+    for _ in 0..8 {
+        let reader = spreading(&cluster, "shuffle").await;
+        open_cursor(&reader, "SELECT a.k, b.k, a.v, b.v FROM t a JOIN t b ON a.w = b.w").await;
+        readers.push(reader);
+    }
+    until_idle(&cluster, "query-2").await;
+    let client = spreading(&cluster, "shuffle").await;
+    assert_eq!(rows(&client, "SELECT count(*) FROM t a JOIN t b ON a.k = b.k + 1").await, ["19999"]);
+    assert_eq!(rows(&readers[0], "FETCH 100000 FROM c").await.len(), 100_000);
+}
+
+/// Waits until a node has used next to no CPU for a second, and has no thread that is waiting for some.
+async fn until_idle(cluster: &Cluster, node: &str) {
+    let threads = format!("/proc/{}/task", cluster.node(node).await.pid.unwrap());
+    let is_runnable = |thread: std::fs::DirEntry| {
+        std::fs::read_to_string(thread.path().join("stat")).is_ok_and(|stat| stat.contains("-query) R"))
+    };
+    let is_idle = async || {
+        for _ in 0..10 {
+            if std::fs::read_dir(&threads).unwrap().flatten().any(is_runnable) {
+                return None;
+            }
+            sleep(Duration::from_millis(20)).await;
+        }
+        Some(())
+    };
+    eventually(&format!("{node} to stop computing"), is_idle).await;
+}
+
+#[tokio::test]
+async fn a_join_that_finds_no_rows_stops_on_every_node_when_it_is_cancelled() {
+    let (cluster, _) = with_table(&["--query-nodes=2", "--set=engine.threads=2"], 400_000).await;
+    for mode in ["never", "shuffle"] {
+        let client = spreading(&cluster, "always").await;
+        rows(&client, &format!("SET silt.distribute = {mode}; SET statement_timeout = '2s'")).await;
+        let none_pass = "md5(repeat(a.w, 20) || a.k || b.k) = ''";
+        for condition in [none_pass.to_owned(), format!("length(a.w) = length(b.w) AND {none_pass}")] {
+            assert_eq!(
+                error_code(&client, &format!("SELECT count(*) FROM t a JOIN t b ON {condition}")).await,
+                "57014"
+            );
+            for node in ["query-1", "query-2"] {
+                until_idle(&cluster, node).await;
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_query_that_stalls_fails_and_one_that_is_slow_or_unread_does_not() {
+    let timeouts = ["--set=engine.stall_timeout=5s", "--set=store.request_timeout=1h"];
+    let options = [&["--query-nodes=2", "--store=emulator", "--calm"][..], &timeouts].concat();
+    let (cluster, _) = with_table(&options, 20_000).await;
+    let reader = spreading(&cluster, "shuffle").await;
+    open_cursor(&reader, "SELECT a.k, b.k FROM t a JOIN t b ON a.k % 10 = b.k % 10").await;
+
+    // It reads its blocks at once, and then only computes.
+    let client = spreading(&cluster, "shuffle").await;
+    rows(&client, "SET statement_timeout = '15s'").await;
+    let slow = "SELECT count(*) FROM t a JOIN t b ON md5(repeat('x', 2000) || a.k || b.k) = ''";
+    assert_eq!(error_code(&client, slow).await, "57014");
+    assert_eq!(cluster.metric("query-1", "silt_query_stalls_total").await, 0.0);
+    assert_eq!(rows(&reader, "FETCH 100000 FROM c").await.len(), 100_000);
+
+    assert_eq!(cluster.metric("query-1", "silt_query_failed_attempts_total").await, 0.0);
+
+    rows(&client, "RESET statement_timeout").await;
+    rows(&client, "CREATE TABLE cold (k BIGINT PRIMARY KEY, v BIGINT, w TEXT)").await;
+    fill(&client, "cold", 0..3000).await;
+    rows(&client, "CHECKPOINT").await;
+    cluster.faults(r#"{"outage": true}"#).await;
+    let error = try_rows(&client, "SELECT max(w) FROM cold").await.unwrap_err();
+    let error = error.as_db_error().unwrap();
+    let (_, on_the_worker) = error.message().split_once("on query-2 for").unwrap_or_else(|| panic!("{error}"));
+    assert!(error.code().code() == "40001" && on_the_worker.contains("of table cold"), "{error}");
+}
+
+/// The second half of the union waits for the store until the first has filled every buffer, and then runs out of memory.
+#[tokio::test]
+async fn a_task_that_fails_is_dropped_although_its_client_is_idle() {
+    let memory = "--set=engine.memory_bytes=64MiB,engine.reuse_bytes=1MiB,engine.layout_bytes=1MiB,engine.threads=2";
+    let options = ["--query-nodes=2", "--store=emulator", "--calm", "--set=store.request_timeout=1h", memory];
+    let (cluster, _) = with_table(&options, 20_000).await;
+    let client = spreading(&cluster, "shuffle").await;
+    rows(&client, "CREATE TABLE cold (k BIGINT PRIMARY KEY, v BIGINT, w TEXT)").await;
+    fill(&client, "cold", 0..3000).await;
+    rows(&client, "CHECKPOINT; SELECT max(k) FROM t").await;
+    // The worker reads the second half of each file.
+    let huge = "md5(w || (SELECT repeat('x', 400000) FROM t LIMIT 1)) = ''";
+    let failing = format!("SELECT k, v FROM cold WHERE CASE WHEN k >= 2000 THEN {huge} END");
+    let long = "SELECT a.k, b.k FROM t a JOIN t b ON a.k % 10 = b.k % 10";
+    cluster.faults(r#"{"outage": true}"#).await;
+    open_cursor(&client, &format!("{long} UNION ALL {failing}")).await;
+    until_idle(&cluster, "query-2").await;
+    cluster.faults("{}").await;
+
+    let has_no_tasks = async || cluster.metric("query-2", "silt_query_task_partitions").await == 0.0;
+    eventually("the tasks to be dropped", async || has_no_tasks().await.then_some(())).await;
+    assert_eq!(error_code(&client, "FETCH ALL FROM c").await, "53200");
+    assert_eq!(cluster.metric("query-2", "silt_memory_queries_failed_total").await, 1.0);
+}

@@ -1,0 +1,13 @@
+# O-6: A task that fails for memory stops its node's reads
+
+**How it showed.** A worker's task ran out of memory while its client was idle. Every cold scan on that node then waited until the cursor was closed.
+
+**Cause.** The tasks of a failed account are never polled again, and their owner must drop them. On a worker that is a stream, which finds out only when
+it is next read. Meanwhile its reads kept their permits.
+
+**Fix.** The worker reports the failure in its answer to the next heartbeat, and the coordinator fails the attempt, which drops its tasks on every node.
+Dropping each task as soon as its account fails was rejected: its consumer could take the closed channel for the end of the rows.
+
+**Test.** `hangs::a_task_that_fails_is_dropped_although_its_client_is_idle`.
+
+**Cost.** None.
