@@ -16,5 +16,6 @@ A log node that is catching up still serves its catalog. Nothing is granted on t
 
 **Tests.** `revoked_logins::` in the cluster tests.
 
-**Cost.** A new operation in the log (data version 12). Under `SET ROLE` or an unconfirmed login, each write in a transaction takes a
-snapshot, where blind writes used to share one. So does each `REPEATABLE READ` query after `SET ROLE silt`.
+**Cost.** A new operation in the log (data version 12). Under `SET ROLE silt` or an unconfirmed login, each `REPEATABLE READ` query takes
+a snapshot, as those of other roles already did. A commit that changes roles or privileges takes one too, so that its own node's sessions
+end at their very next statement.

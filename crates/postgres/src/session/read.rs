@@ -25,6 +25,9 @@ impl Session {
             Arc::make_mut(&mut query.settings).changes.clone_from(&changes);
         }
         let rows = self.client.watch(self.server.engine.run(query)).await?;
+        if let Some(limit) = self.time_limit() {
+            rows.limit_unattended_work(limit);
+        }
         let mut cursor = ResultCursor::new(rows, &self.variables.query.time_zone)?;
         if let Some(changes) = changes {
             self.apply_changes(&mut cursor, &changes).await?;

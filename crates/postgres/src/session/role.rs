@@ -71,9 +71,13 @@ impl Session {
 
     /// Starts a statement's clock, with the least of the session's own timeout, its role's limit and the node's.
     pub(super) fn begin_statement(&mut self) {
+        self.client.begin_statement(self.variables.statement_timeout.into_iter().chain(self.time_limit()).min());
+    }
+
+    /// The lesser of the role's limit and the node's. The session cannot raise it.
+    pub(super) fn time_limit(&self) -> Option<Duration> {
         let node_limit = Some(self.server.settings.max_statement_timeout).filter(|limit| *limit != Duration::ZERO);
-        let limits = [self.variables.statement_timeout, self.login.attributes.max_statement_timeout, node_limit];
-        self.client.begin_statement(limits.into_iter().flatten().min());
+        self.login.attributes.max_statement_timeout.into_iter().chain(node_limit).min()
     }
 
     /// `SET ROLE`. Without a name, it goes back to the role that logged in.

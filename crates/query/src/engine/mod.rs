@@ -13,6 +13,7 @@
 mod execution;
 mod row_stream;
 mod subqueries;
+mod watchdog;
 
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
@@ -154,6 +155,7 @@ impl Engine {
         RowStream::from_task(&self.0.threads, self.0.memory.new_account(), async move |output| {
             let _registration = engine.0.activity.register(&query);
             let state = engine.0.sessions.for_query(&query.settings);
+            output.watch(&state);
             let rights = Rights::of(&query, &engine.0.log).await?;
             let text = cacheable_sql(&query).and_then(|sql| QueryText::of(sql, &query.parameters, &query.settings));
             let cached = match engine.plan_of_text(text.as_ref(), &mut query, &rights).await? {

@@ -1,17 +1,21 @@
 //! A running query, as its client holds it.
 
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use datafusion::arrow::array::RecordBatch;
+use datafusion::execution::SessionState;
 use futures::future::BoxFuture;
 use futures::{FutureExt, Stream};
 use silt_core::{Error, Result};
 use silt_host::memory::MemoryAccount;
 use tokio::sync::{mpsc, oneshot};
 
+use super::watchdog::Watchdog;
 use crate::request::ResultColumn;
-use crate::runtime::Threads;
+use crate::runtime::{CpuAccount, Threads};
 
 /// How many batches a query may produce ahead of its client before backpressure stops it.
 const BATCHES_AHEAD: usize = 2;
@@ -22,15 +26,24 @@ pub struct RowStream {
     columns: Vec<ResultColumn>,
     batches: mpsc::Receiver<RecordBatch>,
     task: Option<BoxFuture<'static, Result<()>>>,
+    watchdog: Arc<Watchdog>,
 }
 
 /// The query's end of its [`RowStream`].
 pub(super) struct RowSender {
     columns: oneshot::Sender<Vec<ResultColumn>>,
     batches: mpsc::Sender<RecordBatch>,
+    watchdog: Arc<Watchdog>,
 }
 
 impl RowSender {
+    /// Shows the watchdog the account on which the query runs.
+    pub(super) fn watch(&self, state: &SessionState) {
+        if let Some(cpu) = state.config().get_extension::<CpuAccount>() {
+            self.watchdog.cpu.get_or_init(|| CpuAccount::clone(&cpu));
+        }
+    }
+
     /// Announces the result's columns, and returns the sender for its rows.
     pub(super) fn begin(self, columns: Vec<ResultColumn>) -> mpsc::Sender<RecordBatch> {
         self.columns.send(columns).ok();
@@ -50,16 +63,30 @@ impl RowStream {
     {
         let (columns, planned) = oneshot::channel();
         let (sender, batches) = mpsc::channel(BATCHES_AHEAD);
-        let query = Box::pin(query(RowSender { columns, batches: sender }));
+        let watchdog = Arc::<Watchdog>::default();
+        let (watching, watched) = (Arc::clone(&watchdog), sender.downgrade());
+        let query = Box::pin(query(RowSender { columns, batches: sender, watchdog: Arc::clone(&watchdog) }));
+        let query = Box::pin(async move {
+            tokio::select! {
+                biased;
+                outcome = query => outcome,
+                error = watching.overrun(watched) => Err(error),
+            }
+        });
         let task = threads.spawn_small(async move { account.run(query).await }).boxed();
         match planned.await {
-            Ok(columns) => Ok(Self { columns, batches, task: Some(task) }),
+            Ok(columns) => Ok(Self { columns, batches, task: Some(task), watchdog }),
             Err(_) => {
                 // The task ended before it had a plan, so it has the error.
                 task.await?;
                 Err(Error::internal("the query ended without a result"))
             }
         }
+    }
+
+    /// Stops the query if it ever works for this long while nobody asks for its rows.
+    pub fn limit_unattended_work(&self, limit: Duration) {
+        self.watchdog.limit.set(limit).ok();
     }
 
     pub fn columns(&self) -> &[ResultColumn] {
@@ -71,6 +98,7 @@ impl Stream for RowStream {
     type Item = Result<RecordBatch>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        self.watchdog.note_request();
         if let Some(batch) = ready!(self.batches.poll_recv(context)) {
             return Poll::Ready(Some(Ok(batch)));
         }

@@ -157,6 +157,10 @@ impl CpuAccount {
         is_demoted.load(Relaxed)
     }
 
+    pub(crate) fn used(&self) -> Duration {
+        Duration::from_nanos(self.0.used_ns.load(Relaxed))
+    }
+
     pub(super) fn is_demoted(&self) -> bool {
         self.0.is_demoted.load(Relaxed)
     }

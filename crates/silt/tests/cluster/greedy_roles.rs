@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 
-use crate::harness::{Cluster, PATIENCE, rows};
+use crate::harness::{Cluster, PATIENCE, connect, error_code, eventually, rows};
 use crate::wire::{Wire, message, untagged};
 
 #[tokio::test]
@@ -41,4 +41,22 @@ async fn a_statement_times_out_in_the_middle_of_a_batch() {
         }
     }
     assert!(sent < 1000, "{sent} rows were sent");
+}
+
+#[tokio::test]
+async fn a_cursor_may_wait_but_not_work_for_longer_than_its_roles_limit() {
+    let cluster = Cluster::with(&["--query-nodes=1"]).await;
+    let admin = cluster.client(0).await;
+    rows(&admin, "CREATE USER ann; ALTER ROLE ann SET silt.max_statement_timeout = '4s'").await;
+    let ann = connect(&cluster.url(0).replace("silt@", "ann@")).await.unwrap();
+    rows(&ann, "BEGIN; DECLARE waiting CURSOR FOR SELECT g FROM generate_series(1, 100000) g").await;
+    rows(&ann, "DECLARE working CURSOR FOR SELECT count(*) FROM generate_series(1, 1e15::bigint) g WHERE g % 7 = 8")
+        .await;
+    // This one fills the room for its batches, and then works on.
+    rows(&ann, "DECLARE later CURSOR FOR SELECT g FROM generate_series(1, 1e15::bigint) g WHERE sqrt(g) < 128.001")
+        .await;
+    let running = async || rows(&admin, "SELECT count(*) FROM silt.queries WHERE connection <> pg_backend_pid()").await;
+    eventually("two queries to stop", async || (running().await == ["1"]).then_some(())).await;
+    assert_eq!(rows(&ann, "FETCH 40000 FROM waiting").await.len(), 40000);
+    assert_eq!(error_code(&ann, "FETCH 1 FROM working").await, "57014");
 }
