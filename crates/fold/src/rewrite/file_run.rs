@@ -79,7 +79,11 @@ pub(crate) fn sorted_block(
     }
     let vectors = schema.columns.iter().map(|column| match columns.iter().position(|(id, _)| *id == column.id) {
         Some(index) => vectors[index].widen(columns[index].1, column.ty),
-        None => Vector::constant(column.ty.class(), column.backfill.as_datum(), rows.len()),
+        None => {
+            let is_read_by_row =
+                schema.key.iter().chain(&schema.order_by).chain(&schema.version_column).contains(&column.id);
+            Vector::constant(column.ty.class(), column.backfill.as_datum(), if is_read_by_row { rows.len() } else { 1 })
+        }
     });
     let mut live = RoaringBitmap::new();
     live.insert_range(rows.clone());

@@ -31,6 +31,7 @@ use tokio::task::JoinSet;
 use self::file_builder::FileBuilder;
 pub(crate) use self::file_run::{file_run, sorted_block};
 use self::merge::{Merge, OutputBlock, range_of};
+use self::sorted_block::place_in;
 pub use self::sorted_block::{SortedBlock, SortedRun};
 use crate::FoldSettings;
 
@@ -208,7 +209,11 @@ fn blocks(merge: Merge, runs: Vec<SortedRun>, cores: Cores) -> impl Stream<Item 
 fn encode(block: &OutputBlock, schema: &Schema, encoder: &BlockEncoder) -> Result<EncodedBlock> {
     let vectors = schema.columns.iter().enumerate().map(|(index, column)| {
         let sources = block.inputs.iter().map(|input| &input.vectors[index]).collect_vec();
-        Vector::interleave(column.ty.class(), &sources, &block.picks)
+        if sources.iter().all(|source| source.len() > 1) {
+            return Vector::interleave(column.ty.class(), &sources, &block.picks);
+        }
+        let picks = block.picks.iter().map(|&(input, row)| (input, place_in(sources[input as usize], row)));
+        Vector::interleave(column.ty.class(), &sources, &picks.collect_vec())
     });
     encoder.encode(&vectors.collect_vec())
 }

@@ -12,7 +12,8 @@ use silt_core::{Class, Datum, Error, Result, Schema, key};
 use silt_part::Vector;
 
 pub struct SortedBlock {
-    /// The columns, in the job's schema. They may still hold dead rows, to which no entry refers.
+    /// The columns, in the job's schema. They may still hold dead rows, to which no entry refers. A column that the
+    /// input lacked has only one value, for all the rows: see [`place_in`].
     pub(super) vectors: Vec<Vector>,
     /// The live rows, sorted.
     pub(super) entries: Vec<SortEntry>,
@@ -50,8 +51,9 @@ impl SortedBlock {
     /// `live` lists the rows to keep, in rising order.
     pub fn new(schema: &Schema, mut vectors: Vec<Vector>, mut live: Vec<u32>) -> Self {
         // An output block keeps alive every input that it draws from, so a mostly dead input is compacted first.
-        if live.len() < vectors[0].len() / 2 {
-            vectors = vectors.iter().map(|vector| vector.take(&live)).collect();
+        if live.len() < rows_of(&vectors) / 2 {
+            let take = |vector: &Vector| if vector.len() == 1 { vector.clone() } else { vector.take(&live) };
+            vectors = vectors.iter().map(take).collect();
             live = (0..live.len() as u32).collect();
         }
         let (sort_keys, mut rows) = sort_keys(schema, &vectors, &live);
@@ -119,6 +121,15 @@ impl SortEntry {
     }
 }
 
+/// Where one of a block's vectors has a row's value.
+pub(super) fn place_in(vector: &Vector, row: u32) -> u32 {
+    if vector.len() == 1 { 0 } else { row }
+}
+
+fn rows_of(vectors: &[Vector]) -> usize {
+    vectors.iter().map(Vector::len).max().unwrap_or(0)
+}
+
 fn sort_keys(schema: &Schema, vectors: &[Vector], live: &[u32]) -> (Vec<u8>, Vec<RowLayout>) {
     let key: Vec<_> = schema.key.iter().filter_map(|&id| Some(&vectors[schema.index_of(id)?])).collect();
     // Ties are broken by the key anyway, so an order that is a prefix of the key adds nothing.
@@ -127,7 +138,7 @@ fn sort_keys(schema: &Schema, vectors: &[Vector], live: &[u32]) -> (Vec<u8>, Vec
     let order_by: Vec<_> = order_by.map(|index| (&vectors[index], schema.columns[index].nullable)).collect();
 
     let mut bytes = Vec::with_capacity(live.len() * 24);
-    let mut rows = vec![RowLayout::default(); vectors[0].len()];
+    let mut rows = vec![RowLayout::default(); rows_of(vectors)];
     for row in live.iter().map(|&row| row as usize) {
         let start = bytes.len();
         for &(vector, nullable) in &order_by {
@@ -150,9 +161,10 @@ fn sort_keys(schema: &Schema, vectors: &[Vector], live: &[u32]) -> (Vec<u8>, Vec
 
 fn measure(vectors: &[Vector], live: &[u32], rows: &mut [RowLayout]) {
     for vector in vectors.iter().filter(|vector| vector.class() == Class::Bytes) {
-        for row in live.iter().map(|&row| row as usize) {
-            if let Datum::Bytes(bytes) = vector.get(row) {
-                rows[row].plain_bytes = rows[row].plain_bytes.saturating_add(bytes.len() as u32);
+        for &row in live {
+            if let Datum::Bytes(bytes) = vector.get(place_in(vector, row) as usize) {
+                let plain_bytes = &mut rows[row as usize].plain_bytes;
+                *plain_bytes = plain_bytes.saturating_add(bytes.len() as u32);
             }
         }
     }

@@ -3,7 +3,8 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::datatypes::{Field, Schema as ArrowSchema, SchemaRef};
+use arrow::array::ArrayRef;
+use arrow::datatypes::{DataType, Field, Schema as ArrowSchema, SchemaRef};
 use bytes::Bytes;
 use itertools::izip;
 use parquet::arrow::arrow_writer::{ArrowColumnChunk, ArrowRowGroupWriterFactory, ArrowWriterOptions, compute_leaves};
@@ -14,7 +15,7 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::SchemaDescriptor;
 use silt_core::catalog::ColumnStats;
-use silt_core::{ColumnType, Error, Result, Schema};
+use silt_core::{ColumnType, Datum, Error, Result, Schema};
 
 use super::directory::{ColumnPages, PageDirectory, StoredPage};
 use super::pages::{self, PageSize, Pages};
@@ -185,8 +186,14 @@ impl BlockEncoder {
             if let Some(pages) = pages::encode(vector, &bounds, self.stored.column(index)) {
                 return Ok((EncodedColumn::Ours(pages.map_err(Error::internal)?), bounds, is_dictionary));
             }
-            for leaf in compute_leaves(self.schema.field(index), &vector.to_arrow(ty)?).map_err(Error::internal)? {
-                writer.write(&leaf).map_err(Error::internal)?;
+            let mut write = |array: ArrayRef| {
+                let leaves = compute_leaves(self.schema.field(index), &array).map_err(Error::internal)?;
+                leaves.iter().try_for_each(|leaf| writer.write(leaf)).map_err(Error::internal)
+            };
+            if matches!(arrow_type(ty), DataType::List(_)) {
+                slices_of_arrays(vector).iter().try_for_each(|rows| write(vector.to_arrow_at(ty, rows)?))?;
+            } else {
+                write(vector.to_arrow(ty)?)?;
             }
             let mut chunk = writer.close().map_err(Error::internal)?;
             let sizes = take_page_sizes(&mut chunk, rows as u32);
@@ -194,6 +201,22 @@ impl BlockEncoder {
         });
         Ok(EncodedBlock { rows: rows as u32, columns: columns.collect::<Result<_>>()? })
     }
+}
+
+/// Divides a vector's rows into slices to encode one after another. An item of an array may take one byte in the vector, and
+/// fifty on its way through Arrow.
+fn slices_of_arrays(vector: &Vector) -> Vec<Vec<u32>> {
+    const SLICE_BYTES: usize = 256 << 10;
+    let (mut slices, mut size_bytes) = (vec![Vec::new()], 0);
+    for (row, array) in (0..).zip(vector.iter()) {
+        if size_bytes >= SLICE_BYTES {
+            slices.push(Vec::new());
+            size_bytes = 0;
+        }
+        size_bytes += if let Datum::Bytes(items) = array { items.len() } else { 0 };
+        slices.last_mut().expect("there is one").push(row);
+    }
+    slices
 }
 
 /// Takes the library's offset index out of a column, because the page directory has the same and the checksums too.

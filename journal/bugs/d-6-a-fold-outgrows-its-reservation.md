@@ -1,0 +1,12 @@
+# D-6: A fold needs many times the memory that it reserved
+
+**How it showed.** A fold of arrays of null items, or of a table that had gained 1,500 columns, killed each delta node that tried it.
+
+**Cause.** A whole block of arrays was turned into Arrow at once, at some fifty bytes an item. Each input block got a whole
+vector for each column that it lacked.
+
+**Fix.** Arrays are encoded 256 kB at a time. A column that an input lacks is one value.
+
+**Test.** `entry_cost::a_fold_of_rows_that_are_far_larger_in_arrow_stays_within_the_limit`.
+
+**Cost.** None that was measured. One array of millions of items is still converted whole.
