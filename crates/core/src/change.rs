@@ -6,6 +6,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::error::SqlState;
 use crate::{Error, KeyHash, Result, SchemaVersion, TableId, varint};
 
 /// One change to one key. Rows are in the [`row`](crate::row) encoding, keys in the [`key`](crate::key) encoding.
@@ -34,6 +35,15 @@ pub enum Action<'a> {
         /// and so never reads the object store. The log has checked that the two are the same.
         hint: Option<&'a [u8]>,
     },
+}
+
+/// The longest new key. Keys stay in the memory of delta nodes until they are folded. A row that was written before there
+/// was a limit may have a longer one.
+pub const MAX_KEY_BYTES: usize = 8192;
+
+pub fn key_too_long() -> Error {
+    let message = format!("a primary key may have at most {MAX_KEY_BYTES} bytes; nothing was written");
+    Error::invalid(SqlState::LIMIT_EXCEEDED, message)
 }
 
 const UPSERT: u8 = 0;
@@ -144,6 +154,35 @@ impl Batch {
     #[inline]
     pub fn change_at(&self, start: u32) -> Result<Change<'_>> {
         Change::decode(&mut self.changes.get(start as usize..).unwrap_or_default())
+    }
+}
+
+/// What decides the memory that a batch takes on a delta node, apart from its size.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Footprint {
+    /// The changes that are not deletes.
+    pub rows: u64,
+    /// What its keys take beyond the allowance for a short one, which every change has.
+    pub extra_key_bytes: u64,
+    pub longest_key_bytes: usize,
+}
+
+impl Footprint {
+    const SHORT_KEY_BYTES: usize = 16;
+    /// A delete that has a version leaves a marker, which is larger than an entry of the key index.
+    const MARKER_BYTES: u64 = 64;
+
+    /// It counts up to the first change that cannot be decoded. Whoever uses the changes reports that.
+    pub fn of(batch: &Batch) -> Self {
+        let mut sum = Self::default();
+        for (_, Change { key, version, action }) in batch.iter().map_while(Result::ok) {
+            let is_delete = matches!(action, Action::Delete);
+            sum.rows += u64::from(!is_delete);
+            sum.extra_key_bytes += key.len().saturating_sub(Self::SHORT_KEY_BYTES) as u64;
+            sum.extra_key_bytes += if is_delete && version.is_some() { Self::MARKER_BYTES } else { 0 };
+            sum.longest_key_bytes = sum.longest_key_bytes.max(key.len());
+        }
+        sum
     }
 }
 

@@ -107,6 +107,11 @@ impl<'a> Payload<'a> {
     }
 }
 
+/// How long a value is when it is stored or sent. Nothing is copied to find that out.
+pub fn encoded_bytes<T: Serialize + ?Sized>(value: &T) -> u64 {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).expect("counting cannot fail") as u64
+}
+
 /// Reads a persistent map. The map's own decoder would allocate for whatever length damaged bytes claim.
 pub fn bounded_map<'de, D, K, V>(from: D) -> Result<imbl::OrdMap<K, V>, D::Error>
 where

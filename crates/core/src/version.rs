@@ -34,6 +34,7 @@ use crate::{Error, Result};
 /// 10. A schema has the sequences that no column uses yet.
 /// 11. A view has an id.
 /// 12. A commit names what it relied on in the catalog.
+///     A commit is held to bounds and says how its rows grow, and the log keeps the budgets of the delta nodes.
 pub const DATA_VERSION: u16 = 12;
 
 /// The version of the messages between nodes. It need not be raised together with [`DATA_VERSION`].

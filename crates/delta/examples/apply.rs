@@ -224,6 +224,6 @@ impl Stream {
 
     fn push(&mut self, steps: Vec<Step>) {
         let lsn = Lsn(self.records.len() as u64 + 1);
-        self.records.push((self.changes, Record { lsn, at: UnixMillis::ZERO, steps }));
+        self.records.push((self.changes, Record { lsn, at: UnixMillis::ZERO, steps, is_bounded: true }));
     }
 }

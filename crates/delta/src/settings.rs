@@ -14,13 +14,13 @@ silt_core::settings! {
         /// How much the delta may hold, in memory and on disk together. Writers are slowed as it fills, and then
         /// refused. `--delta-budget` sets it too.
         pub budget_bytes: u64 = 8 * GIB,
-        /// Memory for the part of the delta that cannot spill: keys, their index, tombstones and open chunks. It is a
+        /// Memory for the part of the delta that cannot spill: keys, their index and tombstones. It is a
         /// second budget, for which writers are slowed and refused in the same way.
         pub unspillable_bytes: u64 = 8 * GIB,
         /// Memory for the folds and compactions that the node runs. Beyond it they wait, and with less than 2 GiB they
         /// write smaller files.
         pub job_memory_bytes: u64 = 8 * GIB,
-        /// Memory for sealed chunks. Beyond it, they spill to local disk.
+        /// Memory for the columns of chunks, open or sealed. Beyond it, they spill to local disk.
         pub chunk_memory_bytes: u64 = 2 * GIB,
         /// Memory for the changes of large transactions that are staged but not yet committed. Beyond it, they spill to
         /// local disk.

@@ -12,6 +12,7 @@
 //! for what consumers of the log see, and then [`LogClient`] and [`LogNode`].
 
 mod access;
+mod bounds;
 mod client;
 mod commit_delay;
 mod compression;
@@ -28,13 +29,14 @@ mod state_machine;
 pub mod transaction;
 
 pub use self::access::{AccessDdl, PUBLIC, RoleOption};
+pub use self::bounds::check_backfill;
 pub use self::client::{DurablePin, Incoming, LogClient, OpenLoad, Stager, TableLock};
 pub use self::commit_delay::CommitDelay;
 pub use self::ddl::{Alteration, Ddl, NamingDdl, Premise, SequenceDdl};
 pub use self::maintenance::{Accepted, FoldEverything, JobPlan, LoadCommand, Maintenance, WarmOutput};
 pub use self::node::{LogNode, epoch_of};
 pub use self::record::{Feed, Record, Step};
-pub use self::report::{CacheReport, DeltaReport, LoadPhase, LoadProgress, Progress, Report, Reports};
+pub use self::report::{CacheReport, DeltaReport, DeltaUse, LoadPhase, LoadProgress, Progress, Report, Reports};
 pub use self::settings::LogSettings;
 pub use self::snapshot::Snapshot;
 pub use self::state_machine::{CheckpointState, Limits, StateMachine, check_unchanged, open_load};

@@ -10,7 +10,7 @@ use silt_core::catalog::{BulkLoad, Checkpoint, Edit, File, HeatMap, Job, JobOutp
 use silt_core::{FileId, HashRange, JobId, Lsn, NodeName, SequenceId, TableId, TabletId};
 use silt_host::rpc::Request;
 
-use crate::StagingId;
+use crate::{DeltaUse, StagingId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Maintenance {
@@ -86,6 +86,11 @@ pub enum Maintenance {
         after: u64,
         token: u64,
     },
+    /// Saves a delta node's budgets, and what it uses of them. Only admission control reads that.
+    SaveDeltaUse {
+        name: NodeName,
+        usage: DeltaUse,
+    },
 }
 
 /// A step of a load, other than its commit. That is an [`Op::Load`](crate::Op::Load) of a transaction.
@@ -124,7 +129,10 @@ impl Maintenance {
                 | FinishCheckpoint(_)
                 | RaiseHorizon { .. }
                 | ForgetRetired { .. }
-        ) || matches!(self, Pin { .. } | SavePin { .. } | Unpin(_) | AddHeat(_) | ExtendLine { .. })
+        ) || matches!(
+            self,
+            Pin { .. } | SavePin { .. } | Unpin(_) | AddHeat(_) | ExtendLine { .. } | SaveDeltaUse { .. }
+        )
     }
 }
 

@@ -152,6 +152,8 @@ pub(crate) struct AdmissionOptions {
     pub commit_delay: CommitDelay,
     /// For a piece of a staging, the position of its transaction in its source.
     pub source: Option<SourcePosition>,
+    /// For a piece of a staging, what its whole transaction adds to the part of the delta that cannot spill, if that is known.
+    pub unspillable_bytes: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -13,12 +13,14 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::Edit;
-use silt_core::change::{Batch, KeyHashes};
+use silt_core::change::{Batch, Footprint, KeyHashes};
 use silt_core::envelope::{Format, Payload};
 use silt_core::{Error, KeyHash, Lsn, Result, SchemaVersion, TableId, UnixMillis};
 
 use crate::compression::{Compression, decompress};
-use crate::{Accepted, CommitRequest, Maintenance, Op, Outcome, ReadSet, Record, SourcePosition, StagingId, Step};
+use crate::{
+    Accepted, CommitRequest, DeltaReport, Maintenance, Op, Outcome, ReadSet, Record, SourcePosition, StagingId, Step,
+};
 
 /// A header has a version of its own, because log nodes copy it untouched into entries of whatever version they write.
 ///
@@ -55,6 +57,11 @@ pub(crate) struct Commit {
     pub ops: Vec<Op<BatchHeader>>,
     pub source: Option<SourcePosition>,
     pub read_sets: Vec<ReadSet>,
+    /// Whether it is held to the [bounds](crate::bounds). An entry from before there were any must be decided as it was then.
+    #[serde(deserialize_with = "silt_core::version::since::<12, _, _>")]
+    pub is_bounded: bool,
+    #[serde(deserialize_with = "silt_core::version::since::<12, _, _>")]
+    pub growth_bytes: u64,
 }
 
 /// One entry's worth of a staging's batches.
@@ -78,6 +85,9 @@ pub(crate) struct BatchHeader {
     pub schema: SchemaVersion,
     pub hashes: KeyHashes,
     changes_bytes: u32,
+    /// As [`Footprint::extra_key_bytes`].
+    #[serde(deserialize_with = "silt_core::version::since::<12, _, _>")]
+    extra_key_bytes: u64,
 }
 
 /// The state machine's answer to the proposer.
@@ -119,7 +129,14 @@ impl ProposalBuilder {
     pub fn batch_header(&mut self, batch: &Batch) -> BatchHeader {
         self.0.push(batch.changes.clone());
         let changes_bytes = batch.changes.len() as u32;
-        BatchHeader { table: batch.table, schema: batch.schema, hashes: batch.hashes.clone(), changes_bytes }
+        let extra_key_bytes = Footprint::of(batch).extra_key_bytes;
+        BatchHeader {
+            table: batch.table,
+            schema: batch.schema,
+            hashes: batch.hashes.clone(),
+            changes_bytes,
+            extra_key_bytes,
+        }
     }
 
     pub fn commit(&mut self, transaction: &CommitRequest) -> Commit {
@@ -134,7 +151,13 @@ impl ProposalBuilder {
             Op::Write(batch) => Op::Write(self.batch_header(batch)),
             Op::Staged { id, void } => Op::Staged { id: *id, void: void.clone() },
         });
-        Commit { ops: ops.collect(), source: transaction.source.clone(), read_sets: transaction.read_sets.clone() }
+        Commit {
+            ops: ops.collect(),
+            source: transaction.source.clone(),
+            read_sets: transaction.read_sets.clone(),
+            is_bounded: true,
+            growth_bytes: transaction.growth_bytes,
+        }
     }
 
     pub fn size_bytes(&self) -> u64 {
@@ -168,7 +191,8 @@ impl Proposal {
     }
 
     pub fn record(&self, lsn: Lsn, at: UnixMillis, decisions: &[Decision]) -> Result<Record> {
-        let batches = self.batches()?;
+        let command = self.header()?.command;
+        let batches = self.batches(&command)?;
         let missing = || Error::corrupt(format!("entry {lsn} lacks a batch"));
         let numbered = |range: Range<u32>| batches.get(range.start as usize..range.end as usize).ok_or_else(missing);
         let mut steps = Vec::with_capacity(batches.len());
@@ -185,11 +209,10 @@ impl Proposal {
                 Decision::AbortStaged(id) => steps.push(Step::AbortStaged { id }),
             }
         }
-        Ok(Record { lsn, at, steps })
+        Ok(Record { lsn, at, steps, is_bounded: command.commits().iter().all(|commit| commit.is_bounded) })
     }
 
-    fn batches(&self) -> Result<Vec<Batch>> {
-        let command = self.header()?.command;
+    fn batches(&self, command: &Command) -> Result<Vec<Batch>> {
         let size_bytes: usize = command.batch_headers().map(|batch_header| batch_header.changes_bytes as usize).sum();
         let mut changes = decompress(&self.body, size_bytes).map_err(|error| error.context("a proposal's body"))?;
         let batch = |batch_header: &BatchHeader| Batch {
@@ -203,6 +226,10 @@ impl Proposal {
 }
 
 impl Command {
+    pub fn commits(&self) -> &[Commit] {
+        if let Self::Commit(commits) = self { commits } else { &[] }
+    }
+
     /// The headers of the command's batches, in the order in which their changes lie in the body.
     pub fn batch_headers(&self) -> impl Iterator<Item = &BatchHeader> {
         let (commits, staged): (&[Commit], &[BatchHeader]) = match self {
@@ -234,5 +261,10 @@ impl BatchHeader {
     /// figure.
     pub fn cost_bytes(&self) -> u64 {
         self.size_bytes() + self.hashes.len() as u64 * ROW_OVERHEAD_BYTES
+    }
+
+    /// The part of that memory which cannot spill.
+    pub fn unspillable_bytes(&self) -> u64 {
+        DeltaReport::unspillable_bytes_of(self.hashes.len(), self.extra_key_bytes)
     }
 }

@@ -19,6 +19,8 @@ pub struct Record {
     /// The leader's clock. It never goes back.
     pub at: UnixMillis,
     pub steps: Vec<Step>,
+    /// False for a commit from before data version 12. It must be applied as it was then, whatever that costs.
+    pub is_bounded: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -67,6 +67,38 @@ pub struct DeltaReport {
 impl DeltaReport {
     /// About what a new row adds to `unspillable_bytes`: a short key, and its entry in the key index.
     pub const UNSPILLABLE_ROW_BYTES: u64 = 40;
+
+    /// What so many changes add to it, given their [`Footprint`](silt_core::change::Footprint)'s `extra_key_bytes`.
+    pub fn unspillable_bytes_of(changes: usize, extra_key_bytes: u64) -> u64 {
+        changes as u64 * Self::UNSPILLABLE_ROW_BYTES + extra_key_bytes
+    }
+
+    pub(crate) fn usage(&self) -> DeltaUse {
+        let Self { applied, budget_bytes, used_bytes, unspillable_bytes, unspillable_budget_bytes, .. } = *self;
+        DeltaUse { applied, budget_bytes, used_bytes, unspillable_bytes, unspillable_budget_bytes }
+    }
+}
+
+/// The figures of a [`DeltaReport`] that bind writers. The log keeps a copy for each delta node, so that its budgets hold
+/// under a leader that has never heard from it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeltaUse {
+    pub applied: Lsn,
+    pub budget_bytes: u64,
+    pub used_bytes: u64,
+    pub unspillable_bytes: u64,
+    pub unspillable_budget_bytes: u64,
+}
+
+impl DeltaUse {
+    /// Whether it should replace the log's copy. The log can add up only the entries after its last checkpoint, so the copy
+    /// must keep up with that.
+    pub(crate) fn supersedes(&self, saved: Option<&Self>, checkpoint_lsn: Lsn) -> bool {
+        let budgets = |it: &Self| (it.budget_bytes, it.unspillable_budget_bytes);
+        saved.is_none_or(|saved| {
+            budgets(saved) != budgets(self) || (saved.applied < checkpoint_lsn && checkpoint_lsn <= self.applied)
+        })
+    }
 }
 
 /// How far a load has got.

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use silt_core::access::{Login, Privileges, RoleId};
 use silt_core::change::{Batch, KeyHashes};
+use silt_core::envelope::encoded_bytes;
 use silt_core::{Error, JobId, Lsn, SequenceId, TableId};
 
 use crate::{CommitDelay, Ddl, Premise};
@@ -23,6 +24,8 @@ pub struct CommitRequest {
     /// The table lock that the transaction has taken, if any. The commit is let past that lock, and releases it.
     pub lock: Option<LockId>,
     pub commit_delay: CommitDelay,
+    /// How much more its rows will take in the delta than in the log, if the writer knows of any. Admission control counts it.
+    pub growth_bytes: u64,
 }
 
 impl CommitRequest {
@@ -30,9 +33,12 @@ impl CommitRequest {
     pub(crate) fn size_bytes(&self) -> usize {
         self.ops.iter().map(|op| if let Op::Write(batch) = op { batch.size_bytes() } else { 0 }).sum()
     }
-}
 
-impl CommitRequest {
+    pub(crate) fn ddl_bytes(&self) -> usize {
+        let of_catalog = self.ops.iter().filter(|op| matches!(op, Op::Ddl(_) | Op::Expect(_)));
+        of_catalog.map(encoded_bytes).sum::<u64>() as usize
+    }
+
     pub fn of(ops: impl IntoIterator<Item = Op>) -> Self {
         Self { ops: ops.into_iter().collect(), ..Self::default() }
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hashbrown::HashSet;
-use silt_core::change::{Batch, KeyHashes};
+use silt_core::change::{Batch, Footprint, KeyHashes};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_host::disk::DiskFile;
@@ -106,6 +106,7 @@ impl Buffer {
     }
 
     pub async fn keep(&mut self, host: &Host, batch: Batch) -> Result<BufferedBatch> {
+        let footprint = Footprint::of(&batch);
         let changes = batch.changes;
         let len = changes.len() as u64;
         if self.memory.bytes() + self.disk.bytes() + self.hashes.bytes() + len > self.max_bytes {
@@ -113,7 +114,7 @@ impl Buffer {
         }
         reserve(&self.hashes, 8 * batch.hashes.len() as u64 + BATCH_OVERHEAD_BYTES)?;
         if self.memory.bytes() + len <= self.memory.budget().limit_bytes() / 8 && self.memory.try_grow(len) {
-            return Ok(BufferedBatch { hashes: batch.hashes, changes: BatchLocation::InMemory(changes) });
+            return Ok(BufferedBatch { hashes: batch.hashes, footprint, changes: BatchLocation::InMemory(changes) });
         }
         let offset = self.disk.bytes();
         reserve(&self.disk, len)?;
@@ -132,6 +133,7 @@ impl Buffer {
         self.file = Some(file.clone());
         Ok(BufferedBatch {
             hashes: batch.hashes,
+            footprint,
             changes: BatchLocation::OnDisk { file, offset, len: len as usize, checksum },
         })
     }
@@ -141,6 +143,7 @@ impl Buffer {
 #[derive(Clone)]
 pub(crate) struct BufferedBatch {
     pub hashes: KeyHashes,
+    pub footprint: Footprint,
     changes: BatchLocation,
 }
 

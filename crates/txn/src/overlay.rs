@@ -325,13 +325,16 @@ impl KeyState {
         self.row = match (change.action, &self.row) {
             (Action::Delete, _) => None,
             (Action::Upsert { row }, _) | (Action::Merge { row, .. }, None) => Some(buffer.slice_ref(row)),
-            (Action::Merge { row, named, .. }, Some(old)) => {
-                let pairs = decoded(schema, old)?.into_iter().zip(decoded(schema, row)?).enumerate();
-                Some(encoded(pairs.map(|(index, (old, new))| if convert::is_named(named, index) { new } else { old })))
-            }
+            (Action::Merge { row, named, .. }, Some(old)) => Some(merged(schema, old, row, named)?),
         };
         Ok(())
     }
+}
+
+/// What a partial update makes of the `old` row.
+pub(crate) fn merged(schema: &Schema, old: &[u8], new: &[u8], named: &[u8]) -> Result<Bytes> {
+    let pairs = decoded(schema, old)?.into_iter().zip(decoded(schema, new)?).enumerate();
+    Ok(encoded(pairs.map(|(index, (old, new))| if convert::is_named(named, index) { new } else { old })))
 }
 
 fn encoded<'a>(values: impl ExactSizeIterator<Item = Datum<'a>>) -> Bytes {

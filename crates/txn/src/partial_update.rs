@@ -9,6 +9,7 @@ use silt_core::error::SqlState;
 use silt_core::{Column, ColumnDefault, ColumnId, Error, Result, Schema, Value};
 
 use crate::convert;
+use crate::overlay::merged;
 use crate::table_write::{self, ConflictRepair, KeySelection, ReadBasis, TableWrite};
 use crate::values::rows;
 use crate::workspace::Workspace;
@@ -59,6 +60,12 @@ pub(crate) async fn hint(
             row_number += 1;
             if let (None, Some(missing)) = (present, missing) {
                 return Err(cannot_insert(table, missing, row_number));
+            }
+            if let Some(hint) = hint {
+                let most_bytes = workspace.resources().settings.max_row_bytes.max(hint.len());
+                if row.len() + hint.len() > most_bytes && merged(&table.schema, hint, row, named)?.len() > most_bytes {
+                    return Err(rows::locate(&table.name, None, row_number, rows::too_long(most_bytes)));
+                }
             }
             merges.push(Change { action: Action::Merge { row, named, hint: hint.as_deref() }, ..change });
             // Hints can be far longer than the rows that were proposed.

@@ -11,7 +11,7 @@ use silt_core::catalog::Table;
 use silt_core::change::{Batch, BatchBuilder};
 use silt_core::{ColumnId, KeyHash, Lsn, Result};
 use silt_host::Cores;
-use silt_log::{ReadSetKind, StagingId};
+use silt_log::{DeltaReport, ReadSetKind, StagingId};
 use silt_scan::reader::ReadSnapshot;
 
 use crate::buffer::BufferedBatch;
@@ -119,6 +119,11 @@ impl TableWrite {
 
     pub fn size_bytes(&self) -> u64 {
         self.batches.iter().map(BufferedBatch::size_bytes).sum()
+    }
+
+    /// What it adds to the part of the delta that cannot spill.
+    pub fn unspillable_bytes(&self) -> u64 {
+        DeltaReport::unspillable_bytes_of(self.len(), self.batches.iter().map(|it| it.footprint.extra_key_bytes).sum())
     }
 
     pub fn live_hashes(&self) -> impl Iterator<Item = KeyHash> {

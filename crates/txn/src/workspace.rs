@@ -11,7 +11,7 @@ use datafusion::sql::sqlparser::ast;
 use futures::future::BoxFuture;
 use silt_core::access::{Login, Privileges, RoleId};
 use silt_core::catalog::{Catalog, SearchPath, Table, TemporarySchema};
-use silt_core::change::Batch;
+use silt_core::change::{Batch, MAX_KEY_BYTES, key_too_long};
 use silt_core::names::WrittenName;
 use silt_core::{Column, Error, Lsn, RelationName, Result, TableId};
 use silt_host::Reservation;
@@ -25,7 +25,7 @@ use crate::catalog_view::CatalogView;
 use crate::overlay::{self, Overlay};
 use crate::resources::Resources;
 use crate::sequences::{BorrowedValues, CurrentValues, PrivateSequences};
-use crate::table_write::{KeySelection, TableWrite};
+use crate::table_write::{KeySelection, TableWrite, keys_of};
 use crate::values::literal::Bindings;
 use crate::write_set::{Savepoint, WriteSet, WriteStep};
 
@@ -335,7 +335,21 @@ impl Workspace {
 
     /// Adds a batch to a write that is still being built.
     pub async fn keep(&mut self, write: &mut TableWrite, batch: Batch) -> Result<()> {
-        self.writes.keep(&self.resources.host, write, batch).await
+        let kept = write.batches.len();
+        self.writes.keep(&self.resources.host, write, batch.clone()).await?;
+        if write.batches[kept..].iter().any(|buffered| buffered.footprint.longest_key_bytes > MAX_KEY_BYTES) {
+            Box::pin(self.refuse_new_long_keys(&write.table, &batch)).await?;
+        }
+        Ok(())
+    }
+
+    /// A row whose key is from before there was a limit can still be changed and deleted.
+    async fn refuse_new_long_keys(&mut self, table: &Table, batch: &Batch) -> Result<()> {
+        let mut keys = keys_of(batch)?;
+        keys.retain(|key| key.len() > MAX_KEY_BYTES);
+        let snapshot = self.snapshot().await?;
+        let rows = self.overlay().rows_after(0, table, &snapshot, &keys).await?;
+        if rows.iter().all(Option::is_some) { Ok(()) } else { Err(key_too_long()) }
     }
 
     /// What a query must read to see the steps so far.

@@ -51,6 +51,7 @@ pub struct KeyIndex {
     pub size_bytes: u64,
     /// How many of its entries are `(key, version)` markers of deleted keys.
     pub markers: u32,
+    /// The leading bytes of its first and last keys.
     pub first_key: Bytes,
     pub last_key: Bytes,
     /// Ties the object to its file. The checksums of its pages would hold in any other index too.

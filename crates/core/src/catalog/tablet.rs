@@ -7,6 +7,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use super::{Bitmap, File};
+use crate::envelope::encoded_bytes;
 use crate::{FileId, HashRange, JobId, Lsn, NodeName, Schema, TableId, TabletId, UnixMillis};
 
 /// A range of the hashes of one table's keys: the unit of write ownership.
@@ -75,6 +76,16 @@ pub struct JobOutput {
 }
 
 impl Job {
+    /// The size of its schema if that is large, and otherwise zero. Every stored or sent copy of the job has its own.
+    pub fn large_schema_bytes(&self) -> u64 {
+        Self::bytes_if_large(&self.schema)
+    }
+
+    pub fn bytes_if_large(schema: &Schema) -> u64 {
+        const LARGE_BYTES: u64 = 8 << 10;
+        Some(encoded_bytes(schema)).filter(|&bytes| bytes >= LARGE_BYTES).unwrap_or(0)
+    }
+
     /// How much longer than usual the swap of these files may wait for readers to load them. A fold relieves the delta, and
     /// gets nothing. A compaction may replace most of the rows that queries read, and nothing waits for it.
     pub fn extra_warming_time(&self, output: &[Arc<File>]) -> Duration {

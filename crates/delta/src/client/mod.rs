@@ -118,7 +118,9 @@ impl DeltaClient {
     pub async fn job_input(&self, catalog: &Catalog, job: &Job) -> Result<JobInput> {
         let (view, numbers) = self.ask_one(catalog, job, GetJobInput(job.id)).await?;
         let mut markers = Vec::new();
-        for start in numbers.clone().step_by(MARKERS_PER_REQUEST as usize) {
+        while let start = numbers.start + markers.len() as u64
+            && start < numbers.end
+        {
             let end = numbers.end.min(start + MARKERS_PER_REQUEST);
             markers.extend(self.ask_one(catalog, job, GetMarkers(start..end)).await?);
         }

@@ -47,7 +47,7 @@ impl Accounts {
 
     pub fn open(&mut self, mailbox: &Arc<Mailbox>, mut usage: TabletUsage, due: Option<Lsn>) {
         if mailbox.purpose == Purpose::Rehydrated {
-            (usage.delta_bytes, usage.retained_bytes, usage.sealed_bytes) = (0, 0, 0);
+            (usage.delta_bytes, usage.retained_bytes, usage.column_bytes) = (0, 0, 0);
         }
         self.waiting.extend(due.map(|due| (due, mailbox.serial)));
         self.count(mailbox.table, usage, |sum, more| sum + more);
@@ -58,11 +58,11 @@ impl Accounts {
     }
 
     fn count(&mut self, table: TableId, usage: TabletUsage, by: fn(u64, u64) -> u64) {
-        let TabletUsage { delta_bytes, retained_bytes, sealed_bytes, spillable_bytes, dead_set_bytes, .. } =
+        let TabletUsage { delta_bytes, retained_bytes, column_bytes, spillable_bytes, dead_set_bytes, .. } =
             &mut self.sum;
         *delta_bytes = by(*delta_bytes, usage.delta_bytes);
         *retained_bytes = by(*retained_bytes, usage.retained_bytes);
-        *sealed_bytes = by(*sealed_bytes, usage.sealed_bytes);
+        *column_bytes = by(*column_bytes, usage.column_bytes);
         *spillable_bytes = by(*spillable_bytes, usage.spillable_bytes);
         *dead_set_bytes = by(*dead_set_bytes, usage.dead_set_bytes);
 

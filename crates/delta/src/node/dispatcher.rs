@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use silt_core::catalog::{self, Catalog, Checkpoint, Edit, Job, Load};
+use silt_core::envelope::encoded_bytes;
 use silt_core::{HashRange, JobId, Lsn, Result, TableId, TabletId, UnixMillis};
 use silt_log::{Record, StagingId, Step};
 use tokio::sync::OwnedSemaphorePermit;
@@ -65,6 +66,7 @@ pub struct Dispatcher {
 struct Dispatch {
     lsn: Lsn,
     at: UnixMillis,
+    is_bounded: bool,
     room: Arc<OwnedSemaphorePermit>,
     ready: Vec<Arc<Mailbox>>,
     deferred: Vec<Arc<Mailbox>>,
@@ -148,16 +150,29 @@ impl Dispatcher {
     /// Dispatches the records up to `through`. They must be all those that follow the dispatcher's own LSN.
     pub async fn advance(&mut self, records: Vec<Record>, through: Lsn) {
         let steps = records.iter().flat_map(|record| &record.steps);
-        let bytes = steps.map(|step| if let Step::Write(batch) = step { batch.size_bytes() } else { 64 }).sum();
+        let size_bytes = |step: &Step| match step {
+            Step::Write(batch) => batch.size_bytes(),
+            Step::Edit(edit) => encoded_bytes(edit).max(64) as usize,
+            _ => 64,
+        };
+        let bytes = steps.map(size_bytes).sum();
         let node = self.node.clone();
         let room = Arc::new(node.workers.make_room(bytes).await);
-        let dispatch =
-            Dispatch { lsn: self.through, at: UnixMillis::ZERO, room, ready: vec![], deferred: vec![], bytes };
+        let dispatch = Dispatch {
+            lsn: self.through,
+            at: UnixMillis::ZERO,
+            is_bounded: true,
+            room,
+            ready: vec![],
+            deferred: vec![],
+            bytes,
+        };
         let mut scheduling = ScheduleOnDrop { workers: &node.workers, dispatch };
         let dispatch = &mut scheduling.dispatch;
-        for Record { lsn, at, steps } in records.into_iter().take_while(|record| record.lsn <= through) {
+        for Record { lsn, at, steps, is_bounded } in records.into_iter().take_while(|record| record.lsn <= through) {
             dispatch.lsn = lsn;
             dispatch.at = at;
+            dispatch.is_bounded = is_bounded;
             for step in steps {
                 self.step(dispatch, step).await;
             }
@@ -171,7 +186,7 @@ impl Dispatcher {
                 // Most batches are a row or two, which concern few of the table's tablets.
                 let table = &self.catalog.tables[&batch.table];
                 let is_few = batch.len() < table.tablets.len();
-                let write = Arc::new((batch, BatchContext::default()));
+                let write = Arc::new((batch, BatchContext::new(dispatch.is_bounded)));
                 let changes_per_tablet = write.0.len().div_ceil(table.tablets.len());
                 for (id, mailbox) in table.tablets.values().filter_map(|id| self.mailboxes.get_key_value(id)) {
                     if !is_few || write.0.hashes.iter().any(|hash| table.tablet_of(hash) == *id) {
@@ -187,11 +202,8 @@ impl Dispatcher {
                 let void = Arc::new(void.into_iter().collect());
                 for batch in self.staged.remove(&id).unwrap_or_default() {
                     dispatch.bytes += batch.size_bytes();
-                    self.give_table(
-                        dispatch,
-                        table,
-                        &Event::WriteStaged(Arc::new((batch, BatchContext::skipping(&void)))),
-                    );
+                    let context = BatchContext::new(dispatch.is_bounded).skipping(&void);
+                    self.give_table(dispatch, table, &Event::WriteStaged(Arc::new((batch, context))));
                 }
             }
             Step::AbortStaged { id } => drop(self.staged.remove(&id)),

@@ -21,6 +21,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit};
 use tokio::time::Instant;
 
 use super::indexes::Download;
+use super::spill::ResidentChunks;
 use super::staged::StagedBatch;
 use crate::tablet::{BatchContext, DeltaTablet, TabletUsage, Write};
 
@@ -105,6 +106,7 @@ pub struct Mailbox {
     pub serial: u64,
     this: Weak<Mailbox>,
     dirty: Arc<DirtySet>,
+    memory: Arc<ResidentChunks>,
     tablet: RwLock<Option<DeltaTablet>>,
     state: Mutex<MailboxState>,
     progress: Notify,
@@ -153,6 +155,7 @@ impl Mailbox {
         tablet: Option<DeltaTablet>,
         purpose: Purpose,
         dirty: Arc<DirtySet>,
+        memory: Arc<ResidentChunks>,
     ) -> Arc<Self> {
         let state = MailboxState {
             queue: VecDeque::new(),
@@ -172,6 +175,7 @@ impl Mailbox {
             serial: dirty.new_serial(),
             this: this.clone(),
             dirty,
+            memory,
             tablet: RwLock::new(tablet),
             state: Mutex::new(state),
             progress: Notify::new(),
@@ -302,11 +306,11 @@ impl Mailbox {
         match event {
             Event::Write(..) => {
                 let writes = Vec::from_iter(works.iter().filter_map(QueuedEvent::as_write));
-                self.lock_for(|tablet| tablet.write(&writes))
+                self.lock_for(|tablet| tablet.write(&writes, &*self.memory))
             }
             Event::WriteStaged(write) => {
                 let (batch, shared) = (&write.0.load()?, &write.1);
-                self.lock_for(|tablet| tablet.write(&[Write { lsn, at, batch, shared }]))
+                self.lock_for(|tablet| tablet.write(&[Write { lsn, at, batch, shared }], &*self.memory))
             }
             Event::Alter(schema) => always(&|tablet| tablet.alter(schema.clone())),
             Event::BeginJob(job) => always(&|tablet| tablet.begin_job(job)),

@@ -45,7 +45,7 @@ use self::indexes::Indexes;
 use self::mailbox::{DirtySet, Mailbox, Purpose};
 use self::progress::ReadProgress;
 use self::rehydrations::Rehydrations;
-use self::spill::Scratch;
+use self::spill::{ResidentChunks, Scratch};
 use self::staged::StagedBatches;
 pub use self::workers::FOREGROUND_THREADS;
 use self::workers::Workers;
@@ -187,6 +187,7 @@ pub(crate) struct DeltaState {
     genesis: Catalog,
     name: NodeName,
     pub scratch: Arc<Scratch>,
+    resident_chunks: Arc<ResidentChunks>,
     staging: StagedBatches,
     rehydrations: Rehydrations,
     workers: Arc<Workers>,
@@ -253,6 +254,7 @@ impl DeltaState {
         Self {
             host: host.clone(),
             indexes: Indexes::new(host, store.clone(), &settings),
+            resident_chunks: Arc::new(ResidentChunks::new(scratch.clone(), settings.chunk_memory_bytes)),
             staging: StagedBatches::new(scratch.clone(), settings.staged_memory_bytes),
             workers: Arc::new(Workers::new(settings.queue_bytes)),
             rehydrations: Rehydrations::default(),
@@ -283,7 +285,7 @@ impl DeltaState {
 
     /// Without a tablet, the mailbox waits for its parent's split to bring one.
     pub fn new_mailbox(&self, entry: &catalog::Tablet, tablet: Option<DeltaTablet>, purpose: Purpose) -> Arc<Mailbox> {
-        Mailbox::new(entry.id, entry.table, tablet, purpose, self.dirty.clone())
+        Mailbox::new(entry.id, entry.table, tablet, purpose, self.dirty.clone(), self.resident_chunks.clone())
     }
 
     /// Waits until these tablets have applied `at`.

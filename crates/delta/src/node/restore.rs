@@ -130,6 +130,7 @@ fn batches(wanted: Vec<StreamToLoad>, batch_bytes: u64) -> Vec<Vec<StreamToLoad>
 async fn load(node: &DeltaState, batch: Vec<StreamToLoad>) -> Result<()> {
     let extents: Vec<Extent> = batch.iter().flat_map(|wanted| &wanted.spans).map(|span| span.extent.clone()).collect();
     let found = read_each(node, &extents).await?;
+    let memory = node.resident_chunks.clone();
     let restoring = node.host.cores.foreground(move || {
         let mut found = found.into_iter();
         batch.into_iter().try_for_each(|StreamToLoad { mailbox, stream, first_item, spans }| {
@@ -139,7 +140,12 @@ async fn load(node: &DeltaState, batch: Vec<StreamToLoad>) -> Result<()> {
             let items = spans.iter().zip(bytes).map(|(span, bytes)| pack::decode(&bytes?, stream, span));
             match items.collect::<Result<_>>() {
                 Ok(_) if mailbox.has_failed() => {}
-                Ok(items) => mailbox.update(|tablet| tablet.restore_stream(stream, skip as usize, items))?,
+                Ok(items) => mailbox.update(|tablet| {
+                    let noted_bytes = tablet.spillable_bytes();
+                    tablet.restore_stream(stream, skip as usize, items)?;
+                    tablet.stay_within(&*memory, noted_bytes);
+                    Ok(())
+                })?,
                 Err(error) => mailbox.fail(error),
             }
             Ok(())

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -10,9 +10,10 @@ use silt_core::{Error, Result};
 use silt_host::{Disk, Host};
 use silt_part::Vector;
 
-use crate::tablet::{PageFile, SpilledColumns};
+use crate::tablet::{ChunkMemory, PageFile, SpilledColumns};
 
 const PREFIX: &str = "spill-";
+const OFFSET_BYTES: usize = 8;
 /// The cache divides itself into shards by this, and a shard must have room for the widest column.
 const TYPICAL_COLUMN_BYTES: u64 = 1 << 20;
 
@@ -54,14 +55,15 @@ impl Scratch {
         Ok(file)
     }
 
-    pub fn write_chunk(self: &Arc<Self>, vectors: &[Vector]) -> Result<Arc<dyn SpilledColumns>> {
-        let (mut bytes, mut columns) = (Vec::new(), Vec::new());
-        for vector in vectors {
+    /// The file begins with the offsets of the columns. A wide table's would take much memory, once for each run.
+    fn write_chunk(self: &Arc<Self>, vectors: &[Vector]) -> Result<Arc<dyn SpilledColumns>> {
+        let mut bytes = vec![0; OFFSET_BYTES * (vectors.len() + 1)];
+        for column in 0..=vectors.len() {
             let start = bytes.len() as u64;
-            vector.encode(&mut bytes);
-            columns.push(start..bytes.len() as u64);
+            bytes[OFFSET_BYTES * column..][..OFFSET_BYTES].copy_from_slice(&start.to_le_bytes());
+            vectors.get(column).inspect(|vector| vector.encode(&mut bytes));
         }
-        Ok(Arc::new(SpilledChunk { file: self.write(&bytes)?, columns }))
+        Ok(Arc::new(SpilledChunk { file: self.write(&bytes)?, columns: vectors.len() }))
     }
 
     pub fn page_file(self: &Arc<Self>) -> Result<Arc<dyn PageFile>> {
@@ -72,6 +74,42 @@ impl Scratch {
         if let Err(error) = self.disk.remove(name) {
             tracing::warn!(name, %error, "cannot remove a spill file");
         }
+    }
+}
+
+/// How much the chunks' columns hold in memory. Upkeep counts it, and growing tablets keep it up to date in between.
+pub struct ResidentChunks {
+    scratch: Arc<Scratch>,
+    limit_bytes: u64,
+    size_bytes: AtomicI64,
+}
+
+impl ResidentChunks {
+    pub fn new(scratch: Arc<Scratch>, limit_bytes: u64) -> Self {
+        Self { scratch, limit_bytes, size_bytes: AtomicI64::new(0) }
+    }
+
+    pub fn size_bytes(&self) -> i64 {
+        self.size_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Replaces the figure from before a count with what that found. What tablets noted during the count is kept.
+    pub fn correct(&self, before_bytes: i64, counted_bytes: u64) {
+        self.size_bytes.fetch_add(counted_bytes as i64 - before_bytes, Ordering::Relaxed);
+    }
+}
+
+impl ChunkMemory for ResidentChunks {
+    fn note(&self, before_bytes: u64, after_bytes: u64) {
+        self.correct(before_bytes as i64, after_bytes);
+    }
+
+    fn is_exhausted(&self) -> bool {
+        self.size_bytes().max(0) as u64 > self.limit_bytes.saturating_add(self.limit_bytes / 4)
+    }
+
+    fn spill(&self, vectors: &[Vector]) -> Result<Arc<dyn SpilledColumns>> {
+        self.scratch.write_chunk(vectors)
     }
 }
 
@@ -118,18 +156,29 @@ impl Drop for SpillFile {
 
 struct SpilledChunk {
     file: SpillFile,
-    columns: Vec<Range<u64>>,
+    columns: usize,
+}
+
+impl SpilledChunk {
+    fn load(&self, column: usize) -> Result<Vector> {
+        let at = (OFFSET_BYTES * column) as u64;
+        let offsets = self.file.read(at..at + 2 * OFFSET_BYTES as u64)?;
+        match Vec::from_iter(offsets.as_chunks().0.iter().map(|&offset| u64::from_le_bytes(offset)))[..] {
+            // Wrong offsets that pass this fail the vector's checksum.
+            [start, end] if start <= end && end <= self.file.size_bytes => Vector::decode(&self.file.read(start..end)?),
+            _ => Err(Error::corrupt(format!("{} has damaged offsets", self.file.name()))),
+        }
+    }
 }
 
 impl SpilledColumns for SpilledChunk {
     fn read(&self, column: usize) -> Result<Vector> {
-        let load = || Vector::decode(&self.file.read(self.columns[column].clone())?);
-        self.file.scratch.columns.get_or_insert_with(&(self.file.id, column), load)
+        self.file.scratch.columns.get_or_insert_with(&(self.file.id, column), || self.load(column))
     }
 }
 
 impl Drop for SpilledChunk {
     fn drop(&mut self) {
-        (0..self.columns.len()).for_each(|column| drop(self.file.scratch.columns.remove(&(self.file.id, column))));
+        (0..self.columns).for_each(|column| drop(self.file.scratch.columns.remove(&(self.file.id, column))));
     }
 }

@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use silt_core::Result;
-use silt_core::change::Batch;
+use silt_core::change::{Batch, Footprint};
 use silt_core::envelope::Format;
 use silt_host::{ByteBudget, Cores, Reservation};
+use silt_log::DeltaReport;
 
 use super::spill::{Scratch, SpillFile};
 
@@ -22,13 +23,13 @@ pub struct StagedBatches {
     in_memory: ByteBudget,
     on_disk: ByteBudget,
     read_back: ByteBudget,
-    changes: ByteBudget,
+    unspillable: ByteBudget,
 }
 
 pub struct StagedBatch {
     kept: StagedData,
     reservation: Reservation,
-    _changes: Reservation,
+    _unspillable: Reservation,
 }
 
 enum StagedData {
@@ -40,21 +41,22 @@ impl StagedBatches {
     pub fn new(scratch: Arc<Scratch>, memory_limit_bytes: u64) -> Self {
         let [in_memory, on_disk, read_back] =
             [memory_limit_bytes, u64::MAX, memory_limit_bytes / READ_BACK_DIVISOR].map(ByteBudget::new);
-        Self { scratch, in_memory, on_disk, read_back, changes: ByteBudget::default() }
+        Self { scratch, in_memory, on_disk, read_back, unspillable: ByteBudget::default() }
     }
 
     pub fn size_bytes(&self) -> u64 {
         self.in_memory.used_bytes() + self.on_disk.used_bytes()
     }
 
-    /// How many changes the batches have. Each will need memory once it is committed.
-    pub fn changes(&self) -> u64 {
-        self.changes.used_bytes()
+    /// The memory that the batches' keys will need once they are committed.
+    pub fn unspillable_bytes(&self) -> u64 {
+        self.unspillable.used_bytes()
     }
 
     pub async fn keep(&self, cores: &Cores, batch: Batch) -> StagedBatch {
         let size_bytes = batch.size_bytes() as u64;
-        let _changes = self.changes.reserve(batch.len() as u64);
+        let unspillable_bytes = DeltaReport::unspillable_bytes_of(batch.len(), Footprint::of(&batch).extra_key_bytes);
+        let _unspillable = self.unspillable.reserve(unspillable_bytes);
         let kept = if self.in_memory.has_room_for(size_bytes) {
             StagedData::InMemory(batch)
         } else {
@@ -62,7 +64,7 @@ impl StagedBatches {
             cores.foreground(move || spill(&scratch, read_back, batch)).await
         };
         let total = if matches!(kept, StagedData::InMemory(_)) { &self.in_memory } else { &self.on_disk };
-        StagedBatch { kept, reservation: total.reserve(size_bytes), _changes }
+        StagedBatch { kept, reservation: total.reserve(size_bytes), _unspillable }
     }
 }
 

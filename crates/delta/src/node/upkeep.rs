@@ -2,6 +2,7 @@
 //! spill. None of it changes any answer, so replicas need not do it in step. It looks only at the tablets
 //! that its [`Accounts`] name.
 
+use std::cmp::Reverse;
 use std::convert::Infallible;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
@@ -14,7 +15,7 @@ use silt_log::DeltaReport;
 use super::accounts::Accounts;
 use super::{DeltaState, DeltaStatus, Mailbox, Purpose};
 use crate::settings::UPKEEP_INTERVAL;
-use crate::tablet::{Spillable, TabletUsage};
+use crate::tablet::{ChunkMemory, Spillable, TabletUsage};
 
 const HEAVIEST_TABLES: usize = 8;
 /// A round spills no more than this, so that the heartbeat's figures stay fresh.
@@ -30,6 +31,7 @@ pub async fn run(node: &Arc<DeltaState>) -> Infallible {
 }
 
 fn round(node: &DeltaState, mut accounts: Accounts) -> Accounts {
+    let resident_bytes = node.resident_chunks.size_bytes();
     // `applied` is read before the bytes are counted, so that they cover at least that LSN. Every mailbox that still
     // has events up to `through` is in the dirty set.
     let (mut mailboxes, applied, horizon, is_up, is_in_step) = {
@@ -59,15 +61,16 @@ fn round(node: &DeltaState, mut accounts: Accounts) -> Accounts {
         }
     }
 
-    let TabletUsage { delta_bytes, retained_bytes, sealed_bytes, spillable_bytes, dead_set_bytes, .. } = accounts.sum;
+    let TabletUsage { delta_bytes, retained_bytes, column_bytes, spillable_bytes, dead_set_bytes, .. } = accounts.sum;
+    node.resident_chunks.correct(resident_bytes, spillable_bytes);
     let staged_bytes = node.staging.size_bytes();
     let report = DeltaReport {
         applied,
         budget_bytes: node.settings.budget_bytes,
         used_bytes: delta_bytes + retained_bytes + staged_bytes,
         heaviest: accounts.heaviest(HEAVIEST_TABLES),
-        unspillable_bytes: (delta_bytes + retained_bytes).saturating_sub(sealed_bytes)
-            + node.staging.changes() * DeltaReport::UNSPILLABLE_ROW_BYTES,
+        unspillable_bytes: (delta_bytes + retained_bytes).saturating_sub(column_bytes)
+            + node.staging.unspillable_bytes(),
         unspillable_budget_bytes: node.settings.unspillable_bytes,
         job_memory_bytes: node.settings.job_memory_bytes,
     };
@@ -131,21 +134,47 @@ fn page_out(node: &DeltaState, mut mailboxes: Vec<Arc<Mailbox>>, mut excess_byte
     }
 }
 
-/// Retired chunks go first, and then the oldest, which readers are likeliest to have already.
+/// Retired chunks go first, and then the oldest, which readers are likeliest to have already. The rows of open chunks go last,
+/// and the largest of those first.
 fn spill(node: &DeltaState, mailboxes: &[Arc<Mailbox>], mut excess_bytes: u64) {
-    let mut chunks = Vec::new();
-    for mailbox in mailboxes {
-        let found = mailbox.read(|tablet| Ok(tablet.spillable().collect_vec())).unwrap_or_default();
-        chunks.extend(found.into_iter().map(|chunk| (mailbox, chunk)));
-    }
-    chunks.sort_by_key(|(_, Spillable { life: (born, retired), .. })| (retired.is_none(), *born));
-    for (mailbox, chunk) in chunks {
-        match node.scratch.write_chunk(&chunk.vectors) {
-            Ok(spilled) => mailbox.change(|tablet| tablet.spill(chunk.serial, spilled)),
-            Err(error) => return tracing::warn!(%error, "cannot spill a chunk"),
+    // It returns whether to go on.
+    let mut spill_from = |mailboxes: &[Arc<Mailbox>], freed_bytes: u64| {
+        excess_bytes = excess_bytes.saturating_sub(freed_bytes);
+        let mut runs = Vec::new();
+        for mailbox in mailboxes {
+            let found = mailbox.read(|tablet| Ok(tablet.spillable().collect_vec())).unwrap_or_default();
+            runs.extend(found.into_iter().map(|run| (mailbox, run)));
         }
-        excess_bytes = excess_bytes.saturating_sub(chunk.size_bytes);
-        if excess_bytes == 0 {
+        runs.sort_by_key(|(_, Spillable { life: (born, retired), .. })| (retired.is_none(), *born));
+        for (mailbox, run) in runs {
+            if excess_bytes == 0 {
+                break;
+            }
+            match node.resident_chunks.spill(&run.vectors) {
+                Ok(spilled) => mailbox.change(|tablet| tablet.spill(&run, spilled)),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot spill a chunk");
+                    return false;
+                }
+            }
+            node.resident_chunks.note(run.size_bytes, 0);
+            excess_bytes = excess_bytes.saturating_sub(run.size_bytes);
+        }
+        excess_bytes > 0
+    };
+    if !spill_from(mailboxes, 0) {
+        return;
+    }
+    let building_bytes = |mailbox: &Mailbox| mailbox.read(|tablet| Ok(tablet.building_bytes())).unwrap_or(0);
+    for mailbox in mailboxes.iter().sorted_by_cached_key(|mailbox| Reverse(building_bytes(mailbox))) {
+        let mut freed_bytes = 0;
+        mailbox.change(|tablet| {
+            let before_bytes = tablet.spillable_bytes();
+            tablet.end_runs();
+            freed_bytes = before_bytes.saturating_sub(tablet.spillable_bytes());
+        });
+        node.resident_chunks.note(freed_bytes, 0);
+        if !spill_from(std::slice::from_ref(mailbox), freed_bytes) {
             return;
         }
     }

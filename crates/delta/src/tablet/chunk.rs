@@ -1,4 +1,7 @@
-//! Up to a block of rows in arrival order. A chunk is open, then sealed, then perhaps spilled; its rows never change.
+//! Up to a block of rows in arrival order. A chunk is open and then sealed, and its rows never change.
+//!
+//! Where a chunk ends is the same on every replica (I3), so no replica can end one early to save memory. It can spill the
+//! rows that it has so far instead. The chunk is then a few *runs* of rows, which readers get joined together.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -31,17 +34,24 @@ pub struct Chunk {
     pub job: Option<JobId>,
     /// Each row's key and version stay in memory while the chunk is alive, so that a write never reads a spilled one.
     pub keys: KeyList,
-    body: ChunkBody,
+    /// Its earlier rows, or all of them once it is sealed.
+    runs: Vec<Run>,
+    /// Of the rows in `runs`. Empty until there is one.
+    bounds: Arc<[Bounds]>,
+    /// The rows after those. Empty until there is one.
+    builders: Vec<VectorBuilder>,
+    is_open: bool,
     body_bytes: u64,
 }
 
 #[derive(Clone)]
-enum ChunkBody {
-    Open(Vec<VectorBuilder>),
-    Sealed { columns: Columns, bounds: Arc<[Bounds]> },
+struct Run {
+    rows: Range<u32>,
+    columns: Columns,
+    size_bytes: u64,
 }
 
-/// A sealed chunk's columns. Cheap to clone, so that they can be read without the tablet's lock.
+/// The columns of a run. Cheap to clone, so that they can be read without the tablet's lock.
 #[derive(Clone)]
 pub enum Columns {
     InMemory(Arc<[Vector]>),
@@ -65,6 +75,7 @@ impl Columns {
 pub enum Slice {
     Copied(Vector),
     Of { columns: Columns, column: usize, rows: Range<u32> },
+    Joined(Vec<Slice>),
 }
 
 impl Slice {
@@ -74,6 +85,10 @@ impl Slice {
             Self::Of { columns, column, rows } => {
                 let whole = columns.get(column)?;
                 Ok(if rows.len() == whole.len() { whole } else { whole.take(&Vec::from_iter(rows)) })
+            }
+            Self::Joined(slices) => {
+                let vectors = slices.into_iter().map(Self::load).collect::<Result<Vec<_>>>()?;
+                Ok(Vector::concat(&Vec::from_iter(&vectors)))
             }
         }
     }
@@ -85,8 +100,7 @@ impl Slice {
 
 impl Chunk {
     pub fn open(id: ChunkId, hashes: HashRange, born: Lsn, column_types: ColumnTypes) -> Self {
-        let builders = column_types.iter().map(|(_, ty)| VectorBuilder::new(ty.class())).collect();
-        Self::open_in(builders, id, hashes, born, column_types)
+        Self::open_in(Vec::new(), id, hashes, born, column_types)
     }
 
     /// `builders` are empty, and of these types.
@@ -105,23 +119,49 @@ impl Chunk {
             tombstones: Tombstones::none(),
             job: None,
             keys: KeyList::default(),
-            body: ChunkBody::Open(builders),
+            runs: Vec::new(),
+            bounds: Arc::default(),
+            builders,
+            is_open: true,
             body_bytes: 0,
             column_types,
         }
     }
 
     pub fn is_open(&self) -> bool {
-        matches!(self.body, ChunkBody::Open(_))
-    }
-
-    pub fn is_sealed(&self) -> bool {
-        matches!(self.body, ChunkBody::Sealed { .. })
+        self.is_open
     }
 
     /// While it is open, this depends only on the values, so replicas agree on it.
     pub fn body_bytes(&self) -> u64 {
         self.body_bytes
+    }
+
+    /// The memory of its builders.
+    pub fn building_bytes(&self) -> u64 {
+        self.builders.iter().map(|builder| builder.size_bytes() as u64).sum()
+    }
+
+    /// The memory of the runs that have not spilled.
+    pub fn spillable_bytes(&self) -> u64 {
+        self.runs.iter().filter(|run| matches!(run.columns, Columns::InMemory(_))).map(|run| run.size_bytes).sum()
+    }
+
+    /// The memory that its columns keep when they have spilled.
+    pub fn bounds_bytes(&self) -> u64 {
+        size_of_val(&*self.bounds) as u64
+    }
+
+    fn rows_in_runs(&self) -> u32 {
+        self.runs.last().map_or(0, |run| run.rows.end)
+    }
+
+    #[inline]
+    fn begin_building(&mut self) {
+        assert!(self.is_open, "chunk {} is sealed", self.id);
+        if self.builders.is_empty() {
+            self.builders = self.column_types.iter().map(|(_, ty)| VectorBuilder::new(ty.class())).collect();
+        }
     }
 
     /// Adds a row's key and version. Its values must follow, in the same order, before anyone reads the chunk.
@@ -134,9 +174,9 @@ impl Chunk {
     }
 
     pub fn push_values(&mut self, values: &[Datum<'_>]) {
-        let ChunkBody::Open(builders) = &mut self.body else { panic!("chunk {} is sealed", self.id) };
+        self.begin_building();
         let mut bytes = VALUE_BYTES * values.len();
-        for (builder, &value) in builders.iter_mut().zip(values) {
+        for (builder, &value) in self.builders.iter_mut().zip(values) {
             if let Datum::Bytes(text) = value {
                 bytes += text.len();
             }
@@ -147,8 +187,8 @@ impl Chunk {
 
     /// Adds the values of encoded rows. Each row adds at most [`Self::most_bytes`].
     pub fn push_rows(&mut self, rows: &mut [row::RowReader<'_>]) -> Result<()> {
-        let ChunkBody::Open(builders) = &mut self.body else { panic!("chunk {} is sealed", self.id) };
-        for (index, builder) in builders.iter_mut().enumerate() {
+        self.begin_building();
+        for (index, builder) in self.builders.iter_mut().enumerate() {
             self.body_bytes += (VALUE_BYTES * rows.len() + builder.push_from(rows, index)?) as u64;
         }
         Ok(())
@@ -165,20 +205,32 @@ impl Chunk {
         self.rows.now() >= rules.chunk_rows || self.body_bytes + more_bytes >= rules.chunk_bytes
     }
 
-    /// If it was open, returns its builders, emptied.
-    pub fn seal(&mut self) -> Option<Vec<VectorBuilder>> {
-        let ChunkBody::Open(builders) = &mut self.body else { return None };
-        let mut builders = std::mem::take(builders);
-        self.set_sealed(builders.iter().map(VectorBuilder::finish).collect());
+    /// Returns its builders, emptied, if it had any.
+    pub fn seal(&mut self) -> Vec<VectorBuilder> {
+        let mut builders = self.end_run();
         builders.iter_mut().for_each(VectorBuilder::clear);
-        Some(builders)
+        self.keys.shrink();
+        self.is_open = false;
+        self.body_bytes = self.runs.iter().map(|run| run.size_bytes).sum();
+        builders
     }
 
-    fn set_sealed(&mut self, vectors: Arc<[Vector]>) {
-        self.keys.shrink();
-        self.body_bytes = vectors.iter().map(|vector| vector.size_bytes() as u64).sum();
-        let bounds = vectors.iter().map(Vector::bounds).collect();
-        self.body = ChunkBody::Sealed { columns: Columns::InMemory(vectors), bounds };
+    /// Makes a run of the rows in its builders, so that they can spill, and returns the builders. No reader can tell.
+    pub fn end_run(&mut self) -> Vec<VectorBuilder> {
+        let builders = std::mem::take(&mut self.builders);
+        if builders.first().is_some_and(|builder| !builder.is_empty()) {
+            self.push_run(builders.iter().map(VectorBuilder::finish).collect());
+        }
+        builders
+    }
+
+    fn push_run(&mut self, vectors: Arc<[Vector]>) {
+        let mut bounds = Vec::from_iter(vectors.iter().map(Vector::bounds));
+        bounds.iter_mut().zip(&*self.bounds).for_each(|(bounds, earlier)| bounds.include(earlier));
+        self.bounds = bounds.into();
+        let rows = self.rows_in_runs()..self.rows_in_runs() + vectors[0].len() as u32;
+        let size_bytes = vectors.iter().map(|vector| vector.size_bytes() as u64).sum();
+        self.runs.push(Run { rows, columns: Columns::InMemory(vectors), size_bytes });
     }
 
     /// Returns its keys, which it no longer needs.
@@ -210,22 +262,21 @@ impl Chunk {
         }
         self.rows = VersionedCount::new(rows as u32);
         if !open {
-            self.set_sealed(vectors.into());
+            self.push_run(vectors.into());
+            self.seal();
         }
     }
 
-    /// Its columns, if it is sealed and has not been spilled.
-    pub fn spillable(&self) -> Option<&Arc<[Vector]>> {
-        match &self.body {
-            ChunkBody::Sealed { columns: Columns::InMemory(vectors), .. } => Some(vectors),
-            _ => None,
-        }
+    /// The number, size and columns of each run that has not spilled.
+    pub fn spillable(&self) -> impl Iterator<Item = (usize, u64, &Arc<[Vector]>)> {
+        self.runs.iter().enumerate().filter_map(|(number, run)| match &run.columns {
+            Columns::InMemory(vectors) => Some((number, run.size_bytes, vectors)),
+            Columns::Spilled(_) => None,
+        })
     }
 
-    pub fn spill(&mut self, spilled: Arc<dyn SpilledColumns>) {
-        if let ChunkBody::Sealed { columns, .. } = &mut self.body {
-            *columns = Columns::Spilled(spilled);
-        }
+    pub fn spill(&mut self, run: usize, spilled: Arc<dyn SpilledColumns>) {
+        self.runs[run].columns = Columns::Spilled(spilled);
     }
 
     pub fn index_of(&self, id: ColumnId) -> Option<usize> {
@@ -234,33 +285,49 @@ impl Chunk {
 
     pub fn stats(&self, id: ColumnId) -> Option<ColumnStats> {
         let column = self.index_of(id)?;
-        let bounds = match &self.body {
-            ChunkBody::Open(builders) => builders[column].bounds(),
-            ChunkBody::Sealed { bounds, .. } => bounds[column].clone(),
-        };
+        let mut bounds = self.bounds.get(column).cloned().unwrap_or(Bounds::EMPTY);
+        self.builders.get(column).inspect(|builder| bounds.include(&builder.bounds()));
         Some(bounds.into_stats(id, self.column_types[column].1))
     }
 
     pub fn slice(&self, column: usize, rows: Range<u32>) -> Slice {
-        match &self.body {
-            ChunkBody::Open(builders) => Slice::Copied(builders[column].slice(rows.start as usize..rows.end as usize)),
-            ChunkBody::Sealed { columns, .. } => Slice::Of { columns: columns.clone(), column, rows },
+        // The wanted rows among these, counted from the first of these.
+        let within = |all: Range<u32>| {
+            let (start, end) = (rows.start.max(all.start), rows.end.min(all.end));
+            (start < end).then(|| start - all.start..end - all.start)
+        };
+        let of_run =
+            |run: &Run| Some(Slice::Of { rows: within(run.rows.clone())?, columns: run.columns.clone(), column });
+        let mut slices = Vec::from_iter(self.runs.iter().filter_map(of_run));
+        if let Some(rows) = within(self.rows_in_runs()..u32::MAX) {
+            slices.push(Slice::Copied(self.builders[column].slice(rows.start as usize..rows.end as usize)));
         }
+        match slices.len() {
+            0 => Slice::Copied(VectorBuilder::new(self.column_types[column].1.class()).finish()),
+            1 => slices.remove(0),
+            _ => Slice::Joined(slices),
+        }
+    }
+
+    /// Whether the schema has a column that was added after the chunk began.
+    pub fn lacks_columns_of(&self, schema: &Schema) -> bool {
+        schema.columns.iter().map(|column| column.id).max() > self.column_types.iter().map(|&(id, _)| id).max()
     }
 
     /// One row as it reads under a schema that may be later than the chunk's.
     pub fn row(&self, position: Position, schema: &Schema) -> Result<Vec<Value>> {
-        let row = position.0 as usize;
+        let run = self.runs.get(self.runs.partition_point(|run| run.rows.end <= position.0));
+        let row = (position.0 - run.map_or(self.rows_in_runs(), |run| run.rows.start)) as usize;
         let values = schema.columns.iter().enumerate().map(|(at, column)| {
             let same_place = self.column_types.get(at).is_some_and(|&(id, _)| id == column.id);
             let Some(index) = same_place.then_some(at).or_else(|| self.index_of(column.id)) else {
                 return Ok(column.backfill.clone());
             };
             let widen = |datum: Datum<'_>| self.column_types[index].1.widen(datum, column.ty).to_value();
-            Ok(match &self.body {
-                ChunkBody::Open(builders) => widen(builders[index].get(row)),
-                ChunkBody::Sealed { columns: Columns::InMemory(vectors), .. } => widen(vectors[index].get(row)),
-                ChunkBody::Sealed { columns, .. } => widen(columns.get(index)?.get(row)),
+            Ok(match run.map(|run| &run.columns) {
+                None => widen(self.builders[index].get(row)),
+                Some(Columns::InMemory(vectors)) => widen(vectors[index].get(row)),
+                Some(Columns::Spilled(spilled)) => widen(spilled.read(index)?.get(row)),
             })
         });
         values.collect()

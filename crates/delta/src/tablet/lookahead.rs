@@ -37,11 +37,17 @@ pub struct BatchContext {
     /// The offset of each change in the batch. The first tablet computes them, so that the others can jump straight to
     /// their own changes.
     starts: OnceLock<Result<Vec<u32>>>,
+    /// Whether it is from an entry that is not [bounded](silt_log::Record::is_bounded).
+    pub is_unbounded: bool,
 }
 
 impl BatchContext {
-    pub fn skipping(void: &Arc<HashSet<Bytes>>) -> Self {
-        Self { void: (!void.is_empty()).then(|| void.clone()), ..Self::default() }
+    pub fn new(is_bounded: bool) -> Self {
+        Self { is_unbounded: !is_bounded, ..Self::default() }
+    }
+
+    pub fn skipping(self, void: &Arc<HashSet<Bytes>>) -> Self {
+        Self { void: (!void.is_empty()).then(|| void.clone()), ..self }
     }
 
     fn starts(&self, batch: &Batch) -> Result<&[u32]> {

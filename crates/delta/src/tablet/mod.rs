@@ -24,6 +24,7 @@ mod keys;
 mod lookahead;
 mod read;
 mod rewrite;
+mod spilling;
 #[cfg(test)]
 mod tests;
 mod tombstones;
@@ -35,7 +36,7 @@ use std::sync::Arc;
 
 use silt_core::catalog::Rules;
 use silt_core::{FileId, HashRange, JobId, Lsn, Result, Schema, TabletId, UnixMillis};
-use silt_part::{Vector, VectorBuilder};
+use silt_part::VectorBuilder;
 
 use self::chunk::{Chunk, ColumnTypes};
 pub use self::chunk::{Slice, SpilledColumns};
@@ -48,6 +49,7 @@ use self::keys::Markers;
 pub use self::lookahead::{BatchContext, Write};
 pub use self::read::Found;
 use self::rewrite::OpenJob;
+pub use self::spilling::{ChunkMemory, Spillable};
 pub use self::tombstones::Tombstones;
 use self::versioned::Lifetime;
 
@@ -67,7 +69,7 @@ pub struct DeltaTablet {
     chunks: BTreeMap<u64, Chunk>,
     next_serial: u64,
     /// The builders of the last chunk that filled. The next chunk reuses their memory, which saves page faults.
-    spare: Option<Vec<VectorBuilder>>,
+    spare: Vec<VectorBuilder>,
     keys: KeyMap,
     markers: Markers,
     files: BTreeMap<FileId, BaseFile>,
@@ -90,21 +92,13 @@ pub struct TabletUsage {
     pub chunk_bytes: u64,
     /// What only older snapshots need.
     pub retained_bytes: u64,
-    /// The bytes of the sealed chunks that are still in memory, whichever snapshots need them.
+    /// The memory of the chunks' columns that spilling could free, whichever snapshots need them.
     pub spillable_bytes: u64,
-    /// The bytes of all the sealed chunks, in memory or on disk. The rest of the delta can never spill.
-    pub sealed_bytes: u64,
+    /// The bytes of all the chunks' columns, in memory or on disk. The rest of the delta can never spill.
+    pub column_bytes: u64,
     /// The bytes of the files' dead-row bitmaps that are in memory. They are not counted in any other field.
     pub dead_set_bytes: u64,
     pub files: usize,
-}
-
-/// A sealed chunk that is in memory.
-pub struct Spillable {
-    pub serial: u64,
-    pub life: (Lsn, Option<Lsn>),
-    pub size_bytes: u64,
-    pub vectors: Arc<[Vector]>,
 }
 
 impl DeltaTablet {
@@ -120,7 +114,7 @@ impl DeltaTablet {
             split_ranges: vec![(hashes, None)],
             chunks: BTreeMap::new(),
             next_serial: 0,
-            spare: None,
+            spare: Vec::new(),
             keys: KeyMap::default(),
             markers: Markers::default(),
             files: BTreeMap::new(),
@@ -194,29 +188,23 @@ impl DeltaTablet {
             count(file.life, file.tombstones.size_bytes(file.published.now()));
         }
         for chunk in self.chunks.values() {
-            count(chunk.life, (chunk.body_bytes() + chunk.keys.size_bytes(), chunk.rows.size_bytes()));
+            count(
+                chunk.life,
+                (chunk.body_bytes() + chunk.bounds_bytes() + chunk.keys.size_bytes(), chunk.rows.size_bytes()),
+            );
             count(chunk.life, chunk.tombstones.size_bytes(0));
             usage.chunk_bytes += if chunk.life.is_alive() { chunk.body_bytes() } else { 0 };
-            usage.sealed_bytes += if chunk.is_sealed() { chunk.body_bytes() } else { 0 };
-            usage.spillable_bytes += chunk.spillable().map_or(0, |_| chunk.body_bytes());
+            usage.column_bytes += chunk.body_bytes();
+        }
+        usage.spillable_bytes = self.spillable_bytes();
+        if !self.life.is_alive() {
+            // Each `TRUNCATE` leaves its tablets behind until the horizon passes them, even empty ones.
+            usage.retained_bytes += (2 * size_of::<Self>() + size_of_val(&*self.column_types)) as u64;
         }
         usage.dead_set_bytes = self.files.values().map(|file| file.tombstones.dead.resident_bytes()).sum();
         usage.files = self.files.len();
         usage.delta_bytes += self.jobs.values().map(OpenJob::size_bytes).sum::<u64>();
         usage
-    }
-
-    pub fn spillable(&self) -> impl Iterator<Item = Spillable> {
-        self.chunks.iter().filter_map(|(&serial, chunk)| {
-            let (life, vectors) = ((chunk.life.born, chunk.life.retired), chunk.spillable()?.clone());
-            Some(Spillable { serial, life, size_bytes: chunk.body_bytes(), vectors })
-        })
-    }
-
-    pub fn spill(&mut self, serial: u64, spilled: Arc<dyn SpilledColumns>) {
-        if let Some(chunk) = self.chunks.get_mut(&serial) {
-            chunk.spill(spilled);
-        }
     }
 
     /// Pages out cold dead rows, those of the oldest files first, and counts `excess_bytes` down.
@@ -225,7 +213,7 @@ impl DeltaTablet {
     }
 
     fn seal_open_chunks(&mut self) {
-        self.spare = None;
+        self.spare = Vec::new();
         for serial in self.split_ranges.iter_mut().filter_map(|(_, open)| open.take()) {
             self.chunks.get_mut(&serial).expect("an open chunk exists").seal();
         }

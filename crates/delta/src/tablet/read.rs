@@ -15,6 +15,8 @@ use super::tombstones::Tombstones;
 use super::{DeltaTablet, keys};
 use crate::{ChunkView, Fetched, Location, Marker, TabletStats, TabletView, Want};
 
+const MARKER_REPLY_BYTES: usize = 4 << 20;
+
 /// The answer to a [`Want`]. [`Self::load`] finishes it, and needs no lock on the tablet.
 pub enum Found {
     Rows(Vec<Slice>),
@@ -138,8 +140,17 @@ impl DeltaTablet {
         Ok((TabletView { tablet: self.id, chunks, file_dead: inputs.file_dead.clone() }, markers))
     }
 
+    /// The first of these markers, and as many more as fit in one reply.
     pub fn markers(&self, numbers: Range<u64>) -> Result<Vec<Marker>> {
-        keys::excerpt(self.markers.list(), self.markers.numbers().start, numbers).ok_or_else(job_closed)
+        let mut markers =
+            keys::excerpt(self.markers.list(), self.markers.numbers().start, numbers).ok_or_else(job_closed)?;
+        let mut size_bytes = 0;
+        markers.retain(|marker| {
+            let has_room = size_bytes < MARKER_REPLY_BYTES;
+            size_bytes += marker.key.len();
+            has_room
+        });
+        Ok(markers)
     }
 
     /// Those of a file's `rows` that were dead at `at`. It brings their pages into memory.

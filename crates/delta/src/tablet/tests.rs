@@ -1,18 +1,57 @@
 //! What the random histories in `tests/` do not reach.
 
+use std::cell::Cell;
+
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use silt_core::ColumnType::{BigInt, Int, Numeric, Text};
 use silt_core::catalog::{File, Job, JobOutput};
 use silt_core::change::{Action, Batch, BatchBuilder, Change};
-use silt_core::{Datum, Position, TableId, Value, row};
+use silt_core::{Column, ColumnId, Datum, Position, TableId, Value, row};
+use silt_part::Vector;
 use silt_part::index::{Entry, IndexReader, IndexWriter};
 
 use super::*;
 
+/// It remembers the most that a tablet has held.
+struct Memory {
+    is_exhausted: bool,
+    most_bytes: Cell<u64>,
+}
+
+impl Memory {
+    fn new(is_exhausted: bool) -> Self {
+        Self { is_exhausted, most_bytes: Cell::new(0) }
+    }
+}
+
+impl ChunkMemory for Memory {
+    fn note(&self, _: u64, after_bytes: u64) {
+        self.most_bytes.set(self.most_bytes.get().max(after_bytes));
+    }
+
+    fn is_exhausted(&self) -> bool {
+        self.is_exhausted
+    }
+
+    fn spill(&self, vectors: &[Vector]) -> Result<Arc<dyn SpilledColumns>> {
+        Ok(on_disk(vectors))
+    }
+}
+
+fn on_disk(vectors: &[Vector]) -> Arc<dyn SpilledColumns> {
+    Arc::new(vectors.to_vec())
+}
+
+impl SpilledColumns for Vec<Vector> {
+    fn read(&self, column: usize) -> Result<Vector> {
+        Ok(self[column].clone())
+    }
+}
+
 fn write(tablet: &mut DeltaTablet, lsn: u64, builder: BatchBuilder) {
     let (batch, shared) = (&builder.finish(TableId(1), tablet.schema.version), &BatchContext::default());
-    tablet.write(&[Write { lsn: Lsn(lsn), at: UnixMillis::ZERO, batch, shared }]).unwrap();
+    tablet.write(&[Write { lsn: Lsn(lsn), at: UnixMillis::ZERO, batch, shared }], &Memory::new(false)).unwrap();
 }
 
 fn apply(tablet: &mut DeltaTablet, lsn: u64, values: &[Datum<'_>], named: Option<u8>) {
@@ -76,22 +115,30 @@ fn how_batches_are_grouped_changes_no_row_position_or_snapshot() {
         let batches = Vec::from_iter((0..200).map(|number| random_batch(&schema, number, &mut random)));
         let at = UnixMillis::ZERO;
         let writes = Vec::from_iter(batches.iter().zip(4..).map(|(batch, n)| Write { lsn: Lsn(n), at, batch, shared }));
-        let outcome = |together| {
+        let outcome = |together, ends_runs| {
             let rules = Rules { chunk_rows: 24, chunk_bytes: 900, compact_dead_rows: 4, ..Rules::default() };
             let mut tablet = DeltaTablet::new(TabletId(1), HashRange::ALL, Lsn(1), schema.clone(), rules);
             let (files, indexes) = file_of("base", 30, |key| key);
             let base = BaseFile::new(files[0].clone(), indexes[0].clone(), Lsn(1), tombstones::Tombstones::none());
             tablet.files.insert(files[0].id, base);
-            writes.chunks(together).for_each(|writes| tablet.write(writes).unwrap());
+            for writes in writes.chunks(together) {
+                tablet.write(writes, &Memory::new(false)).unwrap();
+                if ends_runs {
+                    tablet.end_runs();
+                    Vec::from_iter(tablet.spillable()).iter().for_each(|run| tablet.spill(run, on_disk(&run.vectors)));
+                }
+            }
             let contents = |chunk: &Chunk| {
                 let rows = (0..chunk.rows.now()).map(|row| chunk.row(Position(row), &schema).unwrap());
-                (Vec::from_iter(rows), chunk.tombstones.since(Lsn(1)).to_vec())
+                let column = |index| chunk.slice(index, chunk.rows.now() / 3..chunk.rows.now()).load().unwrap();
+                (Vec::from_iter(rows), [0, 1, 2].map(column), chunk.tombstones.since(Lsn(1)).to_vec())
             };
             let snapshots = Vec::from_iter(writes.iter().map(|write| tablet.describe(write.lsn, &[]).unwrap()));
             let in_file = tablet.files[&files[0].id].tombstones.since(Lsn(1)).to_vec();
             (snapshots, Vec::from_iter(tablet.chunks.values().map(contents)), in_file, tablet.markers.list().clone())
         };
-        assert!([7, 200].iter().all(|&together| outcome(together) == outcome(1)), "seed {seed}");
+        assert!([7, 200].iter().all(|&together| outcome(together, false) == outcome(1, false)), "seed {seed}");
+        assert!([1, 2].iter().all(|&together| outcome(together, true) == outcome(1, false)), "seed {seed}, spilled");
     }
 }
 
@@ -149,4 +196,44 @@ fn a_swap_kills_the_same_copies_in_the_same_order_however_many_were_found_ahead(
         tablet.swap(Lsn(7), &job, indexes.clone()).unwrap();
         assert_eq!(tablet.files[&files[0].id].tombstones.since(Lsn(6)), [7, 2, 9, 0].map(Position));
     }
+}
+
+/// The delete leaves the first chunk mostly dead, and each of its 250 live rows reads 10 kB from a column that it lacks.
+#[test]
+fn only_an_old_entry_copies_a_backfill_into_rows_and_it_spills_as_it_goes() {
+    let chunks_after_delete = |is_bounded| {
+        let mut schema = Schema::new(&[("k", BigInt)], 1);
+        let rules = Rules { chunk_bytes: 100_000, compact_dead_rows: 4, ..Rules::default() };
+        let mut tablet = DeltaTablet::new(TabletId(1), HashRange::ALL, Lsn(1), Arc::new(schema.clone()), rules);
+        let (mut upserts, mut deletes, mut row) = (BatchBuilder::default(), BatchBuilder::default(), Vec::new());
+        row::encode([Datum::Int(0)].into_iter(), &mut row);
+        for number in 0..1000_u32 {
+            let upsert = Change { key: &number.to_be_bytes(), version: None, action: Action::Upsert { row: &row } };
+            upserts.push(upsert);
+            if number % 4 != 0 {
+                deletes.push(Change { action: Action::Delete, ..upsert });
+            }
+        }
+        write(&mut tablet, 2, upserts);
+        let backfill = Value::Bytes(vec![b'x'; 10_000].into());
+        schema.columns.push(Column { backfill, ..Column::new(ColumnId(2), "note", Text) });
+        tablet.alter(Arc::new(schema.clone()));
+
+        let (batch, shared) = (&deletes.finish(TableId(1), schema.version), &BatchContext::new(is_bounded));
+        let memory = Memory::new(true);
+        tablet.write(&[Write { lsn: Lsn(4), at: UnixMillis::ZERO, batch, shared }], &memory).unwrap();
+        assert!(memory.most_bytes.get() < 300_000, "{:?}", memory.most_bytes);
+        tablet.describe(Lsn(4), &[]).unwrap().chunks.len()
+    };
+    assert_eq!([true, false].map(chunks_after_delete), [1, 25]);
+}
+
+#[test]
+fn markers_of_long_keys_are_sent_a_few_megabytes_at_a_time() {
+    let schema = Arc::new(Schema::new(&[("k", Text)], 1));
+    let mut tablet = DeltaTablet::new(TabletId(1), HashRange::ALL, Lsn(1), schema, Rules::default());
+    let mut deletes = BatchBuilder::default();
+    (0..10).for_each(|key| deletes.push(Change { key: &vec![key; 1 << 20], version: Some(1), action: Action::Delete }));
+    write(&mut tablet, 2, deletes);
+    assert_eq!([0..10, 8..10].map(|numbers| tablet.markers(numbers).unwrap().len()), [4, 2]);
 }

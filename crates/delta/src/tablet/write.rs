@@ -12,12 +12,12 @@ use silt_core::change::{Action, Change};
 use silt_core::{ChunkId, Datum, Error, FileId, KeyHash, Lsn, Position, Result, Schema, UnixMillis, Value, row};
 use silt_part::prefetch;
 
-use super::DeltaTablet;
 use super::chunk::{Chunk, as_version};
 use super::files::Probe;
 use super::key_map::RowPointer;
 use super::lookahead::Write;
 use super::rewrite::OpenJob;
+use super::{ChunkMemory, DeltaTablet};
 use crate::Marker;
 
 /// This many changes are looked up together, and then applied while the memory that they need is still in cache.
@@ -37,6 +37,10 @@ struct WriteState<'a> {
     /// The LSN and the commit time of the batch that is being applied.
     lsn: Lsn,
     at: UnixMillis,
+    is_unbounded: bool,
+    memory: &'a dyn ChunkMemory,
+    /// What `memory` knows the tablet to hold.
+    noted_bytes: u64,
     schema: &'a Schema,
     version_column: Option<usize>,
     values: Vec<Datum<'a>>,
@@ -55,7 +59,7 @@ struct PendingRows<'a> {
 
 impl DeltaTablet {
     /// Applies, in log order, those changes of the batches whose keys belong to this tablet.
-    pub fn write(&mut self, writes: &[Write<'_>]) -> Result<()> {
+    pub fn write(&mut self, writes: &[Write<'_>], memory: &dyn ChunkMemory) -> Result<()> {
         assert!(writes.is_sorted_by_key(|write| write.lsn), "batches are applied in log order");
         let changes = self.select_changes(writes)?;
         let Some(first) = changes.first().map(|own| writes[own.write]) else { return Ok(()) };
@@ -65,6 +69,9 @@ impl DeltaTablet {
         let writing = &mut WriteState {
             lsn: first.lsn,
             at: first.at,
+            is_unbounded: first.shared.is_unbounded,
+            memory,
+            noted_bytes: self.spillable_bytes(),
             schema: &schema,
             version_column: schema.version_column.and_then(|id| schema.index_of(id)),
             values: Vec::new(),
@@ -79,12 +86,14 @@ impl DeltaTablet {
                     current_write = own.write;
                     writing.lsn = writes[current_write].lsn;
                     writing.at = writes[current_write].at;
+                    writing.is_unbounded = writes[current_write].shared.is_unbounded;
                 }
                 self.apply_change(writing, own.hash, own.change, probe)?;
             }
         }
         self.compact_mostly_dead(writing)?;
         self.flush_pending(writing)?;
+        self.stay_within(memory, writing.noted_bytes);
         self.jobs.values_mut().try_for_each(OpenJob::find_new_copies)
     }
 
@@ -198,7 +207,7 @@ impl DeltaTablet {
         pending.most_bytes += chunk.most_bytes(row);
         if pending.rows.len() == ROWS_AT_ONCE || chunk.is_full(rules, pending.most_bytes) {
             pending.flush(chunk)?;
-            self.seal_if_full(range, place.serial());
+            self.seal_if_full(writing, range, place.serial());
         }
         Ok(place)
     }
@@ -206,7 +215,7 @@ impl DeltaTablet {
     /// Appends a decoded row, values and all. Pending rows must have been flushed, or the values would be out of order.
     fn append_values(
         &mut self,
-        writing: &WriteState<'_>,
+        writing: &mut WriteState<'_>,
         hash: KeyHash,
         key: &[u8],
         values: &[Datum<'_>],
@@ -215,7 +224,7 @@ impl DeltaTablet {
         let version = writing.version_column.map(|index| as_version(values[index]));
         let place = RowPointer::new(chunk.id.serial, chunk.push_key(writing.lsn, key, version));
         chunk.push_values(values);
-        self.seal_if_full(range, place.serial());
+        self.seal_if_full(writing, range, place.serial());
         place
     }
 
@@ -229,10 +238,7 @@ impl DeltaTablet {
         } else {
             let id = ChunkId { tablet: self.id, serial: self.next_serial };
             self.next_serial += 1;
-            let chunk = match self.spare.take() {
-                Some(builders) => Chunk::open_in(builders, id, *hashes, lsn, self.column_types.clone()),
-                None => Chunk::open(id, *hashes, lsn, self.column_types.clone()),
-            };
+            let chunk = Chunk::open_in(std::mem::take(&mut self.spare), id, *hashes, lsn, self.column_types.clone());
             self.chunks.insert(id.serial, chunk);
             *open = Some(id.serial);
             id.serial
@@ -240,11 +246,12 @@ impl DeltaTablet {
         (range, self.chunk_mut(serial))
     }
 
-    fn seal_if_full(&mut self, range: usize, serial: u64) {
+    fn seal_if_full(&mut self, writing: &mut WriteState<'_>, range: usize, serial: u64) {
         let chunk = self.chunks.get_mut(&serial).expect("an open chunk exists");
         if chunk.is_full(self.rules, 0) {
             self.spare = chunk.seal();
             self.split_ranges[range].1 = None;
+            writing.noted_bytes = self.stay_within(writing.memory, writing.noted_bytes);
         }
     }
 
@@ -293,6 +300,10 @@ impl DeltaTablet {
     fn compact(&mut self, writing: &mut WriteState<'_>, serial: u64) -> Result<()> {
         let is_small = self.keys.len() as u64 <= self.rules.compact_live_rows;
         if !is_small || !is_mostly_dead(&self.chunks[&serial], self.rules.compact_dead_rows) {
+            return Ok(());
+        }
+        // Each moved row would get its own copy of the new columns, however large. A fold deals with such a chunk.
+        if !writing.is_unbounded && self.chunks[&serial].lacks_columns_of(writing.schema) {
             return Ok(());
         }
         self.flush_pending(writing)?;

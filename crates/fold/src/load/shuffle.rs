@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
-use silt_core::change::{Batch, BatchBuilder};
+use silt_core::change::{Batch, BatchBuilder, Footprint, MAX_KEY_BYTES, key_too_long};
 use silt_core::envelope::{Format, Payload};
 use silt_core::object::Publisher;
 use silt_core::{Error, Extent, HashRange, JobId, ObjectName, Result, SchemaVersion, TableId};
@@ -33,6 +33,7 @@ const MAX_COMPRESSION: usize = 256;
 pub struct ShuffleTarget {
     load: JobId,
     tablets: u32,
+    is_bulk: bool,
     /// How many bytes of rows go into one object.
     object_bytes: u64,
 }
@@ -148,6 +149,10 @@ impl ShuffleWriter {
 
     pub async fn write(&mut self, batch: Batch) -> Result<()> {
         self.origin = (batch.table, batch.schema);
+        // The table of a bulk load is empty. Any other load may be changing a row whose key is from before the limit.
+        if self.target.is_bulk && Footprint::of(&batch).longest_key_bytes > MAX_KEY_BYTES {
+            return Err(key_too_long());
+        }
         let size_bytes = self.compute(move |gathered| gathered.add(&batch).map(|()| gathered.size_bytes)).await??;
         if size_bytes >= self.target.object_bytes {
             self.flush().await?;
@@ -201,7 +206,12 @@ impl ShuffleWriter {
 impl TableLoader {
     pub fn shuffle_target(&self, open: &OpenLoad) -> ShuffleTarget {
         let object_bytes = self.settings.shuffle_bytes.min(self.settings.memory_bytes / 16);
-        ShuffleTarget { load: open.load.id, tablets: open.load.bulk.map_or(1, |bulk| bulk.tablets), object_bytes }
+        ShuffleTarget {
+            load: open.load.id,
+            tablets: open.load.bulk.map_or(1, |bulk| bulk.tablets),
+            is_bulk: open.load.bulk.is_some(),
+            object_bytes,
+        }
     }
 
     /// The rows of a load that goes through the log, in the order of its input.

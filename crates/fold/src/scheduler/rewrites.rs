@@ -115,7 +115,7 @@ impl Rewrites<'_> {
             budget_bytes: budgets.min().unwrap_or(u64::MAX),
             settings,
         };
-        let orders = planner.orders();
+        let orders = within_schema_bytes(catalog, planner.orders());
         if reports.delta_pressure < settings.pressure_ratio && wanted.is_none() {
             for id in known.into_iter().filter(|id| self.monitors[id].is_still() && planner.is_idle(*id)) {
                 self.active.put_to_sleep(id, self.monitors[&id].fold_deadline(settings).filter(|_| catalog.folding));
@@ -333,4 +333,21 @@ async fn call(context: Context, address: String, job: JobId, order: JobOrder, al
         () = runner_lost => Err(Error::retry("its runner is down, or its tablet is gone")),
         () = request_lost => Err(Error::retry("the request, or its reply, was lost")),
     }
+}
+
+/// Puts off the orders that would take the schemas of the open jobs past a bound. Each job has a copy of its table's, in the
+/// log and in the catalog.
+fn within_schema_bytes(catalog: &Catalog, mut orders: Vec<JobOrder>) -> Vec<JobOrder> {
+    const MAX_BYTES: u64 = 4 << 20;
+    if orders.is_empty() {
+        return orders;
+    }
+    let mut open_bytes: u64 = catalog.jobs.values().map(|job| job.large_schema_bytes()).sum();
+    orders.retain(|order| {
+        let bytes = Job::bytes_if_large(&catalog.tables[&catalog.tablets[&order.plan.tablet].table].schema);
+        let has_room = bytes == 0 || open_bytes < MAX_BYTES;
+        open_bytes += bytes;
+        has_room
+    });
+    orders
 }

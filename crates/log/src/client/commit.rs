@@ -16,6 +16,7 @@ use tokio::time::{Instant, timeout};
 
 use super::LogClient;
 use super::link::{Delivery, LeaderLink, unexpected};
+use crate::bounds::{MAX_COMMIT_BYTES, too_much_ddl};
 use crate::messages::AdmissionOptions;
 use crate::proposal::{Command, ProposalBuilder, Reply};
 use crate::{CommitDelay, CommitRequest, Op, Outcome};
@@ -49,10 +50,14 @@ impl LogClient {
     pub async fn commit(&self, mut transaction: CommitRequest) -> Result<Outcome> {
         let proposal_bytes = self.link().settings.proposal_bytes;
         let size_bytes = transaction.size_bytes();
+        let ddl_bytes = transaction.ddl_bytes();
+        if ddl_bytes as u64 > MAX_COMMIT_BYTES {
+            return Err(too_much_ddl());
+        }
         let describe = || format!("a commit by {}", self.describe_leader());
         // The stager keeps its stagings open until the commit is decided.
         let _stager = if size_bytes > proposal_bytes { Some(self.stage_writes(&mut transaction).await?) } else { None };
-        if size_bytes <= proposal_bytes / 4 && self.0.group_committer.may_group(&transaction) {
+        if size_bytes + ddl_bytes <= proposal_bytes / 4 && self.0.group_committer.may_group(&transaction) {
             match waiting_for(describe, self.0.group_committer.join(transaction)).await {
                 GroupResult::Decided(outcome) => return outcome,
                 GroupResult::Blocked(returned, tables) => {
@@ -87,13 +92,13 @@ impl GroupCommitter {
                 while in_flight.len() >= MAX_IN_FLIGHT {
                     in_flight.join_next().await;
                 }
-                let mut group_bytes = first.transaction.size_bytes();
+                let mut group_bytes = first.transaction.size_bytes() + first.transaction.ddl_bytes();
                 let mut grouped = vec![first];
                 while group_bytes < link.settings.proposal_bytes
                     && grouped.len() < MAX_GROUP_SIZE
                     && let Ok(next) = waiting.try_recv()
                 {
-                    group_bytes += next.transaction.size_bytes();
+                    group_bytes += next.transaction.size_bytes() + next.transaction.ddl_bytes();
                     grouped.push(next);
                 }
                 in_flight.spawn(send_group(link.clone(), grouped));

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use silt_core::change::{Batch, BatchBuilder};
+use silt_core::change::{Batch, BatchBuilder, Footprint};
 use silt_core::error::SqlState;
 use silt_core::{Error, ErrorKind, Result, SchemaVersion, TableId};
 use silt_host::stall::note_progress;
@@ -21,7 +21,7 @@ use super::link::{Delivery, LeaderLink, unexpected};
 use crate::messages::{AdmissionOptions, RenewStagings};
 use crate::proposal::{Command, ProposalBuilder, Reply, StagingPiece};
 use crate::settings::STAGING_IDLE_TIMEOUT;
-use crate::{CommitRequest, LockId, Op, SourcePosition, StagingId};
+use crate::{CommitRequest, DeltaReport, LockId, Op, SourcePosition, StagingId};
 
 /// A piece this large is one enormous row, and would keep the log nodes from hearing one another.
 const MAX_PIECE_BYTES: u64 = 256 << 20;
@@ -34,6 +34,9 @@ pub struct Stager {
     /// The table lock that the transaction has, if any. Its stagings then do not wait for a checkpoint to begin. That
     /// would deadlock if the checkpoint were waiting for a staging whose commit is queued behind this lock.
     pub lock: Option<LockId>,
+    /// What the whole transaction adds to the part of the delta that cannot spill. Without it, the leader takes all its rows
+    /// to be like the first.
+    pub unspillable_bytes: Option<u64>,
     first: Option<StagingId>,
     opened: Vec<StagingId>,
 }
@@ -50,12 +53,26 @@ impl LogClient {
     /// Makes a stager for a transaction that will stage about `total_bytes` in all. If `source` shows the transaction
     /// to be a resend, it is never refused for want of room.
     pub fn stager(&self, total_bytes: u64, source: Option<SourcePosition>) -> Stager {
-        Stager { client: self.clone(), total_bytes, source, lock: None, first: None, opened: Vec::new() }
+        Stager {
+            client: self.clone(),
+            total_bytes,
+            source,
+            lock: None,
+            unspillable_bytes: None,
+            first: None,
+            opened: Vec::new(),
+        }
     }
 
     /// Turns writes into stagings until the rest fit in one proposal.
     pub(super) async fn stage_writes(&self, transaction: &mut CommitRequest) -> Result<Stager> {
-        let mut stager = self.stager(transaction.size_bytes() as u64, transaction.source.clone());
+        let mut stager =
+            self.stager(transaction.size_bytes() as u64 + transaction.growth_bytes, transaction.source.clone());
+        let batches =
+            transaction.ops.iter().filter_map(|op| if let Op::Write(batch) = op { Some(batch) } else { None });
+        let unspillable =
+            |batch: &Batch| DeltaReport::unspillable_bytes_of(batch.len(), Footprint::of(batch).extra_key_bytes);
+        stager.unspillable_bytes = Some(batches.map(unspillable).sum());
         stager.lock = transaction.lock;
         stager.first =
             transaction.ops.iter().find_map(|op| if let Op::Staged { id, .. } = op { Some(*id) } else { None });
@@ -123,8 +140,12 @@ impl Stager {
         };
         let send = async {
             while let Some((piece, body)) = to_send.recv().await {
-                let options =
-                    AdmissionOptions { source: self.source.clone(), lock: self.lock, ..AdmissionOptions::default() };
+                let options = AdmissionOptions {
+                    source: self.source.clone(),
+                    lock: self.lock,
+                    unspillable_bytes: self.unspillable_bytes,
+                    ..AdmissionOptions::default()
+                };
                 match link.propose(Command::Stage(piece), body, options).await? {
                     Delivery::Decided(Reply::Stage(result)) => result?,
                     other => return Err(unexpected(&other)),

@@ -27,6 +27,7 @@ pub(crate) use self::naming::drop_schema;
 pub use self::premise::Premise;
 pub use self::sequence::SequenceDdl;
 use crate::AccessDdl;
+use crate::bounds::check_edit;
 
 pub(crate) const MAX_TABLETS: u32 = 1024;
 const REPLICAS: usize = 2;
@@ -119,6 +120,7 @@ impl Ddl {
     pub fn preview(&self, catalog: &mut Catalog, role: RoleId) -> Result<bool> {
         let id = if let Self::CreateTable { alias, .. } = self { *alias } else { catalog.next.table };
         let edits = self.edits(catalog, id, role)?;
+        edits.iter().try_for_each(|edit| check_edit(catalog, edit))?;
         edits.iter().for_each(|edit| catalog.apply(Lsn::ZERO, edit));
         Ok(!edits.is_empty())
     }

@@ -27,7 +27,7 @@ use super::history::{History, Totals};
 use super::raft::{LogId, RaftEntry, Types, genesis, snapshot_meta};
 use super::wal::Wal;
 use crate::messages::{Decided, FeedPage, Position};
-use crate::proposal::{BatchHeader, Command, Reply};
+use crate::proposal::{Command, Reply};
 use crate::snapshot::{CatalogUpdate, LastWrites, SnapshotUpdate};
 use crate::{LogSettings, StateMachine};
 
@@ -169,17 +169,17 @@ impl Applied {
         self.now.last = entry.log_id;
         let EntryPayload::Normal(stamped) = entry.payload else {
             state.skip();
-            self.history.push(state.now(), Vec::new(), 0, 0);
+            self.history.push(state.now(), Vec::new(), Totals::default());
             return Ok(None);
         };
         let header = stamped.proposal.header()?;
         let open_checkpoint = state.catalog().open_checkpoint;
-        let cost_bytes = header.command.batch_headers().map(BatchHeader::cost_bytes).sum();
+        let totals = Totals::of(&header.command, stamped.proposal.size_bytes());
         let is_routine = matches!(&header.command, Command::Maintain(command) if command.is_routine());
         state.set_steady_clock(stamped.tenure);
         state.set_clock(stamped.at);
         let (reply, decisions) = state.decide(header);
-        self.history.push(state.now(), decisions, stamped.proposal.size_bytes(), cost_bytes);
+        self.history.push(state.now(), decisions, totals);
         if !is_routine {
             self.history.last_change = state.lsn();
         }

@@ -1,18 +1,21 @@
 //! What was decided for each entry that is still in the log. With the entries themselves, it makes the feed.
 //!
 //! It is only in memory: a restart rebuilds it by deciding the entries after the last checkpoint again. Its size
-//! follows the number of entries, which admission control bounds.
+//! follows the number of entries, which admission control bounds, and the size of their edits, which the state machine does.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use silt_core::catalog::Edit;
+use silt_core::envelope::encoded_bytes;
 use silt_core::{Lsn, UnixMillis};
 
-use crate::proposal::Decision;
+use crate::proposal::{BatchHeader, Command, Decision};
 
 /// A client further behind than this gets the whole catalog.
 const MAX_EDITS: usize = 4096;
+/// The same in bytes. No more than this of edits is kept from before the last checkpoint either.
+const MAX_EDIT_BYTES: u64 = 8 << 20;
 
 pub(super) struct History {
     /// It holds the entries after this.
@@ -22,6 +25,7 @@ pub(super) struct History {
     /// Every edit after `edits_start`.
     edits: VecDeque<(Lsn, Edit)>,
     edits_start: Lsn,
+    edits_bytes: u64,
     /// No later entry is worth a checkpoint.
     pub last_change: Lsn,
 }
@@ -40,12 +44,45 @@ pub(super) struct Totals {
     pub log_bytes: u64,
     /// What the batches will cost a delta node.
     pub cost_bytes: u64,
+    /// What their rows take in the delta beyond that, and the part of it all that cannot spill.
+    pub growth_bytes: u64,
+    pub unspillable_bytes: u64,
+    /// The size of the edits when they are sent.
+    edit_bytes: u64,
+}
+
+impl Totals {
+    /// Of one entry, before it is decided.
+    pub fn of(command: &Command, log_bytes: u64) -> Self {
+        Self {
+            log_bytes,
+            cost_bytes: command.batch_headers().map(BatchHeader::cost_bytes).sum(),
+            growth_bytes: command.commits().iter().map(|commit| commit.growth_bytes).sum(),
+            unspillable_bytes: command.batch_headers().map(BatchHeader::unspillable_bytes).sum(),
+            ..Self::default()
+        }
+    }
+
+    fn combine(self, other: Self, by: fn(u64, u64) -> u64) -> Self {
+        Self {
+            entries: by(self.entries, other.entries),
+            log_bytes: by(self.log_bytes, other.log_bytes),
+            cost_bytes: by(self.cost_bytes, other.cost_bytes),
+            growth_bytes: by(self.growth_bytes, other.growth_bytes),
+            unspillable_bytes: by(self.unspillable_bytes, other.unspillable_bytes),
+            edit_bytes: by(self.edit_bytes, other.edit_bytes),
+        }
+    }
+
+    fn since(self, earlier: Self) -> Self {
+        self.combine(earlier, |all, before| all - before)
+    }
 }
 
 impl History {
     pub fn after(start: Lsn) -> Self {
         let (before_start, entries, edits) = Default::default();
-        Self { start, before_start, entries, edits, edits_start: start, last_change: start }
+        Self { start, before_start, entries, edits, edits_start: start, edits_bytes: 0, last_change: start }
     }
 
     fn end(&self) -> Lsn {
@@ -72,38 +109,36 @@ impl History {
 
     /// Of the entries after `lsn`.
     pub fn totals_after(&self, lsn: Lsn) -> Totals {
-        let all = self.totals();
-        let before = self.totals_through(lsn);
-        Totals {
-            entries: all.entries - before.entries,
-            log_bytes: all.log_bytes - before.log_bytes,
-            cost_bytes: all.cost_bytes - before.cost_bytes,
-        }
+        self.totals().since(self.totals_through(lsn))
     }
 
-    pub fn push(&mut self, at: UnixMillis, decisions: Vec<Decision>, log_bytes: u64, cost_bytes: u64) {
+    pub fn push(&mut self, at: UnixMillis, decisions: Vec<Decision>, entry: Totals) {
         let lsn = self.end().next();
-        let before = self.totals();
+        let mut edit_bytes = 0;
         for decision in &decisions {
             if let Decision::Edit(edit) = decision {
+                edit_bytes += encoded_bytes(edit);
                 self.edits.push_back((lsn, edit.clone()));
             }
         }
-        if let Some((forgotten, _)) = self.edits.drain(..self.edits.len().saturating_sub(MAX_EDITS)).next_back() {
+        self.edits_bytes += edit_bytes;
+        while (self.edits.len() > MAX_EDITS || self.edits_bytes > MAX_EDIT_BYTES)
+            && let Some((forgotten, edit)) = self.edits.pop_front()
+        {
             self.edits_start = forgotten;
+            self.edits_bytes -= encoded_bytes(&edit);
         }
-        let totals = Totals {
-            entries: before.entries + 1,
-            log_bytes: before.log_bytes + log_bytes,
-            cost_bytes: before.cost_bytes + cost_bytes,
-        };
+        let totals = self.totals().combine(Totals { entries: 1, edit_bytes, ..entry }, |before, more| before + more);
         self.entries.push_back(Verdict { at, decisions: decisions.into(), totals });
     }
 
     /// For the next entries, until they would unpack to `max_bytes`. `None` if they are gone.
     pub fn verdicts_after(&self, lsn: Lsn, max_entries: usize, max_bytes: u64) -> Option<Vec<Verdict>> {
         let before = self.totals_through(lsn);
-        let size_bytes = |it: &Totals| (it.cost_bytes - before.cost_bytes).max(it.log_bytes - before.log_bytes);
+        let size_bytes = |through: &Totals| {
+            let page = through.since(before);
+            page.cost_bytes.max(page.log_bytes) + page.edit_bytes
+        };
         let next = self.entries.range(self.position(lsn)..).take(max_entries).enumerate();
         let fitting = next.take_while(|(taken, verdict)| *taken == 0 || size_bytes(&verdict.totals) <= max_bytes);
         (lsn >= self.start).then(|| fitting.map(|(_, verdict)| verdict.clone()).collect())
@@ -135,6 +170,7 @@ impl History {
         let checkpoint_lsn = checkpoint_lsn.min(self.end());
         while self.start < checkpoint_lsn
             && (at_checkpoint.log_bytes - self.before_start.log_bytes > retention_bytes
+                || at_checkpoint.edit_bytes - self.before_start.edit_bytes > MAX_EDIT_BYTES
                 || checkpoint_lsn.0 - self.start.0 > retention_entries)
             && let Some(verdict) = self.entries.pop_front()
         {

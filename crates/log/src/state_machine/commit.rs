@@ -4,10 +4,11 @@
 //! Carrying out the plan cannot fail. So a transaction is atomic without any undo. The transactions of one entry are
 //! decided in order, and each sees those before it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use silt_core::access::{RoleId, role_and_source_name};
+use silt_core::access::{AccessEdit, RoleId, role_and_source_name};
 use silt_core::catalog::{Catalog, Edit};
 use silt_core::change::KeyHashes;
 use silt_core::error::SqlState;
@@ -15,6 +16,8 @@ use silt_core::{Error, Lsn, Result, SchemaVersion, SequenceId, TableId};
 
 use super::StateMachine;
 use super::checks::require;
+use super::recent::Search;
+use crate::bounds::CommitCost;
 use crate::proposal::{BatchHeader, Commit, Decision, StagingPiece};
 use crate::{Conflict, Ddl, Op, Outcome, ReadSet, ReadSetKind, SourcePosition, StagingId};
 
@@ -36,6 +39,7 @@ pub(crate) struct Staging {
 struct CommitPlan {
     catalog: Arc<Catalog>,
     decisions: Vec<Decision>,
+    cost: CommitCost,
 }
 
 /// Why a transaction is not carried out.
@@ -57,11 +61,18 @@ fn schema_changed(table: TableId) -> Refusal {
 
 impl StateMachine {
     pub(super) fn decide_commits(&mut self, commits: &[Commit], decisions: &mut Vec<Decision>) -> Vec<Result<Outcome>> {
+        self.count_sources();
         let mut first_batch = 0;
         let mut outcomes = Vec::with_capacity(commits.len());
+        let mut search = self.search(commits.iter().flat_map(|commit| &commit.read_sets));
+        let spent_bytes = self.ddl.spent_bytes();
         for commit in commits {
-            let outcome = match self.plan(commit, first_batch) {
-                Ok(plan) => Ok(self.carry_out(commit, plan, decisions)),
+            let plan = self.plan(commit, first_batch, &mut search).and_then(|plan| {
+                self.ddl = self.ddl.with(&plan.cost, &self.catalog, &plan.catalog, spent_bytes)?;
+                Ok(plan)
+            });
+            let outcome = match plan {
+                Ok(plan) => Ok(self.carry_out(commit, plan, decisions, &mut search)),
                 Err(Refusal::Outcome(outcome)) => Ok(outcome),
                 Err(Refusal::Error(error)) => Err(error),
             };
@@ -104,13 +115,33 @@ impl StateMachine {
 
     /// Validates the read sets, and returns a conflict for each that fails.
     pub(crate) fn conflicts(&self, read_sets: &[ReadSet]) -> Vec<Conflict> {
+        self.conflicts_in(read_sets, &mut self.search(read_sets.iter()))
+    }
+
+    /// Tells which read sets need to be compared with the recent writes. Hints are fresh until a fold passes them.
+    fn needs_comparing(&self) -> impl FnMut(&ReadSet) -> bool {
+        let mut last_folds = BTreeMap::new();
+        move |read_set| match self.catalog.tables.get(&read_set.table) {
+            Some(table) if read_set.kind == ReadSetKind::HintsFresh => {
+                let last_fold = || self.catalog.tablets_of(table).map(|tablet| tablet.folded_through).max();
+                *last_folds.entry(table.id).or_insert_with(last_fold) > Some(read_set.since)
+            }
+            _ => true,
+        }
+    }
+
+    fn search<'a>(&self, read_sets: impl Iterator<Item = &'a ReadSet>) -> Search {
+        let mut needs_comparing = self.needs_comparing();
+        self.recent.search(read_sets.filter(|read_set| needs_comparing(read_set)))
+    }
+
+    fn conflicts_in(&self, read_sets: &[ReadSet], search: &mut Search) -> Vec<Conflict> {
+        let mut needs_comparing = self.needs_comparing();
         let check = |(index, read_set): (usize, &ReadSet)| {
-            let table = self.catalog.tables.get(&read_set.table)?;
-            let unfolded = || self.catalog.tablets_of(table).all(|tablet| tablet.folded_through <= read_set.since);
-            if read_set.kind == ReadSetKind::HintsFresh && unfolded() {
+            if !self.catalog.tables.contains_key(&read_set.table) || !needs_comparing(read_set) {
                 return None;
             }
-            let conflicting_keys = self.recent.conflicting_keys(read_set.table, read_set.since, read_set.keys.as_ref());
+            let conflicting_keys = self.recent.conflicting_keys(read_set, search);
             let failed = !conflicting_keys.as_ref().is_some_and(KeyHashes::is_empty);
             failed.then_some(Conflict { read_set: index, table: read_set.table, conflicting_keys })
         };
@@ -118,26 +149,29 @@ impl StateMachine {
     }
 
     /// Validates a transaction whose first batch has the number `batch` in its entry.
-    fn plan(&self, commit: &Commit, mut batch: u32) -> Result<CommitPlan, Refusal> {
+    fn plan(&self, commit: &Commit, mut batch: u32, search: &mut Search) -> Result<CommitPlan, Refusal> {
         if let Some(source) = &commit.source {
             if self.is_resend(source) {
                 return Err(Refusal::Outcome(Outcome::Resent));
             }
             self.check_sequence(source)?;
+            if commit.is_bounded && self.last_sequence(source) == 0 {
+                self.source_shares.check_room(&source.name)?;
+            }
         }
         let mut tables_read =
             commit.read_sets.iter().map(|read_set| read_set.table).filter(|&table| !Ddl::is_alias(table));
         if let Some(dropped) = tables_read.find(|table| !self.catalog.tables.contains_key(table)) {
             return Err(schema_changed(dropped));
         }
-        let conflicts = self.conflicts(&commit.read_sets);
+        let conflicts = self.conflicts_in(&commit.read_sets, search);
         if !conflicts.is_empty() {
             // The later transactions of this same entry have not been checked against, so only the previous LSN is
             // safe.
             return Err(Refusal::Outcome(Outcome::Conflict { checked: Lsn(self.lsn.0 - 1), conflicts }));
         }
 
-        let mut plan = CommitPlan { catalog: self.catalog.clone(), decisions: Vec::new() };
+        let mut plan = CommitPlan { catalog: self.catalog.clone(), decisions: Vec::new(), cost: CommitCost::default() };
         let mut aliases: Vec<(TableId, TableId)> = Vec::new();
         let mut actor = RoleId::ADMIN;
         for op in &commit.ops {
@@ -160,7 +194,11 @@ impl StateMachine {
                 }
                 &Op::CheckLogin { login, role } => self.catalog.access.check_login(login, role)?,
                 Op::Ddl(ddl) => {
-                    for edit in ddl.edits(&plan.catalog, plan.catalog.next.table, actor)? {
+                    let edits = ddl.edits(&plan.catalog, plan.catalog.next.table, actor)?;
+                    if commit.is_bounded {
+                        plan.cost.add(&plan.catalog, &edits)?;
+                    }
+                    for edit in edits {
                         if let (Ddl::CreateTable { alias, .. }, Edit::CreateTable { table, .. }) = (&**ddl, &edit) {
                             aliases.push((*alias, *table));
                         }
@@ -216,11 +254,17 @@ impl StateMachine {
         Ok(plan)
     }
 
-    fn carry_out(&mut self, commit: &Commit, plan: CommitPlan, decisions: &mut Vec<Decision>) -> Outcome {
+    fn carry_out(
+        &mut self,
+        commit: &Commit,
+        plan: CommitPlan,
+        decisions: &mut Vec<Decision>,
+        search: &mut Search,
+    ) -> Outcome {
         let lsn = self.lsn;
         self.catalog = plan.catalog;
         if let Some(source) = &commit.source {
-            self.sources.insert(source.name.clone(), source.sequence);
+            self.advance_source(source);
         }
         let mut batch_headers = commit.batch_headers();
         for decision in plan.decisions {
@@ -228,16 +272,25 @@ impl StateMachine {
                 Decision::Write(_) | Decision::WriteTo { .. } => {
                     let batch_header = batch_headers.next().expect("each write was planned from one outline");
                     let table = if let Decision::WriteTo { table, .. } = decision { table } else { batch_header.table };
+                    search.note(lsn, table, &batch_header.hashes);
                     self.recent.note_keys(lsn, table, batch_header.hashes.clone());
                 }
                 Decision::CommitStaged { id, table, .. } => match self.stagings.remove(id).and_then(|it| it.hashes) {
-                    Some(hashes) => hashes.into_iter().for_each(|hashes| self.recent.note_keys(lsn, *table, hashes)),
+                    Some(hashes) => {
+                        for hashes in hashes {
+                            search.note(lsn, *table, &hashes);
+                            self.recent.note_keys(lsn, *table, hashes);
+                        }
+                    }
                     None => self.recent.note_every_key(lsn, *table),
                 },
                 Decision::Edit(Edit::TruncateTable { table } | Edit::CommitLoad { table, .. }) => {
                     self.recent.note_every_key(lsn, *table)
                 }
                 Decision::Edit(Edit::DropTable { table }) => self.recent.drop_table(*table),
+                Decision::Edit(Edit::Access(AccessEdit::DropRole(role))) if commit.is_bounded => {
+                    self.drop_sources_of(*role)
+                }
                 _ => {}
             }
             // Decisions stay in memory until the log is truncated, so consecutive writes are merged into one. Most

@@ -25,10 +25,15 @@ impl StateMachine {
         let mut edits = Vec::new();
         let mut apply = |state: &mut Self, edit: Edit| {
             Arc::make_mut(&mut state.catalog).apply(state.lsn, &edit);
+            state.ddl.note(&edit);
             edits.push(edit);
         };
         match command {
             Maintenance::AbortStaging(id) => self.abort_staging(id, decisions),
+            Maintenance::SaveDeltaUse { name, usage } => {
+                self.delta_uses.insert(name, usage);
+                self.delta_uses.retain(|name, _| self.catalog.members.contains_key(name));
+            }
             Maintenance::BeginJobs(plans) => {
                 for plan in plans {
                     if let Some(job) = self.job(plan) {
@@ -79,6 +84,7 @@ impl StateMachine {
         let catalog = &*self.catalog;
         Ok(match command {
             Maintenance::BeginJobs(_) | Maintenance::AbortStaging(_) | Maintenance::DropTemporarySchemas(_) => None,
+            Maintenance::SaveDeltaUse { .. } => None,
             Maintenance::AnnounceOutput { job, output } => match &open_job(catalog, job)?.output {
                 Some(announced) => {
                     require(*announced == output, "the job has announced other output")?;

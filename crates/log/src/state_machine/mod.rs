@@ -8,8 +8,11 @@
 //! - [`recent`] remembers which keys were written lately, to validate read sets against.
 //! - [`maintenance`] checks the commands for jobs, splits, checkpoints and members.
 //! - [`load`] checks the steps of a load.
+//! - [`sources`] bounds the sources that each role may have.
 //! - [`replies`] makes every proposal idempotent.
 
+#[cfg(test)]
+mod bounds_tests;
 mod checks;
 mod commit;
 mod load;
@@ -19,6 +22,7 @@ mod naming_tests;
 mod recent;
 mod replies;
 mod scripted;
+mod sources;
 mod steady_clock;
 #[cfg(test)]
 mod tests;
@@ -29,16 +33,18 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Catalog, Rules};
-use silt_core::{Epoch, Lsn, TableId, UnixMillis};
+use silt_core::{Epoch, Lsn, NodeName, TableId, UnixMillis};
 
 pub(crate) use self::commit::Staging;
 pub use self::load::{check_unchanged, open_load};
 use self::recent::RecentWrites;
 use self::replies::Replies;
+use self::sources::SourceShares;
 use self::steady_clock::SteadyClock;
 pub(crate) use self::steady_clock::Tenure;
+use crate::bounds::DdlAccount;
 use crate::proposal::{Command, Decision, ProposalHeader, Reply};
-use crate::{Snapshot, StagingId};
+use crate::{DeltaUse, Snapshot, StagingId};
 
 /// Replies and written keys are remembered for between one and two of these, room permitting.
 const MEMORY_MS: u64 = 5 * 60 * 1000;
@@ -55,12 +61,19 @@ pub struct StateMachine {
     /// Each source's last committed sequence.
     #[serde(deserialize_with = "silt_core::envelope::bounded_map")]
     sources: OrdMap<String, u64>,
+    #[serde(skip)]
+    source_shares: SourceShares,
     stagings: BTreeMap<StagingId, Staging>,
     recent: RecentWrites,
     replies: Replies,
     /// The replies and written keys up to this LSN are forgotten at this time, so that an idle state machine stays
     /// small.
     expiry: (Lsn, UnixMillis),
+    #[serde(deserialize_with = "silt_core::version::since::<12, _, _>")]
+    pub(crate) ddl: DdlAccount,
+    /// The figures that were last saved for each delta node.
+    #[serde(deserialize_with = "silt_core::version::since::<12, _, _>")]
+    pub(crate) delta_uses: BTreeMap<NodeName, DeltaUse>,
 }
 
 silt_core::settings! {
@@ -97,10 +110,13 @@ impl StateMachine {
             steady: None,
             catalog: Arc::new(Catalog { rules: limits.rules, ..Catalog::new(epoch) }),
             sources: OrdMap::new(),
+            source_shares: SourceShares::default(),
             stagings: BTreeMap::new(),
             recent: RecentWrites::new(limits.recent_bytes),
             replies: Replies::new(limits.replies),
             expiry: (Lsn::ZERO, UnixMillis::ZERO),
+            ddl: DdlAccount::default(),
+            delta_uses: BTreeMap::new(),
         }
     }
 

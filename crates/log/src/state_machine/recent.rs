@@ -9,16 +9,22 @@
 //! read set   orders since 40, keys {a, d}        conflicting keys {d}
 //! ```
 //!
+//! One [`Search`] of the ring serves all the read sets of an entry, so that deciding it never costs their number times the
+//! size of the ring.
+//!
 //! It may report a false conflict, because hashes collide, and a change that lost to a newer version still counts. It
 //! never misses a true one: each table remembers the last of its writes that the ring has dropped, and a read set that
 //! is older than that write conflicts on all its keys.
 
 use std::collections::BTreeMap;
 
+use hashbrown::HashMap;
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
 use silt_core::change::KeyHashes;
 use silt_core::{KeyHash, Lsn, TableId};
+
+use crate::ReadSet;
 
 /// What a batch costs the ring beyond its hashes.
 const BATCH_BYTES: usize = 96;
@@ -88,9 +94,31 @@ impl RecentWrites {
         self.tables.remove(&table);
     }
 
-    /// Those of `keys` (or of all keys) that may have been written after `since`, sorted. `None` if it cannot tell.
-    pub fn conflicting_keys(&self, table: TableId, since: Lsn, keys: Option<&KeyHashes>) -> Option<KeyHashes> {
-        if keys.is_some_and(KeyHashes::is_empty) {
+    /// Finds the last writes of the keys of all these read sets, in one pass over the ring.
+    pub fn search<'a>(&self, read_sets: impl Iterator<Item = &'a ReadSet>) -> Search {
+        let mut search = Search { tables: BTreeMap::new(), listing_bytes: self.capacity_bytes };
+        let mut since = Lsn(u64::MAX);
+        for read_set in read_sets {
+            let keys = read_set.keys.iter().flat_map(KeyHashes::iter);
+            let unwritten = LastWrites { any_key: Lsn::ZERO, keys: HashMap::new() };
+            search.tables.entry(read_set.table).or_insert(unwritten).keys.extend(keys.map(|hash| (hash, Lsn::ZERO)));
+            if self.last_write(read_set.table) > read_set.since {
+                since = since.min(read_set.since);
+            }
+        }
+        self.after(since).for_each(|(lsn, table, hashes)| search.note(*lsn, *table, hashes));
+        search
+    }
+
+    fn after(&self, since: Lsn) -> impl Iterator<Item = &(Lsn, TableId, KeyHashes)> {
+        self.ring.iter().rev().take_while(move |(lsn, ..)| *lsn > since)
+    }
+
+    /// Those of a read set's keys that may have been written since, sorted. `None` if it cannot tell. The read set must be
+    /// among those that were searched for.
+    pub fn conflicting_keys(&self, read_set: &ReadSet, search: &mut Search) -> Option<KeyHashes> {
+        let &ReadSet { table, since, ref keys, .. } = read_set;
+        if keys.as_ref().is_some_and(KeyHashes::is_empty) {
             return Some(KeyHashes::default());
         }
         let Some(marks) = self.tables.get(&table).filter(|marks| marks.last_write > since) else {
@@ -99,17 +127,46 @@ impl RecentWrites {
         if marks.lost_through > since {
             return None;
         }
-        let batches = self.ring.iter().rev().take_while(|(lsn, ..)| *lsn > since);
-        let written = batches.filter(|(_, written, _)| *written == table).flat_map(|(.., hashes)| hashes.iter());
-        let mut conflicting_keys: Vec<_> = match keys {
-            Some(keys) => {
-                let keys: hashbrown::HashSet<_> = keys.iter().collect();
-                written.filter(|hash| keys.contains(hash)).collect()
+        let found = search.tables.get(&table)?;
+        let mut conflicting_keys = Vec::new();
+        if let Some(keys) = keys {
+            conflicting_keys.extend(keys.iter().filter(|hash| found.keys.get(hash).is_none_or(|last| *last > since)));
+        } else if found.any_key > since {
+            for (_, written, hashes) in self.after(since) {
+                let cost_bytes = if *written == table { size_bytes(hashes) } else { BATCH_BYTES };
+                search.listing_bytes = search.listing_bytes.checked_sub(cost_bytes)?;
+                conflicting_keys.extend(hashes.iter().take(if *written == table { usize::MAX } else { 0 }));
             }
-            None => written.collect(),
-        };
+        }
         conflicting_keys.sort_unstable();
         conflicting_keys.dedup();
         Some(conflicting_keys.into_iter().collect())
+    }
+}
+
+/// When the keys of one entry's read sets were last written.
+pub(super) struct Search {
+    tables: BTreeMap<TableId, LastWrites>,
+    /// How much more of the ring may be read to list the keys that conflict with read sets of whole tables.
+    listing_bytes: usize,
+}
+
+struct LastWrites {
+    any_key: Lsn,
+    keys: HashMap<KeyHash, Lsn>,
+}
+
+impl Search {
+    /// It must be told of every batch that is written while it is in use.
+    pub fn note(&mut self, lsn: Lsn, table: TableId, hashes: &KeyHashes) {
+        let Some(found) = self.tables.get_mut(&table).filter(|_| !hashes.is_empty()) else { return };
+        found.any_key = found.any_key.max(lsn);
+        if !found.keys.is_empty() {
+            for hash in hashes.iter() {
+                if let Some(last) = found.keys.get_mut(&hash) {
+                    *last = lsn.max(*last);
+                }
+            }
+        }
     }
 }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 use silt_core::Lsn;
+use silt_core::catalog::Edit;
 
 use crate::Outcome;
 use crate::proposal::{ProposalHeader, Reply};
@@ -42,6 +43,10 @@ impl Replies {
                     conflicts.iter_mut().for_each(|conflict| conflict.conflicting_keys = None);
                 }
             }
+        }
+        if let Reply::Maintain(Ok(accepted)) = &mut reply {
+            // A snapshot would hold a schema for each job. A proposer that is not told of its jobs aborts them.
+            accepted.edits.retain(|edit| !matches!(edit, Edit::BeginJob(job) if job.large_schema_bytes() > 0));
         }
         self.by_id.insert(id, reply.into());
         self.oldest_first.push_back((lsn, id));

@@ -2,8 +2,8 @@
 
 use silt_core::catalog::Role;
 use silt_core::error::SqlState;
-use silt_core::{ErrorKind, Lsn};
-use silt_log::{CommitRequest, DeltaReport, LogClient, LogSettings, Outcome, Report, SourcePosition};
+use silt_core::{ColumnType, ErrorKind, Lsn, Schema};
+use silt_log::{CommitRequest, Ddl, DeltaReport, LogClient, LogSettings, Outcome, Report, SourcePosition};
 
 use crate::harness::*;
 
@@ -70,4 +70,55 @@ async fn a_full_log_refuses_writes_until_a_checkpoint() {
     assert_eq!(refusal.kind, ErrorKind::OverBudget);
     checkpoint(&client).await.unwrap();
     write(&client, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_log_refuses_commits_without_rows_too_but_lets_a_table_be_dropped() {
+    let (_cluster, client) = Cluster::start(4, LogSettings { budget_bytes: 20_000, ..tiny() }).await;
+    let create = |number| Ddl::create_table(&format!("t{number}"), Schema::new(&[("k", ColumnType::Int)], 1), 1);
+    let mut made = 0;
+    let refusal = loop {
+        match client.commit(CommitRequest::of([create(made).into()])).await {
+            Ok(_) => assert!(client.reports().await.unwrap().untruncated_bytes < 21_000),
+            Err(error) => break error,
+        }
+        made += 1;
+    };
+    assert_eq!(refusal.kind, ErrorKind::OverBudget);
+    let drop = Ddl::DropTable { name: "t".into(), if_exists: false, cascade: false };
+    client.commit(CommitRequest::of([drop.into()])).await.unwrap();
+    checkpoint(&client).await.unwrap();
+    client.commit(CommitRequest::of([create(made).into()])).await.unwrap();
+}
+
+/// Writes until the budget of 1 MB refuses.
+async fn fill_delta(client: &LogClient) {
+    for _ in 0..40 {
+        if let Err(error) = client.commit(upsert(TABLE, 0..1000)).await {
+            return assert_eq!(error.kind, ErrorKind::OverBudget);
+        }
+    }
+    panic!("the delta has no budget");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_budget_of_a_delta_node_holds_while_it_starts_again() {
+    let (_cluster, client) = Cluster::start(5, tiny()).await;
+    report_delta(&client, 0).await;
+    client.heartbeat(Report::new(member("delta", Role::Delta, "delta"))).await.unwrap();
+    fill_delta(&client).await;
+    report_delta(&client, 0).await;
+    write(&client, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_budget_of_a_delta_node_holds_under_a_leader_that_has_never_heard_from_it() {
+    let (mut cluster, client) = Cluster::start(6, tiny()).await;
+    report_delta(&client, 0).await;
+    checkpoint(&client).await.unwrap();
+    report_delta(&client, 900_000).await;
+    let [leader, ..] = cluster.roles().await;
+    cluster.kill(leader);
+    cluster.roles().await;
+    assert_eq!(client.commit(upsert(TABLE, 0..5000)).await.unwrap_err().kind, ErrorKind::OverBudget);
 }

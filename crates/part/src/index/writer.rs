@@ -12,6 +12,8 @@ use silt_core::{Error, KeyHash, ObjectName, Result};
 use super::page::PageBuilder;
 use super::{DELETED_AT, Entry, MARKER, POSITION, filter};
 
+const KEY_PREFIX_BYTES: usize = 128;
+
 const LEAF_KEYS: usize = 256;
 /// Ends a leaf of long keys early, so that a probe never reads much.
 const LEAF_KEY_BYTES: usize = 8 << 10;
@@ -68,13 +70,15 @@ impl IndexWriter {
         let root_bytes = (self.out.len() - start) as u32;
         self.out.extend_from_slice(&root_bytes.to_le_bytes());
         let piece = |bytes: Range<u64>| Ok::<_, Infallible>(&self.out[bytes.start as usize..bytes.end as usize]);
+        // Every node holds the catalog in memory, so it keeps only enough of a key to tell which files may overlap.
+        let prefix = |key: &[u8]| Bytes::copy_from_slice(&key[..key.len().min(KEY_PREFIX_BYTES)]);
         let index = KeyIndex {
             digest: KeyIndex::digest_of(self.out.len() as u64, piece).ok(),
             object,
             size_bytes: self.out.len() as u64,
             markers: self.markers,
-            first_key: self.first_key.unwrap_or_default(),
-            last_key: self.last_key.into(),
+            first_key: prefix(&self.first_key.unwrap_or_default()),
+            last_key: prefix(&self.last_key),
         };
         (self.out.into(), index)
     }

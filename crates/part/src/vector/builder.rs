@@ -93,6 +93,18 @@ impl VectorBuilder {
         self.len() == 0
     }
 
+    /// The memory that it holds, including its room to grow.
+    pub fn size_bytes(&self) -> usize {
+        let values = match &self.values {
+            Plain::Ints { ints, .. } => 8 * ints.capacity(),
+            Plain::Floats(floats) => 8 * floats.capacity(),
+            Plain::Decimals(decimals) => 16 * decimals.capacity(),
+            Plain::Words(words) => words.size_bytes(),
+            Plain::Strings { ends, data } => 4 * ends.capacity() + data.capacity(),
+        };
+        size_of::<Self>() + values + self.nulls.is_null.capacity()
+    }
+
     /// The datum must be null or of the builder's class.
     #[inline(always)]
     pub fn push(&mut self, datum: Datum<'_>) {

@@ -30,6 +30,10 @@ impl ShortWords {
         self.codes.len()
     }
 
+    pub fn size_bytes(&self) -> usize {
+        2 * (self.codes.capacity() + self.slots.capacity()) + 16 * self.words.capacity()
+    }
+
     /// Adds the first `len` of `bytes`, unless that is too long a word, or one too many.
     #[inline(always)]
     pub fn push(&mut self, bytes: &[u8], len: usize) -> bool {

@@ -12,7 +12,7 @@ const DELTA_LIMIT_MIB: u64 = 1024;
 const LOG_LIMIT_MIB: u64 = 1024;
 
 /// Runs `work`, and fails as soon as a node is past its limit, so that it cannot take the whole machine's memory.
-async fn within_limits(cluster: &Cluster, work: impl Future<Output = ()>) {
+pub async fn within_limits(cluster: &Cluster, work: impl Future<Output = ()>) {
     let check = async || {
         let mut peaks = Vec::new();
         for node in cluster.status().await.nodes.into_iter().filter(|node| node.role != "query") {
@@ -37,7 +37,7 @@ async fn within_limits(cluster: &Cluster, work: impl Future<Output = ()>) {
     }
 }
 
-async fn start() -> Cluster {
+pub async fn start() -> Cluster {
     Cluster::with(&["--delta-memory=1GiB", "--query-nodes=1"]).await
 }
 

@@ -20,6 +20,7 @@ mod delta_memory;
 mod delta_nodes;
 mod durability;
 mod elastic;
+mod entry_cost;
 mod explain;
 mod fatal_statements;
 mod fused;

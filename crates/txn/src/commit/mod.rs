@@ -8,6 +8,7 @@
 //! Read sets alone keep the commit correct. A lock that expires costs only another round, with a longer lock. So a lone
 //! statement, which can always be run again, commits in the end.
 
+mod growth;
 mod migration;
 mod repair;
 mod retry;
@@ -20,8 +21,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use futures::{StreamExt, stream};
 use silt_core::{Error, Lsn, Result};
 use silt_host::Reservation;
-use silt_log::{CommitDelay, CommitRequest, Ddl, Op, Outcome, ReadSet, SourcePosition, Stager, TableLock, too_busy};
+use silt_log::{
+    CommitDelay, CommitRequest, Ddl, Op, Outcome, ReadSet, ReadSetKind, SourcePosition, Stager, TableLock, too_busy,
+};
 
+use self::growth::{Growth, growth};
 use self::retry::RetryPolicy;
 use crate::buffer;
 use crate::resources::Resources;
@@ -93,8 +97,9 @@ impl OptimisticCommit {
                 }
                 Box::pin(repair::add_hints(workspace)).await?;
             }
-            let (covered_steps, read_sets) = read_sets(workspace);
-            let outcome = match self.propose(workspace, &mut stager, read_sets.clone()).await {
+            let growth = growth(workspace).await?;
+            let (covered_steps, read_sets) = read_sets(workspace, &growth);
+            let outcome = match self.propose(workspace, &mut stager, read_sets.clone(), growth.bytes).await {
                 // It joins the lock queue instead. That wait may be longer, and can be cancelled.
                 Err(error) if workspace.is_lone() && !read_sets.is_empty() && error == too_busy() => None,
                 outcome => Some(outcome?),
@@ -148,9 +153,10 @@ impl OptimisticCommit {
                 Err(error) if error.is_retry() && workspace.is_lone() => return Ok(CommitEnding::StartOver),
                 moved => moved?,
             };
+            let conflicts = BTreeMap::from_iter(conflicts.iter().map(|it| (it.read_set, repair::Conflicting::of(it))));
             // The last step comes first, because a repair puts a new step after the one that it repairs.
             for &(step, read_set) in covered_steps.iter().rev() {
-                let conflict = conflicts.iter().find(|conflict| conflict.read_set == read_set);
+                let conflict = conflicts.get(&read_set);
                 match Box::pin(repair::repair(workspace, step, conflict, checked)).await? {
                     Some(dropped) => rows_dropped += dropped,
                     None => return Ok(CommitEnding::StartOver),
@@ -165,9 +171,10 @@ impl OptimisticCommit {
         workspace: &mut Workspace,
         stager: &mut Option<Stager>,
         read_sets: Vec<ReadSet>,
+        growth_bytes: u64,
     ) -> Result<Outcome> {
         let memory = workspace.resources().budgets.working_memory();
-        let ops = ops(workspace, &self.source, stager, self.lock.as_ref(), &memory).await?;
+        let ops = ops(workspace, &self.source, stager, self.lock.as_ref(), growth_bytes, &memory).await?;
         // The leader releases the lock when the commit arrives. Until then this variable keeps renewing it.
         let lock = self.lock.take();
         let commit_delay = if read_sets.is_empty() { self.commit_delay } else { CommitDelay::Off };
@@ -177,6 +184,7 @@ impl OptimisticCommit {
             read_sets,
             lock: lock.as_ref().map(|lock| lock.id),
             commit_delay,
+            growth_bytes,
         };
         self.in_flight.store(true, Ordering::Release);
         workspace.resources().engine.log().commit(request).await
@@ -192,12 +200,14 @@ async fn ops(
     source: &Option<SourcePosition>,
     stager: &mut Option<Stager>,
     lock: Option<&TableLock>,
+    growth_bytes: u64,
     memory: &Reservation,
 ) -> Result<Vec<Op>> {
     let resources = workspace.resources().clone();
     let mut ops = Vec::from_iter(workspace.act_as());
     let writes = workspace.writes_mut();
-    let total_bytes = writes.table_writes_mut().map(|write| write.size_bytes()).sum();
+    let total_bytes = growth_bytes + writes.table_writes_mut().map(|write| write.size_bytes()).sum::<u64>();
+    let unspillable_bytes = writes.table_writes_mut().map(|write| write.unspillable_bytes()).sum();
     let Resources { engine, host, settings, .. } = &*resources;
     let expect = |writes: &WriteSet, ddl_steps| {
         let premises = Vec::from_iter(writes.premises_after(ddl_steps).cloned());
@@ -230,6 +240,7 @@ async fn ops(
             _ => {
                 let stager = stager.get_or_insert_with(|| engine.log().stager(total_bytes, source.clone()));
                 stager.lock = lock.map(|lock| lock.id);
+                stager.unspillable_bytes = Some(unspillable_bytes);
                 let batches = stream::iter(0..write.batches.len())
                     .then(|index| write.load(&write.batches[index], &KeySelection::All, &host.cores))
                     .boxed();
@@ -247,9 +258,9 @@ async fn ops(
 /// Returns each step that depends on a read, with the index of its read set, and then the read sets. Those of whole
 /// tables come first.
 ///
-/// The log searches its recent writes once for each read set. So the statements of a transaction share one for each
-/// table, as of the earliest of them. A key that this wrongly reports as conflicting costs only a comparison.
-fn read_sets(workspace: &Workspace) -> (Vec<(usize, usize)>, Vec<ReadSet>) {
+/// The statements of a transaction share one for each table and kind, as of the earliest of them, so that their number does
+/// not follow that of the statements. A key that this wrongly reports as conflicting is only read again.
+fn read_sets(workspace: &Workspace, growth: &Growth) -> (Vec<(usize, usize)>, Vec<ReadSet>) {
     let mut read_sets = workspace.writes().table_reads().to_vec();
     let mut covered_steps = Vec::new();
     let mut groups = Vec::<Vec<_>>::new();
@@ -260,10 +271,11 @@ fn read_sets(workspace: &Workspace) -> (Vec<(usize, usize)>, Vec<ReadSet>) {
             && !Ddl::is_alias(write.table.id)
         {
             let group = match basis.repair {
-                ConflictRepair::Verify | ConflictRepair::RequireAbsent(_) => {
-                    *group_of_table.entry(write.table.id).or_insert(groups.len())
+                ConflictRepair::Redo | ConflictRepair::StartOver => groups.len(),
+                _ => {
+                    let is_of_hints = basis.repair.read_set_kind() == ReadSetKind::HintsFresh;
+                    *group_of_table.entry((write.table.id, is_of_hints)).or_insert(groups.len())
                 }
-                _ => groups.len(),
             };
             groups.resize_with(groups.len().max(group + 1), Vec::new);
             groups[group].push((write, basis));
@@ -281,7 +293,10 @@ fn read_sets(workspace: &Workspace) -> (Vec<(usize, usize)>, Vec<ReadSet>) {
             keys_left -= count;
             keys = Some(group.iter().flat_map(|(write, _)| write.live_hashes()).collect());
         }
-        read_sets.push(ReadSet { table: first.table.id, since, keys, kind: basis.repair.read_set_kind() });
+        let table = first.table.id;
+        let kind =
+            if growth.needs_unchanged.contains(&table) { ReadSetKind::Unchanged } else { basis.repair.read_set_kind() };
+        read_sets.push(ReadSet { table, since, keys, kind });
     }
     (covered_steps, read_sets)
 }

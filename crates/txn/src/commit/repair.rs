@@ -10,11 +10,20 @@ use crate::table_write::{self, ColumnCoverage, ConflictRepair, KeySelection, Rea
 use crate::workspace::Workspace;
 use crate::write_set::WriteStep;
 
+/// The keys of a conflict, unless the log could not tell them. Many steps may share them.
+pub(super) struct Conflicting(Option<KeySelection>);
+
+impl Conflicting {
+    pub fn of(conflict: &Conflict) -> Self {
+        Self(conflict.conflicting_keys.as_ref().map(|hashes| KeySelection::Only(hashes.iter().collect())))
+    }
+}
+
 /// Makes a step's basis true as of `checked`. Returns how many rows that cost it, or `None` if it cannot be done.
 pub(super) async fn repair(
     workspace: &mut Workspace,
     step: usize,
-    conflict: Option<&Conflict>,
+    conflict: Option<&Conflicting>,
     checked: Lsn,
 ) -> Result<Option<u64>> {
     let write = workspace.writes_mut().table_write_at(step);
@@ -27,18 +36,20 @@ pub(super) async fn repair(
         basis.since = since.max(checked);
     }
     let resources = workspace.resources().clone();
-    let conflicting_keys = match conflict.map(|conflict| &conflict.conflicting_keys) {
+    let searched;
+    let conflicting_keys = match conflict.map(|conflict| &conflict.0) {
         None => return Ok(Some(0)),
-        Some(Some(hashes)) => KeySelection::Only(hashes.iter().collect()),
-        Some(None) if len <= resources.settings.max_read_set_keys => KeySelection::All,
+        Some(Some(keys)) => keys,
+        Some(None) if len <= resources.settings.max_read_set_keys => &KeySelection::All,
         // Reading all its keys again would take so long that the log would have forgotten again.
         Some(None) => {
             metrics::counter!("silt_txn_log_searches_total").increment(1);
             let written = resources.engine.log().keys_written(table.id, first_read.catalog(), since, checked).await?;
-            written.map_or(KeySelection::All, KeySelection::Only)
+            searched = written.map_or(KeySelection::All, KeySelection::Only);
+            &searched
         }
     };
-    let conflicting = pick(workspace, step, &conflicting_keys).await?;
+    let conflicting = pick(workspace, step, conflicting_keys).await?;
     if conflicting.batches.is_empty() {
         return Ok(Some(0));
     }

@@ -7,7 +7,7 @@ use itertools::Itertools;
 use silt_core::catalog::Table;
 use silt_core::error::SqlState;
 use silt_core::{Column, ColumnDefault, ConstraintKind, Error, RelationName, Result, SequenceKind, Value};
-use silt_log::{Alteration, Ddl};
+use silt_log::{Alteration, Ddl, check_backfill};
 use silt_sql::types::declared::{declared_type, second_digits};
 use silt_sql::types::round_seconds;
 
@@ -106,6 +106,7 @@ impl AlterPlanner<'_> {
             column.nullable = true;
         } else {
             // The rows that exist all get one value, so it must be one that they would all have got.
+            draw_defaults(self.workspace, &column, 1, self.bindings).await?.iter().try_for_each(check_backfill)?;
             let drawn = draw_defaults(self.workspace, &column, 64, self.bindings).await?;
             let is_constant = matches!(column.default, ColumnDefault::Constant(_));
             refuse(!is_constant && !drawn.iter().all_equal(), "adding a column whose default differs from row to row")?;

@@ -17,6 +17,7 @@ mod tokens;
 mod view;
 
 use datafusion::sql::sqlparser::ast::{self, ObjectType, Statement};
+use itertools::Itertools;
 use silt_core::catalog::Catalog;
 use silt_core::names::{WrittenName, no_such_relation};
 use silt_core::{RelationName, Result};
@@ -94,7 +95,7 @@ pub(crate) async fn define(workspace: &mut Workspace, statement: &Statement, bin
             // No foreign key is enforced, so CASCADE has nothing more to do.
             syntax::refuse(truncate.partitions.is_some() || truncate.on_cluster.is_some(), "this TRUNCATE")?;
             let names = Vec::from_iter(truncate.table_names.iter().map(|target| &target.name));
-            let names = find(workspace, &names, truncate.if_exists)?;
+            let names = Vec::from_iter(find(workspace, &names, truncate.if_exists)?.into_iter().unique());
             let restarted = names.iter().filter(|_| truncate.identity == Some(ast::TruncateIdentityOption::Restart));
             let restarted = restarted.filter_map(|name| catalog.table_named(name));
             let restarts = Vec::from_iter(restarted.flat_map(|table| identity::restarts(workspace, table)));

@@ -340,8 +340,7 @@ impl RowWriter {
     }
 
     pub fn too_long(&self) -> Error {
-        let message = format!("a row may have at most {} bytes", self.max_row_bytes);
-        self.at(None, Error::invalid(SqlState::LIMIT_EXCEEDED, message))
+        self.at(None, too_long(self.max_row_bytes))
     }
 
     /// Says that the error is in the present row.
@@ -350,6 +349,10 @@ impl RowWriter {
         let name = column.map(|column| self.table.schema.columns[column].name.as_str());
         locate(&self.table.name, name, self.rows_ended + 1, error)
     }
+}
+
+pub(crate) fn too_long(max_row_bytes: usize) -> Error {
+    Error::invalid(SqlState::LIMIT_EXCEEDED, format!("a row may have at most {max_row_bytes} bytes"))
 }
 
 pub(crate) fn locate(table: &RelationName, column: Option<&str>, row: u64, error: Error) -> Error {

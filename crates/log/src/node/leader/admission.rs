@@ -22,12 +22,13 @@ use silt_core::error::SqlState;
 use silt_core::{Error, TableId};
 use tokio::time::Instant;
 
-use crate::DeltaReport;
-use crate::proposal::BatchHeader;
+use crate::proposal::{BatchHeader, Commit};
 
 pub(super) const SLOW_HEAVY_FROM: f64 = 0.7;
 const REFUSE_HEAVY_FROM: f64 = crate::Reports::AT_BUDGET;
 const REFUSE_HEAVY_WHILE_FOLDING_FROM: f64 = 0.95;
+/// Dropping a table may be what lets the next checkpoint finish, so a little room is kept for that beyond the log's budget.
+const REFUSE_DROPS_FROM: f64 = 1.1;
 /// A table is heavy from this fraction of what a node uses, and a write from this fraction of a budget.
 pub(super) const HEAVY_TABLE_FRACTION: f64 = 0.25;
 const HEAVY_WRITE_FRACTION: f64 = 1.0 / 64.0;
@@ -101,8 +102,19 @@ impl WriteCost {
         batches.into_iter().fold(Self::default(), |sum, batch| Self {
             size_bytes: sum.size_bytes + batch.size_bytes(),
             delta_bytes: sum.delta_bytes + batch.cost_bytes(),
-            unspillable_bytes: sum.unspillable_bytes + batch.hashes.len() as u64 * DeltaReport::UNSPILLABLE_ROW_BYTES,
+            unspillable_bytes: sum.unspillable_bytes + batch.unspillable_bytes(),
         })
+    }
+
+    /// The cost of these commits, apart from their stagings.
+    pub fn of_commits(commits: &[Commit]) -> Self {
+        let carried = Self::of(commits.iter().flat_map(Commit::batch_headers));
+        let growth_bytes: u64 = commits.iter().map(|commit| commit.growth_bytes).sum();
+        Self {
+            size_bytes: carried.size_bytes + growth_bytes,
+            delta_bytes: carried.delta_bytes + growth_bytes,
+            ..carried
+        }
     }
 
     /// The cost of a transaction of `total_bytes` whose rows are like those of this sample.
@@ -114,6 +126,12 @@ impl WriteCost {
 }
 
 impl Pressure {
+    /// Whether the log has room for a commit with no rows. It may use the room that heavy writes leave.
+    pub fn has_room_without_rows(&self, only_drops: bool) -> bool {
+        let refuse = if only_drops { REFUSE_DROPS_FROM } else { 1.0 };
+        [self.log_bytes, self.log_entries].iter().all(|budget| budget.fraction_with(0) <= refuse)
+    }
+
     pub fn admit(&self, tables: &[TableId], write: WriteCost) -> Admission {
         let WriteCost { size_bytes, delta_bytes, unspillable_bytes } = write;
         let for_deltas = if self.is_folding { REFUSE_HEAVY_WHILE_FOLDING_FROM } else { REFUSE_HEAVY_FROM };

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use silt_core::catalog::{Catalog, Tablet};
-use silt_core::{ErrorKind, Lsn, Result, TableId};
+use silt_core::{Error, ErrorKind, Lsn, Result, TableId};
 use silt_host::{ByteBudget, Reservation};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -25,7 +25,7 @@ use super::flow_control::WriteWeight;
 use super::lock_queue::{LockQueue, LockTicket};
 use crate::messages::{AdmissionOptions, GrantedLock, LockTables, Propose, Proposed};
 use crate::proposal::{Command, Commit, Proposal, Reply, StagingPiece};
-use crate::{LockId, Maintenance, Op, Outcome};
+use crate::{Ddl, LockId, Maintenance, NamingDdl, Op, Outcome};
 
 const RECHECK: Duration = Duration::from_millis(10);
 /// How long the leader remembers that a checkpoint or a write was waiting. It is long enough for the sender to try
@@ -110,7 +110,7 @@ impl LeaderContext {
         let lock = options.lock.and_then(|lock| self.leadership.intake.release(lock));
         let mut tables: Vec<_> =
             commits.iter().flat_map(Commit::batch_headers).map(|batch_header| batch_header.table).collect();
-        // A commit of stagings reserved its room when they began, and a commit with no rows needs none.
+        // A commit of stagings reserved its room when they began, and a commit with no rows needs none in the delta.
         let (all_resent, has_room) = {
             let applied = self.node.applier.applied();
             let state = applied.state();
@@ -123,7 +123,17 @@ impl LeaderContext {
         if all_resent && !in_doubt && !has_room {
             return Ok(Proposed::Decided(Reply::Commit(vec![Ok(Outcome::Resent); commits.len()])));
         }
-        let cost = WriteCost::of(commits.iter().flat_map(Commit::batch_headers));
+        if tables.is_empty() && !all_resent && !in_doubt {
+            let only_drops = commits.iter().all(only_drops);
+            let has_room = || self.pressure().has_room_without_rows(only_drops);
+            if options.grouped && !has_room() {
+                return Ok(Proposed::Blocked(Vec::new()));
+            } else if !self.wait_until(has_room).await {
+                metrics::counter!("silt_log_writes_refused_total").increment(1);
+                return Err(Error::over_budget("the log is at its budget; nothing was written, so wait and resend"));
+            }
+        }
+        let cost = WriteCost::of_commits(commits);
         let WriteCost { size_bytes, delta_bytes: cost_bytes, .. } = cost;
         let _admitted = if in_doubt || has_room {
             self.leadership.intake.admitted_bytes.reserve(cost_bytes)
@@ -190,7 +200,8 @@ impl LeaderContext {
         if !resent && options.lock.is_none() && !self.wait_for_throttle(has_credit).await {
             return Ok(Proposed::Later);
         }
-        let cost = WriteCost::extrapolated(WriteCost::of(&piece.batches), total_bytes);
+        let mut cost = WriteCost::extrapolated(WriteCost::of(&piece.batches), total_bytes);
+        cost.unspillable_bytes = options.unspillable_bytes.unwrap_or(cost.unspillable_bytes);
         let _admitted = if resent { None } else { Some(self.find_room(&tables, cost).await?) };
         *self.leadership.intake.last_staging.lock() = cost;
         let _opening = self.leadership.intake.opening.reserve(1);
@@ -297,15 +308,15 @@ impl LeaderContext {
         let coming_unspillable_bytes = WriteCost::extrapolated(last_staging, coming_bytes).unspillable_bytes;
         let log = applied.untruncated();
         let (mut deltas, mut unspillable) = (Vec::new(), Vec::new());
-        let mut heavy_tables = Vec::new();
-        for delta in members.deltas(settings.down_after) {
-            let unapplied_bytes = applied.history.totals_after(delta.applied).cost_bytes;
-            deltas
-                .push(BudgetUse { used: delta.used_bytes + unapplied_bytes + coming_bytes, limit: delta.budget_bytes });
-            // What the node has yet to apply is taken to be like what it has.
-            let ratio = delta.unspillable_bytes as f64 / delta.used_bytes.max(1) as f64;
-            let used = delta.unspillable_bytes + (unapplied_bytes as f64 * ratio) as u64 + coming_unspillable_bytes;
+        for delta in members.delta_uses(applied.state(), settings.down_after) {
+            let unapplied = applied.history.totals_after(delta.applied);
+            let used = delta.used_bytes + unapplied.cost_bytes + unapplied.growth_bytes + coming_bytes;
+            deltas.push(BudgetUse { used, limit: delta.budget_bytes });
+            let used = delta.unspillable_bytes + unapplied.unspillable_bytes + coming_unspillable_bytes;
             unspillable.push(BudgetUse { used, limit: delta.unspillable_budget_bytes });
+        }
+        let mut heavy_tables = Vec::new();
+        for (_, delta) in members.deltas(settings.down_after) {
             let heavy =
                 delta.heaviest.iter().filter(|it| it.1 as f64 >= HEAVY_TABLE_FRACTION * delta.used_bytes as f64);
             heavy_tables.extend(heavy.map(|(table, _)| *table));
@@ -337,6 +348,14 @@ impl LeaderContext {
         metrics::counter!("silt_log_table_locks_total").increment(1);
         Ok(Some(lock))
     }
+}
+
+fn only_drops(commit: &Commit) -> bool {
+    let ddl = || commit.ops.iter().filter_map(|op| if let Op::Ddl(ddl) = op { Some(&**ddl) } else { None });
+    let drops = |ddl: &Ddl| {
+        matches!(ddl, Ddl::DropTable { .. } | Ddl::DropView { .. } | Ddl::Naming(NamingDdl::DropSchema { .. }))
+    };
+    ddl().any(drops) && ddl().all(drops)
 }
 
 /// Whether a fold of the table is running, or has been swapped in but has yet to free its chunks.

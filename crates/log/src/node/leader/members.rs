@@ -8,7 +8,7 @@ use silt_core::NodeName;
 use silt_core::catalog::{Catalog, Member, MemberState, Role};
 use tokio::time::Instant;
 
-use crate::{DeltaReport, Maintenance, Report};
+use crate::{DeltaReport, DeltaUse, Maintenance, Report, StateMachine};
 
 /// A node that has been silent for this long is forgotten, unless it is a voter or still has tablets.
 const FORGET_AFTER: Duration = Duration::from_secs(600);
@@ -56,13 +56,22 @@ impl Members {
     }
 
     /// The delta nodes whose budgets bind writers: those that are serving, or if none is, the last that were heard.
-    pub fn deltas(&self, down_after: Duration) -> impl Iterator<Item = &DeltaReport> {
-        let serving = move |(at, report): &(Instant, Report)| {
-            let is_caught_up = matches!(report.member.state, MemberState::Up | MemberState::Draining);
-            report.delta.is_some() && is_caught_up && at.elapsed() < down_after
-        };
-        let any_serving = self.heard.values().any(serving);
-        self.heard.values().filter(move |heard| !any_serving || serving(heard)).filter_map(|it| it.1.delta.as_ref())
+    pub fn deltas(&self, down_after: Duration) -> impl Iterator<Item = (&NodeName, &DeltaReport)> {
+        let any_serving = self.heard.values().any(|heard| is_serving(heard, down_after));
+        let binding = self.heard.iter().filter(move |(_, heard)| !any_serving || is_serving(heard, down_after));
+        binding.filter_map(|(name, (_, report))| Some((name, report.delta.as_ref()?)))
+    }
+
+    /// The figures of those nodes. While none is serving, one that has given this leader no figures binds writers by those
+    /// that the log has saved, because it will have to apply whatever is written meanwhile.
+    pub fn delta_uses(&self, state: &StateMachine, down_after: Duration) -> Vec<DeltaUse> {
+        let mut uses = BTreeMap::new();
+        if !self.heard.values().any(|heard| is_serving(heard, down_after)) {
+            let saved = state.delta_uses.iter().filter(|(name, _)| state.catalog().members.contains_key(*name));
+            uses.extend(saved.map(|(name, usage)| (name, *usage)));
+        }
+        uses.extend(self.deltas(down_after).map(|(name, delta)| (name, delta.usage())));
+        uses.into_values().collect()
     }
 
     /// What the catalog should be told of members that have fallen silent.
@@ -95,4 +104,9 @@ impl Members {
         chores.extend((!abandoned.is_empty()).then_some(Maintenance::DropTemporarySchemas(abandoned)));
         chores
     }
+}
+
+fn is_serving((at, report): &(Instant, Report), down_after: Duration) -> bool {
+    let is_caught_up = matches!(report.member.state, MemberState::Up | MemberState::Draining);
+    report.delta.is_some() && is_caught_up && at.elapsed() < down_after
 }

@@ -24,7 +24,7 @@ use openraft::impls::ProgressResponder;
 use parking_lot::Mutex;
 use silt_core::catalog::{MemberState, Role};
 use silt_core::error::SqlState;
-use silt_core::{Error, Lsn, Result};
+use silt_core::{Error, Lsn, NodeName, Result};
 use silt_host::rpc::Routes;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -42,7 +42,7 @@ use crate::messages::{
 use crate::proposal::{Command, Proposal, ProposalHeader, Reply};
 use crate::settings::STAGING_IDLE_TIMEOUT;
 use crate::state_machine::Tenure;
-use crate::{Maintenance, Report, Reports, StagingId};
+use crate::{DeltaReport, DeltaUse, Maintenance, Report, Reports, StagingId};
 
 /// The state that a node keeps during one term as leader.
 pub(super) struct Leadership {
@@ -188,6 +188,7 @@ impl LeaderContext {
         let lsn = applied.state().lsn();
         let last_change = applied.history.last_change;
         let untruncated_bytes = applied.untruncated().log_bytes;
+        let ddl_pressure = applied.state().ddl.pressure();
         drop(applied);
         // A large write can be waiting for room in a delta that is only half full. Counting it tells the scheduler to
         // fold.
@@ -198,6 +199,8 @@ impl LeaderContext {
         let delta_pressure = delta_pressure.chain(memory_pressure).fold(0.0, f64::max);
         let log_pressure =
             pressure.log_bytes.fraction_with(wanted.delta_bytes).max(pressure.log_entries.fraction_with(0));
+        // A budget that only DDL fills should bring on a checkpoint, but not end the snapshots of queries.
+        let log_pressure = log_pressure.max(ddl_pressure.min(0.5));
         let (members, complete) = self.leadership.members.lock().reports(&catalog);
         let oldest_pin = members.iter().filter_map(|report| report.oldest_pinned).min();
         let flow = self.leadership.flow.lock();
@@ -253,8 +256,23 @@ impl LeaderContext {
         if known.is_none() && member.role == Role::Query && member.state == MemberState::Draining {
             return Ok(());
         }
+        let usage = report.delta.as_ref().map(DeltaReport::usage);
         self.leadership.members.lock().hear(report);
-        if known.as_deref() == Some(&member) { Ok(()) } else { self.maintain(Maintenance::PutMember(member)).await }
+        let name = member.name.clone();
+        if known.as_deref() != Some(&member) {
+            self.maintain(Maintenance::PutMember(member)).await?;
+        }
+        match usage.filter(|usage| self.is_worth_saving(&name, usage)) {
+            Some(usage) => self.maintain(Maintenance::SaveDeltaUse { name, usage }).await,
+            None => Ok(()),
+        }
+    }
+
+    fn is_worth_saving(&self, name: &NodeName, usage: &DeltaUse) -> bool {
+        let applied = self.node.applier.applied();
+        let (state, catalog) = (applied.state(), applied.state().catalog());
+        let checkpoint_lsn = catalog.checkpoint.as_ref().map_or(Lsn::ZERO, |checkpoint| checkpoint.lsn);
+        catalog.members.contains_key(name) && usage.supersedes(state.delta_uses.get(name), checkpoint_lsn)
     }
 
     fn note(&self, command: &Maintenance) {
