@@ -36,7 +36,7 @@ pub struct ClientSecurity {
 }
 
 /// A client that has been let in.
-pub(super) struct Admission {
+pub(super) struct AcceptedLogin {
     pub login: Login,
     pub attributes: Arc<SqlRole>,
 }
@@ -51,7 +51,7 @@ pub(super) async fn log_in(
     user: &str,
     security: &ClientSecurity,
     log: &LogClient,
-) -> Result<Admission> {
+) -> Result<AcceptedLogin> {
     let is_local = client.is_on_loopback() || security.is_insecure;
     if !is_local && !client.is_encrypted() {
         return Err(Error::invalid(SqlState::INVALID_AUTHORIZATION, "a client on another machine must use TLS"));
@@ -85,7 +85,7 @@ pub(super) async fn log_in(
     if !access.has(role, &access.database, Privileges::CONNECT) {
         return Err(denied("permission denied for database silt: this needs CONNECT"));
     }
-    Ok(Admission { login: Login { role, is_provisional }, attributes: Arc::clone(attributes) })
+    Ok(AcceptedLogin { login: Login { role, is_provisional }, attributes: Arc::clone(attributes) })
 }
 
 fn wrong_password(user: &str) -> Error {

@@ -55,7 +55,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use self::block::{BlockState, TransactionBlock};
-use self::login::Admission;
+use self::login::AcceptedLogin;
 pub use self::login::ClientSecurity;
 use self::portal::Portal;
 use self::prepared::Prepared;
@@ -116,8 +116,8 @@ pub(crate) async fn run(socket: TcpStream, server: Arc<Server>) {
     let Ok(Ok(mut client)) = timeout_at(deadline, accepted).await else { return };
     let greeted = timeout_at(deadline, Box::pin(startup::greet(&mut client, cancel, &server)));
     let ending = match greeted.await.unwrap_or_else(|_| Err(violation("the connection took too long to start"))) {
-        Ok(Some((_registration, admission, variables))) => {
-            let mut session = Session::new(server, client, admission, variables);
+        Ok(Some((_registration, login, variables))) => {
+            let mut session = Session::new(server, client, login, variables);
             let ending = session.serve().await;
             client = session.client;
             ending
@@ -139,11 +139,11 @@ async fn sleep_or_never(duration: Option<Duration>) {
 }
 
 impl Session {
-    fn new(server: Arc<Server>, mut client: Client, admission: Admission, variables: Arc<SessionVariables>) -> Self {
+    fn new(server: Arc<Server>, mut client: Client, login: AcceptedLogin, variables: Arc<SessionVariables>) -> Self {
         variables.report(None, &mut client.replies);
         client.replies.ready(b'I');
         Self {
-            login: LoginWatch::new(admission, server.engine.log().watch()),
+            login: LoginWatch::new(login, server.engine.log().watch()),
             server,
             client,
             block: TransactionBlock::default(),

@@ -16,7 +16,7 @@ use silt_txn::Transaction;
 use tokio::sync::watch;
 
 use super::Session;
-use super::login::Admission;
+use super::login::AcceptedLogin;
 use super::variables::NO_ROLE;
 
 /// Keeps a session's login up to date with the catalog.
@@ -27,7 +27,7 @@ pub(super) struct LoginWatch {
 }
 
 impl LoginWatch {
-    pub fn new(Admission { login, attributes }: Admission, mut catalog: watch::Receiver<Arc<Catalog>>) -> Self {
+    pub fn new(AcceptedLogin { login, attributes }: AcceptedLogin, mut catalog: watch::Receiver<Arc<Catalog>>) -> Self {
         // The role may have changed while its client was proving its password.
         catalog.mark_changed();
         Self { login, attributes, catalog }

@@ -12,7 +12,7 @@ use silt_query::DATABASE;
 use tokio::sync::watch;
 
 use super::Server;
-use super::login::{Admission, log_in};
+use super::login::{AcceptedLogin, log_in};
 use super::variables::SessionVariables;
 use crate::wire::{Client, Greeting};
 
@@ -57,7 +57,7 @@ pub(super) async fn greet(
     client: &mut Client,
     cancel: watch::Sender<()>,
     server: &Arc<Server>,
-) -> Result<Option<(Registration, Admission, Arc<SessionVariables>)>> {
+) -> Result<Option<(Registration, AcceptedLogin, Arc<SessionVariables>)>> {
     let (minor_version, options) = match client.greeting().await? {
         Greeting::Start { minor_version, options } => (minor_version, options),
         Greeting::Cancel { connection, secret } => {
@@ -72,23 +72,23 @@ pub(super) async fn greet(
         client.replies.negotiate_version(&extensions);
     }
     let user = option(&options, "user").unwrap_or_default();
-    let admission = log_in(client, user, &server.security, server.engine.log()).await?;
-    client.long_messages.charge_to(admission.login.role);
+    let accepted = log_in(client, user, &server.security, server.engine.log()).await?;
+    client.long_messages.charge_to(accepted.login.role);
     let secret = rand::random();
     let temporary = Arc::new(TemporarySchema::new(rand::random(), server.node.clone()));
     let registration = register(
         server,
-        &admission,
-        ListedSession { role: admission.login.role, secret, cancel, temporary: Arc::clone(&temporary) },
+        &accepted,
+        ListedSession { role: accepted.login.role, secret, cancel, temporary: Arc::clone(&temporary) },
     )?;
-    let values = initial_variables(registration.connection, &admission, temporary, &options)?;
+    let values = initial_variables(registration.connection, &accepted, temporary, &options)?;
     client.replies.welcome(registration.connection, secret);
-    Ok(Some((registration, admission, values)))
+    Ok(Some((registration, accepted, values)))
 }
 
-fn register(server: &Arc<Server>, admission: &Admission, session: ListedSession) -> Result<Registration> {
+fn register(server: &Arc<Server>, accepted: &AcceptedLogin, session: ListedSession) -> Result<Registration> {
     let mut sessions = server.sessions.0.lock();
-    let role = &admission.attributes;
+    let role = &accepted.attributes;
     // Other roles cannot take the last few places, so that they cannot lock the administrators out.
     let reserved = if role.is_superuser { 0 } else { RESERVED_CONNECTIONS };
     if sessions.len() + reserved >= server.settings.max_connections {
@@ -111,7 +111,7 @@ fn option<'a>(options: &'a [(String, String)], wanted: &str) -> Option<&'a str> 
 
 fn initial_variables(
     connection: i32,
-    admission: &Admission,
+    accepted: &AcceptedLogin,
     temporary: Arc<TemporarySchema>,
     options: &[(String, String)],
 ) -> Result<Arc<SessionVariables>> {
@@ -125,9 +125,9 @@ fn initial_variables(
     let flags = flags.filter_map(|flag| flag.trim_start_matches("--").trim_start_matches("-c").split_once('='));
     let is_setting = |name: &str| !["user", "database", "options"].contains(&name) && !name.starts_with("_pq_.");
     let settings = options.iter().map(|(name, value)| (&**name, &**value)).filter(|(name, _)| is_setting(name));
-    let of_role = admission.attributes.search_path.iter().map(|path| ("search_path", &**path));
+    let of_role = accepted.attributes.search_path.iter().map(|path| ("search_path", &**path));
     of_role.chain(flags).chain(settings).try_fold(
-        SessionVariables::new(connection, admission.login, &admission.attributes, temporary),
+        SessionVariables::new(connection, accepted.login, &accepted.attributes, temporary),
         |values, (name, value)| values.with(&name.to_lowercase(), value),
     )
 }

@@ -139,15 +139,15 @@ pub(super) async fn define_default(
 }
 
 fn has_query(expr: &Expr) -> bool {
-    struct Finder;
-    impl ast::Visitor for Finder {
+    struct QueryFinder;
+    impl ast::Visitor for QueryFinder {
         type Break = ();
 
         fn pre_visit_query(&mut self, _: &ast::Query) -> ControlFlow<()> {
             ControlFlow::Break(())
         }
     }
-    walk(expr, &mut Finder).is_break()
+    walk(expr, &mut QueryFinder).is_break()
 }
 
 pub(super) fn column_name(ident: &ast::Ident) -> Result<String> {

@@ -29,8 +29,8 @@ pub(crate) fn default(expr: Expr) -> Result<ColumnDefault> {
 /// Parses the text of a [`ColumnDefault::Expression`]. A default is computed with the names and the rights of whoever
 /// writes, so it must name no relation. No new one can, but an old one may have an `ARRAY(SELECT …)`.
 pub(crate) fn expression(sql: &str) -> Result<Expr> {
-    struct Finder;
-    impl ast::Visitor for Finder {
+    struct RelationFinder;
+    impl ast::Visitor for RelationFinder {
         type Break = ();
 
         fn pre_visit_table_factor(&mut self, factor: &TableFactor) -> ControlFlow<()> {
@@ -41,7 +41,7 @@ pub(crate) fn expression(sql: &str) -> Result<Expr> {
         }
     }
     let expr = expression_in(sql)?;
-    if walk(&expr, &mut Finder).is_break() {
+    if walk(&expr, &mut RelationFinder).is_break() {
         let refusal = Error::unsupported("a default that reads a table is not supported");
         return Err(refusal.with_hint("Give the column a value, or change its default."));
     }
