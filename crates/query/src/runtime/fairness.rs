@@ -157,10 +157,6 @@ impl CpuAccount {
         is_demoted.load(Relaxed)
     }
 
-    pub(crate) fn used(&self) -> Duration {
-        Duration::from_nanos(self.0.used_ns.load(Relaxed))
-    }
-
     pub(super) fn is_demoted(&self) -> bool {
         self.0.is_demoted.load(Relaxed)
     }
@@ -175,7 +171,7 @@ impl CpuAccount {
     }
 
     /// The time of the stints that have ended.
-    pub(super) fn used(&self) -> Duration {
+    pub(crate) fn used(&self) -> Duration {
         Duration::from_nanos(self.0.used_ns.load(Relaxed))
     }
 
