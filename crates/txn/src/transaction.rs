@@ -53,6 +53,12 @@ impl Transaction {
         self
     }
 
+    /// Makes all its statements read the rows that there were at the first, as under `REPEATABLE READ`.
+    pub fn with_repeatable_reads(mut self, is_on: bool) -> Self {
+        self.workspace.set_repeatable_reads(is_on);
+        self
+    }
+
     /// The role whose rights it has.
     pub fn role(&self) -> RoleId {
         self.workspace.role()
@@ -165,7 +171,9 @@ impl Transaction {
         &mut self.workspace
     }
 
-    pub(crate) fn begin_commit(self) -> (Workspace, OptimisticCommit) {
+    pub(crate) fn begin_commit(mut self) -> (Workspace, OptimisticCommit) {
+        // The commit compares what was read with what is there now.
+        self.workspace.set_repeatable_reads(false);
         let commit = OptimisticCommit::new(&self.workspace, self.source, self.commit_delay, self.commit_in_flight);
         (self.workspace, commit)
     }

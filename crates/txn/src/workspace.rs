@@ -46,6 +46,10 @@ pub(crate) struct Workspace {
     writes: WriteSet,
     /// Absent until the first statement, and after a rollback.
     view: Option<CatalogView>,
+    /// Whether all its statements read the rows of one snapshot. Names and privileges are still those of each statement's.
+    repeats_reads: bool,
+    /// That snapshot, once it has been taken.
+    repeated: Option<ReadSnapshot>,
     /// Whether the first snapshot may be delayed, to share a round trip with others.
     commit_delay: CommitDelay,
     /// Pays for the overlays that the latest query reads.
@@ -85,6 +89,8 @@ impl Workspace {
             search_path: SearchPath::default(),
             new_temporary_schema: None,
             view: None,
+            repeats_reads: false,
+            repeated: None,
             commit_delay,
             overlay_memory: None,
             lone_start: None,
@@ -98,6 +104,11 @@ impl Workspace {
         &self.resources
     }
 
+    pub fn set_repeatable_reads(&mut self, is_on: bool) {
+        self.repeats_reads = is_on;
+        self.repeated = None;
+    }
+
     pub fn role(&self) -> RoleId {
         self.role
     }
@@ -105,6 +116,7 @@ impl Workspace {
     /// Checks that the role may write to a table in this way. Every write passes through here.
     pub async fn authorize(&mut self, table: &Table, needed: Privileges) -> Result<()> {
         self.writes.refuse_if_loaded(table)?;
+        self.check_repeatable(table, false)?;
         if self.role == RoleId::ADMIN {
             return Ok(());
         }
@@ -235,11 +247,30 @@ impl Workspace {
         if self.is_fresh() { self.catalog().await } else { self.refresh().await }
     }
 
-    /// The present statement's snapshot.
+    /// Fails if the rows that a table had in the repeated snapshot say nothing about the table as it now is.
+    fn check_repeatable(&self, table: &Table, must_have_existed: bool) -> Result<()> {
+        let Some(repeated) = self.repeated.as_ref().filter(|_| self.overlay().keeps_stored(table.id)) else {
+            return Ok(());
+        };
+        if repeated
+            .catalog()
+            .tables
+            .get(&table.id)
+            .map_or(must_have_existed, |then| then.schema.key != table.schema.key)
+        {
+            let name = &table.name;
+            return Err(Error::retry(format!(
+                "{name} was created or given another key after the transaction's snapshot"
+            )));
+        }
+        Ok(())
+    }
+
+    /// The snapshot whose rows the present statement reads.
     pub async fn snapshot(&mut self) -> Result<ReadSnapshot> {
         self.fresh_catalog().await?;
         let view = self.view.as_ref().expect("a refresh leaves a view");
-        Ok(self.resources.engine.reader().pin(view.snapshot().clone()))
+        Ok(self.repeated.clone().unwrap_or_else(|| self.resources.engine.reader().pin(view.snapshot().clone())))
     }
 
     pub async fn refresh(&mut self) -> Result<Arc<Catalog>> {
@@ -263,6 +294,9 @@ impl Workspace {
             Some(view) => view.catalog().clone(),
             None => self.writes.rebase(&self.resources, &snapshot, self.role).await?,
         };
+        if self.repeats_reads && self.repeated.is_none() {
+            self.repeated = Some(self.resources.engine.reader().pin(snapshot.clone()));
+        }
         self.view = Some(CatalogView::fresh(snapshot, catalog.clone()));
         Ok(catalog)
     }
@@ -362,19 +396,21 @@ impl Workspace {
         let scope = self.scope_without_noting(query, keys).await?;
         if !matches!(keys, KeySelection::Only(none) if none.is_empty()) {
             for table in self.tables_behind(query, &scope.catalog) {
-                self.note_read(table.id, &scope.snapshot);
+                self.note_read(table, &scope.snapshot)?;
             }
         }
         Ok(scope)
     }
 
-    fn note_read(&mut self, table: TableId, snapshot: &ReadSnapshot) {
-        if let Some(committed) = snapshot.catalog().tables.get(&table)
-            && !self.tables_read.contains_key(&table)
-            && self.overlay().keeps_stored(table)
+    fn note_read(&mut self, table: &Table, snapshot: &ReadSnapshot) -> Result<()> {
+        self.check_repeatable(table, true)?;
+        if let Some(committed) = snapshot.catalog().tables.get(&table.id)
+            && !self.tables_read.contains_key(&table.id)
+            && self.overlay().keeps_stored(table.id)
         {
-            self.tables_read.insert(table, (committed.clone(), snapshot.lsn()));
+            self.tables_read.insert(table.id, (committed.clone(), snapshot.lsn()));
         }
+        Ok(())
     }
 
     /// The same for a query from whose rows nothing is computed, and which so does not count among [`Self::tables_read`].
@@ -398,7 +434,7 @@ impl Workspace {
     /// A table with its hidden key, as the steps so far leave it. It is for the query whose scope was made last.
     pub async fn table_with_key(&mut self, table: &Arc<Table>) -> Result<Arc<dyn TableProvider>> {
         let snapshot = self.snapshot().await?;
-        self.note_read(table.id, &snapshot);
+        self.note_read(table, &snapshot)?;
         let memory = self.overlay_memory.as_ref().expect("a query's scope is made first");
         self.overlay().with_key(table, &snapshot, memory).await
     }

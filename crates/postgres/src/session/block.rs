@@ -191,6 +191,7 @@ impl Session {
         let pause = std::mem::replace(&mut self.last_began_writing, Instant::now()).elapsed();
         self.begin_transaction(if pause > COMMIT_DELAY_AFTER { CommitDelay::On } else { CommitDelay::Off })
             .with_current_values(self.current_values.clone())
+            .with_repeatable_reads(self.isolation() == Isolation::RepeatableRead)
     }
 
     fn mixed_read_and_write(&self) -> Error {

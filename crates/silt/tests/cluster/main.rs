@@ -44,6 +44,7 @@ mod protocol;
 mod query_cost;
 mod quoting;
 mod races;
+mod repeatable_writes;
 mod reuse;
 mod revoked_logins;
 mod rosters;
