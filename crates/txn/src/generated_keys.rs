@@ -48,7 +48,8 @@ pub(crate) async fn require_absent(
     Ok(())
 }
 
-/// Fails if any of these keys of a write has a row after the first `steps`, at the present snapshot.
+/// Fails if any of these keys of a write has a row after the first `steps`, at the present snapshot. A key that was deleted at a
+/// higher version counts as taken too, since the new row would be ignored.
 pub(crate) async fn check_absent(
     workspace: &mut Workspace,
     write: &TableWrite,
@@ -61,12 +62,24 @@ pub(crate) async fn check_absent(
     let table = catalog.tables.get(&write.table.id).unwrap_or(&write.table);
     for buffered in &write.batches {
         let batch = write.load(buffered, keys, &workspace.resources().host.cores).await?;
-        let rows = workspace.overlay().rows_after(steps, table, &snapshot, &table_write::keys_of(&batch)?).await?;
-        if rows.iter().any(Option::is_some) {
-            return Err(already_exists(table));
+        let entries =
+            workspace.overlay().entries_after(steps, table, &snapshot, &table_write::keys_of(&batch)?).await?;
+        for (entry, change) in entries.iter().zip(batch.iter()) {
+            if entry.row.is_some() {
+                return Err(already_exists(table));
+            }
+            if entry.outranks(&change?.1) {
+                return Err(was_deleted(table));
+            }
         }
     }
     Ok(())
+}
+
+pub(crate) fn was_deleted(table: &Table) -> Error {
+    let message =
+        format!("a key that was generated for {} was deleted at a higher version; nothing was written", table.name);
+    Error::invalid(SqlState::UNIQUE_VIOLATION, message)
 }
 
 fn already_exists(table: &Table) -> Error {

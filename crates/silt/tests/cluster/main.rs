@@ -57,5 +57,6 @@ mod strangers;
 mod tls;
 mod tpch;
 mod upgrades;
+mod versions;
 mod workers;
 mod writes;

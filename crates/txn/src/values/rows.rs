@@ -24,6 +24,8 @@ pub(crate) struct RowWriter {
     pub zone: TimeZone,
     key: Vec<usize>,
     version: Option<usize>,
+    /// A column of the key, or the version column, that the rows leave out.
+    left_out_identity: Option<usize>,
     /// The columns in which a null is refused.
     required: Vec<usize>,
     /// Left-out columns whose default differs from row to row, and values drawn for them in advance.
@@ -133,6 +135,9 @@ impl RowWriter {
             zone: zone.clone(),
             key: schema.key.iter().filter_map(|&id| schema.index_of(id)).collect(),
             version: schema.version_column.and_then(|id| schema.index_of(id)),
+            left_out_identity: (schema.key.iter().chain(&schema.version_column))
+                .filter_map(|&id| schema.index_of(id))
+                .find(|index| !given.contains(index)),
             required: (0..count).filter(|&index| !schema.columns[index].nullable).collect(),
             drawn,
             generators: (0..count).filter(is_generated).map(generator).collect(),
@@ -270,9 +275,10 @@ impl RowWriter {
 
     /// Ends the row as a delete of its key.
     pub fn delete(&mut self) -> Result<()> {
-        // A drawn key or version would name a row by chance.
-        self.drawn.iter().for_each(|(column, _)| self.current.set(*column, Datum::Null));
-        self.generators.iter().filter(|it| it.is_left_out).for_each(|it| self.current.set(it.column, Datum::Null));
+        // A default would name a row, or a version of it, by chance.
+        if let Some(column) = self.left_out_identity {
+            return Err(self.null_in(column));
+        }
         self.round()?;
         self.refuse_nulls(self.key.iter().copied().chain(self.version))?;
         self.row_bytes.clear();
@@ -296,15 +302,16 @@ impl RowWriter {
 
     #[inline]
     fn refuse_nulls(&self, mut columns: impl Iterator<Item = usize>) -> Result<()> {
-        match columns.find(|&column| matches!(self.current.values[column], RowValue::Scalar(Datum::Null))) {
-            Some(column) => {
-                // These are PostgreSQL's words, which some tools look for.
-                let name = &self.table.schema.columns[column].name;
-                let message = format!("null value in column \"{name}\" violates not-null constraint");
-                Err(self.at(Some(column), Error::invalid(SqlState::NOT_NULL_VIOLATION, message)))
-            }
-            None => Ok(()),
-        }
+        let null = columns.find(|&column| matches!(self.current.values[column], RowValue::Scalar(Datum::Null)));
+        null.map_or(Ok(()), |column| Err(self.null_in(column)))
+    }
+
+    #[cold]
+    fn null_in(&self, column: usize) -> Error {
+        // These are PostgreSQL's words, which some tools look for.
+        let name = &self.table.schema.columns[column].name;
+        let message = format!("null value in column \"{name}\" violates not-null constraint");
+        self.at(Some(column), Error::invalid(SqlState::NOT_NULL_VIOLATION, message))
     }
 
     /// Of the row so far.

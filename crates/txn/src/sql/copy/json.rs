@@ -66,8 +66,10 @@ impl JsonDecoder {
                 }
             }
         }
+        let is_deleted = row.is_deleted && row.columns.iter().zip(&self.seen).any(|(it, &seen)| it.is_none() && seen);
         for field in (0..self.seen.len()).filter(|&field| !self.seen[field]) {
-            set_default(row, field)?;
+            // A delete must not take its key or its version from a default.
+            if is_deleted { row.set(field, None, false) } else { set_default(row, field) }?;
         }
         row.end(self.seen.len())?;
         Ok(objects.byte_offset())

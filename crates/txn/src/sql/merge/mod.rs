@@ -18,7 +18,8 @@ use super::column_source::ColumnSource;
 use super::{Done, target};
 use crate::buffer::KeySet;
 use crate::defaults::{self, refill};
-use crate::table_write::{ConflictRepair, ReadBasis, TableWrite};
+use crate::generated_keys;
+use crate::table_write::{self, ConflictRepair, KeySelection, ReadBasis, TableWrite};
 use crate::values::assign::{self, OutputColumn};
 use crate::values::literal::Bindings;
 use crate::values::rows::RowWriter;
@@ -114,7 +115,7 @@ pub(super) async fn merge(
             }
         }
     }
-    merger.finish(workspace).await?;
+    let ignored = merger.finish(workspace).await?;
 
     // The read set has keys, and so cannot say that no row matches some other condition. A lone statement can afford to watch
     // the whole table instead, since a needless conflict only makes it start over.
@@ -124,7 +125,7 @@ pub(super) async fn merge(
     if workspace.is_lone() && request.clauses.iter().zip(&taken).any(is_unwatched) {
         workspace.read_whole_table(table.id).await?;
     }
-    Ok(Done::counted("MERGE", taken.iter().sum()))
+    Ok(Done::counted("MERGE", taken.iter().sum::<u64>() - ignored))
 }
 
 /// Turns the rows of the query into changes.
@@ -216,8 +217,8 @@ impl<'a> Merger<'a> {
         Ok(true)
     }
 
-    /// Checks that no row lands on another, and adds the changes to the write set.
-    async fn finish(mut self, workspace: &mut Workspace) -> Result<()> {
+    /// Checks that no row lands on another, and adds the changes to the write set. Returns how many of its inserts are void.
+    async fn finish(mut self, workspace: &mut Workspace) -> Result<u64> {
         let snapshot = workspace.snapshot().await?;
         for keys in self.arrivals.without(&self.vacated).chunks(KEYS_AT_A_TIME) {
             let keys = Vec::from_iter(keys.iter().map(|key| Bytes::copy_from_slice(key)));
@@ -230,8 +231,9 @@ impl<'a> Merger<'a> {
         workspace.keep(&mut self.departures, self.leaver.take_batch()).await?;
         workspace.keep(&mut self.write, self.writer.take_batch()).await?;
         workspace.writes_mut().push(self.departures);
+        let ignored = void_outranked(workspace, &mut self.write, self.writer.take_generated_keys()).await?;
         workspace.writes_mut().push(self.write);
-        Ok(())
+        Ok(ignored)
     }
 
     fn duplicate_key(&self) -> Error {
@@ -239,4 +241,33 @@ impl<'a> Merger<'a> {
             format!("the MERGE would give two rows of {} the same key; nothing was written", self.write.table.name);
         Error::invalid(SqlState::UNIQUE_VIOLATION, message)
     }
+}
+
+/// Takes out the rows whose keys were deleted at higher versions, and returns their number. Apply would ignore them, so they
+/// must not be counted. If such a key was `generated`, its row is no late change of an old one, and the statement fails.
+async fn void_outranked(
+    workspace: &mut Workspace,
+    write: &mut TableWrite,
+    generated: Option<KeySelection>,
+) -> Result<u64> {
+    let mut outranked = Vec::new();
+    let snapshot = workspace.snapshot().await?;
+    for buffered in write.batches.iter().filter(|_| write.table.schema.version_column.is_some()) {
+        let batch = write.load(buffered, &KeySelection::All, &workspace.resources().host.cores).await?;
+        let keys = table_write::keys_of(&batch)?;
+        let entries =
+            workspace.overlay().entries_after(workspace.writes().len(), &write.table, &snapshot, &keys).await?;
+        for ((entry, key), change) in entries.iter().zip(keys).zip(batch.iter()) {
+            let (hash, change) = change?;
+            if entry.outranks(&change) {
+                if generated.as_ref().is_some_and(|generated| generated.contains(hash)) {
+                    return Err(generated_keys::was_deleted(&write.table));
+                }
+                outranked.push(key);
+            }
+        }
+    }
+    let count = outranked.len() as u64;
+    write.make_void(outranked);
+    Ok(count)
 }

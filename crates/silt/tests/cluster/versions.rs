@@ -1,0 +1,44 @@
+//! Keys and versions that a client has not given, in tables with a `version_column`. The rest is in `write_versions.slt`.
+
+use crate::harness::{Cluster, error_code, psql, rows};
+use crate::races::count;
+
+#[tokio::test]
+async fn a_delete_takes_neither_its_key_nor_its_version_from_a_default() {
+    let cluster = Cluster::start().await;
+    let client = cluster.client(0).await;
+    let create = "CREATE TABLE t (id INT PRIMARY KEY DEFAULT 1, v BIGINT DEFAULT 9) WITH (version_column = 'v')";
+    rows(&client, &format!("{create}; INSERT INTO t VALUES (1, 5)")).await;
+    let json = "COPY t (id, v, _deleted) FROM STDIN (FORMAT json)";
+    for (copy, data) in [
+        ("COPY t (id, _deleted) FROM STDIN", "1\tt\n"),
+        ("COPY t (v, _deleted) FROM STDIN", "7\tt\n"),
+        (json, "{\"id\": 1, \"_deleted\": true}\n"),
+        (json, "{\"v\": 7, \"_deleted\": true}\n"),
+    ] {
+        let error = psql(&cluster.url(0), &[copy], data).await.expect_err(data);
+        assert!(error.contains("violates not-null"), "{error}");
+    }
+    psql(&cluster.url(0), &[json], "{\"id\": 1, \"v\": 6, \"_deleted\": true}\n{\"id\": 2}\n").await.unwrap();
+    assert_eq!(rows(&client, "SELECT * FROM t").await, ["2|9"]);
+}
+
+#[tokio::test]
+async fn an_insert_that_a_deleted_key_outranks_is_not_counted() {
+    let cluster = Cluster::start().await;
+    let (client, other) = (cluster.client(0).await, cluster.client(1).await);
+    rows(&client, "CREATE TABLE t (id SERIAL PRIMARY KEY, v BIGINT NOT NULL) WITH (version_column = 'v')").await;
+    rows(&client, "INSERT INTO t VALUES (1, 5), (2, 5), (50, 5); DELETE FROM t").await;
+    let merge = |keys: &str, insert: &str| {
+        format!("MERGE INTO t USING (VALUES {keys}) s (k) ON id = k WHEN NOT MATCHED THEN INSERT {insert}")
+    };
+    assert_eq!(error_code(&client, "INSERT INTO t (v) VALUES (1)").await, "23505");
+    assert_eq!(error_code(&client, &merge("(99)", "(v) VALUES (1)")).await, "23505");
+    assert_eq!(count(&client, &merge("(50)", "VALUES (k, 1)")).await, 0);
+    assert_eq!(count(&client, &merge("(50), (51)", "VALUES (k, 1)")).await, 1);
+    assert_eq!(rows(&client, "SELECT * FROM t").await, ["51|1"]);
+
+    let id = rows(&client, "BEGIN; INSERT INTO t (v) VALUES (1) RETURNING id").await.remove(0);
+    rows(&other, &format!("INSERT INTO t VALUES ({id}, 5); DELETE FROM t")).await;
+    assert_eq!(error_code(&client, "COMMIT").await, "23505");
+}
