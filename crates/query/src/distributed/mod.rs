@@ -42,6 +42,7 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::execution::{SessionState, TaskContext};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::display::DisplayableExecutionPlan;
+use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::prelude::SessionConfig;
 use datafusion_distributed::{
@@ -270,7 +271,10 @@ impl Distribution {
         with_metrics: bool,
     ) -> Result<Option<Attempt>> {
         // DataFusion encodes a limit in 32 bits, and silently drops the rest.
-        let has_huge_limit = plan.exists(|node| Ok(node.fetch().is_some_and(|rows| u32::try_from(rows).is_err())));
+        let has_huge_limit = plan.exists(|node| {
+            let skip = node.downcast_ref().map(GlobalLimitExec::skip);
+            Ok(node.fetch().max(skip).is_some_and(|rows| u32::try_from(rows).is_err()))
+        });
         if has_huge_limit.map_err(from_datafusion)? {
             return Ok(None);
         }

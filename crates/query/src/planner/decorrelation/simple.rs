@@ -13,6 +13,7 @@
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{BinaryExpr, Expr, FetchType, LogicalPlan, Operator};
+use itertools::Itertools;
 
 use super::references::{each_subexpression, free_references, is_correlated, provides, subqueries_of, subquery_in};
 
@@ -33,6 +34,9 @@ fn is_simple(expr: &Expr, node: &LogicalPlan) -> bool {
     if is_scalar && references.is_empty() {
         return true;
     }
+    if !references.is_empty() && node.exists(|below| Ok(mixes_types(below))).unwrap_or(true) {
+        return false;
+    }
     let is_condition = match node {
         LogicalPlan::Filter(filter) => split_conjunction(&filter.predicate).contains(&expr),
         LogicalPlan::Projection(_) => false,
@@ -43,6 +47,13 @@ fn is_simple(expr: &Expr, node: &LogicalPlan) -> bool {
         Expr::SetComparison(set) => references.is_empty() && is_condition && !has_subquery(&set.expr),
         _ => references.is_empty() || has_simple_shape(expr, query, is_condition && !is_scalar),
     }
+}
+
+/// A reference to a column of such a union has its first side's type, and DataFusion never corrects it.
+fn mixes_types(node: &LogicalPlan) -> bool {
+    let LogicalPlan::Union(union) = node else { return false };
+    let types = |side: &LogicalPlan| side.schema().fields().iter().map(|field| field.data_type().clone()).collect_vec();
+    !union.inputs.iter().map(|side| types(side)).all_equal()
 }
 
 fn has_simple_shape(expr: &Expr, query: &LogicalPlan, takes_any_condition: bool) -> bool {

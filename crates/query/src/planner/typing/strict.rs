@@ -25,7 +25,6 @@ use crate::planner::workarounds::ordering;
 
 pub(crate) fn apply(plan: LogicalPlan, zone: &TimeZone) -> Result<LogicalPlan> {
     let strict = plan.transform_up_with_subqueries(|node| {
-        let node = ordering::keep_sort_below_offset(node)?;
         let schema = merge_schema(&node.inputs());
         let mut strict =
             rewrite::each_expr(node, |expr| replace(ordering::compare_by_keys(expr, &schema)?, &schema, zone))?;

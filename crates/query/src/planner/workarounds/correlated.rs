@@ -51,6 +51,15 @@ pub(crate) fn recast(expr: Expr, schema: &DFSchema, is_in_filter: bool) -> Resul
             };
             Ok(negate(negated, aggregate(rows.clone(), count(lit(1)), &subquery)?.gt(lit(0_i64))))
         }
+        // Under an `OR`, DataFusion panics if the subquery has no column.
+        Expr::Exists(mut exists) if exists.subquery.subquery.schema().fields().is_empty() => {
+            let rows = match &*exists.subquery.subquery {
+                LogicalPlan::Projection(projection) => &projection.input,
+                _ => &exists.subquery.subquery,
+            };
+            exists.subquery.subquery = Arc::new(LogicalPlanBuilder::from(Arc::clone(rows)).project([lit(1)])?.build()?);
+            Ok(Expr::Exists(exists))
+        }
         Expr::InSubquery(within) if !is_in_filter => by_counts(within, schema),
         other => Ok(other),
     }

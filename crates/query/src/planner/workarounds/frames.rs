@@ -129,6 +129,7 @@ fn settle_node(node: LogicalPlan, zone: &TimeZone) -> Result<LogicalPlan> {
     let settled = each_expr(node, |mut expr| {
         let Expr::WindowFunction(call) = &mut expr else { return Ok(expr) };
         let params = &mut call.params;
+        check_counts(&params.window_frame)?;
         for key in params.order_by.iter_mut().map(|key| &mut key.expr).chain(&mut params.partition_by) {
             if let Some((_, ty)) = widened.iter().find(|(known, _)| known == key) {
                 *key = cast(std::mem::take(key), ty.clone());
@@ -140,6 +141,18 @@ fn settle_node(node: LogicalPlan, zone: &TimeZone) -> Result<LogicalPlan> {
         Ok(expr)
     })?;
     Ok(settled.data)
+}
+
+/// An offset of `ROWS` or `GROUPS` is a `BIGINT`. DataFusion takes larger ones, and overflows when it adds to them.
+fn check_counts(frame: &WindowFrame) -> Result<()> {
+    for bound in [&frame.start_bound, &frame.end_bound] {
+        if let WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset) = bound
+            && matches!(offset, ScalarValue::UInt64(Some(count)) if i64::try_from(*count).is_err())
+        {
+            return Err(to_datafusion(Error::invalid(SqlState::OUT_OF_RANGE, "bigint out of range")));
+        }
+    }
+    Ok(())
 }
 
 /// Only the offsets of `RANGE` are still text.

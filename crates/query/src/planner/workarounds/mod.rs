@@ -21,6 +21,7 @@
 //! | [`structure`] | `structure.slt`, `rows.slt` |
 //! | [`union_nulls`] | `random_finds.slt` |
 //! | [`using`] | `joins.slt` |
+//! | [`window_keys`] | `orderings.slt` |
 
 pub(crate) mod beside_sets;
 pub(crate) mod case_types;
@@ -43,3 +44,4 @@ pub(crate) mod series;
 pub(crate) mod structure;
 mod union_nulls;
 pub(crate) mod using;
+mod window_keys;

@@ -27,6 +27,7 @@ use super::correlated_casts::ComputeCorrelatedCasts;
 use super::dependencies::ForgetDependencies;
 use super::filters::{self, has_sets};
 use super::union_nulls::RefreshUnionNulls;
+use super::window_keys::ComputeWindowKeys;
 use crate::planner::rewrite::each_expr;
 use crate::planner::rewrites::RewriteRule;
 
@@ -82,6 +83,7 @@ pub(crate) fn rules() -> Vec<Rule> {
         stock("eliminate_group_by_constant"),
         // It shares only equal expressions that are neither volatile nor conditional.
         fenced("common_sub_expression_eliminate", share_expressions),
+        Arc::new(ComputeWindowKeys),
         Arc::new(ForgetDependencies),
         // With no dependency to go by, it drops only the columns that nothing reads.
         stock("optimize_projections"),

@@ -8,34 +8,17 @@
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, TimeUnit};
-use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue, not_impl_err};
 use datafusion::functions_aggregate::first_last::first_value_udaf;
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{
-    Case, Expr, ExprSchemable, FetchType, LogicalPlan, LogicalPlanBuilder, SortExpr, SubqueryAlias, WindowFrameUnits,
-    lit, when,
+    Case, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, SortExpr, SubqueryAlias, WindowFrameUnits, lit, when,
 };
 use silt_sql::functions::casts::PG_CAST;
 use silt_sql::functions::extremes::{FLOAT_MAX, FLOAT_MIN};
 
 use crate::planner::rewrite::each_expr;
 use crate::planner::tree::syntax::MAX_COPIED_BYTES;
-
-/// More rows than any sort could hold.
-const ALL_ROWS: i64 = 1 << 48;
-
-/// The sort below an `OFFSET` with no `LIMIT` is dropped, unless the two are the top of the plan.
-pub(crate) fn keep_sort_below_offset(node: LogicalPlan) -> Result<LogicalPlan> {
-    let kept = node.map_children(|input| match input {
-        LogicalPlan::Limit(mut limit) if matches!(limit.get_fetch_type()?, FetchType::Literal(None)) => {
-            limit.fetch = Some(lit(ALL_ROWS).into());
-            Ok(Transformed::yes(LogicalPlan::Limit(limit)))
-        }
-        other => Ok(Transformed::no(other)),
-    })?;
-    Ok(kept.data)
-}
 
 /// The order of a call, if it has none and its result depends on the order of its input.
 pub(crate) fn missing_order(expr: &mut Expr) -> Option<&mut Vec<SortExpr>> {
@@ -147,6 +130,10 @@ pub(crate) fn compare_by_keys(mut expr: Expr, schema: &DFSchema) -> Result<Expr>
         }
         Expr::AggregateFunction(call) => {
             let params = &mut call.params;
+            if ["min", "max"].contains(&call.func.name()) {
+                // It makes no difference, and for some types DataFusion then miscounts the columns of a partial result.
+                params.order_by.clear();
+            }
             if ["min", "max"].contains(&call.func.name()) && of_intervals(&params.args) {
                 params.order_by = vec![params.args[0].clone().sort(call.func.name() == "min", false)];
                 (call.func, params.distinct) = (first_value_udaf(), false);

@@ -25,14 +25,14 @@ use super::{limits, requirements};
 use crate::Plan;
 use crate::joins::ChooseSides;
 
-type Rule = Arc<dyn PhysicalOptimizerRule + Send + Sync>;
+type PhysicalRule = Arc<dyn PhysicalOptimizerRule + Send + Sync>;
 
-pub(crate) fn rules() -> Vec<Rule> {
+pub(crate) fn rules() -> Vec<PhysicalRule> {
     vec![Arc::new(KeepingLimits(listed()))]
 }
 
 /// The rules in their order, each with why it is trusted.
-fn listed() -> Vec<Rule> {
+fn listed() -> Vec<PhysicalRule> {
     let all = PhysicalOptimizer::new().rules;
     let stock = |name: &str| Arc::clone(all.iter().find(|rule| rule.name() == name).expect("DataFusion has this rule"));
     vec![
@@ -57,7 +57,7 @@ fn listed() -> Vec<Rule> {
 
 /// Runs rules, and fails the query if they have lost, moved or changed a limit.
 #[derive(Debug)]
-struct KeepingLimits(Vec<Rule>);
+struct KeepingLimits(Vec<PhysicalRule>);
 
 impl PhysicalOptimizerRule for KeepingLimits {
     fn name(&self) -> &str {
@@ -187,7 +187,7 @@ mod tests {
         }
     }
 
-    async fn plan_with(rules: Vec<Rule>, query: &str) -> Result<Plan> {
+    async fn plan_with(rules: Vec<PhysicalRule>, query: &str) -> Result<Plan> {
         let mut config = SessionConfig::new();
         super::super::options::turn_off_faulty_rules(config.options_mut());
         let state = SessionStateBuilder::new().with_default_features().with_config(config);

@@ -163,7 +163,9 @@ fn distribute(plan: &Plan, inputs: Vec<Plan>, are_orders_seen: &[bool], options:
             }
             Distribution::SinglePartition => Arc::clone(rows),
             Distribution::UnspecifiedDistribution => {
-                let may_mix = options.optimizer.enable_round_robin_repartition && !are_orders_seen[index];
+                // The order of a window's rows may yet save a sort.
+                let is_ordered = are_orders_seen[index] || is_window(rows);
+                let may_mix = options.optimizer.enable_round_robin_repartition && !is_ordered;
                 match may_mix && is_worth_dividing(index) {
                     true => exchange(Partitioning::RoundRobinBatch(target))?,
                     false => Arc::clone(rows),
@@ -236,7 +238,9 @@ fn made_order(plan: &Plan) -> Vec<PhysicalSortExpr> {
         projected_order(plan, kept.iter().map(|&index| column_of(inputs[0], index)).collect())
     } else if plan.is::<FilterExec>() || plan.is::<KnownOrderExec>() || is_limit(plan) || is_window(plan) {
         made_order(inputs[0])
-    } else if let Some(series) = plan.output_ordering().filter(|_| plan.is::<LazyMemoryExec>()) {
+    } else if plan.is::<LazyMemoryExec>()
+        && let Some(series) = plan.equivalence_properties().output_ordering()
+    {
         // It has no nulls, so they may as well be where `ORDER BY` has them by default.
         let options = SortOptions::new(series.first().options.descending, series.first().options.descending);
         vec![PhysicalSortExpr::new(Arc::clone(&series.first().expr), options)]

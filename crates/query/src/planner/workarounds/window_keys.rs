@@ -1,0 +1,63 @@
+//! Computes the harder keys of a window in a projection below it.
+//!
+//! DataFusion cannot tell that rows are sorted by a key such as `a + 1 > b`, even just after it has sorted them, and its window
+//! then fails. It would also draw a volatile key once for the sort and again for the window. `orderings.slt` shows when this can go.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Column, Result};
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Window};
+use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
+
+use crate::planner::rewrite::each_expr;
+
+#[derive(Debug)]
+pub(super) struct ComputeWindowKeys;
+
+impl OptimizerRule for ComputeWindowKeys {
+    fn name(&self) -> &str {
+        "compute_window_keys"
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        Some(ApplyOrder::BottomUp)
+    }
+
+    fn rewrite(&self, node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        let LogicalPlan::Window(window) = &node else { return Ok(Transformed::no(node)) };
+        let mut keys = Vec::new();
+        let changed = each_expr(node.clone(), |mut expr| {
+            let Expr::WindowFunction(call) = &mut expr else { return Ok(expr) };
+            let params = &mut call.params;
+            for key in params.order_by.iter_mut().map(|key| &mut key.expr).chain(&mut params.partition_by) {
+                if is_hard(key)? {
+                    let index = keys.iter().position(|known| known == key).unwrap_or(keys.len());
+                    let computed = std::mem::replace(key, Column::new_unqualified(name(index)).into());
+                    keys.extend((index == keys.len()).then_some(computed));
+                }
+            }
+            Ok(expr)
+        })?;
+        if keys.is_empty() {
+            return Ok(Transformed::no(node));
+        }
+        let columns = window.input.schema().columns().into_iter().map(Expr::Column);
+        let keys = keys.into_iter().enumerate().map(|(index, key)| key.alias(name(index)));
+        let rows = LogicalPlanBuilder::from(Arc::clone(&window.input)).project(columns.chain(keys))?.build()?;
+        let window = LogicalPlan::Window(Window::try_new(changed.data.expressions(), rows.into())?);
+        LogicalPlanBuilder::from(window).project(node.schema().columns())?.build().map(Transformed::yes)
+    }
+}
+
+fn name(index: usize) -> String {
+    format!("__window_key_{index}")
+}
+
+/// Whether it is volatile, or applies an operator to something that is itself computed.
+fn is_hard(key: &Expr) -> Result<bool> {
+    let is_plain = |operand: &Expr| matches!(operand, Expr::Column(_) | Expr::Literal(..));
+    let is_nested =
+        |expr: &Expr| matches!(expr, Expr::BinaryExpr(both) if !is_plain(&both.left) || !is_plain(&both.right));
+    Ok(!key.contains_outer() && (key.is_volatile() || key.exists(|expr| Ok(is_nested(expr)))?))
+}
