@@ -9,6 +9,10 @@
 //! higher generation. The others store the claim before they answer it, and from then on ignore the old address, in
 //! case a node is still running there. A node whose claim was accepted, and is then outbid, has been replaced. It stays
 //! out from then on, or a supervisor that restarts it would evict its replacement.
+//!
+//! **A copy of a cluster must not claim the original's ids,** though it has their addresses on its disks. So a node that has
+//! moved asks only the addresses in its `--join`, until a voter that has not moved answers it. In a copy every node has
+//! moved, and by the time that they have all heard each other, none of the original's addresses is left.
 
 use std::sync::Arc;
 
@@ -60,11 +64,14 @@ pub(super) struct ClusterIdentity {
     /// A client has shown that the log has gone back, and the operator has not yet consented.
     #[serde(deserialize_with = "since::<12, _, _>")]
     pub has_gone_back: bool,
+    /// It has claimed a new address, and may be part of a copy of its cluster.
+    #[serde(deserialize_with = "since::<12, _, _>")]
+    pub is_moving: bool,
 }
 
 impl ClusterIdentity {
     pub fn blank(name: NodeName, disk: u64) -> Self {
-        Self { name, disk, cluster: None, held: None, has_gone_back: false }
+        Self { name, disk, cluster: None, held: None, has_gone_back: false, is_moving: false }
     }
 
     /// Whether this disk was there when the cluster was created.
@@ -184,6 +191,7 @@ impl IdentityFile {
             } else {
                 *claim = AddressClaim { generation: claim.generation + 1, address: address.to_owned() };
                 identity.held = None;
+                identity.is_moving = true;
             }
         })
         .await?;
@@ -193,6 +201,11 @@ impl IdentityFile {
     /// Notes that a peer has accepted this claim of this node's.
     pub async fn hold(&self, claim: &AddressClaim) -> Result<()> {
         self.update(|identity| identity.held = Some(claim.generation)).await
+    }
+
+    /// Notes that the voters at the addresses in this node's record are the ones that it was told to join.
+    pub async fn finish_moving(&self) -> Result<()> {
+        self.update(|identity| identity.is_moving = false).await
     }
 
     pub async fn set_gone_back(&self, has_gone_back: bool) -> Result<()> {

@@ -147,7 +147,8 @@ impl LogNodeState {
     /// Asks everyone once. Yields the standing of each other voter that agrees with this node on every claim, this
     /// node's own included, and the cluster's record with those claims.
     fn canvass(&self, voter_id: VoterId) -> impl futures::Stream<Item = Result<Option<(VoterId, Standing, Cluster)>>> {
-        let voters = self.identity_file().cluster().into_iter().flat_map(|cluster| cluster.voters);
+        let ClusterIdentity { cluster, is_moving, .. } = self.identity_file().identity();
+        let voters = cluster.filter(|_| !is_moving).into_iter().flat_map(|cluster| cluster.voters);
         let addresses: BTreeSet<_> = voters.map(|voter| voter.claim.address).chain(self.join.iter().cloned()).collect();
         let ask = move |address: String| async move {
             let Some(RecoveryAnswer { identity, address, standing, .. }) = self.ask(&address).await else {
@@ -161,6 +162,9 @@ impl LogNodeState {
                 return Ok(None);
             };
             self.identity_file().hold(&theirs.voters[voter_id].claim).await?;
+            if !identity.is_moving {
+                self.identity_file().finish_moving().await?;
+            }
             Ok(standing.map(|standing| (peer, standing, theirs)))
         };
         addresses.into_iter().filter(|address| *address != self.me.rpc).map(ask).collect::<FuturesUnordered<_>>()
@@ -190,9 +194,13 @@ impl LogNodeState {
             if complained.elapsed() > COMPLAIN_EVERY {
                 complained = Instant::now();
                 tracing::warn!(heard = heard.len(), "a log node that starts must hear from every other");
+                if self.identity_file().identity().is_moving {
+                    tracing::warn!("this node has a new address, so it asks only the log nodes that its --join names");
+                }
             }
             sleep(self.host.random.jitter(ASK_PAUSE)).await;
         }
+        self.identity_file().finish_moving().await?;
         let peers = Standings::from_iter(heard.into_iter().map(|(peer, (standing, _))| (peer, standing)));
         if let Err(refusal) = self.check_for_loss(wal, &peers) {
             // The others need this node's answer to come to the same end.

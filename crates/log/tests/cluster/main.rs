@@ -1,6 +1,7 @@
 //! Three real log nodes on simulated machines, with time paused. Times here are simulated, and so exact.
 
 mod admission;
+mod copies;
 mod harness;
 mod losses;
 mod many_clients;

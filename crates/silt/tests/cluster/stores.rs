@@ -7,7 +7,7 @@ use tokio::process::Command;
 use tokio::time::timeout;
 
 use crate::damage::{Damage, files_in};
-use crate::harness::{Cluster, PATIENCE, SILT, eventually, rows, rows_with_retry};
+use crate::harness::{Cluster, PATIENCE, SILT, connect, eventually, rows, rows_with_retry, url};
 
 const LOG_NODES: [&str; 3] = ["log-1", "log-2", "log-3"];
 const QUICK: &str = "--set=fold.checkpoint_interval=500ms,fold.gc_interval=200ms,fold.lease_interval=200ms";
@@ -188,4 +188,55 @@ async fn removing_the_line_consents_to_a_log_that_has_gone_back() {
     rows_with_retry(&client, "INSERT INTO t VALUES (7)").await;
     rows_with_retry(&client, "CHECKPOINT").await;
     assert_eq!(rows_with_retry(&client, "SELECT id FROM t ORDER BY id").await, ["0", "7"]);
+}
+
+/// Copies an idle cluster's folder, gives the copy the test's spare ports, and leaves the original running.
+async fn copy_of(cluster: &Cluster) -> Other {
+    rows(&cluster.client(0).await, "CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (0)").await;
+    rows_with_retry(&cluster.client(0).await, "CHECKPOINT").await;
+    write_and_mark(cluster, 1).await;
+    let copy = Other(cluster.dir.join("copy"));
+    std::fs::create_dir(&copy.0).unwrap();
+    for name in LOG_NODES {
+        cluster.pause(name).await;
+    }
+    ["store", "log-1", "log-2", "log-3"].iter().for_each(|name| copy_folder(&cluster.dir.join(name), &copy.0));
+    for name in LOG_NODES {
+        cluster.resume(name).await;
+    }
+    let plan = std::fs::read_to_string(cluster.dir.join("cluster.json")).unwrap();
+    let port = |port: u16| format!("\"port\": {port}");
+    std::fs::write(copy.0.join("cluster.json"), plan.replace(&port(cluster.port), &port(cluster.port + 50))).unwrap();
+    copy
+}
+
+#[tokio::test]
+async fn a_copy_with_its_own_store_is_a_cluster_of_its_own() {
+    let cluster = Cluster::with(&["--set=fold.checkpoint_interval=1h"]).await;
+    let copy = copy_of(&cluster).await;
+    assert!(silt(&["up"], &copy.0).await.status.success());
+    rows_with_retry(&connect(&url(cluster.port + 50)).await.unwrap(), "DROP TABLE t").await;
+    write_and_mark(&cluster, 2).await;
+    assert_eq!(rows_with_retry(&cluster.client(0).await, "SELECT count(*) FROM t").await, ["3"]);
+    assert!(cluster.status().await.nodes.iter().all(|node| node.pid.is_some()));
+}
+
+/// The original makes no further mark, so only its renewals can show that it is running.
+#[tokio::test]
+async fn a_copy_on_the_same_store_stops_and_the_idle_original_goes_on() {
+    let cluster = Cluster::with(&["--set=fold.checkpoint_interval=1h,fold.lease_interval=3s"]).await;
+    let copy = copy_of(&cluster).await;
+    std::fs::remove_dir_all(copy.0.join("store")).unwrap();
+    std::os::unix::fs::symlink(cluster.dir.join("store"), copy.0.join("store")).unwrap();
+    let before = data_in(&cluster.dir.join("store"));
+    silt(&["up"], &copy.0).await;
+    let has_stopped = |name: &&str| {
+        let said = std::fs::read_to_string(copy.0.join(name).join("node.log")).unwrap_or_default();
+        said.contains("another copy of")
+    };
+    eventually("the copy to stop", async || LOG_NODES.iter().any(has_stopped).then_some(())).await;
+    drop(copy);
+    assert_eq!(data_in(&cluster.dir.join("store")), before);
+    write_and_mark(&cluster, 2).await;
+    assert!(cluster.status().await.nodes.iter().all(|node| node.pid.is_some()));
 }
