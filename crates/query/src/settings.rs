@@ -97,6 +97,9 @@ pub struct QuerySettings {
     /// Whether `pg_class` shows the options of tables, which PostgreSQL would refuse in a dump.
     #[serde(skip)]
     pub list_table_options: bool,
+    /// What `now()` gives, if the query is part of a write, whose parts must agree on it. Only planning reads it.
+    #[serde(skip)]
+    pub now_micros: Option<i64>,
     /// Where `set_config` notes its changes, if the query may call it.
     #[serde(skip)]
     pub changes: Option<Arc<SettingChanges>>,
@@ -169,6 +172,7 @@ impl Default for QuerySettings {
             variables: Arc::default(),
             defaults: &[],
             list_table_options: true,
+            now_micros: None,
             changes: None,
         }
     }

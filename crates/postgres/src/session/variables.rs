@@ -13,7 +13,7 @@ use silt_core::names::split_names;
 use silt_core::{Error, Result};
 use silt_query::{POSTGRES_VERSION, QuerySettings};
 use silt_scan::fused::Reuse;
-use silt_sql::TimeZone;
+use silt_sql::types::{DateOrder, TimeZone};
 
 use crate::wire::ReplyBuffer;
 
@@ -158,7 +158,12 @@ impl SessionVariables {
             }
             "timezone" => {
                 query.time_zone = time_zone(value)?;
+                query.time_zone.date_order = self.query.time_zone.date_order;
                 query.time_zone.name().to_owned()
+            }
+            "datestyle" => {
+                query.time_zone.date_order = date_order(&lower)?.unwrap_or(query.time_zone.date_order);
+                format!("ISO, {}", query.time_zone.date_order.name())
             }
             "search_path" => {
                 query.search_path.listed = split_names(value, ',').ok_or_else(|| invalid(name, value))?.into();
@@ -245,7 +250,6 @@ impl SessionVariables {
             "client_encoding" if ["utf8", "utf-8", "unicode", "sql_ascii"].contains(&lower.trim_matches('\'')) => {
                 "UTF8".into()
             }
-            "datestyle" if lower.starts_with("iso") => self.get(name)?.to_owned(),
             // These change no answer here, so any value will do.
             "application_name"
             | "check_function_bodies"
@@ -321,10 +325,31 @@ pub(super) fn isolation(name: &str, value: &str) -> Result<Isolation> {
 /// A bare number is hours east of Greenwich. But `+05:30` and `GMT+5:30` are POSIX's notation, and count west.
 fn time_zone(value: &str) -> Result<TimeZone> {
     let offset = value.trim_start_matches("GMT").trim_start_matches("UTC");
-    let (hours, minutes) = offset.split_once(':').unwrap_or((offset, "0"));
-    let (Ok(hours), Ok(minutes)) = (hours.parse::<i8>(), minutes.parse::<u8>()) else { return TimeZone::parse(value) };
+    let (hours, rest) = offset.split_once(':').unwrap_or((offset, "0"));
+    let Ok(hours) = hours.parse::<i8>() else { return TimeZone::parse(value) };
     let is_east = offset.starts_with('-') != value.parse::<i8>().is_ok();
-    TimeZone::parse(&format!("{}{:02}:{minutes:02}", if is_east { '+' } else { '-' }, hours.unsigned_abs()))
+    TimeZone::parse(&format!("{}{:02}:{rest:0>2}", if is_east { '+' } else { '-' }, hours.unsigned_abs()))
+}
+
+/// The order that a `DateStyle` in lower case names, if any. Dates are only ever shown in the ISO style.
+fn date_order(style: &str) -> Result<Option<DateOrder>> {
+    let mut order = None;
+    for word in style.split(',').map(|word| word.trim().trim_matches(['"', '\''])) {
+        let named = match word {
+            "iso" => continue,
+            "sql" | "postgres" | "german" => {
+                return Err(Error::unsupported("dates can only be shown in the ISO style"));
+            }
+            "euro" | "european" => Some(DateOrder::DayFirst),
+            "us" | "noneuro" | "noneuropean" | "default" => Some(DateOrder::MonthFirst),
+            _ => DateOrder::named(word),
+        };
+        if named.is_none() || (order.is_some() && order != named) {
+            return Err(invalid("DateStyle", style));
+        }
+        order = named;
+    }
+    Ok(order)
 }
 
 const UNITS_MS: [(&str, u32); 5] = [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1_000), ("ms", 1)];

@@ -9,6 +9,7 @@ use datafusion::logical_expr::planner::ExprPlanner;
 use datafusion::prelude::SessionConfig;
 use silt_scan::fused::KeepLayouts;
 use silt_sql::functions::lists::{LISTS, Registered};
+use silt_sql::types::DateOrder;
 
 use super::collecting;
 use super::fairness::CpuLedger;
@@ -163,8 +164,8 @@ impl Sessions {
         if settings.worst_join_sides {
             config.options_mut().extensions.insert(JoinOptions { worst_sides: true });
         }
-        if !settings.time_zone.is_utc() {
-            config.options_mut().execution.time_zone = Some(settings.time_zone.name().to_owned());
+        if !settings.time_zone.is_utc() || settings.time_zone.date_order != DateOrder::default() {
+            settings.time_zone.set_for_session(config.options_mut());
         }
     }
 }

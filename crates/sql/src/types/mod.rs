@@ -22,7 +22,7 @@ use silt_core::ColumnType;
 pub use self::convert::convert;
 pub use self::parameter::Parameter;
 pub use self::seconds::round_seconds;
-pub use self::zone::TimeZone;
+pub use self::zone::{DateOrder, TimeZone};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct PgType {

@@ -1,10 +1,13 @@
 //! A session's time zone. A `TIMESTAMPTZ` is an instant: the zone only decides how one is read, shown and cut into days.
+//!
+//! The session's order of day and month travels with it, because whatever reads a date from text needs both.
 
 use std::sync::Arc;
 
 use chrono::{DateTime, Datelike, NaiveDateTime, Offset, TimeZone as _};
 use chrono_tz::{TZ_VARIANTS, Tz, TzOffset};
-use datafusion::config::ConfigOptions;
+use datafusion::common::extensions_options;
+use datafusion::config::{ConfigExtension, ConfigOptions};
 use serde::{Deserialize, Serialize};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
@@ -48,6 +51,42 @@ const ABBREVIATIONS: [(i32, &[&str]); 25] = [
 pub struct TimeZone {
     name: Arc<str>,
     rules: ZoneRules,
+    pub date_order: DateOrder,
+}
+
+/// How a date such as `01/02/03` is read, as `DateStyle` says.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum DateOrder {
+    #[default]
+    MonthFirst,
+    DayFirst,
+    YearFirst,
+}
+
+impl DateOrder {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::MonthFirst => "MDY",
+            Self::DayFirst => "DMY",
+            Self::YearFirst => "YMD",
+        }
+    }
+
+    pub fn named(name: &str) -> Option<Self> {
+        [Self::MonthFirst, Self::DayFirst, Self::YearFirst].into_iter().find(|it| it.name().eq_ignore_ascii_case(name))
+    }
+}
+
+extensions_options! {
+    /// Carries the session's [`DateOrder`] to functions, which see only DataFusion's options.
+    struct DateOptions {
+        /// Its name.
+        order: String, default = String::new()
+    }
+}
+
+impl ConfigExtension for DateOptions {
+    const PREFIX: &'static str = "dates";
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -57,8 +96,12 @@ enum ZoneRules {
 }
 
 impl TimeZone {
+    fn new(name: &str, rules: ZoneRules) -> Self {
+        Self { name: name.into(), rules, date_order: DateOrder::default() }
+    }
+
     pub fn utc() -> Self {
-        Self { name: "UTC".into(), rules: ZoneRules::Fixed { seconds_east: 0 } }
+        Self::new("UTC", ZoneRules::Fixed { seconds_east: 0 })
     }
 
     /// Takes a name such as `Europe/Paris`, or an offset east of Greenwich such as `+05:30`.
@@ -67,18 +110,38 @@ impl TimeZone {
             return Ok(Self::utc());
         }
         if let Some(seconds_east) = offset_seconds(name).filter(|_| name.starts_with(['+', '-'])) {
-            return Ok(Self { name: name.into(), rules: ZoneRules::Fixed { seconds_east } });
+            return Ok(Self::new(name, ZoneRules::Fixed { seconds_east }));
         }
         let in_any_case = || TZ_VARIANTS.iter().copied().find(|zone| zone.name().eq_ignore_ascii_case(name));
         match name.parse().ok().or_else(in_any_case) {
-            Some(zone) => Ok(Self { name: zone.name().into(), rules: ZoneRules::Tabled(zone) }),
+            Some(zone) => Ok(Self::new(zone.name(), ZoneRules::Tabled(zone))),
             None => Err(Error::invalid(SqlState::INVALID_PARAMETER, format!("time zone \"{name}\" not recognized"))),
         }
     }
 
     /// The zone of the session that a function is planned or run in.
     pub fn of_session(options: &ConfigOptions) -> Result<Self> {
-        options.execution.time_zone.as_deref().map_or(Ok(Self::utc()), Self::parse)
+        let zone = options.execution.time_zone.as_deref().map_or(Ok(Self::utc()), Self::parse)?;
+        let order = options.extensions.get::<DateOptions>().and_then(|options| DateOrder::named(&options.order));
+        Ok(Self { date_order: order.unwrap_or_default(), ..zone })
+    }
+
+    /// Puts it where [`Self::of_session`] looks.
+    pub fn set_for_session(&self, options: &mut ConfigOptions) {
+        if !self.is_utc() {
+            options.execution.time_zone = Some(self.name().to_owned());
+        }
+        if self.date_order != DateOrder::default() {
+            options.extensions.insert(DateOptions { order: self.date_order.name().to_owned() });
+        }
+    }
+
+    /// Its name, and then its order of dates unless that is the default. Two that are spelled alike read all texts alike.
+    pub fn spelled(&self) -> String {
+        match self.date_order {
+            DateOrder::MonthFirst => self.name().to_owned(),
+            order => format!("{} {}", self.name, order.name()),
+        }
     }
 
     /// A zone as a value or `AT TIME ZONE` names it. An abbreviation comes before a zone of the same name, so `CET`
@@ -98,7 +161,7 @@ impl TimeZone {
     pub fn east(seconds_east: i32) -> Self {
         let (sign, seconds) = (if seconds_east < 0 { '-' } else { '+' }, seconds_east.unsigned_abs());
         let name = format!("{sign}{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60);
-        Self { name: name.into(), rules: ZoneRules::Fixed { seconds_east } }
+        Self::new(&name, ZoneRules::Fixed { seconds_east })
     }
 
     /// A name that [`Self::parse`] takes.
@@ -187,13 +250,16 @@ impl Default for TimeZone {
 impl TryFrom<String> for TimeZone {
     type Error = Error;
 
-    fn try_from(name: String) -> Result<Self> {
-        Self::parse(&name)
+    fn try_from(spelled: String) -> Result<Self> {
+        match spelled.split_once(' ').and_then(|(name, order)| Some((name, DateOrder::named(order)?))) {
+            Some((name, date_order)) => Ok(Self { date_order, ..Self::parse(name)? }),
+            None => Self::parse(&spelled),
+        }
     }
 }
 
 impl From<TimeZone> for String {
     fn from(zone: TimeZone) -> Self {
-        zone.name().to_owned()
+        zone.spelled()
     }
 }

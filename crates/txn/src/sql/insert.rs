@@ -34,6 +34,8 @@ struct InsertTarget<'a> {
     /// Without a column list, there may be fewer values than columns.
     has_list: bool,
     source: InsertSource<'a>,
+    /// The queries that the expressions of `VALUES` may name.
+    with: Option<ast::With>,
 }
 
 enum InsertSource<'a> {
@@ -53,23 +55,19 @@ impl<'a> InsertTarget<'a> {
             true => syntax::columns(&table, insert.columns.iter().map(|name| syntax::parts(name).join(".")))?,
             false => (0..table.schema.visible_columns().len()).collect(),
         };
+        let inner_with = insert.source.as_ref().and_then(|query| query.with.as_ref());
+        syntax::refuse(with.is_some() && inner_with.is_some(), "WITH both before and inside an INSERT")?;
+        let with = with.or(inner_with).cloned();
         let source = match insert.source.as_deref() {
             None => InsertSource::Values(vec![&[]]),
-            Some(ast::Query { body, with: None, order_by: None, limit_clause: None, fetch: None, .. })
-                if with.is_none()
-                    && let SetExpr::Values(values) = &**body =>
+            Some(ast::Query { body, order_by: None, limit_clause: None, fetch: None, .. })
+                if let SetExpr::Values(values) = &**body =>
             {
                 InsertSource::Values(values.rows.iter().map(|row| &row.content[..]).collect())
             }
-            Some(query) => {
-                syntax::refuse(with.is_some() && query.with.is_some(), "WITH both before and inside an INSERT")?;
-                InsertSource::Query(Box::new(ast::Query {
-                    with: with.or(query.with.as_ref()).cloned(),
-                    ..query.clone()
-                }))
-            }
+            Some(query) => InsertSource::Query(Box::new(ast::Query { with: with.clone(), ..query.clone() })),
         };
-        Ok(Self { table, columns, has_list, source })
+        Ok(Self { table, columns, has_list, source, with })
     }
 
     /// The columns that rows of this many values fill.
@@ -81,6 +79,11 @@ impl<'a> InsertTarget<'a> {
             }
             Some(given) => Ok(given),
         }
+    }
+
+    /// A query of one row, which has the values of these expressions.
+    fn select(&self, expressions: Vec<Expr>) -> ast::Query {
+        ast::Query { with: self.with.clone(), ..syntax::select(expressions, vec![], None) }
     }
 
     fn schema_columns(&self) -> impl Iterator<Item = &Column> {
@@ -102,7 +105,7 @@ pub(super) fn places(
             let others =
                 positions.filter(|(expr, column)| !places.take(expr, column) && !syntax::is_default_keyword(expr));
             let others = others.map(|(expr, _)| expr.clone()).collect();
-            places.queries.push(syntax::select(others, vec![], None));
+            places.queries.push(target.select(others));
         }
         InsertSource::Query(query) => {
             let items = query.body.as_select().map_or(&[][..], |select| &select.projection);
@@ -146,9 +149,13 @@ pub(super) async fn insert(
             if rows.iter().any(|row| row.len() != width) {
                 return Err(syntax::syntax_error("VALUES lists must all be the same length"));
             }
+            if target.with.is_some() {
+                // The engine must check the queries of `WITH` even if no value uses them.
+                drop(workspace.query(target.select(vec![Expr::value(ast::Value::Null)]), bindings).await?);
+            }
             (writer, given, missing) = start(width)?;
             for rows in rows.chunks(ROWS_AT_A_TIME) {
-                let values = evaluate(workspace, rows, given, overriding, &writer, bindings).await?;
+                let values = evaluate(workspace, &target, rows, given, overriding, &writer, bindings).await?;
                 for row in 0..rows.len() {
                     for (&column, value) in given.iter().zip(&values[row * width..]) {
                         match value {
@@ -207,6 +214,7 @@ fn privileges_for(insert: &Insert) -> Privileges {
 /// go to the engine.
 async fn evaluate(
     workspace: &mut Workspace,
+    target: &InsertTarget<'_>,
     rows: &[&[Expr]],
     given: &[usize],
     overriding: Overriding,
@@ -233,7 +241,7 @@ async fn evaluate(
         );
     }
     for computed in computed.chunks(EXPRESSIONS_AT_A_TIME) {
-        let query = syntax::select(computed.iter().map(|(_, expr)| Expr::clone(expr)).collect(), vec![], None);
+        let query = target.select(computed.iter().map(|(_, expr)| Expr::clone(expr)).collect());
         let batches: Vec<_> = workspace.query(query, bindings).await?.try_collect().await?;
         let batches: Vec<_> = batches.iter().filter(|batch| batch.num_rows() > 0).collect();
         let batch = batches.first().filter(|batch| batches.len() == 1 && batch.num_rows() == 1);

@@ -56,6 +56,11 @@ pub(crate) fn value<'a>(
         }
         (Datum::Float(float), _, Real | Double) if float.is_nan() => Datum::Float(f64::NAN.abs()),
         (Datum::Float(_), Real, Real | Double) | (Datum::Float(_), Double, Double) => datum,
+        // A file may hold nanoseconds, or more than a day.
+        (Datum::Int(nanos), Time, Time) => match nanos.saturating_add(500).div_euclid(1000) {
+            micros @ 0..=DAY_MICROS => Datum::Int(micros * 1000),
+            _ => return Err(Error::invalid(SqlState::DATETIME_OVERFLOW, "the time is not within a day")),
+        },
         (Datum::Int(_) | Datum::Bytes(_), ..) if from == to && to != Text && !matches!(to, Array(_)) => datum,
         (Datum::Bytes(text), Text | Varchar { .. }, _) | (Datum::Bytes(text), Json | Jsonb, Json | Jsonb) => {
             input::text(to, text, zone, scratch)?
@@ -112,6 +117,11 @@ fn spell_number(from: ColumnType, datum: Datum<'_>, to: ColumnType) -> Result<Ve
     let mut digits = Vec::with_capacity(48);
     match (datum, from) {
         (Datum::Float(float), _) if is_integer(to) => write!(digits, "{:.0}", float.round_ties_even()),
+        // As in a cast, a decimal takes only the 6 or 15 digits that a float is sure of.
+        (Datum::Float(float), _) if to.class() == Class::Decimal => {
+            let places = if from == ColumnType::Real { f32::DIGITS } else { f64::DIGITS } as usize - 1;
+            write!(digits, "{float:.places$e}")
+        }
         (Datum::Float(float), ColumnType::Real) => write!(digits, "{:e}", float as f32),
         (Datum::Float(float), _) => write!(digits, "{float:e}"),
         (Datum::Decimal(decimal), ColumnType::Numeric { scale, .. }) => write!(digits, "{decimal}e-{scale}"),

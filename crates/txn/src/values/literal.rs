@@ -26,7 +26,8 @@ pub(crate) struct Bindings {
 impl Bindings {
     pub fn query(&self, query: ast::Query, scope: &QueryScope) -> Query {
         let parameters = self.parameters.clone();
-        let settings = self.settings.clone();
+        let settings =
+            Arc::new(QuerySettings { now_micros: Some(self.now_micros), ..QuerySettings::clone(&self.settings) });
         Query { sql: Statement::Query(Box::new(query)).into(), parameters, settings, scope: Some(scope.clone()) }
     }
 

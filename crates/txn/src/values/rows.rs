@@ -130,6 +130,17 @@ impl RowWriter {
             Generator { column, is_left_out, is_wanted: is_left_out, supply: None }
         };
         let rounding = |index: usize| Some((index, schema.columns[index].second_digits.filter(|&digits| digits < 6)?));
+        let mut rounded = Vec::from_iter((0..count).filter_map(rounding));
+        // A constant default is rounded once, because its bytes must stay at the front. If that fails, so will each row.
+        rounded.retain(|&(index, digits)| {
+            let is_constant =
+                !given.contains(&index) && matches!(schema.columns[index].default, ColumnDefault::Constant(_));
+            match round_seconds(schema.columns[index].ty, current.get(index), digits) {
+                Ok(value) if is_constant => current.set(index, value.as_datum()),
+                _ => return true,
+            }
+            false
+        });
         Self {
             table: table.clone(),
             zone: zone.clone(),
@@ -142,7 +153,7 @@ impl RowWriter {
             drawn,
             generators: (0..count).filter(is_generated).map(generator).collect(),
             generated_keys: None,
-            rounded: (0..count).filter_map(rounding).collect(),
+            rounded,
             kept_bytes: current.bytes.len(),
             current,
             scratch: Vec::new(),

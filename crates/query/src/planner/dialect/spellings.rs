@@ -3,6 +3,7 @@
 use std::cell::{Cell, OnceCell};
 use std::ops::ControlFlow;
 
+use chrono::{DateTime, Utc};
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, CharacterLength, DataType, ExactNumberInfo, Expr, LimitClause, NamedWindowDefinition,
     NamedWindowExpr, Select, SelectItem, SetExpr, SetOperator, SetQuantifier, TableFactor, UnaryOperator, Value,
@@ -35,7 +36,7 @@ pub(crate) fn respell(query: &mut ast::Query, session: &SessionInputs<'_>) -> Re
 pub(crate) struct SessionInputs<'a> {
     settings: &'a QuerySettings,
     /// The text of a `TIMESTAMPTZ`.
-    now: OnceCell<String>,
+    now: OnceCell<DateTime<Utc>>,
     pub was_asked: Cell<bool>,
 }
 
@@ -49,9 +50,12 @@ impl<'a> SessionInputs<'a> {
         self.settings
     }
 
-    fn now(&self) -> &str {
+    /// The time that a function of this name gives.
+    fn now(&self, function: &str) -> String {
         self.was_asked.set(true);
-        self.now.get_or_init(|| chrono::Utc::now().format("%F %T%.6f+00").to_string())
+        let of_write = self.settings.now_micros.and_then(DateTime::from_timestamp_micros);
+        let of_write = of_write.filter(|_| !["clock_timestamp", "statement_timestamp"].contains(&function));
+        of_write.unwrap_or_else(|| *self.now.get_or_init(Utc::now)).format("%F %T%.6f+00").to_string()
     }
 }
 
@@ -227,7 +231,8 @@ impl Dialect<'_> {
         if let Some(WindowType::WindowSpec(spec)) = &mut function.over {
             inherit(spec, self.windows.last().map_or(&[], Vec::as_slice))?;
         }
-        if let Some(time) = times::respell_call(&last_name(&function.name), function, || string(self.session.now()))? {
+        let name = last_name(&function.name);
+        if let Some(time) = times::respell_call(&name, function, || string(self.session.now(&name)))? {
             return Ok(Some(time));
         }
         let variable = |name: &str| self.session.settings().variables.get(&name.to_lowercase()).map(string);

@@ -34,7 +34,7 @@ impl QueryText {
     pub fn of(sql: &str, parameters: &[Parameter], settings: &QuerySettings) -> Option<Self> {
         (sql.len() <= MOST_TEXT_BYTES && parameters.is_empty()).then(|| Self {
             sql: sql.to_owned(),
-            zone: settings.time_zone.name().to_owned(),
+            zone: settings.time_zone.spelled(),
             search_path: Arc::clone(&settings.search_path.listed),
         })
     }
@@ -142,10 +142,7 @@ impl QueryShape {
             tokens.push(Token::Placeholder(format!("${}", literals.len())));
         }
         let search_path = Arc::clone(&settings.search_path.listed);
-        Some(Self {
-            key: Arc::new(ShapeKey { tokens, spellings, zone: zone.name().to_owned(), search_path }),
-            literals,
-        })
+        Some(Self { key: Arc::new(ShapeKey { tokens, spellings, zone: zone.spelled(), search_path }), literals })
     }
 
     /// Parses the shape, with its placeholders. Returns `None` unless it is a plain query.

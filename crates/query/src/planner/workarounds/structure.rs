@@ -3,7 +3,7 @@
 
 use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, NullEquality, Result, TableReference, not_impl_err};
+use datafusion::common::{DFSchema, NullEquality, Result, ScalarValue, TableReference, not_impl_err};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::type_coercion::binary::type_union_coercion;
 use datafusion::logical_expr::{
@@ -11,8 +11,10 @@ use datafusion::logical_expr::{
     binary_expr, cast, lit,
 };
 use itertools::Itertools;
+use silt_sql::error::to_datafusion;
 use silt_sql::functions::arithmetic::{QUOTIENT_SCALE, exact_scale};
 use silt_sql::functions::records::{RECORD_IS_NOT_NULL, RECORD_IS_NULL};
+use silt_sql::types::input::Decimal;
 
 /// Refuses a node that DataFusion would answer wrongly.
 pub(crate) fn check(node: &LogicalPlan) -> Result<()> {
@@ -63,7 +65,10 @@ fn is_row(value: &Expr, schema: &DFSchema) -> bool {
 /// The same node with wider columns, if DataFusion has given it narrower ones than PostgreSQL would.
 pub(crate) fn widened(node: &LogicalPlan) -> Result<Option<LogicalPlan>> {
     match node {
-        LogicalPlan::Values(values) => values_as_floats(values),
+        LogicalPlan::Values(values) => match values_as_floats(values)? {
+            Some(LogicalPlan::Values(wider)) => Ok(with_whole_literals(&wider)?.or(Some(LogicalPlan::Values(wider)))),
+            _ => with_whole_literals(values),
+        },
         LogicalPlan::Join(join) if join.null_equality == NullEquality::NullEqualsNull => with_common_types(join),
         _ => Ok(None),
     }
@@ -106,6 +111,32 @@ fn values_as_floats(values: &Values) -> Result<Option<LogicalPlan>> {
                 other => other,
             };
             row[column] = cast(written, DataType::Float64);
+        }
+    }
+    LogicalPlanBuilder::values(rows)?.build().map(Some)
+}
+
+/// DataFusion reads a quoted literal in `VALUES` as the decimal type of the other rows, which may round it.
+fn with_whole_literals(values: &Values) -> Result<Option<LogicalPlan>> {
+    // A cast that the query itself wrote is inside a call, so only DataFusion's own are seen here.
+    fn quoted_in(value: &Expr) -> Option<&str> {
+        let Expr::Cast(cast) = value else { return None };
+        cast.expr.as_literal()?.try_as_str()?
+    }
+    let decimals = values.schema.fields().iter().positions(|field| field.data_type().is_decimal());
+    let mixed =
+        decimals.filter(|&column| values.values.iter().any(|row| quoted_in(&row[column]).is_some())).collect_vec();
+    if mixed.is_empty() {
+        return Ok(None);
+    }
+    let mut rows = values.values.clone();
+    for row in &mut rows {
+        for &column in &mixed {
+            if let Some(text) = quoted_in(&row[column]) {
+                let Decimal { unscaled, scale } = Decimal::from_text(text.as_bytes()).map_err(to_datafusion)?;
+                let precision = (unscaled.unsigned_abs().checked_ilog10().unwrap_or(0) as u8 + 1).max(scale);
+                row[column] = lit(ScalarValue::Decimal128(Some(unscaled), precision, scale as i8));
+            }
         }
     }
     LogicalPlanBuilder::values(rows)?.build().map(Some)

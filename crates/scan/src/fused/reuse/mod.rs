@@ -105,7 +105,7 @@ impl Reusing {
             chain: chain.clone(),
             grouping: grouping.clone(),
             measures: Arc::new(Measures::of(aggregates, &chain.scan().schema())?),
-            time_zone: config.options().execution.time_zone.clone(),
+            time_zone: Some(silt_sql::TimeZone::of_session(config.options()).ok()?.spelled()),
             mode,
             cache: config.get_extension()?,
         });

@@ -34,7 +34,7 @@ pub fn text<'a>(ty: ColumnType, input: &'a [u8], zone: &TimeZone, scratch: &'a m
         Boolean => Datum::Int(boolean(input).ok_or_else(|| not_a(ty, input))?.into()),
         Real | Double => Datum::Float(number::float(ty, input)?),
         Numeric { precision, scale } => Datum::Decimal(number::decimal(input, precision, scale)?),
-        Date => Datum::Int(time::date(input)?),
+        Date => Datum::Int(time::date(input, zone.date_order)?),
         Timestamp | TimestampTz => Datum::Int(time::timestamp(ty, input, zone)?),
         Json => Datum::Bytes(json::check(input).map(|_| input)?),
         Jsonb => Datum::Bytes(json::normalise(input, scratch)?),

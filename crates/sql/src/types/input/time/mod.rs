@@ -2,7 +2,7 @@
 //!
 //! Feeds send little but ISO 8601, so [`iso`] reads that in one pass without allocating. Any other text is split into
 //! [`tokens`], from which [`spelled`] makes a date or a time and [`interval`] makes an interval. Ambiguous dates are
-//! read month first, as under PostgreSQL's default `DateStyle`.
+//! read in the order that the session's `DateStyle` gives.
 
 mod interval;
 mod iso;
@@ -15,8 +15,8 @@ use silt_core::{ColumnType, Error, Result};
 pub use self::interval::{Qualifier, interval};
 pub(crate) use self::tokens::offset_seconds;
 use super::quoted;
-use crate::types::TimeZone;
 use crate::types::calendar::{DAY_MICROS, SECOND_MICROS, check_timestamp};
+use crate::types::{DateOrder, TimeZone};
 
 /// What a text says, before its type decides which parts count.
 struct Moment {
@@ -61,20 +61,20 @@ impl Fault {
 }
 
 #[inline]
-fn moment(ty: ColumnType, input: &[u8]) -> Result<Moment> {
+fn moment(ty: ColumnType, input: &[u8], order: DateOrder) -> Result<Moment> {
     match iso::moment(input) {
         Some(moment) => Ok(moment),
-        None => spelled::moment(input).map_err(|fault| fault.of(input, &format!("a {ty}"))),
+        None => spelled::moment(input, order).map_err(|fault| fault.of(input, &format!("a {ty}"))),
     }
 }
 
-pub(super) fn date(input: &[u8]) -> Result<i64> {
-    Ok(moment(ColumnType::Date, input)?.days)
+pub(super) fn date(input: &[u8], order: DateOrder) -> Result<i64> {
+    Ok(moment(ColumnType::Date, input, order)?.days)
 }
 
 #[inline]
 pub(super) fn timestamp(ty: ColumnType, input: &[u8], session_zone: &TimeZone) -> Result<i64> {
-    let moment = moment(ty, input)?;
+    let moment = moment(ty, input, session_zone.date_order)?;
     let local = moment.days * DAY_MICROS + moment.micros;
     check_timestamp(match moment.zone {
         _ if ty == ColumnType::Timestamp => local,

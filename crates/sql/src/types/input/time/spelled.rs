@@ -7,18 +7,18 @@ use super::tokens::{
     ClockReading, Token, is_weekday, lower_case, month_named, offset_seconds, split, split_fraction, whole,
 };
 use super::{Fault, Moment, Zone, fraction_micros};
-use crate::types::TimeZone;
 use crate::types::calendar::{DAY_MICROS, EPOCH_JULIAN_DAY, SECOND_MICROS, check_date, days_of, time_of};
+use crate::types::{DateOrder, TimeZone};
 
 #[cold]
-pub(super) fn moment(input: &[u8]) -> Result<Moment, Fault> {
+pub(super) fn moment(input: &[u8], order: DateOrder) -> Result<Moment, Fault> {
     let text = lower_case(input)?;
     match &*text {
         "epoch" => return Ok(Moment { days: 0, micros: 0, zone: Zone::East { seconds: 0 } }),
         "infinity" => return Err(Fault::FieldOutOfRange),
         _ => {}
     }
-    let mut fields = Fields::default();
+    let mut fields = Fields { order, ..Fields::default() };
     fields.read(&split(&text)?)?;
     Ok(Moment { micros: fields.micros()?, days: fields.days()?, zone: fields.zone.unwrap_or_default() })
 }
@@ -43,6 +43,7 @@ pub(super) fn time_of_day(input: &[u8]) -> Result<i64, Fault> {
 
 #[derive(Default)]
 struct Fields {
+    order: DateOrder,
     year: Option<Year>,
     month: Option<i64>,
     month_is_named: bool,
@@ -219,14 +220,21 @@ impl Fields {
     fn date_number(&mut self, digits: &str) -> Result<(), Fault> {
         let number = whole(digits)?;
         let year = Year { number, is_short: digits.len() <= 2 };
+        let is_year = !year.is_short || self.order == DateOrder::YearFirst;
         match (self.year, self.month, self.day) {
             _ if self.has_date() => return Err(Fault::Syntax),
-            (None, None, None) if !year.is_short => self.year = Some(year),
+            (None, None, None) if is_year => self.year = Some(year),
+            (None, None, None) if self.order == DateOrder::DayFirst => self.day = Some(number),
             (Some(_), None, None) if digits.len() == 3 && (1..=366).contains(&number) => {
                 self.day_of_year = Some(number)
             }
             (_, None, _) => self.month = Some(number),
-            (None, Some(_), None) if self.month_is_named && !year.is_short => self.year = Some(year),
+            (None, Some(_), None) if self.month_is_named && is_year => self.year = Some(year),
+            // In `8 Jan 1999`, the 8 was taken for the year.
+            (Some(first), Some(_), None) if self.month_is_named && first.is_short && !year.is_short => {
+                self.day = Some(first.number);
+                self.year = Some(year);
+            }
             (_, Some(_), None) => self.day = Some(number),
             (_, Some(_), Some(_)) => self.year = Some(year),
         }
