@@ -1,14 +1,25 @@
-//! The columns of a new table, from a file's schema or from a sample of its rows.
+//! The columns of a new table, from a file's schema or from its rows.
 //!
 //! A guess never changes what a value says. `007` is text, and so is an integer too long for `BIGINT`. A time with an offset
-//! is a `TIMESTAMPTZ`. If a later row does not fit the guess, the load fails and names that row.
+//! is a `TIMESTAMPTZ`. So each column takes the first of [`CANDIDATES`] that fits all of its values. Local files are read whole
+//! for this, but of a bucket there is only a sample.
+
+use std::collections::HashMap;
+use std::io::{BufRead, BufReader, Read};
 
 use anyhow::{Result, ensure};
 use arrow::datatypes::{DataType, Schema};
 use chrono::{DateTime, NaiveDate, NaiveDateTime};
+use serde::Deserialize;
 use serde_json::value::RawValue;
 use silt_core::ColumnType;
 use silt_sql::PgType;
+
+const PLAIN_NUMERIC: ColumnType = ColumnType::Numeric { precision: 38, scale: 16 };
+const CANDIDATES: [ColumnType; 10] = {
+    use ColumnType::*;
+    [Boolean, BigInt, Double, PLAIN_NUMERIC, Uuid, Date, Timestamp, TimestampTz, Text, Jsonb]
+};
 
 /// Each column's name, and its type in SQL.
 pub type InferredColumns = Vec<(String, String)>;
@@ -17,6 +28,8 @@ pub fn of_parquet(schema: &Schema) -> InferredColumns {
     let column_type = |ty: &DataType| match ty {
         DataType::List(item) | DataType::LargeList(item) if !item.data_type().is_nested() => type_of(ty).stored(),
         _ if ty.is_nested() => ColumnType::Jsonb,
+        // No `NUMERIC` has so many digits.
+        DataType::Decimal256(39.., _) => ColumnType::Text,
         _ => type_of(ty).stored(),
     };
     schema.fields().iter().map(|field| (field.name().clone(), column_type(field.data_type()).to_string())).collect()
@@ -27,46 +40,115 @@ pub fn type_of(ty: &DataType) -> PgType {
     if *ty == DataType::UInt64 { ColumnType::Numeric { precision: 20, scale: 0 }.into() } else { PgType::of(ty) }
 }
 
-/// `sample` is the start of a file, and may end within a row unless it `is_whole`.
-pub fn of_csv(sample: &[u8], is_whole: bool, delimiter: u8, has_header: bool) -> Result<InferredColumns> {
-    let mut reader =
-        csv::ReaderBuilder::new().delimiter(delimiter).has_headers(false).flexible(true).from_reader(sample);
-    let mut records = reader.byte_records().collect::<Result<Vec<_>, _>>()?;
-    if !is_whole {
-        records.pop();
-    }
-    ensure!(!records.is_empty(), "it has no whole row to take the columns from");
-    let column = |(index, first): (usize, &[u8])| {
-        let name =
-            if has_header { String::from_utf8_lossy(first).into_owned() } else { format!("column{}", index + 1) };
-        let values = records[usize::from(has_header)..].iter().filter_map(|record| record.get(index));
-        let types = values.filter(|value| !value.is_empty()).map(|value| of_text(&String::from_utf8_lossy(value)));
-        (name, types.reduce(common_type).unwrap_or(ColumnType::Text).to_string())
-    };
-    Ok(records[0].iter().enumerate().map(column).collect())
+/// The columns of CSV or JSON, in the order in which the first file has them.
+#[derive(Default)]
+pub struct Guesses {
+    /// Each name, with the types that fit its values so far. `None` while there have been only nulls.
+    columns: Vec<(String, Option<Vec<ColumnType>>)>,
+    /// Later files only narrow the types.
+    has_all_columns: bool,
 }
 
-/// The columns are in the order in which the sample first has them. It is read as far as it is valid.
-pub fn of_json(mut sample: &[u8]) -> Result<InferredColumns> {
-    let mut columns = Vec::<(String, Option<ColumnType>)>::new();
-    loop {
-        sample = &sample[sample.iter().take_while(|byte| byte.is_ascii_whitespace() || b"[,".contains(byte)).count()..];
-        let mut objects = serde_json::Deserializer::from_slice(sample).into_iter();
-        let Some(Ok::<std::collections::HashMap<String, &RawValue>, _>(members)) = objects.next() else { break };
-        sample = &sample[objects.byte_offset()..];
-        let mut members = Vec::from_iter(members);
-        // The values are borrowed from the sample, so their addresses are in its order.
-        members.sort_by_key(|(_, value)| value.get().as_ptr());
-        for (name, value) in members {
-            let ty = of_json_value(value.get());
-            match columns.iter_mut().find(|(known, _)| *known == name) {
-                Some((_, known)) => *known = known.iter().copied().chain(ty).reduce(common_type),
-                None => columns.push((name, ty)),
+impl Guesses {
+    /// `text` is the start of a file, and may end within a row unless it `is_whole`.
+    pub fn add_csv(&mut self, text: impl Read, is_whole: bool, delimiter: u8, has_header: bool) -> Result<()> {
+        let mut reader =
+            csv::ReaderBuilder::new().delimiter(delimiter).has_headers(false).flexible(true).from_reader(text);
+        let mut records = reader.byte_records().peekable();
+        let mut fields = None;
+        while let Some(record) = records.next().filter(|_| is_whole || records.peek().is_some()) {
+            let record = record?;
+            let is_header = has_header && fields.is_none();
+            let fields = fields.get_or_insert_with(|| {
+                let name = |(index, first)| match has_header {
+                    true => String::from_utf8_lossy(first).into_owned(),
+                    false => format!("column{}", index + 1),
+                };
+                Vec::from_iter(record.iter().enumerate().map(name).map(|name| self.column(&name)))
+            });
+            for (&column, value) in fields.iter().zip(&record).filter(|(_, value)| !is_header && !value.is_empty()) {
+                let value = String::from_utf8_lossy(value);
+                self.narrow(column, of_text(&value), &value);
             }
         }
+        ensure!(!self.columns.is_empty(), "it has no whole row to take the columns from");
+        self.has_all_columns = true;
+        Ok(())
     }
-    ensure!(!columns.is_empty(), "it has no JSON object to take the columns from");
-    Ok(columns.into_iter().map(|(name, ty)| (name, ty.unwrap_or(ColumnType::Text).to_string())).collect())
+
+    /// The text is read as far as it is valid.
+    pub fn add_json(&mut self, text: impl Read) -> Result<()> {
+        let mut text = BufReader::new(text);
+        while let Some(&next) = text.fill_buf()?.first() {
+            if next.is_ascii_whitespace() || b"[,]".contains(&next) {
+                text.consume(1);
+                continue;
+            }
+            let Ok(row) = Box::<RawValue>::deserialize(&mut serde_json::Deserializer::from_reader(&mut text)) else {
+                break;
+            };
+            let Ok(members) = serde_json::from_str::<HashMap<String, &RawValue>>(row.get()) else { break };
+            let mut members = Vec::from_iter(members);
+            // The values are borrowed from the row, so their addresses are in its order.
+            members.sort_by_key(|(_, value)| value.get().as_ptr());
+            for (name, value) in members {
+                let column = self.column(&name);
+                if let Some(ty) = of_json_value(value.get()) {
+                    self.narrow(column, ty, value.get());
+                }
+            }
+        }
+        ensure!(!self.columns.is_empty(), "it has no JSON object to take the columns from");
+        self.has_all_columns = true;
+        Ok(())
+    }
+
+    pub fn finish(self) -> InferredColumns {
+        let best = |types: Option<Vec<_>>| types.map_or(ColumnType::Text, |types| types[0]).to_string();
+        self.columns.into_iter().map(|(name, types)| (name, best(types))).collect()
+    }
+
+    fn column(&mut self, name: &str) -> Option<usize> {
+        let find = |name: &str| self.columns.iter().position(|(known, _)| known == name);
+        match find(name) {
+            None if self.has_all_columns => find(&name.to_ascii_lowercase()),
+            None => {
+                self.columns.push((name.to_owned(), None));
+                Some(self.columns.len() - 1)
+            }
+            found => found,
+        }
+    }
+
+    /// `own` is the type that the value would have on its own.
+    fn narrow(&mut self, column: Option<usize>, own: ColumnType, text: &str) {
+        use ColumnType::*;
+        let Some(column) = column else { return };
+        let is_number = matches!(own, BigInt | Double);
+        self.columns[column].1.get_or_insert_with(|| CANDIDATES.to_vec()).retain(|&ty| match ty {
+            Double => is_number && fits_double(text),
+            PLAIN_NUMERIC => is_number && fits_plain_numeric(text),
+            Timestamp => matches!(own, Date | Timestamp),
+            Text => own != Jsonb,
+            Jsonb => true,
+            _ => own == ty,
+        });
+    }
+}
+
+/// Whether the nearest float is shown with the same digits.
+fn fits_double(number: &str) -> bool {
+    let digits = |number: &str| {
+        let digits = number.split(['e', 'E']).next().unwrap_or_default().replace(['-', '.'], "");
+        digits.trim_matches('0').to_owned()
+    };
+    let is_short = number.len() <= f64::DIGITS as usize && !number.contains(['e', 'E']);
+    is_short || number.parse().is_ok_and(|float: f64| digits(&format!("{float:e}")) == digits(number))
+}
+
+fn fits_plain_numeric(number: &str) -> bool {
+    let (whole, fraction) = number.split_once('.').unwrap_or((number, ""));
+    !number.contains(['e', 'E']) && whole.len() <= 22 && fraction.len() <= 16
 }
 
 /// `None` for null.
@@ -107,20 +189,19 @@ fn of_string(text: &str) -> ColumnType {
     }
 }
 
-fn common_type(a: ColumnType, b: ColumnType) -> ColumnType {
-    use ColumnType::*;
-    match (a, b) {
-        _ if a == b => a,
-        (Jsonb, _) | (_, Jsonb) => Jsonb,
-        (BigInt | Double, BigInt | Double) => Double,
-        (Date | Timestamp, Date | Timestamp) => Timestamp,
-        _ => Text,
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn of_csv(text: &[u8], is_whole: bool, delimiter: u8, has_header: bool) -> Result<InferredColumns> {
+        let mut guesses = Guesses::default();
+        guesses.add_csv(text, is_whole, delimiter, has_header).map(|()| guesses.finish())
+    }
+
+    fn of_json(text: &[u8]) -> Result<InferredColumns> {
+        let mut guesses = Guesses::default();
+        guesses.add_json(text).map(|()| guesses.finish())
+    }
 
     fn spelled(columns: Result<InferredColumns>) -> String {
         Vec::from_iter(columns.unwrap().into_iter().map(|(name, ty)| format!("{name} {ty}"))).join(", ")

@@ -15,14 +15,15 @@ use bytes::Bytes;
 use flate2::read::MultiGzDecoder;
 use futures::SinkExt;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
-use silt_sql::types::TimeZone;
+use parquet::file::metadata::ParquetMetaDataReader;
+use silt_core::ColumnType;
 use silt_sql::types::output::Printer;
+use silt_sql::types::{PgType, TimeZone};
 use silt_store::BucketLocation;
-use tokio_postgres::types::Type;
 use tokio_postgres::{Client, SimpleQueryMessage, Statement};
 
 use super::connection::{ConnectionOptions, explain};
-use super::inference::{self, InferredColumns};
+use super::inference::{self, Guesses, InferredColumns};
 use super::input::{FileFormat, InputFile, LoadInput, is_gzip};
 use super::progress::ProgressBar;
 
@@ -85,7 +86,7 @@ impl LoadOptions {
 
         let client = self.connection.connect().await?;
         let load = FileLoad { command: &self, client: &client, format, delimiter };
-        let creation = if self.create { Some(load.creation(&input.first_file().await?).await?) } else { None };
+        let creation = if self.create { Some(load.creation(&input).await?) } else { None };
         let began = Instant::now();
         let loading = async {
             match &input {
@@ -100,21 +101,46 @@ impl LoadOptions {
 }
 
 impl FileLoad<'_> {
+    /// The columns that the start of a file shows.
     async fn columns_of(&self, file: &InputFile) -> Result<InferredColumns> {
-        match self.format {
-            FileFormat::Parquet => Ok(inference::of_parquet(&file.parquet_schema().await?)),
-            FileFormat::Json => inference::of_json(&file.sample().await?.0),
-            FileFormat::Csv => {
-                let (sample, is_whole) = file.sample().await?;
-                inference::of_csv(&sample, is_whole, self.delimiter, !self.command.no_header)
+        if self.format == FileFormat::Parquet {
+            return Ok(inference::of_parquet(&file.parquet_schema().await?));
+        }
+        let (sample, is_whole) = file.sample().await?;
+        let mut guesses = Guesses::default();
+        self.guess(&mut guesses, &sample[..], is_whole)?;
+        Ok(guesses.finish())
+    }
+
+    /// The columns of a new table. Local text is read whole, so that no later value is changed to suit an early guess.
+    async fn columns_for(&self, input: &LoadInput) -> Result<InferredColumns> {
+        match input {
+            LoadInput::Files(files) if self.format != FileFormat::Parquet => {
+                let mut guesses = Guesses::default();
+                for path in files {
+                    let guessed = self.guess(&mut guesses, text_of(path, &std::fs::File::open(path)?), true);
+                    guessed.with_context(|| path.display().to_string())?;
+                }
+                Ok(guesses.finish())
+            }
+            _ => {
+                let file = input.first_file().await?;
+                self.columns_of(&file).await.with_context(|| file.name())
             }
         }
     }
 
+    fn guess(&self, guesses: &mut Guesses, text: impl Read, is_whole: bool) -> Result<()> {
+        match self.format {
+            FileFormat::Json => guesses.add_json(text),
+            _ => guesses.add_csv(text, is_whole, self.delimiter, !self.command.no_header),
+        }
+    }
+
     /// The statement that makes the table. It is printed, so that the user can see what was guessed.
-    async fn creation(&self, file: &InputFile) -> Result<String> {
+    async fn creation(&self, input: &LoadInput) -> Result<String> {
         let LoadOptions { table, key, order_by, .. } = self.command;
-        let columns = self.columns_of(file).await.with_context(|| file.name())?;
+        let columns = self.columns_for(input).await?;
         let mut items = Vec::from_iter(columns.iter().map(|(name, ty)| format!("{} {ty}", quoted(name, '"'))));
         items.extend((!key.is_empty()).then(|| format!("PRIMARY KEY ({})", column_list(key))));
         let mut sql = format!("CREATE TABLE IF NOT EXISTS {table} (\n    {}\n)", items.join(",\n    "));
@@ -210,14 +236,15 @@ impl FileLoad<'_> {
         }
         let file = &std::fs::File::open(path)?;
         let size_bytes = file.metadata()?.len();
-        let mut text: Box<dyn Read> = match is_gzip(&path.to_string_lossy()) {
-            true => Box::new(MultiGzDecoder::new(file)),
-            false => Box::new(file),
-        };
+        let mut text = text_of(path, file);
+        let mut end_markers = (self.format == FileFormat::Csv).then(EndMarkers::default);
         let messages = std::iter::from_fn(|| {
             let mut message = Vec::new();
             let read = text.by_ref().take(MESSAGE_BYTES).read_to_end(&mut message);
             show({ file }.stream_position().unwrap_or(0) as f64 / size_bytes as f64);
+            if let Some(end_markers) = &mut end_markers {
+                message = end_markers.disarm(&message);
+            }
             read.map(|count| (count > 0).then_some(message)).map_err(Into::into).transpose()
         });
         self.copy_in(&list, &self.options("true"), messages).await
@@ -225,18 +252,21 @@ impl FileLoad<'_> {
 
     /// Parquet is not a stream, so it is decoded here and sent as CSV.
     async fn send_parquet(&self, path: &Path, table: &Statement, mut show: impl FnMut(f64)) -> Result<u64> {
-        let builder = ParquetRecordBatchReaderBuilder::try_new(std::fs::File::open(path)?)?;
+        let file = std::fs::File::open(path)?;
+        let footer = silt_txn::exact_footer(ParquetMetaDataReader::new().parse_and_finish(&file)?)?;
+        let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file, footer);
         let names = Vec::from_iter(builder.schema().fields().iter().map(|field| name_in(table, field.name())));
-        let is_json = |name: &String| {
-            table.columns().iter().any(|it| it.name() == name && [Type::JSON, Type::JSONB].contains(it.type_()))
+        let column_type = |name: &String| {
+            let column = table.columns().iter().find(|column| column.name() == name);
+            column.and_then(|column| PgType::from_oid(column.type_().oid())).unwrap_or(PgType::TEXT).stored()
         };
-        let are_json = Vec::from_iter(names.iter().map(is_json));
+        let types = Vec::from_iter(names.iter().map(column_type));
         let (total_rows, mut sent_rows) = (builder.metadata().file_metadata().num_rows(), 0);
         let messages = builder.build()?.map(|batch| {
             let batch = batch?;
             sent_rows += batch.num_rows();
             show(sent_rows as f64 / total_rows as f64);
-            as_csv(&batch, &are_json)
+            as_csv(&batch, &types)
         });
         self.copy_in(&format!("({})", column_list(&names)), "FORMAT csv", messages).await
     }
@@ -251,13 +281,52 @@ impl FileLoad<'_> {
     }
 }
 
+fn text_of<'a>(path: &Path, file: &'a std::fs::File) -> Box<dyn Read + 'a> {
+    if is_gzip(&path.to_string_lossy()) { Box::new(MultiGzDecoder::new(file)) } else { Box::new(file) }
+}
+
+/// Finds the lines of CSV that begin with `\.`, which alone on a line would end a `COPY … FROM STDIN`.
+#[derive(Default)]
+struct EndMarkers {
+    is_in_quotes: bool,
+    line: LineSoFar,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum LineSoFar {
+    #[default]
+    Empty,
+    Backslash,
+    Other,
+}
+
+impl EndMarkers {
+    /// Puts an empty pair of quotes before the dot, which leaves the value as it is.
+    fn disarm(&mut self, text: &[u8]) -> Vec<u8> {
+        let mut out = Vec::with_capacity(text.len());
+        for &byte in text {
+            if self.line == LineSoFar::Backslash && byte == b'.' {
+                out.extend(b"\"\"");
+            }
+            out.push(byte);
+            self.is_in_quotes ^= byte == b'"';
+            self.line = match byte {
+                b'\n' | b'\r' if !self.is_in_quotes => LineSoFar::Empty,
+                b'\\' if self.line == LineSoFar::Empty => LineSoFar::Backslash,
+                _ => LineSoFar::Other,
+            };
+        }
+        out
+    }
+}
+
 /// Every value is quoted, so that only a null is empty.
-fn as_csv(batch: &RecordBatch, are_json: &[bool]) -> Result<Vec<u8>> {
-    let printer = |(values, &is_json): (_, &bool)| {
-        let values = if is_json { silt_txn::nested_as_json(values)? } else { std::sync::Arc::clone(values) };
+fn as_csv(batch: &RecordBatch, types: &[ColumnType]) -> Result<Vec<u8>> {
+    let printer = |(column, &to): (usize, &ColumnType)| {
+        let values = silt_txn::parquet_values(batch.schema_ref().field(column), batch.column(column), to)?;
         Printer::new(inference::type_of(values.data_type()), &values, &TimeZone::utc())
     };
-    let printers = batch.columns().iter().zip(are_json).map(printer).collect::<Result<Vec<_>, _>>()?;
+    let printers = types.iter().enumerate().map(printer).collect::<Result<Vec<_>, _>>()?;
     let (mut out, mut text) = (Vec::new(), Vec::new());
     for row in 0..batch.num_rows() {
         for (column, printer) in printers.iter().enumerate() {

@@ -1,6 +1,7 @@
 //! A cluster whose bucket the test can read and write too. The cluster's own objects are under `cluster`, and `COPY` may use
 //! `data`.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -25,12 +26,21 @@ pub struct Bucket(AmazonS3);
 impl Bucket {
     /// The emulator runs until the test's runtime ends.
     pub async fn with_cluster(options: &[&str]) -> (Self, Cluster) {
+        Self::with_cluster_behind(options, |emulator| emulator).await
+    }
+
+    /// `proxy` is given the emulator's address, and returns the one that the cluster is to use.
+    pub async fn with_cluster_behind(
+        options: &[&str],
+        proxy: impl FnOnce(SocketAddr) -> SocketAddr,
+    ) -> (Self, Cluster) {
         let common = ["--store=s3://silt/cluster", "--allow-location=s3://silt/data"];
         let mut cluster = Cluster::prepare(&[&common, options].concat()).await;
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        let address = listener.local_addr().unwrap();
+        let endpoint = format!("http://{address}");
         tokio::spawn(Emulator::open(&cluster.dir.join("bucket"), FaultModel::none(), 1).unwrap().serve(listener));
-        use_endpoint(&mut cluster, &endpoint);
+        use_endpoint(&mut cluster, &format!("http://{}", proxy(address)));
         cluster.up().await;
         let builder = AmazonS3Builder::new().with_endpoint(endpoint).with_allow_http(true).with_bucket_name(BUCKET);
         (Self(builder.with_access_key_id(KEY).with_secret_access_key(KEY).build().unwrap()), cluster)

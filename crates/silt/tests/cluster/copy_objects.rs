@@ -289,9 +289,9 @@ async fn an_export_holds_every_type_and_never_overwrites() {
     assert_eq!(all_of(&client, "back").await, all_of(&client, "t").await);
 
     let written = bucket.keys_under("data").await;
-    assert!(written.len() > 1 && written[0] == "data/out/part-000000.parquet", "{written:?}");
+    assert!(written.len() > 1 && written[0].starts_with("data/out/part-000000-"), "{written:?}");
     let first = bucket.get(&written[0]).await;
-    for taken in ["data/out", "data/out/part-000000.parquet", "data"] {
+    for taken in ["data/out", &written[0], "data"] {
         assert_eq!(
             error_code(&client, &format!("COPY (SELECT 1) TO 's3://silt/{taken}' (FORMAT parquet)")).await,
             "58P02"

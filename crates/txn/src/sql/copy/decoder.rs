@@ -53,10 +53,13 @@ impl CopyDecoder {
         matches!(self.decoder, Decoder::Binary(_))
     }
 
-    /// Readies it for whole rows of an object, which may not be its first.
-    pub fn read_object(&mut self, is_at_start: bool) {
-        if let Decoder::Delimited(decoder) = &mut self.decoder {
-            decoder.read_object(is_at_start);
+    /// Readies it for whole rows of an object, which may not be its first. `is_closed_later` says that they may leave a JSON
+    /// array open.
+    pub fn read_object(&mut self, is_at_start: bool, is_closed_later: bool) {
+        match &mut self.decoder {
+            Decoder::Delimited(decoder) => decoder.read_object(is_at_start),
+            Decoder::Json(decoder) => decoder.is_closed_later = is_closed_later,
+            Decoder::Binary(_) => {}
         }
     }
 

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use memchr::{memchr, memchr3};
+use memchr::{memchr, memchr2, memchr3};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
@@ -20,6 +20,10 @@ pub(super) struct DelimitedDecoder {
     /// Whether a line with only `\.` ends the data.
     has_end_marker: bool,
     has_ended: bool,
+    /// Whether it is an error for data to follow that line. A client may send anything there, as to PostgreSQL.
+    is_object: bool,
+    /// Whether lines end in a carriage return alone. As in PostgreSQL, the first line decides for all.
+    ends_in_return: Option<bool>,
     /// How far the search for the line's end has got, so that a long line in small messages is searched only once.
     searched: usize,
     in_quotes: bool,
@@ -54,6 +58,8 @@ impl DelimitedDecoder {
             header,
             has_end_marker: true,
             has_ended: false,
+            is_object: false,
+            ends_in_return: None,
             searched: 0,
             in_quotes: false,
             spelled: Vec::new(),
@@ -64,14 +70,19 @@ impl DelimitedDecoder {
     /// reads, no line of CSV ends the data.
     pub fn read_object(&mut self, is_at_start: bool) {
         self.has_end_marker = self.options.format == CopyFormat::Text;
+        self.is_object = true;
         if !is_at_start {
+            // Objects are divided only at line feeds.
+            self.ends_in_return = Some(false);
             self.header = CopyHeader::Absent;
         }
     }
 
     /// Takes one line, if it is whole. Returns how many bytes that was.
     pub fn take(&mut self, input: &[u8], is_last: bool, row: &mut CopyRow) -> Result<usize> {
-        if self.has_ended || input.is_empty() {
+        if self.has_ended && self.is_object && !input.trim_ascii().is_empty() {
+            return Err(row.malformed(None, "there is data after the end marker \\."));
+        } else if self.has_ended || input.is_empty() {
             return Ok(input.len());
         }
         let end = if self.options.format == CopyFormat::Csv {
@@ -80,10 +91,18 @@ impl DelimitedDecoder {
             self.end_of_text_line(input)
         };
         let (line, taken) = match end {
-            Some(end) if input[..end].ends_with(b"\r") && !self.is_escaped(input, end - 1) => {
-                (&input[..end - 1], end + 1)
+            // A line feed may follow in the next message.
+            Some(end) if input[end..] == *b"\r" && !is_last => return Ok(0),
+            Some(end) => {
+                let is_pair = input[end..].starts_with(b"\r\n");
+                let is_return = input[end] == b'\r' && !is_pair;
+                if *self.ends_in_return.get_or_insert(is_return) != is_return {
+                    let found = if is_return { "a carriage return" } else { "a line feed" };
+                    let why = format!("it has {found} that is not quoted or escaped, and that does not end its lines");
+                    return Err(row.malformed(None, &why));
+                }
+                (&input[..end], end + 1 + usize::from(is_pair))
             }
-            Some(end) => (&input[..end], end + 1),
             None if is_last => (input, input.len()),
             None => return Ok(0),
         };
@@ -109,34 +128,30 @@ impl DelimitedDecoder {
         Ok(taken)
     }
 
-    fn is_escaped(&self, input: &[u8], at: usize) -> bool {
-        self.options.format == CopyFormat::Text
-            && input[..at].iter().rev().take_while(|&&byte| byte == b'\\').count() % 2 == 1
-    }
-
     fn end_of_text_line(&mut self, input: &[u8]) -> Option<usize> {
-        loop {
-            let end = memchr(b'\n', &input[self.searched..]).map(|found| self.searched + found);
-            self.searched = end.map_or(input.len(), |end| end + 1);
-            if !self.is_escaped(input, end?) {
-                return end;
+        while let Some(found) = memchr2(b'\n', b'\r', &input[self.searched..]) {
+            self.searched += found;
+            if input[..self.searched].iter().rev().take_while(|&&byte| byte == b'\\').count() % 2 == 0 {
+                return Some(self.searched);
             }
+            self.searched += 1;
         }
+        self.searched = input.len();
+        None
     }
 
     fn end_of_csv_line(&mut self, input: &[u8]) -> Option<usize> {
         let CopyOptions { quote, escape, .. } = *self.options;
-        while let Some(found) = memchr3(b'\n', quote, escape, &input[self.searched..]) {
+        let find =
+            |rest, in_quotes| if in_quotes { memchr2(quote, escape, rest) } else { memchr3(b'\n', b'\r', quote, rest) };
+        while let Some(found) = find(&input[self.searched..], self.in_quotes) {
             let at = self.searched + found;
             self.searched = at;
             match input[at] {
-                b'\n' if !self.in_quotes => return Some(at),
                 byte if byte == quote => self.in_quotes = !self.in_quotes,
+                _ if !self.in_quotes => return Some(at),
                 // What it escapes may be in the next message.
-                byte if byte == escape && self.in_quotes => {
-                    self.searched += usize::from([quote, escape].contains(input.get(at + 1)?))
-                }
-                _ => {}
+                _ => self.searched += usize::from([quote, escape].contains(input.get(at + 1)?)),
             }
             self.searched += 1;
         }

@@ -24,17 +24,33 @@ pub(super) struct JsonDecoder {
     /// How long the input was when it last ended within an object. Parsing starts again only when it is half as long
     /// again, so that a long row in small messages does not take quadratic time.
     tried_bytes: usize,
+    is_in_array: bool,
+    /// Whether an array that this input leaves open is closed by a later section of its object.
+    pub is_closed_later: bool,
 }
 
 impl JsonDecoder {
     pub fn new(row: &CopyRow, has_list: bool) -> Self {
         let fields = (0..row.columns.len()).map(|field| (row.name_of(field).to_owned(), field)).collect();
-        Self { fields, has_list, seen: vec![false; row.columns.len()], tried_bytes: 0 }
+        Self {
+            fields,
+            has_list,
+            seen: vec![false; row.columns.len()],
+            tried_bytes: 0,
+            is_in_array: false,
+            is_closed_later: false,
+        }
     }
 
     /// Takes one object if it is whole, or else what lies before one. Returns how many bytes that was.
     pub fn take(&mut self, input: &[u8], is_last: bool, row: &mut CopyRow) -> Result<usize> {
         let between = input.iter().take_while(|byte| byte.is_ascii_whitespace() || b"[,]".contains(byte)).count();
+        if let Some(&bracket) = input[..between].iter().rfind(|byte| b"[]".contains(byte)) {
+            self.is_in_array = bracket == b'[';
+        }
+        if is_last && input.is_empty() && self.is_in_array && !self.is_closed_later {
+            return Err(row.malformed(None, "the array of rows is cut short"));
+        }
         if between > 0 || input.is_empty() || (!is_last && input.len() < self.tried_bytes + self.tried_bytes / 2) {
             return Ok(between);
         }

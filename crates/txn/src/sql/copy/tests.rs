@@ -65,6 +65,16 @@ fn csv_tells_a_quoted_empty_string_from_null() {
 }
 
 #[test]
+fn the_first_line_says_whether_lines_end_in_carriage_returns() {
+    let expected = vec![upsert(1, Some("a"), Some("\r")), upsert(2, Some("\n"), Some("b"))];
+    assert_eq!(load_whole("FROM STDIN", "1\ta\t\\\r\r2\t\\\n\tb\r"), Ok(expected.clone()));
+    assert_eq!(load_whole("FROM STDIN (FORMAT csv, HEADER)", "id,a,b\r1,a,\"\r\"\r2,\"\n\",b"), Ok(expected));
+    for mixed in ["1,a,b\n2,a,b\r3", "1,a,b\r2,a,b\n"] {
+        assert_eq!(load_whole("FROM STDIN CSV", mixed).unwrap_err().sql_state().as_str(), "22P04");
+    }
+}
+
+#[test]
 fn deleted_rows_delete_their_keys() {
     let loaded = load_whole("(b, _deleted, id) FROM STDIN", "x\tf\t1\n\\N\ttrue\t1\ny\t\\N\t2\n");
     assert_eq!(loaded, Ok(vec![upsert(1, None, Some("x")), (1, None), upsert(2, None, Some("y"))]));

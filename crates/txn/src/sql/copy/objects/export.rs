@@ -1,16 +1,14 @@
 //! `COPY … TO 's3://…'`: the rows of one query, and so of one snapshot, as Parquet objects under a prefix.
 //!
-//! The objects are `part-000000.parquet` and so on, in the order of the rows. Nothing is ever overwritten: the prefix must be
-//! empty, and each object is made only if its name is free. The first is made before any other, so of two statements that
-//! race for a prefix, the one that loses has written nothing. A statement that fails or is cancelled deletes what it made.
+//! The objects are in the order of the rows, and [`ExportUploads`] names them and puts them in the store. A statement that
+//! fails or is cancelled deletes what it made.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::{Field, Schema as ArrowSchema, SchemaRef};
-use futures::stream::FuturesOrdered;
-use futures::{StreamExt, TryStreamExt};
+use futures::TryStreamExt;
 use itertools::Itertools;
 use parquet::arrow::ArrowWriter;
 use parquet::basic::{Compression, ZstdLevel};
@@ -21,52 +19,46 @@ use silt_core::{Error, Result};
 use silt_fold::load::TableLoader;
 use silt_query::{ResultColumn, RowStream};
 use silt_sql::types::{self, BaseType, PgType, TimeZone};
-use silt_store::{BucketLocation, ExternalStore};
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::{mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::access;
+use super::uploads::{EncodedObject, ExportUploads, OBJECTS_AT_ONCE};
 use crate::resources::Resources;
 
 /// A row group of this many rows is small enough for any reader, and for one task of a load.
 const ROW_GROUP_ROWS: usize = 1 << 18;
-/// How many objects are being encoded at once, and how many uploaded.
-const OBJECTS_AT_ONCE: usize = 4;
 
 /// A `COPY … TO` that has been allowed.
 pub struct Export {
     loader: TableLoader,
-    store: ExternalStore,
-    location: BucketLocation,
+    uploads: ExportUploads,
 }
-
-/// An encoded object, with the memory that it holds.
-type EncodedObject = (Bytes, OwnedSemaphorePermit);
 
 impl Export {
     pub(crate) async fn begin(resources: &Resources, role: RoleId, url: &str) -> Result<Self> {
         let location = url.parse()?;
         access::check_role(&resources.engine.log().snapshot().await?.catalog, role)?;
         let (loader, store) = access::open(resources, &location)?;
-        if let Some(object) = store.list(&location).await?.first() {
-            let message =
-                format!("{} already exists, and COPY writes only to an empty prefix", store.url_of(&object.key));
-            return Err(Error::invalid(SqlState::DUPLICATE_FILE, message));
-        }
-        Ok(Self { loader: loader.clone(), store, location })
+        let uploads = ExportUploads::new(store, location, resources.host.random.next_u64());
+        uploads.refuse_others().await?;
+        Ok(Self { loader: loader.clone(), uploads })
     }
 
     /// Writes the rows, and returns their number once they are all in the store. No rows make one object with none.
     pub async fn write(self, rows: RowStream, zone: &TimeZone) -> Result<u64> {
         let (objects, to_upload) = mpsc::channel(1);
+        let (report, outcome) = oneshot::channel();
         // The uploads are a task that outlives a cancelled statement, so that it knows which objects to delete.
-        let uploads = tokio::spawn(upload(self.store.clone(), self.location.clone(), to_upload));
+        tokio::spawn(self.uploads.clone().run(to_upload, report));
         let encoded = self.encode(rows, zone, &objects).await;
         if encoded.is_ok() {
             objects.send(None).await.ok();
         }
         drop(objects);
-        uploads.await.map_err(Error::internal)??;
+        let keep = outcome.await.map_err(Error::internal)??;
+        // Nothing is awaited from here on, so the statement can no longer be cancelled.
+        keep.send(()).ok();
         encoded
     }
 
@@ -109,46 +101,6 @@ impl Export {
         };
         Ok(futures::try_join!(divide, pass_on)?.0)
     }
-}
-
-/// Uploads objects until it is sent `None`. If the channel closes before that, or an upload fails, it deletes them again.
-async fn upload(
-    store: ExternalStore,
-    location: BucketLocation,
-    mut objects: mpsc::Receiver<Option<EncodedObject>>,
-) -> Result<()> {
-    let store = &store;
-    let create = |number: u64, (bytes, memory): EncodedObject| {
-        let key = [location.path(), &format!("part-{number:06}.parquet")].iter().filter(|it| !it.is_empty()).join("/");
-        async move {
-            let _memory = memory;
-            store.create(&key, bytes).await.map(|()| key)
-        }
-    };
-    let (mut running, mut made) = (FuturesOrdered::new(), Vec::new());
-    let (mut is_open, mut is_complete, mut outcome) = (true, false, Ok(()));
-    while is_open || !running.is_empty() {
-        let has_room = running.len() < if made.is_empty() { 1 } else { OBJECTS_AT_ONCE };
-        tokio::select! {
-            Some(created) = running.next() => match created {
-                Ok(key) => made.push(key),
-                Err(error) => (is_open, outcome) = (false, outcome.and(Err(error))),
-            },
-            object = objects.recv(), if is_open && has_room => match object {
-                Some(Some(object)) => running.push_back(create((made.len() + running.len()) as u64, object)),
-                end => (is_open, is_complete) = (false, end.is_some()),
-            },
-        }
-    }
-    drop(objects);
-    // The first goes last, because it is what keeps another statement out.
-    for key in made.iter().rev().filter(|_| !is_complete || outcome.is_err()) {
-        if let Err(error) = store.delete(key).await {
-            tracing::warn!(%error, "cannot delete the objects of a COPY that failed");
-            break;
-        }
-    }
-    outcome
 }
 
 /// The columns of the objects.

@@ -13,7 +13,7 @@ use silt_store::{ExternalObject, ExternalStore};
 
 use super::read::{LoadStatement, ReadSections};
 use super::section::Section;
-use super::{access, lines, row_groups};
+use super::{access, lines, row_groups, uploads};
 use crate::sql::copy::options::CopyFormat;
 use crate::sql::copy::row::CopyRow;
 use crate::sql::copy::statement::CopyStatement;
@@ -52,6 +52,7 @@ pub(crate) async fn load(workspace: &mut Workspace, sql: &str, bindings: &Bindin
     if objects.is_empty() {
         return Err(Error::invalid(SqlState::UNDEFINED_FILE, format!("there is no object at or under {location}")));
     }
+    uploads::refuse_mixed_exports(&store, &objects)?;
     let input_bytes: u64 = objects.iter().map(|object| object.size_bytes).sum();
     let is_bulk = is_empty && (is_last || input_bytes >= loader.settings.min_bulk_in_block_bytes);
     let begin = |rows| {

@@ -13,8 +13,9 @@
 //! | `load` | The statement, on its coordinator. |
 //! | `read` | The task that decodes some sections. |
 //! | `lines`, `row_groups` | How text objects and Parquet objects are divided into sections, and how Parquet is decoded. |
+//! | `parquet_types` | Which Arrow types hold a Parquet file's values unchanged. |
 //! | `gzip` | Compressed text. |
-//! | `export` | `COPY … TO`. |
+//! | `export`, `uploads` | `COPY … TO`: how its objects are encoded, and how they are named, stored and cleaned up. |
 //! | `access` | Who may use which location. |
 
 mod access;
@@ -22,9 +23,11 @@ mod export;
 mod gzip;
 mod lines;
 mod load;
+mod parquet_types;
 mod read;
 mod row_groups;
 mod section;
+mod uploads;
 
 use std::sync::Arc;
 
@@ -32,7 +35,7 @@ use silt_host::rpc::Routes;
 
 pub use self::export::Export;
 pub(crate) use self::load::load;
-pub use self::row_groups::nested_as_json;
+pub use self::parquet_types::{exact_footer, parquet_values};
 use crate::resources::Resources;
 
 pub(crate) fn serve_loads(resources: &Arc<Resources>, routes: &mut Routes) {

@@ -34,6 +34,8 @@ use crate::workspace::Workspace;
 
 /// How many bytes of changes a background thread makes at a time.
 const BATCH_BYTES: usize = 1 << 20;
+/// How much of the end of a JSON object is searched for its last bracket.
+const TAIL_BYTES: u64 = 64 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct ReadSections {
@@ -139,7 +141,7 @@ impl SectionReader<'_> {
 
     async fn read_lines(&mut self, section: &Section) -> Result<()> {
         let mut decoder = CopyDecoder::new(&self.statement, &self.table, self.bindings.zone(), &self.settings)?;
-        decoder.read_object(section.bytes.start == 0);
+        decoder.read_object(section.bytes.start == 0, self.is_closed_later(section).await?);
         decoder.writer().rows_ended = section.rows_before;
         let store = self.store.clone();
         let mut texts = read_text(&store, &section.object, section.bytes.clone()).boxed();
@@ -163,6 +165,19 @@ impl SectionReader<'_> {
         }
         let mut decoder = self.decode(section, decoder, |decoder| decoder.load(true)).await?;
         self.shuffle.write(decoder.writer().take_batch()).await
+    }
+
+    /// Whether a JSON array that is open at the end of this section is closed by a later one.
+    async fn is_closed_later(&self, section: &Section) -> Result<bool> {
+        let end = section.object.size_bytes;
+        if self.statement.options.format != CopyFormat::Json || section.bytes.end == end {
+            return Ok(false);
+        } else if section.bytes.start > 0 {
+            // Spare a request for each section: one array that holds the whole object opens in the first.
+            return Ok(true);
+        }
+        let tail = self.store.read(&section.object, end.saturating_sub(TAIL_BYTES)..end).await?;
+        Ok(tail.trim_ascii_end().ends_with(b"]"))
     }
 
     /// Calls `load` on a background thread until it has taken all its input, and serves the decoder's writer in between.

@@ -7,13 +7,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use datafusion::arrow::array::{Array, ArrayRef, RecordBatch, StringBuilder};
-use datafusion::arrow::compute::cast;
-use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Schema as ArrowSchema};
-use datafusion::arrow::json::writer::{EncoderOptions, make_encoder};
+use datafusion::arrow::array::{ArrayRef, RecordBatch};
+use datafusion::arrow::datatypes::Field;
 use parquet::DecodeResult;
 use parquet::arrow::ProjectionMask;
-use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
+use parquet::arrow::arrow_reader::ArrowReaderMetadata;
 use parquet::arrow::push_decoder::{ParquetPushDecoder, ParquetPushDecoderBuilder};
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{FooterTail, ParquetMetaDataReader, RowGroupMetaData};
@@ -24,6 +22,7 @@ use silt_fold::load::TableLoader;
 use silt_sql::types::TimeZone;
 use silt_store::{ExternalObject, ExternalStore};
 
+use super::parquet_types::{exact_footer, parquet_values};
 use super::section::Section;
 use crate::TxnSettings;
 use crate::sql::copy::row::CopyRow;
@@ -77,16 +76,7 @@ fn footer_bytes(tail: &[u8], object_bytes: u64) -> Result<u64> {
 fn parse_footer(footer: &[u8]) -> Result<ArrowReaderMetadata> {
     decoding(|| {
         let metadata = ParquetMetaDataReader::decode_metadata(&footer[..footer.len() - FOOTER_SIZE]);
-        let metadata = Arc::new(metadata.map_err(Error::corrupt)?);
-        let stored =
-            ArrowReaderMetadata::try_new(metadata.clone(), ArrowReaderOptions::new()).map_err(Error::corrupt)?;
-        // A long string may be stored once for thousands of rows. Views share it, where plain strings would copy it.
-        let as_view = |field: &FieldRef| match field.data_type() {
-            DataType::Utf8 | DataType::LargeUtf8 => Field::clone(field).with_data_type(DataType::Utf8View),
-            _ => Field::clone(field),
-        };
-        let schema = Arc::new(ArrowSchema::new(Vec::from_iter(stored.schema().fields().iter().map(as_view))));
-        ArrowReaderMetadata::try_new(metadata, ArrowReaderOptions::new().with_schema(schema)).map_err(Error::corrupt)
+        exact_footer(metadata.map_err(Error::corrupt)?)
     })
 }
 
@@ -200,10 +190,11 @@ impl ParquetDecoder {
         let column = |(field, values): (usize, &ArrayRef)| {
             let schema = &self.row.writer.table.schema;
             let to = self.row.columns[field].map_or(ColumnType::Boolean, |column| schema.columns[column].ty);
-            let column = output_for(values, to, &self.row.writer.zone).and_then(|output| {
-                let is_fit = self.row.columns[field].is_some() || output.ty == ColumnType::Boolean;
-                if is_fit { Ok(output) } else { Err(assign::mismatch(output.ty, to)) }
-            });
+            let column =
+                output_for(batch.schema_ref().field(field), values, to, &self.row.writer.zone).and_then(|output| {
+                    let is_fit = self.row.columns[field].is_some() || output.ty == ColumnType::Boolean;
+                    if is_fit { Ok(output) } else { Err(assign::mismatch(output.ty, to)) }
+                });
             column.map_err(|error| error.context(format_args!("column \"{}\"", self.row.name_of(field))))
         };
         self.columns = batch.columns().iter().enumerate().map(column).collect::<Result<_>>()?;
@@ -245,46 +236,9 @@ pub(super) fn match_columns(
 }
 
 /// A file's column, as what it stands for in a column of the type `to`.
-fn output_for(values: &ArrayRef, to: ColumnType, zone: &TimeZone) -> Result<OutputColumn> {
-    let is_json = matches!(to, ColumnType::Json | ColumnType::Jsonb);
-    let values = if is_json { nested_as_json(values)? } else { values.clone() };
-    // The upper half of this type's range does not fit the `BIGINT` that it is otherwise taken for.
-    let values = match (values.data_type(), to) {
-        (DataType::UInt64, ColumnType::Numeric { .. }) => {
-            cast(&values, &DataType::Decimal128(20, 0)).map_err(Error::corrupt)?
-        }
-        _ => values,
-    };
-    let batch = RecordBatch::try_from_iter([("", values)]).map_err(Error::corrupt)?;
-    let mut output = assign::outputs(&batch, zone)?.remove(0);
-    // Some writers do not mark their strings as text, and none can say that sixteen bytes are not a UUID.
-    output.ty = match (output.ty, to) {
-        (ColumnType::Bytea, _) if is_json || assign::is_text(to) => ColumnType::Text,
-        (ColumnType::Uuid, ColumnType::Bytea) => ColumnType::Bytea,
-        (ty, _) => ty,
-    };
-    Ok(output)
-}
-
-/// Spells the values of a column of structs, lists or maps as JSON. Any other column is returned as it is.
-pub fn nested_as_json(values: &ArrayRef) -> Result<ArrayRef> {
-    if !values.data_type().is_nested() {
-        return Ok(values.clone());
-    }
-    let field = Arc::new(Field::new("", values.data_type().clone(), true));
-    let options = EncoderOptions::default().with_explicit_nulls(true);
-    let mut encoder = make_encoder(&field, values, &options).map_err(Error::unsupported)?;
-    let (mut texts, mut text) = (StringBuilder::new(), Vec::new());
-    for row in 0..values.len() {
-        if encoder.is_null(row) {
-            texts.append_null();
-        } else {
-            text.clear();
-            encoder.encode(row, &mut text);
-            texts.append_value(String::from_utf8_lossy(&text));
-        }
-    }
-    Ok(Arc::new(texts.finish()))
+fn output_for(field: &Field, values: &ArrayRef, to: ColumnType, zone: &TimeZone) -> Result<OutputColumn> {
+    let batch = RecordBatch::try_from_iter([("", parquet_values(field, values, to)?)]).map_err(Error::corrupt)?;
+    Ok(assign::outputs(&batch, zone)?.remove(0))
 }
 
 #[cfg(test)]

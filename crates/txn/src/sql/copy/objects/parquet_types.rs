@@ -1,0 +1,212 @@
+//! Reads the values of a Parquet file as it holds them, both for `COPY` and for `silt load` of a local file.
+//!
+//! The library's own choice of Arrow types changes some values without an error:
+//!
+//! | in the file | the library | here |
+//! |---|---|---|
+//! | `INT96`, which Spark and Hive write | nanoseconds, which wrap outside 1677 to 2262 | microseconds |
+//! | `INTERVAL` | drops the months | all twelve bytes |
+//! | an infinity or a far date inside a struct | null, or the text of an error | a string, or an error |
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, StringBuilder};
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef, IntervalMonthDayNano, Schema as ArrowSchema, TimeUnit};
+use datafusion::arrow::error::ArrowError;
+use datafusion::arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
+use datafusion::arrow::util::display::{ArrayFormatter, FormatOptions};
+use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
+use parquet::basic::{ConvertedType, Type as PhysicalType};
+use parquet::errors::ParquetError;
+use parquet::file::metadata::{FileMetaData, ParquetMetaData};
+use parquet::schema::types::{ColumnDescPtr, SchemaDescriptor, Type, TypePtr};
+use silt_core::error::SqlState;
+use silt_core::{ColumnType, Error, Result};
+use silt_sql::types::PgType;
+use silt_sql::types::convert::plain;
+
+use crate::values::assign;
+
+/// The key in a field's metadata which says that its bytes are an interval.
+const INTERVAL_MARK: &str = "silt:interval";
+const INTERVAL_BYTES: i32 = 12;
+
+/// A footer under which the library changes no value. The columns that it gives must then go through [`parquet_values`].
+pub fn exact_footer(metadata: ParquetMetaData) -> Result<ArrowReaderMetadata> {
+    let mut metadata = Arc::new(metadata);
+    let stored = ArrowReaderMetadata::try_new(metadata.clone(), ArrowReaderOptions::new()).map_err(Error::corrupt)?;
+    let leaves = stored.parquet_schema().columns();
+    let mut leaves_left = leaves.iter();
+    let exact = |field| {
+        let field = exact_field(field, &mut leaves_left);
+        // A long string may be stored once for thousands of rows. Views share it, where plain strings would copy it.
+        let is_string = matches!(field.data_type(), DataType::Utf8 | DataType::LargeUtf8);
+        if is_string { field.with_data_type(DataType::Utf8View) } else { field }
+    };
+    let schema = Arc::new(ArrowSchema::new(Vec::from_iter(stored.schema().fields().iter().map(exact))));
+    if leaves.iter().any(|leaf| leaf.converted_type() == ConvertedType::INTERVAL) {
+        let file = metadata.file_metadata();
+        let root = with_intervals_as_bytes(&file.schema_descr().root_schema_ptr()).map_err(Error::corrupt)?;
+        let columns = Arc::new(SchemaDescriptor::new(root));
+        let file = FileMetaData::new(file.version(), file.num_rows(), None, None, columns, None);
+        metadata = Arc::new(ParquetMetaData::new(file, metadata.row_groups().to_vec()));
+    }
+    ArrowReaderMetadata::try_new(metadata, ArrowReaderOptions::new().with_schema(schema)).map_err(Error::corrupt)
+}
+
+/// `leaves` are the file's columns from this field's first on.
+fn exact_field(field: &FieldRef, leaves: &mut std::slice::Iter<'_, ColumnDescPtr>) -> Field {
+    let mut exact = Field::clone(field);
+    let mut inner = |field| Arc::new(exact_field(field, leaves));
+    let ty = match field.data_type() {
+        DataType::List(item) => DataType::List(inner(item)),
+        DataType::LargeList(item) => DataType::LargeList(inner(item)),
+        DataType::ListView(item) => DataType::ListView(inner(item)),
+        DataType::LargeListView(item) => DataType::LargeListView(inner(item)),
+        DataType::FixedSizeList(item, len) => DataType::FixedSizeList(inner(item), *len),
+        DataType::Map(entries, is_sorted) => DataType::Map(inner(entries), *is_sorted),
+        DataType::Struct(fields) => DataType::Struct(fields.iter().map(inner).collect()),
+        ty => match leaves.next() {
+            Some(leaf) if leaf.physical_type() == PhysicalType::INT96 => {
+                let zone = if let DataType::Timestamp(_, zone) = ty { zone.clone() } else { None };
+                DataType::Timestamp(TimeUnit::Microsecond, zone)
+            }
+            Some(leaf) if leaf.converted_type() == ConvertedType::INTERVAL => {
+                exact.metadata_mut().insert(INTERVAL_MARK.into(), String::new());
+                DataType::FixedSizeBinary(INTERVAL_BYTES)
+            }
+            _ => ty.clone(),
+        },
+    };
+    exact.with_data_type(ty)
+}
+
+fn with_intervals_as_bytes(ty: &TypePtr) -> Result<TypePtr, ParquetError> {
+    Ok(Arc::new(match &**ty {
+        Type::GroupType { basic_info, fields } => Type::GroupType {
+            basic_info: basic_info.clone(),
+            fields: fields.iter().map(with_intervals_as_bytes).collect::<Result<_, _>>()?,
+        },
+        Type::PrimitiveType { basic_info: info, .. } if info.converted_type() == ConvertedType::INTERVAL => {
+            let bytes = Type::primitive_type_builder(info.name(), PhysicalType::FIXED_LEN_BYTE_ARRAY);
+            bytes.with_repetition(info.repetition()).with_length(INTERVAL_BYTES).build()?
+        }
+        other => other.clone(),
+    }))
+}
+
+/// A file's column, in an Arrow type that says what it stands for in a column of the type `to`.
+pub fn parquet_values(field: &Field, values: &ArrayRef, to: ColumnType) -> Result<ArrayRef> {
+    let is_json = matches!(to, ColumnType::Json | ColumnType::Jsonb);
+    if is_interval(field) {
+        return intervals(values);
+    } else if leaves_of(field).into_iter().any(is_interval) {
+        return Err(Error::unsupported("an interval inside a Parquet list, struct or map is not supported"));
+    } else if is_json && values.data_type().is_nested() {
+        return nested_as_json(values);
+    }
+    let from = PgType::of(values.data_type());
+    let [leaf] = leaves_of(field)[..] else { return Ok(values.clone()) };
+    if from.is_array != matches!(to, ColumnType::Array(_)) {
+        return Ok(values.clone());
+    }
+    let cast = |values: &ArrayRef, item: DataType| {
+        plain(values, &if from.is_array { DataType::new_list(item, true) } else { item })
+    };
+    match (leaf.data_type(), from.stored().item(), to.item()) {
+        // The upper half of this type's range does not fit the `BIGINT` that it is otherwise taken for.
+        (DataType::UInt64, _, to) if !assign::is_integer(to) => cast(values, DataType::Decimal128(20, 0)),
+        // No `NUMERIC` has so many digits, so they go straight to the column's type.
+        (DataType::Decimal256(39.., _), _, to) if assign::is_integer(to) => cast(values, DataType::Decimal128(38, 0)),
+        (DataType::Decimal256(39.., _), ..) => cast(values, DataType::Utf8),
+        // Some writers do not mark their strings as text, and none can say that sixteen bytes are not a UUID.
+        (_, ColumnType::Bytea, to) if is_json || assign::is_text(to) => {
+            cast(&cast(values, DataType::Binary)?, DataType::Utf8)
+        }
+        (_, ColumnType::Uuid, ColumnType::Bytea) => cast(values, DataType::Binary),
+        _ => Ok(values.clone()),
+    }
+}
+
+fn is_interval(field: &Field) -> bool {
+    field.metadata().contains_key(INTERVAL_MARK) && *field.data_type() == DataType::FixedSizeBinary(INTERVAL_BYTES)
+}
+
+fn leaves_of(field: &Field) -> Vec<&Field> {
+    use DataType::*;
+    match field.data_type() {
+        List(item) | LargeList(item) | ListView(item) | LargeListView(item) | FixedSizeList(item, _) | Map(item, _) => {
+            leaves_of(item)
+        }
+        Struct(fields) => fields.iter().flat_map(|field| leaves_of(field)).collect(),
+        _ => vec![field],
+    }
+}
+
+/// Each is three unsigned numbers: months, days and milliseconds.
+fn intervals(values: &ArrayRef) -> Result<ArrayRef> {
+    let read = |bytes: &[u8]| {
+        let [months, days, millis] = [0, 1, 2].map(|at| u32::from_le_bytes(bytes.as_chunks().0[at]));
+        let (Ok(months), Ok(days)) = (months.try_into(), days.try_into()) else {
+            return Err(Error::invalid(SqlState::INTERVAL_OVERFLOW, "an interval is out of range"));
+        };
+        Ok(IntervalMonthDayNano::new(months, days, i64::from(millis) * 1_000_000))
+    };
+    let intervals = values.as_fixed_size_binary().iter().map(|bytes| bytes.map(read).transpose());
+    Ok(Arc::new(intervals.collect::<Result<IntervalMonthDayNanoArray>>()?))
+}
+
+/// Spells the values of a column of structs, lists or maps as JSON.
+fn nested_as_json(values: &ArrayRef) -> Result<ArrayRef> {
+    let field = Arc::new(Field::new("", values.data_type().clone(), true));
+    let options = EncoderOptions::default().with_explicit_nulls(true).with_encoder_factory(Arc::new(ExactJson));
+    let mut encoder = make_encoder(&field, values, &options).map_err(Error::unsupported)?;
+    let (mut texts, mut text) = (StringBuilder::new(), Vec::new());
+    for row in 0..values.len() {
+        if encoder.is_null(row) {
+            texts.append_null();
+        } else {
+            text.clear();
+            encoder.encode(row, &mut text);
+            texts.append_value(String::from_utf8_lossy(&text));
+        }
+    }
+    Ok(Arc::new(texts.finish()))
+}
+
+/// Steps in for the values that Arrow's JSON encoder would replace.
+#[derive(Debug)]
+struct ExactJson;
+
+impl EncoderFactory for ExactJson {
+    fn make_default_encoder<'a>(
+        &self,
+        _: &'a FieldRef,
+        values: &'a dyn Array,
+        _: &'a EncoderOptions,
+    ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
+        let formatter = || ArrayFormatter::try_new(values, &FormatOptions::new().with_display_error(false));
+        if values.data_type().is_floating() {
+            return Ok(Some(NullableEncoder::new(Box::new(FloatEncoder(formatter()?)), values.nulls().cloned())));
+        } else if values.data_type().is_temporal() {
+            let formatter = formatter()?;
+            (0..values.len()).try_for_each(|row| formatter.value(row).try_to_string().map(drop))?;
+        }
+        Ok(None)
+    }
+}
+
+/// JSON has no numbers that are not finite, so those become strings, as in `to_json`.
+struct FloatEncoder<'a>(ArrayFormatter<'a>);
+
+impl Encoder for FloatEncoder<'_> {
+    fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
+        let text = self.0.value(row).to_string();
+        out.extend_from_slice(match &*text {
+            "inf" => b"\"Infinity\"",
+            "-inf" => b"\"-Infinity\"",
+            "NaN" => b"\"NaN\"",
+            number => number.as_bytes(),
+        });
+    }
+}

@@ -1,0 +1,172 @@
+//! Puts the objects of one export in the store, and takes them out again unless its statement succeeds.
+//!
+//! A request may reach the store long after it was given up or sent again. So the name of each part has the statement's random
+//! id, as in `part-000007-silt3f9c04d2a1b8e675.parquet`, and no request of one statement can touch a part of another.
+//!
+//! ```text
+//! claim ─▶ list ─▶ put the parts ─▶ list ─▶ release the claim ─▶ the statement takes the outcome
+//! ```
+//!
+//! The *claim* is an empty object, which is made only if its name is free. Of statements that race for a prefix, it lets one go
+//! on while the others have written nothing. Its name is used again, so a late request can break it. Safety therefore rests
+//! on the last listing: of two statements that both wrote parts, at least one sees the other's, and fails.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use itertools::Itertools;
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+use silt_store::{BucketLocation, ExternalObject, ExternalStore};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+
+/// How many objects are being encoded at once, and how many uploaded or deleted.
+pub(super) const OBJECTS_AT_ONCE: usize = 4;
+/// Readers of Parquet folders pass over names that begin with an underscore.
+const CLAIM: &str = "_EXPORTING";
+/// How often the clean-up is tried again while the store is away, and how long it pauses in between.
+const CLEAN_UP_RETRIES: usize = 20;
+const CLEAN_UP_PAUSE: Duration = Duration::from_secs(5);
+
+/// An encoded object, with the memory that it holds.
+pub(super) type EncodedObject = (Bytes, OwnedSemaphorePermit);
+/// The objects stay only if the statement sends on this.
+pub(super) type Keep = oneshot::Sender<()>;
+
+#[derive(Clone)]
+pub(super) struct ExportUploads {
+    store: ExternalStore,
+    location: BucketLocation,
+    id: String,
+    /// The keys that may exist because of this export, the claim first. A put that failed may still have been stored.
+    made: Vec<String>,
+}
+
+impl ExportUploads {
+    pub fn new(store: ExternalStore, location: BucketLocation, id: u64) -> Self {
+        Self { store, location, id: format!("{id:016x}"), made: Vec::new() }
+    }
+
+    /// Fails if the prefix has any object that is neither empty nor this export's.
+    pub async fn refuse_others(&self) -> Result<()> {
+        let objects = self.store.list(&self.location).await?;
+        let Some(other) = objects.iter().find(|object| export_of(&object.key).is_none_or(|(_, id)| id != self.id))
+        else {
+            return Ok(());
+        };
+        let message =
+            format!("{} already exists, and COPY writes only to an empty prefix", self.store.url_of(&other.key));
+        Err(Error::invalid(SqlState::DUPLICATE_FILE, message))
+    }
+
+    /// Uploads objects until it is sent `None`. If the channel closes before that, the statement has failed.
+    pub async fn run(mut self, objects: mpsc::Receiver<Option<EncodedObject>>, report: oneshot::Sender<Result<Keep>>) {
+        let (keep, kept) = oneshot::channel();
+        match self.upload(objects).await {
+            Ok(true) => {
+                let claim = self.made.remove(0);
+                if let Err(error) = self.store.delete(&claim).await {
+                    tracing::warn!(%error, "cannot delete the claim of a COPY that has finished");
+                }
+                report.send(Ok(keep)).ok();
+                if kept.await.is_ok() {
+                    return;
+                }
+            }
+            failed => {
+                // The client may try again as soon as it hears of the failure.
+                self.delete_made().await.ok();
+                report.send(failed.map(|_| keep)).ok();
+            }
+        }
+        for retries_left in (0..=CLEAN_UP_RETRIES).rev() {
+            match self.delete_made().await {
+                Ok(()) => return,
+                Err(error) if error.is_retry() && retries_left > 0 => tokio::time::sleep(CLEAN_UP_PAUSE).await,
+                Err(error) => return tracing::warn!(%error, "cannot delete the objects of a COPY that failed"),
+            }
+        }
+    }
+
+    /// Returns whether the export is complete. Whatever happens, it first waits for the puts that it has begun.
+    async fn upload(&mut self, mut objects: mpsc::Receiver<Option<EncodedObject>>) -> Result<bool> {
+        self.claim().await?;
+        self.refuse_others().await?;
+        let store = &self.store.clone();
+        let mut running = FuturesUnordered::new();
+        let (mut is_open, mut outcome) = (true, Ok(false));
+        while is_open || !running.is_empty() {
+            tokio::select! {
+                Some(created) = running.next() => if let Err(error) = created {
+                    is_open = false;
+                    outcome = outcome.and(Err(error));
+                },
+                object = objects.recv(), if is_open && running.len() < OBJECTS_AT_ONCE => match object {
+                    Some(Some((bytes, memory))) => {
+                        let key = self.key_of(&format!("part-{:06}-silt{}.parquet", self.made.len() - 1, self.id));
+                        self.made.push(key.clone());
+                        running.push(async move {
+                            let _memory = memory;
+                            store.create(&key, bytes).await
+                        });
+                    }
+                    end => {
+                        is_open = false;
+                        outcome = Ok(end.is_some());
+                    }
+                },
+            }
+        }
+        if outcome == Ok(true) {
+            self.refuse_others().await?;
+        }
+        outcome
+    }
+
+    async fn claim(&mut self) -> Result<()> {
+        let claim = self.key_of(CLAIM);
+        match self.store.create(&claim, Bytes::new()).await {
+            Err(error) if error.sql_state() == SqlState::DUPLICATE_FILE => {
+                Err(error
+                    .with_hint("Another COPY is writing there, or is cleaning up. If none is, delete that object."))
+            }
+            created => {
+                self.made.push(claim);
+                created
+            }
+        }
+    }
+
+    /// Stops at the first failure. The claim goes last, because it is what keeps another statement out.
+    async fn delete_made(&mut self) -> Result<()> {
+        while !self.made.is_empty() {
+            let first = self.made.len().saturating_sub(OBJECTS_AT_ONCE).max(usize::from(self.made.len() > 1));
+            try_join_all(self.made[first..].iter().map(|key| self.store.delete(key))).await?;
+            self.made.truncate(first);
+        }
+        Ok(())
+    }
+
+    fn key_of(&self, name: &str) -> String {
+        [self.location.path(), name].iter().filter(|it| !it.is_empty()).join("/")
+    }
+}
+
+/// The folder and the export's id, if this is the key of an exported part.
+fn export_of(key: &str) -> Option<(&str, &str)> {
+    let (folder, name) = key.rsplit_once('/').unwrap_or(("", key));
+    Some((folder, name.strip_prefix("part-")?.strip_suffix(".parquet")?.split_once("-silt")?.1))
+}
+
+/// A put of a failed export may land after its clean-up, beside the parts of the next. Its rows must not be loaded with them.
+pub(super) fn refuse_mixed_exports(store: &ExternalStore, objects: &[ExternalObject]) -> Result<()> {
+    let exports = objects.iter().filter_map(|object| export_of(&object.key)).unique();
+    let Some(folder) = exports.map(|(folder, _)| folder).duplicates().next() else { return Ok(()) };
+    let message =
+        format!("{} has parts of more than one export, so some may be left from one that failed", store.url_of(folder));
+    Err(Error::invalid(SqlState::OUT_OF_SEQUENCE, message)
+        .with_hint("Delete those, or give each export its own folder."))
+}
