@@ -51,7 +51,9 @@ pub use self::ddl::access::verifier_of;
 use self::resources::{ObjectAccess, Resources};
 pub use self::sequences::CurrentValues;
 use self::sequences::NodeSequences;
-pub use self::sql::{CopyFormat, CopyHeader, CopyIn, CopyOptions, Done, Export, Returned, SqlWriter, nested_as_json};
+pub use self::sql::{
+    CopyFormat, CopyHeader, CopyIn, CopyOptions, Done, Export, Returned, SqlWriter, exact_footer, parquet_values,
+};
 pub use self::table_writer::WriteMode;
 pub use self::transaction::Transaction;
 pub use self::write_set::Savepoint;
@@ -126,11 +128,16 @@ impl TransactionManager {
 
     /// Folds everything that has been written so far.
     pub async fn checkpoint(&self, role: RoleId) -> Result<()> {
+        self.authorize_checkpoint(role).await?;
+        self.0.engine.log().fold_everything().await
+    }
+
+    pub async fn authorize_checkpoint(&self, role: RoleId) -> Result<()> {
         let log = self.0.engine.log();
         if role != RoleId::ADMIN && !log.snapshot().await?.catalog.access.has_rights_of(role, RoleId::CHECKPOINT) {
             return Err(denied("permission denied for CHECKPOINT: this needs SUPERUSER or the role pg_checkpoint"));
         }
-        log.fold_everything().await
+        Ok(())
     }
 
     /// Pauses or resumes folds and compactions in the whole cluster.

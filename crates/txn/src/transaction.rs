@@ -27,6 +27,7 @@ use crate::write_set::Savepoint;
 pub struct Transaction {
     workspace: Workspace,
     source: Option<SourcePosition>,
+    error_if_resent: Option<Error>,
     commit_delay: CommitDelay,
     commit_in_flight: Arc<AtomicBool>,
 }
@@ -36,6 +37,7 @@ impl Transaction {
         Self {
             workspace: Workspace::new(resources, role, commit_delay),
             source: None,
+            error_if_resent: None,
             commit_delay,
             commit_in_flight: Arc::default(),
         }
@@ -130,6 +132,11 @@ impl Transaction {
         self.source = Some(SourcePosition { name: stored_source_name(self.role(), source.name), ..source });
     }
 
+    /// Makes the commit fail with this error, and not succeed, if the log has already committed its position.
+    pub fn fail_if_resent(&mut self, error: Error) {
+        self.error_if_resent = Some(error);
+    }
+
     pub fn savepoint(&mut self) -> Savepoint {
         self.workspace.writes_mut().savepoint()
     }
@@ -174,7 +181,8 @@ impl Transaction {
     pub(crate) fn begin_commit(mut self) -> (Workspace, OptimisticCommit) {
         // The commit compares what was read with what is there now.
         self.workspace.set_repeatable_reads(false);
-        let commit = OptimisticCommit::new(&self.workspace, self.source, self.commit_delay, self.commit_in_flight);
+        let mut commit = OptimisticCommit::new(&self.workspace, self.source, self.commit_delay, self.commit_in_flight);
+        commit.error_if_resent = self.error_if_resent;
         (self.workspace, commit)
     }
 }

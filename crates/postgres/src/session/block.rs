@@ -23,6 +23,7 @@ use silt_txn::{Savepoint, Transaction};
 use tokio::time::Instant;
 
 use super::Session;
+use super::resend::ReturningState;
 use super::statement::{Modes, Statement};
 use super::variables::{self, Isolation, SessionVariables};
 
@@ -50,6 +51,7 @@ pub(super) struct TransactionBlock {
     /// The position that the log had already committed, if the block was found to be a [resend](super::resend). Its
     /// writes are then skipped.
     pub resent: Option<SourcePosition>,
+    pub returning: ReturningState,
     /// What the session's variables become when the block ends. `None` if the block has set none.
     restore: Option<SavedVariables>,
     pub savepoints: Vec<NamedSavepoint>,

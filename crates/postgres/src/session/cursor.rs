@@ -12,10 +12,41 @@ use silt_sql::types::output::Printer;
 use silt_sql::{PgType, TimeZone};
 use silt_txn::Returned;
 
+use super::prepared::Described;
 use crate::wire::{Client, Formats, ReplyBuffer};
 
 /// This is PostgreSQL's limit on the columns of a result.
 const MAX_COLUMNS: usize = 1_664;
+
+/// What a client expects of a statement's result. A statement that commits must meet it before it does so.
+#[derive(Clone, Copy)]
+pub(super) struct ExpectedResult<'a> {
+    /// What the client was told of the statement, perhaps before an `ALTER TABLE`. It decodes rows by these types.
+    pub described: Option<&'a Described>,
+    pub formats: &'a Formats,
+}
+
+impl ExpectedResult<'_> {
+    pub fn check_types(&self, columns: Option<&[ResultColumn]>) -> Result<()> {
+        let oids = |columns: &[ResultColumn]| columns.iter().map(|column| column.ty.oid()).collect::<Vec<_>>();
+        if self.described.is_some_and(|described| described.columns.as_deref().map(oids) != columns.map(oids)) {
+            return Err(Error::unsupported("cached plan must not change result type"));
+        }
+        Ok(())
+    }
+
+    /// Fails if anything but the connection would keep a write's rows from being sent.
+    pub fn check_returned(&self, returned: Option<&Returned>, zone: &TimeZone) -> Result<()> {
+        self.check_types(returned.map(|returned| &returned.columns[..]))?;
+        let Some(returned) = returned else { return Ok(()) };
+        self.formats.check(returned.columns.len())?;
+        returned.batches().try_for_each(|batch| printers_of(&returned.columns, batch, zone).map(drop))
+    }
+}
+
+fn printers_of(columns: &[ResultColumn], batch: &RecordBatch, zone: &TimeZone) -> Result<Vec<Printer>> {
+    columns.iter().zip(batch.columns()).map(|(column, values)| Printer::new(column.ty, values, zone)).collect()
+}
 
 pub(super) struct ResultCursor {
     pub columns: Vec<ResultColumn>,
@@ -98,12 +129,7 @@ impl ResultCursor {
         while count < max_rows || max_rows == 0 {
             let Some(row) = self.rows.next() else {
                 let Some(batch) = client.watch(self.batches.try_next()).await? else { break };
-                let printers = self
-                    .columns
-                    .iter()
-                    .zip(batch.columns())
-                    .map(|(column, values)| Printer::new(column.ty, values, &self.zone));
-                self.printers = printers.collect::<Result<_>>()?;
+                self.printers = printers_of(&self.columns, &batch, &self.zone)?;
                 self.rows = 0..batch.num_rows();
                 continue;
             };

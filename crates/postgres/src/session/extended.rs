@@ -12,7 +12,7 @@ use silt_query::ResultColumn;
 use silt_sql::{Parameter, PgType};
 
 use super::block::BlockState;
-use super::cursor::check_width;
+use super::cursor::{ExpectedResult, check_width};
 use super::diagnosis::{chars_before, with_position};
 use super::perform::StatementPosition;
 use super::portal::Portal;
@@ -131,10 +131,10 @@ impl Session {
 
     /// Plans a statement without running it, and returns the types of its parameters and its result columns.
     async fn infer(&mut self, prepared: &Prepared) -> Result<(Vec<Option<PgType>>, Option<Vec<ResultColumn>>)> {
+        let declared: Vec<_> =
+            prepared.declared_oids.iter().map(|&oid| Parameter::unbound(PgType::from_oid(oid))).collect();
         Ok(match &prepared.statement {
             Statement::Query(sql) | Statement::Declare { query: sql, .. } => {
-                let declared: Vec<_> =
-                    prepared.declared_oids.iter().map(|&oid| Parameter::unbound(PgType::from_oid(oid))).collect();
                 let query = self.query_request(sql, &declared).await?;
                 let description = self.client.watch(self.server.engine.describe(query)).await?;
                 check_width(&description.columns)?;
@@ -144,7 +144,11 @@ impl Session {
             Statement::Write(sql) => {
                 let mut fresh = self.begin_transaction(CommitDelay::Off);
                 let writes = self.block.writes.as_mut().unwrap_or(&mut fresh);
-                match self.client.watch(self.server.sql_writer.describe(writes, sql, &self.variables.query)).await {
+                match self
+                    .client
+                    .watch(self.server.sql_writer.describe(writes, sql, &declared, &self.variables.query))
+                    .await
+                {
                     Ok(description) => description,
                     Err(error) => {
                         self.fail_unless_resend(error).await?;
@@ -171,6 +175,9 @@ impl Session {
             Statement::Write(_)
                 | Statement::Command(_)
                 | Statement::Load(_)
+                | Statement::Checkpoint
+                | Statement::DiscardAll
+                | Statement::DiscardTemporary
                 | Statement::Lock { .. }
                 | Statement::Set { is_local: true, .. }
         );
@@ -178,15 +185,11 @@ impl Session {
             depends_on_position && self.block.state == BlockState::Implicit && self.client.sync_is_next().await?;
         self.begin_statement();
         let position = StatementPosition { is_first: self.block.is_blank(), is_last };
-        let outcome = self.perform(&portal.prepared.statement, &portal.parameters, position).await;
+        let expected = ExpectedResult { described: portal.prepared.described.get(), formats: &portal.formats };
+        let outcome = self.perform(&portal.prepared.statement, &portal.parameters, position, expected).await;
         let outcome = outcome.map_err(|error| portal.prepared.locate(error))?;
-        // The client decodes rows by the types that it was told, perhaps before an `ALTER TABLE`.
-        let oids = |columns: &[ResultColumn]| columns.iter().map(|column| column.ty.oid()).collect::<Vec<_>>();
-        if let Some(described) = portal.prepared.described.get()
-            && self.block.resent.is_none()
-            && described.columns.as_deref().map(oids) != self.columns_of(&outcome).map(oids)
-        {
-            return Err(Error::unsupported("cached plan must not change result type"));
+        if self.block.resent.is_none() {
+            expected.check_types(self.columns_of(&outcome))?;
         }
         portal.outcome = Some(outcome);
         Ok(())

@@ -2,7 +2,7 @@
 //!
 //! The loop in this file reads a message, answers it, and decides when to flush the replies. An error is reported and
 //! aborts the transaction block. The session itself ends only if the client can no longer be understood, if it idles too
-//! long inside a transaction, if its role is dropped, or if the node shuts down.
+//! long inside a transaction, if a statement fails after its commit, if its role is dropped, or if the node shuts down.
 //!
 //! Each layer uses only those below it:
 //!
@@ -95,6 +95,8 @@ struct Session {
     portals: HashMap<String, Portal>,
     /// After an error in the extended protocol, messages are dropped up to the next `Sync`.
     is_skipping: bool,
+    /// Whether the present statement has committed its block, and has more to do. It can then no longer report an error.
+    has_committed: bool,
     /// Whether the last reply was `ReadyForQuery`, outside any block. The session can then end with nothing half done.
     is_idle: bool,
     /// Whether the client is likely to be waiting for what is buffered, even if it has sent more.
@@ -153,6 +155,7 @@ impl Session {
             statements: HashMap::new(),
             portals: HashMap::new(),
             is_skipping: false,
+            has_committed: false,
             is_idle: true,
             has_rows_to_send: false,
             last_began_writing: Instant::now(),
@@ -191,7 +194,13 @@ impl Session {
             self.is_idle = false;
             self.is_skipping = false;
             let answered = stalls.run(self.variables.query.connection, pin!(self.answer(request))).await;
+            let has_committed = std::mem::take(&mut self.has_committed);
             if let Err(error) = answered {
+                if has_committed {
+                    // Any other code would say that nothing was written.
+                    let message = format!("the transaction was committed, but then: {}", error.message);
+                    return Err(Error::outcome_unknown(message));
+                }
                 if self.client.is_broken() {
                     return Err(error);
                 }

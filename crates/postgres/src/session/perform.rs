@@ -11,6 +11,7 @@ use silt_sql::types::output::Printer;
 
 use super::Session;
 use super::block::BlockState;
+use super::cursor::ExpectedResult;
 use super::portal::StatementOutcome;
 use super::prepared::Prepared;
 use super::statement::Statement;
@@ -36,6 +37,7 @@ impl Session {
         statement: &Statement,
         parameters: &[Parameter],
         position: StatementPosition,
+        expected: ExpectedResult<'_>,
     ) -> Result<StatementOutcome> {
         self.refuse_if_failed(statement)?;
         let is_alone = position.is_first && position.is_last && self.block.state == BlockState::Implicit;
@@ -45,7 +47,7 @@ impl Session {
                 let cursor = Box::pin(self.query(sql, parameters)).await?;
                 return Ok(StatementOutcome::Rows { cursor, verb: "SELECT" });
             }
-            Statement::Write(sql) => return Box::pin(self.write(sql, parameters, position.is_last)).await,
+            Statement::Write(sql) => return Box::pin(self.write(sql, parameters, position.is_last, expected)).await,
             Statement::Command(sql) => return Box::pin(self.command(sql, position.is_last)).await,
             Statement::Lock { sql, excludes_writers } => {
                 if is_alone {
@@ -115,9 +117,9 @@ impl Session {
             }
             Statement::DiscardAll => {
                 self.refuse_in_block("DISCARD ALL")?;
+                Box::pin(self.discard_temporary_tables(position.is_last)).await?;
                 self.statements.clear();
                 self.current_values.forget();
-                Box::pin(self.discard_temporary_tables()).await?;
                 self.reset_all().map(|()| "DISCARD ALL")?
             }
             Statement::DiscardSequences => {
@@ -126,13 +128,15 @@ impl Session {
             }
             Statement::DiscardTemporary => {
                 self.refuse_in_block("DISCARD TEMP")?;
-                Box::pin(self.discard_temporary_tables()).await.map(|()| "DISCARD TEMP")?
+                Box::pin(self.discard_temporary_tables(position.is_last)).await.map(|()| "DISCARD TEMP")?
             }
             Statement::Checkpoint => {
                 let role = self.confirmed_role().await?;
-                // A client that sends `INSERT …; CHECKPOINT` in one string expects that insert to be folded.
-                if self.block.writes.is_some() {
-                    self.commit_if_implicit().await?;
+                // A client that ends a string with `CHECKPOINT` expects the string's writes to be folded. Anywhere else,
+                // they must wait for the statements that follow.
+                if self.block.writes.is_some() && position.is_last && self.block.state == BlockState::Implicit {
+                    self.client.watch(Box::pin(self.server.transactions.authorize_checkpoint(role))).await?;
+                    self.commit_early().await?;
                 }
                 self.client.watch(Box::pin(self.server.transactions.checkpoint(role))).await.map(|()| "CHECKPOINT")?
             }
@@ -148,7 +152,7 @@ impl Session {
             Statement::Execute { name, arguments } => {
                 let prepared = self.statement_named(name)?;
                 let arguments = Box::pin(self.arguments(&prepared, arguments.as_ref(), parameters)).await?;
-                return Box::pin(self.perform(&prepared.statement, &arguments, position)).await;
+                return Box::pin(self.perform(&prepared.statement, &arguments, position, expected)).await;
             }
             Statement::Deallocate(Some(name)) => {
                 self.statement_named(name)?;

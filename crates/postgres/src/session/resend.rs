@@ -7,16 +7,64 @@
 //! sequence 7: ALTER TABLE t ADD COLUMN x INT      42701, for ever
 //! ```
 //!
-//! So when a numbered transaction's write fails, and only then, the log is asked. If the number has been committed,
+//! So when a numbered transaction's write fails, the log is asked. If the number has been committed,
 //! that write and the rest are skipped, and each reports no rows.
+//!
+//! The log is also asked before a `RETURNING`, because a resend would return rows that it does not write, with generated
+//! keys that no row has. So a resend returns none, and a transaction that has returned some is never acknowledged as one.
 
 use silt_core::error::SqlState;
 use silt_core::{Error, ErrorKind, Result};
 
+use silt_log::SourcePosition;
+
 use super::Session;
 use super::words::StatementWords;
 
+const RETURNING: &str = "returning";
+
+/// What a block's `RETURNING` clauses have done so far.
+#[derive(Default)]
+pub(super) struct ReturningState {
+    /// The position that the log was last asked about, and whether it had been committed.
+    asked: Option<(SourcePosition, bool)>,
+    has_returned_rows: bool,
+}
+
 impl Session {
+    /// Call this before a write. Says whether it has a `RETURNING` that must give no rows, because the block is a resend.
+    pub(super) async fn hides_returned_rows(&mut self, sql: &str) -> Result<bool> {
+        let source = self.source().ok().flatten();
+        // Few writes have the word at all, and searching for it is quicker than splitting a long statement into words.
+        let has_word = sql.as_bytes().windows(RETURNING.len()).any(|it| it.eq_ignore_ascii_case(RETURNING.as_bytes()));
+        if !has_word || StatementWords::new(sql).find_outermost(&[RETURNING]).is_none() {
+            return Ok(false);
+        }
+        let is_resend = match (source, &self.block.returning.asked) {
+            (None, _) => false,
+            (Some(source), Some((asked, is_resend))) if source == *asked => *is_resend,
+            (Some(source), _) => {
+                let asking = Box::pin(self.server.transactions.is_resend(self.role(), source.clone()));
+                let is_resend = self.client.watch(asking).await?;
+                self.block.returning.asked = Some((source, is_resend));
+                is_resend
+            }
+        };
+        self.block.returning.has_returned_rows |= !is_resend;
+        Ok(is_resend)
+    }
+
+    /// What the block must fail with if it turns out to be a resend after all.
+    pub(super) fn error_if_resent(&self) -> Option<Error> {
+        let message = "this sequence number has been committed, so the rows that were returned may not be those stored";
+        self.block.returning.has_returned_rows.then(|| match self.block.returning.asked {
+            // The log had not seen it when it was asked, so it may even have been this sending that committed.
+            Some(_) => Error::outcome_unknown(message),
+            None => Error::invalid(SqlState::OUT_OF_SEQUENCE, message)
+                .with_hint("Set silt.source and silt.sequence before the first write."),
+        })
+    }
+
     /// Returns a write's error, unless the block turns out to be a resend. In that case its writes are dropped.
     pub(super) async fn fail_unless_resend(&mut self, error: Error) -> Result<()> {
         let would_recur = matches!(error.kind, ErrorKind::Invalid(code) if code != SqlState::CANCELLED);
@@ -26,6 +74,9 @@ impl Session {
             && let Ok(Some(source)) = self.source()
             && self.client.watch(Box::pin(self.server.transactions.is_resend(role, source.clone()))).await?
         {
+            if let Some(error) = self.error_if_resent() {
+                return Err(error);
+            }
             self.block.writes = None;
             self.block.resent = Some(source);
             return Ok(());

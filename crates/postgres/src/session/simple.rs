@@ -2,6 +2,7 @@
 
 use silt_core::Result;
 
+use super::cursor::ExpectedResult;
 use super::diagnosis::{chars_before, with_position};
 use super::perform::StatementPosition;
 use super::statement::Statement;
@@ -21,7 +22,8 @@ impl Session {
             let statement = Statement::classify(text).map_err(located)?;
             self.check_login().map_err(|error| self.client.fatal(error))?;
             self.begin_statement();
-            let mut outcome = self.perform(&statement, &[], position).await.map_err(located)?;
+            let expected = ExpectedResult { described: None, formats: &Formats::default() };
+            let mut outcome = self.perform(&statement, &[], position, expected).await.map_err(located)?;
             if let Some(columns) = self.columns_of(&outcome) {
                 let columns = columns.to_vec();
                 self.client.replies.columns(Some(&columns), &Formats::default());

@@ -6,7 +6,8 @@
 
 use std::time::Duration;
 
-use silt_core::Result;
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
 
 use super::{Server, Session};
 
@@ -35,9 +36,14 @@ impl Server {
 
 impl Session {
     /// `DISCARD TEMP`. It takes effect at once, and costs nothing if the session has never had a temporary table.
-    pub(super) async fn discard_temporary_tables(&mut self) -> Result<()> {
+    pub(super) async fn discard_temporary_tables(&mut self, is_last: bool) -> Result<()> {
         if self.block.writes.is_some() {
-            self.commit_if_implicit().await?;
+            // The writes may be to the tables that are about to go, and must not commit without the statements that follow.
+            if !is_last {
+                let message = "DISCARD cannot run between a write and further statements that were sent with it";
+                return Err(Error::invalid(SqlState::ACTIVE_TRANSACTION, message));
+            }
+            self.commit_early().await?;
         }
         if let Some(schema) = self.variables.query.search_path.temporary.as_ref().filter(|it| it.is_created()) {
             self.server.transactions.drop_temporary_schemas(vec![schema.name.clone()]).await?;

@@ -2,6 +2,9 @@
 //!
 //! A write usually only adds to its block's write set. If it is the last statement of an implicit block, the transaction
 //! manager runs and commits it in one call, so that it can run the statement again after a conflict.
+//!
+//! An error tells the client that nothing was written. So all that can refuse a statement comes before its commit, and
+//! after that it either succeeds or ends the session.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -10,12 +13,13 @@ use std::time::Duration;
 use futures::FutureExt;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
+use silt_log::SourcePosition;
 use silt_sql::Parameter;
-use silt_txn::{Done, Transaction};
+use silt_txn::{Done, Returned, Transaction};
 use tokio::time::timeout;
 
 use super::block::BlockState;
-use super::cursor::ResultCursor;
+use super::cursor::{ExpectedResult, ResultCursor};
 use super::portal::StatementOutcome;
 use super::words::StatementWords;
 use super::{Session, resend};
@@ -30,16 +34,21 @@ impl Session {
         sql: &str,
         parameters: &[Parameter],
         is_last: bool,
+        expected: ExpectedResult<'_>,
     ) -> Result<StatementOutcome> {
         if self.block.resent.is_none() {
+            let hides_rows = self.hides_returned_rows(sql).await?;
             let writes = self.take_writes()?;
             let done = if is_last && self.block.state == BlockState::Implicit {
-                self.write_and_commit(writes, sql, Some(parameters)).await
+                self.write_and_commit(writes, sql, Some((parameters, expected))).await
             } else {
                 self.add_write(writes, sql, parameters).await
             };
             match done {
-                Ok(done) => return Ok(self.outcome_of(done)),
+                Ok(mut done) => {
+                    done.returned.iter_mut().filter(|_| hides_rows).for_each(Returned::drop_rows);
+                    return Ok(self.outcome_of(done));
+                }
                 Err(error) => self.fail_unless_resend(error).await?,
             }
         }
@@ -74,20 +83,24 @@ impl Session {
         done
     }
 
-    /// A command has no `parameters`.
+    /// A command has no `parameters`, and no result that could be other than expected.
     async fn write_and_commit(
         &mut self,
         mut writes: Transaction,
         sql: &str,
-        parameters: Option<&[Parameter]>,
+        parameters: Option<(&[Parameter], ExpectedResult<'_>)>,
     ) -> Result<Done> {
         if let Some(source) = self.source()? {
-            writes.set_source(source);
+            self.number(&mut writes, source);
         }
         let settings = Arc::clone(&self.variables.query);
         let is_committing = writes.commit_in_flight();
         let mut work = match parameters {
-            Some(parameters) => self.server.sql_writer.execute_and_commit(writes, sql, parameters, &settings).boxed(),
+            Some((parameters, expected)) => {
+                let zone = &settings.time_zone;
+                let check = move |done: &Done| expected.check_returned(done.returned.as_ref(), zone);
+                self.server.sql_writer.execute_check_and_commit(writes, sql, parameters, &settings, check).boxed()
+            }
             None => self.server.sql_writer.execute_command_and_commit(writes, sql, &settings).boxed(),
         };
         let mut is_finished = false;
@@ -107,8 +120,24 @@ impl Session {
         }
         if done.is_ok() {
             self.block.forget_source();
+            self.has_committed = true;
+            self.client.stop_interrupting();
         }
         done
+    }
+
+    fn number(&self, writes: &mut Transaction, source: SourcePosition) {
+        writes.set_source(source);
+        if let Some(error) = self.error_if_resent() {
+            writes.fail_if_resent(error);
+        }
+    }
+
+    /// Commits an implicit block before its last statement runs.
+    pub(super) async fn commit_early(&mut self) -> Result<()> {
+        self.commit().await?;
+        self.has_committed = true;
+        Ok(())
     }
 
     fn outcome_of(&mut self, done: Done) -> StatementOutcome {
@@ -154,7 +183,7 @@ impl Session {
         };
         // A numbered transaction is committed even if it wrote nothing, so that its sequence number is used up.
         let mut writes = self.take_writes()?;
-        writes.set_source(source);
+        self.number(&mut writes, source);
         match writes.commit().await {
             Ok(()) => Ok(()),
             // The first sending may have committed while this one was repairing a conflict.

@@ -53,6 +53,8 @@ pub(crate) struct Client {
     /// Changes when another connection asks to cancel this one's statement.
     cancel: watch::Receiver<()>,
     deadline: Option<Instant>,
+    /// False once the statement has committed, and has only its rows left to send.
+    is_interruptible: bool,
     /// Nothing more can be understood, so the session must end.
     is_broken: bool,
 }
@@ -83,6 +85,7 @@ impl Client {
             stalled: settings.send_timeout,
             cancel,
             deadline: None,
+            is_interruptible: true,
             is_broken: false,
         })
     }
@@ -234,11 +237,20 @@ impl Client {
     /// Forgets any earlier cancellation, and starts the statement's clock.
     pub fn begin_statement(&mut self, timeout: Option<Duration>) {
         self.cancel.mark_unchanged();
+        self.is_interruptible = true;
         self.deadline = timeout.map(|timeout| Instant::now() + timeout);
+    }
+
+    /// Makes [`Self::watch`] ignore cancellations and the statement's clock, until the next statement.
+    pub fn stop_interrupting(&mut self) {
+        self.is_interruptible = false;
     }
 
     /// Runs part of a statement, unless it is cancelled, times out, or loses its client first.
     pub async fn watch<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        if !self.is_interruptible {
+            return work.await;
+        }
         self.check()?;
         let Self { socket, input, cancel, deadline, .. } = self;
         // Reading ahead is how a closed socket shows.

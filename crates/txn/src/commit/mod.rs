@@ -46,6 +46,7 @@ pub(crate) enum CommitEnding {
 
 pub(crate) struct OptimisticCommit {
     source: Option<SourcePosition>,
+    pub error_if_resent: Option<Error>,
     /// Used only if the commit has no read set, and so can meet no conflict.
     commit_delay: CommitDelay,
     /// True while the log may be committing the transaction.
@@ -63,7 +64,7 @@ impl OptimisticCommit {
         in_flight: Arc<AtomicBool>,
     ) -> Self {
         let retry = RetryPolicy::new(&workspace.resources().settings, workspace.is_lone());
-        Self { source, commit_delay, in_flight, retry, lock: None }
+        Self { source, error_if_resent: None, commit_delay, in_flight, retry, lock: None }
     }
 
     /// Proposes the write set, and repairs it after each conflict, until it commits or cannot be repaired.
@@ -118,6 +119,7 @@ impl OptimisticCommit {
             let was_too_busy = outcome.is_none();
             let was_altered = matches!(outcome, Some(Outcome::SchemaChanged(_) | Outcome::CatalogChanged));
             let (mut checked, mut conflicts) = match outcome {
+                Some(Outcome::Resent) if let Some(error) = self.error_if_resent.take() => return Err(error),
                 Some(Outcome::Committed(_) | Outcome::Resent) => return Ok(CommitEnding::Committed { rows_dropped }),
                 Some(Outcome::Conflict { checked, conflicts }) => (checked, conflicts),
                 // With no read set it has nothing to lock, and it has lost to DDL that is done.

@@ -19,12 +19,12 @@ use std::sync::Arc;
 use datafusion::sql::sqlparser::ast::{self, SetExpr, Statement};
 use silt_core::Result;
 use silt_core::access::Privileges;
-use silt_query::{ParsePermit, QuerySettings, ResultColumn};
+use silt_query::{ParsePermit, Query, QuerySettings, ResultColumn};
 use silt_sql::types::{Parameter, PgType};
 
 use self::cache::ParseCache;
 pub(crate) use self::copy::serve_loads;
-pub use self::copy::{CopyFormat, CopyHeader, CopyIn, CopyOptions, Export, nested_as_json};
+pub use self::copy::{CopyFormat, CopyHeader, CopyIn, CopyOptions, Export, exact_footer, parquet_values};
 use self::merge::MergeRequest;
 use self::parameters::ParameterPlaces;
 use self::request::UpdateRequest;
@@ -94,13 +94,26 @@ impl SqlWriter {
     /// Runs a last statement, and commits. If it is also the first, other writers cannot make it fail.
     pub async fn execute_and_commit(
         &self,
-        mut transaction: Transaction,
+        transaction: Transaction,
         sql: &str,
         parameters: &[Parameter],
         settings: &Arc<QuerySettings>,
     ) -> Result<Done> {
+        self.execute_check_and_commit(transaction, sql, parameters, settings, |_| Ok(())).await
+    }
+
+    /// The same, but `check` sees the result before the commit, and can still fail the statement.
+    pub async fn execute_check_and_commit(
+        &self,
+        mut transaction: Transaction,
+        sql: &str,
+        parameters: &[Parameter],
+        settings: &Arc<QuerySettings>,
+        check: impl Fn(&Done) -> Result<()>,
+    ) -> Result<Done> {
         if !transaction.workspace().try_make_lone() {
             let done = self.execute(&mut transaction, sql, parameters, settings).await?;
+            check(&done)?;
             transaction.commit().await?;
             return Ok(done);
         }
@@ -110,6 +123,7 @@ impl SqlWriter {
             let bindings = workspace.begin_statement(parameters, settings);
             workspace.fresh_catalog().await?;
             let mut done = perform(&mut workspace, &statement, &bindings).await?;
+            check(&done)?;
             match commit.attempt(&mut workspace).await? {
                 CommitEnding::Committed { rows_dropped } => {
                     done.rows = done.rows.map(|rows| rows.saturating_sub(rows_dropped));
@@ -181,11 +195,13 @@ impl SqlWriter {
         Ok(self.cache.copy(sql)?.outline())
     }
 
-    /// The types that a statement's parameters take from their places in it, and the columns that it returns.
+    /// The types that a statement's parameters take from their places in it, and the columns that it returns. `declared`
+    /// has the types that the client gave.
     pub async fn describe(
         &self,
         transaction: &mut Transaction,
         sql: &str,
+        declared: &[Parameter],
         settings: &Arc<QuerySettings>,
     ) -> Result<StatementTypes> {
         let workspace = transaction.workspace();
@@ -212,9 +228,8 @@ impl SqlWriter {
         if let Some(returning) = Returning::read(&catalog, statement, with, &bindings)? {
             let mut scope = workspace.scope_of(&returning.query).await?;
             scope.substitutes.push(returning.substitute(&[])?);
-            columns = Some(
-                workspace.resources().engine.describe(bindings.query(returning.query.clone(), &scope)).await?.columns,
-            );
+            let query = Query { parameters: declared.to_vec(), ..bindings.query(returning.query.clone(), &scope) };
+            columns = Some(workspace.resources().engine.describe(query).await?.columns);
             places.substitutes.push(returning.substitute(&[])?);
             places.queries.push(returning.query);
         }

@@ -48,6 +48,15 @@ impl Returned {
         Ok(Self { columns, batches: [batch].into(), memory })
     }
 
+    pub fn batches(&self) -> impl Iterator<Item = &RecordBatch> {
+        self.batches.iter()
+    }
+
+    /// Leaves only the columns.
+    pub fn drop_rows(&mut self) {
+        self.batches.clear();
+    }
+
     pub fn next_batch(&mut self) -> Option<RecordBatch> {
         self.batches.pop_front()
     }
