@@ -52,7 +52,8 @@ use self::resources::{ObjectAccess, Resources};
 pub use self::sequences::CurrentValues;
 use self::sequences::NodeSequences;
 pub use self::sql::{
-    CopyFormat, CopyHeader, CopyIn, CopyOptions, Done, Export, Returned, SqlWriter, exact_footer, parquet_values,
+    CopyFormat, CopyHeader, CopyIn, CopyOptions, Done, Export, Returned, SqlWriter, check_page_checksums, exact_footer,
+    parquet_values,
 };
 pub use self::table_writer::WriteMode;
 pub use self::transaction::Transaction;

@@ -16,6 +16,7 @@ use flate2::read::MultiGzDecoder;
 use futures::SinkExt;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use parquet::file::metadata::ParquetMetaDataReader;
+use parquet::file::reader::ChunkReader;
 use silt_core::ColumnType;
 use silt_sql::types::output::Printer;
 use silt_sql::types::{PgType, TimeZone};
@@ -254,6 +255,9 @@ impl FileLoad<'_> {
     async fn send_parquet(&self, path: &Path, table: &Statement, mut show: impl FnMut(f64)) -> Result<u64> {
         let file = std::fs::File::open(path)?;
         let footer = silt_txn::exact_footer(ParquetMetaDataReader::new().parse_and_finish(&file)?)?;
+        silt_txn::check_page_checksums(footer.metadata().row_groups(), |range| {
+            file.get_bytes(range.start, (range.end - range.start) as usize).map_err(silt_core::Error::corrupt)
+        })?;
         let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file, footer);
         let names = Vec::from_iter(builder.schema().fields().iter().map(|field| name_in(table, field.name())));
         let column_type = |name: &String| {

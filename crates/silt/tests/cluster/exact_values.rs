@@ -64,7 +64,13 @@ async fn parquet_is_loaded_with_the_values_that_it_holds() {
     };
     let within = |values: ArrayRef| parquet([("v", Arc::new(StructArray::try_from(vec![("a", values)]).unwrap()))]);
     let sixteen = FixedSizeBinaryArray::try_from_iter([[0xab; 16]].into_iter()).unwrap();
+    // pyarrow wrote it, since Arrow's writer in Rust gives pages no checksums.
+    let checksummed = include_bytes!("checksummed.parquet").to_vec();
+    let mut damaged = checksummed.clone();
+    *damaged.iter_mut().find(|byte| **byte == b'Q').unwrap() = b'X';
     let cases = [
+        ("TEXT", checksummed, Some("QQQQQQQQ a")),
+        ("TEXT", damaged, None),
         (
             "TIMESTAMP",
             raw_parquet::<Int96Type>("int96 v", &julian_days),

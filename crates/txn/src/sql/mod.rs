@@ -24,7 +24,9 @@ use silt_sql::types::{Parameter, PgType};
 
 use self::cache::ParseCache;
 pub(crate) use self::copy::serve_loads;
-pub use self::copy::{CopyFormat, CopyHeader, CopyIn, CopyOptions, Export, exact_footer, parquet_values};
+pub use self::copy::{
+    CopyFormat, CopyHeader, CopyIn, CopyOptions, Export, check_page_checksums, exact_footer, parquet_values,
+};
 use self::merge::MergeRequest;
 use self::parameters::ParameterPlaces;
 use self::request::UpdateRequest;

@@ -21,7 +21,7 @@ use silt_core::Result;
 use silt_query::QuerySettings;
 
 use self::decoder::CopyDecoder;
-pub use self::objects::{Export, exact_footer, parquet_values};
+pub use self::objects::{Export, check_page_checksums, exact_footer, parquet_values};
 pub(crate) use self::objects::{load, serve_loads};
 pub use self::options::{CopyFormat, CopyHeader, CopyOptions};
 pub(super) use self::statement::CopyStatement;

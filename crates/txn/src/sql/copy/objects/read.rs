@@ -131,6 +131,11 @@ impl SectionReader<'_> {
             row_groups::read_footer(self.loader, store, object),
             store.read(object, section.bytes.clone())
         )?;
+        let check = {
+            let (footer, section, bytes) = (footer.clone(), section.clone(), bytes.clone());
+            self.loader.context.host.cores.background(move || row_groups::check_section(&footer, &section, &bytes))
+        };
+        check.await.map_err(|error| error.context(store.url_of(&object.key)))?;
         let columns = (&self.table, &self.statement.columns[..]);
         let decoder = ParquetDecoder::new(footer, (section, bytes), columns, self.bindings.zone(), &self.settings);
         let mut decoder = decoder.map_err(|error| error.context(store.url_of(&object.key)))?;

@@ -22,6 +22,7 @@ use silt_fold::load::TableLoader;
 use silt_sql::types::TimeZone;
 use silt_store::{ExternalObject, ExternalStore};
 
+use super::page_checksums::check_page_checksums;
 use super::parquet_types::{exact_footer, parquet_values};
 use super::section::Section;
 use crate::TxnSettings;
@@ -120,6 +121,16 @@ fn bytes_of(group: &RowGroupMetaData) -> Option<Range<u64>> {
     let columns = group.columns().iter().map(|column| column.byte_range());
     let ranges = columns.map(|(start, size_bytes)| start..start.saturating_add(size_bytes));
     ranges.reduce(|all, next| all.start.min(next.start)..all.end.max(next.end))
+}
+
+/// `bytes` are the section's.
+pub(super) fn check_section(footer: &ArrowReaderMetadata, section: &Section, bytes: &Bytes) -> Result<()> {
+    decoding(|| {
+        let groups =
+            &footer.metadata().row_groups()[section.row_groups.start as usize..section.row_groups.end as usize];
+        let within = |offset: u64| (offset - section.bytes.start) as usize;
+        check_page_checksums(groups, |range| Ok(bytes.slice(within(range.start)..within(range.end))))
+    })
 }
 
 /// Turns the row groups of one section into changes. It does no I/O.
@@ -259,6 +270,7 @@ mod tests {
         let mut rows = 0;
         for section in divide(&object, &footer, 1)?.0 {
             let part = Bytes::copy_from_slice(&bytes[section.bytes.start as usize..section.bytes.end as usize]);
+            check_section(&footer, &section, &part)?;
             let (zone, settings) = (TimeZone::utc(), TxnSettings::default());
             let mut decoder = ParquetDecoder::new(footer.clone(), (&section, part), (&table, &[]), &zone, &settings)?;
             decoder.load()?;
