@@ -9,10 +9,11 @@ upload left all of its objects.
 nothing but liveness depends on it: an export succeeds only if a listing after its last upload shows no part but its own. The objects are kept only
 once the statement has taken the outcome. The clean-up includes puts whose outcome is unknown, and is retried while the store is away.
 
-Nothing can stop a put that lands after its own clean-up. A load therefore refuses a folder with parts of two exports. Other readers would see
+At first the puts were still hedged, and on a busy machine the copy that had lost landed after its part had been deleted. They no longer are, and
+the prefix is swept once more a minute after a failure. Nothing can stop a put that lands later still. A load therefore refuses a folder with parts of two exports. Other readers would see
 the stray part. Making the first part the commit point was considered, but then the loser of a race shows its parts beside the winner's.
 
 **Test.** All of `exports.rs`, which holds requests back in a proxy.
 
-**Cost.** Parts have new names. An export makes a put, a delete and two listings more. A node that dies leaves its claim, which must be deleted by
+**Cost.** Parts have new names. A slow put of an export is no longer hedged. An export makes a put, a delete and two listings more. A node that dies leaves its claim, which must be deleted by
 hand, and so may a late put of the claim. A load of one folder into which two exports were copied is refused with `55000`.

@@ -1,7 +1,7 @@
 //! Objects that are not the cluster's own, which `COPY` reads and writes.
 //!
-//! They are reached with the node's own endpoint and credentials, and with the same retries and hedges as the cluster's
-//! objects. Three things differ, because others own them:
+//! They are reached with the node's own endpoint and credentials, and with the same retries as the cluster's objects.
+//! Three things differ, because others own them:
 //!
 //! - An object may change. Every read names the version that was listed, and fails if the object is no longer that.
 //! - No redirect is followed, so a bucket cannot send the node to some other address.
@@ -134,9 +134,10 @@ impl ExternalStore {
         Ok(fragments.try_fold(whole, append).await?.into())
     }
 
-    /// Makes an object, unless there is one of that name already.
+    /// Makes an object, unless there is one of that name already. It is not hedged, because the copy that lost could land
+    /// after the object had been deleted, and no collector would find it there.
     pub async fn create(&self, key: &str, bytes: Bytes) -> Result<()> {
-        let outcome = self.store.put_at_if_absent(&parse(key)?, bytes, failure).await;
+        let outcome = self.store.put_at_if_absent(&parse(key)?, bytes, false, failure).await;
         match outcome.map_err(|error| error.context(self.url_of(key)))? {
             PutOutcome::Won => Ok(()),
             PutOutcome::Lost(_) => {

@@ -50,7 +50,9 @@ impl Store {
 
     /// Of callers that race for a name, exactly one wins, provided that their bytes differ.
     pub async fn put_if_absent(&self, name: &ObjectName, bytes: Bytes) -> Result<PutOutcome> {
-        self.put_at_if_absent(&self.path(name), bytes, AttemptFailure::from).await.map_err(|error| error.context(name))
+        self.put_at_if_absent(&self.path(name), bytes, true, AttemptFailure::from)
+            .await
+            .map_err(|error| error.context(name))
     }
 
     /// `failure` says what to do about an error of the put itself.
@@ -58,6 +60,7 @@ impl Store {
         &self,
         path: &Path,
         bytes: Bytes,
+        is_hedged: bool,
         failure: fn(object_store::Error) -> AttemptFailure,
     ) -> Result<PutOutcome> {
         self.until_writable().await?;
@@ -76,7 +79,7 @@ impl Store {
             let ours = attempts.load(Ordering::Relaxed) > 1 && existing == bytes;
             Ok(if ours { PutOutcome::Won } else { PutOutcome::Lost(existing) })
         };
-        let race = self.sender.send(self.request("put", bytes.len() as u64, true), put).await?;
+        let race = self.sender.send(self.request("put", bytes.len() as u64, is_hedged), put).await?;
         counter!("silt_store_written_bytes_total").increment(bytes.len() as u64);
         Ok(race)
     }

@@ -30,6 +30,8 @@ const CLAIM: &str = "_EXPORTING";
 /// How often the clean-up is tried again while the store is away, and how long it pauses in between.
 const CLEAN_UP_RETRIES: usize = 20;
 const CLEAN_UP_PAUSE: Duration = Duration::from_secs(5);
+/// How long after the clean-up the prefix is searched for parts that came late.
+const LAST_SWEEP_DELAY: Duration = Duration::from_secs(60);
 
 /// An encoded object, with the memory that it holds.
 pub(super) type EncodedObject = (Bytes, OwnedSemaphorePermit);
@@ -53,8 +55,7 @@ impl ExportUploads {
     /// Fails if the prefix has any object that is neither empty nor this export's.
     pub async fn refuse_others(&self) -> Result<()> {
         let objects = self.store.list(&self.location).await?;
-        let Some(other) = objects.iter().find(|object| export_of(&object.key).is_none_or(|(_, id)| id != self.id))
-        else {
+        let Some(other) = objects.iter().find(|object| !self.is_own(&object.key)) else {
             return Ok(());
         };
         let message =
@@ -84,11 +85,16 @@ impl ExportUploads {
         }
         for retries_left in (0..=CLEAN_UP_RETRIES).rev() {
             match self.delete_made().await {
-                Ok(()) => return,
+                Ok(()) => break,
                 Err(error) if error.is_retry() && retries_left > 0 => tokio::time::sleep(CLEAN_UP_PAUSE).await,
                 Err(error) => return tracing::warn!(%error, "cannot delete the objects of a COPY that failed"),
             }
         }
+        // A put that was given up may have landed after its delete.
+        tokio::time::sleep(LAST_SWEEP_DELAY).await;
+        let listed = self.store.list(&self.location).await.unwrap_or_default().into_iter().map(|object| object.key);
+        self.made = listed.filter(|key| self.is_own(key)).collect();
+        self.delete_made().await.ok();
     }
 
     /// Returns whether the export is complete. Whatever happens, it first waits for the puts that it has begun.
@@ -148,6 +154,10 @@ impl ExportUploads {
             self.made.truncate(first);
         }
         Ok(())
+    }
+
+    fn is_own(&self, key: &str) -> bool {
+        export_of(key).is_some_and(|(_, id)| id == self.id)
     }
 
     fn key_of(&self, name: &str) -> String {
