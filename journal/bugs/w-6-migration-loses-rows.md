@@ -5,7 +5,7 @@
 **Cause.** DDL put nothing in the read set, and an `UPDATE` only the keys that it changed.
 
 **Fix.** `crates/txn/src/commit/migration.rs`. A transaction that reads a table, and also drops, empties, renames or reshapes it, has the whole table in its read set, and relies on the
-schema version that it read. One that only adds columns does not, since the other's row is then as if it had come afterwards.
+schema version that it read. One that only adds columns, or widens them without a change of scale, does not, since the other's row is then as if it had come afterwards.
 
 The same loss had a mirror image, in which the migration commits first and the open write is then converted. So a migration sets `Schema::migrated_in`, and writes for earlier versions are
 refused. So is a write that follows its own transaction's `TRUNCATE` or rename of a table that another has reshaped: it would have to count as both before and after the other.

@@ -4,7 +4,7 @@
 
 use silt_core::catalog::Table;
 use silt_core::change::{Action, Batch, BatchBuilder, Change};
-use silt_core::{Column, ColumnDefault, Datum, Error, Result, Schema, Value, row};
+use silt_core::{Column, ColumnDefault, ColumnType, Datum, Error, Result, Schema, Value, row};
 
 /// A column's value in a row of an older schema, by the rule that stored parts are read by.
 pub(crate) fn value_in<'a>(column: &'a Column, older: &Schema, value_at: impl FnOnce(usize) -> Datum<'a>) -> Datum<'a> {
@@ -32,7 +32,9 @@ pub(crate) fn takes_same_writes(before: &Table, after: &Table) -> bool {
         Some(old) => {
             // `setval` usually reads the table, and does not keep writers out in PostgreSQL either.
             let is_renumbered = old.sequence().is_some() && new.sequence().is_some();
-            (&old.name, old.ty, old.second_digits) == (&new.name, new.ty, new.second_digits)
+            let rounds_alike = old.ty == new.ty || (old.ty.is_held_like(new.ty) && old.ty != ColumnType::Real);
+            (&old.name, old.second_digits) == (&new.name, new.second_digits)
+                && rounds_alike
                 && (old.default == new.default || is_renumbered)
         }
         None => match &new.default {

@@ -101,6 +101,7 @@ async fn writers_and_ddl_that_do_each_other_no_harm_both_commit() {
     for (ddl, expected) in [
         ("ALTER TABLE t DROP v", ["1", "2"]),
         ("ALTER TABLE t RENAME v TO w", ["1|5", "2|7"]),
+        ("ALTER TABLE t ALTER v TYPE BIGINT; UPDATE t SET v = v + 1", ["1|6", "2|7"]),
         ("ALTER TABLE t ADD c INT; UPDATE t SET c = v", ["1|5|5", "2|7|NULL"]),
     ] {
         race.commits(TABLE, ddl, insert, &expected).await;
