@@ -14,4 +14,4 @@ decided as before. A statement that `IF [NOT] EXISTS` skipped has premises as we
 the random races of `tests/races`.
 
 **Cost.** The second of two transactions that create or alter one table now fails with `40001`, even where the two would have done each other no harm, as when each adds a column.
-The log has a new operation and a new outcome (data version 12), and entries with DDL are larger.
+The log has a new operation and a new outcome (data version 12), and entries with DDL are larger. Checking premises counts towards what one commit may cost.

@@ -33,7 +33,7 @@ use crate::{Error, Result};
 /// 9. The catalog has loads, and `cluster.json` has the locations that `COPY` may use.
 /// 10. A schema has the sequences that no column uses yet.
 /// 11. A view has an id.
-/// 12. A commit names what it relied on in the catalog.
+/// 12. A commit names what it relied on in the catalog, and a schema has the version of its last migration.
 ///     A commit is held to bounds and says how its rows grow, and the log keeps the budgets of the delta nodes.
 ///     The catalog has the log's last mark, entries and jobs have a steady time, and a key index has a digest.
 pub const DATA_VERSION: u16 = 12;

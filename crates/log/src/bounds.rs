@@ -182,6 +182,15 @@ impl CommitCost {
         } as u64;
         Ok(())
     }
+
+    /// Adds the visits of a check that makes no edit.
+    pub fn add_visits(&mut self, visits: usize) -> Result<()> {
+        if self.visits > MAX_COMMIT_VISITS {
+            return Err(too_much_ddl());
+        }
+        self.visits += visits as u64;
+        Ok(())
+    }
 }
 
 /// What the state machine remembers of the cost of earlier commits.

@@ -19,6 +19,9 @@ use crate::convert;
 use crate::resources::Resources;
 use crate::table_write::{ColumnCoverage, ConflictRepair, KeySelection, TableWrite};
 
+/// How far back a new premise is looked for.
+const RECENT_PREMISES: usize = 32;
+
 pub(crate) struct WriteSet {
     steps: Vec<WriteStep>,
     /// How many of the steps are DDL.
@@ -144,8 +147,10 @@ impl WriteSet {
     }
 
     pub fn add_premise(&mut self, premise: Premise) {
-        if !self.premises_after(self.ddl_steps).any(|known| *known == premise) {
-            self.premises.push((self.ddl_steps, premise));
+        let premise = (self.ddl_steps, premise);
+        // A repeat is harmless, and searching them all would make a statement that skips many names quadratic.
+        if !self.premises.iter().rev().take(RECENT_PREMISES).any(|known| *known == premise) {
+            self.premises.push(premise);
         }
     }
 

@@ -20,7 +20,9 @@ use silt_core::catalog::{Catalog, Relation, View};
 use silt_core::{Error, KeyHash, RelationName, Result, SchemaVersion, TableId};
 
 use super::{Alteration, Ddl, NamingDdl, SequenceDdl};
-use crate::AccessDdl;
+use crate::{AccessDdl, PUBLIC};
+
+const DIGESTED_BYTES_PER_VISIT: usize = 128;
 
 /// One fact about the catalog. An id of `None` says that nothing has the name.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -136,6 +138,17 @@ impl Premise {
         Err(Error::retry(format!("another transaction created, changed or dropped {subject}; nothing was written")))
     }
 
+    /// What checking it costs, in visits to entries of the catalog. A short premise can take a search, and long digests.
+    pub(crate) fn visits(&self, catalog: &Catalog) -> usize {
+        let digest = |name| catalog.view_named(name).map_or(0, |view| view.query.len() / DIGESTED_BYTES_PER_VISIT);
+        match self {
+            Self::View { name, digest: Some(_), .. } => digest(name),
+            Self::ViewsOver { views, .. } => catalog.names.len() / 4 + views.keys().map(digest).sum::<usize>(),
+            Self::Role { id: None, .. } => catalog.access.roles.len() / 4,
+            _ => 0,
+        }
+    }
+
     /// Whether it has an id that `committed` had not given out, and so is about something that the transaction created.
     /// Nobody else can have changed that, and the log may give it another id.
     pub fn is_about_own(&self, committed: &Catalog) -> bool {
@@ -208,11 +221,14 @@ impl Ddl {
                 | AccessDdl::AlterRole { name, .. }
                 | AccessDdl::DropRole { name, .. } => vec![role(name)],
                 AccessDdl::SetMembership { group, member, .. } => vec![role(group), role(member)],
-                AccessDdl::SetPrivileges { object, grantee, .. } => match object {
-                    Object::Relation(name) => vec![identity(name), role(grantee)],
-                    Object::Namespace(name) => vec![schema(name), role(grantee)],
-                    Object::PublicSchema | Object::Database => vec![role(grantee)],
-                },
+                AccessDdl::SetPrivileges { object, grantee, .. } => {
+                    let object = match object {
+                        Object::Relation(name) => Some(identity(name)),
+                        Object::Namespace(name) => Some(schema(name)),
+                        Object::PublicSchema | Object::Database => None,
+                    };
+                    object.into_iter().chain((grantee != PUBLIC).then(|| role(grantee))).collect()
+                }
                 // `REASSIGN OWNED` chooses what to give away by its present owner.
                 AccessDdl::SetOwner { relation, owner: new } => {
                     vec![identity(relation), role(new), owner(Object::Relation(relation.clone()))]

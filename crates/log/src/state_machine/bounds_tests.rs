@@ -103,6 +103,16 @@ fn edits_wait_for_a_checkpoint_once_they_fill_their_budget_but_drops_do_not() {
 }
 
 #[test]
+fn short_premises_are_charged_for_the_views_that_they_digest() {
+    let state = &mut StateMachine::new(Epoch(1));
+    assert_eq!(run(state, [view("v", MIB)]), "ok");
+    let premise = crate::Premise::definition(state.catalog(), &"v".into());
+    let commit =
+        |count| ProposalBuilder::default().commit(&CommitRequest::of([Op::Expect(vec![premise.clone(); count])]));
+    assert_eq!(verdicts(state, vec![commit(100), commit(10_000)]), ["ok", "54000"]);
+}
+
+#[test]
 fn the_catalog_has_a_size() {
     let state = &mut StateMachine::new(Epoch(1));
     let made = (0..80).take_while(|number| run(state, [view(&format!("v{number}"), MIB)]) == "ok").count();

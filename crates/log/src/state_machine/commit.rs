@@ -207,8 +207,9 @@ impl StateMachine {
                     }
                 }
                 Op::Expect(premises) => {
-                    if premises.iter().any(|premise| premise.check(&plan.catalog).is_err()) {
-                        return Err(Refusal::Outcome(Outcome::CatalogChanged));
+                    for premise in premises {
+                        plan.cost.add_visits(premise.visits(&plan.catalog))?;
+                        premise.check(&plan.catalog).map_err(|_| Refusal::Outcome(Outcome::CatalogChanged))?;
                     }
                 }
                 Op::Write(batch_header) => {
