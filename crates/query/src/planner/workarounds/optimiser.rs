@@ -26,6 +26,7 @@ use itertools::Itertools;
 use super::correlated_casts::ComputeCorrelatedCasts;
 use super::dependencies::ForgetDependencies;
 use super::filters::{self, has_sets};
+use super::ordering::DropRepeatedKeys;
 use super::union_nulls::RefreshUnionNulls;
 use super::window_keys::ComputeWindowKeys;
 use crate::planner::rewrite::each_expr;
@@ -61,7 +62,7 @@ pub(crate) fn rules() -> Vec<Rule> {
         fenced("extract_equijoin_predicate", extract_join_keys),
         Arc::new(ForgetDependencies),
         // With no dependency to go by, it drops only a key that is repeated.
-        fenced("eliminate_duplicated_expr", drop_repeated_keys),
+        stock("eliminate_duplicated_expr"),
         // It looks only at a filter that is a literal.
         stock("eliminate_filter"),
         // Inner joins commute. It is kept from the plans whose conditions it would lose or move.
@@ -87,6 +88,7 @@ pub(crate) fn rules() -> Vec<Rule> {
         Arc::new(ForgetDependencies),
         // With no dependency to go by, it drops only the columns that nothing reads.
         stock("optimize_projections"),
+        Arc::new(DropRepeatedKeys),
         Arc::new(RefreshUnionNulls),
     ]
 }
@@ -132,24 +134,6 @@ fn extract_join_keys(rule: &Rule, node: LogicalPlan, config: &dyn OptimizerConfi
         join.null_equality = NullEquality::NullEqualsNothing;
     }
     Ok(extracted)
-}
-
-/// An aggregate panics if its `ORDER BY` repeats a key, as one that stands for `DISTINCT ON` may.
-fn drop_repeated_keys(
-    rule: &Rule,
-    node: LogicalPlan,
-    config: &dyn OptimizerConfig,
-) -> Result<Transformed<LogicalPlan>> {
-    let repeats_a_key = |call: &Expr| matches!(call.clone().unalias(), Expr::AggregateFunction(call) if !call.params.order_by.iter().map(|key| &key.expr).all_unique());
-    if !matches!(&node, LogicalPlan::Aggregate(totals) if totals.aggr_expr.iter().any(repeats_a_key)) {
-        return rule.rewrite(node, config);
-    }
-    each_expr(node, |mut expr| {
-        if let Expr::AggregateFunction(call) = &mut expr {
-            call.params.order_by = call.params.order_by.drain(..).unique_by(|key| key.expr.clone()).collect();
-        }
-        Ok(expr)
-    })
 }
 
 /// It is given the whole plan.

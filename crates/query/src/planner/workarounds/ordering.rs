@@ -8,12 +8,15 @@
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, TimeUnit};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, DFSchema, Result, ScalarValue, not_impl_err};
 use datafusion::functions_aggregate::first_last::first_value_udaf;
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{
     Case, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, SortExpr, SubqueryAlias, WindowFrameUnits, lit, when,
 };
+use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
+use itertools::Itertools;
 use silt_sql::functions::casts::PG_CAST;
 use silt_sql::functions::extremes::{FLOAT_MAX, FLOAT_MIN};
 
@@ -177,4 +180,44 @@ fn choose_interval(call: &ScalarFunction, schema: &DFSchema) -> Result<Expr> {
         _ => when(second.gt(first).or(a.clone().is_null()), b),
     }
     .otherwise(a)
+}
+
+/// An aggregate panics if its `ORDER BY` repeats a key, as one that stands for `DISTINCT ON` may. This rule must come after those
+/// that can make two keys the same.
+#[derive(Debug)]
+pub(super) struct DropRepeatedKeys;
+
+impl OptimizerRule for DropRepeatedKeys {
+    fn name(&self) -> &str {
+        "drop_repeated_keys"
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        Some(ApplyOrder::BottomUp)
+    }
+
+    fn rewrite(&self, node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        if !matches!(&node, LogicalPlan::Aggregate(totals) if totals.aggr_expr.iter().any(repeats_a_key)) {
+            return Ok(Transformed::no(node));
+        }
+        each_expr(node, |mut expr| {
+            if let Expr::AggregateFunction(call) = &mut expr {
+                call.params.order_by = call.params.order_by.drain(..).unique_by(value_of).collect();
+            }
+            Ok(expr)
+        })
+    }
+}
+
+fn repeats_a_key(call: &Expr) -> bool {
+    match call {
+        Expr::Alias(alias) => repeats_a_key(&alias.expr),
+        Expr::AggregateFunction(call) => !call.params.order_by.iter().map(value_of).all_unique(),
+        _ => false,
+    }
+}
+
+/// A key that has been simplified keeps its old name as an alias.
+fn value_of(key: &SortExpr) -> Expr {
+    key.expr.clone().unalias_nested().data
 }
