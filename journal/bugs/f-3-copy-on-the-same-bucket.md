@@ -18,6 +18,9 @@ Checkpoints alone would not do as marks. Job ids are used again after a fork, so
 The marks' entries broke `slow_links::a_hopeless_replica_rebuilds_at_once_when_it_is_the_last`. Its link of half the floor measures as 15.3 to 16 kB/s against a floor of 15, because the log is compressed, so the node was
 given up by chance: after 48 s without marks, and 78 s with them. The test now has a link of a fifth of the floor, as its sibling does, and also checks that the node is resting before the other is killed.
 
+Three tests in `elastic.rs` and one in `lookups.rs` count the store's requests, and now run with the renewals an hour apart. Two allow for the requests with which a node checks its store.
+An idle cluster that sends nothing at all cannot be told from one that has stopped, so there is no fix that keeps it silent.
+
 **The cost.** An idle cluster sends four small requests every two seconds, which is about $14 a month on S3. After a restart of all log nodes, `CHECKPOINT` waits eight seconds.
 Going on with an old log, or an old copy of the bucket, now needs the operator to delete `line/`. The catalog has a new field.
 

@@ -117,7 +117,7 @@ pub enum LoadCommand {
 }
 
 impl Maintenance {
-    /// Whether the command is not worth a checkpoint. An idle cluster uploads nothing, even while nodes come and go.
+    /// Whether the command is not worth a checkpoint. An idle cluster takes none, even while nodes come and go.
     pub(crate) fn is_routine(&self) -> bool {
         use Maintenance::*;
         matches!(

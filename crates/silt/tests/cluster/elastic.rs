@@ -9,7 +9,7 @@ use nix::sys::signal::Signal;
 use tokio::time::sleep;
 use tokio_postgres::Client;
 
-use crate::harness::{Cluster, eventually, rows, try_rows};
+use crate::harness::{Cluster, NO_RENEWALS, eventually, rows, try_rows};
 use crate::scans::fill;
 
 const ROWS: u32 = 6000;
@@ -79,7 +79,7 @@ async fn running(cluster: &Cluster, role: &str) -> Vec<String> {
 
 #[tokio::test]
 async fn twenty_four_query_nodes_move_no_tablet_and_upload_nothing() {
-    let cluster = cluster_with(&[]).await;
+    let cluster = cluster_with(&[NO_RENEWALS]).await;
     let client = cluster.client(0).await;
     let (placement, before) = (rows(&client, PLACEMENT).await, once_quiet(&cluster).await);
     under_load(&cluster, false, async {
@@ -157,7 +157,7 @@ async fn delta_nodes_are_added_lost_and_retired() {
 /// The new replicas are built from a checkpoint that is later than the snapshot, and cannot answer for it.
 #[tokio::test]
 async fn an_open_snapshot_outlasts_the_move_of_both_replicas() {
-    let cluster = cluster_with(&["--delta-nodes=4"]).await;
+    let cluster = cluster_with(&["--delta-nodes=4", NO_RENEWALS]).await;
     let (client, old) = (cluster.client(0).await, cluster.client(1).await);
     let expected = rows(&client, EVERYTHING).await;
     rows(&old, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT count(*) FROM silt.nodes").await;
@@ -195,8 +195,11 @@ async fn a_rolling_restart_moves_nothing() {
 #[tokio::test]
 async fn many_busy_tables_share_objects_and_idle_ones_cost_nothing() {
     const TABLES: usize = 300;
-    let cluster = Cluster::with(&["--store=emulator", "--set=fold.checkpoint_interval=1s"]).await;
+    let cluster = Cluster::with(&["--store=emulator", "--set=fold.checkpoint_interval=1s", NO_RENEWALS]).await;
     let client = cluster.client(0).await;
+    // A node checks its store as it starts.
+    let requests_to_start = cluster.metric("query-1", "silt_store_requests_total").await;
+    let bytes_to_start = cluster.metric("query-1", "silt_store_read_bytes_total").await;
     let for_all = |sql: &str| String::from_iter((0..TABLES).map(|table| sql.replace('#', &table.to_string())));
     rows(&client, &for_all("CREATE TABLE t# (k BIGINT PRIMARY KEY, v BIGINT);")).await;
     let checkpoints = async || cluster.metric(&cluster.leader().await, "silt_checkpoint_seconds_count").await;
@@ -208,14 +211,15 @@ async fn many_busy_tables_share_objects_and_idle_ones_cost_nothing() {
     let puts = once_quiet(&cluster).await["puts"].as_f64().unwrap();
     assert!(puts < 10.0 * checkpoints().await, "{puts} objects");
 
-    let bytes_read = async || cluster.metric("query-1", "silt_store_read_bytes_total").await;
+    let bytes_read = async || cluster.metric("query-1", "silt_store_read_bytes_total").await - bytes_to_start;
     let query = async || assert_eq!(rows(&client, "SELECT count(*), max(v) FROM t7").await, [format!("{rounds}|7")]);
     query().await;
     assert_eq!(bytes_read().await, 0.0);
     rows(&client, "CHECKPOINT").await;
     query().await;
     // One, unless it is hedged or fails.
-    assert!(cluster.metric("query-1", "silt_store_requests_total").await <= 5.0 && bytes_read().await > 0.0);
+    let requests = cluster.metric("query-1", "silt_store_requests_total").await - requests_to_start;
+    assert!(requests <= 4.0 && bytes_read().await > 0.0);
 
     once_quiet(&cluster).await;
     let work = async || {

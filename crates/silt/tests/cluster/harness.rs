@@ -30,6 +30,8 @@ use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 pub const SILT: &str = env!("CARGO_BIN_EXE_silt");
 /// Only a test that is about to fail waits this long, so it can be generous to a busy machine.
 pub const PATIENCE: Duration = Duration::from_secs(120);
+/// The leader renews its lease in the bucket even while the cluster is idle. This is for tests that count all other requests.
+pub const NO_RENEWALS: &str = "--set=fold.lease_interval=1h";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const LOG_LINES_SHOWN: usize = 25;
 

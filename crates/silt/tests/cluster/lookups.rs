@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio_postgres::Client;
 
-use crate::harness::{Cluster, eventually, rows};
+use crate::harness::{Cluster, NO_RENEWALS, eventually, rows};
 use crate::scans::NO_TOP_UPS;
 
 const ROWS: i64 = 200_000;
@@ -16,8 +16,15 @@ const COLUMNS: &str = "k::bigint AS k, (k * 2654435761 % 1000003)::int AS a, \
 
 /// A cluster with one table, in one large file that no query node has read.
 async fn with_a_folded_table() -> (Cluster, Client) {
-    let cluster =
-        Cluster::with(&["--store=emulator", "--calm", "--query-nodes=3", "--set=fold.max_tablets=1", NO_TOP_UPS]).await;
+    let cluster = Cluster::with(&[
+        "--store=emulator",
+        "--calm",
+        "--query-nodes=3",
+        "--set=fold.max_tablets=1",
+        NO_TOP_UPS,
+        NO_RENEWALS,
+    ])
+    .await;
     let client = cluster.client(0).await;
     let create = "CREATE TABLE t (k BIGINT PRIMARY KEY, a INT, b BIGINT, c TEXT, d TEXT, e TEXT, \
         f DOUBLE PRECISION, g NUMERIC(20, 2), h BOOLEAN) WITH (tablets = 1)";
@@ -92,7 +99,9 @@ async fn a_cold_lookup_waits_for_the_store_once_and_reads_little() {
 async fn a_lookup_takes_scanned_columns_from_the_holder_of_its_block() {
     // With this many rows and no warming, each block is cached only by the node that scanned it.
     const ROWS: i64 = 2_200_000;
-    let cluster = Cluster::with(&["--store=emulator", "--query-nodes=4", "--set=fold.max_tablets=1", NO_TOP_UPS]).await;
+    let cluster =
+        Cluster::with(&["--store=emulator", "--query-nodes=4", "--set=fold.max_tablets=1", NO_TOP_UPS, NO_RENEWALS])
+            .await;
     let client = cluster.client(0).await;
     rows(&client, "CREATE TABLE t (k BIGINT PRIMARY KEY, a BIGINT) WITH (tablets = 1)").await;
     rows(

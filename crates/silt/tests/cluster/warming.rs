@@ -119,7 +119,8 @@ async fn joiners_leave_the_store_alone_even_for_a_column_that_is_not_hot() {
     assert_eq!(rows(&client, rare).await, answer);
     let mut borrowed = 0.0;
     for node in ["query-2", "query-3"] {
-        assert_eq!(cluster.metric(node, "silt_store_read_bytes_total").await, 0.0, "{node}");
+        // It has read only the cluster's record and a mark, to check its store. Any footer is larger than those.
+        assert!(cluster.metric(node, "silt_store_read_bytes_total").await < 400.0, "{node}");
         borrowed += cluster.metric(node, r#"silt_scan_borrowed_total{from="holder"}"#).await;
     }
     assert!(borrowed > 0.0);
