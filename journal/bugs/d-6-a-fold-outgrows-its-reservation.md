@@ -5,8 +5,10 @@
 **Cause.** A whole block of arrays was turned into Arrow at once, at some fifty bytes an item. Each input block got a whole
 vector for each column that it lacked.
 
-**Fix.** Arrays are encoded 256 kB at a time. A column that an input lacks is one value.
+**Fix.** Arrays are encoded 256 kB at a time. A column that an input lacks is one value. A job reserves memory for the
+encoder of each column, so fewer jobs of a wide table run at once.
 
-**Test.** `entry_cost::a_fold_of_rows_that_are_far_larger_in_arrow_stays_within_the_limit`.
+**Tests.** `entry_cost::a_fold_of_rows_that_are_far_larger_in_arrow_stays_within_the_limit` and
+`a_job_of_a_wide_table_reserves_memory_however_few_its_rows`.
 
 **Cost.** None that was measured. One array of millions of items is still converted whole.

@@ -22,6 +22,8 @@ use crate::workspace::Workspace;
 
 /// The most defaults that are drawn at a time.
 const MAX_DRAW: u64 = 8192;
+/// A draw of long values ends early.
+const MAX_DRAW_BYTES: usize = 16 << 20;
 
 /// Readies the writer for its next row: moves a full batch to the buffer, and draws more defaults.
 pub(crate) async fn refill(
@@ -73,11 +75,16 @@ pub(crate) async fn draw_defaults(
     });
     let query = syntax::select(vec![expr], syntax::select_of(&mut series).from.split_off(0), None);
     let mut rows = workspace.query(query, bindings).await?;
-    let mut values = Vec::new();
+    let (mut values, mut size_bytes) = (Vec::new(), 0);
     while let Some(batch) = rows.try_next().await? {
         for OutputColumn { ty, values: drawn } in assign::outputs(&batch, bindings.zone())? {
             for datum in drawn.iter() {
-                values.push(bindings.assign(ty, datum, column.ty)?);
+                let value = bindings.assign(ty, datum, column.ty)?;
+                size_bytes += if let Value::Bytes(bytes) = &value { bytes.len() } else { 0 };
+                values.push(value);
+                if size_bytes >= MAX_DRAW_BYTES {
+                    return Ok(values);
+                }
             }
         }
     }

@@ -9,6 +9,8 @@ use crate::FoldSettings;
 
 /// A file's keys are all sorted in memory, in a list that grows by doubling, and are then written to its index.
 const BYTES_PER_KEY: u64 = 110;
+/// The encoder of a column has buffers of its own, however few its rows.
+const BYTES_PER_COLUMN: u64 = 48 << 10;
 /// One file is being filled, and others are being uploaded.
 const FILES_IN_MEMORY: u64 = 3;
 
@@ -45,5 +47,32 @@ pub(super) fn needed_bytes(
     // The merge holds a decoded block of each file and reads the next ahead. It holds a slice of the chunks whole.
     let inputs =
         2 * files.iter().map(|file| file.block_bytes).sum::<u64>() + delta_bytes.min(settings.sort_buffer_bytes);
-    inputs + input_bytes.min(FILES_IN_MEMORY * file_bytes) + most_keys * BYTES_PER_KEY
+    let encoders = job.schema.columns.len() as u64 * BYTES_PER_COLUMN;
+    inputs + encoders + input_bytes.min(FILES_IN_MEMORY * file_bytes) + most_keys * BYTES_PER_KEY
+}
+
+#[cfg(test)]
+mod tests {
+    use silt_core::{ColumnType, Epoch, JobId, Lsn, Schema, TabletId, UnixMillis};
+
+    use super::*;
+
+    /// A node of 1 GiB has 192 MiB for jobs, and would otherwise run 48 of these at once.
+    #[test]
+    fn a_job_of_a_wide_table_reserves_memory_however_few_its_rows() {
+        let job = Job {
+            id: JobId(1),
+            tablet: TabletId(1),
+            begun: Lsn(1),
+            begun_at: UnixMillis::ZERO,
+            steady_time: None,
+            folds_delta: true,
+            files: Vec::new(),
+            schema: Schema::new(&[("c", ColumnType::Int); 1500], 1).into(),
+            split_ranges: Vec::new(),
+            runner: "delta".into(),
+            output: None,
+        };
+        assert!(needed_bytes(&Catalog::new(Epoch(1)), &job, 1000, 1 << 20, &FoldSettings::default()) > 48 << 20);
+    }
 }
