@@ -126,6 +126,23 @@ async fn damage_on_every_disk_stops_the_log_and_removes_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn damage_is_noticed_although_a_power_cut_has_left_the_watermarks_too_low() {
+    for settings in [tiny(), one_segment()] {
+        let (mut cluster, client) = Cluster::start(1, settings).await;
+        let watermarks = cluster.disks.each_ref().map(|disk| disk.read("watermark").unwrap().unwrap());
+        write_all(&client, 0..50).await;
+        drop(client);
+        cluster.kill_all();
+        for ((disk, percent), watermark) in cluster.disks.iter().zip([40, 50, 60]).zip(watermarks) {
+            disk.replace("watermark", &watermark).unwrap();
+            damage(disk, percent);
+        }
+        cluster.run_all();
+        cluster.refusal(&[0, 1, 2], "empty or damaged").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn two_damaged_disks_are_mended_if_the_third_has_everything_and_not_otherwise() {
     for is_behind in [false, true] {
         let (mut cluster, client) = Cluster::start(2, tiny()).await;

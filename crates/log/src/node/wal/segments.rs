@@ -8,10 +8,12 @@
 //! The second was a [spare](super::spares). Its name ends with a random mask, which all its lengths are XORed with. So
 //! nothing that it held before can pass for an entry, not even a row that a client made to look like one.
 //!
+//! The top bit of a length marks the first entry of a write, and so shows that all before it had been synced.
+//!
 //! Opening finds the longest sequence of sound entries that continues the snapshot. The rest stays as it is until the
 //! first write, so a node that refuses to start has destroyed nothing. Then it is removed if it is a torn tail, and set
-//! aside if the [watermark](super::watermark) shows it to be damage. An entry that is intact and cannot be decoded was
-//! written by another build, and opening fails.
+//! aside if the [watermark](super::watermark) or a later write shows it to be damage. An entry that is intact and cannot
+//! be decoded was written by another build, and opening fails.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -28,6 +30,7 @@ use crate::node::raft::{LogId, RaftEntry, genesis, log_id};
 
 pub(in crate::node) const ENTRY: Format = Format { name: "a log entry", magic: *b"SLOG" };
 const LENGTH_BYTES: usize = 4;
+const BEGINS_WRITE: u32 = 1 << 31;
 const PAGE_BYTES: u64 = 4096;
 
 pub(super) struct Segments {
@@ -66,26 +69,38 @@ impl Segment {
     }
 }
 
+/// The envelope at the start of `bytes`, and whether it began a write.
+fn frame(bytes: &[u8], mask: u32) -> Option<(&[u8], bool)> {
+    let (length, rest) = bytes.split_first_chunk()?;
+    let length = u32::from_le_bytes(*length) ^ mask;
+    Some((rest.get(..(length & !BEGINS_WRITE) as usize)?, length & BEGINS_WRITE != 0))
+}
+
 /// The entry at the start of `bytes` and its size, or `None` if it is cut short or damaged.
 fn decode(bytes: &[u8], mask: u32) -> Result<Option<(RaftEntry, usize)>> {
-    let Some((length, rest)) = bytes.split_first_chunk() else { return Ok(None) };
-    let Some(envelope) = rest.get(..(u32::from_le_bytes(*length) ^ mask) as usize) else { return Ok(None) };
+    let Some((envelope, _)) = frame(bytes, mask) else { return Ok(None) };
     Ok(ENTRY.decode_unless_damaged(envelope)?.map(|entry| (entry, LENGTH_BYTES + envelope.len())))
 }
 
-/// The last sound entry anywhere in these files that would come after `last`.
-fn last_stranded(disk: &dyn Disk, masks: &BTreeMap<u64, u32>, last: LogId) -> Result<Option<LogId>> {
+/// The last sound entry behind the damage that follows `last`, and whether a later write than the damaged one reached
+/// the disk. It goes from length to length, so it takes no part of a row for an entry.
+fn stranded(disk: &dyn Disk, masks: &BTreeMap<u64, u32>, last: LogId) -> Result<(Option<LogId>, bool)> {
     let holding_last = masks.range(..=last.index).next_back().map_or(0, |(&first, _)| first);
-    for (&first, &mask) in masks.range(holding_last..).rev() {
+    let (mut highest, mut has_later_write) = (None, false);
+    for (&first, &mask) in masks.range(holding_last..) {
         let bytes = disk.read(&name(first, mask))?.unwrap_or_default();
-        let starts = (0..bytes.len().saturating_sub(LENGTH_BYTES)).rev();
-        let starts = starts.filter(|start| bytes[start + LENGTH_BYTES..].starts_with(&ENTRY.magic));
-        let mut ids = starts.filter_map(|start| Some(decode(&bytes[start..], mask).ok()??.0.log_id));
-        if let Some(id) = ids.next().filter(|id| id.index > last.index) {
-            return Ok(Some(id));
+        let mut rest = &bytes[..];
+        while let Some((envelope, begins_write)) = frame(rest, mask).filter(|(envelope, _)| !envelope.is_empty()) {
+            if let Ok(Some(entry)) = ENTRY.decode_unless_damaged::<RaftEntry>(envelope)
+                && entry.log_id.index > last.index
+            {
+                highest = highest.max(Some(entry.log_id));
+                has_later_write |= begins_write;
+            }
+            rest = &rest[LENGTH_BYTES + envelope.len()..];
         }
     }
-    Ok(None)
+    Ok((highest, has_later_write))
 }
 
 impl Segments {
@@ -128,10 +143,12 @@ impl Segments {
             files.clear();
         }
         let last = found.last().map_or(snapshot, |(id, _)| *id);
+        let (behind_damage, has_later_write) = stranded(&*disk, &masks, last)?;
         let once_synced = match Watermark::read(&*disk)? {
             _ if !is_believed => Some(log_id(u64::MAX, u64::MAX)),
-            None => last_stranded(&*disk, &masks, last)?,
-            mark => mark,
+            // An older build marked nothing, so any sound entry must be taken for one that was synced.
+            None => behind_damage,
+            mark => mark.max(behind_damage.filter(|_| has_later_write)),
         };
         let lost = once_synced.filter(|&id| id > last);
         *watermark.lost.lock() = lost;
@@ -189,7 +206,7 @@ impl Segments {
             ENTRY.wrap(buffer, |out| {
                 postcard::to_io(entry, out).expect("writing to memory cannot fail");
             });
-            let length = (buffer.len() - start - LENGTH_BYTES) as u32;
+            let length = (buffer.len() - start - LENGTH_BYTES) as u32 | if start == 0 { BEGINS_WRITE } else { 0 };
             buffer[start..][..LENGTH_BYTES].copy_from_slice(&(length ^ segment.mask).to_le_bytes());
             segment.place(self.size_bytes + start as u64, buffer.len() - start)
         };
