@@ -1,8 +1,7 @@
 //! The columns of a new table, from a file's schema or from its rows.
 //!
 //! A guess never changes what a value says. `007` is text, and so is an integer too long for `BIGINT`. A time with an offset
-//! is a `TIMESTAMPTZ`. So each column takes the first of [`CANDIDATES`] that fits all of its values. Local files are read whole
-//! for this, but of a bucket there is only a sample.
+//! is a `TIMESTAMPTZ`. So each column takes the first of [`CANDIDATES`] that fits all of its values. The input is read whole for this.
 
 use std::collections::HashMap;
 use std::io::{BufRead, BufReader, Read};
@@ -66,6 +65,7 @@ impl Guesses {
                 };
                 Vec::from_iter(record.iter().enumerate().map(name).map(|name| self.column(&name)))
             });
+            ensure!(self.has_all_columns || fields.len() == self.columns.len(), "its header names a column twice");
             for (&column, value) in fields.iter().zip(&record).filter(|(_, value)| !is_header && !value.is_empty()) {
                 let value = String::from_utf8_lossy(value);
                 self.narrow(column, of_text(&value), &value);

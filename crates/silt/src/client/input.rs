@@ -6,14 +6,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use arrow::datatypes::Schema;
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use flate2::read::MultiGzDecoder;
 use parquet::arrow::parquet_to_arrow_schema;
 use parquet::errors::ParquetError;
 use parquet::file::metadata::ParquetMetaDataReader;
 use silt_store::{BucketLocation, ExternalObject, ExternalStore, StoreSettings};
+use tokio::runtime::Handle;
 
-/// How much of a text file its columns are guessed from.
+/// How much of a file is read for its header or its footer, and how much at a time for the rest.
 const SAMPLE_BYTES: u64 = 4 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -66,16 +67,15 @@ impl LoadInput {
         }
     }
 
-    /// For a bucket, this needs the `AWS_*` variables here too, and not only on the nodes.
-    pub async fn first_file(&self) -> Result<InputFile> {
+    /// There is at least one. For a bucket, this needs the `AWS_*` variables here too, and not only on the nodes.
+    pub async fn files(&self) -> Result<Vec<InputFile>> {
         match self {
-            Self::Files(files) => Ok(InputFile::Local(files[0].clone())),
+            Self::Files(files) => Ok(files.iter().cloned().map(InputFile::Local).collect()),
             Self::Bucket(location) => {
                 let store = ExternalStore::open(location, StoreSettings::default())?;
                 let objects = store.list(location).await.context("cannot list it with this shell's AWS_* variables")?;
-                let first =
-                    objects.into_iter().next().with_context(|| format!("there is no object under {location}"))?;
-                Ok(InputFile::Object(store, first))
+                ensure!(!objects.is_empty(), "there is no object under {location}");
+                Ok(objects.into_iter().map(|object| InputFile::Object(store.clone(), object)).collect())
             }
         }
     }
@@ -95,7 +95,7 @@ fn add_files(path: &Path, files: &mut Vec<PathBuf>) -> Result<()> {
     entries.iter().try_for_each(|entry| add_files(&entry.path(), files))
 }
 
-/// One file or object, of which only a little is to be read.
+/// One file or object.
 pub enum InputFile {
     Local(PathBuf),
     Object(ExternalStore, ExternalObject),
@@ -120,6 +120,12 @@ impl InputFile {
         let mut text = Vec::new();
         let read = MultiGzDecoder::new(&start[..]).take(SAMPLE_BYTES).read_to_end(&mut text);
         Ok((text.into(), read.is_ok_and(|count| (count as u64) < SAMPLE_BYTES)))
+    }
+
+    /// All of its text. Reading that blocks, so it must be done on a thread that may.
+    pub fn text(&self) -> Result<Box<dyn Read + '_>> {
+        let bytes = BlockingReader { file: self, unread: 0..self.size_bytes()?, fetched: Bytes::new() };
+        Ok(if is_gzip(&self.name()) { Box::new(MultiGzDecoder::new(bytes)) } else { Box::new(bytes) })
     }
 
     pub async fn parquet_schema(&self) -> Result<Schema> {
@@ -155,5 +161,23 @@ impl InputFile {
             }
             Self::Object(store, object) => Ok(store.read(object, bytes).await?),
         }
+    }
+}
+
+struct BlockingReader<'a> {
+    file: &'a InputFile,
+    unread: Range<u64>,
+    fetched: Bytes,
+}
+
+impl Read for BlockingReader<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
+        if self.fetched.is_empty() && !self.unread.is_empty() {
+            let end = self.unread.end.min(self.unread.start + SAMPLE_BYTES);
+            let fetched = Handle::current().block_on(self.file.read(self.unread.start..end));
+            self.fetched = fetched.map_err(std::io::Error::other)?;
+            self.unread.start = end;
+        }
+        (&mut self.fetched).reader().read(buffer)
     }
 }

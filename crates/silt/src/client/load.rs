@@ -102,40 +102,25 @@ impl LoadOptions {
 }
 
 impl FileLoad<'_> {
-    /// The columns that the start of a file shows.
-    async fn columns_of(&self, file: &InputFile) -> Result<InferredColumns> {
-        if self.format == FileFormat::Parquet {
-            return Ok(inference::of_parquet(&file.parquet_schema().await?));
-        }
-        let (sample, is_whole) = file.sample().await?;
-        let mut guesses = Guesses::default();
-        self.guess(&mut guesses, &sample[..], is_whole)?;
-        Ok(guesses.finish())
-    }
-
-    /// The columns of a new table. Local text is read whole, so that no later value is changed to suit an early guess.
+    /// The columns of a new table. Text is read whole, so that no later value is changed to suit an early guess.
     async fn columns_for(&self, input: &LoadInput) -> Result<InferredColumns> {
-        match input {
-            LoadInput::Files(files) if self.format != FileFormat::Parquet => {
-                let mut guesses = Guesses::default();
-                for path in files {
-                    let guessed = self.guess(&mut guesses, text_of(path, &std::fs::File::open(path)?), true);
-                    guessed.with_context(|| path.display().to_string())?;
+        let files = input.files().await?;
+        if self.format == FileFormat::Parquet {
+            return Ok(inference::of_parquet(&files[0].parquet_schema().await.with_context(|| files[0].name())?));
+        }
+        let (format, delimiter, has_header) = (self.format, self.delimiter, !self.command.no_header);
+        let guess = move || {
+            let mut guesses = Guesses::default();
+            for file in files {
+                match format {
+                    FileFormat::Json => guesses.add_json(file.text()?),
+                    _ => guesses.add_csv(file.text()?, true, delimiter, has_header),
                 }
-                Ok(guesses.finish())
+                .with_context(|| file.name())?;
             }
-            _ => {
-                let file = input.first_file().await?;
-                self.columns_of(&file).await.with_context(|| file.name())
-            }
-        }
-    }
-
-    fn guess(&self, guesses: &mut Guesses, text: impl Read, is_whole: bool) -> Result<()> {
-        match self.format {
-            FileFormat::Json => guesses.add_json(text),
-            _ => guesses.add_csv(text, is_whole, self.delimiter, !self.command.no_header),
-        }
+            Ok(guesses.finish())
+        };
+        tokio::task::spawn_blocking(guess).await?
     }
 
     /// The statement that makes the table. It is printed, so that the user can see what was guessed.
@@ -232,12 +217,18 @@ impl FileLoad<'_> {
     async fn send_text(&self, path: &Path, table: &Statement, mut show: impl FnMut(f64)) -> Result<u64> {
         let mut list = String::new();
         if self.format == FileFormat::Csv && !self.command.no_header {
-            let header = self.columns_of(&InputFile::Local(path.to_owned())).await?;
+            let (sample, is_whole) = InputFile::Local(path.to_owned()).sample().await?;
+            let mut guesses = Guesses::default();
+            guesses.add_csv(&sample[..], is_whole, self.delimiter, true)?;
+            let header = guesses.finish();
             list = format!("({})", column_list(&Vec::from_iter(header.iter().map(|(name, _)| name_in(table, name)))));
         }
         let file = &std::fs::File::open(path)?;
         let size_bytes = file.metadata()?.len();
-        let mut text = text_of(path, file);
+        let mut text: Box<dyn Read> = match is_gzip(&path.to_string_lossy()) {
+            true => Box::new(MultiGzDecoder::new(file)),
+            false => Box::new(file),
+        };
         let mut end_markers = (self.format == FileFormat::Csv).then(EndMarkers::default);
         let messages = std::iter::from_fn(|| {
             let mut message = Vec::new();
@@ -283,10 +274,6 @@ impl FileLoad<'_> {
         }
         sink.finish().await.map_err(explain)
     }
-}
-
-fn text_of<'a>(path: &Path, file: &'a std::fs::File) -> Box<dyn Read + 'a> {
-    if is_gzip(&path.to_string_lossy()) { Box::new(MultiGzDecoder::new(file)) } else { Box::new(file) }
 }
 
 /// Finds the lines of CSV that begin with `\.`, which alone on a line would end a `COPY … FROM STDIN`.

@@ -190,20 +190,23 @@ async fn a_written_value_does_not_depend_on_its_neighbours_or_its_route() {
     assert_eq!(error_code(&client, "WITH d AS (DELETE FROM t RETURNING k) INSERT INTO t VALUES (1)").await, "0A000");
 }
 
-#[tokio::test]
-async fn silt_load_guesses_no_type_that_changes_a_value_of_a_local_file() {
-    let cluster = Cluster::with(&["--query-nodes=1"]).await;
-    // The last row is beyond the sample that a bucket would give.
+#[tokio::test(flavor = "multi_thread")]
+async fn silt_load_guesses_no_type_that_changes_a_value() {
+    let (bucket, cluster, client) = start(&["--query-nodes=1"]).await;
+    // The last row is far from the start of the file.
     let padding = "x".repeat(5 << 20);
     let text = format!(
         "id,code,at,pad\n9007199254740993,1,2020-01-01,\n1.5,2,2020-01-01,\n2,3,2020-01-01,{padding}\n\
          9007199254740992,007,2020-01-01 10:11:12,\n"
     );
     let file = cluster.dir.join("a.csv");
-    std::fs::write(&file, text).unwrap();
-    cluster.silt(&["load", "t", file.to_str().unwrap(), "--create", "--key=id"]).await;
-    assert_eq!(
-        rows(&cluster.client(0).await, "SELECT id::bigint, code, at FROM t WHERE id > 2 ORDER BY id").await,
-        ["9007199254740992|007|2020-01-01 10:11:12", "9007199254740993|1|2020-01-01 00:00:00"]
-    );
+    std::fs::write(&file, &text).unwrap();
+    bucket.put("data/a.csv", text).await;
+    for (table, source) in [("near", file.to_str().unwrap()), ("far", "s3://silt/data/a.csv")] {
+        cluster.silt(&["load", table, source, "--create", "--key=id"]).await;
+        assert_eq!(
+            rows(&client, &format!("SELECT id::bigint, code, at FROM {table} WHERE id > 2 ORDER BY id")).await,
+            ["9007199254740992|007|2020-01-01 10:11:12", "9007199254740993|1|2020-01-01 00:00:00"]
+        );
+    }
 }
