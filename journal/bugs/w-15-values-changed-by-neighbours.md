@@ -9,4 +9,5 @@
 
 **Test.** `exact_values::a_written_value_does_not_depend_on_its_neighbours_or_its_route`.
 
-**Cost.** One more query is planned for such an `INSERT`, to check its `WITH`.
+**Cost.** One more query is planned for such an `INSERT`, to check its `WITH`. A computed text beside a decimal in `VALUES` is refused,
+as PostgreSQL refuses it.

@@ -164,8 +164,8 @@ async fn a_written_value_does_not_depend_on_its_neighbours_or_its_route() {
         ),
         (
             "k INT, v NUMERIC(12,4)",
-            "INSERT INTO t SELECT * FROM (VALUES (1, 10.5), (2, '7.25'), (3, '-1234'), (4, '7.25'::numeric(3,1))) v",
-            "10.5000, 7.2500, -1234.0000, 7.3000",
+            "INSERT INTO t SELECT * FROM (VALUES (1, 10.5), (2, '7.25'), (3, '-1234.125'::text), (4, '7.25'::numeric(3,1))) v",
+            "10.5000, 7.2500, -1234.1250, 7.3000",
         ),
         (
             "k INT, v TEXT",

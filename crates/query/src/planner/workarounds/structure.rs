@@ -118,21 +118,28 @@ fn values_as_floats(values: &Values) -> Result<Option<LogicalPlan>> {
 
 /// DataFusion reads a quoted literal in `VALUES` as the decimal type of the other rows, which may round it.
 fn with_whole_literals(values: &Values) -> Result<Option<LogicalPlan>> {
-    // A cast that the query itself wrote is inside a call, so only DataFusion's own are seen here.
-    fn quoted_in(value: &Expr) -> Option<&str> {
-        let Expr::Cast(cast) = value else { return None };
-        cast.expr.as_literal()?.try_as_str()?
-    }
+    // A cast to a decimal that the query itself wrote is inside a call, so only DataFusion's own are seen here.
+    let was_text = |value: &Expr| matches!(value, Expr::Cast(cast) if cast.expr.get_type(&DFSchema::empty()).is_ok_and(|ty| ty.is_string()));
     let decimals = values.schema.fields().iter().positions(|field| field.data_type().is_decimal());
-    let mixed =
-        decimals.filter(|&column| values.values.iter().any(|row| quoted_in(&row[column]).is_some())).collect_vec();
+    let mixed = decimals.filter(|&column| values.values.iter().any(|row| was_text(&row[column]))).collect_vec();
     if mixed.is_empty() {
         return Ok(None);
     }
     let mut rows = values.values.clone();
     for row in &mut rows {
         for &column in &mixed {
-            if let Some(text) = quoted_in(&row[column]) {
+            if !was_text(&row[column]) {
+                continue;
+            }
+            // A parameter has a cast to its type.
+            let mut written = &row[column];
+            while let Expr::Cast(cast) = written {
+                written = &cast.expr;
+            }
+            let Expr::Literal(literal, _) = written else {
+                return not_impl_err!("a column of VALUES cannot have both texts and numbers");
+            };
+            if let Some(text) = literal.try_as_str().flatten() {
                 let Decimal { unscaled, scale } = Decimal::from_text(text.as_bytes()).map_err(to_datafusion)?;
                 let precision = (unscaled.unsigned_abs().checked_ilog10().unwrap_or(0) as u8 + 1).max(scale);
                 row[column] = lit(ScalarValue::Decimal128(Some(unscaled), precision, scale as i8));
