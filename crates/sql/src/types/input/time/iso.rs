@@ -85,6 +85,7 @@ mod tests {
 
     use super::super::spelled;
     use super::*;
+    use crate::types::DateOrder;
 
     fn parts(moment: Moment) -> (i64, i64, Option<i64>) {
         let offset = match moment.zone {
@@ -101,7 +102,10 @@ mod tests {
             text in "[0-9]{4}-[01][0-9]-[0-3][0-9]([ T][0-2][0-9]:[0-6][0-9](:[0-6][0-9])?(\\.[0-9]{0,10})?(Z|[-+][01][0-9](:?[0-6]0)?)?)?"
         ) {
             if let Some(fast) = moment(text.as_bytes()) {
-                prop_assert_eq!(spelled::moment(text.as_bytes()).map(parts), Ok(parts(fast)));
+                let fast = parts(fast);
+                for order in [DateOrder::MonthFirst, DateOrder::DayFirst, DateOrder::YearFirst] {
+                    prop_assert_eq!(&spelled::moment(text.as_bytes(), order).map(parts).unwrap(), &fast);
+                }
             }
         }
     }
