@@ -20,12 +20,13 @@ use silt_core::{Error, Extent, ObjectName, Result, UnixMillis};
 use silt_host::Random;
 use silt_host::stall::waiting_for;
 
+use crate::StoreSettings;
 use crate::diagnosis::StoreProblem;
 use crate::folder::FolderStore;
 use crate::http::NoRedirects;
+use crate::permit::WritePermit;
 use crate::request::{AttemptFailure, Priority, RequestSender, StoreRequest};
 use crate::settings::MAX_REQUESTS_PER_CALL;
-use crate::{StoreSettings, WritePermit};
 
 /// Extents this close together are read as one, because the gap costs less than another request.
 const COALESCE_GAP_BYTES: u64 = 256 << 10;
@@ -46,7 +47,7 @@ pub struct Store {
     priority: Priority,
     is_windowed: bool,
     received_bytes: Option<Arc<AtomicU64>>,
-    pub(crate) permit: Option<WritePermit>,
+    permit: Option<WritePermit>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -148,6 +149,15 @@ impl Store {
     #[must_use]
     pub fn writing_with(&self, permit: &WritePermit) -> Self {
         Self { permit: Some(permit.clone()), ..self.clone() }
+    }
+
+    /// Waits for the store's permit, for as long as a request would wait for a store that is away.
+    pub async fn until_writable(&self) -> Result<()> {
+        let Some(permit) = &self.permit else { return Ok(()) };
+        tokio::time::timeout(self.sender.settings.request_timeout, permit.granted()).await.map_err(|_| {
+            let why = self.problem().map_or("it is not yet known to be this cluster's".into(), |it| it.to_string());
+            Error::retry(format!("the object store is away: {why}"))
+        })
     }
 
     /// Waits as a [paced](Self::paced) request would. It is for a loader that then sends one request unpaced, because
