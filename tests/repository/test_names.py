@@ -10,6 +10,8 @@ DECLARATION = re.compile(r"^(?:\s*(?:pub(?:\([a-z :]*\))? )?(?:struct|enum|trait
 
 
 class TypeNames(unittest.TestCase):
+    maxDiff = None
+
     def test_no_two_modules_declare_a_type_of_one_name(self):
         places = collections.defaultdict(set)
         for path in (path.relative_to(ROOT) for path in files()):

@@ -42,18 +42,18 @@ pub struct Wait {
     /// Empty for a node that only groups others.
     what: String,
     /// Counts the progress of the watch under which this wait began.
-    progress: Arc<Progress>,
+    progress: Arc<StepCount>,
     children: Mutex<Vec<Weak<Wait>>>,
 }
 
 #[derive(Debug, Default)]
-struct Progress {
+struct StepCount {
     count: AtomicU64,
     /// The progress of a part is also that of the whole.
-    whole: Option<Arc<Progress>>,
+    whole: Option<Arc<StepCount>>,
 }
 
-impl Progress {
+impl StepCount {
     fn note(&self) {
         self.count.fetch_add(1, Ordering::Relaxed);
         self.whole.iter().for_each(|whole| whole.note());
@@ -140,7 +140,7 @@ impl StallWatch {
     /// A watch on one part of the present statement. Outside any statement, it stands alone.
     pub fn of_part() -> Self {
         let Some(whole) = current() else { return Self::default() };
-        let progress = Arc::new(Progress { count: 0.into(), whole: Some(whole.progress.clone()) });
+        let progress = Arc::new(StepCount { count: 0.into(), whole: Some(whole.progress.clone()) });
         let part = Arc::new(Wait { progress, ..Wait::default() });
         whole.adopt(&part);
         Self(part)

@@ -31,11 +31,11 @@ macro_rules! requests {
 pub(crate) use requests;
 
 requests! {
-    Witnessed<Watch>: "log.watch" on Quick -> (ClusterView, Position);
+    Witnessed<Watch>: "log.watch" on Quick -> (ClusterView, SeenEntry);
     DownloadCatalog: "log.download" on Bulk -> PackedSnapshot;
-    Witnessed<Follow>: "log.follow" on Bulk -> (Option<FeedPage>, Position);
-    Witnessed<GetSnapshot>: "log.read" on Quick -> (SnapshotUpdate, Position);
-    Witnessed<Propose>: "log.propose" on Bulk -> (Proposed, Position);
+    Witnessed<Follow>: "log.follow" on Bulk -> (Option<FeedPage>, SeenEntry);
+    Witnessed<GetSnapshot>: "log.read" on Quick -> (SnapshotUpdate, SeenEntry);
+    Witnessed<Propose>: "log.propose" on Bulk -> (Proposed, SeenEntry);
     LockTables: "log.hold" on Quick -> Option<GrantedLock>;
     RenewLock: "log.renew" on Quick -> ();
     ReleaseLock: "log.release" on Quick -> ();
@@ -50,13 +50,13 @@ requests! {
 
 /// A committed entry. A log that has gone back uses LSNs and terms again, but hardly at the same time of its clock.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Position {
+pub(crate) struct SeenEntry {
     pub lsn: Lsn,
     pub term: u64,
     pub at: UnixMillis,
 }
 
-impl Position {
+impl SeenEntry {
     /// Every log begins here.
     pub const START: Self = Self { lsn: Lsn::ZERO, term: 0, at: UnixMillis::ZERO };
 }
@@ -65,7 +65,7 @@ impl Position {
 /// gone back.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Witnessed<R> {
-    pub seen: Position,
+    pub seen: SeenEntry,
     pub request: R,
 }
 

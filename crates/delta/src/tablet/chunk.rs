@@ -35,7 +35,7 @@ pub struct Chunk {
     /// Each row's key and version stay in memory while the chunk is alive, so that a write never reads a spilled one.
     pub keys: KeyList,
     /// Its earlier rows, or all of them once it is sealed.
-    runs: Vec<Run>,
+    runs: Vec<RowRun>,
     /// Of the rows in `runs`. Empty until there is one.
     bounds: Arc<[Bounds]>,
     /// The rows after those. Empty until there is one.
@@ -45,7 +45,7 @@ pub struct Chunk {
 }
 
 #[derive(Clone)]
-struct Run {
+struct RowRun {
     rows: Range<u32>,
     columns: Columns,
     size_bytes: u64,
@@ -230,7 +230,7 @@ impl Chunk {
         self.bounds = bounds.into();
         let rows = self.rows_in_runs()..self.rows_in_runs() + vectors[0].len() as u32;
         let size_bytes = vectors.iter().map(|vector| vector.size_bytes() as u64).sum();
-        self.runs.push(Run { rows, columns: Columns::InMemory(vectors), size_bytes });
+        self.runs.push(RowRun { rows, columns: Columns::InMemory(vectors), size_bytes });
     }
 
     /// Returns its keys, which it no longer needs.
@@ -297,7 +297,7 @@ impl Chunk {
             (start < end).then(|| start - all.start..end - all.start)
         };
         let of_run =
-            |run: &Run| Some(Slice::Of { rows: within(run.rows.clone())?, columns: run.columns.clone(), column });
+            |run: &RowRun| Some(Slice::Of { rows: within(run.rows.clone())?, columns: run.columns.clone(), column });
         let mut slices = Vec::from_iter(self.runs.iter().filter_map(of_run));
         if let Some(rows) = within(self.rows_in_runs()..u32::MAX) {
             slices.push(Slice::Copied(self.builders[column].slice(rows.start as usize..rows.end as usize)));

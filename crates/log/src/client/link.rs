@@ -18,7 +18,7 @@ use tokio::time::{Instant, timeout};
 use super::INLINE_BYTES;
 use super::routing::Routing;
 use crate::compression::Compression;
-use crate::messages::{AdmissionOptions, ClusterView, GetSnapshot, Leader, Position, Propose, Proposed, Witnessed};
+use crate::messages::{AdmissionOptions, ClusterView, GetSnapshot, Leader, Propose, Proposed, SeenEntry, Witnessed};
 use crate::proposal::{Command, Proposal, ProposalBuilder, ProposalHeader, Reply};
 use crate::snapshot::SnapshotUpdate;
 use crate::{Accepted, LogSettings, Maintenance, Snapshot, too_busy};
@@ -47,7 +47,7 @@ pub(super) struct LeaderLink {
     pub addresses: Mutex<Vec<String>>,
     pub routing: Mutex<Routing>,
     known: Mutex<Snapshot>,
-    seen: Mutex<Position>,
+    seen: Mutex<SeenEntry>,
 }
 
 impl LeaderLink {
@@ -61,7 +61,7 @@ impl LeaderLink {
             catalog: tokio::sync::watch::Sender::new(known.catalog.clone()),
             connected: Instant::now(),
             known: Mutex::new(known),
-            seen: Mutex::new(Position::START),
+            seen: Mutex::new(SeenEntry::START),
             addresses: Mutex::new(addresses),
             routing: Mutex::new(routing),
         }
@@ -94,7 +94,7 @@ impl LeaderLink {
     }
 
     /// Notes the position that came with a reply.
-    pub fn see<T>(&self, (reply, position): (T, Position)) -> T {
+    pub fn see<T>(&self, (reply, position): (T, SeenEntry)) -> T {
         let mut seen = self.seen.lock();
         if position.lsn > seen.lsn {
             *seen = position;

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::link::{CALL_MARGIN, LeaderLink, RETRY_PAUSE};
 use super::routing::SILENCE;
 use crate::Snapshot;
-use crate::messages::{ClusterView, DownloadCatalog, Leader, Position, Watch, Witnessed};
+use crate::messages::{ClusterView, DownloadCatalog, Leader, SeenEntry, Watch, Witnessed};
 use crate::settings::POLL_WAIT;
 
 /// The most nodes in a cluster whose leader sends them the catalog's edits.
@@ -47,7 +47,7 @@ pub(super) async fn first_contact(host: &Host, join: &[String]) -> (ClusterView,
 
 async fn find_a_node<'a>(host: &Host, join: &'a [String]) -> (&'a String, ClusterView) {
     let request = Watch { term: None, edits_after: None, is_stranded: false };
-    let greeting = Witnessed { seen: Position::START, request };
+    let greeting = Witnessed { seen: SeenEntry::START, request };
     let greet = async |address: &'a String| loop {
         let view = host.rpc.call(address, &greeting, CALL_MARGIN).await.map_err(Error::from);
         match view.and_then(|(view, _)| host.rpc.enter_epoch(view.epoch).map(|()| view)) {

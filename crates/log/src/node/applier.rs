@@ -26,7 +26,7 @@ use super::damage::aside_name;
 use super::history::{History, Totals};
 use super::raft::{LogId, RaftEntry, Types, genesis, snapshot_meta};
 use super::wal::Wal;
-use crate::messages::{Decided, FeedPage, Position};
+use crate::messages::{Decided, FeedPage, SeenEntry};
 use crate::proposal::{Command, Reply};
 use crate::snapshot::{CatalogUpdate, LastWrites, SnapshotUpdate};
 use crate::{LogSettings, StateMachine};
@@ -110,12 +110,12 @@ impl Applied {
         Self { history, at_checkpoint: image.clone(), now: image, checkpointed: None, origin, terms }
     }
 
-    pub fn position(&self) -> Position {
-        Position { lsn: self.state().lsn(), term: self.now.last.leader_id.term, at: self.state().now() }
+    pub fn position(&self) -> SeenEntry {
+        SeenEntry { lsn: self.state().lsn(), term: self.now.last.leader_id.term, at: self.state().now() }
     }
 
     /// Whether `seen` cannot be a committed entry of the log that this node has applied.
-    pub fn contradicts(&self, seen: Position) -> bool {
+    pub fn contradicts(&self, seen: SeenEntry) -> bool {
         if seen.lsn > self.state().lsn() {
             return seen.term < self.now.last.leader_id.term;
         }

@@ -49,7 +49,7 @@ use self::runtime::seeded;
 use self::stall::Stall;
 use self::wal::Wal;
 use crate::commit_delay::{CommitDelay, GroupQueue};
-use crate::messages::{ClusterView, DownloadCatalog, FeedPage, Follow, Leader, Position, Watch, Witnessed};
+use crate::messages::{ClusterView, DownloadCatalog, FeedPage, Follow, Leader, SeenEntry, Watch, Witnessed};
 use crate::settings::POLL_WAIT;
 use crate::{LogClient, LogSettings, Report};
 
@@ -72,7 +72,7 @@ struct LogNodeState {
     leading: tokio::sync::watch::Sender<bool>,
     stopped: CancellationToken,
     /// What a client has seen of the log, and the log lacks.
-    lost_position: watch::Sender<Option<Position>>,
+    lost_position: watch::Sender<Option<SeenEntry>>,
 }
 
 /// What a node has once it has recovered.

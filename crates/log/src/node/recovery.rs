@@ -57,11 +57,11 @@ pub(super) struct RecoveryAnswer {
     identity: ClusterIdentity,
     address: String,
     /// Present once it has read its disk.
-    standing: Option<Standing>,
+    standing: Option<LogStanding>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Standing {
+struct LogStanding {
     term: u64,
     last: LogId,
     /// The last entry that it may have synced and then lost.
@@ -69,7 +69,7 @@ struct Standing {
     has_gone_back: bool,
 }
 
-impl Standing {
+impl LogStanding {
     fn of(identity: &ClusterIdentity, wal: &Wal) -> Self {
         // In this order, because a node forgets its loss only after its log has grown.
         let lost = wal.lost();
@@ -78,7 +78,7 @@ impl Standing {
     }
 }
 
-type Standings = BTreeMap<VoterId, Standing>;
+type Standings = BTreeMap<VoterId, LogStanding>;
 
 /// The last entries that the other voters reported. This node may lack an acknowledged entry until its log reaches the
 /// highest of them. The floor is only in memory, and is emptied once it has been reached.
@@ -98,7 +98,7 @@ pub(super) async fn answer(node: Arc<LogNodeState>, question: RecoveryQuestion) 
     }
     // In this order, so that the standing has all that was acknowledged under any earlier claim.
     let identity = identity_file.identity();
-    let standing = node.wal.get().map(|wal| Standing::of(&identity, wal));
+    let standing = node.wal.get().map(|wal| LogStanding::of(&identity, wal));
     Ok(RecoveryAnswer { nonce: question.nonce, identity, address: node.me.rpc.clone(), standing })
 }
 
@@ -146,7 +146,10 @@ impl LogNodeState {
 
     /// Asks everyone once. Yields the standing of each other voter that agrees with this node on every claim, this
     /// node's own included, and the cluster's record with those claims.
-    fn canvass(&self, voter_id: VoterId) -> impl futures::Stream<Item = Result<Option<(VoterId, Standing, Cluster)>>> {
+    fn canvass(
+        &self,
+        voter_id: VoterId,
+    ) -> impl futures::Stream<Item = Result<Option<(VoterId, LogStanding, Cluster)>>> {
         let ClusterIdentity { cluster, is_moving, .. } = self.identity_file().identity();
         let voters = cluster.filter(|_| !is_moving).into_iter().flat_map(|cluster| cluster.voters);
         let addresses: BTreeSet<_> = voters.map(|voter| voter.claim.address).chain(self.join.iter().cloned()).collect();
@@ -220,10 +223,10 @@ impl LogNodeState {
     /// Clause 5. The operator consents by naming the entry at which the longest log ends, so a consent that is left in
     /// the settings does not cover the next loss.
     fn check_for_loss(&self, wal: &Wal, peers: &Standings) -> Result<()> {
-        let own = Standing::of(&self.identity_file().identity(), wal);
+        let own = LogStanding::of(&self.identity_file().identity(), wal);
         let all = || peers.values().chain([&own]);
         let end = all().map(|it| it.last).fold(genesis(), LogId::max);
-        let is_short = |standing: &&Standing| standing.lost > Some(end);
+        let is_short = |standing: &&LogStanding| standing.lost > Some(end);
         let why = if all().any(|it| it.has_gone_back) {
             "a node has seen writes that the log no longer has"
         } else if is_short(&&own) && 2 * all().filter(is_short).count() > all().count() {

@@ -1,7 +1,7 @@
 //! Notices a log that has gone back, from what its clients have seen of it.
 //!
 //! If most of the log's disks are put back to an earlier time, the log nodes cannot tell. They would use LSNs again, and
-//! a delta node would skip the entries that it thinks it has. So each client keeps the latest committed [`Position`]
+//! a delta node would skip the entries that it thinks it has. So each client keeps the latest committed [`SeenEntry`]
 //! that it has been told of, and sends it with its polls, reads and proposals. A committed entry never changes, so the
 //! log has gone back if:
 //!
@@ -22,7 +22,7 @@ use silt_host::rpc::{Lane, Request, Routes};
 
 use super::recovery::ASK_TIMEOUT;
 use super::{LogNodeState, Voting};
-use crate::messages::{Position, Witnessed, requests};
+use crate::messages::{SeenEntry, Witnessed, requests};
 
 requests! {
     GoneBack: "log.gone_back" on Quick -> ();
@@ -30,7 +30,7 @@ requests! {
 
 /// Tells a log node to stop, with the position that was lost.
 #[derive(Serialize, Deserialize)]
-struct GoneBack(Position);
+struct GoneBack(SeenEntry);
 
 pub(super) fn serve(node: &Arc<LogNodeState>, routes: &mut Routes) {
     routes.on(node, |node, GoneBack(seen)| async move {
@@ -45,7 +45,7 @@ impl LogNodeState {
         &self,
         Witnessed { seen, request }: Witnessed<R>,
         answer: impl FnOnce(Arc<Voting>, R) -> F,
-    ) -> Result<(T, Position)> {
+    ) -> Result<(T, SeenEntry)> {
         let voting = self.voting()?;
         if !voting.applier.applied().contradicts(seen) && !voting.leads_without(seen.lsn).await? {
             let reply = answer(voting.clone(), request).await?;
@@ -60,7 +60,7 @@ impl LogNodeState {
     }
 
     /// Waits until the log is known to have gone back, and then silences this node.
-    pub(super) async fn until_gone_back(&self) -> Position {
+    pub(super) async fn until_gone_back(&self) -> SeenEntry {
         let mut lost = self.lost_position.subscribe();
         lost.wait_for(Option::is_some).await.ok();
         self.stopped.cancel();
@@ -69,7 +69,7 @@ impl LogNodeState {
     }
 
     /// Tells the other log nodes, and returns the error to stop with.
-    pub(super) async fn record_gone_back(&self, seen: Position) -> Result<Error> {
+    pub(super) async fn record_gone_back(&self, seen: SeenEntry) -> Result<Error> {
         if let Some(identity_file) = self.identity_file.get() {
             let (voters, request) = (identity_file.cluster().into_iter().flat_map(|it| it.voters), GoneBack(seen));
             let others = Vec::from_iter(voters.filter(|voter| voter.name != self.me.name));

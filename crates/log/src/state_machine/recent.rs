@@ -100,7 +100,7 @@ impl RecentWrites {
         let mut since = Lsn(u64::MAX);
         for read_set in read_sets {
             let keys = read_set.keys.iter().flat_map(KeyHashes::iter);
-            let unwritten = LastWrites { any_key: Lsn::ZERO, keys: HashMap::new() };
+            let unwritten = LastKeyWrites { any_key: Lsn::ZERO, keys: HashMap::new() };
             search.tables.entry(read_set.table).or_insert(unwritten).keys.extend(keys.map(|hash| (hash, Lsn::ZERO)));
             if self.last_write(read_set.table) > read_set.since {
                 since = since.min(read_set.since);
@@ -146,12 +146,12 @@ impl RecentWrites {
 
 /// When the keys of one entry's read sets were last written.
 pub(super) struct Search {
-    tables: BTreeMap<TableId, LastWrites>,
+    tables: BTreeMap<TableId, LastKeyWrites>,
     /// How much more of the ring may be read to list the keys that conflict with read sets of whole tables.
     listing_bytes: usize,
 }
 
-struct LastWrites {
+struct LastKeyWrites {
     any_key: Lsn,
     keys: HashMap<KeyHash, Lsn>,
 }

@@ -38,7 +38,7 @@ use super::hedging::{self, AfterFailure, Race, Racer, WorkerCondition};
 use super::lease::{AttemptId, LeaseUpdate, TaskId};
 use super::task_root::decode_error;
 use super::worker_set::WorkerSet;
-use crate::runtime::{Progress, QueryId, execute_counted};
+use crate::runtime::{QueryId, QueryProgress, execute_counted};
 use crate::settings::{Hedge, QuerySettings};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
@@ -349,7 +349,7 @@ impl EnteredAttempt {
     /// dropped it keeps its memory, and its permits to fetch.
     async fn until_a_worker_fails(&self) -> (Error, bool) {
         let state = &self.attempt.state;
-        let progress = Progress::of(&self.attempt.context);
+        let progress = QueryProgress::of(&self.attempt.context);
         loop {
             let describe =
                 || format!("the workers {}", state.busy_workers().iter().map(|worker| &worker.name).join(", "));
@@ -372,7 +372,7 @@ impl EnteredAttempt {
         let timeout = if self.result.is(self.racer) { HEARTBEAT_TIMEOUT_AFTER_RELEASE } else { HEARTBEAT_TIMEOUT };
         let renewal = LeaseUpdate { query: state.query, attempt: state.id, is_wanted: true };
         node.leases.update(renewal);
-        let progress = &Progress::of(&self.attempt.context);
+        let progress = &QueryProgress::of(&self.attempt.context);
         let renew = |worker: Arc<Member>| async move {
             let answer = node.host.rpc.call(&worker.rpc, &renewal, timeout).await;
             let is_lost = answer.is_err();

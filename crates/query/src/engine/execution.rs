@@ -30,7 +30,7 @@ use crate::explain::{self, Timings};
 use crate::joins::{self, KeyScanner};
 use crate::planner::ExplainOptions;
 use crate::planner::plan_cache::BoundPlan;
-use crate::runtime::{CpuAccount, Progress, QueryId, execute_counted, sessions};
+use crate::runtime::{CpuAccount, QueryId, QueryProgress, execute_counted, sessions};
 use crate::settings::{Distribute, QuerySettings};
 use crate::windows;
 
@@ -305,7 +305,11 @@ impl Execution {
         work: F,
     ) -> impl Future<Output = Result<()>> + use<F> {
         let output = output.clone();
-        Progress::of(&self.context).watch(self.engine.0.settings.stall_timeout, move || output.capacity() == 0, work)
+        QueryProgress::of(&self.context).watch(
+            self.engine.0.settings.stall_timeout,
+            move || output.capacity() == 0,
+            work,
+        )
     }
 
     fn attempt_of(&self, placement: PlacedPlan) -> Option<Attempt> {

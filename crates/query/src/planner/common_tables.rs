@@ -28,8 +28,8 @@ const MARKS: &str = "WITH";
 
 /// The names of all the `WITH` queries in a query.
 pub(super) fn names_in(query: &Query) -> BTreeSet<String> {
-    struct Names(BTreeSet<String>);
-    impl Visitor for Names {
+    struct WithNames(BTreeSet<String>);
+    impl Visitor for WithNames {
         type Break = ();
 
         fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
@@ -38,7 +38,7 @@ pub(super) fn names_in(query: &Query) -> BTreeSet<String> {
             ControlFlow::Continue(())
         }
     }
-    let mut names = Names(BTreeSet::new());
+    let mut names = WithNames(BTreeSet::new());
     let _ = walk(query, &mut names);
     names.0
 }

@@ -36,7 +36,7 @@ use silt_sql::error::{from_datafusion, to_datafusion};
 use silt_sql::scratch;
 
 use super::fairness::CpuAccount;
-use super::progress::Progress;
+use super::progress::QueryProgress;
 use crate::settings::EngineSettings;
 
 /// Without this bound, the first partition to merge its spilled files would take the memory that the others need for
@@ -121,7 +121,7 @@ impl QueryMemory {
         self.environment(self.pool_of(query, || self.new_pool(self.new_account())))
     }
 
-    pub(super) fn progress_of(&self, query: QueryId) -> Option<Arc<Progress>> {
+    pub(super) fn progress_of(&self, query: QueryId) -> Option<Arc<QueryProgress>> {
         let pool = self.pools.lock().get(&query)?.upgrade()?;
         Some(pool.downcast_ref::<QueryPool>()?.progress.clone())
     }
@@ -142,7 +142,7 @@ impl QueryMemory {
 
     fn new_pool(&self, account: MemoryAccount) -> Arc<dyn MemoryPool> {
         Arc::new(QueryPool {
-            progress: Arc::new(Progress::new(account.clone())),
+            progress: Arc::new(QueryProgress::new(account.clone())),
             account,
             cpu: OnceLock::new(),
             reservation: self.node.reserve(0),
@@ -156,7 +156,7 @@ impl QueryMemory {
     }
 }
 
-impl Progress {
+impl QueryProgress {
     /// That of the query that `context` belongs to, on this node.
     pub(crate) fn of(context: &TaskContext) -> Arc<Self> {
         context.memory_pool().downcast_ref::<QueryPool>().expect("every query has such a pool").progress.clone()
@@ -200,7 +200,7 @@ pub(crate) fn execute_counted(
 #[derive(Debug)]
 struct QueryPool {
     account: MemoryAccount,
-    progress: Arc<Progress>,
+    progress: Arc<QueryProgress>,
     /// The account of the first of its tasks to start here.
     cpu: OnceLock<CpuAccount>,
     /// The query's bytes in the node's budget.

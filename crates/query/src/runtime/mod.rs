@@ -17,6 +17,6 @@ pub(crate) use self::fairness::CpuAccount;
 pub(crate) use self::memory::{QueryId, QueryMemory, execute_counted};
 pub(crate) use self::parsing::ParseBudget;
 pub use self::parsing::ParsePermit;
-pub(crate) use self::progress::{Progress, ProgressReport};
+pub(crate) use self::progress::{ProgressReport, QueryProgress};
 pub(crate) use self::sessions::Sessions;
 pub(crate) use self::threads::{TaskThreads, Threads};

@@ -1,7 +1,7 @@
 //! The backstop against a query that would wait for ever, or would make others do so.
 //!
 //! A query *advances* on a node when it reads a block, makes a batch or computes. Its workers [report](ProgressReport) that in
-//! their answers to heartbeats. The coordinator [watches](Progress::watch) the query once it has been admitted, and fails it in
+//! their answers to heartbeats. The coordinator [watches](QueryProgress::watch) the query once it has been admitted, and fails it in
 //! two cases:
 //!
 //! - Its client is waiting for rows, and it has advanced on no node for `engine.stall_timeout`. The error is retryable, and
@@ -38,7 +38,7 @@ const MIN_CROWDING_BYTES: u64 = MIB;
 
 /// How one query is doing on this node, and on its workers if this is its coordinator.
 #[derive(Debug)]
-pub(crate) struct Progress {
+pub(crate) struct QueryProgress {
     pub(super) waits: StallWatch,
     memory: MemoryAccount,
     times: Mutex<Vec<CpuAccount>>,
@@ -59,7 +59,7 @@ pub struct ProgressReport {
     failure: Option<Error>,
 }
 
-impl Progress {
+impl QueryProgress {
     pub(super) fn new(memory: MemoryAccount) -> Self {
         let (times, reported, workers) = Default::default();
         Self { waits: StallWatch::of_part(), memory, times, reported, workers }
@@ -176,14 +176,14 @@ mod tests {
 
     const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
-    fn progress() -> Arc<Progress> {
-        Arc::new(Progress::new(MemoryAccount::new(u64::MAX)))
+    fn progress() -> Arc<QueryProgress> {
+        Arc::new(QueryProgress::new(MemoryAccount::new(u64::MAX)))
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_query_fails_only_once_no_node_has_advanced_and_says_what_each_waited_for() {
         let (here, there, began) = (progress(), progress(), Instant::now());
-        let advance_slowly = async |node: &Progress| {
+        let advance_slowly = async |node: &QueryProgress| {
             for _ in 0..5 {
                 sleep(STALL_TIMEOUT / 2).await;
                 node.waits.enter(note_progress);

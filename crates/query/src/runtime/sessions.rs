@@ -14,7 +14,7 @@ use silt_sql::types::DateOrder;
 use super::collecting;
 use super::fairness::CpuLedger;
 use super::memory::{QueryId, QueryMemory};
-use super::progress::Progress;
+use super::progress::QueryProgress;
 use crate::joins::JoinOptions;
 use crate::planner::rewrites::RewriteOptions;
 use crate::planner::workarounds::{self, optimiser, physical};
@@ -111,7 +111,7 @@ impl Sessions {
     }
 
     /// How a distributed query is doing on this node, if it has work here.
-    pub(crate) fn progress_of(&self, query: QueryId) -> Option<Arc<Progress>> {
+    pub(crate) fn progress_of(&self, query: QueryId) -> Option<Arc<QueryProgress>> {
         self.memory.progress_of(query)
     }
 

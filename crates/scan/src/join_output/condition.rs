@@ -30,8 +30,6 @@ use datafusion_proto::protobuf::PhysicalExprNode;
 use futures::{Stream, StreamExt, stream};
 use tokio::time::Instant;
 
-type Expr = Arc<dyn PhysicalExpr>;
-
 thread_local! {
     /// The innermost poll of a join that this thread is in.
     static CURRENT: Cell<Option<JoinPoll>> = const { Cell::new(None) };
@@ -50,15 +48,15 @@ struct Interrupted;
 
 /// A join's condition, which has the same values as the expression inside it.
 #[derive(Debug, Eq)]
-pub struct JoinCondition(Expr);
+pub struct JoinCondition(Arc<dyn PhysicalExpr>);
 
 impl JoinCondition {
-    fn around(condition: Expr) -> Expr {
+    fn around(condition: Arc<dyn PhysicalExpr>) -> Arc<dyn PhysicalExpr> {
         Arc::new(Self(condition))
     }
 
     /// The expression without this wrapper, if it has one.
-    pub fn inside(condition: &Expr) -> &Expr {
+    pub fn inside(condition: &Arc<dyn PhysicalExpr>) -> &Arc<dyn PhysicalExpr> {
         condition.downcast_ref::<Self>().map_or(condition, |wrapper| &wrapper.0)
     }
 }
@@ -93,9 +91,9 @@ pub(super) fn in_steps(
     time_slice: Duration,
 ) -> impl Stream<Item = Option<Result<RecordBatch>>> + Unpin + use<> {
     /// Restores the outer join's poll, after a panic too.
-    struct Restore(Option<JoinPoll>);
+    struct OuterPoll(Option<JoinPoll>);
 
-    impl Drop for Restore {
+    impl Drop for OuterPoll {
         fn drop(&mut self) {
             CURRENT.set(self.0);
         }
@@ -110,7 +108,7 @@ pub(super) fn in_steps(
             time_slice,
             first_evaluation: None,
         });
-        let _restore = Restore(CURRENT.replace(poll));
+        let _restore = OuterPoll(CURRENT.replace(poll));
         match batches.poll_next_unpin(context) {
             Poll::Ready(Some(Err(DataFusionError::External(error)))) if error.is::<Interrupted>() => {
                 Poll::Ready(Some(None))
@@ -138,11 +136,11 @@ impl PhysicalExpr for JoinCondition {
         self.0.return_field(schema)
     }
 
-    fn children(&self) -> Vec<&Expr> {
+    fn children(&self) -> Vec<&Arc<dyn PhysicalExpr>> {
         vec![&self.0]
     }
 
-    fn with_new_children(self: Arc<Self>, mut children: Vec<Expr>) -> Result<Expr> {
+    fn with_new_children(self: Arc<Self>, mut children: Vec<Arc<dyn PhysicalExpr>>) -> Result<Arc<dyn PhysicalExpr>> {
         Ok(Self::around(children.remove(0)))
     }
 
@@ -215,7 +213,7 @@ mod tests {
 
     /// Keys that are far apart go in a hash table, and others in an array. Without keys it is a nested-loop join.
     fn join(kind: JoinType, key_step: Option<i64>, has_filter: bool) -> Plan {
-        let column = |name, index| Arc::new(Column::new(name, index)) as Expr;
+        let column = |name, index| Arc::new(Column::new(name, index)) as Arc<dyn PhysicalExpr>;
         let sum = Arc::new(BinaryExpr::new(column("a", 0), Operator::Plus, column("b", 1)));
         let schema = Schema::new(["a", "b"].map(|name| Field::new(name, DataType::Int64, true)).to_vec());
         let condition = Arc::new(BinaryExpr::new(sum, Operator::Lt, lit(40_i64)));

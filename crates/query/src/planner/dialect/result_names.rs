@@ -34,17 +34,20 @@ use crate::planner::tree::syntax::{derived, flow, last_name, name_of, outcome, q
 
 /// `is_view` says whether another query will look for the result's columns by name. A client is shown no suffix.
 pub(crate) fn resolve(query: &mut Query, is_view: bool, relations: &dyn NameLookup) -> Result<()> {
-    outcome(walk_mut(query, &mut Resolver { columns: VisibleColumns::new(relations), scopes: Vec::new(), is_view }))
+    outcome(walk_mut(
+        query,
+        &mut ResultNameResolver { columns: VisibleColumns::new(relations), scopes: Vec::new(), is_view },
+    ))
 }
 
-struct Resolver<'a> {
+struct ResultNameResolver<'a> {
     columns: VisibleColumns<'a>,
     /// For each enclosing query, innermost last: the columns of each of its `SELECT`s, if they could be listed.
     scopes: Vec<Vec<Option<Vec<Visible>>>>,
     is_view: bool,
 }
 
-impl VisitorMut for Resolver<'_> {
+impl VisitorMut for ResultNameResolver<'_> {
     type Break = Error;
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
@@ -64,7 +67,7 @@ impl VisitorMut for Resolver<'_> {
     }
 }
 
-impl Resolver<'_> {
+impl ResultNameResolver<'_> {
     fn resolve_query(&mut self, query: &mut Query, own: Vec<Option<Vec<Visible>>>) -> Result<()> {
         let needs_names = self.is_view || !self.scopes.is_empty();
         if let SetExpr::Select(select) = &mut *query.body {
