@@ -340,6 +340,17 @@ def statements_that_timed_out_leave_the_node_working():
         assert cluster.busy_cores() < 0.5, "the statements are still running"
 
 
+@case
+def a_like_of_a_long_pattern_stops_after_its_timeout():
+    """Arrow matches it in one call, which takes as long as the text times the pattern, and cannot be stopped."""
+    with Guarded() as cluster:
+        cluster.admin.execute("ALTER ROLE ann SET silt.max_statement_timeout = '5s'")
+        with cluster.ann() as ann:
+            within(20, lambda: outcome(ann, "SELECT repeat('a', 20000000) LIKE repeat('%a_', 3000) || 'b%c_'"))
+        time.sleep(10)
+        assert cluster.busy_cores() < 0.05, "the statement is still running"
+
+
 # X-10
 
 

@@ -61,7 +61,7 @@ impl Lease {
         lease_lost()
     }
 
-    fn is_running(&self) -> bool {
+    pub fn is_running(&self) -> bool {
         !self.ended.is_cancelled() && Instant::now() < *self.expiry.lock()
     }
 }

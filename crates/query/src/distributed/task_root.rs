@@ -18,6 +18,7 @@ use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Pla
 use futures::StreamExt;
 use metrics::{Gauge, gauge};
 use silt_core::Error;
+use silt_sql::cancel;
 use silt_sql::error::from_datafusion;
 
 use super::lease::Lease;
@@ -94,7 +95,9 @@ impl ExecutionPlan for TaskRootExec {
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> DataFusionResult<SendableRecordBatchStream> {
         let lease = context.session_config().get_extension::<Lease>();
-        let batches = execute_counted(&context, || self.input.execute(partition, context.clone()));
+        let held = lease.clone();
+        let scope = cancel::Scope::current().or_when(move || held.as_ref().is_some_and(|lease| !lease.is_running()));
+        let batches = scope.enter(|| execute_counted(&context, || self.input.execute(partition, context.clone())));
         let batches = batches.map_err(|error| encode_error(&decode_error(error)))?;
         let batches = AssertUnwindSafe(batches).catch_unwind().map(|batch| match batch {
             Ok(batch) => batch.map_err(decode_error),

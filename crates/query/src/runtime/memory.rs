@@ -33,7 +33,7 @@ use silt_host::stall::note_progress;
 use silt_host::{ByteBudget, Reservation};
 use silt_scan::fused::{LayoutCache, SummaryCache};
 use silt_sql::error::{from_datafusion, to_datafusion};
-use silt_sql::scratch;
+use silt_sql::{cancel, scratch};
 
 use super::fairness::CpuAccount;
 use super::progress::QueryProgress;
@@ -180,6 +180,7 @@ pub(crate) fn execute_counted(
     let waits = progress.waits.clone();
     let batches = waits.enter(|| cpu.charge(|| account.charge(|| scratch::counted_in(pool, start))))?;
     let schema = batches.schema();
+    let scope = cancel::Scope::current();
     let counted = stream::unfold(Some((batches, account.clone())), move |running| {
         let next = async move {
             let (mut batches, account) = running?;
@@ -191,7 +192,8 @@ pub(crate) fn execute_counted(
                 Err(error) => Some((Err(to_datafusion(error)), None)),
             }
         };
-        cpu.clone().run(Box::pin(waits.enclose(next)))
+        // Both go along if the query is demoted, and this moves to a task of another pool.
+        cpu.clone().run(Box::pin(scope.clone().enclose(waits.enclose(next))))
     });
     Ok(Box::pin(RecordBatchStreamAdapter::new(schema, counted.fuse())))
 }

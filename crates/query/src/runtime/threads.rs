@@ -22,7 +22,7 @@ use silt_core::Result;
 use silt_host::stall;
 use silt_host::{Cores, ThreadPriority, memory};
 use silt_sql::error::from_join;
-use silt_sql::scratch;
+use silt_sql::{cancel, scratch};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
@@ -136,24 +136,28 @@ impl Threads {
         work: F,
     ) -> impl Future<Output = Result<T>> + use<T, F> {
         let queue = Arc::clone(&self.queue);
-        let task = pool.handle.spawn(stall::inherit(memory::inherit(async move {
+        let (scope, guard) = cancel::Scope::current().guarded();
+        let task = pool.handle.spawn(scope.enclose(stall::inherit(memory::inherit(async move {
             metrics::histogram!("silt_query_queue_seconds").record(queued.elapsed());
             queue.lock().add_wait(Instant::now(), queued.elapsed());
             work.await
-        })));
-        AbortOnDropHandle::new(task).map(|joined| joined.unwrap_or_else(|error| Err(from_join(&error))))
+        }))));
+        AbortOnDropHandle::new(task).map(move |joined| {
+            drop(guard);
+            joined.unwrap_or_else(|error| Err(from_join(&error)))
+        })
     }
 }
 
 /// Makes DataFusion's own tasks part of the statement that spawned them: their waits, their functions' results, their
-/// allocations and their time all count as its. A process can have only one such tracer.
+/// allocations and their time all count as its, and they are cancelled with it. A process can have only one such tracer.
 struct Inherit;
 
 type Erased = Box<dyn Any + Send>;
 
 impl JoinSetTracer for Inherit {
     fn trace_future(&self, task: BoxFuture<'static, Erased>) -> BoxFuture<'static, Erased> {
-        let task = stall::inherit(memory::inherit(scratch::inherit(task))).boxed();
+        let task = cancel::Scope::current().enclose(stall::inherit(memory::inherit(scratch::inherit(task)))).boxed();
         match CpuAccount::current() {
             Some(account) => account.run(task).boxed(),
             None => task,

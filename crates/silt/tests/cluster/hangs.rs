@@ -134,20 +134,56 @@ async fn a_task_that_fails_is_dropped_although_its_client_is_idle() {
     let options = ["--query-nodes=2", "--store=emulator", "--calm", "--set=store.request_timeout=1h", memory];
     let (cluster, _) = with_table(&options, 20_000).await;
     let client = spreading(&cluster, "shuffle").await;
-    rows(&client, "CREATE TABLE cold (k BIGINT PRIMARY KEY, v BIGINT, w TEXT)").await;
-    fill(&client, "cold", 0..3000).await;
-    rows(&client, "CHECKPOINT; SELECT max(k) FROM t").await;
-    // The worker reads the second half of each file.
-    let huge = "md5(w || (SELECT repeat('x', 400000) FROM t LIMIT 1)) = ''";
-    let failing = format!("SELECT k, v FROM cold WHERE CASE WHEN k >= 2000 THEN {huge} END");
-    let long = "SELECT a.k, b.k FROM t a JOIN t b ON a.k % 10 = b.k % 10";
-    cluster.faults(r#"{"outage": true}"#).await;
-    open_cursor(&client, &format!("{long} UNION ALL {failing}")).await;
-    until_idle(&cluster, "query-2").await;
-    cluster.faults("{}").await;
+    // The worker reads one half of each file, and which half depends on the order of the roster.
+    for (table, keys) in [("low", "k < 1000"), ("high", "k >= 2000")] {
+        rows(&client, &format!("CREATE TABLE {table} (k BIGINT PRIMARY KEY, v BIGINT, w TEXT) WITH (tablets = 1)"))
+            .await;
+        fill(&client, table, 0..3000).await;
+        rows(&client, "CHECKPOINT").await;
+        rows(&client, "SELECT max(k) FROM t").await;
+        let huge = "md5(w || (SELECT repeat('x', 400000) FROM t LIMIT 1)) = ''";
+        let failing = format!("SELECT k, v FROM {table} WHERE CASE WHEN {keys} THEN {huge} END");
+        let long = "SELECT a.k, b.k FROM t a JOIN t b ON a.k % 10 = b.k % 10";
+        cluster.faults(r#"{"outage": true}"#).await;
+        open_cursor(&client, &format!("{long} UNION ALL {failing}")).await;
+        until_idle(&cluster, "query-2").await;
+        cluster.faults("{}").await;
 
-    let has_no_tasks = async || cluster.metric("query-2", "silt_query_task_partitions").await == 0.0;
-    eventually("the tasks to be dropped", async || has_no_tasks().await.then_some(())).await;
-    assert_eq!(error_code(&client, "FETCH ALL FROM c").await, "53200");
+        let has_no_tasks = async || cluster.metric("query-2", "silt_query_task_partitions").await == 0.0;
+        eventually("the tasks to be dropped", async || has_no_tasks().await.then_some(())).await;
+        assert_eq!(error_code(&client, "FETCH ALL FROM c").await, "53200");
+        rows(&client, "ROLLBACK").await;
+    }
     assert_eq!(cluster.metric("query-2", "silt_memory_queries_failed_total").await, 1.0);
+}
+
+#[tokio::test]
+async fn one_long_call_of_a_function_stops_on_every_node_when_it_is_cancelled() {
+    let (cluster, _) = with_table(&["--query-nodes=2", "--set=engine.threads=2"], 2).await;
+    let client = spreading(&cluster, "always").await;
+    rows(&client, "SET statement_timeout = '1s'").await;
+    for call in [
+        "regexp_count(repeat('a', 3000000 + N), 'a*b|a')",
+        "levenshtein(repeat('a', 3000000 + N), repeat('b', 3000000))",
+        "string_to_array(repeat('a', 900000 + N) || 'b', NULL) @> string_to_array(repeat('b', 900000), NULL)",
+        "('[' || repeat('0,', 300000 + N) || '1]')::jsonb @> ('[' || repeat('1,', 300000) || '1]')::jsonb",
+    ] {
+        // The first is computed while the query is planned, and the second by its tasks.
+        for n in ["0", "k::int"] {
+            let sql = format!("SELECT count({}) FROM t", call.replace(" N)", &format!(" {n})")));
+            assert_eq!(error_code(&client, &sql).await, "57014", "{sql}");
+            for node in ["query-1", "query-2"] {
+                until_idle(&cluster, node).await;
+            }
+        }
+    }
+
+    // These need not be stopped, since they are linear.
+    rows(&client, "RESET statement_timeout").await;
+    let (text, letters) = ("repeat('a', 2000000) || 'z'", "repeat('b', 2000000) || 'aa'");
+    let translated =
+        format!("translate({text}, {letters}, repeat('c', 2000000) || 'de') = repeat('d', 2000000) || 'z'");
+    let trimmed = format!("btrim({text}, {letters}), ltrim(({text})::bytea, ({letters})::bytea)");
+    let sql = format!("SELECT {translated}, {trimmed}, levenshtein('kitten', 'sitting'), levenshtein('', 'é')");
+    assert_eq!(rows(&client, &sql).await, [r"t|z|\x7a|3|1"]);
 }

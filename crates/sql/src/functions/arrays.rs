@@ -275,14 +275,21 @@ pub(super) fn compare(call: &Call, holds: fn(Ordering) -> bool) -> Result<ArrayR
 
 /// Whether all, or any, of the elements of argument `needles` are in the other one. Here a null equals nothing.
 pub(super) fn shares(call: &Call, needles: usize, needs_all: bool) -> Result<ArrayRef> {
+    const LONG_ARRAY: usize = 256;
     let (haystacks, needles) = (flattened(list(call, 1 - needles)?), flattened(list(call, needles)?));
     let compare = comparator(needles.values(), haystacks.values())?;
     call.map_arguments(|row| {
-        let is_found = |needle| {
-            needles.values().is_valid(needle) && span(&haystacks, row.index).any(|index| compare(needle, index).is_eq())
-        };
-        let mut wanted = span(&needles, row.index);
-        Ok(if needs_all { wanted.all(is_found) } else { wanted.any(is_found) })
+        for needle in span(&needles, row.index) {
+            let mut haystack = span(&haystacks, row.index);
+            if haystack.len() > LONG_ARRAY {
+                crate::cancel::check()?;
+            }
+            let is_found = needles.values().is_valid(needle) && haystack.any(|index| compare(needle, index).is_eq());
+            if is_found != needs_all {
+                return Ok(is_found);
+            }
+        }
+        Ok(needs_all)
     })
 }
 

@@ -24,6 +24,8 @@ pub(super) fn unreadable(error: serde_json::Error) -> Error {
 
 impl<'a> Level<'a> {
     pub(super) fn read(json: &'a str) -> Result<Self> {
+        // Whatever goes over a document more than once does so through this.
+        crate::cancel::check()?;
         let json = json.trim_ascii();
         Ok(match json.as_bytes().first() {
             Some(b'{') => {

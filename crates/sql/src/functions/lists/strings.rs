@@ -1,7 +1,5 @@
 //! Text, `BYTEA` and `UUID`, with patterns and regular expressions.
 
-use std::sync::Arc;
-
 use datafusion::common::ScalarValue;
 use datafusion::functions::{crypto, string, unicode};
 use datafusion::logical_expr::{Expr, Like, lit};
@@ -33,7 +31,8 @@ pub(super) fn list(list: &mut List) {
     list.postgres("gen_random_uuid").planned();
     list.extension("contains", "Whether the first text has the second in it.");
     list.extension("ends_with", "Whether the first text ends with the second.");
-    list.extension("levenshtein", "The edit distance between two texts.");
+    list.extension("levenshtein", "The edit distance between two texts.")
+        .kernel(&[Text, Text], Int4, |call| call.map2(text::levenshtein));
     list.internal("uuid");
     list.refused("digest find_in_set instr substr_index substring_index");
 }
@@ -55,8 +54,6 @@ fn measuring(list: &mut List) {
     list.postgres("get_byte").kernel(&[Bytea, Int4], Int4, |call| call.map2(text::get_byte));
 }
 
-type Trim = for<'a> fn(&'a [u8], &[u8]) -> &'a [u8];
-
 fn cutting(list: &mut List) {
     fn by_position(entry: &mut ListEntry) -> &mut ListEntry {
         entry.kernels(&[Text, Int4], &[Int4], Text, |call| call.map_arguments(text::substring)).kernels(
@@ -75,16 +72,18 @@ fn cutting(list: &mut List) {
     list.postgres("split_part").kernel(&[Text, Text, Int4], Text, |call| call.map3(text::split_part));
     list.postgres("string_to_array string_to_table").kernels(&[Text, Text], &[Text], TEXT_ARRAY, text::string_to_array);
 
-    let trims: [(_, _, Trim); 3] = [
-        ("btrim trim", string::btrim(), |bytes, unwanted| text::trim_end(text::trim_start(bytes, unwanted), unwanted)),
-        ("ltrim", string::ltrim(), text::trim_start),
-        ("rtrim", string::rtrim(), text::trim_end),
+    let trims = [
+        ("btrim trim", string::btrim(), [true, true]),
+        ("ltrim", string::ltrim(), [true, false]),
+        ("rtrim", string::rtrim(), [false, true]),
     ];
-    for (names, of_text, of_bytes) in trims {
+    for (names, of_spaces, ends) in trims {
         list.postgres(names)
-            .delegate(&[Text], Text, Arc::clone(&of_text))
-            .delegate(&[Text, Text], Text, of_text)
-            .kernel(&[Bytea, Bytea], Bytea, move |call| call.map2(|bytes, unwanted| Ok(of_bytes(bytes, unwanted))));
+            .delegate(&[Text], Text, of_spaces)
+            .kernel(&[Text, Text], Text, move |call| call.map2(|text, unwanted| Ok(text::trim(text, unwanted, ends))))
+            .kernel(&[Bytea, Bytea], Bytea, move |call| {
+                call.map2(|bytes, unwanted| Ok(text::trim_bytes(bytes, unwanted, ends)))
+            });
     }
 }
 

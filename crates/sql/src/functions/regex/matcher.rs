@@ -20,6 +20,11 @@ use regex_automata::{Anchored, Input, MatchKind, meta};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
+use crate::cancel;
+
+/// A search of less text than this is too quick to be worth asking first whether its query has been cancelled.
+const LONG_TEXT_BYTES: usize = 256;
+
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Preference {
     Longest,
@@ -87,6 +92,7 @@ impl Regex {
     }
 
     fn preferred(&self, text: &str, mut span: Range<usize>) -> Result<Range<usize>> {
+        check_if_long(text)?;
         match self.root.preference {
             None => {}
             Some(Preference::Longest) if span.end == text.len() => {}
@@ -112,6 +118,10 @@ impl Regex {
     }
 }
 
+fn check_if_long(text: &str) -> Result<()> {
+    if text.len() < LONG_TEXT_BYTES { Ok(()) } else { cancel::check() }
+}
+
 fn compile(source: &str, kind: MatchKind) -> Result<meta::Regex> {
     meta::Regex::builder().configure(meta::Config::new().match_kind(kind)).build(source).map_err(|_| too_complex())
 }
@@ -131,6 +141,7 @@ impl PatternNode {
 
     /// The end of the longest match that starts where `within` does.
     fn longest(&self, text: &str, within: Range<usize>) -> Result<Option<usize>> {
+        check_if_long(text)?;
         let automaton = match self.automaton.get() {
             Some(automaton) => automaton,
             None => {

@@ -26,7 +26,11 @@ use super::Call;
 use super::limits::check_size;
 use super::overloads::{Argument, Returns};
 use super::signature::Type;
+use crate::cancel;
 use crate::error::from_arrow;
+
+/// How often a kernel asks whether its query has been cancelled.
+const ROWS_PER_CHECK: usize = 128;
 
 /// A Rust type that an argument is read as. A date is an `i32`, a time or timestamp an `i64`, and a decimal an `i128`.
 pub trait Input<'a>: Sized {
@@ -261,6 +265,13 @@ impl Call {
     ) -> Result<ArrayRef> {
         let nulls = any_null(arrays);
         let is_valid = |row| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row));
-        R::collect((0..self.rows()).map(|row| is_valid(row).then(|| function(row)).transpose()), self.result_type())
+        let result_of = |row: usize| {
+            // A constant of many megabytes makes every row slow.
+            if row.is_multiple_of(ROWS_PER_CHECK) {
+                cancel::check()?;
+            }
+            is_valid(row).then(|| function(row)).transpose()
+        };
+        R::collect((0..self.rows()).map(result_of), self.result_type())
     }
 }

@@ -6,9 +6,12 @@ pub(super) mod encodings;
 pub(super) mod format;
 
 use std::borrow::Cow;
+use std::collections::{HashMap, HashSet};
+use std::hash::Hash;
 use std::ops::Range;
 
 use datafusion::arrow::array::ArrayRef;
+use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::names::split_names;
 use silt_core::{Error, Result};
@@ -16,6 +19,9 @@ use silt_core::{Error, Result};
 use super::Call;
 use super::limits::check_size;
 use super::rowwise::{Row, TextArray};
+
+/// Going through a text of up to this length, once for each letter of another, is quick enough.
+const SHORT_LIST_BYTES: usize = 128;
 
 pub(super) fn invalid_argument(message: impl std::fmt::Display) -> Error {
     Error::invalid(SqlState::INVALID_PARAMETER, message)
@@ -90,12 +96,22 @@ pub(super) fn get_byte(bytes: &[u8], index: i32) -> Result<i32> {
     Ok((*byte.ok_or_else(outside)?).into())
 }
 
-pub(super) fn trim_start<'a>(bytes: &'a [u8], unwanted: &[u8]) -> &'a [u8] {
-    &bytes[bytes.iter().take_while(|byte| unwanted.contains(byte)).count()..]
+/// Takes the unwanted bytes off the start, the end, or both.
+pub(super) fn trim_bytes<'a>(bytes: &'a [u8], unwanted: &[u8], [start, end]: [bool; 2]) -> &'a [u8] {
+    let is_unwanted = member_of(unwanted.iter().copied(), unwanted.len());
+    let bytes = &bytes[bytes.iter().take_while(|&&byte| start && is_unwanted(byte)).count()..];
+    &bytes[..bytes.len() - bytes.iter().rev().take_while(|&&byte| end && is_unwanted(byte)).count()]
 }
 
-pub(super) fn trim_end<'a>(bytes: &'a [u8], unwanted: &[u8]) -> &'a [u8] {
-    &bytes[..bytes.len() - bytes.iter().rev().take_while(|byte| unwanted.contains(byte)).count()]
+pub(super) fn trim<'a>(text: &'a str, unwanted: &str, [start, end]: [bool; 2]) -> &'a str {
+    let is_unwanted = member_of(unwanted.chars(), unwanted.len());
+    text.trim_start_matches(|letter| start && is_unwanted(letter)).trim_end_matches(|letter| end && is_unwanted(letter))
+}
+
+/// A test for these items, which takes a bounded time however many they are.
+fn member_of<T: Copy + Eq + Hash>(items: impl Iterator<Item = T> + Clone, size_bytes: usize) -> impl Fn(T) -> bool {
+    let set: Option<HashSet<T>> = (size_bytes > SHORT_LIST_BYTES).then(|| items.clone().unique().collect());
+    move |item| set.as_ref().map_or_else(|| items.clone().any(|other| other == item), |set| set.contains(&item))
 }
 
 /// The last `count` characters, or all but the first `-count`. PostgreSQL skips none for the least count, which it cannot
@@ -206,11 +222,32 @@ pub(super) fn replace<'a>(text: &'a str, old: &str, new: &str) -> Result<Cow<'a,
 }
 
 pub(super) fn translate(text: &str, old: &str, new: &str) -> Result<String> {
-    let translated = |letter: char| match old.chars().position(|old| old == letter) {
-        Some(index) => new.chars().nth(index),
-        None => Some(letter),
-    };
-    Ok(text.chars().filter_map(translated).collect())
+    let pairs = || old.chars().zip(new.chars().map(Some).chain(std::iter::repeat(None)));
+    if old.len() <= SHORT_LIST_BYTES {
+        let translated = |letter| pairs().find(|&(old, _)| old == letter).map_or(Some(letter), |(_, new)| new);
+        return Ok(text.chars().filter_map(translated).collect());
+    }
+    let table: HashMap<_, _> = pairs().unique_by(|&(old, _)| old).collect();
+    Ok(text.chars().filter_map(|letter| table.get(&letter).map_or(Some(letter), |&new| new)).collect())
+}
+
+pub(super) fn levenshtein(left: &str, right: &str) -> Result<i32> {
+    check_size(right.len() * size_of::<u32>())?;
+    // The distance from the letters of `left` so far to each prefix of `right`.
+    let mut distances: Vec<u32> = (0..).take(right.chars().count() + 1).collect();
+    for letter in left.chars() {
+        if right.len() > SHORT_LIST_BYTES {
+            crate::cancel::check()?;
+        }
+        let mut diagonal = distances[0];
+        distances[0] += 1;
+        for (index, other) in right.chars().enumerate() {
+            let replaced = diagonal + u32::from(letter != other);
+            diagonal = distances[index + 1];
+            distances[index + 1] = replaced.min(diagonal + 1).min(distances[index] + 1);
+        }
+    }
+    int(distances[distances.len() - 1] as usize)
 }
 
 pub(super) fn chr(code: i32) -> Result<String> {

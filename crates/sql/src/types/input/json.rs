@@ -37,6 +37,9 @@ fn write(value: &RawValue, depth: usize, out: &mut Vec<u8>) -> Result<()> {
         return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, format!("JSONB may be nested {MAX_DEPTH} deep at most")));
     }
     let text = value.get();
+    if text.starts_with(['{', '[']) {
+        crate::cancel::check()?;
+    }
     let broken = |_| not_a(ColumnType::Jsonb, text.as_bytes());
     let separate = |index, out: &mut Vec<u8>| out.extend_from_slice(if index == 0 { b"" } else { b", " });
     match text.as_bytes() {

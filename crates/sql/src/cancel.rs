@@ -1,0 +1,66 @@
+//! Lets a function stop in the middle of a call, once nobody wants its result.
+//!
+//! Dropping a query stops its tasks only when they next yield, and one call of a function can take hours. So each task of a query
+//! runs in a [`Scope`], which says whether it is still wanted. A loop that can be more than linear in its input calls [`check`].
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use silt_core::{Error, Result};
+use tokio::task::futures::TaskLocalFuture;
+
+tokio::task_local! {
+    static CURRENT: Scope;
+}
+
+/// Says whether some work has been cancelled. The default one never is. Cheap to clone.
+#[derive(Clone, Default)]
+pub struct Scope(Option<Arc<dyn Fn() -> bool + Send + Sync>>);
+
+/// Cancels its scope when it is dropped.
+pub struct CancelOnDrop(Arc<AtomicBool>);
+
+/// Fails if the present task has been cancelled. No client sees that error, unless a worker has lost touch with its query.
+pub fn check() -> Result<()> {
+    match CURRENT.try_with(Scope::is_cancelled) {
+        Ok(true) => Err(Error::retry("a task was stopped before its query had ended")),
+        Ok(false) | Err(_) => Ok(()),
+    }
+}
+
+impl Scope {
+    /// That of the present task. A task that it spawns should run in it too.
+    pub fn current() -> Self {
+        CURRENT.try_with(Self::clone).unwrap_or_default()
+    }
+
+    /// A scope that is cancelled with this one, and also whenever `is_cancelled` says so.
+    pub fn or_when(self, is_cancelled: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        Self(Some(Arc::new(move || is_cancelled() || self.is_cancelled())))
+    }
+
+    /// A scope that is cancelled with this one, and also when its guard is dropped.
+    pub fn guarded(self) -> (Self, CancelOnDrop) {
+        let is_dropped = Arc::new(AtomicBool::new(false));
+        let guard = CancelOnDrop(is_dropped.clone());
+        (self.or_when(move || is_dropped.load(Relaxed)), guard)
+    }
+
+    pub fn enclose<F: Future>(self, future: F) -> TaskLocalFuture<Self, F> {
+        CURRENT.scope(self, future)
+    }
+
+    pub fn enter<T>(&self, work: impl FnOnce() -> T) -> T {
+        CURRENT.sync_scope(self.clone(), work)
+    }
+
+    fn is_cancelled(&self) -> bool {
+        self.0.as_ref().is_some_and(|is_cancelled| is_cancelled())
+    }
+}
+
+impl Drop for CancelOnDrop {
+    fn drop(&mut self) {
+        self.0.store(true, Relaxed);
+    }
+}
