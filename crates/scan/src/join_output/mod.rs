@@ -6,7 +6,7 @@
 //! - It prunes the lists of [`string_buffers`], which would otherwise multiply from one join to the next.
 //! - If the join carries arrays, it asks for short batches. A join copies an array once for each row that it matches.
 //! - It keeps a nested-loop join from spilling, since one that does repeats or loses its unmatched rows. Another of these
-//!   operators stands above each input of such a join, and lets that input spill again.
+//!   operators stands above each input of such a join, lets that input spill again, and compacts its strings.
 //!
 //! It never changes a row, so [`crate::fused`] skips it when it takes over a join.
 
@@ -38,8 +38,7 @@ const NESTED_BATCH_ROWS: usize = 64;
 /// Puts a [`JoinOutputExec`] above every hash join, cross join and nested-loop join in the plan.
 pub fn wrap_joins(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
     let wrap = |plan: Arc<dyn ExecutionPlan>| {
-        let is_join = plan.is::<HashJoinExec>() || plan.is::<CrossJoinExec>() || plan.is::<NestedLoopJoinExec>();
-        if !is_join {
+        if !is_join(&*plan) {
             return Ok(Transformed::no(plan));
         }
         let may_not_spill = plan.is::<NestedLoopJoinExec>();
@@ -50,6 +49,10 @@ pub fn wrap_joins(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>
         Ok(Transformed::yes(JoinOutputExec::over(join.data)?))
     };
     plan.transform_up(wrap).data()
+}
+
+fn is_join(plan: &dyn ExecutionPlan) -> bool {
+    plan.is::<HashJoinExec>() || plan.is::<CrossJoinExec>() || plan.is::<NestedLoopJoinExec>()
 }
 
 /// Passes on a join's batches with their string buffers pruned, and yields to other tasks now and then.
@@ -97,7 +100,8 @@ impl ExecutionPlan for JoinOutputExec {
         };
         let context = with_spilling(context, !self.input.is::<NestedLoopJoinExec>())?;
         let steps = condition::in_steps(&*self.input, self.input.execute(partition, context)?, TIME_SLICE);
-        let batches = yield_periodically(steps).filter_map(ready).map(|batch| string_buffers::prune(batch?));
+        let tidy = if is_join(&*self.input) { string_buffers::prune } else { string_buffers::compact };
+        let batches = yield_periodically(steps).filter_map(ready).map(move |batch| tidy(batch?));
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }
 }

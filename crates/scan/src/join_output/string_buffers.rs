@@ -15,7 +15,8 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::{
-    Array, ArrayRef, AsArray, ByteView, GenericByteViewArray, ListArray, MAX_INLINE_VIEW_LEN, RecordBatch, StructArray,
+    Array, ArrayRef, AsArray, ByteView, GenericByteViewArray, ListArray, MAX_INLINE_VIEW_LEN, RecordBatch,
+    RecordBatchOptions, StructArray,
 };
 use datafusion::arrow::datatypes::{ByteViewType, DataType};
 use datafusion::common::Result;
@@ -30,6 +31,22 @@ pub fn prune(batch: RecordBatch) -> Result<RecordBatch> {
         Some(columns) => Ok(RecordBatch::try_new(batch.schema(), columns)?),
         None => Ok(batch),
     }
+}
+
+/// The same rows, with their strings copied out of buffers that are mostly other rows'. A nested-loop join counts all the
+/// buffers of each batch that it keeps, so it would count those of a block once for each of the block's batches.
+pub fn compact(batch: RecordBatch) -> Result<RecordBatch> {
+    fn compacted<T: ByteViewType>(array: &GenericByteViewArray<T>) -> ArrayRef {
+        let held_bytes: usize = array.data_buffers().iter().map(|buffer| buffer.capacity()).sum();
+        Arc::new(if array.total_buffer_bytes_used() < held_bytes / 2 { array.gc() } else { array.clone() })
+    }
+    let columns = batch.columns().iter().map(|column| match column.data_type() {
+        DataType::Utf8View => compacted(column.as_string_view()),
+        DataType::BinaryView => compacted(column.as_binary_view()),
+        _ => column.clone(),
+    });
+    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+    prune(RecordBatch::try_new_with_options(batch.schema(), columns.collect(), &options)?)
 }
 
 /// Like the functions below, it returns `None` if there is nothing to prune.

@@ -48,7 +48,7 @@ fn arithmetic(list: &mut List) {
     list.operator("%").native(EXACT, EXACT);
     list.operator("-").native_prefix(Type::NUMBERS);
     list.internal(
-        "checked_add checked_sub checked_mul numeric_div numeric_mul float_div float_rem float_nullif one_nan",
+        "checked_add checked_sub checked_mul numeric_div numeric_mul numeric_rem float_div float_rem float_nullif one_nan",
     )
     .scalars(arithmetic::all());
 
