@@ -8,7 +8,8 @@
 //! which give them their final types, and only then are they [replaced](materialize).
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -16,7 +17,8 @@ use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{Result, TableReference, not_impl_err};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, SubqueryAlias};
-use datafusion::sql::sqlparser::ast::{Query, Visitor};
+use datafusion::sql::sqlparser::ast::{Query, TableAlias, TableFactor, Visitor};
+use itertools::Itertools;
 use silt_sql::walk::walk;
 
 use super::decorrelation::{is_correlated, is_repeatable_step, reads_work_table};
@@ -27,24 +29,54 @@ use crate::materialized::Materialized;
 const MARKS: &str = "WITH";
 
 /// The names of all the `WITH` queries in a query.
-pub(super) fn names_in(query: &Query) -> BTreeSet<String> {
-    struct WithNames(BTreeSet<String>);
-    impl Visitor for WithNames {
-        type Break = ();
+#[derive(Default)]
+pub(super) struct DeclaredNames {
+    /// Each with a hash of every query that is given that name.
+    texts: BTreeMap<String, Vec<u64>>,
+}
 
-        fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
-            let tables = query.with.iter().flat_map(|with| &with.cte_tables);
-            self.0.extend(tables.map(|table| name_of(&table.alias.name)));
-            ControlFlow::Continue(())
-        }
+impl DeclaredNames {
+    pub fn is_empty(&self) -> bool {
+        self.texts.is_empty()
     }
-    let mut names = WithNames(BTreeSet::new());
+
+    /// Equal plans are copies of one query, unless two were written alike. Then those are copies that share their input.
+    fn are_copies(&self, a: &SubqueryAlias, b: &SubqueryAlias) -> bool {
+        a == b && (Arc::ptr_eq(&a.input, &b.input) || self.texts[a.alias.table()].iter().all_unique())
+    }
+
+    fn note(&mut self, alias: &TableAlias, query: &Query) {
+        let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(query);
+        self.texts.entry(name_of(&alias.name)).or_default().push(hash);
+    }
+}
+
+impl Visitor for DeclaredNames {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
+        query.with.iter().flat_map(|with| &with.cte_tables).for_each(|table| self.note(&table.alias, &table.query));
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, item: &TableFactor) -> ControlFlow<()> {
+        if let TableFactor::Derived { subquery, alias: Some(alias), .. } = item
+            && self.texts.contains_key(&name_of(&alias.name))
+        {
+            self.note(alias, subquery);
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+pub(super) fn names_in(query: &Query) -> DeclaredNames {
+    let mut names = DeclaredNames::default();
     let _ = walk(query, &mut names);
-    names.0
+    names
 }
 
 /// Marks each copy of the `WITH` queries that are to be computed once. `marks` counts them for the whole statement.
-pub(super) fn mark(plan: LogicalPlan, names: &BTreeSet<String>, marks: &Cell<usize>) -> Result<LogicalPlan> {
+pub(super) fn mark(plan: LogicalPlan, names: &DeclaredNames, marks: &Cell<usize>) -> Result<LogicalPlan> {
     if names.is_empty() {
         return Ok(plan);
     }
@@ -68,7 +100,9 @@ pub(super) fn mark(plan: LogicalPlan, names: &BTreeSet<String>, marks: &Cell<usi
         return Ok(plan);
     }
     let marked = plan.transform_down_with_subqueries(|node| match node {
-        LogicalPlan::SubqueryAlias(copy) if let Some((_, mark)) = shared.iter().find(|(table, _)| *table == copy) => {
+        LogicalPlan::SubqueryAlias(copy)
+            if let Some((_, mark)) = shared.iter().find(|(table, _)| names.are_copies(table, &copy)) =>
+        {
             Ok(Transformed::yes(aliased(aliased(Arc::unwrap_or_clone(copy.input), mark.clone())?, copy.alias)?))
         }
         other => Ok(Transformed::no(other)),
@@ -82,16 +116,16 @@ struct Reads {
 }
 
 /// `repeats` says whether the plan is in a recursion, which runs it again in each round.
-fn count_reads(plan: &LogicalPlan, names: &BTreeSet<String>, repeats: bool, reads: &mut Vec<Reads>) -> Result<()> {
+fn count_reads(plan: &LogicalPlan, names: &DeclaredNames, repeats: bool, reads: &mut Vec<Reads>) -> Result<()> {
     plan.apply_with_subqueries(|node| {
         match node {
             LogicalPlan::RecursiveQuery(recursion) => {
                 count_reads(&recursion.static_term, names, repeats, reads)?;
                 count_reads(&recursion.recursive_term, names, true, reads)?;
             }
-            LogicalPlan::SubqueryAlias(table) if names.contains(table.alias.table()) => {
+            LogicalPlan::SubqueryAlias(table) if names.texts.contains_key(table.alias.table()) => {
                 // Its inside is counted once. If that is not repeatable then neither is this, which is then run once.
-                if let Some(earlier) = reads.iter_mut().find(|earlier| earlier.table == *table) {
+                if let Some(earlier) = reads.iter_mut().find(|earlier| names.are_copies(&earlier.table, table)) {
                     earlier.is_read_again = true;
                 } else {
                     reads.push(Reads { table: table.clone(), is_read_again: repeats });

@@ -28,6 +28,7 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_sql::walk::{walk, walk_expressions, walk_mut};
 
+use super::set_returning::returns_set;
 use crate::planner::tree::columns::{NameLookup, Visible, VisibleColumns};
 use crate::planner::tree::names;
 use crate::planner::tree::syntax::{derived, flow, last_name, name_of, outcome, quoted, select_from, select_of};
@@ -120,11 +121,16 @@ impl ResultNameResolver<'_> {
         let computed_keys = group_keys.iter().map(|key| &**key).filter(|key| bare_name(key).is_none());
         let in_grouping = names_in(computed_keys.chain(&select.having));
 
+        // Beside a set, DataFusion keeps the other items in one row with the columns that they are computed from.
+        let has_set = values_of(&select.projection).any(returns_set);
+        let beside_set = names_in(values_of(&select.projection).filter(|_| has_set));
+
         let mut hidden = Vec::new();
         for (index, item) in select.projection.iter_mut().enumerate() {
-            let SelectItem::ExprWithAlias { alias, .. } = item else { continue };
+            let SelectItem::ExprWithAlias { alias, expr } = item else { continue };
             let name = name_of(alias);
-            if (in_sort_keys.contains(&name) && (is_own(&name) || is_outer(&name)))
+            if (beside_set.contains(&name) && is_own(&name) && !returns_set(expr))
+                || (in_sort_keys.contains(&name) && (is_own(&name) || is_outer(&name)))
                 || (in_grouping.contains(&name) && !is_own(&name) && is_outer(&name))
             {
                 *alias = quoted(names::repeated(&name, index));
@@ -148,10 +154,7 @@ impl ResultNameResolver<'_> {
                 None => others.push(key),
             }
         }
-        let items = select.projection.iter().filter_map(|item| match item {
-            SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
-            _ => None,
-        });
+        let items = values_of(&select.projection);
         let mut others = others.into_iter().chain(items).chain(&select.selection).chain(&select.having);
         others.try_for_each(|expr| outcome(walk(expr, &mut RefusesAmbiguous { names: &ambiguous, depth: 0 })))?;
         Ok(hidden)
@@ -189,6 +192,13 @@ fn list_group_keys<'a>(element: &'a mut Expr, keys: &mut Vec<&'a mut Expr>) {
         Expr::Tuple(members) => members.iter_mut().for_each(|key| list_group_keys(key, keys)),
         key => keys.push(key),
     }
+}
+
+fn values_of(items: &[SelectItem]) -> impl Iterator<Item = &Expr> {
+    items.iter().filter_map(|item| match item {
+        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
+        _ => None,
+    })
 }
 
 fn bare_name(expr: &Expr) -> Option<String> {

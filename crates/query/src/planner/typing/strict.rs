@@ -64,8 +64,16 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
                 _ => Expr::BinaryExpr(BinaryExpr { left, op, right }),
             }
         }
-        Expr::Case(case) => {
-            crate::planner::checks::constants::check_constant_results(&case).map(|()| Expr::Case(case))?
+        Expr::Case(mut case) => {
+            crate::planner::checks::constants::check_constant_results(&case)?;
+            // DataFusion would make `AND`s and `OR`s of it, which guard nothing and repeat its conditions.
+            if case.expr.is_none() && type_of(&case.when_then_expr[0].1, schema)? == DataType::Boolean {
+                let parts = case.when_then_expr.iter().flat_map(|(when, then)| [when, then]);
+                if parts.chain(&case.else_expr).any(|part| part.is_volatile() || may_fail(part, schema)) {
+                    case.expr = Some(Box::new(lit(true)));
+                }
+            }
+            Expr::Case(case)
         }
         Expr::Negative(operand) => match operand.get_type(schema)? {
             ty if ty.is_integer() => CHECKED_SUB.call(vec![lit(ScalarValue::new_zero(&ty)?), *operand]),

@@ -61,6 +61,14 @@ pub(crate) fn recast(expr: Expr, schema: &DFSchema, is_in_filter: bool) -> Resul
             Ok(Expr::Exists(exists))
         }
         Expr::InSubquery(within) if !is_in_filter => by_counts(within, schema),
+        // Under an `OR`, DataFusion may select the subquery's column twice if that belongs to no table.
+        Expr::InSubquery(mut within)
+            if within.subquery.outer_ref_columns.is_empty()
+                && matches!(within.subquery.subquery.schema().columns()[..], [Column { relation: None, .. }]) =>
+        {
+            within.subquery.subquery = Arc::new(renamed(&within.subquery)?.alias(ITEM)?.build()?);
+            Ok(Expr::InSubquery(within))
+        }
         other => Ok(other),
     }
 }

@@ -15,6 +15,7 @@
 //! | [`grouping`] | `grouping.slt` |
 //! | [`optimiser`], [`ordering`], [`physical`] | `random_finds.slt` |
 //! | [`options`] | `traps.slt`, `random_finds.slt` |
+//! | [`projections`] | `guards.slt` |
 //! | [`requirements`], [`limits`] | `limits.slt`, `orderings.slt` |
 //! | [`scalar_nulls`] | `correlated.slt` |
 //! | [`series`] | `lookalikes.slt` |
@@ -38,6 +39,7 @@ pub(crate) mod optimiser;
 pub(crate) mod options;
 pub(crate) mod ordering;
 pub(crate) mod physical;
+mod projections;
 mod requirements;
 pub(crate) mod scalar_nulls;
 pub(crate) mod series;

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, TimeUnit};
-use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue, not_impl_err};
 use datafusion::functions_aggregate::first_last::first_value_udaf;
 use datafusion::logical_expr::expr::ScalarFunction;
@@ -197,27 +197,35 @@ impl OptimizerRule for DropRepeatedKeys {
     }
 
     fn rewrite(&self, node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-        if !matches!(&node, LogicalPlan::Aggregate(totals) if totals.aggr_expr.iter().any(repeats_a_key)) {
+        let LogicalPlan::Aggregate(totals) = &node else { return Ok(Transformed::no(node)) };
+        let schema = Arc::clone(totals.input.schema());
+        if !totals.aggr_expr.iter().any(|call| repeats_a_key(call, &schema)) {
             return Ok(Transformed::no(node));
         }
         each_expr(node, |mut expr| {
             if let Expr::AggregateFunction(call) = &mut expr {
-                call.params.order_by = call.params.order_by.drain(..).unique_by(value_of).collect();
+                call.params.order_by = call.params.order_by.drain(..).unique_by(|key| value_of(key, &schema)).collect();
             }
             Ok(expr)
         })
     }
 }
 
-fn repeats_a_key(call: &Expr) -> bool {
+fn repeats_a_key(call: &Expr, schema: &DFSchema) -> bool {
     match call {
-        Expr::Alias(alias) => repeats_a_key(&alias.expr),
-        Expr::AggregateFunction(call) => !call.params.order_by.iter().map(value_of).all_unique(),
+        Expr::Alias(alias) => repeats_a_key(&alias.expr, schema),
+        Expr::AggregateFunction(call) => !call.params.order_by.iter().map(|key| value_of(key, schema)).all_unique(),
         _ => false,
     }
 }
 
-/// A key that has been simplified keeps its old name as an alias.
-fn value_of(key: &SortExpr) -> Expr {
-    key.expr.clone().unalias_nested().data
+/// A key that has been simplified keeps its old name as an alias, and one above a union may be cast to its own type.
+fn value_of(key: &SortExpr, schema: &DFSchema) -> Expr {
+    let plain = key.expr.clone().unalias_nested().data.transform_up(|expr| match expr {
+        Expr::Cast(cast) if cast.expr.get_type(schema).is_ok_and(|ty| ty == *cast.field.data_type()) => {
+            Ok(Transformed::yes(*cast.expr))
+        }
+        other => Ok(Transformed::no(other)),
+    });
+    plain.expect("the walk cannot fail").data
 }

@@ -21,7 +21,7 @@ use datafusion::physical_plan::unnest::UnnestExec;
 use silt_scan::leaf::ScanExec;
 use silt_sql::functions::limits::ROOM_TO_REPEAT;
 
-use super::{limits, requirements};
+use super::{limits, projections, requirements};
 use crate::Plan;
 use crate::joins::ChooseSides;
 
@@ -41,8 +41,8 @@ fn listed() -> Vec<PhysicalRule> {
         // These two choose only a join's sides and method. Any choice gives the same rows, as `silt.worst_join_sides` tests.
         stock("join_selection"),
         Arc::new(ChooseSides),
-        // It only drops columns sooner. It comes before the exchanges and sorts, so that it cannot undo what they rely on.
-        stock("ProjectionPushdown"),
+        // It computes nothing for more rows. It comes before the exchanges and sorts, so that it cannot undo what they rely on.
+        Arc::new(OwnRule("ProjectionPushdown", projections::push_down)),
         Arc::new(OwnRule("MeetRequirements", requirements::meet)),
         // It joins the two steps of one aggregate if there is nothing between them.
         stock("CombinePartialFinalAggregate"),

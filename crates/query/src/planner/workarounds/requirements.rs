@@ -47,8 +47,7 @@ use silt_scan::known_order::KnownOrderExec;
 use crate::Plan;
 
 pub(super) fn meet(plan: Plan, options: &ConfigOptions) -> Result<Plan> {
-    let has_sort = plan.exists(|node| Ok(node.is::<SortExec>()))?;
-    meet_below(plan, has_sort, options)
+    meet_below(plan, true, options)
 }
 
 /// Fails if an operator's input is not divided as it requires, or if it requires an order and is not given a known one.
@@ -68,7 +67,7 @@ pub(super) fn check(plan: &Plan) -> Result<()> {
 }
 
 /// `is_order_seen` tells whether the result can depend on the order in which `plan` returns its rows. Queries rely on the
-/// order of a sorted subquery or a series, though SQL does not promise it, so such rows stay in their one partition.
+/// order of a sorted subquery, a series or a recursion, though SQL does not promise it, so such rows stay in their one partition.
 fn meet_below(plan: Plan, is_order_seen: bool, options: &ConfigOptions) -> Result<Plan> {
     if let Some(sort) = plan.downcast_ref::<SortExec>() {
         let rows = meet_below(Arc::clone(sort.input()), false, options)?;
@@ -123,7 +122,11 @@ fn partitions(plan: &Plan) -> usize {
 fn sees_order(plan: &Plan) -> bool {
     let collects = |aggregate: &AggregateExec| {
         let mut calls = aggregate.aggr_expr().iter();
-        calls.any(|call| ["array_agg", "string_agg"].contains(&call.fun().name()) && call.order_bys().is_empty())
+        calls.any(|call| match call.fun().name() {
+            "array_agg" | "string_agg" => call.order_bys().is_empty(),
+            // `DISTINCT ON` keeps the first of the rows that its own order does not tell apart.
+            name => name == "first_value",
+        })
     };
     is_limit(plan) || is_window(plan) || plan.downcast_ref().is_some_and(collects)
 }

@@ -1,11 +1,11 @@
-//! Computes the harder keys of a window in a projection below it.
+//! Computes the keys of a window in a projection below it.
 //!
-//! DataFusion cannot tell that rows are sorted by a key such as `a + 1 > b`, even just after it has sorted them, and its window
+//! DataFusion cannot tell that rows are sorted by a key such as `abs(a - 2)`, even just after it has sorted them, and its window
 //! then fails. It would also draw a volatile key once for the sort and again for the window. `orderings.slt` shows when this can go.
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, Result};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Window};
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
@@ -31,7 +31,7 @@ impl OptimizerRule for ComputeWindowKeys {
             let Expr::WindowFunction(call) = &mut expr else { return Ok(expr) };
             let params = &mut call.params;
             for key in params.order_by.iter_mut().map(|key| &mut key.expr).chain(&mut params.partition_by) {
-                if is_hard(key)? {
+                if !matches!(key, Expr::Column(_) | Expr::Literal(..)) && !key.contains_outer() {
                     let index = keys.iter().position(|known| known == key).unwrap_or(keys.len());
                     let computed = std::mem::replace(key, Column::new_unqualified(name(index)).into());
                     keys.extend((index == keys.len()).then_some(computed));
@@ -52,12 +52,4 @@ impl OptimizerRule for ComputeWindowKeys {
 
 fn name(index: usize) -> String {
     format!("__window_key_{index}")
-}
-
-/// Whether it is volatile, or applies an operator to something that is itself computed.
-fn is_hard(key: &Expr) -> Result<bool> {
-    let is_plain = |operand: &Expr| matches!(operand, Expr::Column(_) | Expr::Literal(..));
-    let is_nested =
-        |expr: &Expr| matches!(expr, Expr::BinaryExpr(both) if !is_plain(&both.left) || !is_plain(&both.right));
-    Ok(!key.contains_outer() && (key.is_volatile() || key.exists(|expr| Ok(is_nested(expr)))?))
 }
