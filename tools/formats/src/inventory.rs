@@ -18,7 +18,7 @@ fn files_in(folder: &Path) -> Vec<PathBuf> {
 fn sources() -> Vec<(PathBuf, String)> {
     let crates = repository().join("crates").read_dir().unwrap();
     let files = crates.flat_map(|entry| files_in(&entry.unwrap().path().join("src")));
-    let is_code = |path: &PathBuf| !path.ends_with("tests.rs") && !path.ends_with("inventory.rs");
+    let is_code = |path: &PathBuf| !path.to_string_lossy().ends_with("tests.rs") && !path.ends_with("inventory.rs");
     let read = |path: PathBuf| {
         let text = std::fs::read_to_string(&path).unwrap_or_default();
         (path, text.split("\nmod tests {").next().unwrap().to_owned())
