@@ -9,6 +9,7 @@
 //! - [`random_faults`] runs many clients at once under every fault that we know of.
 //! - [`rosters`] changes the query nodes while log nodes fail.
 //! - [`slow_links`] has delta nodes that cannot read the log as fast as it is written.
+//! - [`sick_nodes`] has delta nodes that run but cannot apply the log.
 //! - [`single_faults`] are faults that are scripted by hand, one at a time.
 //! - [`stalls`] are statements that are stuck, and must say why.
 //! - [`typed_writes`] are transactions without SQL text, as a feed makes them.
@@ -21,6 +22,7 @@ mod line;
 mod random_faults;
 mod rosters;
 mod scheduling;
+mod sick_nodes;
 mod single_faults;
 mod slow_links;
 mod stalls;

@@ -90,6 +90,9 @@ async fn follow(node: &Arc<DeltaState>, log: &impl LogFeed) -> Result<Infallible
 
         let is_chased = chase.is_some();
         let ask = async {
+            while node.has_stalled_at_its_budget() {
+                node.pause().await;
+            }
             if log_end == Some(dispatcher.through) && !is_chased {
                 timeout_at(ask_at, node.awaited.subscribe().wait_for(|&at| at > dispatcher.through)).await.ok();
             }

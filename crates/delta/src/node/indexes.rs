@@ -7,6 +7,7 @@
 //! cache of them, which is consulted only for a page that is not in memory.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -17,7 +18,7 @@ use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use silt_core::catalog::KeyIndex;
 use silt_core::{Error, ErrorKind, Extent, Result};
-use silt_host::{Host, disk};
+use silt_host::{ByteBudget, Host, Reservation, disk};
 use silt_part::index::{IndexReader, PageBudget, Source};
 use silt_store::Store;
 use tokio::sync::{Semaphore, SetOnce};
@@ -29,6 +30,9 @@ use crate::settings::RETRY_INTERVAL;
 const PREFIX: &str = "index-";
 const DOWNLOADS_AT_ONCE: usize = 32;
 const READ_BYTES: u64 = 8 << 20;
+/// The errors `ENFILE` and `EMFILE`, for which `io::ErrorKind` has no name.
+const OUT_OF_DESCRIPTORS: [i32; 2] = [23, 24];
+const FEWEST_OPEN_FILES: u64 = 16;
 
 pub struct Indexes {
     shared: Arc<IndexContext>,
@@ -53,6 +57,27 @@ struct IndexContext {
     open_files: Cache<u64, Arc<dyn disk::DiskFile>>,
     next_serial: AtomicU64,
     received_bytes: Arc<AtomicU64>,
+    /// Counts the downloads whose last attempt the disk refused.
+    refused: ByteBudget,
+}
+
+impl IndexContext {
+    /// Opens a file. If the process has no descriptor left, it closes the indexes, and from then on keeps fewer open.
+    fn with_descriptor<T>(&self, open: impl Fn(&dyn disk::Disk) -> io::Result<T>) -> io::Result<T> {
+        match open(&*self.host.disk) {
+            Err(error) if error.raw_os_error().is_some_and(|code| OUT_OF_DESCRIPTORS.contains(&code)) => {
+                let most = self.open_files.len() as u64 / 2;
+                self.open_files.clear();
+                // With so few open, something else has the descriptors, or another thread has just closed the indexes.
+                if most >= FEWEST_OPEN_FILES {
+                    tracing::warn!(%error, most, "keeping fewer key indexes open");
+                    self.open_files.set_capacity(most);
+                }
+                open(&*self.host.disk)
+            }
+            outcome => outcome,
+        }
+    }
 }
 
 /// An index that is on its way to the disk, or there.
@@ -106,6 +131,7 @@ impl Indexes {
             open_files: Cache::new(settings.max_open_indexes),
             next_serial: AtomicU64::new(0),
             received_bytes: Arc::default(),
+            refused: ByteBudget::default(),
         };
         Self {
             shared: Arc::new(shared),
@@ -199,6 +225,11 @@ impl Indexes {
         self.shared.received_bytes.load(Ordering::Relaxed)
     }
 
+    /// Whether some index cannot be fetched because the disk does not take it.
+    pub fn is_disk_refusing(&self) -> bool {
+        self.shared.refused.used_bytes() > 0
+    }
+
     pub fn cached_bytes(&self) -> u64 {
         self.shared.room.used_bytes()
     }
@@ -212,18 +243,36 @@ struct LocalCopy {
     setback: Arc<SetOnce<Error>>,
 }
 
+/// Why one attempt at a download failed.
+enum Failure {
+    Disk(io::Error),
+    Object(Error),
+}
+
+impl Failure {
+    fn into_error(self) -> Error {
+        match self {
+            Self::Disk(error) => error.into(),
+            Self::Object(error) => error,
+        }
+    }
+}
+
 impl LocalCopy {
     async fn obtain(self: Arc<Self>) -> Result<IndexReader> {
         let IndexContext { host, download_permits, permits_if_large, retry_interval, .. } = &*self.shared;
         let permits = if self.index.size_bytes > READ_BYTES / 8 { *permits_if_large } else { 1 };
         let mut held = download_permits.acquire_many(permits).await;
         let this = self.clone();
-        let reuse = move || this.open(this.shared.host.disk.open(&this.name).ok()??).ok();
+        let reuse = move || this.open(this.shared.with_descriptor(|disk| disk.open(&this.name)).ok()??).ok();
         if let Some(reader) = host.cores.foreground(reuse).await {
             return Ok(reader);
         }
+        let mut _refusal: Option<Reservation> = None;
         loop {
-            match self.download().await {
+            let attempt = self.download().await;
+            _refusal = matches!(attempt, Err(Failure::Disk(_))).then(|| self.shared.refused.reserve(1));
+            match attempt.map_err(Failure::into_error) {
                 Err(error) if error.kind != ErrorKind::Corrupt => {
                     tracing::warn!(object = %self.index.object, %error, "cannot fetch an index yet");
                     if !error.is_retry() {
@@ -239,21 +288,22 @@ impl LocalCopy {
         }
     }
 
-    async fn download(self: &Arc<Self>) -> Result<IndexReader> {
+    async fn download(self: &Arc<Self>) -> Result<IndexReader, Failure> {
         let (IndexContext { host, store, .. }, KeyIndex { object, size_bytes, .. }) = (&*self.shared, &self.index);
         // A node that fetches the same index again and again, as with a full disk, must not seem to be making progress.
         let is_set_back = self.setback.get().is_some();
         let store = if is_set_back { store.clone() } else { store.counting(self.shared.received_bytes.clone()) };
         let this = self.clone();
-        let file = host.cores.foreground(move || this.shared.host.disk.create(&this.name)).await?;
+        let create = move || this.shared.with_descriptor(|disk| disk.create(&this.name));
+        let file = host.cores.foreground(create).await.map_err(Failure::Disk)?;
         for start in (0..*size_bytes).step_by(READ_BYTES as usize) {
             let extent = Extent { object: object.clone(), bytes: start..(start + READ_BYTES).min(*size_bytes) };
-            let (bytes, file) = (store.get_extent(&extent).await?, file.clone());
-            host.cores.foreground(move || file.write_at(start, &bytes)).await?;
+            let (bytes, file) = (store.get_extent(&extent).await.map_err(Failure::Object)?, file.clone());
+            host.cores.foreground(move || file.write_at(start, &bytes)).await.map_err(Failure::Disk)?;
         }
         metrics::counter!("silt_delta_index_fetched_bytes_total").increment(*size_bytes);
         let this = self.clone();
-        host.cores.foreground(move || this.open(file)).await
+        host.cores.foreground(move || this.open(file)).await.map_err(Failure::Object)
     }
 
     fn open(&self, file: Arc<dyn disk::DiskFile>) -> Result<IndexReader> {
@@ -282,7 +332,7 @@ impl OnDisk {
     fn file(&self) -> Result<Arc<dyn disk::DiskFile>> {
         self.shared.open_files.get_or_insert_with(&self.serial, || {
             metrics::counter!("silt_delta_index_reopens_total").increment(1);
-            let file = self.shared.host.disk.open(&self.name).map_err(Error::corrupt)?;
+            let file = self.shared.with_descriptor(|disk| disk.open(&self.name)).map_err(Error::corrupt)?;
             file.ok_or_else(|| Error::corrupt(format!("{} is gone", self.name)))
         })
     }

@@ -13,6 +13,7 @@ mod accounts;
 mod catch_up;
 mod damage;
 mod dispatcher;
+mod health;
 mod indexes;
 mod mailbox;
 mod pack_writer;
@@ -25,6 +26,7 @@ mod spill;
 pub(crate) mod staged;
 pub(crate) mod tail;
 mod upkeep;
+mod watched_disk;
 mod workers;
 
 use std::collections::BTreeMap;
@@ -41,12 +43,14 @@ use silt_log::{DeltaReport, Feed, LogClient, Report};
 use silt_part::Vector;
 use silt_store::Store;
 
+use self::health::Health;
 use self::indexes::Indexes;
 use self::mailbox::{DirtySet, Mailbox, Purpose};
 use self::progress::ReadProgress;
 use self::rehydrations::Rehydrations;
 use self::spill::{ResidentChunks, Scratch};
 use self::staged::StagedBatches;
+use self::watched_disk::DiskCalls;
 pub use self::workers::FOREGROUND_THREADS;
 use self::workers::Workers;
 use crate::settings::RETRY_INTERVAL;
@@ -120,18 +124,10 @@ impl DeltaNode {
         let running = async move {
             let scratch = node.scratch.clone();
             node.host.cores.foreground(move || scratch.remove_leftovers()).await;
-            let report = || {
-                let DeltaStatus { is_up, is_in_step, report } = node.status.lock().clone();
-                let (state, progress) = (node.state(is_up), Some(node.progress(report.applied)));
-                Report {
-                    delta: is_in_step.then_some(report),
-                    progress,
-                    ..Report::new(Member { state, ..member.clone() })
-                }
-            };
             tokio::select! {
                 biased;
-                never = log.keep_reporting(report) => never,
+                never = log.keep_reporting(|| node.report(&member)) => never,
+                never = health::run(&node, &log) => never,
                 never = node.workers.run(&node.host.cores) => never,
                 never = rehydrations::run(&node, &log) => never,
                 never = catch_up::find_end(&node, &log) => never,
@@ -144,11 +140,12 @@ impl DeltaNode {
 
     /// Whether it has caught up with the log, for every tablet that is placed on it.
     pub fn is_up(&self) -> bool {
-        self.0.status.lock().is_up
+        self.0.is_up()
     }
 
+    /// It is never `Down`, which to whoever starts the node would mean that it does not run.
     pub fn state(&self) -> MemberState {
-        self.0.state(self.is_up())
+        self.0.state()
     }
 
     /// From now on it reports that it is draining, so that its tablets are moved. It serves each until it has gone.
@@ -202,6 +199,8 @@ pub(crate) struct DeltaState {
     first_end: OnceLock<Lsn>,
     pub read_progress: ReadProgress,
     status: Mutex<DeltaStatus>,
+    health: watch::Sender<Health>,
+    disk_calls: Arc<DiskCalls>,
     is_retiring: AtomicBool,
 }
 
@@ -232,6 +231,7 @@ impl Served {
 
 #[derive(Clone)]
 struct DeltaStatus {
+    /// Whether it has caught up with every tablet that is placed on it. It may have stalled since.
     is_up: bool,
     /// Whether the node has caught up since it was last rebuilt. Until then its lag must not cause backpressure,
     /// because it is only replaying what other replicas have applied.
@@ -241,6 +241,8 @@ struct DeltaStatus {
 
 impl DeltaState {
     fn new(host: &Host, store: Store, name: NodeName, catalog: &Catalog, settings: DeltaSettings) -> Self {
+        let disk_calls = Arc::<DiskCalls>::default();
+        let host = &Host { disk: disk_calls.watch(host.disk.clone()), ..host.clone() };
         let scratch = Arc::new(Scratch::new(host, settings.spill_cache_bytes));
         let report = DeltaReport {
             applied: Lsn::ZERO,
@@ -265,6 +267,8 @@ impl DeltaState {
             first_end: OnceLock::new(),
             read_progress: ReadProgress::new(),
             status: Mutex::new(DeltaStatus { is_up: false, is_in_step: false, report }),
+            health: watch::Sender::new(Health::Working(Lsn::ZERO)),
+            disk_calls,
             is_retiring: AtomicBool::new(false),
             store,
             name,
@@ -275,8 +279,28 @@ impl DeltaState {
         }
     }
 
-    fn state(&self, is_up: bool) -> MemberState {
-        match (self.is_retiring.load(Ordering::Relaxed), is_up) {
+    fn is_up(&self) -> bool {
+        let (health, status) = (self.health(), self.status.lock());
+        status.is_up && matches!(health, Health::Working(up_at) if status.report.applied >= up_at)
+    }
+
+    fn report(&self, member: &Member) -> Report {
+        let DeltaStatus { is_in_step, report, .. } = self.status.lock().clone();
+        let (health, state) = (self.health(), self.state());
+        let (has_failed, is_draining) = (health == Health::DiskFailed, state == MemberState::Draining);
+        // A draining node's budgets would bind writers like those of a node that is up.
+        let has_figures = is_in_step && (!is_draining || matches!(health, Health::Working(_)));
+        let state = if has_failed && !is_draining { MemberState::Down } else { state };
+        Report {
+            // With none, neither checkpoints nor the collection of objects wait for this node.
+            progress: (!has_failed).then(|| self.progress(report.applied)),
+            delta: has_figures.then_some(report),
+            ..Report::new(Member { state, ..member.clone() })
+        }
+    }
+
+    fn state(&self) -> MemberState {
+        match (self.is_retiring.load(Ordering::Relaxed), self.is_up()) {
             (true, _) => MemberState::Draining,
             (false, true) => MemberState::Up,
             (false, false) => MemberState::Starting,
@@ -309,8 +333,13 @@ impl DeltaState {
             }
             mailboxes
         };
-        let reached = tokio::time::timeout(self.settings.read_timeout, reaching).await;
-        reached.map_err(|_| Error::retry(format!("{} has yet to apply LSN {at}", self.name)))
+        let why = tokio::select! {
+            biased;
+            mailboxes = reaching => return Ok(mailboxes),
+            () = tokio::time::sleep(self.settings.read_timeout) => "",
+            () = self.until_hopeless() => ", because its disk has failed",
+        };
+        Err(Error::retry(format!("{} has yet to apply LSN {at}{why}", self.name)))
     }
 
     /// Looks at what is served, at a moment when the dispatcher has got to `at`.

@@ -94,8 +94,8 @@ fn round(node: &DeltaState, mut accounts: Accounts) -> Accounts {
         page_out(node, accounts.with(|usage| usage.dead_set_bytes), excess);
     }
     node.indexes.make_room();
-    // Until then, a file that nobody holds may be about to be wanted.
-    if is_up {
+    // Until then, a file that nobody holds may be about to be wanted. But it must not take the room of one that is.
+    if is_up || node.indexes.is_disk_refusing() {
         node.indexes.sweep();
     }
     accounts

@@ -16,7 +16,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use silt_core::Lsn;
-use silt_host::Cores;
+use silt_host::{ByteBudget, Cores};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use super::indexes::Download;
@@ -41,6 +41,8 @@ pub struct Workers {
     due: Mutex<VecDeque<Arc<Mailbox>>>,
     stalled: Mutex<Vec<(Arc<Mailbox>, Arc<Download>)>>,
     mailbox_stalled: Notify,
+    /// Counts the mailboxes that are waiting for an index.
+    waiting: ByteBudget,
     /// A permit for each KiB that may be queued.
     room: Arc<Semaphore>,
     room_kib: u32,
@@ -59,6 +61,7 @@ impl Workers {
             due: Mutex::default(),
             stalled: Mutex::default(),
             mailbox_stalled: Notify::new(),
+            waiting: ByteBudget::default(),
             room: Arc::new(Semaphore::new(room_kib as usize)),
             room_kib,
             gate: RwLock::default(),
@@ -72,6 +75,10 @@ impl Workers {
             self.release_deferred();
         }
         self.room.clone().acquire_many_owned(kib).await.expect("it is never closed")
+    }
+
+    pub fn is_waiting_for_an_index(&self) -> bool {
+        self.waiting.used_bytes() > 0
     }
 
     /// No worker begins another quantum until the guard is dropped.
@@ -184,6 +191,7 @@ impl Workers {
                 Some(mailbox) = waits.next() => self.schedule(vec![mailbox], 0),
                 () = self.mailbox_stalled.notified() => {
                     waits.extend(self.stalled.lock().drain(..).map(|(mailbox, download)| async move {
+                        let _waiting = self.waiting.reserve(1);
                         // The swap itself meets any error.
                         drop(download.finished().await);
                         mailbox

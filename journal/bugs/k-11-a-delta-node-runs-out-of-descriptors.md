@@ -1,0 +1,11 @@
+# K-11: A delta node that runs out of descriptors never recovers
+
+**How it showed.** With a limit of 256 open files and 384 tablets, `CHECKPOINT` and nearly every read timed out.
+
+**Cause.** The node kept `delta.max_open_indexes` open whatever its limit was, and retried a download for ever without closing any.
+
+**Fix.** When opening an index finds no descriptor, the node closes all of them, and from then on keeps half as many as it had open.
+
+**Test.** `a_node_that_runs_out_of_descriptors_keeps_fewer_indexes_open`.
+
+**Cost.** Until it restarts, such a node opens indexes again more often.
