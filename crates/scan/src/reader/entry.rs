@@ -12,7 +12,7 @@ use silt_host::Reservation;
 use silt_part::{FileLayout, PageDirectory, Vector};
 use silt_store::Cached;
 
-use super::tombstones::{FlatTombstones, TombstonePrefix};
+use super::tombstones::{StoredTombstones, TombstonePrefix};
 
 pub(super) type PartCache = silt_store::Cache<PartCacheKey, CacheEntry>;
 
@@ -41,6 +41,11 @@ pub(super) enum CacheItem {
         block: u32,
         column: ColumnId,
         first_row: u32,
+    },
+    /// The tombstones again, for the snapshots that are older than the bitmap from which `Tombstones` starts. These start
+    /// from those snapshots' own bitmap, which has this many.
+    OlderTombstones {
+        published: u32,
     },
 }
 
@@ -108,8 +113,9 @@ pub(super) type StoredFooter = (Bytes, usize, u32);
 
 const FOOTER: u8 = 0;
 const VECTOR: u8 = 1;
-const TOMBSTONES: u8 = 2;
 const PAGE_DIRECTORY: u8 = 3;
+/// Kind 2 was tombstones without their order.
+const TOMBSTONES: u8 = 4;
 
 impl Cached for CacheEntry {
     fn weight_bytes(&self) -> usize {
@@ -124,7 +130,7 @@ impl Cached for CacheEntry {
     fn encode(&self, out: &mut Vec<u8>) {
         let written = match self {
             Self::Footer(footer) => postcard::to_io(&(FOOTER, &footer.bytes, footer.start, footer.checksum), out),
-            Self::Tombstones(tombstones) => postcard::to_io(&(TOMBSTONES, FlatTombstones::from(tombstones)), out),
+            Self::Tombstones(tombstones) => postcard::to_io(&(TOMBSTONES, StoredTombstones::from(tombstones)), out),
             Self::Vector(vector) => {
                 out.push(VECTOR);
                 return vector.encode(out);
@@ -145,7 +151,7 @@ impl Cached for CacheEntry {
             }
             Some((&VECTOR, rest)) => Self::Vector(Arc::new(Vector::decode(rest)?)),
             Some((&TOMBSTONES, rest)) => {
-                Self::Tombstones(postcard::from_bytes::<FlatTombstones>(rest).map_err(Error::corrupt)?.try_into()?)
+                Self::Tombstones(postcard::from_bytes::<StoredTombstones>(rest).map_err(Error::corrupt)?.try_into()?)
             }
             Some((&PAGE_DIRECTORY, [])) => Self::PageDirectory(None),
             Some((&PAGE_DIRECTORY, rest)) => Self::PageDirectory(Some(Arc::new(PageDirectory::decode(rest)?))),

@@ -9,7 +9,7 @@ use silt_store::Cached;
 use super::entry::{CacheEntry, StoredFooter};
 use super::holders::PickRows;
 use super::peers::Borrow;
-use super::tombstones::{FlatTombstones, TombstonePrefix};
+use super::tombstones::{StoredTombstones, TombstonePrefix};
 
 fn encode(entry: &CacheEntry) -> Bytes {
     let mut bytes = Vec::new();
@@ -26,7 +26,7 @@ fn cache_entries() {
         .request::<Borrow>()
         .request::<PickRows>()
         .postcard::<StoredFooter>("footer")
-        .postcard::<FlatTombstones>("masks")
+        .postcard::<StoredTombstones>("masks")
         .sample("vector", vector.clone(), vector, round_trip)
         .sample("tombstones", tombstones.clone(), tombstones, round_trip)
         .check();

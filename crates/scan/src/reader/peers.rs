@@ -134,8 +134,10 @@ impl TableReader {
     async fn cached_entry(&self, key: &PartCacheKey) -> Option<CacheEntry> {
         match key.item {
             CacheItem::Tombstones => {
-                self.0.prefixes.peek(key)?.into_tombstones().first(key.length).map(CacheEntry::Tombstones)
+                let tombstones = self.0.prefixes.peek(key)?.into_tombstones().first(key.length)?;
+                tombstones.without_order().ok().map(CacheEntry::Tombstones)
             }
+            CacheItem::OlderTombstones { .. } => None,
             CacheItem::Footer | CacheItem::Vector { .. } | CacheItem::PageDirectory { .. } | CacheItem::Page { .. } => {
                 self.0.cache.get_without_fetching(key).await
             }

@@ -89,26 +89,34 @@ impl ReadContext {
     /// Returns exactly the first `dead` tombstones of each part.
     pub async fn tombstones(&self, parts: &[Arc<Part>]) -> Result<Vec<TombstonePrefix>> {
         let with_dead = parts.iter().filter(|part| part.dead > 0).collect_vec();
-        let keys = with_dead.iter().map(|part| self.key(part, CacheItem::Tombstones, part.dead)).collect_vec();
+        let found = self.cached_tombstones(&with_dead, |_| CacheItem::Tombstones).await?;
+        // Where the cached tombstones start from a bitmap that is newer than this snapshot, they cannot be wound back to
+        // it. The snapshot's own are cached too, or queries that have queued would each read the store, and so keep the
+        // queue long.
+        let too_new = with_dead.iter().zip(&found).filter(|(_, found)| found.is_none()).map(|(part, _)| *part);
+        let item = |part: &Part| CacheItem::OlderTombstones { published: published(part) };
+        let mut older = self.cached_tombstones(&too_new.collect_vec(), item).await?.into_iter();
+        let mut found = found.into_iter();
+        let of_part = |part: &Arc<Part>| match part.dead {
+            0 => Ok(TombstonePrefix::none()),
+            _ => (found.next().flatten().or_else(|| older.next().flatten()))
+                .ok_or_else(|| Error::internal(format!("{} has fewer tombstones than its bitmap", part.id))),
+        };
+        parts.iter().map(of_part).collect()
+    }
+
+    /// Extends each part's `item` as far as this snapshot. The result is `None` where the item starts after it.
+    async fn cached_tombstones(
+        &self,
+        parts: &[&Arc<Part>],
+        item: fn(&Part) -> CacheItem,
+    ) -> Result<Vec<Option<TombstonePrefix>>> {
+        let keys = parts.iter().map(|part| self.key(part, item(part), part.dead)).collect_vec();
         let fill = |gaps: Vec<Gap>| {
-            self.clone()
-                .extend_tombstones(gaps.into_iter().map(|gap| (with_dead[gap.want].clone(), gap.before)).collect())
+            self.clone().extend_tombstones(gaps.into_iter().map(|gap| (parts[gap.want].clone(), gap.before)).collect())
         };
-        let mut kept = self.reader.0.prefixes.get(&keys, fill).await?.into_iter();
-        let found = parts.iter().map(|part| match part.dead {
-            0 => Some(TombstonePrefix::none()),
-            dead => kept.next().expect("it was asked for").into_tombstones().first(dead),
-        });
-        let mut found = found.collect_vec();
-        // Where the cached tombstones start from a bitmap that is newer than this snapshot, they cannot be wound back
-        // to it. Read those from the snapshot's own bitmap.
-        let too_new = found.iter_mut().zip(parts).filter(|(found, _)| found.is_none());
-        let read_again = async |(found, part): (&mut Option<TombstonePrefix>, &Arc<Part>)| {
-            *found = Some(self.tombstones_from_bitmap(part).await?);
-            Ok::<_, Error>(())
-        };
-        try_join_all(too_new.map(read_again).collect_vec()).await?;
-        Ok(found.into_iter().map(|found| found.expect("every part has its tombstones by now")).collect())
+        let kept = self.reader.0.prefixes.get(&keys, fill).await?;
+        Ok(kept.into_iter().zip(parts).map(|(kept, part)| kept.into_tombstones().first(part.dead)).collect())
     }
 
     async fn extend_tombstones(self, gaps: Vec<(Arc<Part>, Option<Prefix>)>) -> Result<Vec<CacheEntry>> {

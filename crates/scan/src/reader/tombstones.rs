@@ -108,6 +108,14 @@ impl TombstonePrefix {
         is_in_reach.then(|| Self { count, ..self.clone() })
     }
 
+    /// Returns the same tombstones as a bitmap would give them, which is all that a peer borrows.
+    pub(super) fn without_order(&self) -> Result<Self> {
+        let blocks = self.history.lock().blocks.len() as u32;
+        let words = |mask: LiveMask| mask.live.inner().typed_data().to_vec();
+        let masks = (0..blocks).map(|block| Ok(self.mask(block, BLOCK_ROWS)?.map(words)));
+        Ok(Self::of_masks(masks.collect::<Result<_>>()?))
+    }
+
     /// Returns the mask of a block of `rows` rows, or `None` if all of them are live.
     pub fn mask(&self, block: u32, rows: u32) -> Result<Option<LiveMask>> {
         let mut history = self.history.lock();
@@ -173,27 +181,46 @@ fn flip(words: &mut [u64], row: u16, was_live: bool) -> Result<()> {
     Ok(())
 }
 
-/// Tombstones as the disk cache holds them and peers lend them: one mask for each block, with their order forgotten.
+/// Tombstones as the disk cache holds them and peers lend them. They keep their order, so that after a time on disk they
+/// still serve the snapshots that they served before.
 #[derive(Serialize, Deserialize)]
-pub(super) struct FlatTombstones(Result<Vec<Option<Vec<u64>>>>);
+pub(super) struct StoredTombstones {
+    /// The bitmap, as one mask for each block.
+    masks: Result<Vec<Option<Vec<u64>>>>,
+    /// The positions of the tombstones that follow it.
+    tail: Vec<u32>,
+}
 
-impl From<&TombstonePrefix> for FlatTombstones {
+impl From<&TombstonePrefix> for StoredTombstones {
     fn from(tombstones: &TombstonePrefix) -> Self {
-        let blocks = tombstones.history.lock().blocks.len() as u32;
-        let words = |mask: LiveMask| mask.live.inner().typed_data().to_vec();
-        Self((0..blocks).map(|block| Ok(tombstones.mask(block, BLOCK_ROWS)?.map(words))).collect())
+        let history = tombstones.history.lock();
+        let mut tail = vec![0; (tombstones.count - history.base) as usize];
+        for (index, block) in (0..).zip(&history.blocks) {
+            for &(number, row) in block.tombstones.iter().take_while(|(number, _)| *number < tombstones.count) {
+                tail[(number - history.base) as usize] = index * BLOCK_ROWS + u32::from(row);
+            }
+        }
+        // The masks are wound back on copies, because queries want them where they are.
+        let of_bitmap = |block: &BlockTombstones| {
+            let Some(mask) = block.mask.as_ref().filter(|_| block.dead_in_bitmap > 0) else { return Ok(None) };
+            let mut words = mask.typed_data().to_vec();
+            block.tombstones[..block.applied].iter().try_for_each(|&(_, row)| flip(&mut words, row, false))?;
+            Ok(Some(words))
+        };
+        Self { masks: history.blocks.iter().map(of_bitmap).collect(), tail }
     }
 }
 
-impl TryFrom<FlatTombstones> for TombstonePrefix {
+impl TryFrom<StoredTombstones> for TombstonePrefix {
     type Error = Error;
 
-    fn try_from(FlatTombstones(masks): FlatTombstones) -> Result<Self> {
+    fn try_from(StoredTombstones { masks, tail }: StoredTombstones) -> Result<Self> {
         let masks = masks?;
         if masks.iter().flatten().any(|mask| mask.len() != BLOCK_WORDS) {
             return Err(Error::corrupt("a mask of tombstones does not cover one block"));
         }
-        Ok(Self::of_masks(masks))
+        let rows = (masks.len() as u32).saturating_mul(BLOCK_ROWS);
+        Self::of_masks(masks).extended(&tail, rows)
     }
 }
 
@@ -208,7 +235,8 @@ mod tests {
 
     #[test]
     fn a_short_mask_from_a_peer_is_refused() {
-        assert!(TombstonePrefix::try_from(FlatTombstones(Ok(vec![Some(vec![0])]))).is_err());
+        let stored = StoredTombstones { masks: Ok(vec![Some(vec![0])]), tail: Vec::new() };
+        assert!(TombstonePrefix::try_from(stored).is_err());
     }
 
     fn masks(tombstones: &TombstonePrefix) -> Vec<Option<LiveMask>> {
@@ -246,7 +274,12 @@ mod tests {
                 let served = tombstones.first(count);
                 prop_assert_eq!(served.is_some(), (2..=tombstones.count).contains(&count));
                 let Some(served) = served else { continue };
-                let flattened = TombstonePrefix::try_from(FlatTombstones::from(&served)).unwrap();
+                let from_disk = TombstonePrefix::try_from(StoredTombstones::from(&served)).unwrap();
+                prop_assert_eq!(from_disk.count, count);
+                for earlier in [count, 2, count / 2 + 1] {
+                    prop_assert_eq!(dead_rows(&masks(&from_disk.first(earlier).unwrap())), first(earlier));
+                }
+                let flattened = served.without_order().unwrap();
                 prop_assert_eq!((flattened.count, dead_rows(&masks(&flattened))), (count, first(count)));
                 prop_assert_eq!(dead_rows(&masks(&served)), first(count));
                 held.extend((count % 3 == 0).then(|| (count, masks(&served))));

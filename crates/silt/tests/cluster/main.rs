@@ -38,6 +38,7 @@ mod memory_limit;
 mod mistakes;
 mod narrowing;
 mod objects;
+mod old_snapshots;
 mod outages;
 mod overload;
 mod plans;
