@@ -80,6 +80,17 @@ impl Error {
         Self::new(ErrorKind::Internal, message)
     }
 
+    /// The error for a client whose query or transaction could not use its node's disk.
+    pub fn of_spill(error: std::io::Error) -> Self {
+        use std::io::ErrorKind::{QuotaExceeded, StorageFull, UnexpectedEof};
+        let kind = match error.kind() {
+            StorageFull | QuotaExceeded => ErrorKind::Invalid(SqlState::DISK_FULL),
+            UnexpectedEof => ErrorKind::Corrupt,
+            _ => ErrorKind::Invalid(SqlState::IO_ERROR),
+        };
+        Self::new(kind, format!("cannot use a spill file: {error}"))
+    }
+
     /// Says where it happened, keeping the kind.
     #[must_use]
     pub fn context(self, place: impl std::fmt::Display) -> Self {
@@ -234,6 +245,7 @@ sql_states! {
     SEQUENCE_EXHAUSTED = b"2200H",
     INVALID_TABLE_DEFINITION = b"42P16",
     WINDOWING_ERROR = b"42P20",
+    DISK_FULL = b"53100",
     OUT_OF_MEMORY = b"53200",
     TOO_MANY_CONNECTIONS = b"53300",
     LIMIT_EXCEEDED = b"54000",

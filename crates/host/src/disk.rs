@@ -2,12 +2,31 @@
 //!
 //! A crash may lose any write since its file's [`DiskFile::sync`], and any creation, rename or removal since
 //! [`Disk::sync_names`].
+//!
+//! The log may share its disk with other nodes, and stops if that fills. So whatever is only spilled or cached leaves some
+//! *headroom*: the last gigabyte, or the last tenth of a smaller disk.
 
 use std::fs;
-use std::io::{ErrorKind, Result};
+use std::io::{Error, ErrorKind, Result};
+use std::os::fd::AsFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+
+use nix::sys::statvfs::fstatvfs;
+
+const HEADROOM_BYTES: u64 = 1 << 30;
+
+/// Fails as a full disk does if this many more bytes would take the headroom of the file's disk. It allocates nothing.
+#[allow(clippy::useless_conversion, reason = "the types differ between systems")]
+pub fn check_headroom(file: impl AsFd, more_bytes: u64) -> Result<()> {
+    let Ok(disk) = fstatvfs(file) else { return Ok(()) };
+    let bytes = |blocks: u64| blocks.saturating_mul(disk.fragment_size().into());
+    let (size_bytes, free_bytes) = (bytes(disk.blocks().into()), bytes(disk.blocks_available().into()));
+    // Some file systems have no size.
+    let has_room = size_bytes == 0 || free_bytes >= more_bytes.saturating_add(HEADROOM_BYTES.min(size_bytes / 10));
+    if has_room { Ok(()) } else { Err(Error::from(nix::errno::Errno::ENOSPC)) }
+}
 
 /// One flat folder.
 pub trait Disk: Send + Sync {
@@ -43,6 +62,11 @@ pub trait DiskFile: Send + Sync {
     fn size_bytes(&self) -> Result<u64>;
     fn truncate(&self, size_bytes: u64) -> Result<()>;
     fn sync(&self) -> Result<()>;
+
+    /// As [`Self::write_at`], but it leaves the disk's headroom.
+    fn spill_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.write_at(offset, bytes)
+    }
 }
 
 /// A real folder.
@@ -128,6 +152,11 @@ impl DiskFile for fs::File {
 
     fn sync(&self) -> Result<()> {
         self.sync_data()
+    }
+
+    fn spill_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        check_headroom(self, bytes.len() as u64)?;
+        self.write_all_at(bytes, offset)
     }
 }
 

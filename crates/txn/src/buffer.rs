@@ -121,14 +121,14 @@ impl Buffer {
         let disk = host.disk.clone();
         let file = self.file.clone();
         let name = format!("spill-{:016x}", host.random.next_u64());
-        let spill = move || -> Result<_> {
+        let spill = move || -> std::io::Result<_> {
             // The file has no name from the start, so that not even a crash leaves it behind.
             let file =
                 file.map_or_else(|| disk.create(&name).and_then(|file| disk.remove(&name).map(|()| file)), Ok)?;
-            file.write_at(offset, &changes)?;
+            file.spill_at(offset, &changes)?;
             Ok((file, crc32fast::hash(&changes)))
         };
-        let (file, checksum) = host.cores.foreground(spill).await?;
+        let (file, checksum) = host.cores.foreground(spill).await.map_err(Error::of_spill)?;
         metrics::counter!("silt_txn_spilled_bytes_total").increment(len);
         self.file = Some(file.clone());
         Ok(BufferedBatch {
@@ -166,7 +166,7 @@ impl BufferedBatch {
         match self.changes.clone() {
             BatchLocation::InMemory(changes) => Ok(changes),
             BatchLocation::OnDisk { file, offset, len, checksum } => {
-                let read = move || match file.read_at(offset, len)? {
+                let read = move || match file.read_at(offset, len).map_err(Error::of_spill)? {
                     changes if crc32fast::hash(&changes) == checksum => Ok(changes.into()),
                     _ => Err(Error::corrupt("spilled changes fail their checksum; nothing was written")),
                 };

@@ -362,7 +362,7 @@ def a_query_is_right_or_out_of_memory(cluster):
         sql, spread, timeout_ms = case
         db = cluster.connect()
         db.execute(f"SET silt.distribute = {spread}; SET statement_timeout = {timeout_ms}")
-        return answer(db, sql), "!53200|57014" if timeout_ms == hasty_ms else "!53200"
+        return answer(db, sql), "!53000|53200|57014" if timeout_ms == hasty_ms else "!53000|53200"
 
     with ThreadPoolExecutor(4) as pool:
         outcomes = list(pool.map(ask, itertools.product(greedy, ["never", "always"], [patient_ms, hasty_ms] * 2)))

@@ -50,7 +50,7 @@ impl Scratch {
     pub fn write(self: &Arc<Self>, bytes: &[u8]) -> Result<SpillFile> {
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
         let file = SpillFile { scratch: self.clone(), id, size_bytes: bytes.len() as u64 };
-        self.disk.create(&file.name())?.write_at(0, bytes)?;
+        self.disk.create(&file.name())?.spill_at(0, bytes)?;
         metrics::counter!("silt_delta_spilled_bytes_total").increment(bytes.len() as u64);
         Ok(file)
     }
@@ -144,7 +144,7 @@ impl PageFile for SpillFile {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         let gone = || Error::corrupt(format!("{} is gone", self.name()));
-        Ok(self.scratch.disk.open(&self.name())?.ok_or_else(gone)?.write_at(offset, bytes)?)
+        Ok(self.scratch.disk.open(&self.name())?.ok_or_else(gone)?.spill_at(offset, bytes)?)
     }
 }
 

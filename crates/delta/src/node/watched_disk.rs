@@ -80,6 +80,10 @@ impl DiskFile for Watched<dyn DiskFile> {
         self.call(|file| file.write_at(offset, bytes))
     }
 
+    fn spill_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.call(|file| file.spill_at(offset, bytes))
+    }
+
     fn size_bytes(&self) -> Result<u64> {
         self.call(|file| file.size_bytes())
     }

@@ -85,6 +85,7 @@ impl Overflow {
         if start + bytes > self.mapping.len() || blocks.len() == MAX_BLOCKS {
             return None;
         }
+        crate::disk::check_headroom(&self.file, bytes as u64).ok()?;
         // Space is taken now, because a write to the mapping that finds the disk full would end the process.
         if !self.set_backed(start..start + bytes, true) {
             self.set_backed(start..start + bytes, false);

@@ -3,7 +3,8 @@
 //! Of the node's budget, one query may take half, and all large queries together seven eighths. The rest is kept for
 //! queries that hold little, so no number of large ones can fail a small one. [Demoted](super::fairness) queries stop
 //! short of another eighth, which leaves room for a dashboard's joins. An operator that is refused spills if
-//! it can, and otherwise fails its query with `53200`.
+//! it can, and otherwise fails its query: with `53000` if it would have had the memory but for other queries, and else
+//! with `53200`.
 //!
 //! A query has one pool on each node. All of its tasks there draw on it, whichever stage, subquery or attempt they
 //! belong to, and on its coordinator so do the operators that run in place.
@@ -18,7 +19,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 
 use datafusion::common::{Result as DataFusionResult, resources_datafusion_err};
-use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
+use datafusion::execution::disk_manager::DiskManagerBuilder;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryLimit, MemoryPool, MemoryReservation};
 use datafusion::execution::object_store::{DefaultObjectStoreRegistry, ObjectStoreRegistry};
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
@@ -32,11 +33,12 @@ use silt_host::memory::MemoryAccount;
 use silt_host::stall::note_progress;
 use silt_host::{ByteBudget, Reservation};
 use silt_scan::fused::{LayoutCache, SummaryCache};
-use silt_sql::error::{from_datafusion, to_datafusion};
+use silt_sql::error::{CROWDED_OUT, from_datafusion, to_datafusion};
 use silt_sql::{cancel, scratch};
 
 use super::fairness::CpuAccount;
 use super::progress::QueryProgress;
+use super::spill::SpillFolder;
 use crate::settings::EngineSettings;
 
 /// Without this bound, the first partition to merge its spilled files would take the memory that the others need for
@@ -72,15 +74,9 @@ pub(crate) struct QueryMemory {
 
 impl QueryMemory {
     pub(crate) fn new(settings: &EngineSettings, spill_folder: Option<&Path>) -> Result<Self> {
-        let mut disk = DiskManagerBuilder::default()
-            .with_max_temp_directory_size(settings.spill_bytes)
+        let disk = DiskManagerBuilder::default()
+            .with_temp_file_factory(Arc::new(SpillFolder::open(spill_folder, settings.spill_bytes)?))
             .with_max_spill_merge_fan_in(MAX_FILES_MERGED);
-        if let Some(folder) = spill_folder {
-            // A crash leaves its files behind.
-            std::fs::remove_dir_all(folder).ok();
-            std::fs::create_dir_all(folder)?;
-            disk.set_mode(DiskManagerMode::Directories(vec![folder.to_owned()]));
-        }
         // The default registry can read any local file.
         let stores = DefaultObjectStoreRegistry::new();
         stores.deregister_store(&"file://".parse().map_err(silt_core::Error::internal)?).map_err(from_datafusion)?;
@@ -213,6 +209,14 @@ struct QueryPool {
     spillers: AtomicUsize,
 }
 
+/// They are read once for each decision, because the query's other operators change them meanwhile.
+#[derive(Clone, Copy)]
+struct Totals {
+    query_bytes: usize,
+    understated_bytes: usize,
+    node_bytes: usize,
+}
+
 impl QueryPool {
     fn node_used_bytes(&self) -> usize {
         self.reservation.budget().used_bytes() as usize
@@ -227,9 +231,8 @@ impl QueryPool {
     }
 
     /// Whether the totals, which already include what is asked for, are within bounds.
-    fn allows(&self, reservation: &MemoryReservation, additional: usize) -> bool {
-        let query_bytes = self.reserved();
-        let node_bytes = self.node_used_bytes();
+    fn allows(&self, reservation: &MemoryReservation, additional: usize, totals: Totals) -> bool {
+        let Totals { query_bytes, understated_bytes, node_bytes } = totals;
 
         // The last eighth of the node's budget is only for small queries, and the one before it is not for demoted ones.
         let is_small = query_bytes <= self.node_limit_bytes() / 128;
@@ -257,8 +260,7 @@ impl QueryPool {
             && reservation.size() + additional > fair_bytes;
 
         // An understated operator may grow only while there is room for all such operators to double what they held.
-        let unreserved_bytes =
-            if is_understated(reservation) { self.understated_bytes.load(Relaxed) - additional } else { 0 };
+        let unreserved_bytes = if is_understated(reservation) { understated_bytes - additional } else { 0 };
 
         query_bytes + unreserved_bytes <= self.limit_bytes() && node_bytes <= node_limit && !should_spill
     }
@@ -297,11 +299,19 @@ impl MemoryPool for QueryPool {
 
     fn try_grow(&self, reservation: &MemoryReservation, additional: usize) -> DataFusionResult<()> {
         self.grow(reservation, additional);
-        if self.allows(reservation, additional) {
+        let totals = Totals {
+            query_bytes: self.reserved(),
+            understated_bytes: self.understated_bytes.load(Relaxed),
+            node_bytes: self.node_used_bytes(),
+        };
+        if self.allows(reservation, additional, totals) {
             return Ok(());
         }
+        let would_fit_alone = totals.node_bytes > self.limit_bytes()
+            && self.allows(reservation, additional, Totals { node_bytes: totals.query_bytes, ..totals });
         self.shrink(reservation, additional);
-        Err(resources_datafusion_err!("out of memory in {}: {self}", reservation.consumer().name()))
+        let what = if would_fit_alone { CROWDED_OUT } else { "out of memory" };
+        Err(resources_datafusion_err!("{what} in {}: {self}", reservation.consumer().name()))
     }
 
     fn reserved(&self) -> usize {
@@ -319,5 +329,21 @@ impl fmt::Display for QueryPool {
             [self.reserved(), self.limit_bytes(), self.node_used_bytes(), self.node_limit_bytes()]
                 .map(|bytes| bytes >> 20);
         write!(f, "the query holds {query} of its {limit} MiB, and all queries {node} of the node's {budget} MiB")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_query_may_be_retried_only_if_others_took_its_memory() {
+        let memory = QueryMemory::new(&EngineSettings { memory_bytes: 100 << 20, ..<_>::default() }, None).unwrap();
+        let grow = |mib: usize| {
+            let reservation = MemoryConsumer::new("test").register(&memory.for_query().memory_pool);
+            reservation.try_grow(mib << 20).map(|()| reservation).map_err(|error| from_datafusion(error).sql_state())
+        };
+        let _others = [grow(40).unwrap(), grow(40).unwrap()];
+        assert_eq!([40, 60].map(|mib| grow(mib).unwrap_err().as_str().to_owned()), ["53000", "53200"]);
     }
 }

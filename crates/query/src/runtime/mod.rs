@@ -11,6 +11,7 @@ mod parsing;
 mod progress;
 mod queue_length;
 pub(crate) mod sessions;
+mod spill;
 mod threads;
 
 pub(crate) use self::fairness::CpuAccount;

@@ -2,7 +2,7 @@
 
 use tokio_postgres::Client;
 
-use crate::harness::{Cluster, eventually, rows, try_rows};
+use crate::harness::{Cluster, error_code, eventually, rows, try_rows};
 
 const QUERY_MIB: u64 = 128;
 /// What the limit does not cover: batches on their way between operators, code, stacks and the allocator's slack.
@@ -163,7 +163,11 @@ async fn queries_whose_exchanges_spill_come_to_an_end() {
         rows(&client, "SET statement_timeout = '60s'").await;
         match try_rows(&client, sql).await {
             Ok(found) => assert_eq!(found, ["3000000"], "{sql}"),
-            Err(error) => assert_eq!(error.code().map(|state| state.code()), Some("53200"), "{sql}: {error:?}"),
+            Err(error) => {
+                let is_crowded_out = format!("{error:?}").contains("other queries leave too little memory");
+                let code = if is_crowded_out { "53000" } else { "53200" };
+                assert_eq!(error.code().map(|state| state.code()), Some(code), "{sql}: {error:?}");
+            }
         }
     };
     let distinct = "SELECT count(DISTINCT x) FROM t";
@@ -171,4 +175,11 @@ async fn queries_whose_exchanges_spill_come_to_an_end() {
     for _ in 0..3 {
         futures::future::join_all([distinct, grouped, distinct, grouped].map(ask)).await;
     }
+}
+
+#[tokio::test]
+async fn a_query_with_no_more_room_to_spill_is_told_that_the_disk_is_full() {
+    let cluster = Cluster::with(&["--query-nodes=1", "--set=engine.memory_bytes=32MiB,engine.spill_bytes=1MiB"]).await;
+    let sort = "SELECT g FROM generate_series(1, 3000000) g ORDER BY g % 1000003";
+    assert_eq!(error_code(&cluster.client(0).await, sort).await, "53100");
 }

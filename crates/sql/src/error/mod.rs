@@ -18,6 +18,9 @@ use self::wording::reworded;
 pub(crate) const FUNCTION_HINT: &str =
     "No function matches the given name and argument types. You might need to add explicit type casts.";
 
+/// Marks a refusal of memory that other queries caused. It cannot be one of our errors, or no operator would spill for it.
+pub const CROWDED_OUT: &str = "other queries leave too little memory";
+
 pub fn to_datafusion(error: Error) -> DataFusionError {
     DataFusionError::External(Box::new(error))
 }
@@ -37,6 +40,7 @@ pub fn from_datafusion(error: DataFusionError) -> Error {
         DataFusionError::SchemaError(error, _) => from_schema(error),
         DataFusionError::ArrowError(error, _) => from_arrow(error),
         DataFusionError::ExecutionJoin(error) => from_join(error),
+        DataFusionError::ResourcesExhausted(message) if message.contains(CROWDED_OUT) => Error::over_budget(message),
         DataFusionError::ResourcesExhausted(message) => Error::invalid(SqlState::OUT_OF_MEMORY, message),
         // Some mistakes in a query are reported as bugs in DataFusion.
         DataFusionError::Internal(message) => match code_of(message) {

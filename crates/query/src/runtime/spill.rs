@@ -1,0 +1,160 @@
+//! The files that operators spill to. DataFusion's own have no checksum, so damage to one would change an answer (I7).
+//!
+//! A file is written in blocks, whose lengths and checksums stay in memory. So a reader also notices a file that has been
+//! cut short or replaced. A block ends at each flush, because an exchange reads its file while that is still being written.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use bytes::Bytes;
+use datafusion::common::Result as DataFusionResult;
+use datafusion::execution::{SpillFile, SpillWriter, TempFileFactory};
+use futures::{Stream, TryStreamExt, stream};
+use parking_lot::Mutex;
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+use silt_host::disk::check_headroom;
+use silt_host::{ByteBudget, Reservation};
+use silt_sql::error::{from_join, to_datafusion};
+use xxhash_rust::xxh3::xxh3_64;
+
+const BLOCK_BYTES: usize = 128 << 10;
+
+pub(super) struct SpillFolder {
+    path: PathBuf,
+    budget: ByteBudget,
+}
+
+impl SpillFolder {
+    /// Without a folder of its own, it uses the system's temporary one.
+    pub fn open(folder: Option<&Path>, limit_bytes: u64) -> Result<Self> {
+        if let Some(folder) = folder {
+            // A crash leaves its files behind.
+            std::fs::remove_dir_all(folder).ok();
+            std::fs::create_dir_all(folder)?;
+        }
+        Ok(Self { path: folder.map_or_else(std::env::temp_dir, Path::to_owned), budget: ByteBudget::new(limit_bytes) })
+    }
+}
+
+impl TempFileFactory for SpillFolder {
+    fn create_temp_file(&self, _: &str) -> DataFusionResult<Arc<dyn SpillFile>> {
+        static NEXT_SERIAL: AtomicU64 = AtomicU64::new(0);
+        let path = self.path.join(format!("silt-spill-{}-{}", std::process::id(), NEXT_SERIAL.fetch_add(1, Relaxed)));
+        let file = File::options().read(true).write(true).create_new(true).mode(0o600).open(&path);
+        let file = file.map_err(|error| to_datafusion(Error::of_spill(error)))?;
+        let contents = Contents { path, file, blocks: Mutex::default(), space: self.budget.reserve(0) };
+        Ok(Arc::new(CheckedFile(Arc::new(contents))))
+    }
+}
+
+struct CheckedFile(Arc<Contents>);
+
+struct Contents {
+    path: PathBuf,
+    file: File,
+    blocks: Mutex<Vec<Block>>,
+    space: Reservation,
+}
+
+#[derive(Clone, Copy)]
+struct Block {
+    offset: u64,
+    len: usize,
+    checksum: u64,
+}
+
+impl Contents {
+    fn append(&self, bytes: &[u8]) -> Result<()> {
+        let offset = self.blocks.lock().last().map_or(0, |last| last.offset + last.len as u64);
+        if !self.space.try_grow(bytes.len() as u64) {
+            return Err(Error::invalid(SqlState::DISK_FULL, "this node's queries have used up engine.spill_bytes"));
+        }
+        check_headroom(&self.file, bytes.len() as u64).map_err(Error::of_spill)?;
+        self.file.write_all_at(bytes, offset).map_err(Error::of_spill)?;
+        self.blocks.lock().push(Block { offset, len: bytes.len(), checksum: xxh3_64(bytes) });
+        Ok(())
+    }
+
+    fn read(&self, block: Block) -> Result<Bytes> {
+        let mut bytes = vec![0; block.len];
+        self.file.read_exact_at(&mut bytes, block.offset).map_err(Error::of_spill)?;
+        if xxh3_64(&bytes) != block.checksum {
+            return Err(Error::corrupt("rows that the query spilled to disk fail their checksum"));
+        }
+        Ok(bytes.into())
+    }
+}
+
+impl Drop for Contents {
+    fn drop(&mut self) {
+        if let Err(error) = std::fs::remove_file(&self.path) {
+            tracing::warn!(%error, path = %self.path.display(), "cannot remove a spill file");
+        }
+    }
+}
+
+impl SpillFile for CheckedFile {
+    fn size(&self) -> Option<u64> {
+        Some(self.0.space.bytes())
+    }
+
+    fn read_stream(&self) -> DataFusionResult<Pin<Box<dyn Stream<Item = DataFusionResult<Bytes>> + Send>>> {
+        let contents = self.0.clone();
+        let blocks = stream::try_unfold(0, move |index: usize| {
+            let (block, contents) = (contents.blocks.lock().get(index).copied(), contents.clone());
+            async move {
+                let Some(block) = block else { return Ok(None) };
+                let read = tokio::task::spawn_blocking(move || contents.read(block));
+                Ok(Some((read.await.map_err(|error| from_join(&error))??, index + 1)))
+            }
+        });
+        Ok(Box::pin(blocks.map_err(to_datafusion)))
+    }
+
+    fn open_writer(&self) -> DataFusionResult<Box<dyn SpillWriter>> {
+        Ok(Box::new(BlockWriter { contents: self.0.clone(), block: Vec::new() }))
+    }
+}
+
+struct BlockWriter {
+    contents: Arc<Contents>,
+    block: Vec<u8>,
+}
+
+impl BlockWriter {
+    fn end_block(&mut self) -> Result<()> {
+        if !self.block.is_empty() {
+            self.contents.append(&self.block)?;
+            self.block.clear();
+        }
+        Ok(())
+    }
+}
+
+impl Write for BlockWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.block.len() == BLOCK_BYTES {
+            self.flush()?;
+        }
+        let len = bytes.len().min(BLOCK_BYTES - self.block.len());
+        self.block.extend_from_slice(&bytes[..len]);
+        Ok(len)
+    }
+
+    /// The error is wrapped twice, because a walk through the causes of an `io::Error` skips the one that it holds.
+    fn flush(&mut self) -> io::Result<()> {
+        self.end_block().map_err(|error| io::Error::other(to_datafusion(error)))
+    }
+}
+
+impl SpillWriter for BlockWriter {
+    fn finish(&mut self) -> DataFusionResult<()> {
+        self.end_block().map_err(to_datafusion)
+    }
+}
