@@ -6,6 +6,6 @@
 
 **Fix.** When opening an index finds no descriptor, the node closes all of them, and from then on keeps half as many as it had open.
 
-**Test.** `a_node_that_runs_out_of_descriptors_keeps_fewer_indexes_open`.
+**Test.** The case `a_delta_node_that_runs_out_of_descriptors_closes_indexes`.
 
 **Cost.** Until it restarts, such a node opens indexes again more often.

@@ -4,10 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use silt_core::catalog::{Catalog, MemberState};
+use silt_core::{ColumnId, Value};
 use silt_host::Disk;
+use silt_log::Maintenance;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::harness::{Cluster, ClusterSettings, FaultModel, Table, simulate};
+use crate::harness::{Cluster, ClusterSettings, FaultModel, Table, Write, simulate};
 use crate::scheduling::upserts;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -158,5 +160,33 @@ fn a_node_that_starts_on_a_full_disk_removes_the_indexes_that_it_does_not_need()
         assert_eq!(disk.read("index-stale").unwrap(), None);
         disk.fail_writes(false);
         cluster.await_up().await;
+    });
+}
+
+#[test]
+fn a_node_that_catches_up_with_no_room_to_spill_is_down_until_it_has_room() {
+    simulate(async {
+        let mut settings = ClusterSettings::default();
+        (settings.delta.chunk_memory_bytes, settings.delta.unspillable_bytes) = (16 << 10, 1 << 20);
+        let mut cluster = Cluster::start(0, settings).await;
+        let mut table = Table::create(&cluster, "t", false).await;
+        cluster.client.log.propose(Maintenance::SetFolding(false)).await.unwrap();
+        cluster.machines.kill("delta-1").await;
+        for key in 0..30 {
+            let values = [Value::Int(key), Value::Int(0), Value::Bytes(key.to_string().repeat(100_000).into())];
+            table.write(&cluster, &[Write::Upsert((1..).map(ColumnId).zip(values).collect())]).await;
+        }
+        cluster.machines.machine("delta-1").disk.fail_writes(true);
+        cluster.machines.start("delta-1");
+        sleep(20 * SECOND).await;
+        let catalog = cluster.snapshot().await.catalog;
+        assert!(catalog.tablets.values().all(|tablet| tablet.files.is_empty()), "it has no index to fetch");
+        assert_eq!(state(&catalog, "delta-1"), MemberState::Down);
+        table.write(&cluster, &upserts(0..10)).await;
+
+        cluster.machines.machine("delta-1").disk.fail_writes(false);
+        cluster.await_up().await;
+        cluster.machines.kill("delta-2").await;
+        table.check(&cluster).await;
     });
 }

@@ -42,6 +42,8 @@ pub struct ChunkView {
     pub columns: Arc<[(ColumnId, ColumnType)]>,
     pub rows: u32,
     pub dead: u32,
+    /// About how much memory its widest column takes, later rows included. Replicas may differ in it.
+    pub widest_bytes: u64,
     /// Whether `rows` is all that it will ever have.
     pub sealed: bool,
     /// For those of its columns whose bounds were asked for. They may cover later rows too, so `nulls` is an upper

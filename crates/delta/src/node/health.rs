@@ -6,6 +6,7 @@
 //! |---|---|---|
 //! | it has applied nothing, and the store has sent no byte of an index that a tablet waits for | `starting` | it has caught up |
 //! | it has applied nothing, and its disk refuses an index | `down` | its disk takes writes |
+//! | its disk refuses chunks, and they are well past the budget of what cannot spill | `down` | the same |
 //! | one call to its disk has not returned | `down` | the same |
 //!
 //! In either state readers ask it last, and its budgets bind writers only if no node is up. Only a node that is down loses
@@ -21,7 +22,7 @@ use std::time::Duration;
 use silt_core::Lsn;
 use tokio::time::sleep;
 
-use super::{DeltaState, LogFeed};
+use super::{DeltaState, DeltaStatus, LogFeed};
 
 const STALL_TIME: Duration = Duration::from_secs(10);
 /// Time is counted in checks, so that a pause of the whole process is not taken for a stall.
@@ -48,6 +49,7 @@ struct Signs {
     /// The bytes of indexes that it has received, if a tablet is waiting for one.
     waiting_at: Option<u64>,
     is_disk_refusing: bool,
+    is_out_of_memory: bool,
     oldest_disk_call: Option<u64>,
 }
 
@@ -59,6 +61,7 @@ struct Judge {
     starved: u32,
     refused: u32,
     hung: u32,
+    out_of_memory: u32,
 }
 
 impl Judge {
@@ -68,11 +71,12 @@ impl Judge {
         count(&mut self.still, now.busy_at.is_some() && now.busy_at == last.busy_at);
         count(&mut self.starved, now.waiting_at.is_some() && now.waiting_at == last.waiting_at);
         count(&mut self.refused, now.is_disk_refusing);
+        count(&mut self.out_of_memory, now.is_out_of_memory);
         count(&mut self.hung, now.oldest_disk_call.is_some() && now.oldest_disk_call == last.oldest_disk_call);
     }
 
     fn has_disk_failed(&self) -> bool {
-        self.hung >= STALL_CHECKS || self.still.min(self.refused) >= STALL_CHECKS
+        self.hung.max(self.out_of_memory).max(self.still.min(self.refused)) >= STALL_CHECKS
     }
 
     fn is_stalled(&self) -> bool {
@@ -90,6 +94,7 @@ impl Judge {
             busy_at: (!is_up || progress.needs_after < progress.read_through).then_some(progress.needs_after),
             waiting_at: node.workers.is_waiting_for_an_index().then(|| node.indexes.received_bytes()),
             is_disk_refusing: node.indexes.is_disk_refusing(),
+            is_out_of_memory: node.is_out_of_memory(),
             oldest_disk_call: node.disk_calls.oldest(),
         });
     }
@@ -103,7 +108,7 @@ pub async fn run(node: &DeltaState, log: &impl LogFeed) -> Infallible {
             tracing::error!("this node's disk is full, broken or hung, so the node is down until that is mended");
             node.set_health(Health::DiskFailed);
             // The node may lose all its tablets meanwhile, and then only a probe can tell that the disk is no better.
-            while !(takes_writes(node).await && judge.hung == 0 && judge.refused == 0) {
+            while !(takes_writes(node).await && [judge.hung, judge.refused, judge.out_of_memory] == [0; 3]) {
                 judge.check(node).await;
             }
             tracing::info!("this node's disk works again");
@@ -146,12 +151,19 @@ impl DeltaState {
         sleep(READ_PATIENCE).await;
     }
 
+    /// Writers stop short of this while they wait for the node, so it is one that is catching up.
+    fn is_out_of_memory(&self) -> bool {
+        let DeltaStatus { cannot_spill, report, .. } = &*self.status.lock();
+        *cannot_spill && report.unspillable_bytes / 5 > report.unspillable_budget_bytes / 4
+    }
+
     /// Writers do not wait for a node that has stalled, so it keeps within its budgets by reading no more of the log.
     pub(super) fn has_stalled_at_its_budget(&self) -> bool {
-        !matches!(self.health(), Health::Working(_)) && {
+        let is_at_budget = {
             let report = &self.status.lock().report;
             report.used_bytes >= report.budget_bytes || report.unspillable_bytes >= report.unspillable_budget_bytes
-        }
+        };
+        is_at_budget && (!matches!(self.health(), Health::Working(_)) || self.is_out_of_memory())
     }
 }
 

@@ -236,6 +236,8 @@ struct DeltaStatus {
     /// Whether the node has caught up since it was last rebuilt. Until then its lag must not cause backpressure,
     /// because it is only replaying what other replicas have applied.
     is_in_step: bool,
+    /// Whether the last upkeep had chunks to spill, and the disk refused them.
+    cannot_spill: bool,
     report: DeltaReport,
 }
 
@@ -266,7 +268,7 @@ impl DeltaState {
             may_lack_tablets: AtomicBool::new(false),
             first_end: OnceLock::new(),
             read_progress: ReadProgress::new(),
-            status: Mutex::new(DeltaStatus { is_up: false, is_in_step: false, report }),
+            status: Mutex::new(DeltaStatus { is_up: false, is_in_step: false, cannot_spill: false, report }),
             health: watch::Sender::new(Health::Working(Lsn::ZERO)),
             disk_calls,
             is_retiring: AtomicBool::new(false),

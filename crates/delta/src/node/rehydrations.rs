@@ -5,7 +5,9 @@
 //! for any tablet. Before the pin is saved, the copy is made from the last checkpoint and the log instead, which is
 //! needed only if every replica has been lost.
 //!
-//! Rehydrated tablets are a cache with a bound of its own, so an old snapshot never causes backpressure on writers.
+//! Rehydrated tablets are a cache with a bound of its own, so an old snapshot never causes backpressure on writers. Their
+//! keys get the memory that the live tablets' keys leave free. They are filled one at a time, and only the snapshot that was
+//! read last may pass the bound.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -51,6 +53,7 @@ struct Rehydration {
 struct Rehydrated {
     mailboxes: BTreeMap<TabletId, Arc<Mailbox>>,
     size_bytes: u64,
+    unspillable_bytes: u64,
 }
 
 impl DeltaState {
@@ -97,15 +100,21 @@ impl RehydrationState {
     }
 
     /// Drops those whose pins have ended, and then the coldest while there is too much.
-    fn review(&mut self, catalog: &Catalog, most_bytes: u64) {
+    fn review(&mut self, catalog: &Catalog, most_bytes: u64, most_unspillable_bytes: u64) {
         let nearest = |pin: &Pin| pin.saved.clone().or_else(|| catalog.checkpoint.clone());
         self.pinned = catalog.pins.values().map(|pin| (pin.at, nearest(pin))).collect();
         self.all.retain(|rehydration| self.pinned.contains_key(&rehydration.at));
-        let size_bytes = |all: &[Arc<Rehydration>]| all.iter().map(|rehydration| rehydration.size_bytes()).sum::<u64>();
-        while self.all.len() > 1 && size_bytes(&self.all) > most_bytes {
-            self.all.remove(0);
+        let sum = |all: &[Arc<Rehydration>], bytes: fn(&Rehydrated) -> u64| {
+            all.iter().filter_map(|rehydration| rehydration.filled()).map(bytes).sum::<u64>()
+        };
+        let latest = self.all.last().map(|rehydration| rehydration.at);
+        while (sum(&self.all, |it| it.size_bytes) > most_bytes
+            || sum(&self.all, |it| it.unspillable_bytes) > most_unspillable_bytes)
+            && let Some(coldest) = self.all.iter().position(|it| Some(it.at) != latest && it.filled().is_some())
+        {
+            self.all.remove(coldest);
         }
-        metrics::gauge!("silt_delta_rehydrated_bytes").set(size_bytes(&self.all) as f64);
+        metrics::gauge!("silt_delta_rehydrated_bytes").set(sum(&self.all, |it| it.size_bytes) as f64);
     }
 }
 
@@ -128,7 +137,7 @@ impl Rehydration {
             }
         };
         node.workers.prioritize(mailboxes.values(), at);
-        let mut size_bytes = 0;
+        let (mut size_bytes, mut unspillable_bytes) = (0, 0);
         for mailbox in mailboxes.values() {
             mailbox.reach(at).await?;
             let (_dropped, usage) = mailbox.update(|tablet| {
@@ -136,9 +145,10 @@ impl Rehydration {
                 Ok((dropped, tablet.usage()))
             })?;
             size_bytes += usage.delta_bytes;
+            unspillable_bytes += usage.delta_bytes.saturating_sub(usage.column_bytes);
         }
         metrics::counter!("silt_delta_rehydrations_total").increment(mailboxes.len() as u64);
-        Ok(Rehydrated { mailboxes, size_bytes })
+        Ok(Rehydrated { mailboxes, size_bytes, unspillable_bytes })
     }
 
     fn is_sound(&self) -> bool {
@@ -147,21 +157,23 @@ impl Rehydration {
             .is_none_or(|it| it.as_ref().is_ok_and(|it| !it.mailboxes.values().any(|mailbox| mailbox.has_failed())))
     }
 
-    fn size_bytes(&self) -> u64 {
-        self.outcome.get().and_then(|outcome| outcome.as_ref().ok()).map_or(0, |rehydrated| rehydrated.size_bytes)
+    fn filled(&self) -> Option<&Rehydrated> {
+        self.outcome.get()?.as_ref().ok()
     }
 }
 
 /// Rehydrations run here, and not in the requests that want them, which are often hedged and dropped.
 pub async fn run(node: &Arc<DeltaState>, log: &impl LogFeed) -> Infallible {
-    const AT_ONCE: usize = 4;
     let (Rehydrations { state, wanted }, mut filling) = (&node.rehydrations, FuturesUnordered::new());
     loop {
         {
+            // Half of the room is left for the one that is being filled.
+            let room_bytes =
+                node.settings.unspillable_bytes.saturating_sub(node.status.lock().report.unspillable_bytes);
             // The dispatcher may be far from having read that a pin is saved, so this is the latest catalog.
             let mut state = state.lock();
-            state.review(&log.catalog(), node.settings.budget_bytes);
-            let count = state.unstarted.len().min(AT_ONCE - filling.len());
+            state.review(&log.catalog(), node.settings.budget_bytes, room_bytes / 2);
+            let count = state.unstarted.len().min(1 - filling.len());
             filling.extend(state.unstarted.drain(..count).map(|rehydration| rehydration.fill(node, log)));
         }
         tokio::select! {

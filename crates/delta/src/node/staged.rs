@@ -48,9 +48,9 @@ impl StagedBatches {
         self.in_memory.used_bytes() + self.on_disk.used_bytes()
     }
 
-    /// The memory that the batches' keys will need once they are committed.
+    /// The memory that the batches' keys will need once they are committed, and that of batches that the disk refused.
     pub fn unspillable_bytes(&self) -> u64 {
-        self.unspillable.used_bytes()
+        self.unspillable.used_bytes() + self.in_memory.used_bytes().saturating_sub(self.in_memory.limit_bytes())
     }
 
     pub async fn keep(&self, cores: &Cores, batch: Batch) -> StagedBatch {
@@ -72,7 +72,6 @@ fn spill(scratch: &Arc<Scratch>, read_back: ByteBudget, batch: Batch) -> StagedD
     match scratch.write(&FORMAT.encode(&batch)) {
         Ok(file) => StagedData::OnDisk { file, read_back, copy: Mutex::default() },
         Err(error) => {
-            // The budget still bounds it.
             tracing::warn!(%error, "cannot spill a staged batch");
             StagedData::InMemory(batch)
         }

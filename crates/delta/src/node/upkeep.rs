@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 
 use itertools::Itertools;
 use metrics::{counter, gauge};
-use silt_core::Lsn;
+use silt_core::{Lsn, Result};
 use silt_log::DeltaReport;
 
 use super::accounts::Accounts;
@@ -64,12 +64,16 @@ fn round(node: &DeltaState, mut accounts: Accounts) -> Accounts {
     let TabletUsage { delta_bytes, retained_bytes, column_bytes, spillable_bytes, dead_set_bytes, .. } = accounts.sum;
     node.resident_chunks.correct(resident_bytes, spillable_bytes);
     let staged_bytes = node.staging.size_bytes();
+    let cannot_spill = node.status.lock().cannot_spill;
+    let unspilled_bytes =
+        if cannot_spill { spillable_bytes.saturating_sub(node.settings.chunk_memory_bytes) } else { 0 };
     let report = DeltaReport {
         applied,
         budget_bytes: node.settings.budget_bytes,
         used_bytes: delta_bytes + retained_bytes + staged_bytes,
         heaviest: accounts.heaviest(HEAVIEST_TABLES),
         unspillable_bytes: (delta_bytes + retained_bytes).saturating_sub(column_bytes)
+            + unspilled_bytes
             + node.staging.unspillable_bytes(),
         unspillable_budget_bytes: node.settings.unspillable_bytes,
         job_memory_bytes: node.settings.job_memory_bytes,
@@ -77,7 +81,7 @@ fn round(node: &DeltaState, mut accounts: Accounts) -> Accounts {
     gauge!("silt_delta_unspillable_bytes").set(report.unspillable_bytes as f64);
     gauge!("silt_delta_used_bytes").set(report.used_bytes as f64);
     gauge!("silt_delta_budget_bytes").set(report.budget_bytes as f64);
-    *node.status.lock() = DeltaStatus { is_up, is_in_step, report };
+    *node.status.lock() = DeltaStatus { is_up, is_in_step, cannot_spill, report };
     gauge!("silt_delta_applied_lsn").set(applied.0 as f64);
     gauge!("silt_delta_bytes").set(delta_bytes as f64);
     gauge!("silt_delta_retained_bytes").set(retained_bytes as f64);
@@ -85,10 +89,17 @@ fn round(node: &DeltaState, mut accounts: Accounts) -> Accounts {
     gauge!("silt_delta_index_cache_bytes").set(node.indexes.cached_bytes() as f64);
     gauge!("silt_delta_dead_set_bytes").set(dead_set_bytes as f64);
 
+    let mut spilled = Ok(());
     if let Some(excess @ 1..) = spillable_bytes.checked_sub(node.settings.chunk_memory_bytes) {
         // Applying a large commit makes chunks faster than a disk takes them.
         let _paused = (excess > node.settings.chunk_memory_bytes / 2).then(|| node.workers.pause());
-        spill(node, &accounts.with(|usage| usage.spillable_bytes), excess.min(SPILL_BYTES_PER_ROUND));
+        spilled = spill(node, &accounts.with(|usage| usage.spillable_bytes), excess.min(SPILL_BYTES_PER_ROUND));
+    }
+    node.status.lock().cannot_spill = spilled.is_err();
+    if let Err(error) = spilled
+        && !cannot_spill
+    {
+        tracing::warn!(%error, "cannot spill chunks, so they count against delta.unspillable_bytes");
     }
     if let Some(excess @ 1..) = dead_set_bytes.checked_sub(node.settings.dead_set_bytes) {
         page_out(node, accounts.with(|usage| usage.dead_set_bytes), excess);
@@ -136,9 +147,9 @@ fn page_out(node: &DeltaState, mut mailboxes: Vec<Arc<Mailbox>>, mut excess_byte
 
 /// Retired chunks go first, and then the oldest, which readers are likeliest to have already. The rows of open chunks go last,
 /// and the largest of those first.
-fn spill(node: &DeltaState, mailboxes: &[Arc<Mailbox>], mut excess_bytes: u64) {
+fn spill(node: &DeltaState, mailboxes: &[Arc<Mailbox>], mut excess_bytes: u64) -> Result<()> {
     // It returns whether to go on.
-    let mut spill_from = |mailboxes: &[Arc<Mailbox>], freed_bytes: u64| {
+    let mut spill_from = |mailboxes: &[Arc<Mailbox>], freed_bytes: u64| -> Result<bool> {
         excess_bytes = excess_bytes.saturating_sub(freed_bytes);
         let mut runs = Vec::new();
         for mailbox in mailboxes {
@@ -150,20 +161,15 @@ fn spill(node: &DeltaState, mailboxes: &[Arc<Mailbox>], mut excess_bytes: u64) {
             if excess_bytes == 0 {
                 break;
             }
-            match node.resident_chunks.spill(&run.vectors) {
-                Ok(spilled) => mailbox.change(|tablet| tablet.spill(&run, spilled)),
-                Err(error) => {
-                    tracing::warn!(%error, "cannot spill a chunk");
-                    return false;
-                }
-            }
+            let spilled = node.resident_chunks.spill(&run.vectors)?;
+            mailbox.change(|tablet| tablet.spill(&run, spilled));
             node.resident_chunks.note(run.size_bytes, 0);
             excess_bytes = excess_bytes.saturating_sub(run.size_bytes);
         }
-        excess_bytes > 0
+        Ok(excess_bytes > 0)
     };
-    if !spill_from(mailboxes, 0) {
-        return;
+    if !spill_from(mailboxes, 0)? {
+        return Ok(());
     }
     let building_bytes = |mailbox: &Mailbox| mailbox.read(|tablet| Ok(tablet.building_bytes())).unwrap_or(0);
     for mailbox in mailboxes.iter().sorted_by_cached_key(|mailbox| Reverse(building_bytes(mailbox))) {
@@ -174,8 +180,9 @@ fn spill(node: &DeltaState, mailboxes: &[Arc<Mailbox>], mut excess_bytes: u64) {
             freed_bytes = before_bytes.saturating_sub(tablet.spillable_bytes());
         });
         node.resident_chunks.note(freed_bytes, 0);
-        if !spill_from(std::slice::from_ref(mailbox), freed_bytes) {
-            return;
+        if !spill_from(std::slice::from_ref(mailbox), freed_bytes)? {
+            break;
         }
     }
+    Ok(())
 }

@@ -42,6 +42,8 @@ pub struct Chunk {
     builders: Vec<VectorBuilder>,
     is_open: bool,
     body_bytes: u64,
+    /// The sum of the widest column of each run.
+    widest_bytes: u64,
 }
 
 #[derive(Clone)]
@@ -124,6 +126,7 @@ impl Chunk {
             builders,
             is_open: true,
             body_bytes: 0,
+            widest_bytes: 0,
             column_types,
         }
     }
@@ -135,6 +138,13 @@ impl Chunk {
     /// While it is open, this depends only on the values, so replicas agree on it.
     pub fn body_bytes(&self) -> u64 {
         self.body_bytes
+    }
+
+    /// No column takes much more memory than this.
+    pub fn widest_bytes(&self) -> u64 {
+        let building_bytes = self.builders.iter().map(|builder| builder.size_bytes() as u64).max().unwrap_or(0);
+        // A builder may have much room left from an earlier chunk.
+        self.widest_bytes + building_bytes.min(self.body_bytes)
     }
 
     /// The memory of its builders.
@@ -230,6 +240,7 @@ impl Chunk {
         self.bounds = bounds.into();
         let rows = self.rows_in_runs()..self.rows_in_runs() + vectors[0].len() as u32;
         let size_bytes = vectors.iter().map(|vector| vector.size_bytes() as u64).sum();
+        self.widest_bytes += vectors.iter().map(|vector| vector.size_bytes() as u64).max().unwrap_or(0);
         self.runs.push(RowRun { rows, columns: Columns::InMemory(vectors), size_bytes });
     }
 

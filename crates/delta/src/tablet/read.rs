@@ -201,6 +201,7 @@ fn view(chunk: &Chunk, rows: u32, dead: u32, bounded: &[ColumnId]) -> ChunkView 
         columns: chunk.column_types.clone(),
         rows,
         dead,
+        widest_bytes: chunk.widest_bytes(),
         sealed: !chunk.is_open() && rows == chunk.rows.now(),
         stats: bounded.iter().filter_map(|&id| chunk.stats(id)).collect(),
     }

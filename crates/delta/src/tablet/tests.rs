@@ -133,7 +133,9 @@ fn how_batches_are_grouped_changes_no_row_position_or_snapshot() {
                 let column = |index| chunk.slice(index, chunk.rows.now() / 3..chunk.rows.now()).load().unwrap();
                 (Vec::from_iter(rows), [0, 1, 2].map(column), chunk.tombstones.since(Lsn(1)).to_vec())
             };
-            let snapshots = Vec::from_iter(writes.iter().map(|write| tablet.describe(write.lsn, &[]).unwrap()));
+            let mut snapshots = Vec::from_iter(writes.iter().map(|write| tablet.describe(write.lsn, &[]).unwrap()));
+            // This estimate of memory is all that may differ.
+            snapshots.iter_mut().flat_map(|view| &mut view.chunks).for_each(|chunk| chunk.widest_bytes = 0);
             let in_file = tablet.files[&files[0].id].tombstones.since(Lsn(1)).to_vec();
             (snapshots, Vec::from_iter(tablet.chunks.values().map(contents)), in_file, tablet.markers.list().clone())
         };

@@ -11,6 +11,7 @@ use futures::future::{try_join, try_join_all};
 use itertools::{Either, Itertools};
 use metrics::counter;
 use silt_core::catalog::Member;
+use silt_core::error::SqlState;
 use silt_core::{Class, Column, ColumnId, ColumnType, Error, ErrorKind, Extent, Lsn, Result, TabletId};
 use silt_delta::{Fetched, Want};
 use silt_host::stall::{note_progress, waiting_for};
@@ -52,7 +53,7 @@ impl BlockId {
     /// The type that the column had when the part was written, or `None` if the column was added later.
     pub(super) fn written_as(&self, column: ColumnId) -> Option<ColumnType> {
         match &self.part.origin {
-            PartOrigin::Chunk { columns } => columns.iter().find(|&&(id, _)| id == column).map(|&(_, ty)| ty),
+            PartOrigin::Chunk { columns, .. } => columns.iter().find(|&&(id, _)| id == column).map(|&(_, ty)| ty),
             PartOrigin::File { .. } => self.footer().layout.column_type(column),
         }
     }
@@ -60,12 +61,12 @@ impl BlockId {
     /// An estimate of the memory that one of its vectors takes.
     pub fn estimated_bytes(&self, column: ColumnId) -> u64 {
         let rows = u64::from(self.rows);
-        let guess = match (&self.footer, self.written_as(column)) {
-            (Some(footer), _) => {
+        let guess = match (&self.footer, self.written_as(column), &self.part.origin) {
+            (Some(footer), ..) => {
                 footer.layout.uncompressed_bytes(self.block, column).unwrap_or(0).max(2 * self.stored_bytes(column))
             }
-            (None, Some(ty)) if ty.class() == Class::Bytes => 16 * rows,
-            (None, _) => 0,
+            (None, Some(ty), PartOrigin::Chunk { widest_bytes, .. }) if ty.class() == Class::Bytes => *widest_bytes,
+            (None, ..) => 0,
         };
         guess.max(2 * rows)
     }
@@ -247,8 +248,17 @@ impl ReadContext {
 
     /// Brings these columns of these chunks into the cache, without returning them.
     pub async fn fetch_chunks(&self, chunks: &[BlockId], columns: &[Column]) -> Result<()> {
-        let ids = written(chunks, columns).map(|(chunk, column)| (chunk.clone(), column.id));
-        self.chunk_vectors(ids.collect(), &self.counters.cache_misses).await.map(drop)
+        const BYTES_PER_CALL: u64 = 32 << 20;
+        let (mut ids, mut bytes) = (Vec::new(), 0);
+        for (block, column) in written(chunks, columns).collect_vec() {
+            if bytes >= BYTES_PER_CALL {
+                self.chunk_vectors(std::mem::take(&mut ids), &self.counters.cache_misses).await?;
+                bytes = 0;
+            }
+            bytes += block.estimated_bytes(column.id);
+            ids.push((block.clone(), column.id));
+        }
+        self.chunk_vectors(ids, &self.counters.cache_misses).await.map(drop)
     }
 
     async fn file_vectors(&self, ids: Vec<VectorId>, missed: Count) -> Result<Vec<CacheEntry>> {
@@ -335,6 +345,7 @@ impl ReadContext {
         read.await.map_err(|error| match error.kind {
             // Past the horizon, a missing object has been garbage collected rather than lost.
             ErrorKind::Corrupt if self.reader.latest_catalog().horizon > self.at => self.too_old(),
+            ErrorKind::Internal => Error::invalid(SqlState::IO_ERROR, error.message),
             _ => error,
         })
     }

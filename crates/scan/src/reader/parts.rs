@@ -34,7 +34,7 @@ pub struct Part {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum PartOrigin {
     File { footer: Extent, checksum: u32, bitmap: Option<Bitmap> },
-    Chunk { columns: Arc<[(ColumnId, ColumnType)]> },
+    Chunk { columns: Arc<[(ColumnId, ColumnType)]>, widest_bytes: u64 },
 }
 
 impl Part {
@@ -48,7 +48,13 @@ impl Part {
     /// A part that has no contents, for tests of routing and pruning.
     pub fn made_up(job: u64, rows: u32) -> Self {
         let id = PartId::File(silt_core::FileId { job: silt_core::JobId(job), serial: 0 });
-        Self { id, tablet: TabletId(1), rows, dead: 0, origin: PartOrigin::Chunk { columns: Arc::new([]) } }
+        Self {
+            id,
+            tablet: TabletId(1),
+            rows,
+            dead: 0,
+            origin: PartOrigin::Chunk { columns: Arc::new([]), widest_bytes: 0 },
+        }
     }
 
     pub fn live_rows(&self) -> u32 {
@@ -123,7 +129,7 @@ impl<'a> PartView<'a> {
         match self.kind {
             PartKind::File(file) => Part::of_file(tablet, file, self.tablet.dead_in(file)),
             PartKind::Chunk(chunk) => {
-                let origin = PartOrigin::Chunk { columns: chunk.columns.clone() };
+                let origin = PartOrigin::Chunk { columns: chunk.columns.clone(), widest_bytes: chunk.widest_bytes };
                 Some(Part { id: self.id(), tablet, rows: chunk.rows, dead: chunk.dead, origin })
             }
         }

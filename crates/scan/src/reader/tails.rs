@@ -21,7 +21,7 @@ use super::parts::Part;
 use super::prefixes::{Gap, Prefix};
 use super::tombstones::TombstonePrefix;
 
-/// About how much memory one value of a chunk takes while it is fetched, encoded and decoded together.
+/// The least memory that one value of a chunk takes while it is fetched, encoded and decoded together.
 const FETCHED_VALUE_BYTES: u64 = 8;
 /// Nearly every query fetches a few new rows. So little is not reserved, or a warm query would queue behind cold ones.
 const SMALL_TAILS_BYTES: u64 = 256 << 10;
@@ -43,7 +43,11 @@ impl ReadContext {
         };
         let lacking = gaps.iter().map(lacking).collect_vec();
         let tails = {
-            let bytes = lacking.iter().map(|(_, _, rows)| rows.len() as u64 * FETCHED_VALUE_BYTES).sum();
+            let value_bytes = |(block, column): &VectorId| {
+                FETCHED_VALUE_BYTES.max(2 * block.estimated_bytes(*column) / u64::from(block.rows))
+            };
+            let bytes =
+                gaps.iter().zip(&lacking).map(|((id, _), (.., rows))| rows.len() as u64 * value_bytes(id)).sum();
             // Queries share these loads, so none may wait at a lower priority than theirs.
             let priority = self.priority.min(ReadPriority::Query);
             let context = self.clone().with_priority(priority);
