@@ -7,6 +7,6 @@
 **Fix.** If the reservation would have been allowed with no other query on the node, the error is `53000`.
 
 **Tests.** `a_query_may_be_retried_only_if_others_took_its_memory`, and the case. Two tests that run greedy queries at once demanded
-`53200` of them all, and now allow `53000`.
+`53200` of them all, and now allow `53000`. Those that run them one after another ask again while the last one's memory is in the way.
 
 **Cost.** A query that can never fit may get `53000` first, if others fill the node before it reaches its own limit.

@@ -298,6 +298,17 @@ pub async fn error_code(client: &Client, sql: &str) -> String {
     error.code().unwrap_or_else(|| panic!("{sql}: {error:?}")).code().to_owned()
 }
 
+/// Whether a query lacked memory because of others. One that has just failed may hold its own for a moment longer.
+pub fn is_crowded_out(error: &tokio_postgres::Error) -> bool {
+    error.as_db_error().is_some_and(|it| it.code().code() == "53000" && it.message().contains("other queries leave"))
+}
+
+/// As [`try_rows`], for the only client of a node. It asks again while an earlier query's memory is in the way.
+pub async fn try_rows_alone(client: &Client, sql: &str) -> Result<Vec<String>, tokio_postgres::Error> {
+    let ask = async || Some(try_rows(client, sql).await).filter(|answer| !answer.as_ref().is_err_and(is_crowded_out));
+    eventually("earlier queries to give up their memory", ask).await
+}
+
 /// Asks again and again, until there is an answer or [`PATIENCE`] runs out.
 pub async fn eventually<T>(what: &str, mut ask: impl AsyncFnMut() -> Option<T>) -> T {
     let deadline = Instant::now() + PATIENCE;

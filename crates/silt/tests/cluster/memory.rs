@@ -2,7 +2,7 @@
 
 use tokio_postgres::Client;
 
-use crate::harness::{Cluster, error_code, eventually, rows, try_rows};
+use crate::harness::{Cluster, error_code, eventually, is_crowded_out, rows, try_rows, try_rows_alone};
 
 const QUERY_MIB: u64 = 128;
 /// What the limit does not cover: batches on their way between operators, code, stacks and the allocator's slack.
@@ -44,7 +44,7 @@ async fn within_memory(cluster: &Cluster, client: &Client, sql: &str) -> String 
     // This sets the peak back to the present size.
     std::fs::write(format!("{process}/clear_refs"), "5").unwrap();
     let most_mib = peak_mib() + QUERY_MIB + SLACK_MIB;
-    let mut answer = std::pin::pin!(try_rows(client, sql));
+    let mut answer = std::pin::pin!(try_rows_alone(client, sql));
     loop {
         // It looks while the query runs, so that a failure does not take the whole machine's memory.
         let answer = tokio::time::timeout(std::time::Duration::from_millis(20), &mut answer).await;
@@ -163,11 +163,8 @@ async fn queries_whose_exchanges_spill_come_to_an_end() {
         rows(&client, "SET statement_timeout = '60s'").await;
         match try_rows(&client, sql).await {
             Ok(found) => assert_eq!(found, ["3000000"], "{sql}"),
-            Err(error) => {
-                let is_crowded_out = format!("{error:?}").contains("other queries leave too little memory");
-                let code = if is_crowded_out { "53000" } else { "53200" };
-                assert_eq!(error.code().map(|state| state.code()), Some(code), "{sql}: {error:?}");
-            }
+            Err(error) if is_crowded_out(&error) => {}
+            Err(error) => assert_eq!(error.code().map(|state| state.code()), Some("53200"), "{sql}: {error:?}"),
         }
     };
     let distinct = "SELECT count(DISTINCT x) FROM t";

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use tokio::sync::Barrier;
 use tokio_postgres::Client;
 
-use crate::harness::{Cluster, error_code, eventually, rows, rows_with_retry};
+use crate::harness::{Cluster, eventually, rows, rows_with_retry, try_rows_alone};
 
 const LIMIT_MIB: u64 = 1024;
 /// A node of 1 GiB uses eight cores at most. It has four runtimes with a thread for each and as many that may block, a pool
@@ -164,7 +164,8 @@ async fn memory_that_nothing_reserves_fails_its_query_and_not_the_node() {
         let joined = format!("SELECT max(a[j]) FROM {array} JOIN {numbers} ON k = j / 10000");
         assert_eq!(rows(&client, &joined).await, ["8000"]);
         for sql in &too_large {
-            assert_eq!(error_code(&client, sql).await, "53200", "{sql}");
+            let error = try_rows_alone(&client, sql).await.expect_err(sql);
+            assert_eq!(error.code().map(|state| state.code()), Some("53200"), "{sql}");
             // The client hears at once, but the call that overflowed may still be running.
             tokio::time::sleep(Duration::from_millis(200)).await;
             let has_ended =
