@@ -34,7 +34,7 @@ const PROBE_NAME: &str = "probe";
 const PROBE_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Health {
+pub enum DeltaHealth {
     /// It may be up once it has applied this much, which is where the log ended when its last stall did.
     Working(Lsn),
     Stalled,
@@ -106,21 +106,21 @@ pub async fn run(node: &DeltaState, log: &impl LogFeed) -> Infallible {
         judge.check(node).await;
         if judge.has_disk_failed() {
             tracing::error!("this node's disk is full, broken or hung, so the node is down until that is mended");
-            node.set_health(Health::DiskFailed);
+            node.set_health(DeltaHealth::DiskFailed);
             // The node may lose all its tablets meanwhile, and then only a probe can tell that the disk is no better.
             while !(takes_writes(node).await && [judge.hung, judge.refused, judge.out_of_memory] == [0; 3]) {
                 judge.check(node).await;
             }
             tracing::info!("this node's disk works again");
-            node.set_health(Health::Stalled);
+            node.set_health(DeltaHealth::Stalled);
         } else if judge.is_stalled() {
-            if node.set_health(Health::Stalled) != Health::Stalled {
+            if node.set_health(DeltaHealth::Stalled) != DeltaHealth::Stalled {
                 tracing::warn!("this node is not up, because it waits for the store to send a key index");
             }
-        } else if node.health() == Health::Stalled
+        } else if node.health() == DeltaHealth::Stalled
             && let Ok(end) = log.end().await
         {
-            node.set_health(Health::Working(end));
+            node.set_health(DeltaHealth::Working(end));
         }
     }
 }
@@ -135,19 +135,19 @@ async fn takes_writes(node: &DeltaState) -> bool {
 }
 
 impl DeltaState {
-    pub(super) fn health(&self) -> Health {
+    pub(super) fn health(&self) -> DeltaHealth {
         *self.health.borrow()
     }
 
     /// Returns what it was before.
-    fn set_health(&self, health: Health) -> Health {
-        metrics::gauge!("silt_delta_disk_failed").set(u8::from(health == Health::DiskFailed));
+    fn set_health(&self, health: DeltaHealth) -> DeltaHealth {
+        metrics::gauge!("silt_delta_disk_failed").set(u8::from(health == DeltaHealth::DiskFailed));
         self.health.send_replace(health)
     }
 
     /// Resolves when a read should wait no longer for this node's tablets.
     pub(super) async fn until_hopeless(&self) {
-        self.health.subscribe().wait_for(|&health| health == Health::DiskFailed).await.ok();
+        self.health.subscribe().wait_for(|&health| health == DeltaHealth::DiskFailed).await.ok();
         sleep(READ_PATIENCE).await;
     }
 
@@ -163,7 +163,7 @@ impl DeltaState {
             let report = &self.status.lock().report;
             report.used_bytes >= report.budget_bytes || report.unspillable_bytes >= report.unspillable_budget_bytes
         };
-        is_at_budget && (!matches!(self.health(), Health::Working(_)) || self.is_out_of_memory())
+        is_at_budget && (!matches!(self.health(), DeltaHealth::Working(_)) || self.is_out_of_memory())
     }
 }
 

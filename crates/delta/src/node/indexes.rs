@@ -244,12 +244,12 @@ struct LocalCopy {
 }
 
 /// Why one attempt at a download failed.
-enum Failure {
+enum DownloadFailure {
     Disk(io::Error),
     Object(Error),
 }
 
-impl Failure {
+impl DownloadFailure {
     fn into_error(self) -> Error {
         match self {
             Self::Disk(error) => error.into(),
@@ -271,8 +271,8 @@ impl LocalCopy {
         let mut _refusal: Option<Reservation> = None;
         loop {
             let attempt = self.download().await;
-            _refusal = matches!(attempt, Err(Failure::Disk(_))).then(|| self.shared.refused.reserve(1));
-            match attempt.map_err(Failure::into_error) {
+            _refusal = matches!(attempt, Err(DownloadFailure::Disk(_))).then(|| self.shared.refused.reserve(1));
+            match attempt.map_err(DownloadFailure::into_error) {
                 Err(error) if error.kind != ErrorKind::Corrupt => {
                     tracing::warn!(object = %self.index.object, %error, "cannot fetch an index yet");
                     if !error.is_retry() {
@@ -288,22 +288,22 @@ impl LocalCopy {
         }
     }
 
-    async fn download(self: &Arc<Self>) -> Result<IndexReader, Failure> {
+    async fn download(self: &Arc<Self>) -> Result<IndexReader, DownloadFailure> {
         let (IndexContext { host, store, .. }, KeyIndex { object, size_bytes, .. }) = (&*self.shared, &self.index);
         // A node that fetches the same index again and again, as with a full disk, must not seem to be making progress.
         let is_set_back = self.setback.get().is_some();
         let store = if is_set_back { store.clone() } else { store.counting(self.shared.received_bytes.clone()) };
         let this = self.clone();
         let create = move || this.shared.with_descriptor(|disk| disk.create(&this.name));
-        let file = host.cores.foreground(create).await.map_err(Failure::Disk)?;
+        let file = host.cores.foreground(create).await.map_err(DownloadFailure::Disk)?;
         for start in (0..*size_bytes).step_by(READ_BYTES as usize) {
             let extent = Extent { object: object.clone(), bytes: start..(start + READ_BYTES).min(*size_bytes) };
-            let (bytes, file) = (store.get_extent(&extent).await.map_err(Failure::Object)?, file.clone());
-            host.cores.foreground(move || file.write_at(start, &bytes)).await.map_err(Failure::Disk)?;
+            let (bytes, file) = (store.get_extent(&extent).await.map_err(DownloadFailure::Object)?, file.clone());
+            host.cores.foreground(move || file.write_at(start, &bytes)).await.map_err(DownloadFailure::Disk)?;
         }
         metrics::counter!("silt_delta_index_fetched_bytes_total").increment(*size_bytes);
         let this = self.clone();
-        host.cores.foreground(move || this.open(file)).await.map_err(Failure::Object)
+        host.cores.foreground(move || this.open(file)).await.map_err(DownloadFailure::Object)
     }
 
     fn open(&self, file: Arc<dyn disk::DiskFile>) -> Result<IndexReader> {

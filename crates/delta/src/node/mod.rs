@@ -43,7 +43,7 @@ use silt_log::{DeltaReport, Feed, LogClient, Report};
 use silt_part::Vector;
 use silt_store::Store;
 
-use self::health::Health;
+use self::health::DeltaHealth;
 use self::indexes::Indexes;
 use self::mailbox::{DirtySet, Mailbox, Purpose};
 use self::progress::ReadProgress;
@@ -199,7 +199,7 @@ pub(crate) struct DeltaState {
     first_end: OnceLock<Lsn>,
     pub read_progress: ReadProgress,
     status: Mutex<DeltaStatus>,
-    health: watch::Sender<Health>,
+    health: watch::Sender<DeltaHealth>,
     disk_calls: Arc<DiskCalls>,
     is_retiring: AtomicBool,
 }
@@ -269,7 +269,7 @@ impl DeltaState {
             first_end: OnceLock::new(),
             read_progress: ReadProgress::new(),
             status: Mutex::new(DeltaStatus { is_up: false, is_in_step: false, cannot_spill: false, report }),
-            health: watch::Sender::new(Health::Working(Lsn::ZERO)),
+            health: watch::Sender::new(DeltaHealth::Working(Lsn::ZERO)),
             disk_calls,
             is_retiring: AtomicBool::new(false),
             store,
@@ -283,15 +283,15 @@ impl DeltaState {
 
     fn is_up(&self) -> bool {
         let (health, status) = (self.health(), self.status.lock());
-        status.is_up && matches!(health, Health::Working(up_at) if status.report.applied >= up_at)
+        status.is_up && matches!(health, DeltaHealth::Working(up_at) if status.report.applied >= up_at)
     }
 
     fn report(&self, member: &Member) -> Report {
         let DeltaStatus { is_in_step, report, .. } = self.status.lock().clone();
         let (health, state) = (self.health(), self.state());
-        let (has_failed, is_draining) = (health == Health::DiskFailed, state == MemberState::Draining);
+        let (has_failed, is_draining) = (health == DeltaHealth::DiskFailed, state == MemberState::Draining);
         // A draining node's budgets would bind writers like those of a node that is up.
-        let has_figures = is_in_step && (!is_draining || matches!(health, Health::Working(_)));
+        let has_figures = is_in_step && (!is_draining || matches!(health, DeltaHealth::Working(_)));
         let state = if has_failed && !is_draining { MemberState::Down } else { state };
         Report {
             // With none, neither checkpoints nor the collection of objects wait for this node.

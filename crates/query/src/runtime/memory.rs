@@ -211,7 +211,7 @@ struct QueryPool {
 
 /// They are read once for each decision, because the query's other operators change them meanwhile.
 #[derive(Clone, Copy)]
-struct Totals {
+struct PoolTotals {
     query_bytes: usize,
     understated_bytes: usize,
     node_bytes: usize,
@@ -231,8 +231,8 @@ impl QueryPool {
     }
 
     /// Whether the totals, which already include what is asked for, are within bounds.
-    fn allows(&self, reservation: &MemoryReservation, additional: usize, totals: Totals) -> bool {
-        let Totals { query_bytes, understated_bytes, node_bytes } = totals;
+    fn allows(&self, reservation: &MemoryReservation, additional: usize, totals: PoolTotals) -> bool {
+        let PoolTotals { query_bytes, understated_bytes, node_bytes } = totals;
 
         // The last eighth of the node's budget is only for small queries, and the one before it is not for demoted ones.
         let is_small = query_bytes <= self.node_limit_bytes() / 128;
@@ -299,7 +299,7 @@ impl MemoryPool for QueryPool {
 
     fn try_grow(&self, reservation: &MemoryReservation, additional: usize) -> DataFusionResult<()> {
         self.grow(reservation, additional);
-        let totals = Totals {
+        let totals = PoolTotals {
             query_bytes: self.reserved(),
             understated_bytes: self.understated_bytes.load(Relaxed),
             node_bytes: self.node_used_bytes(),
@@ -308,7 +308,7 @@ impl MemoryPool for QueryPool {
             return Ok(());
         }
         let would_fit_alone = totals.node_bytes > self.limit_bytes()
-            && self.allows(reservation, additional, Totals { node_bytes: totals.query_bytes, ..totals });
+            && self.allows(reservation, additional, PoolTotals { node_bytes: totals.query_bytes, ..totals });
         self.shrink(reservation, additional);
         let what = if would_fit_alone { CROWDED_OUT } else { "out of memory" };
         Err(resources_datafusion_err!("{what} in {}: {self}", reservation.consumer().name()))
