@@ -90,7 +90,8 @@ impl Premise {
         }
     }
 
-    fn views_over(catalog: &Catalog, table: &RelationName) -> Self {
+    /// That the same views read this table or view.
+    pub fn views_over(catalog: &Catalog, table: &RelationName) -> Self {
         let views = users(catalog, table).map(|(name, digest)| (name.clone(), digest)).collect();
         Self::ViewsOver { table: table.clone(), views }
     }

@@ -44,6 +44,7 @@ use silt_sql::types::{Parameter, PgType};
 
 use self::checks::allow;
 pub(crate) use self::checks::listed::ListedOperators;
+pub use self::dialect::key_groups::AS_ALTERED;
 pub use self::dialect::namesakes::MAYBE_TARGET;
 pub use self::dialect::set_returning::returns_set;
 pub(crate) use self::parameters::describe as describe_parameters;

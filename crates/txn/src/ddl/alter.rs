@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{self, AlterColumnOperation, AlterTableOperation, DataType, Expr};
-use itertools::Itertools;
 use silt_core::catalog::Table;
 use silt_core::error::SqlState;
-use silt_core::{Column, ColumnDefault, ConstraintKind, Error, RelationName, Result, SequenceKind, Value};
+use silt_core::{Column, ColumnDefault, ColumnType, ConstraintKind, Error, RelationName, Result, SequenceKind, Value};
 use silt_log::{Alteration, Ddl, check_backfill};
 use silt_sql::types::declared::{declared_type, second_digits};
 use silt_sql::types::round_seconds;
@@ -18,6 +17,7 @@ use super::sequence::take_as_default;
 use super::table::{column_name, define_column, define_default};
 use crate::defaults::draw_defaults;
 use crate::values::literal::Bindings;
+use crate::values::stored;
 use crate::values::syntax::{self, refuse, unsupported};
 use crate::workspace::Workspace;
 
@@ -106,11 +106,12 @@ impl AlterPlanner<'_> {
             column.nullable = true;
         } else {
             // The rows that exist all get one value, so it must be one that they would all have got.
-            draw_defaults(self.workspace, &column, 1, self.bindings).await?.iter().try_for_each(check_backfill)?;
-            let drawn = draw_defaults(self.workspace, &column, 64, self.bindings).await?;
-            let is_constant = matches!(column.default, ColumnDefault::Constant(_));
-            refuse(!is_constant && !drawn.iter().all_equal(), "adding a column whose default differs from row to row")?;
-            let value = drawn.into_iter().next().unwrap_or(Value::Null);
+            if let ColumnDefault::Expression(sql) = &column.default {
+                let is_random = syntax::calls_any(&stored::expression(sql)?, &["random", "gen_random_uuid"]);
+                refuse(is_random, "adding a column whose default differs from row to row")?;
+            }
+            let value = draw_defaults(self.workspace, &column, 1, self.bindings).await?.pop().unwrap_or(Value::Null);
+            check_backfill(&value)?;
             column.backfill = round_seconds(column.ty, value.as_datum(), column.second_digits.unwrap_or(6))?;
         }
         if !column.nullable && column.backfill == Value::Null {
@@ -144,7 +145,16 @@ impl AlterPlanner<'_> {
             DropDefault => Alteration::SetDefault { name, default: ColumnDefault::Constant(Value::Null) },
             DropNotNull => Alteration::DropNotNull { name },
             SetDataType { data_type, using, .. } if using.as_ref().is_none_or(|it| is_just(it, &name, data_type)) => {
-                self.alterations.push(Alteration::WidenColumn { name: name.clone(), to: declared_type(data_type)? });
+                let to = declared_type(data_type)?;
+                self.alterations.push(Alteration::WidenColumn { name: name.clone(), to });
+                if let (ColumnType::Real, ColumnType::Double, ColumnDefault::Constant(Value::Float(real))) =
+                    (column.ty, to, &column.default)
+                {
+                    // Its shortest digits are what was written, as far as a `REAL` can tell.
+                    let written = (*real as f32).to_string().parse().map_err(Error::internal)?;
+                    let default = ColumnDefault::Constant(Value::Float(written));
+                    self.alterations.push(Alteration::SetDefault { name: name.clone(), default });
+                }
                 Alteration::SetSecondDigits { name, digits: second_digits(data_type) }
             }
             // The parser gives `RESTART` this form.

@@ -5,9 +5,10 @@
 //! | `PRIMARY KEY`, `NOT NULL` | enforced |
 //! | `UNIQUE` | enforced if it includes the primary key, and otherwise refused |
 //! | `CHECK`, `FOREIGN KEY` | accepted with a notice that it is not enforced; only its name is kept |
+//! | a `FOREIGN KEY` whose `ON DELETE` or `ON UPDATE` would change rows | refused |
 //! | anything else | refused |
 
-use datafusion::sql::sqlparser::ast::{self, ColumnOption, Expr, TableConstraint};
+use datafusion::sql::sqlparser::ast::{self, ColumnOption, Expr, ReferentialAction, TableConstraint};
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Constraint, ConstraintKind, Error, RelationName, Result};
@@ -43,12 +44,7 @@ impl DeclaredConstraints {
             }
             TableConstraint::Unique(unique) => self.add_unique(&unique.name, listed(&unique.columns)?),
             TableConstraint::ForeignKey(key) => {
-                self.name(
-                    &key.name,
-                    &key.columns.iter().map(syntax::name).collect_vec(),
-                    "fkey",
-                    ConstraintKind::Unenforced,
-                );
+                self.add_foreign_key(&key.name, &key.columns.iter().map(syntax::name).collect_vec(), key)?
             }
             TableConstraint::Check(check) => self.name(&check.name, &[], "check", ConstraintKind::Unenforced),
             _ => return Err(unsupported(constraint)),
@@ -62,7 +58,7 @@ impl DeclaredConstraints {
         match &definition.option {
             ColumnOption::PrimaryKey(key) if key.characteristics.is_none() => self.add_key(name, columns)?,
             ColumnOption::Unique(_) => self.add_unique(name, columns),
-            ColumnOption::ForeignKey(_) => self.name(name, &columns, "fkey", ConstraintKind::Unenforced),
+            ColumnOption::ForeignKey(key) => self.add_foreign_key(name, &columns, key)?,
             ColumnOption::Check(_) => self.name(name, &columns, "check", ConstraintKind::Unenforced),
             other => return Err(unsupported(format_args!("{}.{column}: {other}", self.table))),
         }
@@ -86,6 +82,24 @@ impl DeclaredConstraints {
     fn add_unique(&mut self, name: &Option<ast::Ident>, columns: Vec<String>) {
         self.name(name, &columns, "key", ConstraintKind::Unique);
         self.uniques.push(columns);
+    }
+
+    /// An application relies on an action to change its rows, so a notice that it will not would not be enough.
+    fn add_foreign_key(
+        &mut self,
+        name: &Option<ast::Ident>,
+        columns: &[String],
+        key: &ast::ForeignKeyConstraint,
+    ) -> Result<()> {
+        let changes_rows = |action: &_| !matches!(action, ReferentialAction::NoAction | ReferentialAction::Restrict);
+        for (event, action) in [("DELETE", key.on_delete), ("UPDATE", key.on_update)] {
+            if let Some(action) = action.filter(changes_rows) {
+                let refusal = unsupported(format_args!("{}: ON {event} {action}", self.table));
+                return Err(refusal.with_hint("Leave the action out, and change the referring rows yourself."));
+            }
+        }
+        self.name(name, columns, "fkey", ConstraintKind::Unenforced);
+        Ok(())
     }
 
     /// Records a constraint under its given name, or under one like PostgreSQL's, such as `orders_customer_fkey`.

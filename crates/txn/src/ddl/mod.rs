@@ -3,6 +3,7 @@
 
 pub(crate) mod access;
 mod alter;
+mod column_uses;
 mod constraints;
 mod create;
 pub(crate) mod identity;
@@ -10,6 +11,7 @@ mod index;
 mod naming;
 mod not_null;
 mod rekey;
+mod reshaping;
 pub(crate) mod sequence;
 mod table;
 mod temporary;
@@ -79,7 +81,9 @@ pub(crate) async fn define(workspace: &mut Workspace, statement: &Statement, bin
         }
         Statement::CreateView(create) => return view::create_view(workspace, create, bindings).await,
         Statement::CreateIndex(create) => {
-            return Ok(Defined::noting("CREATE INDEX", Some(index::create_index(&catalog, create, bindings)?)));
+            let (told, ddl) = index::create_index(&catalog, create, bindings)?;
+            notice = Some(told);
+            ("CREATE INDEX", Vec::from_iter(ddl))
         }
         Statement::AlterTable(alter) => {
             let mut ddls = Vec::new();

@@ -253,8 +253,15 @@ pub(super) async fn perform(workspace: &mut Workspace, request: NamingRequest, b
             "LOCK TABLE"
         }
         NamingRequest::DropIndexes(names) => {
-            names.iter().try_for_each(|index| check_is_no_key(&catalog, index, bindings))?;
-            notice = Some("there is nothing to drop: Silt keeps no index but that of a primary key".into());
+            for index in names {
+                check_is_no_key(&catalog, &index, bindings)?;
+                match super::index::drop_index(&catalog, &index, bindings)? {
+                    Some(ddl) => _ = workspace.push_ddl(ddl).await?,
+                    None => {
+                        notice = Some("there is nothing to drop: Silt keeps no index but that of a primary key".into())
+                    }
+                }
+            }
             "DROP INDEX"
         }
     };

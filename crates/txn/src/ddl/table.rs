@@ -7,7 +7,8 @@ use datafusion::sql::sqlparser::ast::{self, ColumnOption, CreateTableOptions, Ex
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{
-    Column, ColumnDefault, ColumnId, Error, HIDDEN_KEY, RelationName, Result, Schema, SchemaVersion, SequenceKind,
+    Column, ColumnDefault, ColumnId, ColumnType, Error, HIDDEN_KEY, RelationName, Result, Schema, SchemaVersion,
+    SequenceKind, Value,
 };
 use silt_log::Ddl;
 use silt_sql::types::declared::{declared_type, second_digits};
@@ -129,13 +130,37 @@ pub(super) async fn define_default(
     };
     let reads = has_query(expr) || has(|part| literal::as_parameter(part).is_some());
     refuse(reads, "a subquery or parameter in a default")?;
-    if let Some(value) = bindings.literal(expr, column.ty).map_err(located)?.filter(|_| !has(literal::is_now)) {
+    if let Some(value) = bindings.literal(expr, column.ty).map_err(located)?.filter(|_| !has(literal::is_now))
+        && !depends_on_conversion(expr, &value, column.ty, bindings)
+    {
         return Ok(ColumnDefault::Constant(value));
     }
     // Try it now, so that a mistake fails this statement and not every later write.
     let column = Column { default: stored::default(expr.clone())?, ..column.clone() };
     draw_defaults(workspace, &column, 1, bindings).await.map_err(located)?;
     Ok(column.default)
+}
+
+/// Whether a literal could give another value than this in another time zone, or once its column has been widened. It must
+/// then be kept as it was written.
+fn depends_on_conversion(literal: &Expr, value: &Value, ty: ColumnType, bindings: &Bindings) -> bool {
+    let written_as = match literal {
+        Expr::Nested(inner) => return depends_on_conversion(inner, value, ty, bindings),
+        Expr::TypedString(ast::TypedString { data_type, .. }) | Expr::Cast { data_type, .. } => {
+            declared_type(data_type).unwrap_or(ty)
+        }
+        _ => ty,
+    };
+    let is_rounded = || {
+        let stored = bindings.assign(ty, value.as_datum(), ColumnType::Double).ok();
+        stored
+            .zip(bindings.literal(literal, ColumnType::Double).ok().flatten())
+            .is_some_and(|(stored, written)| stored != written)
+    };
+    let is_exact =
+        matches!(ty, ColumnType::SmallInt | ColumnType::Int | ColumnType::BigInt | ColumnType::Numeric { .. });
+    let needs_zone = (written_as == ColumnType::TimestampTz) != (ty == ColumnType::TimestampTz);
+    *value != Value::Null && (needs_zone || (is_exact && is_rounded()))
 }
 
 fn has_query(expr: &Expr) -> bool {

@@ -2,6 +2,7 @@
 //!
 //! Those are built as trees, never as text: printing a tree and parsing it again does not always give it back.
 
+use std::ops::ControlFlow;
 use std::sync::{Arc, LazyLock};
 
 use datafusion::sql::sqlparser::ast::{self, Expr, Ident, ObjectName, SelectItem, SetExpr, Statement, TableWithJoins};
@@ -9,6 +10,7 @@ use silt_core::catalog::{Catalog, Relation, Table};
 use silt_core::error::SqlState;
 use silt_core::names::{WrittenName, no_such_relation};
 use silt_core::{Column, Error, RelationName, Result, SequenceKind};
+use silt_sql::walk::walk_expressions;
 
 pub(crate) fn refuse(is_used: bool, feature: impl std::fmt::Display) -> Result<()> {
     if is_used { Err(unsupported(feature)) } else { Ok(()) }
@@ -109,6 +111,16 @@ pub(crate) fn refuse_set(value: &Expr, clause: &str) -> Result<()> {
     if silt_query::returns_set(value) { Err(refusal()) } else { Ok(()) }
 }
 
+pub(crate) fn calls_any(expr: &Expr, functions: &[&str]) -> bool {
+    let found = walk_expressions(expr, |part| match part {
+        Expr::Function(call) if parts(&call.name).last().is_some_and(|name| functions.contains(&&**name)) => {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    });
+    found.is_break()
+}
+
 pub(crate) fn generated_always(column: &Column) -> Error {
     let message = format!("column \"{}\" is GENERATED ALWAYS, so it can only be given DEFAULT", column.name);
     Error::invalid(SqlState::GENERATED_ALWAYS, message)
@@ -150,6 +162,11 @@ pub(crate) fn from(relation: impl Into<RelationName>, alias: &str) -> TableWithJ
 
 pub(crate) fn alias(name: &str) -> ast::TableAlias {
     ast::TableAlias { explicit: true, name: quoted(name), columns: Vec::new(), at: None }
+}
+
+/// `(query) AS alias`.
+pub(crate) fn derived(query: ast::Query, alias: ast::TableAlias) -> ast::TableFactor {
+    ast::TableFactor::Derived { lateral: false, subquery: query.into(), alias: Some(alias), sample: None }
 }
 
 /// `SELECT * FROM from`.

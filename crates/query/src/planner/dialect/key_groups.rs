@@ -16,6 +16,10 @@ use crate::planner::tree::columns::{NameLookup, label};
 use crate::planner::tree::names;
 use crate::planner::tree::syntax::{last_name, literal, name_of, quoted};
 
+/// The alias of a table in the subquery that shows it to a view with the columns that it had before an `ALTER`. That
+/// subquery keeps the table's key.
+pub const AS_ALTERED: &str = "as altered";
+
 pub(crate) fn spell_out(query: &mut Query, relations: &dyn NameLookup) {
     let _ = walk_mut(query, &mut KeyGrouper { relations, common_tables: HashSet::new() });
 }
@@ -54,24 +58,52 @@ impl KeyGrouper<'_> {
         let grouped = Vec::from_iter(keys.iter().filter_map(|key| grouped_column(key, &select.projection)));
         let mut added = Vec::new();
         for factor in select.from.iter().flat_map(factors_of) {
-            let (TableFactor::Table { name, args: None, alias, .. }, Some(table)) = (factor, label(factor)) else {
-                continue;
-            };
-            let is_hidden = name.0.len() == 1 && self.common_tables.contains(&last_name(name));
-            if is_hidden || alias.as_ref().is_some_and(|alias| !alias.columns.is_empty()) {
-                continue;
-            }
+            let Some((table, (key, columns))) = label(factor).zip(self.key_and_columns(factor)) else { continue };
             let is_among = |mentions: &[Mention], column: &str| mentions.iter().any(|it| it.means(&table, column));
-            if !self.relations.key_names(name).is_some_and(|key| key.iter().all(|column| is_among(&grouped, column))) {
+            if !key.iter().all(|column| is_among(&grouped, column)) {
                 continue;
             }
             let used = self.used_columns(select, order);
-            let columns = self.relations.column_names(name).unwrap_or_default().into_iter();
-            let wanted = columns.filter(|column| is_among(&used, column) && !is_among(&grouped, column));
+            let wanted = columns.into_iter().filter(|column| is_among(&used, column) && !is_among(&grouped, column));
             added.extend(wanted.map(|column| Expr::CompoundIdentifier(vec![quoted(&table), quoted(column)])));
         }
         if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
             keys.extend(added);
+        }
+    }
+
+    /// The names of a table's key and of all its columns.
+    fn key_and_columns(&self, factor: &TableFactor) -> Option<(Vec<String>, Vec<String>)> {
+        match factor {
+            TableFactor::Table { alias: Some(alias), .. } | TableFactor::Derived { alias: Some(alias), .. }
+                if !alias.columns.is_empty() =>
+            {
+                None
+            }
+            TableFactor::Table { name, args: None, .. } => {
+                if name.0.len() == 1 && self.common_tables.contains(&last_name(name)) {
+                    return None;
+                }
+                self.relations.key_names(name).zip(self.relations.column_names(name))
+            }
+            TableFactor::Derived { subquery, .. } => {
+                let select = subquery.body.as_select()?;
+                let [TableWithJoins { relation, joins }] = &select.from[..] else { return None };
+                if !joins.is_empty() || label(relation)? != AS_ALTERED {
+                    return None;
+                }
+                let shown_as = |column: &String| {
+                    select.projection.iter().find_map(|item| match item {
+                        SelectItem::ExprWithAlias { expr, alias } if Mention::of(expr)?.means(AS_ALTERED, column) => {
+                            Some(name_of(alias))
+                        }
+                        _ => None,
+                    })
+                };
+                let key = self.key_and_columns(relation)?.0.iter().map(shown_as).collect::<Option<_>>()?;
+                Some((key, select.projection.iter().filter_map(names::of_item).collect()))
+            }
+            _ => None,
         }
     }
 

@@ -23,7 +23,7 @@ use silt_core::catalog::{Catalog, Table};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_query::Overriding;
-use silt_sql::walk::{walk_expressions, walk_mut};
+use silt_sql::walk::walk_mut;
 
 use crate::sql::parameters::ParameterPlaces;
 use crate::sql::target;
@@ -276,15 +276,7 @@ fn is_same(left: &Expr, right: &Expr) -> bool {
 }
 
 fn is_volatile(expr: &Expr) -> bool {
-    let found = walk_expressions(expr, |part| match part {
-        Expr::Function(call)
-            if syntax::parts(&call.name).last().is_some_and(|name| VOLATILE_FUNCTIONS.contains(&&**name)) =>
-        {
-            ControlFlow::Break(())
-        }
-        _ => ControlFlow::Continue(()),
-    });
-    found.is_break()
+    syntax::calls_any(expr, &VOLATILE_FUNCTIONS)
 }
 
 fn case(branches: impl IntoIterator<Item = (Expr, Expr)>) -> Expr {
