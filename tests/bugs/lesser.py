@@ -127,8 +127,18 @@ def an_upsert_that_its_version_voids_is_not_counted():
     """K-23. `DO NOTHING` and `UPDATE` count only what takes effect."""
     db = servers()[0].connect()
     db.execute("CREATE TABLE t (id INT PRIMARY KEY, v INT) WITH (version_column = 'v'); INSERT INTO t VALUES (1, 5)")
-    told = outcome(db, "INSERT INTO t VALUES (1, 3)"), outcome(db, "INSERT INTO t VALUES (1, 3) RETURNING v")
-    assert told == ("INSERT 0 0", []), f"two upserts that changed nothing gave {told}"
+    told = outcome(db, "INSERT INTO t VALUES (1, 3)")
+    assert told == "INSERT 0 0", f"an upsert that changed nothing gave {told}"
+
+
+@sql_case
+def an_upsert_that_its_version_voids_returns_no_row():
+    """K-23. Nor does a partial update."""
+    db = servers()[0].connect()
+    db.execute("CREATE TABLE t (id INT PRIMARY KEY, v INT, x INT) WITH (version_column = 'v'); INSERT INTO t VALUES (1, 5)")
+    for clause in "", "ON CONFLICT (id) DO UPDATE SET v = EXCLUDED.v":
+        told = outcome(db, f"INSERT INTO t VALUES (1, 3), (2, 4) {clause} RETURNING id, v")
+        assert told == [(2, 4)], f"it returned {told}"
 
 
 @case

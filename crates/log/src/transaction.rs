@@ -158,6 +158,11 @@ pub struct StagingId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LockId(pub u64);
 
+/// The error of a reservation of values from a sequence that has been restarted or dropped.
+pub fn sequence_gone() -> Error {
+    Error::retry("the table was altered meanwhile; nothing was written")
+}
+
 /// The error of a write that was queued for too long, although the log is healthy.
 pub fn too_busy() -> Error {
     Error::retry("other writers have kept the log or the table busy for too long; nothing was written")

@@ -12,7 +12,7 @@ use super::checks::{distinct, refusal, require};
 use super::commit::reservation;
 use crate::ddl::drop_schema;
 use crate::proposal::Decision;
-use crate::{Accepted, JobPlan, Maintenance};
+use crate::{Accepted, JobPlan, Maintenance, sequence_gone};
 
 const MAX_PINS: usize = 16_384;
 
@@ -97,7 +97,7 @@ impl StateMachine {
             },
             Maintenance::ReserveValues { table, sequence, count } => {
                 let edit = reservation(catalog, table, sequence, count.into());
-                Some(edit.ok_or_else(|| Error::retry("the table was altered meanwhile; nothing was written"))?)
+                Some(edit.ok_or_else(sequence_gone)?)
             }
             Maintenance::Swap { job } => {
                 require(open_job(catalog, job)?.output.is_some(), "the job has announced no output")?;

@@ -203,6 +203,21 @@ async fn lone_ddl_never_fails_because_of_other_ddl() {
 }
 
 #[tokio::test]
+async fn a_lone_insert_never_fails_because_its_sequence_is_restarted() {
+    let race = Race::start().await;
+    rows(&race.quick, "CREATE TABLE s (id SERIAL PRIMARY KEY, v INT)").await;
+    let repeat = async |client, sql| {
+        for _ in 0..100 {
+            rows(client, sql).await;
+        }
+    };
+    tokio::join!(
+        repeat(&race.slow, "INSERT INTO s (v) SELECT generate_series(1, 3)"),
+        repeat(&race.quick, "TRUNCATE s RESTART IDENTITY")
+    );
+}
+
+#[tokio::test]
 async fn rights_go_to_the_role_and_the_table_that_were_named() {
     let race = Race::start().await;
     let create = "CREATE ROLE alice; CREATE SCHEMA payroll AUTHORIZATION alice";

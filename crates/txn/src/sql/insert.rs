@@ -116,7 +116,7 @@ pub(super) fn places(
             places.queries.push((**query).clone());
         }
     }
-    if let OnConflict::Update(request) = OnConflict::read(&target.table, insert)? {
+    if let OnConflict::Update(request) = OnConflict::read(&target.table, insert, with)? {
         request.add_places(&mut places)?;
         places.substitutes.push(on_conflict::no_proposed_rows(&target.table)?);
     }
@@ -130,7 +130,7 @@ pub(super) async fn insert(
     bindings: &Bindings,
 ) -> Result<Done> {
     let target = InsertTarget::read(&*workspace.fresh_catalog().await?, insert, with, bindings)?;
-    let on_conflict = OnConflict::read(&target.table, insert)?;
+    let on_conflict = OnConflict::read(&target.table, insert, with)?;
     workspace.authorize(&target.table, privileges_for(insert)).await?;
     let mut write = TableWrite::new(&target.table, None);
     let resources = workspace.resources().clone();

@@ -19,6 +19,7 @@ use std::sync::Arc;
 use datafusion::sql::sqlparser::ast::{self, SetExpr, Statement};
 use silt_core::Result;
 use silt_core::access::Privileges;
+use silt_log::sequence_gone;
 use silt_query::{ParsePermit, Query, QuerySettings, ResultColumn};
 use silt_sql::types::{Parameter, PgType};
 
@@ -124,7 +125,14 @@ impl SqlWriter {
         loop {
             let bindings = workspace.begin_statement(parameters, settings);
             workspace.fresh_catalog().await?;
-            let mut done = perform(&mut workspace, &statement, &bindings).await?;
+            let mut done = match perform(&mut workspace, &statement, &bindings).await {
+                // Someone's DDL has replaced the sequence since this round's snapshot.
+                Err(error) if error == sequence_gone() => {
+                    workspace.start_over();
+                    continue;
+                }
+                done => done?,
+            };
             check(&done)?;
             match commit.attempt(&mut workspace).await? {
                 CommitEnding::Committed { rows_dropped } => {
@@ -289,9 +297,13 @@ async fn add_steps(
     match (with, statement) {
         (with, Statement::Insert(insert)) => insert::insert(workspace, insert, with, bindings).await,
         (with, change @ (Statement::Update(_) | Statement::Delete(_))) => {
+            target::refuse_hidden_key(change)?;
             update::update(workspace, change, with, bindings).await
         }
-        (with, Statement::Merge(merge)) => Box::pin(merge::merge(workspace, merge, with, bindings)).await,
+        (with, Statement::Merge(merge)) => {
+            target::refuse_hidden_key(statement)?;
+            Box::pin(merge::merge(workspace, merge, with, bindings)).await
+        }
         (_, Statement::Query(query)) if ddl::query_in(statement).is_none() => {
             Box::pin(SequenceCalls::read(query)?.run(workspace, bindings)).await
         }

@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast::{BinaryOperator, ConflictTarget, Expr, Insert, OnConflictAction, OnInsert};
+use datafusion::sql::sqlparser::ast::{BinaryOperator, ConflictTarget, Expr, Insert, OnConflictAction, OnInsert, With};
 use futures::future::BoxFuture;
 use itertools::Itertools;
 use silt_core::catalog::Table;
@@ -42,7 +42,8 @@ pub(super) enum OnConflict<'a> {
 }
 
 impl<'a> OnConflict<'a> {
-    pub fn read(table: &Arc<Table>, insert: &'a Insert) -> Result<Self> {
+    /// `with` stands before the `INSERT`. One inside it belongs to its source alone.
+    pub fn read(table: &Arc<Table>, insert: &'a Insert, with: Option<&'a With>) -> Result<Self> {
         let clause = match &insert.on {
             None => return Ok(Self::Replace),
             Some(OnInsert::OnConflict(clause)) => clause,
@@ -85,7 +86,7 @@ impl<'a> OnConflict<'a> {
         Ok(Self::Update(Box::new(UpdateRequest {
             table,
             alias,
-            with: None,
+            with,
             assignments: Some(assignments),
             others,
             filter,

@@ -75,6 +75,10 @@ impl Returning {
     ) -> Result<Option<Self>> {
         let Some(items) = items_of(statement) else { return Ok(None) };
         let (name, alias) = target_of(statement).ok_or_else(|| syntax::unsupported("RETURNING from this target"))?;
+        if reads_other_tables(statement) && items.iter().any(|item| matches!(item, SelectItem::Wildcard(_))) {
+            let refusal = syntax::unsupported("returning the columns of FROM or USING");
+            return Err(refusal.with_hint("Put the target's name before the *."));
+        }
         let table = bindings.table(catalog, name)?;
         let alias = alias.map_or_else(|| table.name.name().to_owned(), syntax::name);
         let mut query = syntax::select(Vec::new(), vec![syntax::from(WRITTEN, &alias)], None);
@@ -95,6 +99,14 @@ fn items_of(statement: &Statement) -> Option<&Vec<SelectItem>> {
         Statement::Update(update) => update.returning.as_ref(),
         Statement::Delete(delete) => delete.returning.as_ref(),
         _ => None,
+    }
+}
+
+fn reads_other_tables(statement: &Statement) -> bool {
+    match statement {
+        Statement::Update(update) => update.from.is_some(),
+        Statement::Delete(delete) => delete.using.is_some(),
+        _ => false,
     }
 }
 
@@ -134,23 +146,15 @@ pub(super) async fn returned(
     for write in &writes {
         for buffered in &write.batches {
             let batch = write.load(buffered, &KeySelection::All, &workspace.resources().host.cores).await?;
-            let mut keys = Vec::new();
-            for change in batch.iter() {
-                // An `UPDATE` deletes the keys that its rows move from.
-                let (_, change) = change?;
-                let is_wanted = returning.deletes || !matches!(change.action, Action::Delete);
-                keys.extend(is_wanted.then(|| batch.changes.slice_ref(change.key)));
-            }
-            let rows = workspace.overlay().rows_after(steps, &returning.table, &scope.snapshot, &keys).await?;
-            add_returned(
-                workspace,
-                &mut returned,
-                returning,
-                &Vec::from_iter(rows.into_iter().flatten()),
-                scope,
-                bindings,
-            )
-            .await?;
+            let mut changes = batch.iter().map(|change| Ok(change?.1)).collect::<Result<Vec<_>>>()?;
+            // An `UPDATE` deletes the keys that its rows move from.
+            changes.retain(|change| returning.deletes || !matches!(change.action, Action::Delete));
+            let keys = Vec::from_iter(changes.iter().map(|change| batch.changes.slice_ref(change.key)));
+            let entries = workspace.overlay().entries_after(steps, &returning.table, &scope.snapshot, &keys).await?;
+            // A change that a higher version overrules writes nothing, and so returns nothing.
+            let written = entries.into_iter().zip(&changes).filter(|(entry, change)| !entry.outranks(change));
+            let rows = Vec::from_iter(written.filter_map(|(entry, _)| entry.row));
+            add_returned(workspace, &mut returned, returning, &rows, scope, bindings).await?;
         }
     }
     if returned.columns.is_empty() {

@@ -100,10 +100,12 @@ fn is_at_end(error: &serde_json::Error, input: &[u8]) -> bool {
 fn set(row: &mut CopyRow, field: usize, value: &RawValue) -> Result<()> {
     let text = value.get();
     let ty = row.columns[field].map(|column| row.writer.table.schema.columns[column].ty);
+    let holds_json = ty.is_some_and(|ty| matches!(ty.item(), ColumnType::Json | ColumnType::Jsonb));
     if text == "null" {
         row.set(field, None, false)
     } else if text.starts_with('[') && matches!(ty, Some(ColumnType::Array(_))) {
-        let literal = array_literal(text).map_err(|error| row.malformed(Some(field), &error.to_string()))?;
+        let literal =
+            array_literal(text, holds_json).map_err(|error| row.malformed(Some(field), &error.to_string()))?;
         row.set(field, Some(literal.as_bytes()), false)
     } else if text.starts_with('"') && !matches!(ty, Some(ColumnType::Json | ColumnType::Jsonb)) {
         let Text(text) = serde_json::from_str(text).map_err(|error| row.malformed(Some(field), &error.to_string()))?;
@@ -113,12 +115,12 @@ fn set(row: &mut CopyRow, field: usize, value: &RawValue) -> Result<()> {
     }
 }
 
-/// Spells a JSON array as SQL spells one.
-fn array_literal(json: &str) -> serde_json::Result<String> {
+/// Spells a JSON array as SQL spells one. An item that is to stay JSON keeps its quotes.
+fn array_literal(json: &str, holds_json: bool) -> serde_json::Result<String> {
     let spell = |item: &RawValue| {
         let text = match item.get() {
             "null" => return Ok("NULL".to_owned()),
-            quoted if quoted.starts_with('"') => serde_json::from_str::<Text<'_>>(quoted)?.0,
+            quoted if quoted.starts_with('"') && !holds_json => serde_json::from_str::<Text<'_>>(quoted)?.0,
             other => other.into(),
         };
         Ok(format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\"")))
