@@ -1,6 +1,7 @@
 //! The functions that clients call on PostgreSQL's catalogs.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::sync::{Arc, LazyLock};
 
 use datafusion::arrow::array::{
     ArrayRef, AsArray, Int32Array, Int64Array, ListBuilder, StringViewArray, StringViewBuilder,
@@ -12,7 +13,7 @@ use silt_core::access::{Access, RoleId};
 use silt_core::catalog::{Catalog, Table};
 use silt_core::error::SqlState;
 use silt_core::names::{SYSTEM_SCHEMAS, no_such_relation, no_such_schema};
-use silt_core::{Error, Result};
+use silt_core::{Epoch, Error, Result};
 use silt_sql::functions::lists::LISTS;
 use silt_sql::functions::{Call, Function, Nulls};
 
@@ -23,14 +24,29 @@ use super::roles::{has_privilege, has_role, inquiry};
 use super::{aliases, routines, types, variables};
 use crate::settings::QuerySettings;
 
-/// Whether a function's answer depends on which schemas, tables, views and roles exist.
-pub(crate) fn looks_up_names(function: &str) -> bool {
-    function.starts_with("to_reg")
-        || function.starts_with("pg_get_")
-        || function.starts_with("has_")
-        || (function.starts_with("pg_") && function.ends_with("_size"))
-        || ["current_schema", "current_schemas", "obj_description", "col_description", "pg_my_temp_schema"]
-            .contains(&function)
+/// These ignore the catalog that they are given. Drivers and pools call them, and should be answered without a log.
+const NEED_NO_SNAPSHOT: [&str; 10] = [
+    "current_setting",
+    "format_type",
+    "getdatabaseencoding",
+    "pg_advisory_unlock_all",
+    "pg_char_to_encoding",
+    "pg_client_encoding",
+    "pg_encoding_to_char",
+    "pg_is_in_recovery",
+    "pg_size_pretty",
+    "set_config",
+];
+
+/// Whether a function's answer may depend on which schemas, tables, views and roles exist. That is assumed of every
+/// function that is given a catalog.
+pub(crate) fn looks_up_names(name: &str) -> bool {
+    static GIVEN_A_CATALOG: LazyLock<BTreeSet<String>> = LazyLock::new(|| {
+        let is_given_one = |name: &String| function(name, Arc::new(Catalog::new(Epoch(0))), &Arc::default()).is_some();
+        LISTS.public_names().into_iter().filter(is_given_one).collect()
+    });
+    // The keywords are read from a system table.
+    name == "pg_get_keywords" || (GIVEN_A_CATALOG.contains(name) && !NEED_NO_SNAPSHOT.contains(&name))
 }
 
 /// These read one catalog, so unlike other functions they are made for each query.
