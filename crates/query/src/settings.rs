@@ -91,13 +91,16 @@ pub struct QuerySettings {
     /// Every setting as `SHOW` shows it, by its name in lower case. Only planning reads them, so workers get none.
     #[serde(skip)]
     pub variables: Arc<BTreeMap<String, String>>,
-    /// The default of each of those, for `pg_settings`.
+    /// The settings that the query's transaction has of its own. They hide those of the same names in `variables`.
+    #[serde(skip)]
+    pub transaction_variables: Vec<(&'static str, String)>,
+    /// The default of each setting, for `pg_settings`.
     #[serde(skip)]
     pub defaults: &'static [(&'static str, &'static str)],
     /// Whether `pg_class` shows the options of tables, which PostgreSQL would refuse in a dump.
     #[serde(skip)]
     pub list_table_options: bool,
-    /// What `now()` gives, if the query is part of a write, whose parts must agree on it. Only planning reads it.
+    /// What `now()` gives: when the query's transaction began. Only planning reads it.
     #[serde(skip)]
     pub now_micros: Option<i64>,
     /// Where `set_config` notes its changes, if the query may call it.
@@ -133,6 +136,20 @@ impl SettingChanges {
         changes.ok_or_else(refusal).map(|changes| changes.push(change))
     }
 
+    /// The value that the query has given a setting so far, if any.
+    pub(crate) fn value_of(&self, name: &str) -> Result<Option<String>> {
+        let changes = self.0.lock();
+        let values = Vec::from_iter(changes.iter().flatten().filter(|it| it.name == name).map(|it| &it.value));
+        match values[..] {
+            [] => Ok(None),
+            [Some(value)] => Ok(Some(value.clone())),
+            // Rows are computed many at a time, so which of several values a row should see is not known.
+            _ => {
+                Err(Error::unsupported(format!("a query cannot read \"{name}\" after it resets it, or sets it twice")))
+            }
+        }
+    }
+
     /// Returns the changes so far. Any later one fails its query.
     pub fn close(&self) -> Vec<SettingChange> {
         self.0.lock().take().unwrap_or_default()
@@ -143,6 +160,12 @@ impl QuerySettings {
     /// The same settings for a query of this role. The caller answers for the right to use it.
     pub fn with_role(self: &Arc<Self>, role: RoleId) -> Arc<Self> {
         if self.role == role { Arc::clone(self) } else { Arc::new(Self { role, login: None, ..Self::clone(self) }) }
+    }
+
+    /// A setting as `SHOW` shows it. The name must be in lower case.
+    pub(crate) fn variable(&self, name: &str) -> Option<&str> {
+        let own = self.transaction_variables.iter().find(|(own, _)| *own == name).map(|(_, value)| value);
+        own.or_else(|| self.variables.get(name)).map(String::as_str)
     }
 
     pub fn check_login(&self, access: &Access) -> Result<()> {
@@ -170,6 +193,7 @@ impl Default for QuerySettings {
             plan_cache_mode: PlanCacheMode::Auto,
             connection: 0,
             variables: Arc::default(),
+            transaction_variables: Vec::new(),
             defaults: &[],
             list_table_options: true,
             now_micros: None,

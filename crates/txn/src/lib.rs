@@ -117,6 +117,11 @@ impl TransactionManager {
         Transaction::new(self.0.clone(), role, commit_delay)
     }
 
+    /// The time, as `now()` would give it in a transaction that began at once.
+    pub fn now_micros(&self) -> i64 {
+        self.0.host.clock.now_micros()
+    }
+
     /// Whether the log has already committed this position of one of the role's sources.
     pub async fn is_resend(&self, role: RoleId, source: SourcePosition) -> Result<bool> {
         self.0.engine.log().is_resend(SourcePosition { name: stored_source_name(role, source.name), ..source }).await

@@ -215,7 +215,7 @@ impl Workspace {
         Bindings {
             parameters: parameters.to_vec(),
             settings: settings.with_role(self.role),
-            now_micros: self.began_micros,
+            now_micros: settings.now_micros.unwrap_or(self.began_micros),
         }
     }
 

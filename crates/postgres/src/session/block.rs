@@ -17,7 +17,7 @@ use std::time::Duration;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_log::{CommitDelay, SourcePosition};
-use silt_query::{QueryScope, Sql};
+use silt_query::{QueryScope, QuerySettings, Sql};
 use silt_scan::reader::DeferredPin;
 use silt_txn::{Savepoint, Transaction};
 use tokio::time::Instant;
@@ -29,6 +29,10 @@ use super::variables::{self, Isolation, SessionVariables};
 
 /// A session that pauses this long between transactions will not notice the commit delay, which is far shorter.
 const COMMIT_DELAY_AFTER: Duration = Duration::from_millis(50);
+
+/// The settings whose values a block may have of its own.
+const TRANSACTION_VARIABLES: [&str; 5] =
+    ["transaction_isolation", "transaction_read_only", "silt.source", "silt.sequence", "silt.previous_sequence"];
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum BlockState {
@@ -43,6 +47,9 @@ pub(super) struct TransactionBlock {
     pub state: BlockState,
     /// What `BEGIN` or `SET TRANSACTION` asked for.
     modes: Modes,
+    /// What `now()` gives. `BEGIN` sets it, or else the first statement that needs it.
+    began_micros: Option<i64>,
+    has_queried: bool,
     pub writes: Option<Transaction>,
     /// What every query of a `REPEATABLE READ` block reads. The first one pins it.
     pinned: Option<QueryScope>,
@@ -72,8 +79,8 @@ pub(super) struct NamedSavepoint {
     pub point: Savepoint,
     pub variables: Arc<SessionVariables>,
     pub settings: BlockSettings,
-    /// The names of the portals that were open.
-    pub cursors: Vec<String>,
+    /// How many portals the session had opened.
+    pub portals_opened: u64,
 }
 
 /// The parts of a block that `SET` can change, and that a savepoint must therefore remember.
@@ -119,7 +126,20 @@ impl Session {
             self.client.replies.warning(SqlState::ACTIVE_TRANSACTION, "there is already a transaction in progress");
         }
         self.block.state = BlockState::Explicit;
+        self.began_micros();
         self.set_modes(modes)
+    }
+
+    fn began_micros(&mut self) -> i64 {
+        *self.block.began_micros.get_or_insert_with(|| self.server.transactions.now_micros())
+    }
+
+    /// What a statement sees of its session and of its block.
+    pub(super) fn statement_settings(&mut self) -> Arc<QuerySettings> {
+        let now_micros = Some(self.began_micros());
+        let transaction_variables =
+            TRANSACTION_VARIABLES.map(|name| (name, self.show(name).unwrap_or_default())).into();
+        Arc::new(QuerySettings { now_micros, transaction_variables, ..QuerySettings::clone(&self.variables.query) })
     }
 
     /// After an error, an explicit block accepts only the statements that end it or go back to a savepoint.
@@ -156,6 +176,11 @@ impl Session {
                 SqlState::ACTIVE_TRANSACTION,
                 "the isolation level must be set before any query",
             ));
+        }
+        let may_be_relied_on = has_begun || self.block.has_queried || !self.block.savepoints.is_empty();
+        if may_be_relied_on && modes.read_only == Some(false) && self.is_read_only() {
+            let message = "transaction read-write mode must be set before any query or savepoint";
+            return Err(Error::invalid(SqlState::ACTIVE_TRANSACTION, message));
         }
         let old = self.block.modes;
         self.block.modes =
@@ -203,6 +228,7 @@ impl Session {
 
     /// What a query in this block reads, or `None` for a fresh snapshot.
     pub(super) async fn scope(&mut self, sql: &Sql) -> Result<Option<QueryScope>> {
+        self.block.has_queried = true;
         let is_repeatable = self.isolation() != Isolation::ReadCommitted;
         match self.block.writes.as_mut().filter(|writes| !writes.is_empty()) {
             Some(_) if is_repeatable => Err(self.mixed_read_and_write()),
@@ -283,12 +309,15 @@ impl Session {
                 self.set_modes(Modes { isolation: Some(variables::isolation(name, value)?), read_only: None })?;
             }
             ("transaction_read_only", Some(value)) => {
-                self.block.modes.read_only = Some(variables::boolean(name, value)?)
+                self.set_modes(Modes { isolation: None, read_only: Some(variables::boolean(name, value)?) })?;
             }
             _ => {
                 let first = Arc::clone(&self.initial_variables);
                 let value = value.unwrap_or_else(|| first.get(name).unwrap_or_default());
                 self.change_variables(is_local, |values| values.with(name, value))?;
+                if name == "silt.source" {
+                    self.block.source.name = None;
+                }
             }
         }
         Ok(())
@@ -299,6 +328,8 @@ impl Session {
         is_local: bool,
         change: impl Fn(&SessionVariables) -> Result<Arc<SessionVariables>>,
     ) -> Result<()> {
+        // New defaults are for later blocks.
+        self.block.modes = Modes { isolation: Some(self.isolation()), read_only: Some(self.is_read_only()) };
         let before =
             || SavedVariables { on_rollback: Arc::clone(&self.variables), on_commit: Arc::clone(&self.variables) };
         let restore = self.block.restore.get_or_insert_with(before);

@@ -54,7 +54,8 @@ impl Session {
         if self.block.resent.is_none() {
             let mut writes = self.take_writes()?;
             let is_last = is_last && self.block.state == BlockState::Implicit;
-            let loading = self.server.sql_writer.load(&mut writes, sql, &self.variables.query, is_last);
+            let settings = self.statement_settings();
+            let loading = self.server.sql_writer.load(&mut writes, sql, &settings, is_last);
             let loaded = self.client.watch(loading).await;
             self.block.writes = Some(writes);
             match loaded {
@@ -66,7 +67,8 @@ impl Session {
     }
 
     async fn add_copy(&mut self, writes: &mut Transaction, sql: &str, stage: &mut Stage) -> Result<u64> {
-        let mut copy = self.client.watch(self.server.sql_writer.copy_in(writes, sql, &self.variables.query)).await?;
+        let settings = self.statement_settings();
+        let mut copy = self.client.watch(self.server.sql_writer.copy_in(writes, sql, &settings)).await?;
         self.client.replies.begin_copy_in(copy.is_binary(), copy.columns());
         *stage = Stage::Receiving;
         while let Some(data) = self.copy_data().await? {

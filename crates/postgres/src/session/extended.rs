@@ -22,6 +22,9 @@ use super::words::{StatementWords, split};
 use super::{Session, resend};
 use crate::wire::{Bind, Formats, NamedObject, violation};
 
+/// The type `unknown`, which a client may give for a parameter whose type it leaves open.
+const UNKNOWN_OID: u32 = 705;
+
 impl Session {
     pub(super) fn parse(&mut self, name: String, sql: &str, type_oids: Vec<u32>) -> Result<()> {
         let mut statements = split(sql);
@@ -45,6 +48,13 @@ impl Session {
         self.refuse_if_failed(&prepared.statement)?;
         let given = bind.parameters.len();
         bind.parameter_formats.check(given)?;
+        for (index, (&oid, value)) in prepared.declared_oids.iter().zip(&bind.parameters).enumerate() {
+            let is_foreign = ![0, UNKNOWN_OID].contains(&oid) && PgType::from_oid(oid).is_none();
+            // Its text could be read as any type's, but its bytes would mean something else.
+            if is_foreign && value.is_some() && bind.parameter_formats.is_binary(index) {
+                return Err(Error::unsupported(format!("a binary parameter of the type {oid} is not supported")));
+            }
+        }
         // A binary parameter cannot be decoded until its type is known.
         if (0..given).any(|index| bind.parameter_formats.is_binary(index) && prepared.parameter_type(index).is_none()) {
             Box::pin(self.described(&prepared)).await?;
@@ -62,7 +72,8 @@ impl Session {
             bytes,
         });
         let parameters = parameters.collect();
-        self.keep_portal(bind.portal, Portal { prepared, parameters, formats: bind.result_formats, outcome: None })?;
+        let portal = self.new_portal(prepared, parameters, bind.result_formats);
+        self.keep_portal(bind.portal, portal)?;
         self.client.replies.bound();
         Ok(())
     }
@@ -143,12 +154,9 @@ impl Session {
             }
             Statement::Write(sql) => {
                 let mut fresh = self.begin_transaction(CommitDelay::Off);
+                let settings = self.statement_settings();
                 let writes = self.block.writes.as_mut().unwrap_or(&mut fresh);
-                match self
-                    .client
-                    .watch(self.server.sql_writer.describe(writes, sql, &declared, &self.variables.query))
-                    .await
-                {
+                match self.client.watch(self.server.sql_writer.describe(writes, sql, &declared, &settings)).await {
                     Ok(description) => description,
                     Err(error) => {
                         self.fail_unless_resend(error).await?;

@@ -93,6 +93,7 @@ struct Session {
     reported_variables: Arc<SessionVariables>,
     statements: HashMap<String, Arc<Prepared>>,
     portals: HashMap<String, Portal>,
+    portals_opened: u64,
     /// After an error in the extended protocol, messages are dropped up to the next `Sync`.
     is_skipping: bool,
     /// Whether the present statement has committed its block, and has more to do. It can then no longer report an error.
@@ -154,6 +155,7 @@ impl Session {
             variables,
             statements: HashMap::new(),
             portals: HashMap::new(),
+            portals_opened: 0,
             is_skipping: false,
             has_committed: false,
             is_idle: true,

@@ -21,6 +21,8 @@ use crate::wire::Formats;
 const MAX_PORTALS: usize = 64;
 
 pub(super) struct Portal {
+    /// Its place among all those that the session has opened, from 1.
+    pub number: u64,
     pub prepared: Arc<Prepared>,
     pub parameters: Vec<Parameter>,
     pub formats: Formats,
@@ -39,6 +41,17 @@ pub(super) enum StatementOutcome {
 }
 
 impl Session {
+    /// A portal whose statement has not been started.
+    pub(super) fn new_portal(
+        &mut self,
+        prepared: Arc<Prepared>,
+        parameters: Vec<Parameter>,
+        formats: Formats,
+    ) -> Portal {
+        self.portals_opened += 1;
+        Portal { number: self.portals_opened, prepared, parameters, formats, outcome: None }
+    }
+
     pub(super) fn keep_portal(&mut self, name: String, portal: Portal) -> Result<()> {
         if !name.is_empty() && self.portals.contains_key(&name) {
             return Err(Error::invalid(SqlState::DUPLICATE_PORTAL, format!("cursor \"{name}\" already exists")));
@@ -58,12 +71,9 @@ impl Session {
 
     /// Keeps the result of `DECLARE` as a portal that has already been started.
     pub(super) fn declare(&mut self, name: String, cursor: ResultCursor) -> Result<()> {
-        let portal = Portal {
-            prepared: Arc::new(Prepared::new(Statement::Query("".into()), vec![])),
-            parameters: vec![],
-            formats: Formats::default(),
-            outcome: Some(StatementOutcome::Rows { cursor, verb: "SELECT" }),
-        };
+        let prepared = Arc::new(Prepared::new(Statement::Query("".into()), vec![]));
+        let mut portal = self.new_portal(prepared, vec![], Formats::default());
+        portal.outcome = Some(StatementOutcome::Rows { cursor, verb: "SELECT" });
         self.keep_portal(name, portal)
     }
 

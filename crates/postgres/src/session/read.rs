@@ -58,7 +58,7 @@ impl Session {
     pub(super) async fn query_request(&mut self, sql: impl Into<Sql>, parameters: &[Parameter]) -> Result<Query> {
         let sql = sql.into();
         let scope = Box::pin(self.scope(&sql)).await?;
-        let settings = Arc::clone(&self.variables.query);
+        let settings = self.statement_settings();
         Ok(Query { sql, parameters: parameters.to_vec(), settings, scope })
     }
 

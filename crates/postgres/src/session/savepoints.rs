@@ -24,7 +24,7 @@ impl Session {
             point: self.block.writes.as_mut().map(Transaction::savepoint).unwrap_or_default(),
             variables: Arc::clone(&self.variables),
             settings: self.block.settings(),
-            cursors: self.portals.keys().cloned().collect(),
+            portals_opened: self.portals_opened,
         });
         Ok(())
     }
@@ -41,11 +41,11 @@ impl Session {
         self.refuse_outside_block("ROLLBACK TO SAVEPOINT")?;
         let index = self.find_savepoint(name)?;
         self.block.savepoints.truncate(index + 1);
-        let NamedSavepoint { point, variables, settings, cursors, .. } = &self.block.savepoints[index];
+        let NamedSavepoint { point, variables, settings, portals_opened, .. } = &self.block.savepoints[index];
         if let Some(writes) = &mut self.block.writes {
             writes.roll_back_to(*point);
         }
-        self.portals.retain(|name, _| cursors.contains(name));
+        self.portals.retain(|_, portal| portal.number <= *portals_opened);
         self.variables = Arc::clone(variables);
         self.block.restore_settings(settings.clone());
         self.block.state = BlockState::Explicit;

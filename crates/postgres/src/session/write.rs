@@ -6,7 +6,6 @@
 //! An error tells the client that nothing was written. So all that can refuse a statement comes before its commit, and
 //! after that it either succeeds or ends the session.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -77,7 +76,8 @@ impl Session {
     }
 
     async fn add_write(&mut self, mut writes: Transaction, sql: &str, parameters: &[Parameter]) -> Result<Done> {
-        let work = self.server.sql_writer.execute(&mut writes, sql, parameters, &self.variables.query);
+        let settings = self.statement_settings();
+        let work = self.server.sql_writer.execute(&mut writes, sql, parameters, &settings);
         let done = self.client.watch(work).await;
         self.block.writes = Some(writes);
         done
@@ -93,7 +93,7 @@ impl Session {
         if let Some(source) = self.source()? {
             self.number(&mut writes, source);
         }
-        let settings = Arc::clone(&self.variables.query);
+        let settings = self.statement_settings();
         let is_committing = writes.commit_in_flight();
         let mut work = match parameters {
             Some((parameters, expected)) => {

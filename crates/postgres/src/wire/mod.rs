@@ -192,10 +192,29 @@ impl Client {
         !self.input.is_empty()
     }
 
-    /// Waits for the next message to begin, and says whether it is `Sync`.
+    /// Says whether `Sync` is next, but for messages that cannot fail: drivers put a `Close` or a `Flush` before it. It
+    /// waits for as long as the client has asked for no reply.
     pub async fn sync_is_next(&mut self) -> Result<bool> {
-        self.fill(1).await?;
-        Ok(self.input[0] == b'S')
+        let (mut at, mut wants_reply) = (0, false);
+        loop {
+            if wants_reply && self.input.len() < at + HEADER_BYTES {
+                return Ok(false);
+            }
+            self.fill(at + HEADER_BYTES).await?;
+            let tag = self.input[at];
+            let body = at + HEADER_BYTES..at + 1 + (&self.input[at + 1..]).get_u32() as usize;
+            if !b"SHC".contains(&tag) || !(body.start..=BUFFER_BYTES).contains(&body.end) {
+                return Ok(false);
+            }
+            self.fill(body.end).await?;
+            at = body.end;
+            match ClientMessage::decode(tag, Bytes::copy_from_slice(&self.input[body])) {
+                ClientMessage::Sync => return Ok(true),
+                ClientMessage::Flush => wants_reply = true,
+                ClientMessage::Close(_) => {}
+                _ => return Ok(false),
+            }
+        }
     }
 
     async fn fill(&mut self, bytes: usize) -> Result<()> {

@@ -424,6 +424,10 @@ impl RowSource {
     async fn settings(&self) -> Result<Vec<SystemRow>> {
         let default =
             |name: &str| self.settings.defaults.iter().find(|(known, _)| *known == name).map(|&(_, value)| value);
-        Ok(self.settings.variables.iter().map(|(name, value)| row![&**name, &**value, default(name)]).collect())
+        let mut variables = (*self.settings.variables).clone();
+        variables.extend(
+            self.settings.transaction_variables.iter().map(|(name, value)| ((*name).to_owned(), value.clone())),
+        );
+        Ok(variables.iter().map(|(name, value)| row![&**name, &**value, default(name)]).collect())
     }
 }

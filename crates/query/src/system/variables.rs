@@ -1,7 +1,7 @@
 //! `current_setting` and `set_config`.
 //!
 //! A query cannot change its session. So `set_config` only notes what it was asked, and the session makes those changes when
-//! the query has ended. Until then, `current_setting` gives the old value.
+//! the query has ended. Until then, only `current_setting` knows of them.
 
 use std::sync::Arc;
 
@@ -19,6 +19,9 @@ pub(super) fn function(name: &'static str, settings: Arc<QuerySettings>) -> Arc<
     let returns = move |types: &[&DataType]| counts.contains(&types.len()).then_some(DataType::Utf8View);
     match name {
         "set_config" => Function::volatile(name, Nulls::Whenever, returns, move |call| set_config(call, &settings)),
+        _ if settings.changes.is_some() => {
+            Function::volatile(name, Nulls::Whenever, returns, move |call| current_setting(call, &settings))
+        }
         _ => Function::stable(name, Nulls::Whenever, returns, move |call| current_setting(call, &settings)),
     }
 }
@@ -28,7 +31,9 @@ fn current_setting(call: &Call, settings: &QuerySettings) -> Result<ArrayRef> {
     let may_be_absent = (call.argument_count() > 1).then(|| call.array_as(1, &DataType::Boolean)).transpose()?;
     let values = names.as_string_view().iter().enumerate().map(|(row, name)| {
         let Some(name) = name else { return Ok(None) };
-        let value = settings.variables.get(&name.to_lowercase());
+        let lower = name.to_lowercase();
+        let changed = settings.changes.as_ref().map_or(Ok(None), |changes| changes.value_of(&lower))?;
+        let value = changed.or_else(|| settings.variable(&lower).map(str::to_owned));
         if value.is_none() && !may_be_absent.as_ref().is_some_and(|flags| flags.as_boolean().value(row)) {
             let message = format!("unrecognized configuration parameter \"{name}\"");
             return Err(Error::invalid(SqlState::UNDEFINED_OBJECT, message));

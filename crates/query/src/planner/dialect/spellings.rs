@@ -53,9 +53,9 @@ impl<'a> SessionInputs<'a> {
     /// The time that a function of this name gives.
     fn now(&self, function: &str) -> String {
         self.was_asked.set(true);
-        let of_write = self.settings.now_micros.and_then(DateTime::from_timestamp_micros);
-        let of_write = of_write.filter(|_| !["clock_timestamp", "statement_timestamp"].contains(&function));
-        of_write.unwrap_or_else(|| *self.now.get_or_init(Utc::now)).format("%F %T%.6f+00").to_string()
+        let of_transaction = self.settings.now_micros.and_then(DateTime::from_timestamp_micros);
+        let of_transaction = of_transaction.filter(|_| !["clock_timestamp", "statement_timestamp"].contains(&function));
+        of_transaction.unwrap_or_else(|| *self.now.get_or_init(Utc::now)).format("%F %T%.6f+00").to_string()
     }
 }
 
@@ -235,7 +235,7 @@ impl Dialect<'_> {
         if let Some(time) = times::respell_call(&name, function, || string(self.session.now(&name)))? {
             return Ok(Some(time));
         }
-        let variable = |name: &str| self.session.settings().variables.get(&name.to_lowercase()).map(string);
+        let variable = |name: &str| self.session.settings().variable(&name.to_lowercase()).map(string);
         Ok(match &*last_name(&function.name) {
             "current_user" | "user" | "current_role" if variable("role").is_some_and(|role| role != string("none")) => {
                 variable("role")
@@ -250,7 +250,8 @@ impl Dialect<'_> {
                 Some(string(format!("PostgreSQL {postgres} (Silt {silt})")))
             }
             "current_setting" if let [Some(name)] = arguments(function).map(|it| string_in(it)).collect_vec()[..] => {
-                variable(name)
+                // The query may change it as it runs.
+                variable(name).filter(|_| self.session.settings().changes.is_none())
             }
             "percentile_cont" | "percentile_disc" | "mode" => collectors::respell(function),
             "string_agg" => collectors::respell(function).or(Some(mark(&mut Expr::Function(function.clone())))),

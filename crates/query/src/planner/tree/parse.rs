@@ -162,7 +162,45 @@ pub(crate) fn tokens(sql: &str) -> Result<Vec<TokenWithSpan>> {
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql)
         .tokenize_with_location()
         .map_err(|error| from_parser(&error.to_string()))?;
-    check_depth(&tokens, true).map(|()| tokens)
+    check_depth(&tokens, true)?;
+    with_continued_strings(tokens)
+}
+
+/// A string goes on in the next, if a line ends between them. The parser would take the second for an alias.
+fn with_continued_strings(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
+    // Where the last token that is not blank is, and the line on which it ended.
+    let mut last = None;
+    for at in 0..tokens.len() {
+        let (before, [next, ..]) = tokens.split_at_mut(at) else { break };
+        let earlier = last.map(|(at, line): (usize, _)| (&mut before[at].token, line < next.span.start.line));
+        match (earlier, &next.token) {
+            (_, Token::Whitespace(_)) => {}
+            (Some((Token::SingleQuotedString(text), true)), Token::SingleQuotedString(more)) => {
+                text.push_str(more);
+                next.token = Token::Whitespace(Whitespace::Space);
+                last = last.map(|(at, _)| (at, next.span.end.line));
+            }
+            (Some((earlier, _)), Token::SingleQuotedString(_)) if is_string(earlier) => {
+                return Err(syntax_error("one string follows another; join them with ||"));
+            }
+            _ => last = Some((at, next.span.end.line)),
+        }
+    }
+    Ok(tokens)
+}
+
+fn is_string(token: &Token) -> bool {
+    use Token::*;
+    matches!(
+        token,
+        SingleQuotedString(_)
+            | EscapedStringLiteral(_)
+            | UnicodeStringLiteral(_)
+            | NationalStringLiteral(_)
+            | HexStringLiteral(_)
+            | SingleQuotedByteStringLiteral(_)
+            | DollarQuotedString(_)
+    )
 }
 
 /// `when_ends_item` takes the branches of a `CASE` to lie side by side, as they usually do. Without it the bound is sure, but
