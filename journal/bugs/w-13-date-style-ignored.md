@@ -5,8 +5,7 @@
 **Cause.** Any style that began with `ISO` was accepted and forgotten. An offset with seconds went to another parser.
 
 **Fix.** `DMY` and `YMD` are obeyed. The order travels with the session's time zone, which already reaches every reader of dates, the workers, and the
-keys of cached plans and aggregates. Offsets with and without seconds are read alike. The text of a view or of a default's expression is still
-read under the settings of the session that uses it.
+keys of cached plans and aggregates. Offsets with and without seconds are read alike. For views and defaults, see [D-20](d-20-dates-in-views.md).
 
 **Test.** `exact_values::dates_are_read_in_the_order_that_the_session_asks_for`.
 

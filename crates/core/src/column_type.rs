@@ -34,6 +34,10 @@ pub enum ColumnType {
     Interval,
     /// It has one dimension, whose lower bound is 1.
     Array(ItemType),
+    /// Its values are kept without trailing spaces, which do not count. Since data version 12.
+    Char {
+        max_chars: u32,
+    },
 }
 
 macro_rules! item_types {
@@ -66,7 +70,8 @@ macro_rules! item_types {
 
 item_types! {
     Boolean, SmallInt, Int, BigInt, Real, Double, Numeric { precision: u8, scale: u8 }, Text,
-    Varchar { max_chars: Option<u32> }, Bytea, Uuid, Date, Timestamp, TimestampTz, Json, Jsonb, Time, Interval
+    Varchar { max_chars: Option<u32> }, Bytea, Uuid, Date, Timestamp, TimestampTz, Json, Jsonb, Time, Interval,
+    Char { max_chars: u32 }
 }
 
 impl ColumnType {
@@ -76,7 +81,7 @@ impl ColumnType {
             Boolean | SmallInt | Int | BigInt | Date | Timestamp | TimestampTz | Time => Class::Int,
             Real | Double => Class::Float,
             Numeric { .. } => Class::Decimal,
-            Text | Varchar { .. } | Bytea | Uuid | Json | Jsonb | Interval | Array(_) => Class::Bytes,
+            Text | Varchar { .. } | Char { .. } | Bytea | Uuid | Json | Jsonb | Interval | Array(_) => Class::Bytes,
         }
     }
 
@@ -95,8 +100,9 @@ impl ColumnType {
         use ColumnType::*;
         match (self, wider) {
             (SmallInt, Int | BigInt | Real | Double) | (Int, BigInt | Double) | (Real, Double) => true,
-            (Varchar { .. } | Text, Text | Varchar { max_chars: None }) => true,
+            (Varchar { .. } | Char { .. } | Text, Text | Varchar { max_chars: None }) => true,
             (Varchar { max_chars: Some(from) }, Varchar { max_chars: Some(to) }) => from <= to,
+            (Char { max_chars: from }, Char { max_chars: to } | Varchar { max_chars: Some(to) }) => from <= to,
             (Array(_), Array(_)) => self.item().widens_to(wider.item()) && self.item().is_held_like(wider.item()),
             (_, Numeric { precision, scale }) => {
                 self.digits().is_some_and(|(whole, fraction)| whole <= precision - scale && fraction <= scale)
@@ -142,6 +148,7 @@ impl fmt::Display for ColumnType {
         f.write_str(match self {
             Self::Numeric { precision, scale } => return write!(f, "NUMERIC({precision},{scale})"),
             Self::Varchar { max_chars: Some(max_chars) } => return write!(f, "VARCHAR({max_chars})"),
+            Self::Char { max_chars } => return write!(f, "CHAR({max_chars})"),
             Self::Varchar { max_chars: None } => "VARCHAR",
             Self::Boolean => "BOOLEAN",
             Self::SmallInt => "SMALLINT",

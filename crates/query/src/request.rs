@@ -104,11 +104,13 @@ pub struct ResultColumn {
     pub ty: PgType,
     /// Whether a column or a cast gave a `NUMERIC` its digits. Otherwise they only suit the values of this query.
     pub(crate) is_declared: bool,
+    /// Whether a `NUMERIC` has more places than a plain one, and may have got them from arithmetic.
+    pub is_computed: bool,
 }
 
 impl ResultColumn {
     pub fn new(name: impl Into<String>, ty: PgType) -> Self {
-        Self { name: name.into(), ty, is_declared: true }
+        Self { name: name.into(), ty, is_declared: true, is_computed: false }
     }
 
     /// What the catalog shows after the name of its type, if it is a view's column. A tool may cast other values to

@@ -10,6 +10,7 @@ pub mod error;
 pub mod functions;
 pub mod print;
 pub mod scratch;
+pub mod stored_dates;
 pub mod types;
 pub mod walk;
 

@@ -8,12 +8,13 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{self, Expr};
 use futures::TryStreamExt;
-use silt_core::{Column, ColumnDefault, Error, Result, SequenceKind, Value};
+use silt_core::{Column, ColumnDefault, ColumnType, Error, Result, SequenceKind, Value};
 use silt_query::Overriding;
+use silt_sql::stored_dates::check_stored_dates;
 use silt_sql::walk::walk_expressions_mut;
 
 use crate::table_write::TableWrite;
-use crate::values::assign::{self, OutputColumn};
+use crate::values::assign;
 use crate::values::hidden_keys::HiddenKeys;
 use crate::values::literal::{self, Bindings};
 use crate::values::rows::{RowWriter, Supply};
@@ -61,7 +62,7 @@ pub(crate) async fn draw_defaults(
     bindings: &Bindings,
 ) -> Result<Vec<Value>> {
     let default = Expr::Identifier("DEFAULT".into());
-    let expr = match assigned(&default, column, bindings)? {
+    let expr = match assigned(&default, column, false, bindings)? {
         Assigned::Value(value) => return Ok(vec![value; count as usize]),
         Assigned::Expression(expr) => expr.into_owned(),
         Assigned::Generated => return Err(Error::internal("a sequence's values are borrowed, not drawn")),
@@ -77,9 +78,9 @@ pub(crate) async fn draw_defaults(
     let mut rows = workspace.query(query, bindings).await?;
     let (mut values, mut size_bytes) = (Vec::new(), 0);
     while let Some(batch) = rows.try_next().await? {
-        for OutputColumn { ty, values: drawn } in assign::outputs(&batch, bindings.zone())? {
-            for datum in drawn.iter() {
-                let value = bindings.assign(ty, datum, column.ty)?;
+        for drawn in assign::results(&batch, rows.columns(), bindings.zone())? {
+            for row in 0..batch.num_rows() {
+                let value = drawn.value_for(row, column, false, bindings.zone())?;
                 size_bytes += if let Value::Bytes(bytes) = &value { bytes.len() } else { 0 };
                 values.push(value);
                 if size_bytes >= MAX_DRAW_BYTES {
@@ -100,14 +101,27 @@ pub(crate) enum Assigned<'a> {
     Generated,
 }
 
-pub(crate) fn assigned<'a>(expr: &'a Expr, column: &Column, bindings: &Bindings) -> Result<Assigned<'a>> {
+pub(crate) fn assigned<'a>(
+    expr: &'a Expr,
+    column: &Column,
+    is_plain_key: bool,
+    bindings: &Bindings,
+) -> Result<Assigned<'a>> {
     let expr = match &column.default {
         _ if !syntax::is_default_keyword(expr) => Cow::Borrowed(expr),
         ColumnDefault::Constant(value) => return Ok(Assigned::Value(value.clone())),
         ColumnDefault::Sequence(_) => return Ok(Assigned::Generated),
-        ColumnDefault::Expression(sql) => Cow::Owned(stored::expression(sql)?),
+        ColumnDefault::Expression(sql) => {
+            let expr = stored::expression(sql)?;
+            check_stored_dates(&expr, bindings.zone())?;
+            Cow::Owned(expr)
+        }
     };
-    Ok(bindings.literal(&expr, column.ty)?.map_or(Assigned::Expression(expr), Assigned::Value))
+    let Some(value) = bindings.literal(&expr, column.ty)? else { return Ok(Assigned::Expression(expr)) };
+    if is_plain_key && let Ok(Some(Value::Bytes(digits))) = bindings.literal(&expr, ColumnType::Text) {
+        assign::check_key_digits(&digits)?;
+    }
+    Ok(Assigned::Value(value))
 }
 
 /// Whether an `INSERT` ignores the value that it gives to a column, in favour of the column's sequence. It fails if the
@@ -124,11 +138,12 @@ pub(crate) fn is_overridden(column: &Column, overriding: Overriding) -> Result<b
 pub(crate) fn inserted<'a>(
     expr: &'a Expr,
     column: &Column,
+    is_plain_key: bool,
     overriding: Overriding,
     bindings: &Bindings,
 ) -> Result<Assigned<'a>> {
     if !syntax::is_default_keyword(expr) && is_overridden(column, overriding)? {
         return Ok(Assigned::Generated);
     }
-    assigned(expr, column, bindings)
+    assigned(expr, column, is_plain_key, bindings)
 }

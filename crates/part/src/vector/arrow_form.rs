@@ -26,7 +26,11 @@ pub fn arrow_type(ty: ColumnType) -> DataType {
         ColumnType::Real => DataType::Float32,
         ColumnType::Double => DataType::Float64,
         ColumnType::Numeric { precision, scale } => DataType::Decimal128(precision, scale as i8),
-        ColumnType::Text | ColumnType::Varchar { .. } | ColumnType::Json | ColumnType::Jsonb => DataType::Utf8View,
+        ColumnType::Text
+        | ColumnType::Varchar { .. }
+        | ColumnType::Char { .. }
+        | ColumnType::Json
+        | ColumnType::Jsonb => DataType::Utf8View,
         ColumnType::Bytea => DataType::Binary,
         ColumnType::Uuid => DataType::FixedSizeBinary(UUID_BYTES),
         ColumnType::Date => DataType::Date32,

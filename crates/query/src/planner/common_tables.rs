@@ -42,13 +42,20 @@ impl DeclaredNames {
 
     /// Equal plans are copies of one query, unless two were written alike. Then those are copies that share their input.
     fn are_copies(&self, a: &SubqueryAlias, b: &SubqueryAlias) -> bool {
-        a == b && (Arc::ptr_eq(&a.input, &b.input) || self.texts[a.alias.table()].iter().all_unique())
+        a == b && (share_a_node(&a.input, &b.input) || self.texts[a.alias.table()].iter().all_unique())
     }
 
     fn note(&mut self, alias: &TableAlias, query: &Query) {
         let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(query);
         self.texts.entry(name_of(&alias.name)).or_default().push(hash);
     }
+}
+
+/// Settling the types of a union builds its top nodes again. What lies under another name may be shared by different queries.
+fn share_a_node(a: &LogicalPlan, b: &LogicalPlan) -> bool {
+    std::ptr::eq(a, b)
+        || !matches!(a, LogicalPlan::SubqueryAlias(_))
+            && a.inputs().into_iter().zip(b.inputs()).any(|(a, b)| share_a_node(a, b))
 }
 
 impl Visitor for DeclaredNames {

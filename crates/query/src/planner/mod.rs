@@ -40,6 +40,7 @@ use datafusion::sql::sqlparser::ast;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_sql::error::from_datafusion;
+use silt_sql::functions::arithmetic::QUOTIENT_SCALE;
 use silt_sql::types::{Parameter, PgType};
 
 use self::checks::allow;
@@ -57,7 +58,7 @@ pub use self::tree::writes::Overriding;
 use self::typing::nominal::Nominal;
 pub(crate) use self::typing::operands::Operators;
 pub use self::typing::text_types::TypedRows;
-use self::typing::{limits, operands, strict, text_types};
+use self::typing::{limits, operands, quotients, strict, text_types};
 use self::workarounds::correlated::Unnester;
 use self::workarounds::{beside_sets, correlated, frames, ordering, structure};
 use crate::request::ResultColumn;
@@ -136,13 +137,18 @@ fn analyse(plan: LogicalPlan, relations: &Relations<'_>) -> Result<(LogicalPlan,
     let plan = operands::align_all(plan, unnester).map_err(from_datafusion)?;
     let plan = frames::resolve_offsets(plan, &relations.settings.time_zone).map_err(from_datafusion)?;
     let plan = coerce(plan, state, unnester).map_err(from_datafusion)?;
+    let has_more_places = |ty: &DataType| matches!(ty, DataType::Decimal128(_, scale) if *scale > QUOTIENT_SCALE);
+    let adds_places = plan.schema().fields().iter().any(|field| has_more_places(field.data_type()))
+        && quotients::adds_places(&plan).map_err(from_datafusion)?;
     let columns = plan.schema().fields().iter().zip(text_types).map(|(field, text_type)| {
         let ty = PgType::of(field.data_type());
         let text_type = text_type.filter(|_| !matches!(field.data_type(), DataType::Struct(_)));
+        let is_declared = text_type.is_some_and(|nominal| nominal.is_declaration_of(ty.base));
         ResultColumn {
             name: names::shown(field.name()).to_owned(),
             ty: PgType { base: text_type.and_then(Nominal::shown_as).unwrap_or(ty.base), ..ty },
-            is_declared: text_type.is_some_and(|nominal| nominal.is_declaration_of(ty.base)),
+            is_declared,
+            is_computed: adds_places && !is_declared && has_more_places(field.data_type()),
         }
     });
     let columns = columns.collect();

@@ -34,6 +34,7 @@ use silt_scan::reader::TableReader;
 use silt_sql::TimeZone;
 use silt_sql::error::{from_datafusion, to_datafusion};
 use silt_sql::functions::lists::{Kind, LISTS};
+use silt_sql::stored_dates::check_stored_dates;
 use silt_sql::walk::{walk, walk_expressions};
 
 use super::checks::{allow, listed};
@@ -44,7 +45,8 @@ use super::tree::columns::NameLookup;
 use super::tree::parse::parse;
 use super::tree::syntax::{last_name, name_of};
 use super::typing::operands::TypeNames;
-use super::workarounds::dependencies::ForgetDependencies;
+use super::typing::sides::settle_item;
+use super::workarounds::dependencies::FromItems;
 use super::workarounds::series::NamesSeries;
 use super::workarounds::{frames, grouping, ignored, using};
 use super::{common_tables, query_of};
@@ -245,7 +247,10 @@ impl<'a> Relations<'a> {
         }
         self.open_views.borrow_mut().push(view);
         #[expect(clippy::disallowed_methods, reason = "a view's text was checked when it was printed")]
-        let plan = parse(sql).and_then(query_of).and_then(|(query, _)| self.plan(query));
+        let plan = parse(sql).and_then(query_of).and_then(|(query, _)| {
+            check_stored_dates(&*query, &self.settings.time_zone)?;
+            self.plan(query)
+        });
         self.open_views.borrow_mut().pop();
         let plan = plan.map_err(|error| error.context(format_args!("view \"{name}\"")))?;
         allow::check(&plan)?;
@@ -402,7 +407,7 @@ impl ContextProvider for Relations<'_> {
 
     fn get_relation_planners(&self) -> &[Arc<dyn RelationPlanner>] {
         static PLANNERS: LazyLock<[Arc<dyn RelationPlanner>; 3]> =
-            LazyLock::new(|| [Arc::new(MarksLateral), Arc::new(NamesSeries), Arc::new(ForgetDependencies)]);
+            LazyLock::new(|| [Arc::new(MarksLateral), Arc::new(NamesSeries), Arc::new(FromItems(settle_item))]);
         &*PLANNERS
     }
 

@@ -13,8 +13,8 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use silt_core::ColumnType;
 use silt_sql::PgType;
+use silt_sql::types::declared::PLAIN_NUMERIC;
 
-const PLAIN_NUMERIC: ColumnType = ColumnType::Numeric { precision: 38, scale: 16 };
 const CANDIDATES: [ColumnType; 10] = {
     use ColumnType::*;
     [Boolean, BigInt, Double, PLAIN_NUMERIC, Uuid, Date, Timestamp, TimestampTz, Text, Jsonb]
@@ -136,14 +136,17 @@ impl Guesses {
     }
 }
 
-/// Whether the nearest float is shown with the same digits.
+/// Whether the nearest float is shown with the same digits, either here or by a program that prints more of them, as NumPy does.
 fn fits_double(number: &str) -> bool {
-    let digits = |number: &str| {
-        let digits = number.split(['e', 'E']).next().unwrap_or_default().replace(['-', '.'], "");
-        digits.trim_matches('0').to_owned()
-    };
+    let mantissa = |number: &str| number.split(['e', 'E']).next().unwrap_or_default().replace(['-', '.'], "");
+    let digits = |number: &str| mantissa(number).trim_matches('0').to_owned();
     let is_short = number.len() <= f64::DIGITS as usize && !number.contains(['e', 'E']);
-    is_short || number.parse().is_ok_and(|float: f64| digits(&format!("{float:e}")) == digits(number))
+    let places = digits(number).len().saturating_sub(1);
+    let is_shown_alike = |float: f64| {
+        digits(&format!("{float:e}")) == digits(number)
+            || float.fract() != 0.0 && digits(&format!("{float:.places$e}")) == digits(number)
+    };
+    is_short || number.parse().is_ok_and(is_shown_alike)
 }
 
 fn fits_plain_numeric(number: &str) -> bool {

@@ -26,25 +26,16 @@ pub static CHECKED_ADD: LazyUdf = LazyUdf::new(|| checked("checked_add", numeric
 pub static CHECKED_SUB: LazyUdf = LazyUdf::new(|| checked("checked_sub", numeric::sub));
 pub static CHECKED_MUL: LazyUdf = LazyUdf::new(|| checked("checked_mul", numeric::mul));
 
-pub static FLOAT_DIV: LazyUdf = LazyUdf::new(|| float_division("float_div", numeric::div));
-pub static FLOAT_REM: LazyUdf = LazyUdf::new(|| float_division("float_rem", numeric::rem));
+pub static FLOAT_ADD: LazyUdf = LazyUdf::new(|| checked_float("checked_float_add", Operator::Plus, numeric::add));
+pub static FLOAT_SUB: LazyUdf = LazyUdf::new(|| checked_float("checked_float_sub", Operator::Minus, numeric::sub));
+pub static FLOAT_MUL: LazyUdf = LazyUdf::new(|| checked_float("checked_float_mul", Operator::Multiply, numeric::mul));
+pub static FLOAT_DIV: LazyUdf = LazyUdf::new(|| checked_float("checked_float_div", Operator::Divide, numeric::div));
+pub static FLOAT_REM: LazyUdf = LazyUdf::new(|| checked_float("checked_float_rem", Operator::Modulo, numeric::rem));
 
 /// Arrow orders a NaN by its sign, which for `Infinity * 0` is negative. PostgreSQL's are all the greatest.
 pub static ONE_NAN: LazyUdf = LazyUdf::new(|| {
-    Function::udf(
-        "one_nan",
-        Nulls::IfAnyArgumentIs,
-        |types| types.first().copied().cloned(),
-        |call| {
-            let floats = call.array_as(0, &DataType::Float64)?;
-            let floats = floats.as_primitive::<Float64Type>();
-            if !floats.values().iter().fold(false, |any, value| any | value.is_nan()) {
-                return call.array(0);
-            }
-            let floats = floats.unary::<_, Float64Type>(|value| if value.is_nan() { f64::NAN } else { value });
-            plain(&(Arc::new(floats) as ArrayRef), call.result_type())
-        },
-    )
+    let returns = |types: &[&DataType]| types.first().copied().cloned();
+    Function::udf("one_nan", Nulls::IfAnyArgumentIs, returns, |call| with_one_nan(call.array(0)?))
 });
 
 /// DataFusion's `nullif` compares the bits of floats, and so tells `-0` from `0`.
@@ -72,7 +63,14 @@ pub static NUMERIC_REM: LazyUdf = LazyUdf::new(|| {
         [left, right] => BinaryTypeCoercer::new(left, &Operator::Modulo, right).get_result_type().ok(),
         _ => None,
     };
-    Function::udf("numeric_rem", Nulls::IfAnyArgumentIs, returns, |call| operate(call, numeric::rem))
+    Function::udf("numeric_rem", Nulls::IfAnyArgumentIs, returns, |call| {
+        decimals(call, |[dividend, divisor], [left, right, result]| {
+            // At their common scale they may have 76 digits, and Arrow would let them wrap.
+            let rescaled = |value, scale: i8| Ok::<_, Error>(i256::from_i128(value) * power_of_ten(result - scale)?);
+            let rest = rescaled(dividend, left)?.checked_rem(rescaled(divisor, right)?).ok_or_else(division_by_zero)?;
+            rest.to_i128().ok_or_else(overflow)
+        })
+    })
 });
 
 /// For products whose exact scale would leave little room before the point, such as that of two quotients.
@@ -87,7 +85,7 @@ pub static NUMERIC_MUL: LazyUdf = LazyUdf::new(|| {
 
 pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
     let exact = [&CHECKED_ADD, &CHECKED_SUB, &CHECKED_MUL, &NUMERIC_DIV, &NUMERIC_MUL, &NUMERIC_REM];
-    let others = [&FLOAT_DIV, &FLOAT_REM, &FLOAT_NULLIF, &ONE_NAN];
+    let others = [&FLOAT_ADD, &FLOAT_SUB, &FLOAT_MUL, &FLOAT_DIV, &FLOAT_REM, &FLOAT_NULLIF, &ONE_NAN];
     exact.into_iter().chain(others).map(|function| Arc::clone(function)).collect()
 }
 
@@ -97,16 +95,44 @@ fn checked(name: &'static str, kernel: ArithmeticKernel) -> Arc<ScalarUDF> {
     Function::udf(name, Nulls::IfAnyArgumentIs, same_type, move |call| operate(call, kernel))
 }
 
-/// Arrow divides floats by zero without complaint.
-fn float_division(name: &'static str, kernel: ArithmeticKernel) -> Arc<ScalarUDF> {
+/// Arrow divides floats by zero without complaint, and lets them overflow to an infinity or underflow to zero.
+fn checked_float(name: &'static str, op: Operator, kernel: ArithmeticKernel) -> Arc<ScalarUDF> {
+    let (divides, scales) =
+        (matches!(op, Operator::Divide | Operator::Modulo), matches!(op, Operator::Multiply | Operator::Divide));
+    let check = move |left: f64, right: f64, result: f64| {
+        let are_ordinary = left.is_finite() && right.is_finite();
+        let problem = match result {
+            _ if divides && right == 0.0 && !left.is_nan() => return Err(division_by_zero()),
+            _ if are_ordinary && result.is_infinite() => "overflow",
+            0.0 if are_ordinary && scales && left != 0.0 && right != 0.0 => "underflow",
+            _ => return Ok(()),
+        };
+        Err(Error::invalid(SqlState::OUT_OF_RANGE, format!("value out of range: {problem}")))
+    };
     Function::udf(name, Nulls::IfAnyArgumentIs, same_type, move |call| {
-        let (dividends, divisors) = (call.array_as(0, &DataType::Float64)?, call.array_as(1, &DataType::Float64)?);
-        let mut pairs = dividends.as_primitive::<Float64Type>().iter().zip(divisors.as_primitive::<Float64Type>());
-        if pairs.any(|(dividend, divisor)| divisor == Some(0.0) && dividend.is_some_and(|it| !it.is_nan())) {
-            return Err(division_by_zero());
+        let results = operate(call, kernel)?;
+        let wide = plain(&results, &DataType::Float64)?;
+        let wide = wide.as_primitive::<Float64Type>();
+        if wide.values().iter().fold(true, |all, value| all & value.is_normal()) {
+            return Ok(results);
         }
-        operate(call, kernel)
+        let (left, right) = (call.array_as(0, &DataType::Float64)?, call.array_as(1, &DataType::Float64)?);
+        let (left, right) = (left.as_primitive::<Float64Type>(), right.as_primitive::<Float64Type>());
+        for (row, result) in wide.iter().enumerate() {
+            result.map_or(Ok(()), |result| check(left.value(row), right.value(row), result))?;
+        }
+        with_one_nan(results)
     })
+}
+
+fn with_one_nan(values: ArrayRef) -> Result<ArrayRef> {
+    let floats = plain(&values, &DataType::Float64)?;
+    let floats = floats.as_primitive::<Float64Type>();
+    if !floats.values().iter().fold(false, |any, value| any | value.is_nan()) {
+        return Ok(values);
+    }
+    let floats = floats.unary::<_, Float64Type>(|value| if value.is_nan() { f64::NAN } else { value });
+    plain(&(Arc::new(floats) as ArrayRef), values.data_type())
 }
 
 fn same_type(types: &[&DataType]) -> Option<DataType> {

@@ -78,7 +78,8 @@ fn from_source(source: usize, span: Range<usize>) -> impl Iterator<Item = (usize
 }
 
 fn comparator(left: &dyn Array, right: &dyn Array) -> Result<DynComparator> {
-    make_comparator(left, right, SortOptions { descending: false, nulls_first: false })
+    let keys = |values: &dyn Array| super::intervals::keys(&values.slice(0, values.len()));
+    make_comparator(&keys(left)?, &keys(right)?, SortOptions { descending: false, nulls_first: false })
         .map_err(|error| from_arrow(&error))
 }
 

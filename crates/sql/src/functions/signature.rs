@@ -99,7 +99,7 @@ impl Type {
             ColumnType::Numeric { .. } => Self::Numeric,
             ColumnType::Real => Self::Float4,
             ColumnType::Double => Self::Float8,
-            ColumnType::Text | ColumnType::Varchar { .. } => Self::Text,
+            ColumnType::Text | ColumnType::Varchar { .. } | ColumnType::Char { .. } => Self::Text,
             ColumnType::Bytea => Self::Bytea,
             ColumnType::Uuid => Self::Uuid,
             ColumnType::Date => Self::Date,

@@ -9,7 +9,7 @@
 //! | `sum(NUMERIC(p, s))` | `NUMERIC(38, s)` | the total, as `Decimal128(38, s)` |
 //! | `avg` of either | `NUMERIC`, 16 places | the same total, and a `UInt64` count |
 //!
-//! Floats and intervals go to DataFusion's own functions.
+//! Floats go to DataFusion's own functions, and intervals to [`IntervalTotal`].
 
 use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
@@ -32,9 +32,11 @@ use silt_core::Error;
 use silt_core::error::SqlState;
 
 use super::arithmetic::{QUOTIENT_SCALE, exact_scale, overflow, quotient};
+use super::intervals::IntervalTotal;
 use super::sliding::FloatFrame;
 use super::{Function, LazyUdf, Nulls};
 use crate::error::to_datafusion;
+use crate::types::{BaseType, PgType};
 
 pub static EXACT_SUM: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Exact::udaf(false, sum_udaf()));
 
@@ -79,9 +81,16 @@ impl Exact {
     }
 
     fn single(&self, arguments: &AccumulatorArgs) -> Option<Box<dyn Accumulator>> {
+        if is_interval(arguments.return_type()) {
+            return Some(Box::new(IntervalTotal::new(self.averages)));
+        }
         let distinct = arguments.is_distinct.then(HashMap::new);
         Some(Box::new(RunningSum { totals: self.totals(arguments)?, sum: 0, count: 0, distinct }))
     }
+}
+
+fn is_interval(ty: &DataType) -> bool {
+    matches!(ty, DataType::Interval(_) | DataType::Duration(_))
 }
 
 impl AggregateUDFImpl for Exact {
@@ -97,14 +106,15 @@ impl AggregateUDFImpl for Exact {
         Ok(vec![match types {
             [ty] if ty.is_integer() || ty.is_null() => DataType::Int64,
             [ty] if ty.is_floating() => DataType::Float64,
-            [ty @ (DataType::Decimal128(..) | DataType::Duration(_))] => ty.clone(),
-            [ty @ DataType::Interval(_)] if !self.averages => ty.clone(),
+            [ty @ DataType::Decimal128(..)] => ty.clone(),
+            [ty] if is_interval(ty) => PgType::from(BaseType::Interval).arrow(),
             _ => return plan_err!("No function matches {}({types:?})", self.name()),
         }])
     }
 
     fn return_type(&self, types: &[DataType]) -> Result<DataType> {
         Ok(match (exact_scale(&types[0]), self.averages) {
+            _ if is_interval(&types[0]) => PgType::from(BaseType::Interval).arrow(),
             (None, _) => self.inexact.return_type(types)?,
             (Some(scale), true) => DataType::Decimal128(38, scale.max(QUOTIENT_SCALE)),
             (Some(_), false) if types[0].is_integer() => DataType::Int64,
@@ -113,10 +123,13 @@ impl AggregateUDFImpl for Exact {
     }
 
     fn state_fields(&self, arguments: StateFieldsArgs) -> Result<Vec<FieldRef>> {
+        let field = |name, ty| Arc::new(Field::new(format_state_name(arguments.name, name), ty, true));
+        if is_interval(arguments.return_type()) {
+            return Ok(IntervalTotal::STATE.map(|(name, ty)| field(name, ty)).into());
+        }
         let Some(scale) = exact_scale(arguments.input_fields[0].data_type()) else {
             return self.inexact.state_fields(arguments);
         };
-        let field = |name, ty| Arc::new(Field::new(format_state_name(arguments.name, name), ty, true));
         let sum = DataType::Decimal128(38, scale);
         Ok(match (arguments.is_distinct, self.averages) {
             (true, _) => vec![field("distinct", DataType::new_list(sum, true))],
@@ -139,7 +152,7 @@ impl AggregateUDFImpl for Exact {
     fn groups_accumulator_supported(&self, arguments: AccumulatorArgs) -> bool {
         match self.totals(&arguments) {
             Some(_) => !arguments.is_distinct,
-            None => self.inexact.groups_accumulator_supported(arguments),
+            None => !is_interval(arguments.return_type()) && self.inexact.groups_accumulator_supported(arguments),
         }
     }
 

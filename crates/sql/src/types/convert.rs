@@ -9,8 +9,8 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::{
-    Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, ListArray, StringViewArray, StringViewBuilder,
-    Time64NanosecondArray,
+    Array, ArrayRef, AsArray, Decimal128Array, IntervalMonthDayNanoArray, ListArray, StringViewArray,
+    StringViewBuilder, Time64NanosecondArray,
 };
 use datafusion::arrow::buffer::OffsetBuffer;
 use datafusion::arrow::compute::{CastOptions, cast_with_options};
@@ -67,7 +67,7 @@ pub fn cast(values: &ArrayRef, to: &DataType, zone: &TimeZone) -> Result<ArrayRe
         }
         Some(Route::OtherDimensions) => return Err(several_dimensions()),
         Some(Route::Print) => print(values, zone)?,
-        Some(Route::ThroughText) => parse(&trusted_digits(values)?, PgType::of(to), zone)?,
+        Some(Route::ThroughText) => floats_as_decimals(values, to)?,
         Some(Route::Reread) => parse(print(values, zone)?.as_string_view(), PgType::of(to), zone)?,
         Some(Route::NarrowFloat) => narrow_floats(values)?,
         Some(Route::NearestFloat(scale)) => {
@@ -185,11 +185,16 @@ pub fn plain(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     cast_with_options(values, to, &strict).map_err(|error| from_arrow(&error))
 }
 
-/// The digits that a decimal takes from a float: the 6 or 15 that any decimal would keep on its way there and back.
-fn trusted_digits(values: &ArrayRef) -> Result<StringViewArray> {
+/// A decimal takes only the 6 or 15 digits of a float that any decimal would keep on its way there and back.
+fn floats_as_decimals(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     let places = if *values.data_type() == DataType::Float64 { f64::DIGITS } else { f32::DIGITS } as usize - 1;
+    let ty @ ColumnType::Numeric { precision, scale } = PgType::of(to).stored() else {
+        unreachable!("it is a route to a decimal")
+    };
+    let read = |float: f64| input::rounded_decimal(format!("{float:.places$e}").as_bytes(), precision, scale);
     let floats = plain(values, &DataType::Float64)?;
-    Ok(floats.as_primitive::<Float64Type>().iter().map(|float| Some(format!("{:.places$e}", float?))).collect())
+    let decimals = floats.as_primitive::<Float64Type>().iter().map(|float| float.map(read).transpose());
+    Ok(Arc::new(decimals.collect::<Result<Decimal128Array>>()?.with_data_type(silt_part::arrow_type(ty))))
 }
 
 /// The float that is nearest to `unscaled × 10^-scale`.

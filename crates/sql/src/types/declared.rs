@@ -12,8 +12,9 @@ use silt_core::{ColumnType, Error, Result};
 /// PostgreSQL's own limit.
 const MAX_VARCHAR: u64 = 10 << 20;
 /// Any `BIGINT` fits, and so does a quotient, which has 16 places.
-const PLAIN_SCALE: u8 = 16;
-const PLAIN_NUMERIC: ColumnType = ColumnType::Numeric { precision: 38, scale: PLAIN_SCALE };
+pub const PLAIN_SCALE: u8 = 16;
+/// Nobody chose its scale, so digits that are written to it are [refused, and not rounded off](super::input::text).
+pub const PLAIN_NUMERIC: ColumnType = ColumnType::Numeric { precision: 38, scale: PLAIN_SCALE };
 
 /// Plain `NUMERIC`, with more places if it needs them to hold values of this scale.
 pub fn plain_numeric(scale: u8) -> ColumnType {
@@ -52,6 +53,10 @@ pub fn column_type(ty: &DataType) -> Result<ColumnType> {
             }
             Some(_) => return Err(Error::invalid(SqlState::INVALID_PARAMETER, format!("{ty} has a bad length"))),
         },
+        Char(length) | Character(length) => match column_type(&Varchar(*length))? {
+            ColumnType::Varchar { max_chars: Some(max_chars) } => ColumnType::Char { max_chars },
+            _ => ColumnType::Char { max_chars: 1 },
+        },
         Bytea => ColumnType::Bytea,
         Uuid => ColumnType::Uuid,
         Date => ColumnType::Date,
@@ -63,15 +68,13 @@ pub fn column_type(ty: &DataType) -> Result<ColumnType> {
     })
 }
 
-/// The type of a column that is declared with this name. For plain `NUMERIC` and `CHAR`, which Silt lacks, it is the nearest.
+/// The type of a column that is declared with this name. For plain `NUMERIC`, which Silt lacks, it is the nearest.
 pub fn declared_type(ty: &DataType) -> Result<ColumnType> {
     use DataType::*;
     match ty {
         Numeric(ExactNumberInfo::None) | Decimal(ExactNumberInfo::None) | Dec(ExactNumberInfo::None) => {
             Ok(PLAIN_NUMERIC)
         }
-        Char(None) | Character(None) => Ok(ColumnType::Varchar { max_chars: Some(1) }),
-        Char(length) | Character(length) => column_type(&Varchar(*length)),
         Timestamp(Some(_), zone) => column_type(&Timestamp(None, *zone)),
         Time(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => Ok(ColumnType::Time),
         Interval { fields: None | Some(IntervalFields::DayToSecond), .. } => Ok(ColumnType::Interval),

@@ -33,7 +33,7 @@ pub struct PgType {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum BaseType {
-    /// Never a time, an interval or an array, which [`PgType::from`] spells in the other ways.
+    /// Never a time, an interval, a `CHAR(n)` or an array, which [`PgType::from`] spells in the other ways.
     Column(ColumnType),
     Interval,
     Time,
@@ -103,6 +103,8 @@ impl From<ColumnType> for PgType {
         let base = match ty.item() {
             ColumnType::Time => BaseType::Time,
             ColumnType::Interval => BaseType::Interval,
+            // A client would expect the values of a `CHAR(n)` to be padded.
+            ColumnType::Char { max_chars } => BaseType::Column(ColumnType::Varchar { max_chars: Some(max_chars) }),
             item => BaseType::Column(item),
         };
         Self { base, is_array: matches!(ty, ColumnType::Array(_)) }

@@ -145,7 +145,13 @@ impl AlterPlanner<'_> {
             DropDefault => Alteration::SetDefault { name, default: ColumnDefault::Constant(Value::Null) },
             DropNotNull => Alteration::DropNotNull { name },
             SetDataType { data_type, using, .. } if using.as_ref().is_none_or(|it| is_just(it, &name, data_type)) => {
-                let to = declared_type(data_type)?;
+                let to = match (column.ty, declared_type(data_type)?) {
+                    // Such a column may have been declared as a `CHAR(n)` before that was a type, and may hold trailing spaces.
+                    (ColumnType::Varchar { .. }, ColumnType::Char { max_chars }) => {
+                        ColumnType::Varchar { max_chars: Some(max_chars) }
+                    }
+                    (_, to) => to,
+                };
                 self.alterations.push(Alteration::WidenColumn { name: name.clone(), to });
                 if let (ColumnType::Real, ColumnType::Double, ColumnDefault::Constant(Value::Float(real))) =
                     (column.ty, to, &column.default)

@@ -7,9 +7,10 @@
 use futures::TryStreamExt;
 use itertools::Itertools;
 use silt_core::error::SqlState;
-use silt_core::{Constraint, Error, RelationName, Result};
+use silt_core::{Column, Constraint, Error, RelationName, Result};
 use silt_log::{Alteration, Ddl};
 
+use super::table::check_new_key;
 use crate::buffer::KeySet;
 use crate::defaults::refill;
 use crate::table_write::TableWrite;
@@ -31,6 +32,8 @@ pub(super) struct Rekeying {
 pub(super) async fn rekey(workspace: &mut Workspace, rekeying: Rekeying, bindings: &Bindings) -> Result<()> {
     let Rekeying { table: name, key, numbered, constraints } = rekeying;
     let old = syntax::table(&*workspace.fresh_catalog().await?, &name)?;
+    let is_new_in_key = |column: &&Column| key.contains(&column.name) && !old.schema.key.contains(&column.id);
+    check_new_key(&name, old.schema.columns.iter().filter(is_new_in_key))?;
     let (filled, kept): (Vec<_>, Vec<_>) =
         old.schema.visible_columns().iter().enumerate().partition(|(_, it)| numbered.contains(&it.name));
     let fields = kept.iter().map(|(_, column)| syntax::field("old", column)).collect();

@@ -46,6 +46,7 @@ pub(super) async fn create_table(
     constraints.check_uniques(&key)?;
     let next_column = ColumnId(columns.len() as u32 + 1);
     let key = ids(&name, &columns, key)?;
+    check_new_key(&name, columns.iter().filter(|column| key.contains(&column.id)))?;
     let mut schema = Schema {
         version: SchemaVersion::ZERO,
         columns,
@@ -66,6 +67,13 @@ pub(super) async fn create_table(
     }
     let alias = workspace.writes().next_alias();
     Ok(Ddl::CreateTable { name, schema, tablets, if_not_exists: create.if_not_exists, alias })
+}
+
+/// Keys are told apart by their bytes, and equal values of `JSONB`, such as `1` and `1.0`, may have different ones. The log
+/// cannot check this, because older tables may have such a key.
+pub(super) fn check_new_key<'a>(table: &RelationName, mut key: impl Iterator<Item = &'a Column>) -> Result<()> {
+    let Some(Column { name, .. }) = key.find(|column| column.ty == ColumnType::Jsonb) else { return Ok(()) };
+    Err(Error::unsupported(format!("{table}.{name}: JSONB cannot be in a primary key")).with_hint("Store it as TEXT."))
 }
 
 /// The column, with no id yet. Its constraints other than `NOT NULL` are added to `constraints`.

@@ -14,6 +14,7 @@ use silt_core::error::SqlState;
 use silt_core::{Error, ErrorKind, RelationName, Result};
 use silt_log::{Ddl, Premise};
 use silt_query::{QueryDescription, ResultColumn};
+use silt_sql::stored_dates::check_stored_dates;
 use silt_sql::walk::walk_expressions;
 
 use super::reshaping::{Effect, Reshaping};
@@ -31,6 +32,7 @@ pub(super) async fn create_view(
     refuse(create.materialized, "a materialized view")?;
     refuse(create.if_not_exists || create.options != CreateTableOptions::None, "this CREATE VIEW")?;
     refuse(!literal::parameters_in(&create.query).is_empty(), "a parameter in a view")?;
+    check_stored_dates(&*create.query, bindings.zone())?;
     let mut query = (*create.query).clone();
     let described = describe_view(workspace, query.clone(), bindings).await?;
     let catalog = workspace.catalog().await?;

@@ -31,7 +31,7 @@ impl ColumnSource {
         match *self {
             Self::Value(ref value) => writer.set(column, value.as_datum()),
             Self::Kept(output) => writer.set(column, outputs[output].values.get(row)),
-            Self::Computed(output) => writer.set_from(column, outputs[output].ty, outputs[output].values.get(row))?,
+            Self::Computed(output) => writer.set_output(column, &outputs[output], row)?,
             Self::Generated => writer.generate(column),
         }
         Ok(())

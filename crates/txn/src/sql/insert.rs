@@ -18,7 +18,7 @@ use super::parameters::ParameterPlaces;
 use crate::defaults::{Assigned, inserted, is_overridden, refill};
 use crate::generated_keys;
 use crate::table_write::TableWrite;
-use crate::values::assign::{self, OutputColumn};
+use crate::values::assign;
 use crate::values::literal::Bindings;
 use crate::values::rows::{self, RowWriter};
 use crate::values::syntax;
@@ -174,11 +174,11 @@ pub(super) async fn insert(
             let overridden = given.iter().map(|&index| is_overridden(&target.table.schema.columns[index], overriding));
             let overridden = overridden.collect::<Result<Vec<_>>>()?;
             while let Some(batch) = rows.try_next().await? {
-                let outputs = assign::outputs(&batch, bindings.zone())?;
+                let outputs = assign::results(&batch, rows.columns(), bindings.zone())?;
                 for row in 0..batch.num_rows() {
                     for ((&column, output), is_overridden) in given.iter().zip(&outputs).zip(&overridden) {
                         match is_overridden {
-                            false => writer.set_from(column, output.ty, output.values.get(row))?,
+                            false => writer.set_output(column, output, row)?,
                             true => writer.generate(column),
                         }
                     }
@@ -222,6 +222,7 @@ async fn evaluate(
     bindings: &Bindings,
 ) -> Result<Vec<Option<Value>>> {
     let column_of = |position: usize| &writer.table.schema.columns[given[position % given.len()]];
+    let is_plain_key = |position| assign::is_plain_key(&writer.table.schema, column_of(position));
     let at = |position: usize, error| {
         let row = writer.rows_ended + (position / given.len()) as u64 + 1;
         rows::locate(&writer.table.name, Some(&column_of(position).name), row, error)
@@ -230,7 +231,9 @@ async fn evaluate(
     let mut computed = Vec::new();
     for (position, expr) in rows.iter().copied().flatten().enumerate() {
         values.push(
-            match inserted(expr, column_of(position), overriding, bindings).map_err(|error| at(position, error))? {
+            match inserted(expr, column_of(position), is_plain_key(position), overriding, bindings)
+                .map_err(|error| at(position, error))?
+            {
                 Assigned::Value(value) => Some(value),
                 Assigned::Generated => None,
                 Assigned::Expression(expr) => {
@@ -242,15 +245,15 @@ async fn evaluate(
     }
     for computed in computed.chunks(EXPRESSIONS_AT_A_TIME) {
         let query = target.select(computed.iter().map(|(_, expr)| Expr::clone(expr)).collect());
-        let batches: Vec<_> = workspace.query(query, bindings).await?.try_collect().await?;
+        let result = workspace.query(query, bindings).await?;
+        let columns = result.columns().to_vec();
+        let batches: Vec<_> = result.try_collect().await?;
         let batches: Vec<_> = batches.iter().filter(|batch| batch.num_rows() > 0).collect();
         let batch = batches.first().filter(|batch| batches.len() == 1 && batch.num_rows() == 1);
         let batch = batch.ok_or_else(|| Error::unsupported("an expression in VALUES must give exactly one row"))?;
-        for (&(position, _), OutputColumn { ty, values: output }) in
-            computed.iter().zip(assign::outputs(batch, bindings.zone())?)
-        {
-            values[position] =
-                Some(bindings.assign(ty, output.get(0), column_of(position).ty).map_err(|error| at(position, error))?);
+        for (&(position, _), output) in computed.iter().zip(assign::results(batch, &columns, bindings.zone())?) {
+            let value = output.value_for(0, column_of(position), is_plain_key(position), bindings.zone());
+            values[position] = Some(value.map_err(|error| at(position, error))?);
         }
     }
     Ok(values)

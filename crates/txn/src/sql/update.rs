@@ -108,7 +108,8 @@ pub(super) async fn prepare(
                 moves_keys |= key_output.is_some();
                 let place = || format!("{}.{}", table.name, column.name);
                 ColumnSource::of(
-                    defaults::assigned(expr, column, bindings).map_err(|error| error.context(place()))?,
+                    defaults::assigned(expr, column, assign::is_plain_key(&table.schema, column), bindings)
+                        .map_err(|error| error.context(place()))?,
                     output,
                 )
             }
@@ -190,7 +191,7 @@ async fn write_back(
     let mut old_key = Vec::new();
     let mut rows = workspace.resources().engine.run(bindings.query(query, scope)).await?;
     while let Some(batch) = rows.try_next().await? {
-        let outputs = assign::outputs(&batch, bindings.zone())?;
+        let outputs = assign::results(&batch, rows.columns(), bindings.zone())?;
         for row in 0..batch.num_rows() {
             let old_values = || outputs[..key.len()].iter().map(|output| output.values.get(row));
             if update.joins || update.moves_keys {

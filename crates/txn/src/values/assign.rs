@@ -8,15 +8,17 @@ use std::io::Write;
 use datafusion::arrow::array::{ArrayRef, RecordBatch};
 use datafusion::arrow::datatypes::DataType;
 use silt_core::error::SqlState;
-use silt_core::{Class, ColumnType, Datum, Error, Result};
+use silt_core::{Class, Column, ColumnType, Datum, Error, Result, Schema, Value};
 use silt_part::Vector;
 use silt_part::vector::composite::{decode_items, push_item};
+use silt_query::ResultColumn;
+use silt_sql::types::declared::{PLAIN_NUMERIC, PLAIN_SCALE};
 use silt_sql::types::{self, PgType, TimeZone, input};
 
 const DAY_MICROS: i64 = 86_400_000_000;
 
 pub(crate) fn is_text(ty: ColumnType) -> bool {
-    matches!(ty, ColumnType::Text | ColumnType::Varchar { .. })
+    matches!(ty, ColumnType::Text | ColumnType::Varchar { .. } | ColumnType::Char { .. })
 }
 
 pub(crate) fn is_integer(ty: ColumnType) -> bool {
@@ -62,8 +64,11 @@ pub(crate) fn value<'a>(
             _ => return Err(Error::invalid(SqlState::DATETIME_OVERFLOW, "the time is not within a day")),
         },
         (Datum::Int(_) | Datum::Bytes(_), ..) if from == to && to != Text && !matches!(to, Array(_)) => datum,
-        (Datum::Bytes(text), Text | Varchar { .. }, _) | (Datum::Bytes(text), Json | Jsonb, Json | Jsonb) => {
-            input::text(to, text, zone, scratch)?
+        (Datum::Bytes(text), Text | Varchar { .. } | Char { .. }, _)
+        | (Datum::Bytes(text), Json | Jsonb, Json | Jsonb) => input::text(to, text, zone, scratch)?,
+        (Datum::Float(_), _, Numeric { precision, scale }) => {
+            let digits = spell_number(from, datum, to)?;
+            Datum::Decimal(input::rounded_decimal(&digits, precision, scale).map_err(|_| too_large(&digits, to))?)
         }
         _ if is_number(from) && is_number(to) => number(&spell_number(from, datum, to)?, to, zone)?,
         (Datum::Bytes(array), Array(_), Array(_)) => {
@@ -134,13 +139,10 @@ fn spell_number(from: ColumnType, datum: Datum<'_>, to: ColumnType) -> Result<Ve
 /// A number from its digits. Unlike text, it is rounded to fit an integer column.
 pub(crate) fn number(digits: &[u8], to: ColumnType, zone: &TimeZone) -> Result<Datum<'static>> {
     let read_as = if is_integer(to) { ColumnType::Numeric { precision: 38, scale: 0 } } else { to };
-    let too_large = || {
-        let message = format!("{} is out of range for {to}", String::from_utf8_lossy(&digits[..digits.len().min(64)]));
-        Error::invalid(SqlState::OUT_OF_RANGE, message)
-    };
-    match input::text(read_as, digits, zone, &mut Vec::new()).map_err(|_| too_large())? {
+    let explain = |error| if to == PLAIN_NUMERIC { error } else { too_large(digits, to) };
+    match input::text(read_as, digits, zone, &mut Vec::new()).map_err(explain)? {
         Datum::Decimal(whole) if is_integer(to) => {
-            Ok(Datum::Int(input::check_int(to, whole.try_into().map_err(|_| too_large())?)?))
+            Ok(Datum::Int(input::check_int(to, whole.try_into().map_err(|_| too_large(digits, to))?)?))
         }
         Datum::Decimal(decimal) => Ok(Datum::Decimal(decimal)),
         Datum::Float(float) => Ok(Datum::Float(float)),
@@ -148,10 +150,60 @@ pub(crate) fn number(digits: &[u8], to: ColumnType, zone: &TimeZone) -> Result<D
     }
 }
 
+fn too_large(digits: &[u8], to: ColumnType) -> Error {
+    let message = format!("{} is out of range for {to}", String::from_utf8_lossy(&digits[..digits.len().min(64)]));
+    Error::invalid(SqlState::OUT_OF_RANGE, message)
+}
+
+/// Whether the column is a plain `NUMERIC` in the key. Not even a float may be rounded there, or two keys could become one.
+pub(crate) fn is_plain_key(schema: &Schema, column: &Column) -> bool {
+    column.ty == PLAIN_NUMERIC && schema.key.contains(&column.id)
+}
+
+/// Refuses the digits of a value of a [plain key](is_plain_key), if it cannot hold them all.
+pub(crate) fn check_key_digits(digits: &[u8]) -> Result<()> {
+    match input::is_rounded_at(digits, PLAIN_SCALE) {
+        true => Err(input::too_many_places(format_args!("the key {}", String::from_utf8_lossy(digits)))),
+        false => Ok(()),
+    }
+}
+
+/// The same, for a value that has a type.
+pub(crate) fn check_key_value(from: ColumnType, datum: Datum<'_>) -> Result<()> {
+    match datum {
+        Datum::Null => Ok(()),
+        Datum::Bytes(digits) => check_key_digits(digits),
+        _ => check_key_digits(&spell_number(from, datum, PLAIN_NUMERIC)?),
+    }
+}
+
 /// A column of a query's result.
 pub(crate) struct OutputColumn {
     pub ty: ColumnType,
     pub values: Vector,
+    /// Whether its decimal places come from arithmetic, so that a plain `NUMERIC` may round them as it does a quotient's.
+    pub is_computed: bool,
+}
+
+impl OutputColumn {
+    /// The value of one row, as the column `to` holds it.
+    pub fn value_for(&self, row: usize, to: &Column, is_plain_key: bool, zone: &TimeZone) -> Result<Value> {
+        let datum = self.values.get(row);
+        if self.is_computed && !is_plain_key && to.ty == PLAIN_NUMERIC && matches!(datum, Datum::Decimal(_)) {
+            return input::rounded_decimal(&spell_number(self.ty, datum, to.ty)?, 38, PLAIN_SCALE).map(Value::Decimal);
+        }
+        let stored = value(self.ty, datum, to.ty, zone, &mut Vec::new())?.to_value();
+        if is_plain_key {
+            check_key_value(self.ty, datum)?;
+        }
+        Ok(stored)
+    }
+}
+
+/// The [outputs] of a query that has these columns.
+pub(crate) fn results(batch: &RecordBatch, columns: &[ResultColumn], zone: &TimeZone) -> Result<Vec<OutputColumn>> {
+    let described = |(output, column): (_, &ResultColumn)| OutputColumn { is_computed: column.is_computed, ..output };
+    Ok(outputs(batch, zone)?.into_iter().zip(columns).map(described).collect())
 }
 
 pub(crate) fn outputs(batch: &RecordBatch, zone: &TimeZone) -> Result<Vec<OutputColumn>> {
@@ -165,7 +217,7 @@ pub(crate) fn outputs(batch: &RecordBatch, zone: &TimeZone) -> Result<Vec<Output
             DataType::Null => Vector::constant(ty.class(), Datum::Null, array.len()),
             _ => Vector::from_arrow(&types::convert(array, ty.into(), zone)?)?,
         };
-        Ok(OutputColumn { ty, values })
+        Ok(OutputColumn { ty, values, is_computed: false })
     };
     batch.columns().iter().map(output).collect()
 }

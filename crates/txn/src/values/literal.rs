@@ -120,7 +120,11 @@ impl Bindings {
         match digits.parse() {
             Ok(int) => self.assign(ColumnType::BigInt, Datum::Int(int), ty).map(Some),
             _ if digits.contains('_') => self.number(&digits.replace('_', ""), ty),
-            _ if assign::is_number(ty) => Ok(Some(assign::number(digits.as_bytes(), ty, self.zone())?.to_value())),
+            _ if assign::is_number(ty) => Ok(Some(match assign::number(digits.as_bytes(), ty, self.zone())? {
+                // `-0.0` is a `NUMERIC`, which has only one zero.
+                Datum::Float(float) => Value::Float(float + 0.0),
+                other => other.to_value(),
+            })),
             _ => self.decimal(input::Decimal::from_text(digits.as_bytes())?, ty).map(Some),
         }
     }
@@ -134,6 +138,10 @@ impl Bindings {
         let Some(sent_as) = parameter.ty.map_or(Some(ty), |declared| declared.as_column()) else { return Ok(None) };
         let mut scratch = Vec::new();
         let value = match (sent_as, parameter.binary) {
+            (ColumnType::Numeric { .. }, true) if ty == declared::PLAIN_NUMERIC => {
+                input::binary(ty, bytes, &mut scratch).map(Datum::to_value)
+            }
+            (ColumnType::Numeric { .. }, false) if ty == declared::PLAIN_NUMERIC => self.text(bytes, ty),
             (ColumnType::Numeric { .. }, true) => self.decimal(input::Decimal::from_binary(bytes)?, ty),
             (ColumnType::Numeric { .. }, false) => self.decimal(input::Decimal::from_text(bytes)?, ty),
             (_, true) => self.assign(sent_as, input::binary(sent_as, bytes, &mut scratch)?, ty),
@@ -149,7 +157,10 @@ impl Bindings {
         ty: ColumnType,
         inner: impl FnOnce(ColumnType) -> Result<Option<Value>>,
     ) -> Result<Option<Value>> {
-        let Ok(via) = declared::column_type(via) else { return Ok(None) };
+        // An assignment would refuse to round to the scale of a plain `NUMERIC`, which this cast asks for.
+        let Some(via) = declared::column_type(via).ok().filter(|&via| via != declared::PLAIN_NUMERIC) else {
+            return Ok(None);
+        };
         match inner(via) {
             Ok(Some(value)) => self.assign(via, value.as_datum(), ty).map(Some),
             Err(error) if ![SqlState::DATATYPE_MISMATCH, SqlState::STRING_TOO_LONG].contains(&error.sql_state()) => {

@@ -8,9 +8,10 @@ use silt_core::catalog::Table;
 use silt_core::change::{Action, Batch, BatchBuilder, Change};
 use silt_core::error::SqlState;
 use silt_core::{Class, ColumnDefault, ColumnType, Datum, Error, KeyHash, RelationName, Result, Value, key, row};
+use silt_sql::types::declared::PLAIN_NUMERIC;
 use silt_sql::types::{TimeZone, input, round_seconds};
 
-use super::assign;
+use super::assign::{self, OutputColumn};
 use super::hidden_keys::HiddenKeys;
 use crate::TxnSettings;
 use crate::sequences::BorrowedValues;
@@ -183,7 +184,7 @@ impl RowWriter {
             Ok(datum) => self.current.set(column, datum),
             Err(error) => return Err(self.at(Some(column), error)),
         }
-        Ok(())
+        self.check_plain_key(column, || assign::check_key_digits(text))
     }
 
     #[inline]
@@ -192,7 +193,7 @@ impl RowWriter {
             Ok(datum) => self.current.set(column, datum),
             Err(error) => return Err(self.at(Some(column), error)),
         }
-        Ok(())
+        self.check_plain_key(column, || assign::check_key_digits(input::binary_as_text(bytes, &mut Vec::new())?))
     }
 
     pub fn set_from(&mut self, column: usize, from: ColumnType, datum: Datum<'_>) -> Result<()> {
@@ -200,7 +201,27 @@ impl RowWriter {
             Ok(datum) => self.current.set(column, datum),
             Err(error) => return Err(self.at(Some(column), error)),
         }
+        self.check_plain_key(column, || assign::check_key_value(from, datum))
+    }
+
+    /// Sets the value that a query has given for one of its rows.
+    pub fn set_output(&mut self, column: usize, output: &OutputColumn, row: usize) -> Result<()> {
+        let (schema, to) = (&self.table.schema, &self.table.schema.columns[column]);
+        if !output.is_computed || to.ty != PLAIN_NUMERIC {
+            return self.set_from(column, output.ty, output.values.get(row));
+        }
+        let value = output.value_for(row, to, assign::is_plain_key(schema, to), &self.zone);
+        let value = value.map_err(|error| self.at(Some(column), error))?;
+        self.set(column, value.as_datum());
         Ok(())
+    }
+
+    #[inline]
+    fn check_plain_key(&self, column: usize, check: impl FnOnce() -> Result<()>) -> Result<()> {
+        match assign::is_plain_key(&self.table.schema, &self.table.schema.columns[column]) {
+            true => check().map_err(|error| self.at(Some(column), error)),
+            false => Ok(()),
+        }
     }
 
     /// Sets a value that claims to be of the column's type, but comes from outside and so must be checked. An interval or an

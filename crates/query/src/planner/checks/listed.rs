@@ -84,6 +84,10 @@ fn check_type_name(ty: &ast::DataType) -> Result<()> {
             ast::ArrayElemTypeDef::SquareBracket(item, _) | ast::ArrayElemTypeDef::AngleBracket(item),
         ) => return check_type_name(item),
         ast::DataType::Custom(name, _) => last_name(name),
+        ast::DataType::Numeric(ast::ExactNumberInfo::PrecisionAndScale(_, ..0))
+        | ast::DataType::Decimal(ast::ExactNumberInfo::PrecisionAndScale(_, ..0)) => {
+            return Err(Error::unsupported(format!("{ty}: a scale cannot be negative")));
+        }
         ast::DataType::Interval { .. } => "interval".to_owned(),
         // Every other piece is a length or a precision, as in `timestamp(3) with time zone`.
         _ => ty.to_string().to_lowercase().split(['(', ')']).step_by(2).collect(),

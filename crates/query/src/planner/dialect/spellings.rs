@@ -22,11 +22,14 @@ use crate::planner::checks::listed;
 use crate::planner::tree::names;
 use crate::planner::tree::parse::too_complex;
 use crate::planner::tree::syntax::{
-    MAX_COPIED_BYTES, NEGATED_MARK, arguments, binary, call, cast, data_type, flow, last_name, literal, mark, mark_as,
-    name_of, narrow, null, number, operator, outcome, string, string_in, take,
+    EXTREME_MARK, MAX_COPIED_BYTES, NEGATED_MARK, arguments, binary, call, cast, data_type, flow, last_name, literal,
+    mark, mark_as, name_of, narrow, null, number, operator, outcome, string, string_in, take,
 };
 use crate::settings::QuerySettings;
 use crate::system::OID_ALIASES;
+
+/// This many digits tell any two floats apart.
+const MAX_FLOAT_DIGITS: usize = 17;
 
 pub(crate) fn respell(query: &mut ast::Query, session: &SessionInputs<'_>) -> Result<()> {
     outcome(walk_mut(query, &mut Dialect { session, windows: Vec::new() }))
@@ -108,6 +111,13 @@ impl VisitorMut for Dialect<'_> {
             **left = Expr::UnaryOp { op: UnaryOperator::Minus, expr: take(left).into() };
             *expr = take(power);
         }
+        // A cast that gives the digits to keep may round a number that has more than any `NUMERIC`.
+        if let Expr::Cast { expr: value, data_type, .. } = expr
+            && matches!(column_type(data_type), Ok(ColumnType::Numeric { .. } | ColumnType::Real | ColumnType::Double))
+            && let Some(digits) = number_in(value).filter(|it| Decimal::from_exact_text(it.as_bytes()).is_err())
+        {
+            **value = string(digits);
+        }
         // Without its minus, the least BIGINT is not one.
         if let Expr::UnaryOp { op: UnaryOperator::Minus, expr: digits } = expr
             && matches!(literal(digits), Some(Value::Number(digits, _)) if digits.parse() == Ok(i64::MIN.unsigned_abs()))
@@ -179,8 +189,15 @@ impl Dialect<'_> {
             Expr::Cast { expr: value, data_type, .. } => {
                 let respelled = respell_cast(value, data_type)?;
                 // Arrow's type does not say that these were declared, so `typing/text_types.rs` reads it from the name.
-                let declares =
-                    matches!(column_type(data_type), Ok(ColumnType::Varchar { .. } | ColumnType::Numeric { .. }));
+                let declares = match &*data_type {
+                    DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) => {
+                        matches!(column_type(item), Ok(ColumnType::Numeric { .. }))
+                    }
+                    other => matches!(
+                        column_type(other),
+                        Ok(ColumnType::Varchar { .. } | ColumnType::Char { .. } | ColumnType::Numeric { .. })
+                    ),
+                };
                 if declares || respelled.is_none() && literal(value).is_none() {
                     let name = string(data_type.to_string());
                     Some(call("named_cast", [respelled.unwrap_or_else(|| take(expr)), name]))
@@ -342,16 +359,36 @@ fn respell_literal(value: &mut Value) -> Result<Option<Expr>> {
         Value::DollarQuotedString(dollars) => Some(string(std::mem::take(&mut dollars.value))),
         Value::Number(digits, _) if digits.parse::<i64>().is_err() => {
             let digits = digits.replace('_', "");
-            let is_extreme = digits.parse::<f64>().is_ok_and(|value| value != 0.0 && !(1e-20..1e38).contains(&value));
-            Some(if is_extreme { cast(string(digits), DataType::DoublePrecision) } else { numeric(&digits)? })
+            Some(match is_extreme_float(&digits) {
+                true => call("named_cast", [cast(string(digits), DataType::DoublePrecision), string(EXTREME_MARK)]),
+                false => numeric(&digits)?,
+            })
         }
         _ => None,
     })
 }
 
+fn number_in(expr: &Expr) -> Option<String> {
+    match expr {
+        Expr::Nested(inner) => number_in(inner),
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr } => {
+            number_in(expr).filter(|digits| !digits.starts_with('-')).map(|digits| format!("-{digits}"))
+        }
+        _ if let Some(Value::Number(digits, _)) = literal(expr) => Some(digits.replace('_', "")),
+        _ => None,
+    }
+}
+
+/// Whether a number is written as a float is, such as `1e300`, and is too large or too small to compute with as a `NUMERIC`.
+fn is_extreme_float(digits: &str) -> bool {
+    let Some((mantissa, _)) = digits.split_once(['e', 'E']) else { return false };
+    mantissa.replace('.', "").trim_matches('0').len() <= MAX_FLOAT_DIGITS
+        && digits.parse::<f64>().is_ok_and(|value| value != 0.0 && !(1e-20..1e38).contains(&value))
+}
+
 /// A `NUMERIC` of just the precision and scale that this number has.
 fn numeric(text: &str) -> Result<Expr> {
-    let Decimal { unscaled, scale } = Decimal::from_text(text.as_bytes())?;
+    let Decimal { unscaled, scale } = Decimal::from_exact_text(text.as_bytes())?;
     let precision = (unscaled.unsigned_abs().checked_ilog10().unwrap_or(0) + 1).max(scale.into());
     if scale > 0 {
         // DataFusion reads this spelling as a literal of that type, whose value a function's type can depend on.
@@ -410,9 +447,11 @@ fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<Expr>> {
             Some(string_in(expr).map(numeric).transpose()?.unwrap_or_else(|| call("numeric", [take(expr)])))
         }
         DataType::Varchar(Some(CharacterLength::IntegerLength { length, .. }))
-        | DataType::Char(Some(CharacterLength::IntegerLength { length, .. }))
         | DataType::CharacterVarying(Some(CharacterLength::IntegerLength { length, .. })) => {
             Some(call("left", [cast(take(expr), DataType::Text), number(length)]))
+        }
+        DataType::Char(_) | DataType::Character(_) if let ColumnType::Char { max_chars } = column_type(ty)? => {
+            Some(call("rtrim", [call("left", [cast(take(expr), DataType::Text), number(max_chars)])]))
         }
         _ => None,
     })

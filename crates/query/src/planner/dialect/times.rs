@@ -111,6 +111,7 @@ pub(crate) fn respell_field(function: &str, field: &str, time: Expr) -> Expr {
     let (microsecond, places) = match Unit::named(&field) {
         Some(Unit::Second) if function == "extract" => ("0.000001", 6),
         Some(Unit::Millisecond) if function == "extract" => ("0.001", 3),
+        _ if function == "extract" && field == "epoch" => return call("extract_epoch", [time]),
         _ if is_whole_field(&field) => return whole(&field, time),
         _ => return call(function, [string(field), time]),
     };

@@ -192,6 +192,8 @@ pub(crate) fn narrow(expr: &mut Expr) {
 
 const MARK: &str = "once typed";
 pub(crate) const NEGATED_MARK: &str = "to be negated";
+/// What a `named_cast` has for a name if it holds a number such as `1e300`, which is a float only because no `NUMERIC` can hold it.
+pub(crate) const EXTREME_MARK: &str = "extreme number";
 
 /// Wraps an expression that must be adjusted as soon as its operands have types, before anything is built on it.
 ///

@@ -1,11 +1,14 @@
 //! Passes over the logical plan that give expressions PostgreSQL's types, and its checked arithmetic and casts.
 
 pub(crate) mod calls;
-mod jsonb_keys;
+mod keys;
 pub(crate) mod limits;
 pub(crate) mod nominal;
 pub(crate) mod operands;
+mod padding;
 pub(crate) mod quotients;
+pub(crate) mod sides;
 pub(crate) mod strict;
 mod system_types;
+mod targets;
 pub(crate) mod text_types;

@@ -11,8 +11,15 @@ pub(crate) enum Nominal {
     Varchar {
         max_chars: Option<u32>,
     },
+    Char {
+        max_chars: u32,
+    },
     Json,
     Jsonb,
+    /// A row value. It has a bit for each field, which is set for those of `JSONB`.
+    RowWithJsonb {
+        fields: i128,
+    },
     /// A `NUMERIC` whose digits were declared, and not computed.
     Numeric {
         precision: u8,
@@ -26,6 +33,7 @@ impl Nominal {
         match ty.item() {
             ColumnType::Varchar { max_chars } => Some(Self::Varchar { max_chars }),
             ColumnType::Numeric { precision, scale } => Some(Self::Numeric { precision, scale }),
+            ColumnType::Char { max_chars } => Some(Self::Char { max_chars }),
             ColumnType::Json => Some(Self::Json),
             ColumnType::Jsonb => Some(Self::Jsonb),
             _ => None,
@@ -36,11 +44,12 @@ impl Nominal {
     pub fn shown_as(self) -> Option<BaseType> {
         Some(match self {
             Self::Varchar { max_chars } => BaseType::Column(ColumnType::Varchar { max_chars }),
+            Self::Char { max_chars } => BaseType::Column(ColumnType::Varchar { max_chars: Some(max_chars) }),
             Self::Json => BaseType::Column(ColumnType::Json),
             Self::Jsonb => BaseType::Column(ColumnType::Jsonb),
             Self::System(SystemType::Oid) => BaseType::Oid,
             Self::System(SystemType::Char) => BaseType::Char,
-            Self::System(_) | Self::Numeric { .. } => return None,
+            Self::System(_) | Self::Numeric { .. } | Self::RowWithJsonb { .. } => return None,
         })
     }
 
@@ -50,6 +59,13 @@ impl Nominal {
             Self::Numeric { precision, scale } => actual == BaseType::Column(ColumnType::Numeric { precision, scale }),
             other => other.system().is_none(),
         }
+    }
+
+    /// The type of a row that has fields of these types. Only its first 126 fields count.
+    pub(super) fn of_row(fields: &[Option<Self>]) -> Option<Self> {
+        let fields =
+            (0..126).zip(fields).filter(|(_, ty)| **ty == Some(Self::Jsonb)).map(|(index, _)| 1 << index).sum();
+        (fields != 0).then_some(Self::RowWithJsonb { fields })
     }
 
     pub(super) fn system(self) -> Option<SystemType> {

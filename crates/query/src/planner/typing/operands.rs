@@ -12,28 +12,28 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err};
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr, TypePlanner};
-use datafusion::logical_expr::type_coercion::binary::binary_numeric_coercion;
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{
-    BinaryExpr, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, Union, cast,
-};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, cast, lit};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator};
-use silt_core::ColumnType;
+use silt_core::Error;
+use silt_core::error::SqlState;
 use silt_part::arrow_type;
 use silt_sql::error::to_datafusion;
 use silt_sql::functions::arithmetic::{NUMERIC_DIV, NUMERIC_MUL, exact_scale};
-use silt_sql::functions::casts::TYPED_CASE;
-use silt_sql::types::{BaseType, PgType, declared, input};
+use silt_sql::functions::casts::{NAMED_CAST, TYPED_CASE};
+use silt_sql::types::{BaseType, PgType, declared};
 
-use super::{calls, quotients};
+use super::quotients::{self, OuterWidths};
+use super::targets::{Use, quoted, target};
+use super::{calls, keys, sides};
 use crate::planner::checks::listed;
 use crate::planner::dialect::collectors;
 use crate::planner::rewrite;
-use crate::planner::tree::syntax::{NEGATED_MARK, is_mark, last_name};
+use crate::planner::tree::syntax::{EXTREME_MARK, NEGATED_MARK, is_mark, last_name};
 use crate::planner::workarounds::correlated::Unnester;
 use crate::planner::workarounds::{case_types, correlated, grouping, scalar_nulls, structure};
 
@@ -93,6 +93,9 @@ fn arithmetic(
     schema: &DFSchema,
 ) -> Result<Option<&'static silt_sql::functions::LazyUdf>> {
     use BinaryOperator::*;
+    if matches!(op, Plus | Minus) {
+        check_extremes([left, right], schema)?;
+    }
     align(vec![left, right], schema, Use::Computed)?;
     let (Ok(a), Ok(b)) = (left.get_type(schema), right.get_type(schema)) else { return Ok(None) };
     Ok(match (op, exact_scale(&a).zip(exact_scale(&b))) {
@@ -102,16 +105,32 @@ fn arithmetic(
     })
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Use {
-    Compared,
-    Computed,
-    /// One of them is the result.
-    Chosen,
+/// `1e40` is a float here, and a `NUMERIC` in PostgreSQL. That hardly shows in a product, but `1e40 + 1` would lose its 1.
+fn check_extremes(operands: [&Expr; 2], schema: &DFSchema) -> Result<()> {
+    fn is_extreme(operand: &Expr) -> bool {
+        match operand {
+            Expr::Negative(operand) => is_extreme(operand),
+            Expr::ScalarFunction(call) => call.func == *NAMED_CAST && call.args.get(1) == Some(&lit(EXTREME_MARK)),
+            _ => false,
+        }
+    }
+    let is_float = |operand: &Expr| !is_extreme(operand) && operand.get_type(schema).is_ok_and(|ty| ty.is_floating());
+    if operands.into_iter().any(is_extreme) && !operands.into_iter().any(is_float) {
+        let error = Error::invalid(SqlState::OUT_OF_RANGE, "numeric value out of range: it needs more than 38 digits");
+        return Err(to_datafusion(error.with_hint("Cast the number to float8.")));
+    }
+    Ok(())
 }
 
 /// Casts those of the operands for which DataFusion would choose badly, and leaves the rest to it.
-fn align(operands: Vec<&mut Expr>, schema: &DFSchema, usage: Use) -> Result<()> {
+fn align(mut operands: Vec<&mut Expr>, schema: &DFSchema, usage: Use) -> Result<()> {
+    if operands.iter().any(|operand| quoted(operand).is_some()) {
+        for operand in &mut operands {
+            if let Expr::ScalarSubquery(query) = operand {
+                query.subquery = sides::settle_item(LogicalPlan::clone(&query.subquery))?.into();
+            }
+        }
+    }
     let mut operands: Vec<_> =
         operands.into_iter().filter_map(|operand| Some((operand.get_type(schema).ok()?, operand))).collect();
     let known: Vec<_> =
@@ -133,41 +152,6 @@ fn align(operands: Vec<&mut Expr>, schema: &DFSchema, usage: Use) -> Result<()> 
     Ok(())
 }
 
-/// The type that an operand should have among others of the `known` types.
-fn target(ty: &DataType, quoted: Option<&str>, known: &[DataType], usage: Use) -> Result<Option<DataType>> {
-    use DataType::*;
-    let any = |test: fn(&DataType) -> bool| known.iter().any(test);
-    let ty = match quoted {
-        None => ty,
-        Some(text) => match known.iter().find(|ty| !ty.is_null()) {
-            Some(Decimal128(..)) => {
-                let scale = input::Decimal::from_text(text.as_bytes()).map_err(to_datafusion)?.scale;
-                return Ok(Some(Decimal128((text.len() as u8).saturating_add(scale).clamp(20, 38), scale as i8)));
-            }
-            Some(other) if !other.is_string() && !matches!(other, Dictionary(..)) => other,
-            _ => return Ok(None),
-        },
-    };
-    Ok(Some(match ty {
-        Decimal128(..) if usage == Use::Chosen && !any(|ty| *ty == Float64) && any(|ty| *ty == Float32) => Float32,
-        Decimal128(..) if any(DataType::is_floating) => Float64,
-        Float32 if usage != Use::Chosen && any(|ty| exact_scale(ty).is_some()) => Float64,
-        // DataFusion finds no common type for a null and bytes.
-        Null if usage == Use::Chosen
-            && let Some(bytes) = known.iter().find(|ty| matches!(ty, Binary | BinaryView | FixedSizeBinary(_))) =>
-        {
-            bytes.clone()
-        }
-        // Ranks are unsigned, and would make decimals of the integers beside them.
-        UInt64 => Int64,
-        Date32 | Timestamp(..) if any(|ty| matches!(ty, Timestamp(_, Some(_)))) => arrow_type(ColumnType::TimestampTz),
-        Date32 | Timestamp(..) if any(|ty| matches!(ty, Timestamp(..))) => arrow_type(ColumnType::Timestamp),
-        Interval(_) | Duration(_) if usage == Use::Compared => Duration(TimeUnit::Microsecond),
-        Duration(_) if quoted.is_some() => PgType::from(BaseType::Interval).arrow(),
-        _ => ty.clone(),
-    }))
-}
-
 /// Whether it is a date plus or minus whole days.
 fn is_midnight(expr: &Expr, schema: &DFSchema) -> bool {
     let Expr::ScalarFunction(call) = expr else { return false };
@@ -179,10 +163,6 @@ fn is_midnight(expr: &Expr, schema: &DFSchema) -> bool {
         && date.get_type(schema).ok() == Some(DataType::Date32)
 }
 
-fn quoted(expr: &Expr) -> Option<&str> {
-    if let Expr::Literal(ScalarValue::Utf8(text), _) = expr { text.as_deref() } else { None }
-}
-
 fn cast_to(expr: &mut Expr, ty: DataType) {
     *expr = cast(std::mem::take(expr), ty);
 }
@@ -191,9 +171,17 @@ fn cast_to(expr: &mut Expr, ty: DataType) {
 pub(crate) fn align_all(plan: LogicalPlan, unnester: Unnester) -> Result<LogicalPlan> {
     // Once one node's columns have changed, so may those of any above it.
     let mut is_stale = false;
+    let outer = OuterWidths::of(&plan)?;
     let aligned = plan.transform_up_with_subqueries(|mut node| {
         if let LogicalPlan::Union(union) = node {
-            return align_union(union, &mut is_stale).map(Transformed::yes);
+            return sides::align_union(union, &mut is_stale).map(Transformed::yes);
+        }
+        if let LogicalPlan::RecursiveQuery(query) = &node {
+            sides::check_rounds(query)?;
+        }
+        if let Some(aligned) = sides::align_matched(&node)? {
+            is_stale = true;
+            node = aligned;
         }
         if let Some(wider) = structure::widened(&node)? {
             is_stale = true;
@@ -210,7 +198,7 @@ pub(crate) fn align_all(plan: LogicalPlan, unnester: Unnester) -> Result<Logical
                 case @ Expr::Case(_) => case_types::declare_type(case, &schema),
                 Expr::ScalarFunction(mut call) if call.func == *TYPED_CASE => Ok(call.args.swap_remove(0)),
                 Expr::ScalarFunction(call) => Ok(calls::adapt(call, &schema)),
-                Expr::BinaryExpr(binary) => divide(binary, &inputs, &schema, &mut is_stale),
+                Expr::BinaryExpr(binary) => divide(binary, &inputs, &outer, &schema, &mut is_stale),
                 Expr::OuterReferenceColumn(field, column) => Ok(scalar_nulls::outer_reference(&field, column)),
                 Expr::ScalarSubquery(query) if scalar_nulls::hides_null(&query) => {
                     is_stale = true;
@@ -222,6 +210,10 @@ pub(crate) fn align_all(plan: LogicalPlan, unnester: Unnester) -> Result<Logical
         })?;
         let aligned = aligned.map_data(grouping::match_arguments_to_keys)?;
         let aligned = if is_stale { aligned.map_data(LogicalPlan::recompute_schema)? } else { aligned };
+        if let Some(grouped) = keys::group_by_lengths(&aligned.data)? {
+            is_stale = true;
+            return Ok(Transformed::yes(grouped));
+        }
         if !is_filter || unnester == Unnester::Silt {
             return Ok(aligned);
         }
@@ -240,11 +232,18 @@ pub(crate) fn align_all(plan: LogicalPlan, unnester: Unnester) -> Result<Logical
 }
 
 /// Keeps the fraction of a quotient if PostgreSQL would, and then settles again the operators that may be above one.
-fn divide(binary: BinaryExpr, inputs: &[LogicalPlan], schema: &DFSchema, is_stale: &mut bool) -> Result<Expr> {
+fn divide(
+    binary: BinaryExpr,
+    inputs: &[LogicalPlan],
+    outer: &OuterWidths,
+    schema: &DFSchema,
+    is_stale: &mut bool,
+) -> Result<Expr> {
     let BinaryExpr { mut left, op, mut right } = binary;
     let is_integer = |operand: &Expr| operand.get_type(schema).is_ok_and(|ty| ty.is_integer());
     if op == Operator::Divide && is_integer(&right) && is_integer(&left) {
-        let Some(keeps_fraction) = quotients::keeps_fraction([&left, &right], &Vec::from_iter(inputs), schema) else {
+        let Some(keeps_fraction) = quotients::keeps_fraction([&left, &right], &Vec::from_iter(inputs), outer, schema)
+        else {
             return not_impl_err!("this quotient is too complex: cast its operands");
         };
         if keeps_fraction {
@@ -298,57 +297,4 @@ fn align_list(expr: &mut Expr, schema: &DFSchema) -> Result<()> {
         }
         _ => Ok(()),
     }
-}
-
-fn align_union(union: Union, is_stale: &mut bool) -> Result<LogicalPlan> {
-    let mut rows: Vec<Vec<Expr>> =
-        union.inputs.iter().map(|input| input.schema().columns().into_iter().map(Expr::Column).collect()).collect();
-    for index in 0..union.schema.fields().len() {
-        let column = |input: &LogicalPlan| {
-            let literal = match input {
-                LogicalPlan::Projection(projection) => {
-                    quoted(&projection.expr[index].clone().unalias()).map(str::to_owned)
-                }
-                _ => None,
-            };
-            (input.schema().field(index).data_type().clone(), literal)
-        };
-        let columns: Vec<_> = union.inputs.iter().map(|input| column(input)).collect();
-        let known: Vec<_> = columns.iter().filter(|(_, literal)| literal.is_none()).map(|(ty, _)| ty.clone()).collect();
-        listed::check_common_type(&known)?;
-        for (row, (ty, literal)) in rows.iter_mut().zip(&columns) {
-            if let Some(target) = target(ty, literal.as_deref(), &known, Use::Chosen)?.filter(|target| target != ty) {
-                let (table, name) = row[index].qualified_name();
-                row[index] = cast(row[index].clone(), target).alias_qualified(table, name);
-            }
-        }
-    }
-    let project =
-        |(input, row): (Arc<LogicalPlan>, Vec<Expr>)| match row.iter().all(|expr| matches!(expr, Expr::Column(_))) {
-            true => Ok(input),
-            false => LogicalPlanBuilder::from(input).project(row)?.build().map(Arc::new),
-        };
-    let inputs: Vec<_> = union.inputs.into_iter().zip(rows).map(project).collect::<Result<_>>()?;
-    let schema = with_common_types(&union.schema, &inputs)?;
-    *is_stale |= schema != *union.schema;
-    Ok(LogicalPlan::Union(Union { inputs, schema: schema.into() }))
-}
-
-/// Until it is analysed, a union has its first side's types. The quotients and calls above it are settled before that, so
-/// they must be told of the others'.
-fn with_common_types(union: &DFSchema, sides: &[Arc<LogicalPlan>]) -> Result<DFSchema> {
-    let fields = union.iter().enumerate().map(|(index, (table, field))| {
-        let types = sides.iter().map(|side| side.schema().field(index).data_type().clone());
-        let mut types = types.filter(|ty| !ty.is_null());
-        let ty = types.next().and_then(|first| {
-            types.try_fold(first, |common, ty| match common == ty {
-                true => Some(common),
-                false => binary_numeric_coercion(&common, &ty),
-            })
-        });
-        let is_nullable = sides.iter().any(|side| side.schema().field(index).is_nullable());
-        let field = Field::clone(field).with_data_type(ty.unwrap_or_else(|| field.data_type().clone()));
-        (table.cloned(), Arc::new(field.with_nullable(is_nullable)))
-    });
-    DFSchema::new_with_metadata(fields.collect(), union.metadata().clone())
 }

@@ -4,20 +4,23 @@
 //! No expression changes its type here, so the plan's schemas stay true.
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err};
 use datafusion::functions::expr_fn::{abs, octet_length, random};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, cast, lit, when};
+use datafusion::logical_expr::{
+    BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Projection, cast, lit, when,
+};
 use itertools::Itertools;
 use silt_sql::error::to_datafusion;
 use silt_sql::functions::arithmetic::{
-    CHECKED_ADD, CHECKED_MUL, CHECKED_SUB, FLOAT_DIV, FLOAT_NULLIF, FLOAT_REM, NUMERIC_REM, ONE_NAN,
+    CHECKED_ADD, CHECKED_MUL, CHECKED_SUB, FLOAT_ADD, FLOAT_DIV, FLOAT_MUL, FLOAT_NULLIF, FLOAT_REM, FLOAT_SUB,
+    NUMERIC_REM, ONE_NAN, QUOTIENT_SCALE,
 };
 use silt_sql::functions::casts::{NAMED_CAST, PG_CAST, TYPED_CASE};
 use silt_sql::functions::limits::WITHIN_MEMORY;
-use silt_sql::types::{TimeZone, convert};
+use silt_sql::types::{TimeZone, convert, input};
 
 use crate::planner::rewrite;
 use crate::planner::workarounds::filters::may_fail;
@@ -26,10 +29,20 @@ use crate::planner::workarounds::ordering;
 pub(crate) fn apply(plan: LogicalPlan, zone: &TimeZone) -> Result<LogicalPlan> {
     let strict = plan.transform_up_with_subqueries(|node| {
         let schema = merge_schema(&node.inputs());
+        node.apply_expressions(|root| root.apply(check_quoted_number))?;
         let mut strict =
             rewrite::each_expr(node, |expr| replace(ordering::compare_by_keys(expr, &schema)?, &schema, zone))?;
-        if let LogicalPlan::Sort(sort) = &mut strict.data {
-            ordering::by_keys(sort.expr.iter_mut().map(|key| &mut key.expr), &schema)?;
+        match &mut strict.data {
+            LogicalPlan::Sort(sort) => ordering::by_keys(sort.expr.iter_mut().map(|key| &mut key.expr), &schema)?,
+            LogicalPlan::Join(join) => {
+                ordering::by_lengths(join.on.iter_mut().map(|(left, _)| left), join.left.schema())?;
+                ordering::by_lengths(join.on.iter_mut().map(|(_, right)| right), join.right.schema())?;
+            }
+            LogicalPlan::Distinct(Distinct::On(on)) => {
+                let sorted = on.sort_expr.iter_mut().flatten().map(|key| &mut key.expr);
+                ordering::by_lengths(on.on_expr.iter_mut().chain(sorted), &schema)?;
+            }
+            _ => {}
         }
         if let LogicalPlan::Aggregate(totals) = &mut strict.data
             && let [sets @ Expr::GroupingSet(_)] = &mut totals.group_expr[..]
@@ -37,9 +50,57 @@ pub(crate) fn apply(plan: LogicalPlan, zone: &TimeZone) -> Result<LogicalPlan> {
             let mut seen = Vec::new();
             *sets = std::mem::take(sets).map_children(|key| Ok(Transformed::yes(unpredictable(key, &mut seen))))?.data;
         }
-        Ok(strict)
+        strict.map_data(with_one_nan)
     })?;
     Ok(strict.data)
+}
+
+/// Refuses to round a quoted number to the scale of its neighbour. A cast that the query itself wrote is inside a `named_cast`.
+fn check_quoted_number(expr: &Expr) -> Result<TreeNodeRecursion> {
+    let is_cast_of_literal = |expr: &Expr| matches!(expr, Expr::Cast(cast) if cast.expr.as_literal().is_some());
+    let (text, to) = match expr {
+        Expr::ScalarFunction(call) if call.func == *NAMED_CAST && is_cast_of_literal(&call.args[0]) => {
+            return Ok(TreeNodeRecursion::Jump);
+        }
+        Expr::Cast(cast) if let Expr::Literal(ScalarValue::Utf8(Some(text)), _) = &*cast.expr => {
+            (text, cast.field.data_type())
+        }
+        _ => return Ok(TreeNodeRecursion::Continue),
+    };
+    let (numbers, scale) = match to {
+        DataType::Decimal128(_, scale) => (vec![Some(text.clone())], *scale),
+        DataType::List(item) if let DataType::Decimal128(_, scale) = item.data_type() => {
+            (convert::array_items(text).map_err(to_datafusion)?, *scale)
+        }
+        _ => return Ok(TreeNodeRecursion::Continue),
+    };
+    // A plain `NUMERIC` has a rule of its own.
+    match numbers.iter().flatten().find(|number| input::is_rounded_at(number.as_bytes(), scale as u8)) {
+        Some(number) if scale != QUOTIENT_SCALE => {
+            not_impl_err!("'{number}' has more decimal places than the value beside it: write it without quotes")
+        }
+        _ => Ok(TreeNodeRecursion::Continue),
+    }
+}
+
+/// Aggregates and windows can make a NaN with a sign, as the sum of two infinities does, which Arrow puts below all numbers.
+fn with_one_nan(node: LogicalPlan) -> Result<LogicalPlan> {
+    let calls = match &node {
+        LogicalPlan::Aggregate(totals) => totals.aggr_expr.len(),
+        LogicalPlan::Window(window) => window.window_expr.len(),
+        _ => return Ok(node),
+    };
+    let schema = node.schema();
+    let is_float_call =
+        |index: usize| index + calls >= schema.fields().len() && schema.field(index).data_type().is_floating();
+    if !(0..schema.fields().len()).any(is_float_call) {
+        return Ok(node);
+    }
+    let columns = schema.columns().into_iter().enumerate().map(|(index, column)| match is_float_call(index) {
+        true => ONE_NAN.call(vec![column.clone().into()]).alias_qualified(column.relation, column.name),
+        false => column.into(),
+    });
+    Projection::try_new(columns.collect(), node.into()).map(LogicalPlan::Projection)
 }
 
 pub(crate) fn apply_to(root: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
@@ -51,18 +112,19 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
     Ok(match expr {
         Expr::BinaryExpr(BinaryExpr { left, op: op @ (Plus | Minus | Multiply | Divide | Modulo), right }) => {
             let (a, b) = (type_of(&left, schema)?, type_of(&right, schema)?);
-            match op {
-                Plus if a.is_integer() && a == b => CHECKED_ADD.call(vec![*left, *right]),
-                Minus if a.is_integer() && a == b => CHECKED_SUB.call(vec![*left, *right]),
-                Multiply if a.is_integer() && a == b => CHECKED_MUL.call(vec![*left, *right]),
-                Divide if a.is_floating() && a == b => {
-                    ONE_NAN.call(vec![FLOAT_DIV.call(vec![any_nan(*left), any_nan(*right)])])
-                }
-                Modulo if a.is_floating() && a == b => ONE_NAN.call(vec![FLOAT_REM.call(vec![*left, *right])]),
-                Modulo if a.is_decimal() && b.is_decimal() => NUMERIC_REM.call(vec![*left, *right]),
-                _ if a.is_floating() && a == b => ONE_NAN.call(vec![binary_expr(any_nan(*left), op, any_nan(*right))]),
-                _ => Expr::BinaryExpr(BinaryExpr { left, op, right }),
-            }
+            let function = match op {
+                Plus if a.is_integer() && a == b => &CHECKED_ADD,
+                Minus if a.is_integer() && a == b => &CHECKED_SUB,
+                Multiply if a.is_integer() && a == b => &CHECKED_MUL,
+                Plus if a.is_floating() && a == b => &FLOAT_ADD,
+                Minus if a.is_floating() && a == b => &FLOAT_SUB,
+                Multiply if a.is_floating() && a == b => &FLOAT_MUL,
+                Divide if a.is_floating() && a == b => &FLOAT_DIV,
+                Modulo if a.is_floating() && a == b => &FLOAT_REM,
+                Modulo if a.is_decimal() && b.is_decimal() => &NUMERIC_REM,
+                _ => return Ok(Expr::BinaryExpr(BinaryExpr { left, op, right })),
+            };
+            function.call(vec![*left, *right])
         }
         Expr::Case(mut case) => {
             crate::planner::checks::constants::check_constant_results(&case)?;
@@ -106,9 +168,6 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
         Expr::ScalarFunction(call) => Expr::ScalarFunction(bounded(call, schema)?),
         Expr::AggregateFunction(mut call) => {
             let params = &mut call.params;
-            if ["sum", "avg"].contains(&call.func.name()) && !params.distinct {
-                params.args = std::mem::take(&mut params.args).into_iter().map(any_nan).collect();
-            }
             // DataFusion computes the arguments for every row, even those that the filter is there to keep from them.
             if let Some(filter) = &params.filter {
                 for value in params.args.iter_mut().chain(params.order_by.iter_mut().map(|key| &mut key.expr)) {
@@ -154,14 +213,6 @@ fn unpredictable(key: Expr, seen: &mut Vec<Expr>) -> Expr {
     }
     let (table, name) = key.qualified_name();
     NAMED_CAST.call(vec![key.unalias(), random(), lit(position as u64)]).alias_qualified(table, name)
-}
-
-/// The sign of a NaN matters only once the arithmetic is done.
-fn any_nan(operand: Expr) -> Expr {
-    match operand {
-        Expr::ScalarFunction(mut call) if call.func == *ONE_NAN => call.args.swap_remove(0),
-        other => other,
-    }
 }
 
 /// DataFusion finds a call's type by naming all that is below it, which makes a long sum take cubic time.

@@ -8,14 +8,14 @@
 //! The invariant is that JSON never turns into text unnoticed. An expression may take JSON only if there is a rule for
 //! it here, or a signature in the lists, that also gives the type of its result. Anything else is refused. In the other
 //! direction, a quoted literal that meets JSON is checked and, for `JSONB`, put into normal form. Wherever values of
-//! `JSONB` are compared, sorted or grouped, their [keys](super::jsonb_keys) take their place.
+//! `JSONB` are compared, sorted or grouped, their [keys](super::keys) take their place.
 //!
 //! The same walk carries the types that only the catalogs have, whose rules are in [`system_types`].
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::{DataType, FieldRef, SchemaRef};
+use datafusion::arrow::datatypes::{DataType, SchemaRef};
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, DFSchemaRef, DataFusionError, Result, ScalarValue};
@@ -42,8 +42,9 @@ use silt_sql::functions::signature::Type;
 use silt_sql::types::declared::column_type;
 use silt_sql::types::{TimeZone, convert};
 
-use super::jsonb_keys::{group_by_keys, is_row, keys_of_rows, use_key};
+use super::keys::{group_by_jsonb, keys_of_rows, sort_by_keys, use_any_key, use_key};
 use super::nominal::Nominal;
+use super::padding;
 use super::system_types::{self, OidNames, listed_call};
 use crate::planner::tree::syntax::data_type;
 use crate::system::SystemType;
@@ -132,8 +133,8 @@ impl Resolver<'_> {
             let name = names.save(&root);
             let (root, mut ty) = self.expr(root, &schema)?;
             let mut root = name.restore(root);
-            if !results.contains(&computed.len()) && ty.take() == Some(Nominal::Jsonb) && !is_row(&root, &schema) {
-                use_key(&mut root);
+            if !results.contains(&computed.len()) && ty.is_some() {
+                use_any_key(&mut root, ty.take(), &schema);
             }
             computed.push(ty.map(|ty| (ty, root.qualified_name())));
             Ok(Transformed::yes(root))
@@ -183,11 +184,7 @@ impl Resolver<'_> {
             }
         };
         self.scopes.truncate(outer_scopes);
-        let is_jsonb = |(ty, field): (&TextType, &FieldRef)| {
-            *ty == Some(Nominal::Jsonb) && !matches!(field.data_type(), DataType::Struct(_))
-        };
-        let is_jsonb = Vec::from_iter(types.iter().zip(node.schema().fields()).map(is_jsonb));
-        Ok((if is_jsonb.contains(&true) { group_by_keys(node, &is_jsonb)? } else { node }, types))
+        Ok((group_by_jsonb(node, &types)?, types))
     }
 
     fn of_table(&self, scan: &TableScan) -> Vec<TextType> {
@@ -231,6 +228,10 @@ impl Resolver<'_> {
         if let Some(ty) = system_types::apply(&mut expr, &system_types, schema, self.oid_names)? {
             return Ok((expr, Some(Nominal::System(ty))));
         }
+        padding::trim_compared(&mut expr, &types);
+        if sort_by_keys(&mut expr, types.first().copied().flatten(), schema) {
+            return Ok((expr, types[0]));
+        }
         let ty = match &mut expr {
             Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => find(&self.scopes, column),
             Expr::Alias(_) => types[0],
@@ -241,7 +242,17 @@ impl Resolver<'_> {
             Expr::ScalarFunction(call) if call.func == *TO_JSON => Some(Nominal::Json),
             Expr::ScalarFunction(call) if call.func == *TO_JSONB => Some(Nominal::Jsonb),
             Expr::ScalarFunction(call) if Overloads::of(&call.func).is_some() => by_signature(call, &types, schema)?,
+            Expr::ScalarFunction(call) if call.name() == "record" => Nominal::of_row(&types),
             _ if types.iter().any(|&ty| is_json(ty)) => over_json(&mut expr, &types, schema)?,
+            Expr::AggregateFunction(_) | Expr::WindowFunction(_) if types.iter().any(|&ty| is_row(ty)) => {
+                over_json(&mut expr, &types, schema)?
+            }
+            Expr::BinaryExpr(BinaryExpr { left, op, right })
+                if op.supports_propagation() && types.iter().all(|&ty| is_row(ty)) =>
+            {
+                use_keys([&mut **left, &mut **right].into_iter(), &types, schema);
+                None
+            }
             Expr::ScalarFunction(call) if call.func == *NAMED_CAST => declared_by_cast(&call.args),
             _ => None,
         };
@@ -267,15 +278,19 @@ fn find(scopes: &[(DFSchemaRef, Vec<TextType>)], column: &Column) -> TextType {
     scopes.iter().rev().find_map(|(schema, types)| Some(types[schema.maybe_index_of_column(column)?]))?
 }
 
-/// The type that a `named_cast` names, if it is a `VARCHAR` or a `NUMERIC(p,s)`.
+/// The type that a `named_cast` names, if it is a `VARCHAR`, a `CHAR` or a `NUMERIC(p,s)`.
 fn declared_by_cast(arguments: &[Expr]) -> TextType {
     let name = arguments.get(1)?.as_literal()?.try_as_str()??;
     let ty = column_type(&data_type(name).ok()?).ok()?;
-    Nominal::of(ty).filter(|ty| matches!(ty, Nominal::Varchar { .. } | Nominal::Numeric { .. }))
+    Nominal::of(ty).filter(|ty| matches!(ty, Nominal::Varchar { .. } | Nominal::Char { .. } | Nominal::Numeric { .. }))
 }
 
 fn is_json(ty: TextType) -> bool {
     matches!(ty, Some(Nominal::Json | Nominal::Jsonb))
+}
+
+fn is_row(ty: TextType) -> bool {
+    matches!(ty, Some(Nominal::RowWithJsonb { .. }))
 }
 
 fn refusal(what: impl std::fmt::Display) -> DataFusionError {
@@ -343,7 +358,7 @@ fn common_column_type(sides: &[(DFSchemaRef, Vec<TextType>)], index: usize) -> R
     match types[..] {
         [first, ..] if types.iter().all(|&ty| ty == first) => Ok(first),
         _ if types.iter().any(|&ty| is_json(ty)) => Err(refusal("UNION")),
-        [_, ..] if types.iter().all(|ty| matches!(ty, Some(Nominal::Varchar { .. }))) => {
+        [_, ..] if types.iter().all(|ty| matches!(ty, Some(Nominal::Varchar { .. } | Nominal::Char { .. }))) => {
             Ok(Some(Nominal::Varchar { max_chars: None }))
         }
         _ => Ok(None),
@@ -458,19 +473,6 @@ fn over_json(expr: &mut Expr, types: &[TextType], schema: &DFSchema) -> Result<T
                 *expr = listed_call("jsonb_nullif", std::mem::take(&mut call.args));
                 Ok(ty)
             }
-            "array_sort" if types[0] == Some(Nominal::Jsonb) => {
-                let defaults = ["ASC", "NULLS FIRST", "ALL"].into_iter().skip(call.args.len() - 1).map(lit);
-                *expr = listed_call("jsonb_sort", std::mem::take(&mut call.args).into_iter().chain(defaults).collect());
-                Ok(types[0])
-            }
-            "named_cast"
-                if let [Expr::ScalarFunction(sort), marker] = &mut call.args[..]
-                    && sort.name() == "jsonb_sort"
-                    && *marker == lit("DISTINCT") =>
-            {
-                sort.args[3] = marker.clone();
-                Ok(types[0])
-            }
             // The only rows with named fields that hold JSON are those of `json_each` and its like.
             "named_struct" => Ok(types[types.len() - 1]),
             "get_field" => Ok(types[0].filter(|_| call.args[1] == lit("value"))),
@@ -483,22 +485,22 @@ fn over_json(expr: &mut Expr, types: &[TextType], schema: &DFSchema) -> Result<T
             }
             "numeric" if types[0] == Some(Nominal::Jsonb) => Ok(None),
             "named_cast" | "typed_case" | "rectangular" | "array_sort" => Ok(types[0]),
-            "record" | "ordinals" => Ok(None),
+            "ordinals" => Ok(None),
             name => Err(refusal(name)),
         },
         Expr::AggregateFunction(call) => {
             let params = &mut call.params;
             let keys = params.order_by.iter_mut().map(|key| &mut key.expr);
-            use_keys(keys, &types[params.args.len() + usize::from(params.filter.is_some())..]);
+            use_keys(keys, &types[params.args.len() + usize::from(params.filter.is_some())..], schema);
             if params.distinct && call.func.name() == "count" {
-                use_keys(params.args.iter_mut(), types);
+                use_keys(params.args.iter_mut(), types, schema);
             }
             by_name(call.func.name())
         }
         Expr::WindowFunction(call) => {
             let params = &mut call.params;
             let keys = params.partition_by.iter_mut().chain(params.order_by.iter_mut().map(|key| &mut key.expr));
-            use_keys(keys, &types[params.args.len()..]);
+            use_keys(keys, &types[params.args.len()..], schema);
             match call.fun.name() {
                 "lag" | "lead" => unify(params.args.iter_mut().zip(each).step_by(2)),
                 _ if params.args.is_empty() => Ok(None),
@@ -509,6 +511,6 @@ fn over_json(expr: &mut Expr, types: &[TextType], schema: &DFSchema) -> Result<T
     }
 }
 
-fn use_keys<'a>(values: impl Iterator<Item = &'a mut Expr>, types: &[TextType]) {
-    values.zip(types).filter(|(_, ty)| **ty == Some(Nominal::Jsonb)).for_each(|(value, _)| use_key(value));
+fn use_keys<'a>(values: impl Iterator<Item = &'a mut Expr>, types: &[TextType], schema: &DFSchema) {
+    values.zip(types).for_each(|(value, &ty)| use_any_key(value, ty, schema));
 }

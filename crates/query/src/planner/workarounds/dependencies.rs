@@ -19,11 +19,14 @@ use crate::planner::tree::syntax::quoted;
 /// The alias of an item that has been handed back to DataFusion, which offers it to us again. No client can write it.
 const HANDED_BACK: &str = "\0";
 
-/// It is both a planner of `FROM` items and an optimiser rule.
 #[derive(Debug)]
 pub(crate) struct ForgetDependencies;
 
-impl RelationPlanner for ForgetDependencies {
+/// Plans each item of a `FROM` clause, changes it by this function, and clears its dependencies.
+#[derive(Debug)]
+pub(crate) struct FromItems(pub fn(LogicalPlan) -> Result<LogicalPlan>);
+
+impl RelationPlanner for FromItems {
     fn plan_relation(
         &self,
         mut item: TableFactor,
@@ -34,7 +37,7 @@ impl RelationPlanner for ForgetDependencies {
         {
             let mark = TableAlias { explicit: true, name: quoted(HANDED_BACK), columns: Vec::new(), at: None };
             let alias = alias.replace(mark);
-            let plan = forget(planner.plan(item)?)?.data;
+            let plan = forget(self.0(planner.plan(item)?)?)?.data;
             return Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, alias))));
         }
         Ok(RelationPlanning::Original(Box::new(item)))

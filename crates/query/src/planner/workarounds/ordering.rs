@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::{DataType, TimeUnit};
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue, not_impl_err};
 use datafusion::functions_aggregate::first_last::first_value_udaf;
@@ -17,8 +17,8 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use itertools::Itertools;
-use silt_sql::functions::casts::PG_CAST;
 use silt_sql::functions::extremes::{FLOAT_MAX, FLOAT_MIN};
+use silt_sql::functions::intervals::{INTERVAL_KEY, has_interval};
 
 use crate::planner::rewrite::each_expr;
 use crate::planner::tree::syntax::MAX_COPIED_BYTES;
@@ -101,9 +101,7 @@ fn with_sort_keys(plan: &LogicalPlan) -> Result<Option<(LogicalPlan, Vec<SortExp
 /// What to compare in place of `value`.
 fn key(value: Expr, schema: &DFSchema) -> Result<Expr> {
     Ok(match value.get_type(schema)? {
-        DataType::Interval(_) => {
-            PG_CAST.call(vec![value, lit(ScalarValue::try_new_null(&DataType::Duration(TimeUnit::Microsecond))?)])
-        }
+        ty if has_interval(&ty) => INTERVAL_KEY.call(vec![value]),
         // -0 + 0 is 0.
         ty if ty.is_floating() => value + lit(ScalarValue::new_zero(&ty)?),
         _ => value,
@@ -114,11 +112,19 @@ pub(crate) fn by_keys<'a>(values: impl IntoIterator<Item = &'a mut Expr>, schema
     values.into_iter().try_for_each(|value| key(std::mem::take(value), schema).map(|key| *value = key))
 }
 
-/// Changes the expressions that compare values without using an operator.
+/// As [`by_keys`], for where DataFusion already takes the two zeros of a float for equal.
+pub(crate) fn by_lengths<'a>(values: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) -> Result<()> {
+    by_keys(values.into_iter().filter(|value| value.get_type(schema).is_ok_and(|ty| has_interval(&ty))), schema)
+}
+
+/// Changes the expressions that compare values without using an operator, and those that compare arrays or rows.
 pub(crate) fn compare_by_keys(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     let first_type = |arguments: &[Expr]| arguments.first().and_then(|first| first.get_type(schema).ok());
     let of_intervals = |arguments: &[Expr]| matches!(first_type(arguments), Some(DataType::Interval(_)));
     match &mut expr {
+        Expr::BinaryExpr(binary) if binary.op.supports_propagation() => {
+            by_lengths([&mut *binary.left, &mut *binary.right], schema)?;
+        }
         Expr::InList(within) => by_keys([&mut *within.expr].into_iter().chain(&mut within.list), schema)?,
         Expr::Case(Case { expr: Some(subject), when_then_expr, .. }) => {
             by_keys(

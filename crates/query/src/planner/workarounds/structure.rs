@@ -12,42 +12,16 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 use silt_sql::error::to_datafusion;
-use silt_sql::functions::arithmetic::{QUOTIENT_SCALE, exact_scale};
+use silt_sql::functions::arithmetic::exact_scale;
 use silt_sql::functions::records::{RECORD_IS_NOT_NULL, RECORD_IS_NULL};
 use silt_sql::types::input::Decimal;
 
 /// Refuses a node that DataFusion would answer wrongly.
 pub(crate) fn check(node: &LogicalPlan) -> Result<()> {
     match node {
-        LogicalPlan::RecursiveQuery(query) => check_recursive_types(&query.recursive_term),
         LogicalPlan::Sort(sort) => check_row_keys(&sort.expr, sort.input.schema()),
         _ => Ok(()),
     }
-}
-
-/// DataFusion casts the recursive term to the types of the first term, even if that loses digits or the time of day.
-/// A cast that the query itself wrote is inside a `named_cast`, so a bare one here is DataFusion's.
-fn check_recursive_types(term: &LogicalPlan) -> Result<()> {
-    let LogicalPlan::Projection(projection) = term else { return Ok(()) };
-    for (number, column) in (1..).zip(&projection.expr) {
-        let Expr::Cast(cast) = column.clone().unalias() else { continue };
-        let (from, to) = (cast.expr.get_type(projection.input.schema())?, cast.field.data_type());
-        let is_lossy = match (&from, to) {
-            _ if matches!(*cast.expr, Expr::Literal(..)) => false,
-            (DataType::Decimal128(_, from), DataType::Decimal128(_, to)) => from > to && *to < QUOTIENT_SCALE,
-            (DataType::Decimal128(..), to) => to.is_integer(),
-            (DataType::Float32 | DataType::Float64, to) => to.is_integer() || to.is_decimal(),
-            (DataType::Timestamp(..), DataType::Date32) => true,
-            _ => false,
-        };
-        if is_lossy {
-            return not_impl_err!(
-                "column {number} of a recursive query does not fit the type that its first term gives it: \
-                 cast it there to a wider type, such as NUMERIC(38, 16)"
-            );
-        }
-    }
-    Ok(())
 }
 
 /// Arrow puts null fields where it puts null rows. PostgreSQL always takes them for the greatest values.
@@ -140,7 +114,7 @@ fn with_whole_literals(values: &Values) -> Result<Option<LogicalPlan>> {
                 return not_impl_err!("a column of VALUES cannot have both texts and numbers");
             };
             if let Some(text) = literal.try_as_str().flatten() {
-                let Decimal { unscaled, scale } = Decimal::from_text(text.as_bytes()).map_err(to_datafusion)?;
+                let Decimal { unscaled, scale } = Decimal::from_exact_text(text.as_bytes()).map_err(to_datafusion)?;
                 let precision = (unscaled.unsigned_abs().checked_ilog10().unwrap_or(0) as u8 + 1).max(scale);
                 row[column] = lit(ScalarValue::Decimal128(Some(unscaled), precision, scale as i8));
             }
@@ -164,6 +138,9 @@ pub(crate) fn repair(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     use Operator::{Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq};
     let is_flag = |operand: &Expr| matches!(operand.get_type(schema), Ok(DataType::Boolean));
     let is_row = |operand: &Expr| is_row(operand, schema);
+    let is_interval =
+        |value: &Expr| matches!(value.get_type(schema), Ok(DataType::Interval(_) | DataType::Duration(_)));
+    let adds_intervals = |name: &str, values: &[Expr]| ["sum", "avg"].contains(&name) && values.iter().any(is_interval);
     let picks_by_order = |name: &str| ["min", "max", "least", "greatest"].contains(&name);
     match expr {
         Expr::IsNull(row) if is_row(&row) => Ok(RECORD_IS_NULL.call(vec![*row])),
@@ -193,6 +170,15 @@ pub(crate) fn repair(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         // With `GROUP BY`, DataFusion would ignore the word.
         Expr::AggregateFunction(call) if call.params.distinct && call.func.name() == "bit_xor" => {
             not_impl_err!("DISTINCT is not supported for bit_xor")
+        }
+        // They would be told apart by their fields, and not by their lengths.
+        Expr::AggregateFunction(call)
+            if call.params.distinct && adds_intervals(call.func.name(), &call.params.args) =>
+        {
+            not_impl_err!("DISTINCT is not supported for a {} of intervals", call.func.name())
+        }
+        Expr::WindowFunction(call) if call.params.distinct && adds_intervals(call.fun.name(), &call.params.args) => {
+            not_impl_err!("DISTINCT is not supported for a {} of intervals", call.fun.name())
         }
         // Such an aggregate belongs to the outer query, and DataFusion would compute it in the inner one.
         Expr::AggregateFunction(_) if takes_only_outer_columns(&expr, schema) => {

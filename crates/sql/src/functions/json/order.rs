@@ -6,10 +6,10 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, BinaryArray, ListArray, UInt32Array};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, BinaryArray, ListArray, StructArray, UInt32Array};
 use datafusion::arrow::buffer::OffsetBuffer;
 use datafusion::arrow::compute::take;
-use datafusion::arrow::datatypes::{DataType, Field};
+use datafusion::arrow::datatypes::{DataType, Decimal128Type, Field, FieldRef, Fields, IntervalMonthDayNanoType};
 use itertools::Itertools;
 use silt_core::Result;
 
@@ -19,12 +19,44 @@ use crate::error::from_arrow;
 use crate::functions::rowwise::Row;
 use crate::functions::{Call, Function, LazyUdf, Nulls};
 use crate::types::convert::plain;
+use crate::types::interval::Interval;
 
 /// `jsonb_key(value)`: the key of a value, or the keys of an array's elements.
 pub static JSONB_KEY: LazyUdf = LazyUdf::new(|| {
     let returns = |types: &[&DataType]| types.first().map(|ty| key_type(ty));
     Function::udf("jsonb_key", Nulls::IfFirstArgumentIs, returns, |call| keys(&call.array(0)?))
 });
+
+/// `jsonb_row_key(row, fields)`: the same row with keys for its texts. `fields` has a bit for each field, and those that are
+/// not marked there as `JSONB` have their own bytes for a key.
+pub static JSONB_ROW_KEY: LazyUdf = LazyUdf::new(|| {
+    let returns = |types: &[&DataType]| match types {
+        [DataType::Struct(fields), DataType::Decimal128(..)] => Some(DataType::Struct(key_fields(fields))),
+        _ => None,
+    };
+    Function::udf("jsonb_row_key", Nulls::IfFirstArgumentIs, returns, |call| {
+        let (rows, marks) = (call.array(0)?, call.array(1)?);
+        let (rows, marks) = (rows.as_struct(), marks.as_primitive::<Decimal128Type>().iter().flatten().next());
+        let fields = key_fields(rows.fields());
+        let key = |(index, (values, field)): (u32, (&ArrayRef, &FieldRef))| match marks
+            .and_then(|it| it.checked_shr(index))
+        {
+            Some(marks) if marks & 1 == 1 => keys(values),
+            _ => plain(values, field.data_type()),
+        };
+        let columns = (0..).zip(rows.columns().iter().zip(&fields)).map(key).collect::<Result<_>>()?;
+        Ok(Arc::new(StructArray::new(fields, columns, rows.nulls().cloned())))
+    })
+});
+
+fn key_fields(fields: &Fields) -> Fields {
+    let key_field = |field: &FieldRef| {
+        let ty = field.data_type();
+        let is_text = if let DataType::List(item) = ty { item.data_type().is_string() } else { ty.is_string() };
+        Field::new(field.name(), if is_text { key_type(ty) } else { ty.clone() }, true)
+    };
+    fields.iter().map(key_field).collect()
+}
 
 /// The first byte of the key of each kind of value.
 enum Rank {
@@ -49,6 +81,11 @@ fn keys(values: &ArrayRef) -> Result<ArrayRef> {
         let keys = keys(arrays.values())?;
         let field = Arc::new(Field::new_list_field(keys.data_type().clone(), true));
         return Ok(Arc::new(ListArray::new(field, arrays.offsets().clone(), keys, arrays.nulls().cloned())));
+    }
+    if let Some(intervals) = values.as_primitive_opt::<IntervalMonthDayNanoType>() {
+        // Arrays of intervals are sorted in the same way as those of `JSONB`.
+        let key = |interval| (Interval::from(interval).length_micros() ^ i128::MIN).to_be_bytes();
+        return Ok(Arc::new(intervals.iter().map(|interval| interval.map(key)).collect::<BinaryArray>()));
     }
     let texts = plain(values, &DataType::Utf8View)?;
     let keys = texts.as_string_view().iter().map(|json| json.map(key).transpose());
@@ -107,7 +144,7 @@ pub(crate) fn null_if_equal<'a>(row: Row<'a>) -> Result<Option<&'a str>> {
     Ok((!is_equal).then_some(row.text(0)))
 }
 
-/// `jsonb_sort(array, direction, place of nulls, is_distinct)`, whose first three arguments are those of `array_sort`.
+/// `sort_by_keys(array, direction, place of nulls, is_distinct)`, whose first three arguments are those of `array_sort`.
 pub(crate) fn sort(call: &Call) -> Result<ArrayRef> {
     let (arrays, mut picked, mut lengths) = (call.array(0)?, Vec::new(), Vec::new());
     let arrays = arrays.as_list::<i32>();

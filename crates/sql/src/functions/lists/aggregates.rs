@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::List;
 use crate::functions::aggregates::{buckets, collected, digest, offsets, statistics};
-use crate::functions::{bitmaps, extremes, records, sum};
+use crate::functions::{bitmaps, extremes, intervals, records, sum};
 
 pub(super) fn list(list: &mut List) {
     list.postgres("sum avg").aggregates(sum::all());
@@ -27,6 +27,7 @@ pub(super) fn list(list: &mut List) {
     list.internal("float_min float_max")
         .aggregates([&extremes::FLOAT_MIN, &extremes::FLOAT_MAX].map(|it| Arc::clone(it)));
     list.internal("bitmap_word bitmap_bit bitmap_count").scalars(bitmaps::all());
+    list.internal("interval_key").scalars([intervals::INTERVAL_KEY.clone()]);
     list.internal("average_of").scalars([sum::AVERAGE_OF.clone()]);
     list.internal("joined percentile_of discrete_percentile_of mode_of").scalars(collected::all());
     list.internal("record record_is_null record_is_not_null").scalars(records::all());

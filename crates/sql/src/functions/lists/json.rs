@@ -20,8 +20,9 @@ pub(super) fn list(list: &mut List) {
     list.casts(&[Json, Jsonb], &[Text]);
     list.internal("json jsonb");
     list.internal("jsonb_of_type").kernel(&[Text, Text], Text, |call| call.map2(json::require_type));
-    list.internal("jsonb_key").scalars([Arc::clone(&order::JSONB_KEY)]);
-    list.internal("jsonb_sort").kernel(&[Array, Text, Text, Text], Array, order::sort);
+    list.internal("jsonb_key jsonb_row_key")
+        .scalars([&order::JSONB_KEY, &order::JSONB_ROW_KEY].map(|it| Arc::clone(it)));
+    list.internal("sort_by_keys").kernel(&[Array, Text, Text, Text], Array, order::sort);
     list.internal("jsonb_nullif")
         .kernel(&[Jsonb, Jsonb], Jsonb, |call| call.map_arguments_if_first(order::null_if_equal));
     reading(list);

@@ -48,7 +48,8 @@ fn arithmetic(list: &mut List) {
     list.operator("%").native(EXACT, EXACT);
     list.operator("-").native_prefix(Type::NUMBERS);
     list.internal(
-        "checked_add checked_sub checked_mul numeric_div numeric_mul numeric_rem float_div float_rem float_nullif one_nan",
+        "checked_add checked_sub checked_mul numeric_div numeric_mul numeric_rem float_nullif one_nan
+         checked_float_add checked_float_sub checked_float_mul checked_float_div checked_float_rem",
     )
     .scalars(arithmetic::all());
 

@@ -68,6 +68,7 @@ pub(super) fn list(list: &mut List) {
 
     list.internal("extract_whole").with_year_ranges(fields::extract(fields::whole));
     list.internal("date_part_whole").with_year_ranges(fields::date_part(fields::whole));
+    list.internal("extract_epoch").typed(fields::epoch());
     list.internal("round_time").typed(truncation::round_time());
     list.internal("from_micros").typed(series::from_micros());
     list.refused("today datepart datetrunc date_format from_unixtime to_unixtime to_local_time to_time");

@@ -4,12 +4,19 @@
 //! `date_part_whole` instead, because integers are faster to group and to send. The two differ only for a date:
 //! `date_part` takes it for its midnight, and `extract` refuses to find a time in it.
 
+use std::sync::Arc;
+
 use chrono::Datelike;
+use datafusion::arrow::array::{ArrayRef, Decimal128Array};
+use datafusion::arrow::buffer::NullBuffer;
+use datafusion::arrow::datatypes::DataType;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
 use super::values::{Date, FromText, Instant, Time, Timestamp};
-use crate::functions::rowwise::typed::{Kernels, TypedOutput};
+use crate::functions::overloads::Returns;
+use crate::functions::rowwise::typed::{Kernels, SqlTyped, TypedOutput};
+use crate::functions::signature::Type;
 use crate::types::TimeZone;
 use crate::types::calendar::{
     DAY_MICROS, EPOCH_JULIAN_DAY, HOUR_MICROS, MINUTE_MICROS, date_of, monday_of, period_of, sql_year,
@@ -73,6 +80,46 @@ pub fn extract<R: TypedOutput>(result: impl Fn(f64) -> R + Copy + Send + Sync + 
 
 pub fn date_part<R: TypedOutput>(result: impl Fn(f64) -> R + Copy + Send + Sync + 'static) -> Kernels {
     kernels(|field, date| of_timestamp(field, date.midnight()), result)
+}
+
+/// `extract(epoch …)`, which has too many digits for a float.
+pub fn epoch() -> Kernels {
+    let seconds = |micros: i64| Ok(Seconds::<6>(micros.into()));
+    Kernels::default()
+        .of1(move |_, Instant(micros)| seconds(micros))
+        .of1(move |_, Timestamp(micros)| seconds(micros))
+        .of1(move |_, Time(micros)| seconds(micros))
+        .of1(|_, Date(days)| Ok(Seconds::<0>(i128::from(days) * 86_400)))
+        .of1(|_, interval: Interval| Ok(Seconds::<6>(epoch_micros(interval))))
+}
+
+/// A year has 365¼ days, and a month that is left over has 30.
+fn epoch_micros(Interval { months, days, micros }: Interval) -> i128 {
+    let quarter_days = months / 12 * 1461 + 4 * (months % 12 * MONTH_DAYS + days);
+    i128::from(quarter_days) * i128::from(DAY_MICROS / 4) + i128::from(micros)
+}
+
+/// The unscaled value of a `NUMERIC` with so many places.
+#[derive(Default)]
+struct Seconds<const SCALE: i8>(i128);
+
+impl<const SCALE: i8> Seconds<SCALE> {
+    const ARROW: DataType = DataType::Decimal128(17 + SCALE as u8, SCALE);
+}
+
+impl<const SCALE: i8> SqlTyped for Seconds<SCALE> {
+    const TYPE: Type = Type::Numeric;
+}
+
+impl<const SCALE: i8> TypedOutput for Seconds<SCALE> {
+    fn returns() -> Returns {
+        Returns::computed(Self::TYPE, |_| Self::ARROW)
+    }
+
+    fn write(values: Vec<Self>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
+        let values = values.into_iter().map(|seconds| seconds.0).collect();
+        Ok(Arc::new(Decimal128Array::new(values, nulls).with_data_type(Self::ARROW)))
+    }
 }
 
 pub fn whole(field: f64) -> i32 {
@@ -168,11 +215,7 @@ fn of_interval(field: TimeField, Interval { months, days, micros }: Interval) ->
         TimeField::Of(Unit::Decade) => months / 120,
         TimeField::Of(Unit::Century) => months / 1_200,
         TimeField::Of(Unit::Millennium) => months / 12_000,
-        // A year has 365¼ days, and a month that is left over has 30.
-        TimeField::Epoch => {
-            let days = (months / 12) as f64 * 365.25 + (months % 12 * MONTH_DAYS + days) as f64;
-            return Ok((days * DAY_MICROS as f64 + micros as f64) / 1e6);
-        }
+        TimeField::Epoch => return Ok(epoch_micros(Interval { months, days, micros }) as f64 / 1e6),
         _ => return Err(field.unsupported("interval")),
     };
     Ok(value as f64)

@@ -1,6 +1,6 @@
 //! Arithmetic on dates, times and intervals, `AT TIME ZONE`, `age` and the `justify` functions.
 //!
-//! The difference of two dates or of two timestamps is not here. Arrow's is right, and can be summed quickly.
+//! The difference of two dates or of two timestamps is not here. Arrow's is right.
 
 use std::rc::Rc;
 

@@ -18,7 +18,7 @@ use silt_part::vector::composite::{encode_interval, push_item};
 
 pub use self::array::array_items;
 pub(super) use self::array::{binary_items, several_dimensions};
-pub use self::number::{Decimal, check_int};
+pub use self::number::{Decimal, binary_as_text, check_int, is_rounded_at, rounded_decimal, too_many_places};
 use super::calendar::{DAY_MICROS, POSTGRES_EPOCH_DAYS, overflow};
 pub use super::calendar::{check_date, check_timestamp};
 use super::{PgType, TimeZone};
@@ -31,9 +31,10 @@ pub fn text<'a>(ty: ColumnType, input: &'a [u8], zone: &TimeZone, scratch: &'a m
         SmallInt | Int | BigInt => Datum::Int(number::int(ty, input)?),
         Text | Varchar { max_chars: None } => Datum::Bytes(utf8(input).map(|()| input)?),
         Varchar { max_chars: Some(max_chars) } => Datum::Bytes(varchar(input, max_chars)?),
+        Char { max_chars } => Datum::Bytes(unpadded(varchar(input, max_chars)?)),
         Boolean => Datum::Int(boolean(input).ok_or_else(|| not_a(ty, input))?.into()),
         Real | Double => Datum::Float(number::float(ty, input)?),
-        Numeric { precision, scale } => Datum::Decimal(number::decimal(input, precision, scale)?),
+        Numeric { precision, scale } => Datum::Decimal(number::written_decimal(input, precision, scale)?),
         Date => Datum::Int(time::date(input, zone.date_order)?),
         Timestamp | TimestampTz => Datum::Int(time::timestamp(ty, input, zone)?),
         Json => Datum::Bytes(json::check(input).map(|_| input)?),
@@ -61,7 +62,7 @@ pub fn binary<'a>(ty: ColumnType, input: &'a [u8], scratch: &'a mut Vec<u8>) -> 
         Real => Datum::Float(number::one_nan(f32::from_be_bytes(exactly(ty, input)?).into())),
         Double => Datum::Float(number::one_nan(f64::from_be_bytes(exactly(ty, input)?))),
         Numeric { precision, scale } => {
-            Datum::Decimal(number::decimal(number::binary_as_text(input, scratch)?, precision, scale)?)
+            Datum::Decimal(number::written_decimal(binary_as_text(input, scratch)?, precision, scale)?)
         }
         Date => Datum::Int(check_date(i64::from(i32::from_be_bytes(exactly(ty, input)?)) + POSTGRES_EPOCH_DAYS)?),
         Timestamp | TimestampTz => {
@@ -70,6 +71,7 @@ pub fn binary<'a>(ty: ColumnType, input: &'a [u8], scratch: &'a mut Vec<u8>) -> 
         }
         Text | Varchar { max_chars: None } => Datum::Bytes(utf8(input).map(|()| input)?),
         Varchar { max_chars: Some(max_chars) } => Datum::Bytes(varchar(input, max_chars)?),
+        Char { max_chars } => Datum::Bytes(unpadded(varchar(input, max_chars)?)),
         Bytea => Datum::Bytes(input),
         Uuid => Datum::Bytes(exactly::<16>(ty, input).map(|_| input)?),
         Json => Datum::Bytes(json::check(input).map(|_| input)?),
@@ -156,6 +158,10 @@ fn varchar(input: &[u8], max_chars: u32) -> Result<&[u8]> {
         return Ok(kept);
     }
     Err(Error::invalid(SqlState::STRING_TOO_LONG, format!("{} is too long for a VARCHAR({max_chars})", quoted(input))))
+}
+
+fn unpadded(text: &[u8]) -> &[u8] {
+    &text[..text.iter().rposition(|&byte| byte != b' ').map_or(0, |last| last + 1)]
 }
 
 fn boolean(input: &[u8]) -> Option<bool> {

@@ -2,11 +2,15 @@
 
 use std::io::Write;
 
-use silt_core::{ColumnType, Result};
+use silt_core::error::SqlState;
+use silt_core::{ColumnType, Error, Result};
 
-use super::{not_a, not_binary, out_of_range};
+use super::{not_a, not_binary, out_of_range, quoted};
+use crate::types::declared::{PLAIN_NUMERIC, PLAIN_SCALE};
 
 const MAX_DIGITS: u8 = 38;
+/// No float is printed with more digits, and hardly any that has been computed is printed with fewer.
+const FLOAT_DIGITS: std::ops::RangeInclusive<usize> = 12..=17;
 const ANY_NUMERIC: ColumnType = ColumnType::Numeric { precision: MAX_DIGITS, scale: 0 };
 
 #[inline]
@@ -88,6 +92,21 @@ impl<'a> Spelling<'a> {
         self.fraction.len() as i64 - i64::from(self.exponent)
     }
 
+    /// Whether a digit other than zero lies beyond so many places.
+    fn is_rounded_at(&self, scale: u8) -> bool {
+        let beyond = (self.scale() - i64::from(scale)).max(0) as usize;
+        self.whole.iter().chain(self.fraction).rev().take(beyond).any(|&digit| digit != b'0')
+    }
+
+    /// Whether this is how a program prints a float, whose last digits are not meant.
+    fn is_of_float(&self) -> bool {
+        let digits = String::from_iter(self.whole.iter().chain(self.fraction).copied().map(char::from));
+        let Ok(float) = format!("{digits}e{}", -self.scale()).parse::<f64>() else { return false };
+        let digits = digits.trim_matches('0');
+        FLOAT_DIGITS.contains(&digits.len())
+            && format!("{float:.*e}", digits.len() - 1).replace('.', "").starts_with(digits)
+    }
+
     /// The number times 10^`scale`, rounded half away from zero.
     fn unscaled(&self, scale: u8) -> Option<i128> {
         let count = (self.whole.len() + self.fraction.len()) as i64;
@@ -105,7 +124,30 @@ impl<'a> Spelling<'a> {
     }
 }
 
-pub(super) fn decimal(input: &[u8], precision: u8, scale: u8) -> Result<i128> {
+/// The unscaled value of a number that a client has written. A plain `NUMERIC` rounds off only the digits of a float.
+pub(super) fn written_decimal(input: &[u8], precision: u8, scale: u8) -> Result<i128> {
+    if (ColumnType::Numeric { precision, scale }) == PLAIN_NUMERIC
+        && Spelling::read(input).is_some_and(|spelling| spelling.is_rounded_at(scale) && !spelling.is_of_float())
+    {
+        return Err(too_many_places(quoted(input)));
+    }
+    rounded_decimal(input, precision, scale)
+}
+
+#[cold]
+pub fn too_many_places(number: impl std::fmt::Display) -> Error {
+    let message = format!("{number} has more than the {PLAIN_SCALE} decimal places of a plain NUMERIC");
+    Error::invalid(SqlState::OUT_OF_RANGE, message)
+        .with_hint("Round it, or declare a scale, such as that of NUMERIC(38,18).")
+}
+
+/// Whether it is a number that would change if it were rounded to so many places.
+pub fn is_rounded_at(input: &[u8], scale: u8) -> bool {
+    Spelling::read(input).is_some_and(|spelling| spelling.is_rounded_at(scale))
+}
+
+/// The unscaled value of a number, whatever digits it loses.
+pub fn rounded_decimal(input: &[u8], precision: u8, scale: u8) -> Result<i128> {
     let ty = ColumnType::Numeric { precision, scale };
     let unscaled = Spelling::read(input).ok_or_else(|| not_a(ty, input))?.unscaled(scale);
     unscaled.filter(|unscaled| unscaled.abs() < 10_i128.pow(precision.into())).ok_or_else(|| out_of_range(ty, input))
@@ -125,7 +167,17 @@ impl Decimal {
         let significant = spelling.whole.iter().chain(spelling.fraction).skip_while(|&&digit| digit == b'0').count();
         let room = i64::from(MAX_DIGITS) - (significant as i64 - spelling.scale()).max(0);
         let scale = spelling.scale().min(room).max(0) as u8;
-        Ok(Self { unscaled: decimal(input, MAX_DIGITS, scale)?, scale })
+        Ok(Self { unscaled: rounded_decimal(input, MAX_DIGITS, scale)?, scale })
+    }
+
+    /// Refuses a number that has more than the 38 digits that fit.
+    pub fn from_exact_text(input: &[u8]) -> Result<Self> {
+        let decimal = Self::from_text(input)?;
+        if is_rounded_at(input, decimal.scale) {
+            let message = format!("{} has more than the {MAX_DIGITS} digits of a NUMERIC", quoted(input));
+            return Err(Error::invalid(SqlState::OUT_OF_RANGE, message));
+        }
+        Ok(decimal)
     }
 
     pub fn from_binary(input: &[u8]) -> Result<Self> {
@@ -134,7 +186,7 @@ impl Decimal {
 }
 
 /// Spells out a binary `NUMERIC`: a count, a weight, a sign, a scale, then digits in base 10,000.
-pub(super) fn binary_as_text<'a>(input: &[u8], out: &'a mut Vec<u8>) -> Result<&'a [u8]> {
+pub fn binary_as_text<'a>(input: &[u8], out: &'a mut Vec<u8>) -> Result<&'a [u8]> {
     let broken = || not_binary(ANY_NUMERIC, input);
     let ([count, weight, sign, scale, groups @ ..], []) = input.as_chunks::<2>() else { return Err(broken()) };
     if groups.len() != usize::from(u16::from_be_bytes(*count)) {

@@ -71,7 +71,7 @@ impl Printer {
             BaseType::Column(Numeric { scale, .. }) => {
                 decimal(values.as_primitive::<Decimal128Type>().value(row), scale, out);
             }
-            BaseType::Column(Text | Varchar { .. } | Json | Jsonb) | BaseType::Char => {
+            BaseType::Column(Text | Varchar { .. } | Char { .. } | Json | Jsonb) | BaseType::Char => {
                 out.put_slice(values.as_string_view().value(row).as_bytes());
             }
             BaseType::Column(Bytea) => {
@@ -123,7 +123,7 @@ impl Printer {
             BaseType::Column(Numeric { scale, .. }) => {
                 decimal_binary(values.as_primitive::<Decimal128Type>().value(row), scale, out);
             }
-            BaseType::Column(Text | Varchar { .. } | Json) => self.text(row, out),
+            BaseType::Column(Text | Varchar { .. } | Char { .. } | Json) => self.text(row, out),
             BaseType::Column(Jsonb) => {
                 out.push(1);
                 self.text(row, out);

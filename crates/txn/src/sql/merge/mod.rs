@@ -56,18 +56,19 @@ impl MergePlan {
             let mut sources = Vec::new();
             for (index, column) in schema.columns.iter().enumerate() {
                 let given = clause.assignments.iter().find(|(assigned, _)| *assigned == index).map(|(_, expr)| expr);
+                let is_plain_key = assign::is_plain_key(schema, column);
                 let assigned = match (clause.action, given) {
                     (RowAction::Nothing | RowAction::Delete, _) => break,
                     (RowAction::Update, None) => {
                         sources.push(ColumnSource::Kept(old(index, &mut outputs)));
                         continue;
                     }
-                    (RowAction::Update, Some(expr)) => defaults::assigned(expr, column, bindings),
+                    (RowAction::Update, Some(expr)) => defaults::assigned(expr, column, is_plain_key, bindings),
                     (RowAction::Insert(_), _) if index == schema.visible_columns().len() => {
                         Ok(defaults::Assigned::Generated)
                     }
                     (RowAction::Insert(overriding), _) => {
-                        defaults::inserted(given.unwrap_or(&default), column, overriding, bindings)
+                        defaults::inserted(given.unwrap_or(&default), column, is_plain_key, overriding, bindings)
                     }
                 };
                 let assigned =
@@ -107,7 +108,7 @@ pub(super) async fn merge(
     let mut taken = vec![0; plan.clauses.len()];
     let mut rows = engine.run(bindings.query(query, &scope)).await?;
     while let Some(batch) = rows.try_next().await? {
-        let outputs = assign::outputs(&batch, bindings.zone())?;
+        let outputs = assign::results(&batch, rows.columns(), bindings.zone())?;
         for row in 0..batch.num_rows() {
             if let Datum::Int(clause) = outputs[0].values.get(row) {
                 let has_written = merger.apply(workspace, &plan, clause as usize, &outputs, row).await?;

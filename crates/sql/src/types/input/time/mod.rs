@@ -68,7 +68,7 @@ fn moment(ty: ColumnType, input: &[u8], order: DateOrder) -> Result<Moment> {
     }
 }
 
-pub(super) fn date(input: &[u8], order: DateOrder) -> Result<i64> {
+pub(crate) fn date(input: &[u8], order: DateOrder) -> Result<i64> {
     Ok(moment(ColumnType::Date, input, order)?.days)
 }
 

@@ -182,7 +182,7 @@ impl ParquetDecoder {
 
     fn write_row(&mut self, row: usize) -> Result<()> {
         let CopyRow { writer, columns, is_deleted } = &mut self.row;
-        for (column, OutputColumn { ty, values }) in columns.iter().zip(&self.columns) {
+        for (column, OutputColumn { ty, values, .. }) in columns.iter().zip(&self.columns) {
             match *column {
                 Some(column) => writer.set_from(column, *ty, values.get(row))?,
                 None => *is_deleted = values.get(row) == Datum::Int(1),

@@ -1,0 +1,130 @@
+//! Makes a plan compare, sort and group values by keys, where equal values may be stored differently.
+//!
+//! For `JSONB`, [`super::text_types`] finds the places. Intervals show in Arrow's types, and their keys are their lengths.
+
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err};
+use datafusion::functions_aggregate::expr_fn::first_value;
+use datafusion::logical_expr::{Aggregate, Distinct, Expr, ExprSchemable, LogicalPlan, Projection, lit};
+use silt_sql::functions::intervals::{INTERVAL_KEY, has_interval};
+use silt_sql::functions::json::order::{JSONB_KEY, JSONB_ROW_KEY};
+
+use super::nominal::Nominal;
+use super::system_types::listed_call;
+
+/// Replaces a value with its key.
+pub(super) fn use_key(value: &mut Expr) {
+    *value = JSONB_KEY.call(vec![std::mem::take(value).unalias()]);
+}
+
+/// Whether a value of these two types has a key that takes its place.
+pub(super) fn has_key(nominal: Option<Nominal>, ty: &DataType) -> bool {
+    // A row of `json_each` is marked with the type of its JSON field, but it is not JSON itself.
+    match (nominal, ty) {
+        (Some(Nominal::RowWithJsonb { .. }), DataType::Struct(_)) => true,
+        (_, DataType::Struct(_)) => false,
+        _ => nominal == Some(Nominal::Jsonb),
+    }
+}
+
+/// Replaces a value with its key, if it [has one](has_key).
+pub(super) fn use_any_key(value: &mut Expr, nominal: Option<Nominal>, schema: &DFSchema) {
+    match nominal {
+        Some(Nominal::Jsonb) if !is_row(value, schema) => use_key(value),
+        Some(Nominal::RowWithJsonb { fields }) if is_row(value, schema) => use_row_key(value, fields),
+        _ => {}
+    }
+}
+
+fn use_row_key(row: &mut Expr, fields: i128) {
+    *row = JSONB_ROW_KEY.call(vec![std::mem::take(row).unalias(), lit(ScalarValue::Decimal128(Some(fields), 38, 0))]);
+}
+
+/// The keys of a plan's first column.
+pub(super) fn keys_of_rows(rows: Arc<LogicalPlan>) -> Result<Arc<LogicalPlan>> {
+    let key = JSONB_KEY.call(vec![Expr::from(rows.schema().qualified_field(0))]).alias("__key");
+    Ok(Arc::new(LogicalPlan::Projection(Projection::try_new(vec![key], rows)?)))
+}
+
+/// Changes a call that sorts an array, or that says that a sorted one is to be distinct, if the elements have keys. `first` is
+/// the type of its first argument. Returns whether it was such a call.
+pub(super) fn sort_by_keys(expr: &mut Expr, first: Option<Nominal>, schema: &DFSchema) -> bool {
+    let Expr::ScalarFunction(call) = expr else { return false };
+    let has_intervals = |array: &Expr| matches!(array.get_type(schema), Ok(DataType::List(item)) if matches!(item.data_type(), DataType::Interval(_)));
+    match (call.func.name(), &mut call.args[..]) {
+        ("array_sort", [array, ..]) if first == Some(Nominal::Jsonb) || has_intervals(array) => {
+            let defaults = ["ASC", "NULLS FIRST", "ALL"].into_iter().skip(call.args.len() - 1).map(lit);
+            *expr = listed_call("sort_by_keys", std::mem::take(&mut call.args).into_iter().chain(defaults).collect());
+        }
+        ("named_cast", [Expr::ScalarFunction(sort), marker])
+            if sort.name() == "sort_by_keys" && *marker == lit("DISTINCT") =>
+        {
+            sort.args[3] = marker.clone();
+        }
+        _ => return false,
+    }
+    true
+}
+
+/// Makes a node that groups its rows do so by the keys of `JSONB`. `types` are those of its columns.
+pub(super) fn group_by_jsonb(node: LogicalPlan, types: &[Option<Nominal>]) -> Result<LogicalPlan> {
+    let grouped = group_by_keys(
+        &node,
+        "JSONB",
+        |index, ty| has_key(types[index], ty),
+        |index, value| match types[index] {
+            Some(Nominal::RowWithJsonb { fields }) => use_row_key(value, fields),
+            _ => use_key(value),
+        },
+    )?;
+    Ok(grouped.unwrap_or(node))
+}
+
+/// The same node, grouped by the lengths of intervals. Returns `None` unless it groups by some.
+pub(super) fn group_by_lengths(node: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+    let use_length = |_, value: &mut Expr| *value = INTERVAL_KEY.call(vec![std::mem::take(value).unalias()]);
+    group_by_keys(node, "interval", |_, ty| has_interval(ty), use_length)
+}
+
+/// Each group shows the value of one of its rows, as in PostgreSQL. The two functions take the index of a column.
+fn group_by_keys(
+    node: &LogicalPlan,
+    kind: &str,
+    has_key: impl Fn(usize, &DataType) -> bool,
+    use_key: impl Fn(usize, &mut Expr),
+) -> Result<Option<LogicalPlan>> {
+    let schema = node.schema();
+    let has_key = |index: usize| has_key(index, schema.field(index).data_type());
+    let has_any_key = |totals: usize| (0..schema.fields().len() - totals).any(has_key);
+    let columns = || Vec::from_iter(schema.columns().into_iter().map(Expr::Column));
+    let (input, mut keys, mut totals) = match node {
+        LogicalPlan::Distinct(Distinct::All(input)) if has_any_key(0) => (input, columns(), Vec::new()),
+        LogicalPlan::Aggregate(totals) if has_any_key(totals.aggr_expr.len()) => {
+            (&totals.input, totals.group_expr.clone(), totals.aggr_expr.clone())
+        }
+        LogicalPlan::RecursiveQuery(query) if query.is_distinct && has_any_key(0) => {
+            return not_impl_err!("a recursive query that has {kind} columns needs UNION ALL");
+        }
+        _ => return Ok(None),
+    };
+    if matches!(keys[..], [Expr::GroupingSet(_)]) {
+        return not_impl_err!("grouping sets cannot have {kind} keys: cast them to text");
+    }
+    let mut columns = columns();
+    for (index, key) in keys.iter_mut().enumerate().filter(|(index, _)| has_key(*index)) {
+        let (name, (table, field)) = (format!("__{kind} value {index}"), schema.qualified_field(index));
+        totals.push(first_value(key.clone().unalias(), Vec::new()).alias(&name));
+        columns[index] = Expr::Column(datafusion::common::Column::new_unqualified(name))
+            .alias_qualified(table.cloned(), field.name());
+        use_key(index, key);
+        *key = std::mem::take(key).alias(format!("__{kind} key {index}"));
+    }
+    let groups = LogicalPlan::Aggregate(Aggregate::try_new(Arc::clone(input), keys, totals)?);
+    Projection::try_new(columns, Arc::new(groups)).map(LogicalPlan::Projection).map(Some)
+}
+
+fn is_row(value: &Expr, schema: &DFSchema) -> bool {
+    matches!(value.get_type(schema), Ok(DataType::Struct(_)))
+}

@@ -1,0 +1,16 @@
+# K-3, W-24: A plain `NUMERIC` dropped digits, and merged keys
+
+**How it showed.** `1.000000000000000001` and `1.000000000000000002` were both acknowledged as keys, and one row was left. `1e-18` was stored as 0.
+
+**Cause.** A plain `NUMERIC` is a `NUMERIC(38,16)`, and was rounded as if its scale had been declared.
+
+**Fix.** The one reader of digits refuses to round for that type, so literals, parameters, `COPY`, files, arrays and casts of text are all covered, in old tables too.
+What is approximate already is still rounded, or pandas and dbt could not write: a float, 12 to 17 digits that are the spelling of a float, and the result of a
+query that multiplies or divides. In a primary key nothing is rounded.
+
+**Test.** `plain_numeric.slt`.
+
+**Cost.** Such numbers are refused with `22003`, among them a quotient of 20 places in a dump of PostgreSQL. A column that is declared as `NUMERIC(38,16)` refuses them too.
+
+**What is left.** An exact number below 1 that happens to be the spelling of a float, such as `0.012345678901234567`, is still rounded outside a key. psycopg2 and CSV send
+floats in just that way, so nothing can tell the two apart. Only a type with a scale for each value would keep both.
