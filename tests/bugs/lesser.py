@@ -201,13 +201,16 @@ def an_ordered_min_of_arrays_can_be_spread():
 
 @sql_case
 def a_catalog_function_of_a_column_can_be_spread():
-    """S-12. It fails only now and then."""
+    """S-12. The query fails only now and then, so its plan is looked at too."""
     for node in (0, 1):
         db = servers()[0].connect(node, options="-c silt.distribute=shuffle", prepare_threshold=None)
         db.execute(f"CREATE TABLE t{node} (id INT PRIMARY KEY, x BIGINT); INSERT INTO t{node} SELECT i, i % 5 FROM generate_series(1, 3000) i")
+        query = f"SELECT pg_size_pretty(a.x), b.x FROM t{node} a JOIN t{node} b USING (id)"
         for _ in range(50):
-            found = outcome(db, f"SELECT pg_size_pretty(a.x), b.x FROM t{node} a JOIN t{node} b USING (id)")
+            found = outcome(db, query)
             assert isinstance(found, list), f"it gave {found}"
+        plan = str(outcome(db, f"EXPLAIN {query}"))
+        assert "Network" not in plan, f"the workers are sent a function that they lack: {plan}"
 
 
 @case
@@ -218,3 +221,12 @@ def a_cross_join_of_three_series_meets_no_internal_error():
         series = ", ".join(f"generate_series(1, 100000) {name}" for name in "abc")
         found = outcome(db, f"SELECT count(*) FROM {series} WHERE a + b + c = 0")
         assert found != "XX000", f"it gave {found}"
+
+
+@sql_case
+def a_case_guards_its_subqueries():
+    """S-25."""
+    answers_alike(
+        "SELECT CASE WHEN id < 0 THEN (SELECT id FROM t) END FROM t",
+        "SELECT CASE WHEN s ~ '^[0-9]+$' THEN (SELECT max(x) FROM t AS o WHERE o.id = t.s::int) END FROM t ORDER BY id",
+    )

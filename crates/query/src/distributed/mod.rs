@@ -346,7 +346,7 @@ impl Distribution {
         };
         self.configure_stages(state.config_mut(), &attempt, header.to_headers()?).map_err(from_datafusion)?;
         let plan = self.0.stage_planner.distribute(plan, workers, &mut state).await.map_err(from_datafusion)?;
-        if !plan.is::<DistributedExec>() {
+        if !plan.is::<DistributedExec>() || stages::sends_unknown_function(&plan, 1, self.0.sessions.functions()) {
             return Ok(None);
         }
         let context = TaskContext::from(&state).with_runtime(context.runtime_env());

@@ -15,11 +15,12 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use datafusion::catalog::Session;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::context::QueryPlanner;
 use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::logical_expr::LogicalPlan;
+use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
@@ -72,6 +73,19 @@ impl StagePlanner {
         }
         staged.transform_down(read_small_tables_in_place)?.data.transform_up(add_task_root).data()
     }
+}
+
+/// Whether a worker would have to call a function that was made for this query alone, as those of the catalog are. `tasks` run
+/// the plan's root.
+pub fn sends_unknown_function(plan: &Plan, tasks: usize, known: &SessionState) -> bool {
+    let tasks = plan.as_network_boundary().map_or(tasks, |boundary| boundary.input_stage().task_count());
+    let is_unknown = |call: &ScalarFunctionExpr| !known.scalar_functions().contains_key(call.name());
+    let mut search = |root: &Arc<dyn PhysicalExpr>| {
+        let is_found = root.exists(|expr| Ok(expr.downcast_ref().is_some_and(is_unknown)))?;
+        Ok(if is_found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+    };
+    (tasks > 1 && matches!(plan.apply_expressions(&mut search), Ok(TreeNodeRecursion::Stop)))
+        || plan.children().into_iter().any(|input| sends_unknown_function(input, tasks, known))
 }
 
 pub fn url_of(member: &Member) -> Result<Url> {

@@ -15,7 +15,7 @@
 //! | [`grouping`] | `grouping.slt` |
 //! | [`optimiser`], [`ordering`], [`physical`] | `random_finds.slt` |
 //! | [`options`] | `traps.slt`, `random_finds.slt` |
-//! | [`projections`] | `guards.slt` |
+//! | [`projections`], [`conjuncts`] | `guards.slt` |
 //! | [`requirements`], [`limits`] | `limits.slt`, `orderings.slt` |
 //! | [`scalar_nulls`] | `correlated.slt` |
 //! | [`series`] | `lookalikes.slt` |
@@ -26,6 +26,7 @@
 
 pub(crate) mod beside_sets;
 pub(crate) mod case_types;
+mod conjuncts;
 pub(crate) mod correlated;
 mod correlated_casts;
 pub(crate) mod dependencies;
