@@ -17,6 +17,7 @@ test: tools lint
 	tests/simulation/random_faults/planted_bugs.py --check
 	.venv/bin/python tests/differential/written.py
 	.venv/bin/python tests/differential/edges.py target/debug/silt
+	.venv/bin/python tests/differential/shapes.py target/debug/silt
 	.venv/bin/python tests/races/run.py target/debug/silt
 	.venv/bin/python tests/dbt/run.py target/debug/silt
 	.venv/bin/python tests/superset/run.py target/debug/silt
