@@ -11,8 +11,8 @@ nothing waits for it, its reads fail within a second, and its tablets move after
 again once that works and it has caught up. If it is the store that sends nothing, it reports `starting`, and keeps its tablets.
 Since writers no longer wait for such a node, it stops reading the log at its own budget.
 
-**Tests.** `sick_nodes` in the simulation, and `only_a_standstill_with_a_cause_is_a_stall`. The simulated disk cannot hang, so
-only the second covers that.
+**Tests.** `sick_nodes` in the simulation, `only_a_standstill_with_a_cause_is_a_stall`, and the three cases. The simulated disk cannot
+hang, so one of those does that to a real node.
 
 **Cost.** Two short locks for each call to a delta node's disk. Writers may still be refused during the ten seconds. A node that
 was `down` may have to rebuild, because checkpoints did not wait for it. One that alone cannot reach the store is passed over, but is

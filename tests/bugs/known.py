@@ -426,3 +426,33 @@ def a_delta_node_that_runs_out_of_descriptors_closes_indexes():
         db.execute("SET statement_timeout = '20s'")
         got = outcome(db, "SELECT " + " + ".join(f"(SELECT count(*) FROM {table})" for table in tables))
         assert (folded, got) == ("CHECKPOINT", [(90000,)]), f"CHECKPOINT gave {folded}, and a count then gave {got}"
+
+
+@case
+def a_delta_node_whose_disk_hangs_is_not_up_and_comes_back():
+    """Every write to the disk of one replica stops returning. Writers and readers must go on without it."""
+    with Cluster(*SMALL, "--delta-budget", "128MB") as cluster:
+        db, state = cluster.connect(), lambda: cluster.nodes("delta")[0]["state"]
+        db.execute("CREATE TABLE t (k INT PRIMARY KEY, s TEXT)")
+        rows = "INSERT INTO t SELECT k, repeat('x', 100) FROM generate_series(1, 40000) k"
+        hang = ["-e", "trace=pwrite64", "-e", "inject=pwrite64:delay_enter=600s"]
+        line = ["strace", "-f", "-o", "/dev/null", *hang, "-p", str(cluster.nodes("delta")[0]["pid"])]
+        tracer = subprocess.Popen(line, stderr=subprocess.PIPE)
+        try:
+            assert b"attached" in tracer.stderr.readline()
+            db.execute(rows)
+            # The fold makes a key index, which that replica then cannot store.
+            db.execute("SET statement_timeout = '60s'")
+            assert (got := outcome(db, "CHECKPOINT")) == "CHECKPOINT", f"CHECKPOINT gave {got}"
+            # Sixty writes are more than twice the budget.
+            for number in range(60):
+                is_written = happens(lambda: outcome(db, rows) == "INSERT 0 40000", 75)
+                assert is_written, f"write {number} was refused for 75 s, and it is {state()}"
+            assert happens(lambda: state() != "up", 45), "it stays up"
+            assert (got := outcome(db, "SELECT count(*) FROM t")) == [(40000,)], f"a count gave {got}"
+        finally:
+            tracer.kill()
+            tracer.wait()
+        assert happens(lambda: state() == "up", 90), f"its disk answers again, but it is {state()}"
+        cluster.kill(cluster.nodes("delta")[1])
+        assert (got := outcome(db, "SELECT count(*) FROM t")) == [(40000,)], f"a count on it alone gave {got}"
