@@ -12,3 +12,8 @@ bitmap once, however many queries have waited, and however long.
 **Tests.** `old_snapshots`, the round trip in `tombstones::tests`, and the case `queries_at_an_older_snapshot_do_not_each_read_every_bitmap`.
 
 **Cost.** The cache may hold a file's tombstones more than once, and four more bytes on disk for each recent one. Peers lend them in a new form.
+
+**The fleet's case** was run only on a busy machine, where the bug did not show within its minute. So the store's rate was lowered to three
+reads for each tile. `d69194e`'s code for tombstones then kept the store at that limit for the 50 s that the backlog took to go. With the fix, in an
+unoptimized build at half the rate of tiles, four runs had no backlog after 10 s, and read the store under twice a second. In a fifth, the
+nodes fell behind before any fault, and the case gave up. It has yet to be run on idle cores, or at 80% of capacity.
