@@ -195,7 +195,9 @@ impl<'a> Overlay<'a> {
         let rows = self.stored_rows(own, table, snapshot, keys).await?;
         let mut entries = Vec::from_iter(rows.into_iter().map(|row| KeyState { row, version: None }));
         let version_at = table.schema.version_column.and_then(|id| table.schema.index_of(id));
-        let Some(version_at) = version_at.filter(|_| own.keeps_stored) else { return Ok(entries) };
+        // A snapshot that is repeated may be from before the table.
+        let is_stored = own.keeps_stored && snapshot.catalog().tables.contains_key(&table.id);
+        let Some(version_at) = version_at.filter(|_| is_stored) else { return Ok(entries) };
         let absent = keys.iter().zip(&entries).filter(|(_, entry)| entry.row.is_none()).map(|(key, _)| key.clone());
         let absent = Vec::from_iter(absent);
         let mut deleted =

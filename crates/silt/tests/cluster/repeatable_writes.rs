@@ -31,6 +31,12 @@ async fn they_all_read_the_rows_of_one_snapshot() {
         rows(&client, "ROLLBACK").await;
     }
 
+    // A table that is newer than the snapshot has no deleted keys in it.
+    rows(&client, &format!("{BEGIN}; {copy}")).await;
+    rows(&other, "CREATE TABLE fed (id INT PRIMARY KEY, v INT) WITH (version_column = 'v')").await;
+    assert_eq!(rows(&client, "INSERT INTO fed VALUES (1, 2) RETURNING v").await, ["2"]);
+    rows(&client, "COMMIT").await;
+
     // Names are still looked up for each statement.
     rows(&client, &format!("{BEGIN}; {copy}")).await;
     rows(&other, "ALTER TABLE u DROP v, ADD v INT; CREATE TABLE later (v INT)").await;

@@ -6,6 +6,7 @@
 //! | some `c = EXCLUDED.c`          | merges, done by apply    | hints, which a racing write cannot spoil |
 //! | `DO NOTHING`, or anything else | upserts of the final rows | the present rows, in a read set         |
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{BinaryOperator, ConflictTarget, Expr, Insert, OnConflictAction, OnInsert, With};
@@ -16,6 +17,7 @@ use silt_core::change::{Action, BatchBuilder};
 use silt_core::error::SqlState;
 use silt_core::{ColumnId, Error, Result, Schema};
 use silt_scan::reader::ReadSnapshot;
+use silt_sql::walk::walk_relations;
 
 use super::request::UpdateRequest;
 use super::update::{PreparedUpdate, prepare, update_rows};
@@ -82,6 +84,9 @@ impl<'a> OnConflict<'a> {
             .map(|column| both(syntax::field(&alias, column), BinaryOperator::Eq, syntax::field("excluded", column)));
         let conditions = same_key.chain(update.selection.clone().map(|filter| Expr::Nested(Box::new(filter))));
         let filter = conditions.reduce(|left, right| both(left, BinaryOperator::And, right));
+        // The update is planned for each batch of rows, and a `WITH` that is only for the source can be very long.
+        let mut computed = assignments.iter().map(|&(_, value)| value).chain(&update.selection);
+        let with = with.filter(|_| computed.any(|expr| walk_relations(expr, |_| ControlFlow::Break(())).is_break()));
         let (table, others) = (table.clone(), vec![syntax::from(PROPOSED, "excluded")]);
         Ok(Self::Update(Box::new(UpdateRequest {
             table,
