@@ -132,7 +132,8 @@ impl RequestSender {
                     Ok(answer) => return Ok(answer),
                     Err(AttemptFailure::Permanent(error)) => return Err(error),
                     Err(AttemptFailure::Refused(why)) => {
-                        return Err(Error::internal(format!("the object store refused the request: {why}")));
+                        // To a client this is an outage, which ends when the operator mends the key or the clock.
+                        return Err(Error::retry(format!("the object store refused the request: {why}")));
                     }
                     Err(AttemptFailure::Throttled(why)) if request.priority != Priority::Query => {
                         pause = LONGEST_BACKGROUND_BACKOFF.min(backoff * BACKGROUND_BACKOFF_FACTOR);

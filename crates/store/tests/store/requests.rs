@@ -235,6 +235,14 @@ async fn background_work_does_not_hold_up_a_query() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_refusal_is_not_sent_again_and_is_no_internal_error() {
+    let (scripted, store) = Scripted::start(|_, _| Fate::Fails("<Code>AccessDenied</Code>")).await;
+    let error = store.get(&x()).await.unwrap_err();
+    assert!(error.is_retry() && error.message.contains("access is denied"), "{error:?}");
+    assert_eq!(scripted.requests.load(SeqCst), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_put_whose_reply_is_lost_knows_itself_from_a_rival() {
     let lose_first = |n, _| if n == 0 { Fate::LosesReply } else { Fate::Takes(USUAL) };
     let (_, store) = Scripted::start(lose_first).await;
