@@ -32,6 +32,7 @@ struct NetworkState {
     loss: f64,
     pair_delays: BTreeMap<(String, String), Duration>,
     replied_bytes: BTreeMap<String, u64>,
+    max_request_bytes: BTreeMap<String, usize>,
 }
 
 /// The way in to one machine, which carries one reply at a time.
@@ -62,6 +63,7 @@ impl MemoryNetwork {
             loss: 0.0,
             pair_delays: BTreeMap::new(),
             replied_bytes: BTreeMap::new(),
+            max_request_bytes: BTreeMap::new(),
         })))
     }
 
@@ -94,11 +96,17 @@ impl MemoryNetwork {
         self.0.lock().isolated.insert(address.to_owned());
     }
 
+    /// Loses the larger requests that `from` sends, as a link with the wrong MTU does.
+    pub fn cut_large_requests(&self, from: &str, max_bytes: usize) {
+        self.0.lock().max_request_bytes.insert(from.to_owned(), max_bytes);
+    }
+
     /// Ends every cut. Delay and loss stay.
     pub fn heal(&self) {
         let mut state = self.0.lock();
         state.cuts.clear();
         state.isolated.clear();
+        state.max_request_bytes.clear();
     }
 
     /// Each message takes a random time up to this. Tokio's timers count whole milliseconds.
@@ -181,6 +189,9 @@ impl Network for Endpoint {
         let Some((routes, runtime, stopped)) = server else {
             return Err(CallError::NotSent(format!("{to} refused the connection")));
         };
+        if network.0.lock().max_request_bytes.get(&from).is_some_and(|&max_bytes| request.len() > max_bytes) {
+            return std::future::pending().await;
+        }
         let (mut caller, reply) = oneshot::channel();
         let carrying = runtime.spawn(async move {
             let answer = match network.carry(&from, &to).await? {

@@ -229,7 +229,7 @@ impl LogNodeState {
             claim: claim.ok_or_else(|| Error::internal(format!("another node is also called {}", me.name)))?,
             target: voter_id,
             quick_timeout: settings.election_timeout / 2,
-            stall: Stall::new(cluster.voters.len(), settings.max_disk_lag),
+            stall: Stall::new(cluster.voters.len(), settings),
             stopped: self.stopped.clone(),
             announced_commit: Arc::default(),
             purging_through: Arc::default(),

@@ -149,7 +149,7 @@ impl RaftNetworkV2<Types> for Peer {
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         let mut synced = self.wal.synced();
         if self.stall.is_on(*synced.borrow()) {
-            return Err(own_disk_is_behind());
+            return Err(Unreachable::new(&Error::retry("this leader has stalled, and gives way")).into());
         }
         // openraft purges nothing while it streams from before that point, so a follower that never gains would fill
         // this disk. Once the stream has broken, it purges, and sends the follower an image.
@@ -158,9 +158,18 @@ impl RaftNetworkV2<Types> for Peer {
         }
         self.announced_commit.fetch_max(request.leader_commit.map_or(0, |last| last.index), Ordering::SeqCst);
         let wait = bulk_timeout(request.entries.iter().map(wal::size_bytes).sum());
-        let appended = match request.entries.is_empty() {
-            true => self.call(RaftHeartbeat(request), self.quick_timeout).await?,
-            false => self.call(AppendEntries(request), wait).await?,
+        let appended = if request.entries.is_empty() {
+            let appended = self.call(RaftHeartbeat(request), self.quick_timeout).await?;
+            self.stall.note_heartbeat(self.target);
+            appended
+        } else {
+            let began = Instant::now();
+            let reply = self.call(AppendEntries(request), wait).await;
+            // A connection that breaks at once says nothing about the link.
+            if reply.is_ok() || began.elapsed() >= wait {
+                self.stall.note_append(self.target, reply.is_ok());
+            }
+            reply?
         };
         Ok(match appended {
             Appended::Through(last) => {
@@ -364,7 +373,7 @@ mod tests {
             claim,
             target: 1,
             quick_timeout,
-            stall: Stall::new(2, BULK_TIMEOUT),
+            stall: Stall::new(2, &settings),
             stopped,
             announced_commit,
             purging_through,

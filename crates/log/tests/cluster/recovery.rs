@@ -258,3 +258,33 @@ async fn a_leader_that_has_been_replaced_commits_nothing_even_before_it_finds_ou
         assert!(outcome.is_err(), "seed {seed}: {outcome:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_heartbeats_arrive_but_whose_entries_do_not_gives_way() {
+    for seed in 0..10 {
+        let (cluster, client) = Cluster::start(seed, tiny()).await;
+        let [leader, ..] = cluster.roles().await;
+        cluster.world.network.cut_large_requests(&cluster.addresses[leader], 300);
+        client.commit(upsert(TABLE, 0..100)).await.expect("it is resent to the next leader in time");
+        sleep(secs(20)).await;
+        assert!(!cluster.leaders().contains(&leader));
+        assert_eq!(keys_after(&client, Lsn::ZERO).await, Vec::from_iter(0..100));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_goes_on_leading_if_the_others_could_not_elect_anyone() {
+    let (mut cluster, client) = Cluster::start(14, tiny()).await;
+    let [leader, away, _] = cluster.roles().await;
+    cluster.kill(away);
+    cluster.world.network.cut_large_requests(&cluster.addresses[leader], 300);
+    let reads = async {
+        for _ in 0..100 {
+            sleep(Duration::from_millis(200)).await;
+            timeout(Duration::from_millis(200), client.snapshot()).await.unwrap().unwrap();
+        }
+    };
+    assert!(tokio::join!(biased; client.commit(upsert(TABLE, 0..100)), reads).0.is_err());
+    cluster.world.network.heal();
+    write(&client, 100).await;
+}
