@@ -27,6 +27,8 @@ pub struct Report {
     pub delta: Option<DeltaReport>,
     /// From a delta node, always.
     pub progress: Option<Progress>,
+    /// From a delta node: the store has not answered it for some seconds.
+    pub lacks_store: bool,
     /// From a query node, always.
     pub cache: Option<CacheReport>,
 }
@@ -44,6 +46,7 @@ impl Report {
             ended_loads: Vec::new(),
             delta: None,
             progress: None,
+            lacks_store: false,
             cache: None,
         }
     }

@@ -4,6 +4,7 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -42,6 +43,8 @@ pub struct Bucket {
     /// The test's own, which no crash or pause touches.
     runtime: Handle,
     fault_model: Arc<Mutex<(Option<FaultModel>, StdRng)>>,
+    /// While it is set, no request of this clone arrives.
+    is_cut_off: Arc<AtomicBool>,
 }
 
 impl Bucket {
@@ -50,6 +53,7 @@ impl Bucket {
             objects: Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default())),
             runtime: Handle::current(),
             fault_model: Arc::new(Mutex::new((None, StdRng::seed_from_u64(seed)))),
+            is_cut_off: Arc::default(),
         }
     }
 
@@ -58,6 +62,10 @@ impl Bucket {
             (config.wait_get_per_call, config.wait_put_per_call) = (latency, latency);
             (config.wait_list_per_call, config.wait_delete_per_call) = (latency, latency / 100);
         });
+    }
+
+    pub fn behind_link(&self, is_cut_off: Arc<AtomicBool>) -> Self {
+        Self { is_cut_off, ..self.clone() }
     }
 
     /// The bucket as it is seen from a machine whose reads take this much longer.
@@ -73,6 +81,9 @@ impl Bucket {
     }
 
     async fn send<T: Send + 'static>(&self, request: impl Future<Output = Result<T>> + Send + 'static) -> Result<T> {
+        if self.is_cut_off.load(Ordering::Relaxed) {
+            return std::future::pending().await;
+        }
         let Some((is_refused, is_unanswered, delay)) = self.fate() else { return request.await };
         let failure = |why: &str| Err(Error::Generic { store: "simulated", source: why.into() });
         let arrive = async move {

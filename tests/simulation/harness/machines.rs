@@ -4,6 +4,7 @@
 //! costs something for each tick, so tests that let hours pass do without.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -36,6 +37,7 @@ pub struct Machine {
     pub quirks: Arc<Mutex<Quirks>>,
     /// How much longer its reads of the store take than those of other machines, from its next start.
     pub store_delay: Duration,
+    pub is_cut_off_from_store: Arc<AtomicBool>,
 }
 
 #[derive(Default)]
@@ -127,7 +129,12 @@ impl Machines {
     }
 
     pub fn machine(&mut self, name: &str) -> &mut Machine {
-        let blank = || Machine { disk: self.world.disk(), quirks: Arc::default(), store_delay: Duration::ZERO };
+        let blank = || Machine {
+            disk: self.world.disk(),
+            quirks: Arc::default(),
+            store_delay: Duration::ZERO,
+            is_cut_off_from_store: Arc::default(),
+        };
         self.machines.entry(name.to_owned()).or_insert_with(blank)
     }
 
@@ -142,8 +149,8 @@ impl Machines {
     }
 
     pub fn equip(&mut self, name: &str) -> Equipment {
-        let Machine { disk, quirks, store_delay } = self.machine(name);
-        let store_delay = *store_delay;
+        let Machine { disk, quirks, store_delay, is_cut_off_from_store } = self.machine(name);
+        let (store_delay, is_cut_off) = (*store_delay, is_cut_off_from_store.clone());
         let (disk, quirks, slow) = (disk.clone(), quirks.clone(), quirks.clone());
         let host = self.world.host(name, &disk);
         let (clock, jumped_ms, random) = (self.clock.clone(), self.jumped_ms.clone(), host.random.clone());
@@ -157,7 +164,7 @@ impl Machines {
             name: name.to_owned(),
             host: Host { clock, cores, ..host },
             network: self.world.network.clone(),
-            objects: self.bucket.with_read_delay(store_delay),
+            objects: self.bucket.behind_link(is_cut_off).with_read_delay(store_delay),
             settings: self.settings.clone(),
         }
     }

@@ -24,6 +24,7 @@ mod restore;
 mod serve;
 mod spill;
 pub(crate) mod staged;
+mod store_link;
 pub(crate) mod tail;
 mod upkeep;
 mod watched_disk;
@@ -132,6 +133,7 @@ impl DeltaNode {
                 never = rehydrations::run(&node, &log) => never,
                 never = catch_up::find_end(&node, &log) => never,
                 never = upkeep::run(&node) => never,
+                never = store_link::watch(&node) => never,
                 never = catch_up::follow_for_ever(&node, &log) => never,
             }
         };
@@ -202,6 +204,7 @@ pub(crate) struct DeltaState {
     health: watch::Sender<DeltaHealth>,
     disk_calls: Arc<DiskCalls>,
     is_retiring: AtomicBool,
+    lacks_store: watch::Sender<bool>,
 }
 
 /// What readers see. It changes as a whole, so a mailbox found here has been given all its work up to `through`.
@@ -272,6 +275,7 @@ impl DeltaState {
             health: watch::Sender::new(DeltaHealth::Working(Lsn::ZERO)),
             disk_calls,
             is_retiring: AtomicBool::new(false),
+            lacks_store: watch::Sender::new(false),
             store,
             name,
             epoch: catalog.epoch,
@@ -297,6 +301,7 @@ impl DeltaState {
             // With none, neither checkpoints nor the collection of objects wait for this node.
             progress: (!has_failed).then(|| self.progress(report.applied)),
             delta: has_figures.then_some(report),
+            lacks_store: *self.lacks_store.borrow(),
             ..Report::new(Member { state, ..member.clone() })
         }
     }

@@ -9,6 +9,8 @@ use tokio::time::Instant;
 use super::pack_writer;
 use super::{DeltaState, Mailbox};
 use crate::Want;
+use crate::checkpoint::StoredTablet;
+use crate::checkpoint::pack::Pack;
 use crate::messages::{
     Ask, AwaitIndexes, AwaitLoad, DeletedVersions, Describe, GetDeadRows, GetJobInput, GetMarkers, HasApplied, Locate,
     Stats, TabletRequest,
@@ -27,7 +29,7 @@ pub fn add_routes(node: &Arc<DeltaState>, routes: &mut Routes) {
     routes.on(node, reached);
     routes.on(node, await_indexes);
     routes.on(node, await_load);
-    routes.on(node, pack_writer::write);
+    routes.on(node, pack);
 }
 
 trait ReadRequest: TabletRequest {
@@ -85,10 +87,14 @@ async fn reached(node: Arc<DeltaState>, ask: Ask<HasApplied>) -> Result<Vec<Resu
     Ok(mailboxes.into_iter().map(|mailbox| mailbox.map(drop)).collect())
 }
 
+async fn pack(node: Arc<DeltaState>, ask: Ask<Pack>) -> Result<Vec<Result<StoredTablet>>> {
+    node.while_store_answers(pack_writer::write(node.clone(), ask)).await
+}
+
 async fn await_indexes(node: Arc<DeltaState>, AwaitIndexes { tablet, job, files }: AwaitIndexes) -> Result<()> {
     let mut indexes = Vec::new();
     for download in Vec::from_iter(files.iter().map(|file| node.indexes.want(&file.index))) {
-        indexes.push(download.finished_or_set_back().await?);
+        indexes.push(node.while_store_answers(download.finished_or_set_back()).await?);
     }
     let mailbox = node.served.borrow().mailboxes.get(&tablet).cloned();
     if let Some(mailbox) = mailbox {

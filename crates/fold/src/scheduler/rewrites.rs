@@ -105,7 +105,7 @@ impl Rewrites<'_> {
         let budgets = deltas().map(|delta| delta.budget_bytes.min(delta.unspillable_budget_bytes));
         let settings = &settings.within(deltas().map(|delta| delta.job_memory_bytes).min().unwrap_or(u64::MAX));
         let runners = runners(catalog, &reports);
-        self.end_jobs_of_lagging_runners(&runners, &reports);
+        self.end_jobs_of_spared_runners(&runners, &reports);
         let planner = JobPlanner {
             catalog,
             plan_stats: &known.iter().map(|&id| (id, self.monitors[&id].plan_stats(now, wanted, settings))).collect(),
@@ -256,7 +256,9 @@ impl Rewrites<'_> {
             let cancelled = CancellationToken::new();
             let call = call(self.context.clone(), address, job, order.clone(), allowed);
             let call = cancelled.clone().run_until_cancelled_owned(call);
-            let call = call.map(|ended| ended.unwrap_or_else(|| Err(Error::retry("its runner lags behind the log"))));
+            let call = call.map(|ended| {
+                ended.unwrap_or_else(|| Err(Error::retry("its runner lags behind the log, or lacks the store")))
+            });
             let call = AbortOnDropHandle::new(tokio::spawn(call));
             self.calls.push(call.map(move |ended| (job, ended.map_err(Error::internal).flatten())).boxed());
             self.running.insert(job, RunningJob { order, begun: accepted.lsn, since: Instant::now(), cancelled });
@@ -264,12 +266,14 @@ impl Rewrites<'_> {
         Ok(())
     }
 
-    /// A job on a slow link may take many minutes, and it holds the horizon back for every node meanwhile.
-    fn end_jobs_of_lagging_runners(&self, runners: &[NodeName], reports: &Reports) {
+    /// A job on a slow link may take many minutes, and it holds the horizon back for every node meanwhile. One whose
+    /// runner lacks the store would only wait for its timeout.
+    fn end_jobs_of_spared_runners(&self, runners: &[NodeName], reports: &Reports) {
         for running in self.running.values() {
             let runner = &running.order.plan.runner;
-            let is_spared = reports.lagging.contains(runner) && !runners.contains(runner);
-            if is_spared && running.since.elapsed() >= self.context.settings.job_timeout {
+            let is_slow =
+                reports.lagging.contains(runner) && running.since.elapsed() >= self.context.settings.job_timeout;
+            if !runners.contains(runner) && (is_slow || lacks_store(reports, runner)) {
                 running.cancelled.cancel();
             }
         }
@@ -296,12 +300,15 @@ impl Rewrites<'_> {
 }
 
 /// The delta nodes that may be given jobs. One that lags is spared if there are others, because a job's input would take
-/// the bandwidth that it needs to catch up, and the job would be slow too.
+/// the bandwidth that it needs to catch up, and the job would be slow too. One that lacks the store is the last choice.
 fn runners(catalog: &Catalog, reports: &Reports) -> Vec<NodeName> {
     let up = catalog.members_with(Role::Delta).filter(|member| member.state == MemberState::Up);
-    let (lagging, keeping_up): (Vec<_>, Vec<_>) =
-        up.map(|member| member.name.clone()).partition(|name| reports.lagging.contains(name));
-    if keeping_up.is_empty() { lagging } else { keeping_up }
+    up.map(|member| member.name.clone())
+        .min_set_by_key(|name| (lacks_store(reports, name), reports.lagging.contains(name)))
+}
+
+fn lacks_store(reports: &Reports, name: &NodeName) -> bool {
+    reports.members.iter().any(|report| report.lacks_store && report.member.name == *name)
 }
 
 /// Asks the runner to run the job, and waits until it ends, times out, or turns out to be lost.
