@@ -2,12 +2,16 @@
 //!
 //! Nodes are numbered, and come and go at the top. So a node that was killed stays as it is, and the first query nodes
 //! keep their clients.
+//!
+//! A command that is interrupted leaves nodes that the plan counts, but that are leaving, gone or not yet started. So each
+//! first notes in a file how many nodes it leaves alone, and the next brings up all that it wants above those.
 
+use std::fs;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
-use silt_core::catalog::Role;
+use silt_core::catalog::{MemberState, Role};
 
 use super::daemon::{self, Daemon};
 use super::plan::{ClusterSpec, MOST_DELTA_NODES, MOST_QUERY_NODES};
@@ -42,21 +46,38 @@ impl ScaleCommand {
         let _lock = ClusterSpec::lock(&self.cluster.dir).await?;
         let (mut plan, nodes) = (ClusterSpec::load(&self.cluster.dir)?, self.nodes);
         let role = match self.role {
-            Tier::Query => {
-                plan.check_query_nodes(nodes)?;
-                drain_query_nodes(&plan, nodes).await?;
-                Role::Query
-            }
-            Tier::Delta => {
-                check_delta_nodes(&plan, nodes)?;
-                retire_delta_nodes(&plan, nodes).await?;
-                Role::Delta
-            }
+            Tier::Query => plan.check_query_nodes(nodes).map(|()| Role::Query)?,
+            Tier::Delta => check_delta_nodes(&plan, nodes).map(|()| Role::Delta)?,
         };
-        readiness::wait_until_up(&set_node_count(&mut plan, role, nodes).await?).await?;
+        let note = plan.dir.join(format!("scaling-{}", role.as_str()));
+        let noted = fs::read_to_string(&note).ok().and_then(|text| text.parse().ok());
+        let planned = plan.nodes(role).len() as u16;
+        let settled = noted.unwrap_or(planned).min(planned).min(nodes);
+        fs::write(&note, settled.to_string())?;
+
+        let unsettled = Vec::from_iter(nodes_after(&plan, role, settled).into_iter().take((nodes - settled).into()));
+        bring_back(&plan, &unsettled).await?;
+        match self.role {
+            Tier::Query => drain_query_nodes(&plan, nodes).await?,
+            Tier::Delta => retire_delta_nodes(&plan, nodes).await?,
+        }
+        set_node_count(&mut plan, role, nodes).await?;
+        readiness::wait_until_up(&nodes_after(&plan, role, settled)).await?;
+        fs::remove_file(note)?;
         println!("{nodes} {} nodes", role.as_str());
         Ok(())
     }
+}
+
+/// Starts these nodes. One that has begun to leave cannot turn back, so it is first seen out.
+async fn bring_back(plan: &ClusterSpec, nodes: &[Daemon]) -> Result<()> {
+    let see_out = async |node: &Daemon| match (node.look().await.state, node.role) {
+        (MemberState::Draining, Some(Role::Delta)) => node.retire().await,
+        (MemberState::Draining, _) => daemon::stop_all(std::slice::from_ref(node), drain_timeout(plan)).await,
+        _ => Ok(()),
+    };
+    try_join_all(nodes.iter().map(see_out)).await?;
+    daemon::start_gradually(nodes).await
 }
 
 /// Records the new number, once any surplus has gone. Starts the nodes that it adds, and returns them.
@@ -72,10 +93,13 @@ pub async fn set_node_count(plan: &mut ClusterSpec, role: Role, nodes: u16) -> R
 /// Stops those after the first `keep`, and frees their caches.
 pub async fn drain_query_nodes(plan: &ClusterSpec, keep: u16) -> Result<()> {
     let leaving = nodes_after(plan, Role::Query, keep);
-    let leave_timeout = Settings::default().with(&plan.overrides).unwrap_or_default().rosters.leave_timeout;
-    daemon::stop_all(&leaving, leave_timeout + DRAIN_GRACE).await?;
+    daemon::stop_all(&leaving, drain_timeout(plan)).await?;
     leaving.iter().for_each(Daemon::remove_files);
     Ok(())
+}
+
+fn drain_timeout(plan: &ClusterSpec) -> Duration {
+    Settings::default().with(&plan.overrides).unwrap_or_default().rosters.leave_timeout + DRAIN_GRACE
 }
 
 pub fn check_delta_nodes(plan: &ClusterSpec, nodes: u16) -> Result<()> {

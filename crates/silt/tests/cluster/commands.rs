@@ -100,6 +100,29 @@ async fn scale_grows_and_drains_the_query_tier() {
     assert_eq!(rows(&first, "SELECT name FROM silt.nodes WHERE role = 'query'").await, ["query-1"]);
 }
 
+/// One of its leavers has gone by then, and the other is still draining.
+#[tokio::test]
+async fn scale_makes_good_what_an_interrupted_scale_has_left() {
+    let cluster = Cluster::with(&["--query-nodes=3"]).await;
+    let last = cluster.client(2).await;
+    rows(&last, "BEGIN").await;
+    let is_half_done = async || {
+        (cluster.node("query-2").await.pid.is_none() && cluster.node("query-3").await.state == "draining").then_some(())
+    };
+    tokio::select! {
+        () = cluster.scale(1) => panic!("it did not wait for the transaction"),
+        () = eventually("the drain", is_half_done) => {}
+    }
+    rows(&last, "COMMIT").await;
+    cluster.scale(3).await;
+    assert!(states(&cluster).await.ends_with("query-1:up query-2:up query-3:up"));
+
+    // Once that is done, a node that was killed stays down again.
+    cluster.kill("query-2").await;
+    cluster.scale(3).await;
+    assert!(states(&cluster).await.ends_with("query-1:up query-2:down query-3:up"));
+}
+
 /// As on many machines: only the documented flags, here given as variables.
 #[tokio::test]
 async fn nodes_started_by_hand_find_each_other() {
