@@ -14,6 +14,7 @@ Silt does not piece a log together from three damaged copies.
 
 **Tests.** `damage_on_every_disk_stops_the_log_and_removes_nothing` and `two_damaged_disks_are_mended_if_the_third_has_everything_and_not_otherwise`, in `crates/log/tests/cluster/losses.rs`, fail on the old code.
 `damage_is_noticed_although_a_power_cut_has_left_the_watermarks_too_low` fails with the watermark alone.
+`whatever_befalls_the_disks_the_log_has_every_write_or_stops` damages, wipes and rolls back any number of disks at random.
 
 **Cost.** A new stored format, and a new bit in each entry's length. One small write for each sync, and one more sync a second, which no commit waits for. Files that are set aside take room until the operator removes them.
 

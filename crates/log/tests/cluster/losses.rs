@@ -7,6 +7,7 @@ use silt_log::{LogClient, LogSettings};
 use tokio::time::{sleep, timeout};
 
 use crate::harness::*;
+use crate::random_faults::seeds;
 
 fn one_segment() -> LogSettings {
     LogSettings { segment_bytes: 1 << 20, ..tiny() }
@@ -298,4 +299,58 @@ async fn the_disk_of_another_cluster_brings_no_entries_with_it() {
     let end = write(&client, 1).await;
     assert_eq!(keys(&records(&cluster.client_of(2).await, Lsn::ZERO, end).await), [0, 1]);
     assert_eq!(contents(&cluster.disks[2], "damaged-").len(), contents(&theirs.disks[2], "wal-").len());
+}
+
+/// Any number of disks are damaged or wiped at once, after a node has fallen behind. In half of the rounds the writer lives on
+/// as a witness, and disks may be rolled back too.
+#[tokio::test(start_paused = true)]
+async fn whatever_befalls_the_disks_the_log_has_every_write_or_stops() {
+    for seed in seeds() {
+        let (mut cluster, _) = Cluster::start(seed, tiny()).await;
+        let random = cluster.world.random.clone();
+        let below = |bound: usize| random.next_u64() as usize % bound;
+        let (mut checkpoint_lsn, mut first_key) = (Lsn::ZERO, 0);
+        for end_key in (10..=100).step_by(10) {
+            let (writer, old) = (cluster.client("writer").await, cluster.disks.each_ref().map(MemoryDisk::copy));
+            if below(3) == 0 {
+                (checkpoint_lsn, first_key) = (checkpoint(&writer).await.unwrap(), end_key - 10);
+            }
+            if below(2) == 0 {
+                cluster.world.network.isolate(&cluster.addresses[below(3)]);
+            }
+            write_all(&writer, end_key - 10..end_key).await;
+            // Damage to the last write before a power cut shows only once the watermark has been synced.
+            sleep(secs(2)).await;
+            let witness = (below(2) == 0).then_some(writer);
+            cluster.kill_all();
+            cluster.world.network.heal();
+
+            let (sound, mut harmed) = (cluster.disks.each_ref().map(MemoryDisk::copy), 3);
+            for (disk, old) in cluster.disks.iter_mut().zip(old) {
+                let files = contents(disk, "");
+                let (name, bytes) = &files[below(files.len())];
+                match below(if witness.is_some() { 10 } else { 6 }) {
+                    0 => *disk = cluster.world.disk(),
+                    1 => disk.remove(name).unwrap(),
+                    2 => disk.flip_bit(name, below(bytes.len() + 1)),
+                    3 => damage(disk, 50 + below(50)),
+                    4 | 5 => harmed -= 1,
+                    _ => *disk = old,
+                }
+            }
+            cluster.run_all();
+            sleep(secs(15)).await;
+            drop(witness);
+            if let Some(stopped) = cluster.nodes.iter_mut().flatten().find(|node| node.task.is_finished()) {
+                let why = stopped.end().await;
+                assert!(harmed > 1 && why.contains("ring back"), "seed {seed}, with {harmed} disks harmed: {why}");
+                cluster.kill_all();
+                cluster.disks = sound;
+                cluster.run_all();
+            }
+            cluster.all_up().await;
+            let keys = keys_after(&cluster.client("fresh").await, checkpoint_lsn).await;
+            assert_eq!(keys, Vec::from_iter(first_key..end_key), "seed {seed}");
+        }
+    }
 }

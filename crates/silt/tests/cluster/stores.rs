@@ -240,3 +240,17 @@ async fn a_copy_on_the_same_store_stops_and_the_idle_original_goes_on() {
     write_and_mark(&cluster, 2).await;
     assert!(cluster.status().await.nodes.iter().all(|node| node.pid.is_some()));
 }
+
+/// Other tests count requests with the renewals turned off, so this one counts the renewals.
+#[tokio::test]
+async fn an_idle_cluster_puts_one_object_for_each_renewal() {
+    let cluster = Cluster::with(&["--store=emulator", "--calm", "--set=fold.lease_interval=500ms"]).await;
+    let puts = async || cluster.emulator_stats().await["puts"].as_u64().unwrap();
+    let before = puts().await;
+    eventually("the first marks", async || (puts().await >= before + 4).then_some(())).await;
+    let (began, before) = (tokio::time::Instant::now(), puts().await);
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    let renewals = puts().await - before;
+    // The slack is for hedged puts, and for the mark of a new leader.
+    assert!(renewals <= 2 * began.elapsed().as_secs() + 6, "{renewals} puts in {:?}", began.elapsed());
+}
