@@ -11,5 +11,4 @@ each other, and need no consent. The mark is on disk, because after a restart a 
 
 **The cost.** A node that moves with its disk can no longer find its peers if every address in its `--join` is out of date.
 
-**What is left.** A copy whose `--join` names the original is a replacement of its nodes, and is taken for one. The copy's catalog has the addresses of the original's delta and query nodes until its own have registered
-under those names, so give it as many, or keep the two on separate networks.
+**What is left.** A copy whose `--join` names the original is a replacement of its nodes, and is taken for one. The addresses in the copy's catalog were [a bug of their own](l-20-copy-reads-the-original.md).

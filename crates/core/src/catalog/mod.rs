@@ -257,7 +257,13 @@ impl Catalog {
     /// A node's state as users see it. A query node that has loaded its share is still starting until it is given work.
     pub fn shown_state(&self, member: &Member) -> MemberState {
         let is_waiting = member.role == Role::Query && !self.rosters.serves(&member.name);
+        let is_waiting = is_waiting || self.twin_of(member).is_some();
         if member.state == MemberState::Up && is_waiting { MemberState::Starting } else { member.state }
+    }
+
+    /// The process at another address that has this member's name. The member stands by until that one falls silent.
+    pub fn twin_of(&self, member: &Member) -> Option<&Member> {
+        self.members.get(&member.name).map(|known| &**known).filter(|known| known.rpc != member.rpc)
     }
 
     pub fn members_with(&self, role: Role) -> impl Iterator<Item = &Arc<Member>> {

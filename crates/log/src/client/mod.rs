@@ -30,7 +30,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use silt_core::catalog::{Catalog, Member, MemberState};
+use silt_core::catalog::{Catalog, Member, MemberState, Role};
 use silt_core::{Error, Lsn, NodeName, Result};
 use silt_host::Host;
 use silt_host::stall::waiting_for;
@@ -192,10 +192,17 @@ impl LogClient {
     pub async fn keep_reporting(&self, mut report: impl FnMut() -> Report + Send) -> Infallible {
         let settings = &self.link().settings;
         let mut leader = self.link().leader.subscribe();
+        let mut had_twin = false;
         loop {
             leader.mark_unchanged();
             let mut report = Report { incoming: self.0.incoming.largest(), ..report() };
             let catalog = self.latest().catalog;
+            let twin =
+                catalog.twin_of(&report.member).filter(|it| it.state != MemberState::Down && it.role != Role::Log);
+            if let Some(Member { name, rpc, .. }) = twin.filter(|_| !had_twin) {
+                tracing::warn!("the node at {rpc} is also called {name}, so this one stands by until that is silent");
+            }
+            had_twin = twin.is_some();
             report.ended_pins = self.0.durable_pins.ended(&report.member.name, &catalog);
             self.link().routing.lock().rank = rank_among_peers(&catalog, &report.member);
             report.loads = self.0.loads.running();

@@ -1,10 +1,12 @@
 //! Log nodes that start at new addresses, either as a copy of their cluster or to stay in it.
 
+use silt_core::catalog::Role;
 use silt_host::Cores;
 use silt_host::simulated::MemoryDisk;
+use silt_log::Report;
 use tokio::time::sleep;
 
-use crate::harness::{Cluster, eventually, secs, tiny};
+use crate::harness::{Cluster, eventually, member, secs, tiny};
 
 /// The copy's nodes start one by one, and each is restarted once before the next comes.
 #[tokio::test(start_paused = true)]
@@ -42,4 +44,25 @@ async fn one_voter_that_has_not_moved_is_enough_to_find_the_others() {
         eventually("the node that has moved", || cluster.is_up(index)).await;
     }
     client.snapshot().await.unwrap();
+}
+
+/// The original's delta nodes would answer the copy's readers, with the original's rows.
+#[tokio::test(start_paused = true)]
+async fn no_snapshot_of_a_copy_has_an_address_of_the_original() {
+    let (mut cluster, client) = Cluster::start(0, tiny()).await;
+    sleep(secs(1)).await;
+    for (name, role) in [("delta", Role::Delta), ("query", Role::Query)] {
+        client.heartbeat(Report::new(member(name, role, &format!("{name}:1")))).await.unwrap();
+    }
+    (0..3).for_each(|index| cluster.kill(index));
+    cluster.addresses = [0, 1, 2].map(|index| format!("copy-{index}:2"));
+    (0..3).for_each(|index| cluster.run(index));
+
+    let client = cluster.client("copy-client").await;
+    let members = async || client.snapshot().await.unwrap().catalog.members.clone();
+    let first = members().await;
+    assert!(first.len() == 5 && first.values().all(|member| !member.rpc.ends_with(":1")), "{first:?}");
+    client.heartbeat(Report::new(member("delta", Role::Delta, "delta:2"))).await.unwrap();
+    sleep(secs(5)).await;
+    assert_eq!(members().await.values().filter(|member| member.rpc.ends_with(":2")).count(), 4);
 }

@@ -169,6 +169,34 @@ async fn a_member_is_down_while_it_is_silent() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_second_process_gets_a_members_name_only_once_the_first_is_silent() {
+    let (cluster, client) = Cluster::start(7, tiny()).await;
+    let report_from = async |address: &str, after| {
+        sleep(after).await;
+        cluster.client(address).await.keep_reporting(|| Report::new(member("query", Role::Query, address))).await
+    };
+    let stays_at = async |address: &str| {
+        sleep(secs(3)).await;
+        let before = client.snapshot().await.unwrap();
+        assert_eq!(before.catalog.members[&"query".into()].rpc, address);
+        sleep(secs(5)).await;
+        assert_eq!(client.snapshot().await.unwrap().lsn, before.lsn, "they take turns in the catalog");
+    };
+    let story = async {
+        stays_at("first").await;
+        cluster.world.network.isolate("first");
+        stays_at("second").await;
+        cluster.world.network.heal();
+        stays_at("second").await;
+    };
+    tokio::select! {
+        () = story => {}
+        never = report_from("first", secs(0)) => match never {},
+        never = report_from("second", secs(1)) => match never {},
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_late_heartbeat_does_not_bring_back_a_member_that_has_left() {
     let (_cluster, client) = Cluster::start(7, tiny()).await;
     let mut report = Report::new(member("delta", Role::Delta, "delta"));

@@ -96,8 +96,11 @@ impl RunningNode {
         let (node, running) =
             DeltaNode::start(&self.host, store, log.clone(), self.member.clone(), settings, &mut routes);
         silt_fold::serve_jobs(&self.fold_context(log.clone()), node.clone(), &mut routes);
-        let probe = node.clone();
-        self.vitals.follow(move || probe.state().into());
+        let (probe, me, catalogs) = (node.clone(), self.member.clone(), log.watch());
+        self.vitals.follow(move || {
+            let me = Member { state: probe.state(), ..me.clone() };
+            catalogs.borrow().shown_state(&me).into()
+        });
         let retiring = async {
             self.retire.cancelled().await;
             tracing::info!("retiring, once two other delta nodes hold each of its tablets");
@@ -191,6 +194,9 @@ impl RunningNode {
 
     /// Without this it stays listed for a while, as down; that is no reason to wait for a quorum.
     async fn leave(&self, log: &LogClient) {
+        if log.latest().catalog.twin_of(&self.member).is_some() {
+            return;
+        }
         timeout(FAREWELL_TIMEOUT, log.propose(Maintenance::RemoveMember { name: self.member.name.clone() })).await.ok();
     }
 

@@ -32,6 +32,11 @@ impl Members {
         self.heard.insert(report.member.name.clone(), (Instant::now(), report));
     }
 
+    /// Whether a process at another address has this member's name, and is still reporting.
+    pub fn has_twin(&self, member: &Member, down_after: Duration) -> bool {
+        self.heard.get(&member.name).is_some_and(|(at, it)| it.member.rpc != member.rpc && at.elapsed() < down_after)
+    }
+
     /// The latest report of each member that is not down, and whether there is one from them all.
     pub fn reports(&self, catalog: &Catalog) -> (Vec<Report>, bool) {
         let live = catalog.members.values().filter(|member| member.state != MemberState::Down);

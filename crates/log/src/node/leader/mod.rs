@@ -12,11 +12,13 @@ mod flow_control;
 mod intake;
 mod lock_queue;
 mod members;
+mod moves;
 mod reads;
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -53,6 +55,8 @@ pub(super) struct Leadership {
     flow: Mutex<FlowControl>,
     staging_leases: Mutex<BTreeMap<StagingId, Instant>>,
     intake: Intake,
+    /// Whether the catalog is known to have no address from before a [move](moves).
+    has_own_addresses: AtomicBool,
 }
 
 impl Leadership {
@@ -65,6 +69,7 @@ impl Leadership {
             flow: Mutex::new(FlowControl::new()),
             staging_leases: Mutex::default(),
             intake: Intake::new(),
+            has_own_addresses: AtomicBool::new(false),
         }
     }
 }
@@ -81,7 +86,10 @@ pub(super) fn serve(node: &Arc<LogNodeState>, routes: &mut Routes) {
     });
     routes.on(node, |node, request: LockTables| async move { node.voting()?.lead()?.lock(request).await });
     routes.on(node, |node, request: RenewStagings| async move { node.voting()?.lead()?.renew_stagings(request).await });
-    routes.on(node, |node, report: Report| async move { node.voting()?.lead()?.hear(report).await });
+    routes.on(
+        node,
+        |node, report: Report| async move { node.voting()?.lead()?.with_own_addresses()?.hear(report).await },
+    );
     routes.on(node, |node, _: GetReports| async move { Ok(node.voting()?.lead()?.reports()) });
     routes.on(node, |node, ReleaseLock(lock)| async move {
         node.voting()?.lead()?.leadership.intake.release(lock);
@@ -94,7 +102,7 @@ pub(super) fn serve(node: &Arc<LogNodeState>, routes: &mut Routes) {
     });
     routes.on(node, |node, request: Witnessed<GetSnapshot>| async move {
         node.witness(request, |voting, GetSnapshot { known }| async move {
-            let LeaderContext { node: voting, leadership } = voting.lead()?;
+            let LeaderContext { node: voting, leadership } = voting.lead()?.with_own_addresses()?;
             voting.read(leadership.term, &leadership.reads, |applied| applied.update(Some(known))).await
         })
         .await
@@ -161,7 +169,10 @@ impl Voting {
                 let applied = self.applier.applied();
                 (applied.state().catalog().clone(), applied.state().stagings().keys().copied().collect())
             };
-            let mut chores = lead.leadership.members.lock().review(&catalog, self.settings.down_after);
+            let mut chores = lead.addresses_to_forget();
+            if chores.is_empty() {
+                chores = lead.leadership.members.lock().review(&catalog, self.settings.down_after);
+            }
             {
                 let mut staging_leases = lead.leadership.staging_leases.lock();
                 *staging_leases =
@@ -231,10 +242,11 @@ impl LeaderContext {
     async fn hear(&self, report: Report) -> Result<()> {
         let member = report.member.clone();
         let voter_id = self.node.identity_file.cluster().and_then(|cluster| cluster.id_of(&member.name));
-        if voter_id
-            .and_then(|voter_id| self.node.identity_file.claim(voter_id))
-            .is_some_and(|claim| claim.address != member.rpc)
-        {
+        let is_name_taken = match voter_id.and_then(|voter_id| self.node.identity_file.claim(voter_id)) {
+            Some(claim) => claim.address != member.rpc,
+            None => self.leadership.members.lock().has_twin(&member, self.node.settings.down_after),
+        };
+        if is_name_taken {
             return Err(Error::retry(format!("another node is {}", member.name)));
         }
         if let Some(progress) = report.progress {
