@@ -1,0 +1,18 @@
+# K-24: Writes stop if one log node restarts while another is away
+
+**This is open.** It costs time, and no data.
+
+**How it shows.** A is away, and B and C go on. B restarts with a sound disk. It waits for A's answer, so there is no majority until A is back.
+
+**Why it waits.** B and C see the same as in this history: C is cut off from A, A and B commit a write, A stops, and B comes back on a copy of its disk from just before that write. If they went on,
+the write would be lost, and Silt promises that one old disk loses nothing. `a_write_on_two_nodes_survives_one_being_rolled_back_while_the_other_is_away`, in `crates/log/tests/cluster/recovery.rs`,
+is that history. So no rule that looks only at B's disk and at C can be safe.
+
+**What was considered.** None of these was built.
+
+| idea | why not |
+|---|---|
+| Trust a disk that reaches its watermark, or all that C has seen of it. | The watermark is copied with the disk, and C saw nothing of the write. |
+| Trust it if A refuses connections. | A firewall does that too while A runs, and a machine that has died does not. |
+| While A is away, B promises C to ignore A until C releases it. | That is safe. But if C is then lost and A's partition heals, A and B cannot go on, and today they can. |
+| The same, but B may take its promise back by a conditional put in the bucket. | This may work. It makes a majority depend on the store, and is a new protocol that needs model checking first. It does not help if B restarts before it has promised, as in the case. |
