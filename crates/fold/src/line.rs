@@ -115,7 +115,7 @@ impl Line {
         line.check_against(ours).map(|()| (line, ours))
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
+    pub fn is_empty(&self) -> bool {
         self.records.is_empty()
     }
 

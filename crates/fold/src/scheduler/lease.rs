@@ -19,6 +19,8 @@ use crate::{Context, FoldSettings};
 const QUIET_INTERVALS: u32 = 4;
 /// Fewer renewals than this could be late puts of this log's own earlier leaders.
 const RENEWALS_OF_A_RIVAL: u64 = 3;
+/// A store may lack the log's last mark, so it takes two to leave behind every copy that was made while the log was down.
+const MARKS_OF_A_START: u64 = 2;
 
 /// About the longest that the watch takes, if the store answers.
 pub(super) fn longest_watch(settings: &FoldSettings) -> Duration {
@@ -58,7 +60,7 @@ pub(super) async fn run(context: &Context, mark_at_start: u64, permit: &WritePer
     }
 }
 
-/// Waits until no other log is using the bucket, and returns the log's end.
+/// Waits until no other log is using the bucket, marks it as the one in use, and returns the log's end.
 async fn acquire(context: &Context, mark_at_start: u64) -> Result<Lsn> {
     let interval = context.settings.lease_interval;
     context.store.until_writable().await?;
@@ -83,7 +85,13 @@ async fn acquire(context: &Context, mark_at_start: u64) -> Result<Lsn> {
             }
         }
     }
-    Ok(context.log.snapshot().await?.lsn)
+    loop {
+        let snapshot = context.log.snapshot().await?;
+        if snapshot.catalog.line.number >= mark_at_start + MARKS_OF_A_START {
+            return Ok(snapshot.lsn);
+        }
+        Line::cover(context, snapshot.lsn.next()).await?;
+    }
 }
 
 /// Builds before data version 12 kept no line, but the names of their objects also show a log that has gone back.

@@ -1,10 +1,15 @@
 //! A node puts and deletes nothing until it has found its own cluster in its store, and stops if it finds anything else.
 //!
 //! A store that does not answer delays only those writes. The node does the rest of its work, and keeps asking.
+//!
+//! A fresh copy of the store looks like the store itself until the log has made two more marks. A log that starts makes those
+//! before it has anyone write, so each node checks again just before its first write.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use silt_core::Error;
+use silt_core::catalog::Role;
 use silt_fold::line::{Line, is_mismatch};
 use silt_log::LogClient;
 use silt_store::{Store, StoreProblem, WritePermit};
@@ -16,16 +21,19 @@ const ANSWER_WAIT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 pub struct StoreCheck {
+    role: Role,
     url: String,
     store: Store,
     permit: WritePermit,
     log: SetOnce<LogClient>,
     has_answered: SetOnce<()>,
+    has_passed: SetOnce<()>,
 }
 
 impl StoreCheck {
-    pub fn new(url: &str, store: Store) -> Self {
-        Self { url: url.into(), store, permit: <_>::default(), log: SetOnce::new(), has_answered: SetOnce::new() }
+    pub fn new(role: Role, url: &str, store: Store) -> Self {
+        let (permit, log, has_answered, has_passed) = Default::default();
+        Self { role, url: url.into(), store, permit, log, has_answered, has_passed }
     }
 
     /// The store that all of the node's work must use.
@@ -42,7 +50,7 @@ impl StoreCheck {
     pub async fn joined(&self, log: &LogClient) {
         self.log.set(log.clone()).ok();
         if timeout(ANSWER_WAIT, self.has_answered.wait()).await.is_ok() {
-            self.permit.granted().await;
+            self.has_passed.wait().await;
         }
     }
 
@@ -67,8 +75,21 @@ impl StoreCheck {
         let line = until_decided(|| async { Line::find(&self.store, &log.latest().catalog).await }).await?;
         self.has_answered.set(()).ok();
         until_decided(|| line.check(log)).await?;
+        self.has_passed.set(()).ok();
+
+        self.permit.wanted().await;
+        until_decided(|| self.check_before_writing(log)).await?;
         self.permit.grant();
         Ok(())
+    }
+
+    async fn check_before_writing(&self, log: &LogClient) -> silt_core::Result<()> {
+        let line = Line::find(&self.store, &log.snapshot().await?.catalog).await?;
+        // Only the leader may begin a line. To any other node, a store with none may be a copy from before there were marks.
+        if line.is_empty() && self.role != Role::Log {
+            return Err(Error::retry("the store has no mark of the log"));
+        }
+        line.check(log).await
     }
 }
 

@@ -60,7 +60,7 @@ async fn run_with_store(cluster: &Cluster, role: &str, store: &Path) -> String {
     let status = cluster.status().await;
     let join = Vec::from_iter(status.nodes.iter().filter(|node| node.role == "log").map(|node| &*node.rpc)).join(",");
     let spare = |offset: u16| format!("127.0.0.1:{}", cluster.port + offset);
-    let (name, listen) = if role == "log" { ("log-3", cluster.node("log-3").await.rpc) } else { ("extra", spare(50)) };
+    let (name, listen) = if role == "log" { ("log-3", cluster.node("log-3").await.rpc) } else { ("added", spare(50)) };
     let mut node = Command::new(SILT);
     node.args(["node", "--memory=1GiB", "--role", role, "--name", name, "--join", &join, "--listen", &listen]);
     node.args(["--http-listen", &spare(51)]).args((role == "query").then(|| format!("--sql-listen={}", spare(52))));
@@ -98,6 +98,35 @@ async fn a_node_with_the_wrong_store_stops_and_writes_nothing() {
     }
     cluster.up().await;
     assert_eq!(rows_with_retry(&cluster.client(0).await, "SELECT count(*) FROM t").await, ["4"]);
+}
+
+/// As when a cluster is moved to another bucket, and one node is forgotten. The two are the same when the nodes start.
+#[tokio::test]
+async fn a_node_on_a_fresh_copy_of_the_store_stops_before_it_writes() {
+    let cluster = Cluster::start().await;
+    rows(&cluster.client(0).await, "CREATE TABLE t (id INT PRIMARY KEY)").await;
+    write_and_mark(&cluster, 0).await;
+    cluster.down().await;
+    let copy = cluster.dir.join("copy");
+    copy_folder(&cluster.dir.join("store"), &copy);
+    let before = files_in(&copy);
+    cluster.up().await;
+
+    // The node's name comes first, so it is given the next fold.
+    let client = cluster.client(0).await;
+    let keep_folding = async {
+        for id in 1.. {
+            rows_with_retry(&client, "CHECKPOINT").await;
+            assert_eq!(files_in(&copy), before);
+            rows_with_retry(&client, &format!("INSERT INTO t VALUES ({id})")).await;
+        }
+    };
+    tokio::select! {
+        () = keep_folding => {}
+        said = run_with_store(&cluster, "delta", &copy) => assert!(said.contains("an old copy"), "{said}"),
+    }
+    assert_eq!(files_in(&copy), before);
+    rows_with_retry(&cluster.client(0).await, "CHECKPOINT").await;
 }
 
 #[tokio::test]

@@ -1,0 +1,16 @@
+# L-21: A node on a fresh copy of the store takes rows with it
+
+**How it showed.** An independent review stopped a cluster, copied its store, and started one delta node on the copy, as happens when a cluster moves to another bucket and one node is
+forgotten. The node folded rows into the copy.
+
+**Cause.** A node [checked its store](l-3-wrong-store.md) only as it started, and then the two stores were the same. A log node that began to lead much later carried the line on in the copy.
+
+**Fix.** A node checks again just before its first put or delete, against a fresh catalog. A log that has started makes two marks before its scheduler has anyone write, so by then every copy that was made while it was
+down is too far behind. A delta or query node also waits for the store to have a mark at all, since a copy from before data version 12 has none.
+
+**Test.** `stores::a_node_on_a_fresh_copy_of_the_store_stops_before_it_writes` fails without the fix.
+
+**Cost.** Three more requests before a node's first write, and one more mark at a start.
+
+**What is left.** A copy still passes until the log has made two marks since. So a bulk load in the first eight seconds after a restart is not covered, nor is the first fold after a running, idle cluster's store was copied.
+If the first leader is the node on the copy, then the copy is the cluster's store, and it is the other nodes that stop.
