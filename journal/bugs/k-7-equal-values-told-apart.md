@@ -6,7 +6,8 @@
 **Cause.** Groups and keys went by the stored bytes, and `CHAR(n)` was a `VARCHAR(n)`.
 
 **Fix.** Intervals are grouped, joined, sorted and compared by their lengths, inside arrays and rows too. A row has the keys of its `JSONB` fields. `JSONB` is refused in a new primary key. `CHAR(n)`
-is a column type of its own, since data version 12, whose values lose their trailing spaces, as do the literals and `VARCHAR`s that they are compared with.
+is a column type of its own, since data version 12, whose values lose their trailing spaces, as do the literals and `VARCHAR`s that they are compared with. It stays a `CHAR(n)` through unions,
+`CASE`, `max` and the like, and in a table that is made from it.
 
 **Test.** `equal_values.slt`.
 

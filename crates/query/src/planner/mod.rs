@@ -148,6 +148,7 @@ fn analyse(plan: LogicalPlan, relations: &Relations<'_>) -> Result<(LogicalPlan,
             name: names::shown(field.name()).to_owned(),
             ty: PgType { base: text_type.and_then(Nominal::shown_as).unwrap_or(ty.base), ..ty },
             is_declared,
+            is_char: matches!(text_type, Some(Nominal::Char { .. })),
             is_computed: adds_places && !is_declared && has_more_places(field.data_type()),
         }
     });

@@ -12,7 +12,7 @@ pub(crate) enum Nominal {
         max_chars: Option<u32>,
     },
     Char {
-        max_chars: u32,
+        max_chars: Option<u32>,
     },
     Json,
     Jsonb,
@@ -33,7 +33,7 @@ impl Nominal {
         match ty.item() {
             ColumnType::Varchar { max_chars } => Some(Self::Varchar { max_chars }),
             ColumnType::Numeric { precision, scale } => Some(Self::Numeric { precision, scale }),
-            ColumnType::Char { max_chars } => Some(Self::Char { max_chars }),
+            ColumnType::Char { max_chars } => Some(Self::Char { max_chars: Some(max_chars) }),
             ColumnType::Json => Some(Self::Json),
             ColumnType::Jsonb => Some(Self::Jsonb),
             _ => None,
@@ -43,8 +43,9 @@ impl Nominal {
     /// What a client is told that such a value is, unless that follows from its Arrow type.
     pub fn shown_as(self) -> Option<BaseType> {
         Some(match self {
-            Self::Varchar { max_chars } => BaseType::Column(ColumnType::Varchar { max_chars }),
-            Self::Char { max_chars } => BaseType::Column(ColumnType::Varchar { max_chars: Some(max_chars) }),
+            Self::Varchar { max_chars } | Self::Char { max_chars } => {
+                BaseType::Column(ColumnType::Varchar { max_chars })
+            }
             Self::Json => BaseType::Column(ColumnType::Json),
             Self::Jsonb => BaseType::Column(ColumnType::Jsonb),
             Self::System(SystemType::Oid) => BaseType::Oid,

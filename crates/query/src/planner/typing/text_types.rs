@@ -147,6 +147,7 @@ impl Resolver<'_> {
         let in_order = |skipped: usize| computed.iter().skip(skipped).map(|it| it.as_ref().map(|(ty, _)| *ty));
 
         let inputs = &self.scopes[outer_scopes..];
+        padding::apply_to_sides(&mut node, inputs);
         let width = node.schema().fields().len();
         let types: Vec<_> = match &mut node {
             LogicalPlan::TableScan(scan) => self.of_table(scan),
@@ -228,7 +229,9 @@ impl Resolver<'_> {
         if let Some(ty) = system_types::apply(&mut expr, &system_types, schema, self.oid_names)? {
             return Ok((expr, Some(Nominal::System(ty))));
         }
-        padding::trim_compared(&mut expr, &types);
+        if let Some(ty) = padding::apply(&mut expr, &types).filter(|_| !types.iter().any(|&ty| is_json(ty))) {
+            return Ok((expr, Some(ty)));
+        }
         if sort_by_keys(&mut expr, types.first().copied().flatten(), schema) {
             return Ok((expr, types[0]));
         }
@@ -268,7 +271,7 @@ impl Resolver<'_> {
                 Ok(None)
             }
             other if is_json(other) || is_json(ty) => Err(refusal("this comparison")),
-            _ => Ok(None),
+            other => padding::apply_to_rows((value, ty), rows, other).map(|()| None),
         }
     }
 }
@@ -358,6 +361,7 @@ fn common_column_type(sides: &[(DFSchemaRef, Vec<TextType>)], index: usize) -> R
     match types[..] {
         [first, ..] if types.iter().all(|&ty| ty == first) => Ok(first),
         _ if types.iter().any(|&ty| is_json(ty)) => Err(refusal("UNION")),
+        _ if let Some(ty) = padding::of_union(sides, index) => Ok(Some(ty)),
         [_, ..] if types.iter().all(|ty| matches!(ty, Some(Nominal::Varchar { .. } | Nominal::Char { .. }))) => {
             Ok(Some(Nominal::Varchar { max_chars: None }))
         }
