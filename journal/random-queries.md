@@ -125,7 +125,15 @@ be sorted and sent in 128 bits. The type shows in a value only when it is divide
 of each integer division back through subqueries, to the type that PostgreSQL would have (`planner/quotients.rs`).
 Sums are untouched.
 
-## Why it is not in `make test`
+## Stacks, names and large tables
+
+The grammar above dwells on types and expressions, and missed the unsound rules that an independent review then found.
+`tests/differential/shapes.py` has only integers, and spends its length on shapes: groups, windows, sorts and limits on top of
+each other, labelled unions, `WITH` queries that are read twice, and names that collide. A node divides a scan only beyond half a
+million rows, so two of its tables are views that keep a few of 1.1 million. PostgreSQL is given only those few. Four seeds are in
+`make test`. On the old rules, 146 of their 800 queries fail or differ. On the new ones it found [S-21](bugs/s-21-valid-stacks-fail.md).
+
+## Why the grammar is not in `make test`
 
 It needs a PostgreSQL server, whose answers change between versions, and any change to the grammar changes every seed's
 queries. What it finds goes into the `.slt` file, which is.

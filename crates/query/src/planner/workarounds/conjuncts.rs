@@ -28,7 +28,9 @@ pub(super) fn test_in_turn(plan: Plan) -> Result<Transformed<Plan>> {
     let steps = Vec::from_iter(conditions.chunk_by(|_, next| !may_fail(next)).take(MAX_STEPS));
     let (mut rows, mut tested) = (Arc::clone(filter.input()), 0);
     for step in &steps[..steps.len() - 1] {
-        rows = Arc::new(FilterExec::try_new(conjunction(step.iter().copied().cloned()), rows)?);
+        // It must not wait for a whole batch, since a limit above may want only a few rows of an endless input.
+        let lower = FilterExecBuilder::new(conjunction(step.iter().copied().cloned()), rows).with_batch_size(1);
+        rows = Arc::new(lower.build()?);
         tested += step.len();
     }
     if tested == 0 {
