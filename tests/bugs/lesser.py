@@ -230,3 +230,19 @@ def a_case_guards_its_subqueries():
         "SELECT CASE WHEN id < 0 THEN (SELECT id FROM t) END FROM t",
         "SELECT CASE WHEN s ~ '^[0-9]+$' THEN (SELECT max(x) FROM t AS o WHERE o.id = t.s::int) END FROM t ORDER BY id",
     )
+
+
+@sql_case
+def a_key_may_be_spelled_otherwise_than_its_item():
+    """Q-21."""
+    answers_alike(
+        "SELECT (id + x) * x, id + x * x FROM t GROUP BY 1, 2 ORDER BY 1",
+        "SELECT DISTINCT t.x + 1 AS x FROM t ORDER BY x + 1",
+        "SELECT id FROM t a FULL JOIN t b USING (id) ORDER BY a.id",
+    )
+
+
+@sql_case
+def an_order_after_parentheses_is_that_of_their_query():
+    """Q-20."""
+    answers_alike("(SELECT id AS x FROM t) ORDER BY x + 0, id", "(SELECT id FROM t LIMIT 2) ORDER BY id DESC")

@@ -17,27 +17,29 @@ use std::fmt::Display;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, JoinConstraint, JoinOperator, NamedWindowExpr,
-    ObjectName, ObjectNamePart, SelectItem, SelectItemQualifiedWildcardKind, TableAlias, TableFactor, TableWithJoins,
-    Value, VisitorMut, WindowType,
+    self, BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, JoinConstraint, JoinOperator,
+    NamedWindowExpr, ObjectName, ObjectNamePart, SelectItem, SelectItemQualifiedWildcardKind, TableAlias, TableFactor,
+    TableWithJoins, Value, VisitorMut, WindowType,
 };
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
 use crate::walk::{Tree, walk_expressions_mut, walk_mut};
 
-/// Returns text from which `parse` makes this tree again, but for parentheses between two signs.
+/// Returns text from which `parse` makes this tree again, but for parentheses between two operators.
 pub fn print<T>(mut tree: T, parse: impl FnOnce(&str) -> Result<T>) -> Result<String>
 where
     T: Tree + Clone + PartialEq + Display,
 {
-    // Left alone, `- -x` would be printed as `--x`, which is a comment.
     let _ = walk_expressions_mut(&mut tree, |expr| {
-        if let Expr::UnaryOp { expr: operand, .. } = expr
-            && matches!(**operand, Expr::UnaryOp { .. })
-        {
-            let inner = std::mem::replace(&mut **operand, Expr::value(Value::Null));
-            **operand = Expr::Nested(inner.into());
+        match expr {
+            // Left alone, `- -x` would be printed as `--x`, which is a comment.
+            Expr::UnaryOp { expr: operand, .. } if matches!(**operand, Expr::UnaryOp { .. }) => parenthesize(operand),
+            // In stored text, a match binds as loosely as it did before version 12.
+            Expr::BinaryOp { left, op, right } if !matches!(op, BinaryOperator::And | BinaryOperator::Or) => {
+                [left, right].into_iter().filter(|operand| is_match(operand)).for_each(|operand| parenthesize(operand));
+            }
+            _ => {}
         }
         ControlFlow::<()>::Continue(())
     });
@@ -49,6 +51,15 @@ where
         Err(error) if [SqlState::TOO_COMPLEX, SqlState::LIMIT_EXCEEDED].contains(&error.sql_state()) => Err(error),
         _ => Err(Error::unsupported("this SQL cannot be stored, because it would not be read back as it was written")),
     }
+}
+
+fn parenthesize(expr: &mut Expr) {
+    *expr = Expr::Nested(std::mem::replace(expr, Expr::value(Value::Null)).into());
+}
+
+/// Whether it applies `~`, `!~~*` or one of their like.
+fn is_match(expr: &Expr) -> bool {
+    matches!(expr, Expr::BinaryOp { op, .. } if op.to_string().starts_with(['~', '!']))
 }
 
 /// Doubles the quotes inside literals and names. The walk does not visit names, so each place that has one is listed.

@@ -47,12 +47,13 @@ use self::checks::allow;
 pub(crate) use self::checks::listed::ListedOperators;
 pub use self::dialect::key_groups::AS_ALTERED;
 pub use self::dialect::namesakes::MAYBE_TARGET;
+use self::dialect::quoted_cells;
 pub use self::dialect::set_returning::returns_set;
 pub(crate) use self::parameters::describe as describe_parameters;
 pub(crate) use self::relations::{Relations, Sources, names_a_relation};
 pub use self::tree::create_table::{LIKE_CLAUSE, TYPE_FROM_QUERY};
 use self::tree::names;
-pub use self::tree::parse::parse;
+pub use self::tree::parse::{parse, parse_stored};
 pub use self::tree::syntax::{copied_query, table_named};
 pub use self::tree::writes::Overriding;
 use self::typing::nominal::Nominal;
@@ -60,7 +61,7 @@ pub(crate) use self::typing::operands::Operators;
 pub use self::typing::text_types::TypedRows;
 use self::typing::{limits, operands, quotients, strict, text_types};
 use self::workarounds::correlated::Unnester;
-use self::workarounds::{beside_sets, correlated, frames, ordering, structure};
+use self::workarounds::{beside_sets, correlated, draws, frames, ordering, structure};
 use crate::request::ResultColumn;
 
 /// What a statement wants of its query.
@@ -176,7 +177,7 @@ fn coerce(plan: LogicalPlan, state: &SessionState, unnester: Unnester) -> datafu
 fn prepare_nodes(plan: LogicalPlan) -> datafusion::common::Result<LogicalPlan> {
     let prepared = plan.transform_down_with_subqueries(|node| {
         structure::check(&node)?;
-        let node = beside_sets::lift_volatile_items(node)?;
+        let node = draws::draw_below(beside_sets::lift_volatile_items(quoted_cells::restore(node)?)?)?;
         ordering::inherit(limits::resolve_counts(node)?).map(Transformed::yes)
     })?;
     Ok(prepared.data)

@@ -40,15 +40,17 @@ use silt_sql::walk::{walk, walk_expressions};
 use super::checks::{allow, listed};
 use super::decorrelation::MarksLateral;
 use super::dialect::spellings::SessionInputs;
-use super::dialect::{catalog_calls, key_groups, namesakes, result_names, rows, spellings, times, whole_rows};
-use super::tree::columns::NameLookup;
-use super::tree::parse::parse;
+use super::dialect::{
+    catalog_calls, key_groups, namesakes, outer_names, result_names, rows, spellings, times, whole_rows,
+};
+use super::tree::columns::{MergedType, NameLookup};
+use super::tree::parse::parse_stored;
 use super::tree::syntax::{last_name, name_of};
 use super::typing::operands::TypeNames;
 use super::typing::sides::settle_item;
 use super::workarounds::dependencies::FromItems;
 use super::workarounds::series::NamesSeries;
-use super::workarounds::{frames, grouping, ignored, using};
+use super::workarounds::{frames, grouping, ignored, lookalike_calls, using};
 use super::{common_tables, query_of};
 use crate::request::QueryScope;
 use crate::rights::RelationRead;
@@ -145,19 +147,35 @@ impl<'a> Relations<'a> {
         self.names_table_oid.update(|earlier| earlier || names_table_oid(&query));
         catalog_calls::spell_out(&mut query)?;
         frames::with_plain_offsets(&mut query, |query| spellings::respell(query, &self.session))?;
-        ignored::check(&query, self)?;
         let is_view = !self.open_views.borrow().is_empty();
+        ignored::check(&query, is_view, self)?;
+        lookalike_calls::tell_apart(&mut query, self);
         result_names::resolve(&mut query, is_view, self)?;
-        using::spell_out(&mut query, self)?;
-        whole_rows::spell_out(&mut query, self)?;
-        grouping::spell_out(&mut query)?;
-        key_groups::spell_out(&mut query, self);
-        rows::spell_out(&mut query)?;
         let names = common_tables::names_in(&query);
-        let plan = SqlToRel::new(self).sql_statement_to_plan(ast::Statement::Query(query)).map_err(from_datafusion)?;
-        // The copies of nested `WITH` queries can make a huge plan of a short text, and marking walks them all.
-        if !names.is_empty() {
-            allow::check(&plan)?;
+        let finish = |mut query: Box<ast::Query>, merged_type| {
+            using::spell_out(&mut query, merged_type, self)?;
+            if merged_type == MergedType::Common {
+                // The merged columns have become aliases, which may hide the columns that they were made of.
+                result_names::resolve(&mut query, is_view, self)?;
+            }
+            whole_rows::spell_out(&mut query, self)?;
+            let contested = outer_names::qualify(&mut query, self);
+            namesakes::give_aliases(&mut query, contested, &schema_of)?;
+            grouping::spell_out(&mut query)?;
+            key_groups::spell_out(&mut query, self);
+            rows::spell_out(&mut query)?;
+            let plan =
+                SqlToRel::new(self).sql_statement_to_plan(ast::Statement::Query(query)).map_err(from_datafusion)?;
+            // The copies of nested `WITH` queries can make a huge plan of a short text, and what follows walks them all.
+            if !names.is_empty() {
+                allow::check(&plan)?;
+            }
+            Ok::<_, Error>(plan)
+        };
+        let copy = using::may_merge(&mut query).then(|| query.clone());
+        let mut plan = finish(query, MergedType::OfOneSide)?;
+        if let Some(query) = copy.filter(|_| using::joins_unlike_namesakes(&plan)) {
+            plan = finish(query, MergedType::Common)?;
         }
         common_tables::mark(plan, &names, &self.marks).map_err(from_datafusion)
     }
@@ -247,7 +265,7 @@ impl<'a> Relations<'a> {
         }
         self.open_views.borrow_mut().push(view);
         #[expect(clippy::disallowed_methods, reason = "a view's text was checked when it was printed")]
-        let plan = parse(sql).and_then(query_of).and_then(|(query, _)| {
+        let plan = parse_stored(sql).and_then(query_of).and_then(|(query, _)| {
             check_stored_dates(&*query, &self.settings.time_zone)?;
             self.plan(query)
         });

@@ -10,7 +10,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, DynComparator, Int32Array, ListArray, UInt32Array, make_comparator,
+    Array, ArrayRef, AsArray, BooleanArray, DynComparator, Int32Array, ListArray, StringViewArray, UInt32Array,
+    make_comparator,
 };
 use datafusion::arrow::buffer::{NullBuffer, OffsetBuffer};
 use datafusion::arrow::compute::{SortOptions, interleave, take};
@@ -357,4 +358,18 @@ fn counted(call: &Call, plan: impl Fn(usize) -> Result<(usize, bool)>) -> Result
 pub(super) fn or_empty(call: &Call) -> Result<ArrayRef> {
     let arrays = list(call, 0)?;
     gather(call, &[arrays.values()], |row| Some(from_source(0, span(arrays, row))))
+}
+
+/// A cast of texts to `VARCHAR(n)[]` or, if the flag is set, to `CHAR(n)[]`. The length and the flag are constants.
+pub(super) fn cut_elements(call: &Call) -> Result<ArrayRef> {
+    let arrays = one_dimension(call, 0)?;
+    let max_chars = call.array(1)?.as_primitive::<Int32Type>().iter().flatten().next().unwrap_or(0) as usize;
+    let is_padded = call.array(2)?.as_boolean().true_count() > 0;
+    let cut = arrays.values().as_string_view().iter().map(|text| {
+        let text = text?;
+        let text = &text[..text.char_indices().nth(max_chars).map_or(text.len(), |(end, _)| end)];
+        Some(if is_padded { text.trim_end_matches(' ') } else { text })
+    });
+    let cut: ArrayRef = Arc::new(cut.collect::<StringViewArray>());
+    gather(call, &[&cut], |row| arrays.is_valid(row).then(|| from_source(0, span(arrays, row))))
 }

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, StringViewArray};
+use datafusion::arrow::compute::is_not_null;
+use datafusion::arrow::compute::kernels::zip::zip;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::logical_expr::ScalarUDF;
-use silt_core::{ColumnType, Result};
+use silt_core::{ColumnType, Error, Result};
 
 use super::arithmetic::QUOTIENT_SCALE;
 use super::{Call, Function, LazyUdf, Nulls};
@@ -30,6 +32,15 @@ pub static TYPED_CASE: LazyUdf = LazyUdf::new(|| {
     Function::udf("typed_case", Nulls::IfFirstArgumentIs, returns, cast_to_result)
 });
 
+/// `coalesce` of two values of one type, each of which is computed exactly once.
+pub static EAGER_COALESCE: LazyUdf = LazyUdf::new(|| {
+    let returns = |types: &[&DataType]| (types.len() == 2).then(|| types[0].clone());
+    Function::udf("eager_coalesce", Nulls::IfAllArgumentsAre, returns, |call| {
+        let (first, second) = (call.array(0)?, call.array_as(1, call.result_type())?);
+        is_not_null(&first).and_then(|has_first| zip(&has_first, &first, &second)).map_err(Error::internal)
+    })
+});
+
 pub static TO_JSON: LazyUdf = LazyUdf::new(|| to_json("json", ColumnType::Json));
 pub static TO_JSONB: LazyUdf = LazyUdf::new(|| to_json("jsonb", ColumnType::Jsonb));
 
@@ -47,6 +58,7 @@ pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
         Arc::clone(&PG_CAST),
         Arc::clone(&NAMED_CAST),
         Arc::clone(&TYPED_CASE),
+        Arc::clone(&EAGER_COALESCE),
         Arc::clone(&TO_JSON),
         Arc::clone(&TO_JSONB),
         Function::udf("numeric", Nulls::IfFirstArgumentIs, any_numeric, cast_to_result),

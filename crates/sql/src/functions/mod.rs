@@ -62,6 +62,7 @@ type KernelFn = dyn Fn(&Call) -> Result<ArrayRef> + Send + Sync;
 pub enum Nulls {
     IfAnyArgumentIs,
     IfFirstArgumentIs,
+    IfAllArgumentsAre,
     Whenever,
 }
 
@@ -207,6 +208,7 @@ impl ScalarUDFImpl for Function {
         let nullable = match self.nulls {
             Nulls::IfAnyArgumentIs => fields.iter().any(|field| field.is_nullable()),
             Nulls::IfFirstArgumentIs => fields.first().is_none_or(|field| field.is_nullable()),
+            Nulls::IfAllArgumentsAre => fields.iter().all(|field| field.is_nullable()),
             Nulls::Whenever => true,
         };
         Ok(Arc::new(Field::new(self.name, ty, nullable)))

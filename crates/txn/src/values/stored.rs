@@ -58,7 +58,7 @@ fn expression_in(sql: &str) -> Result<Expr> {
 }
 
 fn query_in(sql: &str) -> Result<ast::Query> {
-    match silt_query::parse(sql)? {
+    match silt_query::parse_stored(sql)? {
         Statement::Query(query) => Ok(*query),
         _ => Err(Error::corrupt(format!("{sql} is not a query"))),
     }
@@ -123,6 +123,13 @@ mod tests {
         expression("ARRAY(SELECT n FROM generate_series(1, 3) AS n)").unwrap();
     }
 
+    #[test]
+    fn text_that_an_earlier_version_stored_keeps_its_meaning() {
+        expression("X'41'").unwrap();
+        let Expr::BinaryOp { op, .. } = expression("a ~ '^' || b").unwrap() else { panic!() };
+        assert_eq!(op, ast::BinaryOperator::PGRegexMatch);
+    }
+
     /// The refusal must not meet ordinary SQL, whatever the parser learns to read.
     #[test]
     fn every_query_of_the_sql_tests_can_be_stored() {
@@ -133,10 +140,10 @@ mod tests {
                 let mut lines = record.lines().skip_while(|line| !line.starts_with("query "));
                 let succeeds = lines.next().is_some_and(|heading| !heading.starts_with("query error"));
                 let sql = Vec::from_iter(lines.take_while(|&line| line != "----")).join("\n");
-                let Some(query) = query_in(&sql).ok().filter(|_| succeeds) else { continue };
+                let (true, Ok(Statement::Query(query))) = (succeeds, silt_query::parse(&sql)) else { continue };
                 count += 1;
                 let writes = matches!(*query.body, SetExpr::Insert(_) | SetExpr::Merge(_));
-                refused.extend((!writes && view(query, BTreeMap::new()).is_err()).then_some(sql));
+                refused.extend((!writes && view(*query, BTreeMap::new()).is_err()).then_some(sql));
             }
         }
         assert!(count > 500 && refused.is_empty(), "of {count} queries, these are refused: {refused:#?}");

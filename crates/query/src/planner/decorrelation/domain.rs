@@ -14,16 +14,17 @@ use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::source_as_provider;
 use datafusion::execution::{FunctionRegistry, SessionState};
 use datafusion::functions::core::expr_fn::{get_field, r#struct};
+use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
     Distinct, Expr, ExprSchemable, Filter, Join, JoinConstraint, JoinType, LogicalPlan, LogicalPlanBuilder, Operator,
-    Projection, TableScan, binary_expr, cast, lit,
+    Projection, SortExpr, TableScan, Window, WindowFrame, binary_expr, cast, lit,
 };
 use silt_core::Error;
 use silt_core::error::SqlState;
 use silt_sql::error::to_datafusion;
 
-use super::references::{each_subexpression, free_references, scalar_subquery};
+use super::references::{draws_for_each_row, each_subexpression, free_references, scalar_subquery};
 use crate::system::shows_the_present;
 
 /// Makes names for the columns that this pass adds. No two are alike, so no query can hide one with its own.
@@ -56,7 +57,15 @@ impl Domain {
         names: &FreshNames,
         state: &SessionState,
     ) -> Result<Self> {
-        let OuterColumns { sources, aliases, renamed } = bind(outer.schema(), subquery, true, names)?;
+        let OuterColumns { mut sources, mut aliases, renamed } = bind(outer.schema(), subquery, true, names)?;
+        // Outer rows with equal values must not share a draw, so each is given a number of its own.
+        let has_all_rows = draws_for_each_row(subquery);
+        if has_all_rows {
+            let number = names.fresh("position");
+            *outer = numbered(outer.clone(), Vec::new(), Vec::new(), &number)?;
+            sources.push(column(&number));
+            aliases.push(names.fresh("outer"));
+        }
         let needed = Vec::from_iter(sources.iter().chain(guard).flat_map(Expr::column_refs));
         if reads_work_table(origin(outer, &needed)) {
             return not_impl_err!("this subquery cannot refer to the rows of the recursive query that it is in");
@@ -70,7 +79,7 @@ impl Domain {
         }
         let values = sources.iter().zip(&aliases).map(|(source, name)| source.clone().alias(name));
         let rows = LogicalPlanBuilder::from(projected(rows.build()?, values)?).distinct()?.build()?;
-        Ok(Self { rows, renamed, has_all_rows: false, sources })
+        Ok(Self { rows, renamed, has_all_rows, sources })
     }
 
     /// The outer rows themselves, under new names. It also returns the expressions that restore the old names.
@@ -215,6 +224,19 @@ fn in_memory(rows: LogicalPlan, names: &FreshNames, state: &SessionState) -> Res
         get_field(column(&name), format!("c{index}")).alias_qualified(own.relation, own.name)
     };
     projected(each.build()?, columns.into_iter().enumerate().map(field))
+}
+
+/// Adds a column that numbers the rows of each partition from 1.
+pub(super) fn numbered(
+    rows: LogicalPlan,
+    partition: Vec<Expr>,
+    order: Vec<SortExpr>,
+    name: &str,
+) -> Result<LogicalPlan> {
+    let Expr::WindowFunction(mut call) = row_number() else { unreachable!("it is a window function") };
+    call.params.window_frame = WindowFrame::new((!order.is_empty()).then_some(true));
+    (call.params.partition_by, call.params.order_by) = (partition, order);
+    Window::try_new(vec![Expr::WindowFunction(call).alias(name)], Arc::new(rows)).map(LogicalPlan::Window)
 }
 
 pub(super) fn column(name: &str) -> Expr {

@@ -250,6 +250,10 @@ impl Decorrelator<'_> {
         rows: &mut LogicalPlan,
         guard: Option<&Expr>,
     ) -> Result<Expr> {
+        // Each test below runs the subquery again.
+        if query.schema().field(0).is_nullable() && references::draws_for_each_row(query) {
+            return not_impl_err!("random values are not supported in this correlated subquery");
+        }
         let name = self.names.fresh("item");
         let items = projected(query.clone(), [columns_of(query.schema()).swap_remove(0).alias(&name)])?;
         let holds = binary_expr(as_outer(needle.clone(), rows.schema())?, op, column(&name));

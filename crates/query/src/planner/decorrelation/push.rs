@@ -11,16 +11,17 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, NullEquality, Result, ScalarValue, not_impl_err};
 use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::provider_as_source;
-use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::expr::Case;
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
     Aggregate, Distinct, DistinctOn, Expr, Join, JoinType, Limit, LogicalPlan, LogicalPlanBuilder, Operator,
-    RecursiveQuery, SortExpr, TableScan, Union, Unnest, Values, Window, WindowFrame, binary_expr, cast, lit, when,
+    RecursiveQuery, SortExpr, TableScan, Union, Unnest, Values, Window, binary_expr, cast, lit, when,
 };
 use silt_sql::functions::arrays::ORDINALS;
 
-use super::domain::{Domain, FreshNames, column, columns_of, filtered, is_work_table, joined, projected, relabelled};
+use super::domain::{
+    Domain, FreshNames, column, columns_of, filtered, is_work_table, joined, numbered, projected, relabelled,
+};
 use super::references::{self, as_lateral, is_correlated, is_lateral};
 use crate::planner::rewrite::each_expr;
 use crate::planner::workarounds::ordering::missing_order;
@@ -323,14 +324,6 @@ fn with_order(node: LogicalPlan, order: &[SortExpr]) -> Result<LogicalPlan> {
         Ok(expr)
     })?;
     Ok(ordered.data)
-}
-
-/// Adds a column that numbers the rows of each partition from 1.
-fn numbered(rows: LogicalPlan, partition: Vec<Expr>, order: Vec<SortExpr>, name: &str) -> Result<LogicalPlan> {
-    let Expr::WindowFunction(mut call) = row_number() else { unreachable!("it is a window function") };
-    call.params.window_frame = WindowFrame::new((!order.is_empty()).then_some(true));
-    (call.params.partition_by, call.params.order_by) = (partition, order);
-    Window::try_new(vec![Expr::WindowFunction(call).alias(name)], Arc::new(rows)).map(LogicalPlan::Window)
 }
 
 pub(super) fn distinct_on_as_window(on: DistinctOn, names: &FreshNames) -> Result<LogicalPlan> {

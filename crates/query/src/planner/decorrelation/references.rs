@@ -15,6 +15,7 @@ use datafusion::logical_expr::{Expr, Join, LogicalPlan, Projection, Subquery};
 use datafusion::sql::sqlparser::ast::TableFactor;
 
 use crate::planner::rewrite::each_expr;
+use crate::planner::workarounds::draws::has_volatile_expression;
 
 pub(super) struct Reference {
     /// The column's type when the subquery was planned.
@@ -49,6 +50,15 @@ pub(super) fn free_references(plan: &LogicalPlan) -> BTreeMap<Column, Reference>
 
 pub(crate) fn is_correlated(plan: &LogicalPlan) -> bool {
     !free_references(plan).is_empty()
+}
+
+/// Whether a subquery has a volatile expression that is computed again for each outer row.
+pub(super) fn draws_for_each_row(subquery: &LogicalPlan) -> bool {
+    let found = subquery.apply_with_subqueries(|node| {
+        let draws = has_volatile_expression(node) && is_correlated(node);
+        Ok(if draws { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+    });
+    found.is_ok_and(|walk| walk == TreeNodeRecursion::Stop) && is_correlated(subquery)
 }
 
 fn is_of_left_side(join: &Join, column: &Column, reference: &Reference) -> bool {

@@ -15,7 +15,9 @@ use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{BinaryExpr, Expr, FetchType, LogicalPlan, Operator};
 use itertools::Itertools;
 
-use super::references::{each_subexpression, free_references, is_correlated, provides, subqueries_of, subquery_in};
+use super::references::{
+    draws_for_each_row, each_subexpression, free_references, is_correlated, provides, subqueries_of, subquery_in,
+};
 
 /// Whether all the subqueries of a plan are simple.
 pub(crate) fn are_all_simple(plan: &LogicalPlan) -> bool {
@@ -35,6 +37,10 @@ fn is_simple(expr: &Expr, node: &LogicalPlan) -> bool {
         return true;
     }
     if !references.is_empty() && node.exists(|below| Ok(mixes_types(below))).unwrap_or(true) {
+        return false;
+    }
+    // DataFusion would draw once for all the outer rows with one key, and it loses a reference that has no type.
+    if draws_for_each_row(query) || references.values().any(|reference| reference.field.data_type().is_null()) {
         return false;
     }
     let is_condition = match node {

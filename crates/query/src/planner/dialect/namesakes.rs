@@ -36,13 +36,27 @@ pub(crate) fn tell_apart(query: &mut ast::Query, schema_of: &dyn Fn(&WrittenName
     let mut contested: BTreeSet<_> = spellings.filter(|(_, ways)| ways.len() > 1).map(|(name, _)| name).collect();
     // Plain `t` and an alias `t` are one spelling, but a reference with a schema can only mean the first.
     contested.extend(census.referred_to_with_schema.into_iter().filter(|name| census.aliases.contains(name)));
+    give_aliases(query, contested, schema_of)
+}
+
+/// Gives an alias of its own to each `FROM` item that has one of these names.
+pub(crate) fn give_aliases(
+    query: &mut ast::Query,
+    contested: BTreeSet<String>,
+    schema_of: &dyn Fn(&WrittenName) -> Option<String>,
+) -> Result<()> {
     if contested.is_empty() {
         return Ok(());
     }
-    outcome(walk_mut(
-        query,
-        &mut Aliasing { contested, schema_of, scopes: Vec::new(), queries: Vec::new(), aliases: 0 },
-    ))
+    let mut aliasing = Aliasing {
+        contested,
+        schema_of,
+        scopes: Vec::new(),
+        hidden_scopes: Vec::new(),
+        queries: Vec::new(),
+        aliases: 0,
+    };
+    outcome(walk_mut(query, &mut aliasing))
 }
 
 fn idents(name: &ObjectName) -> Vec<Ident> {
@@ -107,6 +121,8 @@ struct Aliasing<'a> {
     schema_of: &'a dyn Fn(&WrittenName) -> Option<String>,
     /// The namesakes of each enclosing `SELECT`, outermost first.
     scopes: Vec<Vec<Namesake>>,
+    /// Those of each `FROM` clause from which a subquery in that clause is being visited.
+    hidden_scopes: Vec<Vec<Namesake>>,
     /// For each enclosing query, whether it is a single `SELECT`, whose tables its `ORDER BY` can then see.
     queries: Vec<bool>,
     aliases: usize,
@@ -249,6 +265,20 @@ impl VisitorMut for Aliasing<'_> {
     fn post_visit_select(&mut self, _: &mut Select) -> ControlFlow<Error> {
         if self.queries.last() != Some(&true) {
             self.scopes.pop();
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        if matches!(factor, TableFactor::Derived { lateral: false, .. }) {
+            self.hidden_scopes.extend(self.scopes.pop());
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        if matches!(factor, TableFactor::Derived { lateral: false, .. }) {
+            self.scopes.extend(self.hidden_scopes.pop());
         }
         ControlFlow::Continue(())
     }

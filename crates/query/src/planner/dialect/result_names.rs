@@ -20,8 +20,8 @@ use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Distinct, Expr, GroupByExpr, OrderBy, OrderByKind, Query, Select, SelectItem, SelectItemQualifiedWildcardKind,
-    SetExpr, Visitor, VisitorMut,
+    Distinct, Expr, GroupByExpr, Ident, OrderBy, OrderByKind, Query, Select, SelectItem,
+    SelectItemQualifiedWildcardKind, SetExpr, Visitor, VisitorMut,
 };
 use itertools::Itertools;
 use silt_core::error::SqlState;
@@ -31,7 +31,9 @@ use silt_sql::walk::{walk, walk_expressions, walk_mut};
 use super::set_returning::returns_set;
 use crate::planner::tree::columns::{NameLookup, Visible, VisibleColumns};
 use crate::planner::tree::names;
-use crate::planner::tree::syntax::{derived, flow, last_name, name_of, outcome, quoted, select_from, select_of};
+use crate::planner::tree::syntax::{
+    derived, flow, is_volatile, last_name, literal, name_of, outcome, quoted, select_from, select_of, take,
+};
 
 /// `is_view` says whether another query will look for the result's columns by name. A client is shown no suffix.
 pub(crate) fn resolve(query: &mut Query, is_view: bool, relations: &dyn NameLookup) -> Result<()> {
@@ -110,6 +112,15 @@ impl ResultNameResolver<'_> {
             scopes.any(|scope| scope.as_ref().is_none_or(|scope| scope.iter().any(|column| column.name == name)))
         };
         let mut sort_keys = order;
+        let is_distinct = select.distinct == Some(Distinct::Distinct);
+        for key in sort_keys.iter_mut().filter(|key| bare_name(key).is_none() && (is_distinct || is_volatile(key))) {
+            if let Some(alias) = alias_of(key, &select.projection) {
+                **key = Expr::Identifier(alias);
+            }
+        }
+        if let Some(own) = own.filter(|_| !self.scopes.is_empty()) {
+            select.projection.iter_mut().for_each(|item| name_outer_column(item, own, &is_outer));
+        }
         if let Some(Distinct::On(keys)) = &mut select.distinct {
             sort_keys.extend(keys);
         }
@@ -168,6 +179,30 @@ impl ResultNameResolver<'_> {
             if taken.insert(name.clone()) { name } else { names::repeated(&name, index) }
         };
         Ok(self.columns.of_select(select)?.into_iter().enumerate().map(restore).collect())
+    }
+}
+
+/// The alias of the item that is written just as this key is. A number is a position, and no such key.
+fn alias_of(key: &Expr, items: &[SelectItem]) -> Option<Ident> {
+    items.iter().find_map(|item| match item {
+        SelectItem::ExprWithAlias { expr, alias } if expr == key && literal(key).is_none() => Some(alias.clone()),
+        _ => None,
+    })
+}
+
+/// DataFusion would call an outer query's column `outer_ref(t.x)`, and a query around this one would look for `x` elsewhere.
+fn name_outer_column(item: &mut SelectItem, own: &[Visible], is_outer: &dyn Fn(&str) -> bool) {
+    let SelectItem::UnnamedExpr(expr) = item else { return };
+    let (table, name) = match &*expr {
+        Expr::Identifier(name) => (None, name_of(name)),
+        Expr::CompoundIdentifier(path) if let [.., table, name] = &path[..] => (Some(name_of(table)), name_of(name)),
+        _ => return,
+    };
+    // A column that `USING` has merged is no longer listed under its table.
+    let is_it =
+        |column: &Visible| column.name == name && (table.is_none() || column.is_merged || column.table == table);
+    if is_outer(&name) && !own.iter().any(is_it) {
+        *item = SelectItem::ExprWithAlias { expr: take(expr), alias: quoted(name) };
     }
 }
 

@@ -17,7 +17,7 @@ use silt_sql::walk::walk_expressions_mut;
 use crate::planner::checks::listed::OF_ONE_TYPE;
 use crate::planner::tree::parse::too_complex;
 use crate::planner::tree::syntax::{
-    MAX_COPIED_BYTES, arguments, binary, call, flow, last_name, literal, mark, narrow, outcome, take,
+    MAX_COPIED_BYTES, arguments, binary, call, flow, is_volatile, last_name, literal, mark, narrow, outcome, take,
 };
 
 /// Each field of a compared row makes the tree deeper.
@@ -127,6 +127,11 @@ fn compare(left: &mut Expr, op: &BinaryOperator, right: &mut Expr) -> Result<Opt
     use BinaryOperator::*;
     let Some(mut pairs) = pairs(left, right)? else { return Ok(None) };
     let Some((a, b)) = pairs.pop() else { return Ok(None) };
+    if !matches!(op, Eq | NotEq) && pairs.iter().any(|(a, b)| is_volatile(a) || is_volatile(b)) {
+        return Err(Error::unsupported(
+            "rows that are compared by order can have a random value only in their last field",
+        ));
+    }
     Ok(Some(pairs.into_iter().rev().fold(binary(a, op.clone(), b), |rest, (a, b)| {
         let first = |op| binary(a.clone(), op, b.clone());
         match op {

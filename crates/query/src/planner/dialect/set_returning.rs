@@ -22,10 +22,11 @@ use silt_core::{Error, Result};
 use silt_sql::walk::{walk, walk_expressions};
 
 use crate::planner::tree::columns::SCALAR_RESULT;
+use crate::planner::tree::names;
 use crate::planner::tree::parse::too_complex;
 use crate::planner::tree::syntax::{
-    MAX_COPIED_BYTES, arguments, binary, call, cast, last_name, name_of, narrow, number, quoted, select_from,
-    select_of, string, string_in, take,
+    MAX_COPIED_BYTES, arguments, binary, call, cast, derived, is_volatile, last_name, name_of, narrow, number, quoted,
+    select_from, select_of, string, string_in, take,
 };
 
 /// The functions of one column. Each is listed under its own name.
@@ -83,6 +84,30 @@ pub fn returns_set(expr: &Expr) -> bool {
     walk(expr, &mut SetFinder { subquery_depth: 0 }).is_break()
 }
 
+/// If no key is a set, PostgreSQL makes the sets after a sorted `DISTINCT ON` has chosen its rows. DataFusion would keep one
+/// row of each set.
+pub(crate) fn check_distinct_on(query: &ast::Query) -> Result<()> {
+    let (Some(select), Some(order)) = (query.body.as_select(), &query.order_by) else { return Ok(()) };
+    let (Some(ast::Distinct::On(keys)), ast::OrderByKind::Expressions(order)) = (&select.distinct, &order.kind) else {
+        return Ok(());
+    };
+    let sets = select.projection.iter().zip(1..).filter(|(item, _)| item_returns_set(item));
+    let sets = sets.map(|(item, position)| (names::of_item(item), number(position))).collect_vec();
+    let is_set = |key: &Expr| match key {
+        Expr::Identifier(ident) => sets.iter().any(|(name, _)| *name == Some(name_of(ident))),
+        _ => returns_set(key) || sets.iter().any(|(_, position)| position == key),
+    };
+    if sets.is_empty() || keys.iter().chain(order.iter().map(|key| &key.expr)).any(is_set) {
+        return Ok(());
+    }
+    let refusal = Error::unsupported("DISTINCT ON is not supported beside a function that returns a set");
+    Err(refusal.with_hint("Call the function in a query around this one."))
+}
+
+fn item_returns_set(item: &SelectItem) -> bool {
+    matches!(item, SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } if returns_set(expr))
+}
+
 /// Respells a call whose arguments have been respelled already.
 pub(crate) fn respell_call(function: &mut ast::Function) -> Result<Option<Expr>> {
     let name = last_name(&function.name);
@@ -90,6 +115,9 @@ pub(crate) fn respell_call(function: &mut ast::Function) -> Result<Option<Expr>>
     if let Some(columns) = two_columns(&name) {
         let values = arguments(function).map(take).collect_vec();
         check_copies(&values)?;
+        if values.iter().any(is_volatile) {
+            return Err(Error::unsupported(format!("{name} can take a random value only in FROM")));
+        }
         let fields = columns.map(|(name, array)| [string(name), unnest(call(array, values.clone()))]);
         return Ok(Some(call("named_struct", fields.into_iter().flatten())));
     }
@@ -217,6 +245,9 @@ pub(crate) fn respell_factor(factor: &mut TableFactor) -> Result<()> {
         return name_columns(alias, vec![name_of(&alias.name)]);
     }
     check_copies(&values)?;
+    let reads_objects = name.ends_with("_to_record") || name.ends_with("_to_recordset");
+    let copies_arguments = two_columns(&name).is_some() || (with_ordinality && !reads_objects);
+    let drawn = if copies_arguments { draw_once(&mut values)? } else { None };
     let (columns, source) = match two_columns(&name) {
         Some(columns) => {
             let row = call(&name, values);
@@ -227,7 +258,7 @@ pub(crate) fn respell_factor(factor: &mut TableFactor) -> Result<()> {
             let column = |(index, array)| (name.clone(), call("unnest", [call("named_cast", [array, number(index)])]));
             (values.into_iter().enumerate().map(column).collect(), None)
         }
-        None if name.ends_with("_to_record") || name.ends_with("_to_recordset") => {
+        None if reads_objects => {
             values.iter_mut().for_each(narrow);
             let (columns, objects) = from_json_objects(&name, values, alias, with_ordinality)?;
             (columns, Some(objects))
@@ -253,12 +284,23 @@ pub(crate) fn respell_factor(factor: &mut TableFactor) -> Result<()> {
         SelectItem::ExprWithAlias { expr, alias: quoted(alias) }
     };
     let items = items.into_iter().enumerate().map(item).collect();
-    let subquery = match source {
+    let subquery = match source.or(drawn) {
         Some(source) => select_from(items, source)?,
         None => select_of(items)?,
     };
     *factor = TableFactor::Derived { lateral, subquery, alias: Some(alias.clone()), sample: None };
     Ok(())
+}
+
+/// Moves the volatile arguments to a `FROM` item of one row, where each is computed once for all its copies.
+fn draw_once(values: &mut [Expr]) -> Result<Option<TableFactor>> {
+    let mut items = Vec::new();
+    for value in values.iter_mut().filter(|value| is_volatile(value)) {
+        let alias = quoted(format!("random argument {}", items.len()));
+        items
+            .push(SelectItem::ExprWithAlias { expr: std::mem::replace(value, Expr::Identifier(alias.clone())), alias });
+    }
+    Ok(if items.is_empty() { None } else { Some(derived(select_of(items)?, "random arguments", [])) })
 }
 
 fn unnamed(argument: &FunctionArg) -> Result<Expr> {
@@ -276,7 +318,7 @@ fn name_columns(alias: &mut TableAlias, names: Vec<String>) -> Result<()> {
     }
     for (index, name) in names.into_iter().enumerate().skip(alias.columns.len()) {
         let repeats = alias.columns.iter().any(|column| name_of(&column.name) == name);
-        let name = if repeats { crate::planner::tree::names::repeated(&name, index) } else { name };
+        let name = if repeats { names::repeated(&name, index) } else { name };
         alias.columns.push(TableAliasColumnDef { name: quoted(name), data_type: None });
     }
     Ok(())

@@ -5,9 +5,8 @@ use std::ops::ControlFlow;
 
 use chrono::{DateTime, Utc};
 use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, CharacterLength, DataType, ExactNumberInfo, Expr, LimitClause, NamedWindowDefinition,
-    NamedWindowExpr, Select, SelectItem, SetExpr, SetOperator, SetQuantifier, TableFactor, UnaryOperator, Value,
-    VisitorMut, WindowSpec, WindowType,
+    self, BinaryOperator, CharacterLength, DataType, ExactNumberInfo, Expr, LimitClause, Select, SelectItem, SetExpr,
+    SetOperator, SetQuantifier, TableFactor, UnaryOperator, Value, VisitorMut,
 };
 use itertools::Itertools;
 use silt_core::error::SqlState;
@@ -17,13 +16,15 @@ use silt_sql::types::declared::column_type;
 use silt_sql::types::input::Decimal;
 use silt_sql::walk::walk_mut;
 
-use super::{collectors, containers, rows, set_returning, times};
+use super::named_windows::{self, NamedWindows};
+use super::{collectors, containers, quoted_cells, recursion, rows, set_returning, times};
 use crate::planner::checks::listed;
 use crate::planner::tree::names;
 use crate::planner::tree::parse::too_complex;
 use crate::planner::tree::syntax::{
-    EXTREME_MARK, MAX_COPIED_BYTES, NEGATED_MARK, arguments, binary, call, cast, data_type, flow, last_name, literal,
-    mark, mark_as, name_of, narrow, null, number, operator, outcome, string, string_in, take,
+    EXTREME_MARK, LIST_MARK, MAX_COPIED_BYTES, NEGATED_MARK, arguments, binary, call, cast, data_type, flow,
+    is_volatile, last_name, literal, mark, mark_as, name_of, narrow, null, number, operator, outcome, string,
+    string_in, take,
 };
 use crate::settings::QuerySettings;
 use crate::system::OID_ALIASES;
@@ -64,15 +65,21 @@ impl<'a> SessionInputs<'a> {
 
 struct Dialect<'a> {
     session: &'a SessionInputs<'a>,
-    /// The `WINDOW` clause of each enclosing `SELECT`, innermost last.
-    windows: Vec<Vec<NamedWindowDefinition>>,
+    /// The `WINDOW` clause of each enclosing query, innermost last. It outlasts its `SELECT`, for `ORDER BY` to use.
+    windows: Vec<NamedWindows>,
 }
 
 impl VisitorMut for Dialect<'_> {
     type Break = Error;
 
     fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
+        self.windows.push(NamedWindows::default());
         flow(respell_query(query))
+    }
+
+    fn post_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<Error> {
+        self.windows.pop();
+        ControlFlow::Continue(())
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
@@ -87,30 +94,16 @@ impl VisitorMut for Dialect<'_> {
                 narrow(expr);
             }
         }
-        let mut windows = Vec::new();
-        for window in &mut select.named_window {
-            if let NamedWindowExpr::WindowSpec(spec) = &mut window.1 {
-                flow(inherit(spec, &windows))?;
-            }
-            windows.push(window.clone());
+        let mut windows = NamedWindows::default();
+        for mut definition in std::mem::take(&mut select.named_window) {
+            named_windows::keys_of(&mut definition).try_for_each(|key| walk_mut(key, self))?;
+            flow(windows.define(definition))?;
         }
-        self.windows.push(windows);
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_select(&mut self, _: &mut Select) -> ControlFlow<Error> {
-        self.windows.pop();
+        *self.windows.last_mut().expect("a SELECT is in a query") = windows;
         ControlFlow::Continue(())
     }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
-        // `-2 ^ 2` is 4.
-        if let Expr::UnaryOp { op: UnaryOperator::Minus, expr: power } = expr
-            && let Expr::BinaryOp { left, op: BinaryOperator::PGExp, .. } = &mut **power
-        {
-            **left = Expr::UnaryOp { op: UnaryOperator::Minus, expr: take(left).into() };
-            *expr = take(power);
-        }
         // A cast that gives the digits to keep may round a number that has more than any `NUMERIC`.
         if let Expr::Cast { expr: value, data_type, .. } = expr
             && matches!(column_type(data_type), Ok(ColumnType::Numeric { .. } | ColumnType::Real | ColumnType::Double))
@@ -182,6 +175,12 @@ impl Dialect<'_> {
                 conditions.iter_mut().map(|when| &mut when.result).chain(else_result.as_deref_mut()).for_each(narrow);
                 Some(mark(expr))
             }
+            Expr::InList { list, .. } => {
+                if let Some(item) = list.iter_mut().find(|item| may_be_rounded(item)) {
+                    *item = call("named_cast", [take(item), string(LIST_MARK)]);
+                }
+                None
+            }
             Expr::Array(array) => {
                 array.elem.iter_mut().for_each(narrow);
                 None
@@ -204,6 +203,10 @@ impl Dialect<'_> {
                 } else {
                     respelled
                 }
+            }
+            // Only in a cast is `char` the same as `char(1)`.
+            Expr::TypedString(typed) if matches!(typed.data_type, DataType::Char(None) | DataType::Character(None)) => {
+                None
             }
             Expr::TypedString(typed) => {
                 let mut text = Expr::Value(typed.value.clone());
@@ -245,8 +248,8 @@ impl Dialect<'_> {
 
     fn respell_call(&self, function: &mut ast::Function) -> Result<Option<Expr>> {
         function.name.0.drain(..function.name.0.len() - 1);
-        if let Some(WindowType::WindowSpec(spec)) = &mut function.over {
-            inherit(spec, self.windows.last().map_or(&[], Vec::as_slice))?;
+        if let Some(window) = &mut function.over {
+            self.windows.last().expect("a call is in a query").spell_out(window)?;
         }
         let name = last_name(&function.name);
         if let Some(time) = times::respell_call(&name, function, || string(self.session.now(&name)))? {
@@ -307,23 +310,26 @@ impl Dialect<'_> {
     }
 }
 
-/// DataFusion ignores the `w` of `OVER (w ROWS 1 PRECEDING)`.
-fn inherit(spec: &mut WindowSpec, windows: &[NamedWindowDefinition]) -> Result<()> {
-    let Some(name) = spec.window_name.take() else { return Ok(()) };
-    let Some(NamedWindowDefinition(_, NamedWindowExpr::WindowSpec(base))) =
-        windows.iter().find(|window| name_of(&window.0) == name_of(&name))
-    else {
-        return Err(Error::invalid(SqlState::UNDEFINED_OBJECT, format!("window \"{}\" does not exist", name.value)));
-    };
-    spec.partition_by.clone_from(&base.partition_by);
-    if spec.order_by.is_empty() {
-        spec.order_by.clone_from(&base.order_by);
+/// The `ORDER BY` of `(SELECT …) ORDER BY …` belongs to the `SELECT`, and so sees its tables and comes before its limit.
+fn drop_parentheses(query: &mut ast::Query) {
+    let has_limit = |query: &ast::Query| query.limit_clause.is_some() || query.fetch.is_some();
+    while let SetExpr::Query(inner) = &*query.body
+        && query.order_by.is_some()
+        && inner.order_by.is_none()
+        && !(has_limit(query) && has_limit(inner))
+        && !(query.with.is_some() && inner.with.is_some())
+    {
+        let mut inner = inner.clone();
+        query.with = query.with.take().or(inner.with);
+        query.limit_clause = query.limit_clause.take().or(inner.limit_clause);
+        query.fetch = query.fetch.take().or(inner.fetch);
+        query.locks.append(&mut inner.locks);
+        query.body = inner.body;
     }
-    spec.window_frame = spec.window_frame.take().or_else(|| base.window_frame.clone());
-    Ok(())
 }
 
 fn respell_query(query: &mut ast::Query) -> Result<()> {
+    drop_parentheses(query);
     if !query.locks.is_empty() {
         return Err(Error::unsupported("rows cannot be locked: FOR UPDATE and FOR SHARE are not supported"));
     }
@@ -335,6 +341,8 @@ fn respell_query(query: &mut ast::Query) -> Result<()> {
         let limit = Some(fetch.quantity.unwrap_or_else(|| number(1)));
         query.limit_clause = Some(LimitClause::LimitOffset { limit, offset, limit_by: vec![] });
     }
+    query.with.as_mut().map_or(Ok(()), recursion::respell)?;
+    set_returning::check_distinct_on(query)?;
     let mut bodies = vec![&mut *query.body];
     while let Some(body) = bodies.pop() {
         match body {
@@ -345,12 +353,33 @@ fn respell_query(query: &mut ast::Query) -> Result<()> {
                 ..
             } => return Err(Error::unsupported(format!("{op} ALL is not supported"))),
             SetExpr::SetOperation { left, right, .. } => bodies.extend([&mut **left, &mut **right]),
-            SetExpr::Values(values) => values.rows.iter_mut().flat_map(|row| row.iter_mut()).for_each(narrow),
+            SetExpr::Values(values) => {
+                quoted_cells::hide(values);
+                values.rows.iter_mut().flat_map(|row| row.iter_mut()).for_each(narrow);
+            }
             SetExpr::Select(_) | SetExpr::Query(_) | SetExpr::Table(_) => {}
             _ => return Err(Error::unsupported("a query cannot contain a write")),
         }
     }
     Ok(())
+}
+
+/// Whether it may be a number that a `REAL` cannot hold.
+fn may_be_rounded(item: &Expr) -> bool {
+    match literal(item) {
+        Some(Value::Number(digits, _)) => {
+            !digits.parse::<u32>().is_ok_and(|number| number <= 1 << f32::MANTISSA_DIGITS)
+        }
+        Some(_) => false,
+        None => match item {
+            Expr::UnaryOp { expr, .. } | Expr::Nested(expr) => may_be_rounded(expr),
+            Expr::Cast { data_type, .. } => {
+                matches!(column_type(data_type), Ok(ColumnType::Numeric { .. } | ColumnType::Int | ColumnType::BigInt))
+            }
+            Expr::Function(function) => last_name(&function.name) != "row",
+            _ => matches!(item, Expr::BinaryOp { .. }),
+        },
+    }
 }
 
 fn respell_literal(value: &mut Value) -> Result<Option<Expr>> {
@@ -438,8 +467,18 @@ fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<Expr>> {
             let names = if string_in(expr).is_some() { cast(take(expr), data_type("text[]")?) } else { take(expr) };
             Some(call(alias, [names]))
         }
+        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _))
+            if let Ok(ColumnType::Varchar { max_chars: Some(max_chars) } | ColumnType::Char { max_chars }) =
+                column_type(item) =>
+        {
+            let is_padded = Expr::value(Value::Boolean(matches!(column_type(item), Ok(ColumnType::Char { .. }))));
+            Some(call("cut_elements", [cast(take(expr), data_type("text[]")?), number(max_chars), is_padded]))
+        }
         _ if let Some(alias) = alias => Some(call(alias, [take(expr)])),
         DataType::Custom(name, _) if last_name(name) == "oid" => Some(call("as_oid", [take(expr)])),
+        DataType::Custom(name, _) if last_name(name) == "char" && string_in(expr).is_none_or(|text| text.len() > 1) => {
+            Some(cast(call("left", [take(expr), number(1)]), ty.clone()))
+        }
         DataType::Timestamp(..) | DataType::Time(..) | DataType::Interval { .. } => times::respell_cast(expr, ty)?,
         DataType::JSON => Some(call("json", [take(expr)])),
         DataType::JSONB => Some(call("jsonb", [take(expr)])),
@@ -483,6 +522,9 @@ fn quantified(left: &mut Expr, op: &BinaryOperator, array: &Expr, is_all: bool) 
     rows::make_value(left);
     if is_in && !list.is_empty() {
         return Ok(Some(Expr::InList { expr: take(left).into(), list, negated: is_all }));
+    }
+    if list.len() > 1 && is_volatile(left) {
+        return containers::quantified(left, op, array, is_all).map(Some);
     }
     if left.to_string().len().saturating_mul(list.len()) > MAX_COPIED_BYTES {
         return Err(too_complex());

@@ -29,7 +29,7 @@ use super::rows;
 use crate::planner::tree::columns::{NameLookup, Visible, VisibleColumns, label};
 use crate::planner::tree::names;
 use crate::planner::tree::syntax::{
-    arguments, call, flow, last_name, name_of, outcome, quoted, select_from, string, take,
+    arguments, call, flow, last_name, name_of, outcome, quoted, select_from, string, string_in, take,
 };
 
 const ROW_COLUMN: &str = "whole row";
@@ -223,6 +223,15 @@ impl References<'_> {
         columns.find(|column| column.table.as_ref() == Some(&name)).filter(|it| it.is_scalar).map(|it| it.expr.clone())
     }
 
+    /// The column that `(t).name` means.
+    fn field_named_by(&self, expr: &mut Expr) -> Option<Expr> {
+        let Expr::Function(function) = expr else { return None };
+        let is_access = last_name(&function.name) == "get_field";
+        let (row, name) = arguments(function).collect_tuple().filter(|_| is_access)?;
+        let (table, name) = (self.table_named_by(row)?, string_in(name)?);
+        self.fields_of(&table).find(|column| column.name == name && !column.is_scalar).map(|column| column.expr.clone())
+    }
+
     /// Makes JSON of the row that an argument is, or that it collects. Returns whether there was one.
     fn replace_with_json(&mut self, argument: &mut Expr) -> bool {
         const COLLECTORS: [&str; 4] = ["array_agg", "array_sort", "rectangular", "named_cast"];
@@ -264,6 +273,9 @@ impl References<'_> {
 
     fn spell(&mut self, expr: &mut Expr) -> Result<()> {
         spell_table_arguments(expr);
+        if let Some(column) = self.field_named_by(expr) {
+            *expr = column;
+        }
         if let Expr::Function(function) = expr
             && makes_json(function)
             && arguments(function).fold(false, |any, argument| self.replace_with_json(argument) | any)

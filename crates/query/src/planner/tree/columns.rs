@@ -11,7 +11,7 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
 use super::names;
-use super::syntax::{binary, call, last_name, name_of, quoted};
+use super::syntax::{binary, call, last_name, mark, name_of, quoted};
 
 /// The most columns that are listed for one query. In nested subqueries, each `*` can double their number.
 const MAX_COLUMNS_LISTED: usize = 200_000;
@@ -32,7 +32,15 @@ pub(crate) struct Visible {
     pub is_scalar: bool,
 }
 
+/// The type of a column that `USING` merges. The common type is the right one, but a plain column is easier to group and sort by.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum MergedType {
+    OfOneSide,
+    Common,
+}
+
 pub(crate) struct VisibleColumns<'a> {
+    pub merged_type: MergedType,
     relations: &'a dyn NameLookup,
     /// The names and columns of each enclosing `WITH`, innermost last.
     common_tables: Vec<Vec<(String, Vec<String>)>>,
@@ -41,7 +49,7 @@ pub(crate) struct VisibleColumns<'a> {
 
 impl<'a> VisibleColumns<'a> {
     pub fn new(relations: &'a dyn NameLookup) -> Self {
-        Self { relations, common_tables: Vec::new(), columns_listed: 0 }
+        Self { merged_type: MergedType::OfOneSide, relations, common_tables: Vec::new(), columns_listed: 0 }
     }
 
     /// Brings the `WITH` queries of this query into scope, until [`Self::leave`].
@@ -110,7 +118,7 @@ impl<'a> VisibleColumns<'a> {
         for join in &mut from.joins {
             let mut right = self.of_factor(&mut join.relation)?;
             let mut merged = Vec::new();
-            if let Some((constraint, merge)) = merging(&mut join.join_operator) {
+            if let Some((constraint, merge)) = merging(&mut join.join_operator, self.merged_type) {
                 let shared =
                     left.iter().map(|column| &column.name).filter(|&name| right.iter().any(|c| c.name == *name));
                 let names: Vec<_> = match constraint {
@@ -176,12 +184,21 @@ impl<'a> VisibleColumns<'a> {
 type MergeKeys = fn(Expr, Expr) -> Expr;
 
 /// The constraint of a join that merges columns, and how it merges a pair.
-pub(crate) fn merging(operator: &mut JoinOperator) -> Option<(&mut JoinConstraint, MergeKeys)> {
+pub(crate) fn merging(operator: &mut JoinOperator, ty: MergedType) -> Option<(&mut JoinConstraint, MergeKeys)> {
     use JoinOperator::*;
+    fn either(first: Expr, second: Expr) -> Expr {
+        mark(&mut call("coalesce", [first, second]))
+    }
     let (constraint, merge): (_, MergeKeys) = match operator {
-        Join(constraint) | Inner(constraint) | Left(constraint) | LeftOuter(constraint) => (constraint, |left, _| left),
-        Right(constraint) | RightOuter(constraint) => (constraint, |_, right| right),
-        FullOuter(constraint) => (constraint, |left, right| call("coalesce", [left, right])),
+        FullOuter(constraint) => (constraint, either),
+        Join(constraint) | Inner(constraint) | Left(constraint) | LeftOuter(constraint) => match ty {
+            MergedType::OfOneSide => (constraint, |left, _| left),
+            MergedType::Common => (constraint, either),
+        },
+        Right(constraint) | RightOuter(constraint) => match ty {
+            MergedType::OfOneSide => (constraint, |_, right| right),
+            MergedType::Common => (constraint, |left, right| either(right, left)),
+        },
         _ => return None,
     };
     matches!(constraint, JoinConstraint::Using(_) | JoinConstraint::Natural).then_some((constraint, merge))

@@ -1,4 +1,4 @@
-//! The parser's PostgreSQL dialect, with a bound on its work.
+//! The parser's PostgreSQL dialect, with PostgreSQL's order of operators and a bound on its work.
 //!
 //! The parser backtracks. Sixty unclosed `CAST(`s would keep it busy for 2^60 steps, on a thread that nothing can
 //! interrupt. It asks its dialect before each expression, so that is where the steps are counted. A dialect cannot be
@@ -11,7 +11,7 @@ use std::any::TypeId;
 use std::cell::Cell;
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{Expr, Statement, Visitor};
+use datafusion::sql::sqlparser::ast::{Expr, Statement, UnaryOperator, Visitor};
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
@@ -23,9 +23,19 @@ use super::writes::parse_merge;
 
 const POSTGRES: PostgreSqlDialect = PostgreSqlDialect {};
 
+/// Where a text comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Origin {
+    Client,
+    /// Before version 12, `a ~ b || c` was stored for `a ~ (b || c)`, and it keeps that meaning. What is stored now has
+    /// parentheses wherever the two readings would differ.
+    Catalog,
+}
+
 #[derive(Debug)]
 pub(crate) struct Grammar {
     steps_left: Cell<usize>,
+    origin: Origin,
     is_merge: bool,
     /// The depth that no operand may reach, if the tokens have not already shown that none can.
     max_depth: Option<usize>,
@@ -34,9 +44,10 @@ pub(crate) struct Grammar {
 }
 
 impl Grammar {
-    pub(crate) fn for_tokens(count: usize, is_merge: bool, max_depth: Option<usize>) -> Self {
+    pub(crate) fn for_tokens(count: usize, origin: Origin, is_merge: bool, max_depth: Option<usize>) -> Self {
         Self {
             steps_left: Cell::new(10_000 + 16 * count),
+            origin,
             is_merge,
             max_depth,
             visits_left: Cell::new(10_000_000 + 16 * count),
@@ -82,6 +93,36 @@ fn rounded_interval(parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
     })
 }
 
+/// A sign binds more tightly than `^`, and any other operator before its operand less tightly than `+`.
+fn prefix_operation(parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
+    let (sign, other) = (POSTGRES.prec_value(Precedence::AtTz), POSTGRES.prec_value(Precedence::PgOther));
+    let (op, precedence) = match parser.peek_token_ref().token {
+        Token::Minus => (UnaryOperator::Minus, sign),
+        Token::Plus => (UnaryOperator::Plus, sign),
+        Token::AtSign => (UnaryOperator::PGAbs, other),
+        Token::Tilde => (UnaryOperator::BitwiseNot, other),
+        Token::PGSquareRoot => (UnaryOperator::PGSquareRoot, other),
+        Token::PGCubeRoot => (UnaryOperator::PGCubeRoot, other),
+        _ => return None,
+    };
+    parser.advance_token();
+    Some(parser.parse_subexpr(precedence).map(|operand| {
+        // Without parentheses, `@ -2 - 7` would be printed with the operator `@-`.
+        let operand = if matches!(operand, Expr::BinaryOp { .. }) { Expr::Nested(operand.into()) } else { operand };
+        Expr::UnaryOp { op, expr: operand.into() }
+    }))
+}
+
+/// The test that `ISNULL` or `NOTNULL` stands for. The parser would take either for an alias.
+pub(super) fn null_test(token: &Token) -> Option<fn(Box<Expr>) -> Expr> {
+    match token {
+        Token::Word(word) if word.quote_style.is_some() => None,
+        Token::Word(word) if word.value.eq_ignore_ascii_case("isnull") => Some(Expr::IsNull),
+        Token::Word(word) if word.value.eq_ignore_ascii_case("notnull") => Some(Expr::IsNotNull),
+        _ => None,
+    }
+}
+
 macro_rules! as_postgres {
     ($($method:ident($($argument:ident: $ty:ty)?) -> $result:ty;)*) => {
         $(fn $method(&self, $($argument: $ty)?) -> $result { POSTGRES.$method($($argument)?) })*
@@ -96,7 +137,35 @@ impl Dialect for Grammar {
 
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
         self.steps_left.update(|steps| steps.saturating_sub(1));
-        if self.is_exhausted() { Some(Err(ParserError::RecursionLimitExceeded)) } else { rounded_interval(parser) }
+        if self.is_exhausted() {
+            return Some(Err(ParserError::RecursionLimitExceeded));
+        }
+        prefix_operation(parser).or_else(|| rounded_interval(parser))
+    }
+
+    fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {
+        let other = POSTGRES.prec_value(Precedence::PgOther);
+        let precedence = match &parser.peek_token_ref().token {
+            token if null_test(token).is_some() => POSTGRES.prec_value(Precedence::Is),
+            Token::Word(word) if word.keyword == Keyword::OPERATOR => other,
+            Token::Tilde
+            | Token::TildeAsterisk
+            | Token::ExclamationMarkTilde
+            | Token::ExclamationMarkTildeAsterisk
+            | Token::DoubleTilde
+            | Token::DoubleTildeAsterisk
+            | Token::ExclamationMarkDoubleTilde
+            | Token::ExclamationMarkDoubleTildeAsterisk
+                if self.origin == Origin::Client =>
+            {
+                // The parser reads the array of `~ ANY (a || b)` only as far as an operator of this same precedence.
+                let is_quantified = matches!(&parser.peek_nth_token_ref(1).token,
+                    Token::Word(word) if matches!(word.keyword, Keyword::ANY | Keyword::ALL | Keyword::SOME));
+                other - u8::from(is_quantified)
+            }
+            _ => return POSTGRES.get_next_precedence(parser),
+        };
+        Some(Ok(precedence))
     }
 
     /// The parser would read `a IS DISTINCT FROM b OR c` as `a IS DISTINCT FROM (b OR c)`.
@@ -107,6 +176,10 @@ impl Dialect for Grammar {
         {
             self.steps_left.set(0);
             return Some(Err(ParserError::RecursionLimitExceeded));
+        }
+        if let Some(test) = null_test(&parser.peek_token_ref().token) {
+            parser.advance_token();
+            return Some(Ok(test(left.clone().into())));
         }
         let is_distinct = parser.parse_keywords(&[IS, DISTINCT, FROM]);
         (is_distinct || parser.parse_keywords(&[IS, NOT, DISTINCT, FROM])).then(|| {
@@ -130,7 +203,6 @@ impl Dialect for Grammar {
         is_identifier_part(letter: char) -> bool;
         is_custom_operator_part(letter: char) -> bool;
         is_reserved_for_identifier(keyword: Keyword) -> bool;
-        get_next_precedence(parser: &Parser) -> Option<Result<u8, ParserError>>;
         prec_value(precedence: Precedence) -> u8;
     }
 

@@ -3,6 +3,7 @@
 pub(crate) mod columns;
 pub(crate) mod create_table;
 pub(crate) mod grammar;
+mod lexical;
 pub(crate) mod names;
 pub(crate) mod parse;
 pub(crate) mod syntax;

@@ -16,9 +16,8 @@ use silt_core::access::before_password;
 use silt_core::error::{Near, SqlState};
 use silt_core::{Error, Result};
 
-use super::create_table;
-use super::grammar::Grammar;
-use super::writes;
+use super::grammar::{Grammar, Origin, null_test};
+use super::{create_table, lexical, writes};
 
 /// The most operators that may lie on one path from the root of the tree.
 const MAX_DEPTH: usize = 2_000;
@@ -37,8 +36,19 @@ pub fn parse(sql: &str) -> Result<Statement> {
     })
 }
 
+/// Parses the text of a view or a default, which an earlier version may have printed.
+pub fn parse_stored(sql: &str) -> Result<Statement> {
+    let tokens = tokenize(sql)?;
+    check_depth(&tokens, true)?;
+    parse_from(Origin::Catalog, tokens)
+}
+
 /// Parses one statement from tokens. They must have come from [`tokens`], which bounds the depth of the tree.
 pub(crate) fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Statement> {
+    parse_from(Origin::Client, tokens)
+}
+
+fn parse_from(origin: Origin, tokens: Vec<TokenWithSpan>) -> Result<Statement> {
     let tokens = without_only(with_plain_quantified_operators(with_names_after_dots(tokens)));
     let mut tokens = create_table::respell(with_stars_as_fields(without_casts_of_offsets(tokens)));
     if writes::has_exclusion(&tokens) {
@@ -49,7 +59,7 @@ pub(crate) fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Statement> {
         writes::respell(&mut tokens);
     }
     let may_be_too_deep = tokens.len() > MAX_DEPTH && check_depth(&tokens, false).is_err();
-    let grammar = Grammar::for_tokens(tokens.len(), is_merge, may_be_too_deep.then_some(MAX_DEPTH));
+    let grammar = Grammar::for_tokens(tokens.len(), origin, is_merge, may_be_too_deep.then_some(MAX_DEPTH));
     let mut parser = Parser::new(&grammar).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);
     match parser.parse_statements() {
         _ if grammar.is_exhausted() => Err(too_complex()),
@@ -61,25 +71,16 @@ pub(crate) fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Statement> {
 }
 
 /// After a dot, every word is a name. But the parser takes `t.user` for a call of `user`, as it does with each function
-/// that needs no parentheses. So those words are quoted.
+/// that needs no parentheses, and `t.true` for a literal. So those words are quoted.
 fn with_names_after_dots(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
-    use Keyword::*;
-    const CALLS: [Keyword; 9] = [
-        USER,
-        CURRENT_USER,
-        SESSION_USER,
-        CURRENT_CATALOG,
-        CURRENT_DATE,
-        CURRENT_TIME,
-        CURRENT_TIMESTAMP,
-        LOCALTIME,
-        LOCALTIMESTAMP,
-    ];
+    const WORDS: &str = "user current_user session_user current_role current_catalog current_schema current_date \
+        current_time current_timestamp localtime localtimestamp true false null";
     let mut follows_dot = false;
     for token in tokens.iter_mut().filter(|token| !matches!(token.token, Token::Whitespace(_))) {
         if let Token::Word(word) = &token.token
             && follows_dot
-            && CALLS.contains(&word.keyword)
+            && word.quote_style.is_none()
+            && WORDS.split(' ').any(|special| word.value.eq_ignore_ascii_case(special))
         {
             token.token = Token::make_word(&word.value.to_lowercase(), Some('"'));
         }
@@ -156,51 +157,15 @@ fn with_stars_as_fields(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
 }
 
 pub(crate) fn tokens(sql: &str) -> Result<Vec<TokenWithSpan>> {
+    let tokens = lexical::retokenize(tokenize(sql)?)?;
+    check_depth(&tokens, true).map(|()| tokens)
+}
+
+fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
     if sql.len() > MAX_TEXT_BYTES {
         return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "the statement is longer than 16 MiB"));
     }
-    let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql)
-        .tokenize_with_location()
-        .map_err(|error| from_parser(&error.to_string()))?;
-    check_depth(&tokens, true)?;
-    with_continued_strings(tokens)
-}
-
-/// A string goes on in the next, if a line ends between them. The parser would take the second for an alias.
-fn with_continued_strings(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
-    // Where the last token that is not blank is, and the line on which it ended.
-    let mut last = None;
-    for at in 0..tokens.len() {
-        let (before, [next, ..]) = tokens.split_at_mut(at) else { break };
-        let earlier = last.map(|(at, line): (usize, _)| (&mut before[at].token, line < next.span.start.line));
-        match (earlier, &next.token) {
-            (_, Token::Whitespace(_)) => {}
-            (Some((Token::SingleQuotedString(text), true)), Token::SingleQuotedString(more)) => {
-                text.push_str(more);
-                next.token = Token::Whitespace(Whitespace::Space);
-                last = last.map(|(at, _)| (at, next.span.end.line));
-            }
-            (Some((earlier, _)), Token::SingleQuotedString(_)) if is_string(earlier) => {
-                return Err(syntax_error("one string follows another; join them with ||"));
-            }
-            _ => last = Some((at, next.span.end.line)),
-        }
-    }
-    Ok(tokens)
-}
-
-fn is_string(token: &Token) -> bool {
-    use Token::*;
-    matches!(
-        token,
-        SingleQuotedString(_)
-            | EscapedStringLiteral(_)
-            | UnicodeStringLiteral(_)
-            | NationalStringLiteral(_)
-            | HexStringLiteral(_)
-            | SingleQuotedByteStringLiteral(_)
-            | DollarQuotedString(_)
-    )
+    Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location().map_err(|error| from_parser(&error.to_string()))
 }
 
 /// `when_ends_item` takes the branches of a `CASE` to lie side by side, as they usually do. Without it the bound is sure, but
@@ -228,7 +193,7 @@ fn check_depth(tokens: &[TokenWithSpan], when_ends_item: bool) -> Result<()> {
             Token::Word(word) if is_chained(word.keyword) => group.chained += 1,
             Token::Word(word) if when_ends_item && word.keyword == Keyword::WHEN => group.next_item(),
             Token::Comma => group.next_item(),
-            Token::Word(word) if word.keyword == Keyword::NoKeyword => {}
+            Token::Word(word) if word.keyword == Keyword::NoKeyword && null_test(&token.token).is_none() => {}
             Token::Number(..) | Token::SingleQuotedString(_) | Token::Period => {}
             _ => group.operators += 1,
         }

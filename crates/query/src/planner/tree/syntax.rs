@@ -9,6 +9,7 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use silt_core::{Error, Result};
+use silt_sql::walk::walk_expressions;
 
 /// The longest operand that a rewrite may repeat. Without a bound, nested rewrites would double the query at each level.
 pub(crate) const MAX_COPIED_BYTES: usize = 16 << 10;
@@ -167,6 +168,17 @@ pub(crate) fn arguments(function: &mut ast::Function) -> impl Iterator<Item = &m
     })
 }
 
+/// Whether it calls a function that gives another value each time, so that no rewrite may copy it.
+pub(crate) fn is_volatile(expr: &Expr) -> bool {
+    let found = walk_expressions(expr, |expr| match expr {
+        Expr::Function(call) if ["random", "gen_random_uuid", "uuid"].contains(&&*last_name(&call.name)) => {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    });
+    found.is_break()
+}
+
 /// Visitors stop with `Break` where other code returns an error.
 pub(crate) fn flow(result: Result<()>) -> ControlFlow<Error> {
     result.map_or_else(ControlFlow::Break, ControlFlow::Continue)
@@ -194,6 +206,8 @@ const MARK: &str = "once typed";
 pub(crate) const NEGATED_MARK: &str = "to be negated";
 /// What a `named_cast` has for a name if it holds a number such as `1e300`, which is a float only because no `NUMERIC` can hold it.
 pub(crate) const EXTREME_MARK: &str = "extreme number";
+/// Marks an item of a list that was written after `IN`, whose items have other types than those of an array after `= ANY`.
+pub(crate) const LIST_MARK: &str = "written as a list";
 
 /// Wraps an expression that must be adjusted as soon as its operands have types, before anything is built on it.
 ///

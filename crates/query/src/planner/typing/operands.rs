@@ -15,6 +15,7 @@ use std::sync::Arc;
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err};
+use datafusion::logical_expr::expr::InList;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr, TypePlanner};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, cast, lit};
@@ -33,7 +34,7 @@ use super::{calls, keys, sides};
 use crate::planner::checks::listed;
 use crate::planner::dialect::collectors;
 use crate::planner::rewrite;
-use crate::planner::tree::syntax::{EXTREME_MARK, NEGATED_MARK, is_mark, last_name};
+use crate::planner::tree::syntax::{EXTREME_MARK, LIST_MARK, NEGATED_MARK, is_mark, last_name};
 use crate::planner::workarounds::correlated::Unnester;
 use crate::planner::workarounds::{case_types, correlated, grouping, scalar_nulls, structure};
 
@@ -275,9 +276,33 @@ fn adjust_marked(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     case_types::declare_type(expr, schema)
 }
 
+/// The constants of an `IN` list take the type that they have in common with its subject, and that may be `REAL`.
+fn round_items_to_reals(within: &mut InList, schema: &DFSchema) {
+    let marked = |item: &Expr| match item {
+        Expr::ScalarFunction(call)
+            if call.func == *NAMED_CAST && call.args.last().and_then(quoted) == Some(LIST_MARK) =>
+        {
+            Some(call.args[0].clone())
+        }
+        _ => None,
+    };
+    let Some((item, plain)) = within.list.iter_mut().find_map(|item| marked(item).map(|plain| (item, plain))) else {
+        return;
+    };
+    *item = plain;
+    let constants = Vec::from_iter(within.list.iter_mut().filter(|item| !item.any_column_refs()));
+    let types = constants.iter().map(|item| &**item).chain([&*within.expr]).flat_map(|value| value.get_type(schema));
+    let types = Vec::from_iter(types);
+    if constants.len() > 1 && types.contains(&DataType::Float32) && !types.contains(&DataType::Float64) {
+        let is_exact = |item: &&mut Expr| item.get_type(schema).is_ok_and(|ty| exact_scale(&ty).is_some());
+        constants.into_iter().filter(is_exact).for_each(|item| cast_to(item, DataType::Float32));
+    }
+}
+
 fn align_list(expr: &mut Expr, schema: &DFSchema) -> Result<()> {
     match expr {
         Expr::InList(within) => {
+            round_items_to_reals(within, schema);
             align([&mut *within.expr].into_iter().chain(&mut within.list).collect(), schema, Use::Compared)
         }
         Expr::Between(range) => align(vec![&mut range.expr, &mut range.low, &mut range.high], schema, Use::Compared),

@@ -24,14 +24,15 @@ use silt_sql::types::{TimeZone, convert, input};
 
 use crate::planner::rewrite;
 use crate::planner::workarounds::filters::may_fail;
-use crate::planner::workarounds::ordering;
+use crate::planner::workarounds::{draws, ordering};
 
 pub(crate) fn apply(plan: LogicalPlan, zone: &TimeZone) -> Result<LogicalPlan> {
     let strict = plan.transform_up_with_subqueries(|node| {
         let schema = merge_schema(&node.inputs());
         node.apply_expressions(|root| root.apply(check_quoted_number))?;
-        let mut strict =
-            rewrite::each_expr(node, |expr| replace(ordering::compare_by_keys(expr, &schema)?, &schema, zone))?;
+        let mut strict = rewrite::each_expr(node, |expr| {
+            replace(ordering::compare_by_keys(expr, &schema)?, &schema, zone).map(draws::hide_from_simplifier)
+        })?;
         match &mut strict.data {
             LogicalPlan::Sort(sort) => ordering::by_keys(sort.expr.iter_mut().map(|key| &mut key.expr), &schema)?,
             LogicalPlan::Join(join) => {
@@ -169,7 +170,8 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
         Expr::AggregateFunction(mut call) => {
             let params = &mut call.params;
             // DataFusion computes the arguments for every row, even those that the filter is there to keep from them.
-            if let Some(filter) = &params.filter {
+            // A copy of a volatile filter would keep other rows.
+            if let Some(filter) = params.filter.as_ref().filter(|filter| !filter.is_volatile()) {
                 for value in params.args.iter_mut().chain(params.order_by.iter_mut().map(|key| &mut key.expr)) {
                     if may_fail(value, schema) {
                         *value = when((**filter).clone(), std::mem::take(value)).end()?;

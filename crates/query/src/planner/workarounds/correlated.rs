@@ -5,6 +5,7 @@
 //! |---|---|
 //! | `(SELECT v …)` | `only_row((SELECT max(v) …), (SELECT count(*) …))` |
 //! | `(SELECT v … ORDER BY t LIMIT 1)` | `(SELECT first_value(v ORDER BY t) …)` |
+//! | `(SELECT f(count(*), max(v)) …)` | `f((SELECT count(*) …), (SELECT max(v) …))` |
 //! | `EXISTS (…)`, outside `WHERE` | `(SELECT count(*) …) > 0` |
 //! | `x IN (SELECT v …)`, where null is not as good as false | counts of the rows that match, and of those that might |
 //!
@@ -166,10 +167,15 @@ fn scalar(query: Subquery) -> Result<Expr> {
         }
         LogicalPlan::Projection(projection) => match &*projection.input {
             LogicalPlan::Aggregate(totals) if totals.group_expr.is_empty() => {
-                let rows = LogicalPlanBuilder::from(on_columns((*totals.input).clone())?);
-                let totals = rows.aggregate(Vec::<Expr>::new(), totals.aggr_expr.clone())?;
-                let subquery = Arc::new(totals.project(projection.expr.clone())?.build()?);
-                return Ok(Expr::ScalarSubquery(Subquery { subquery, ..query }));
+                // DataFusion can be trusted with the value of a total of no rows, but not with what is computed from it.
+                let item = projection.expr[0].clone().unalias_nested().data.transform_up(|expr| match &expr {
+                    Expr::Column(column) => {
+                        let total = totals.aggr_expr[totals.schema.index_of_column(column)?].clone();
+                        aggregate((*totals.input).clone(), total, &query).map(Transformed::yes)
+                    }
+                    _ => Ok(Transformed::no(expr)),
+                })?;
+                return Ok(item.data);
             }
             rows if rows
                 .clone()

@@ -68,7 +68,8 @@ fn respell(select: &mut Select) -> Result<()> {
     {
         let mut keys = GroupingKeys { items: &select.projection, keys: Vec::new() };
         let sets = keys.product(std::mem::take(elements))?;
-        let keys = resolve(keys.keys, &mut select.projection);
+        let is_distinct = select.distinct == Some(Distinct::Distinct);
+        let keys = resolve(keys.keys, &mut select.projection, is_distinct && sets.len() > 1)?;
         let sizes = keys.iter().map(|key| key.to_string().len()).collect_vec();
         if sets.iter().flatten().map(|&key| sizes[key]).sum::<usize>() > MAX_COPIED_BYTES {
             return Err(too_complex());
@@ -206,7 +207,10 @@ fn check_count(sets: usize) -> Result<()> {
 /// A key that names an item of the select list is a key of its own, even if another has the same expression: in
 /// `SELECT x AS p, x AS q … GROUP BY p, ROLLUP (q)`, only `q` is ever null. DataFusion knows keys by their expressions,
 /// so such an item is marked to make it differ. So is a constant, which other items may happen to contain.
-fn resolve(keys: Vec<GroupingKey>, items: &mut [SelectItem]) -> Vec<Expr> {
+///
+/// Under `DISTINCT`, PostgreSQL 15 overlooks that some sets make such a constant null, and the standard does not. So
+/// `refuses_constants` is set there.
+fn resolve(keys: Vec<GroupingKey>, items: &mut [SelectItem], refuses_constants: bool) -> Result<Vec<Expr>> {
     let mut grouped: Vec<Expr> = Vec::new();
     for (index, item) in items.iter_mut().enumerate() {
         let Some(name) = names::of_item(item) else { continue };
@@ -221,6 +225,8 @@ fn resolve(keys: Vec<GroupingKey>, items: &mut [SelectItem]) -> Vec<Expr> {
             if keys.iter().any(|key| matches!(key, GroupingKey::Written(key) if **key == *expr)) {
                 grouped.push(expr.clone());
             }
+        } else if refuses_constants && is_constant(expr) {
+            return Err(Error::unsupported("DISTINCT is not supported if a key of grouping sets is a constant"));
         } else if grouped.contains(expr) || is_constant(expr) {
             let marked = call("named_cast", [take(expr), number(index)]);
             *item = SelectItem::ExprWithAlias { expr: marked, alias: quoted(name) };
@@ -235,7 +241,7 @@ fn resolve(keys: Vec<GroupingKey>, items: &mut [SelectItem]) -> Vec<Expr> {
             _ => unreachable!("the position of a wildcard has been refused"),
         },
     };
-    keys.into_iter().map(expr_of).collect()
+    Ok(keys.into_iter().map(expr_of).collect())
 }
 
 fn is_constant(expr: &Expr) -> bool {

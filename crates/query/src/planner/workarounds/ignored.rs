@@ -2,7 +2,10 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{Expr, Function, FunctionArguments, Query, SetExpr, Visitor};
+use datafusion::sql::sqlparser::ast::{
+    Expr, Function, FunctionArguments, JoinConstraint, JoinOperator, Query, Select, SetExpr, TableFactor,
+    TableWithJoins, Visitor,
+};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_sql::walk::walk;
@@ -10,8 +13,12 @@ use silt_sql::walk::walk;
 use crate::planner::tree::columns::NameLookup;
 use crate::planner::tree::syntax::{flow, last_name, outcome};
 
-pub(crate) fn check(query: &Query, relations: &dyn NameLookup) -> Result<()> {
-    struct Checker<'a>(&'a dyn NameLookup);
+/// An earlier version may have stored a view whose join lacks its condition, and that view stays usable.
+pub(crate) fn check(query: &Query, is_view: bool, relations: &dyn NameLookup) -> Result<()> {
+    struct Checker<'a> {
+        is_view: bool,
+        relations: &'a dyn NameLookup,
+    }
     impl Visitor for Checker<'_> {
         type Break = Error;
 
@@ -19,11 +26,32 @@ pub(crate) fn check(query: &Query, relations: &dyn NameLookup) -> Result<()> {
             flow(check_common_tables(query))
         }
 
+        fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<Error> {
+            flow(if self.is_view { Ok(()) } else { select.from.iter().try_for_each(check_joins) })
+        }
+
         fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Error> {
-            flow(if let Expr::Function(call) = expr { check_call(call, self.0) } else { Ok(()) })
+            flow(if let Expr::Function(call) = expr { check_call(call, self.relations) } else { Ok(()) })
         }
     }
-    outcome(walk(query, &mut Checker(relations)))
+    outcome(walk(query, &mut Checker { is_view, relations }))
+}
+
+fn check_joins(from: &TableWithJoins) -> Result<()> {
+    use JoinOperator::{FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
+    for join in &from.joins {
+        if let Join(on) | Inner(on) | Left(on) | LeftOuter(on) | Right(on) | RightOuter(on) | FullOuter(on) =
+            &join.join_operator
+            && *on == JoinConstraint::None
+        {
+            return Err(Error::invalid(SqlState::SYNTAX_ERROR, "syntax error: a JOIN needs ON or USING"));
+        }
+    }
+    [&from.relation].into_iter().chain(from.joins.iter().map(|join| &join.relation)).try_for_each(|factor| match factor
+    {
+        TableFactor::NestedJoin { table_with_joins, .. } => check_joins(table_with_joins),
+        _ => Ok(()),
+    })
 }
 
 fn check_call(call: &Function, relations: &dyn NameLookup) -> Result<()> {

@@ -10,9 +10,11 @@
 //! | [`correlated`], [`correlated_casts`] | `subqueries.slt` |
 //! | [`dependencies`] | `dependencies.slt` |
 //! | [`distinct_texts`] | `tests/cluster/memory_limit.rs` |
+//! | [`draws`] | `draws.slt` |
 //! | [`filters`] | `filters.slt`, `random_finds.slt` |
 //! | [`frames`] | `windows.slt` |
 //! | [`grouping`] | `grouping.slt` |
+//! | [`lookalike_calls`] | `grammar.slt` |
 //! | [`optimiser`], [`ordering`], [`physical`] | `random_finds.slt` |
 //! | [`options`] | `traps.slt`, `random_finds.slt` |
 //! | [`projections`], [`conjuncts`] | `guards.slt` |
@@ -31,11 +33,13 @@ pub(crate) mod correlated;
 mod correlated_casts;
 pub(crate) mod dependencies;
 pub(crate) mod distinct_texts;
+pub(crate) mod draws;
 pub(crate) mod filters;
 pub(crate) mod frames;
 pub(crate) mod grouping;
 pub(crate) mod ignored;
 mod limits;
+pub(crate) mod lookalike_calls;
 pub(crate) mod optimiser;
 pub(crate) mod options;
 pub(crate) mod ordering;

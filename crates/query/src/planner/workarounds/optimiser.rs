@@ -5,6 +5,7 @@
 //! | rule | takes | for |
 //! |---|---|---|
 //! | simplifying | `a IN (1, b) AND a IN (2, 3)` | false, as if lists were sets of distinct values and `a` never null |
+//! | | `f = 0 AND f <> '-0'` | `f = 0`, as if different literals were different values |
 //! | reordering joins | `=` beside a join on `IS NOT DISTINCT FROM` | the same kind of equality |
 //! | | the key of `ON a.x + b.x = c.x` | unwanted, if no join of the new order has it for a key |
 //! | | a volatile condition of one join | that of any other |
@@ -122,8 +123,12 @@ fn extract_join_keys(rule: &Rule, node: LogicalPlan, config: &dyn OptimizerConfi
         && join.null_equality == NullEquality::NullEqualsNull
     {
         for (left, right) in std::mem::take(&mut join.on) {
-            let filler = lit(ScalarValue::new_default(&left.get_type(join.left.schema())?)?);
-            let filled = |key: &Expr| when(key.clone().is_null(), filler.clone()).otherwise(key.clone());
+            let filler = ScalarValue::new_default(&left.get_type(join.left.schema())?)?;
+            // A key that has no type has nothing but nulls, and so matches every row.
+            if filler == ScalarValue::Null {
+                continue;
+            }
+            let filled = |key: &Expr| when(key.clone().is_null(), lit(filler.clone())).otherwise(key.clone());
             join.on.push((filled(&left)?, filled(&right)?));
             join.filter = conjunction(join.filter.take().into_iter().chain([binary_expr(
                 left,
@@ -189,7 +194,7 @@ fn share_expressions(rule: &Rule, plan: LogicalPlan, config: &dyn OptimizerConfi
 fn simplify(rule: &Rule, node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     let mut is_at_risk = false;
     node.apply_expressions(|root| {
-        is_at_risk |= lists_a_subject_twice(root)?;
+        is_at_risk |= equates_a_subject_twice(root)?;
         Ok(TreeNodeRecursion::Continue)
     })?;
     if !is_at_risk {
@@ -197,14 +202,21 @@ fn simplify(rule: &Rule, node: LogicalPlan, config: &dyn OptimizerConfig) -> Res
     }
     let screened = each_expr(node, |expr| match expr {
         Expr::InList(_) => Ok(expr.alias(SCREEN)),
-        // It makes a list of `a = 1 OR a = 2`.
-        Expr::BinaryExpr(BinaryExpr { op: Operator::And, .. }) | Expr::Not(_) => Ok(expr
-            .map_children(|operand| match operand {
-                Expr::BinaryExpr(BinaryExpr { op: Operator::Or, .. }) => Ok(Transformed::yes(operand.alias(SCREEN))),
-                _ => Ok(Transformed::no(operand)),
-            })?
-            .data),
-        _ => Ok(expr),
+        // It makes a list of `a = 1 OR a = 2`, and so of `NOT (a <> 1 AND a <> 2)`.
+        _ => {
+            let outer = operator_of(&expr);
+            let screen = |operand: Expr| match (outer, operator_of(&operand)) {
+                (Some(Operator::Or), Some(Operator::Or)) => Transformed::no(operand),
+                (_, Some(Operator::Or | Operator::NotEq)) => Transformed::yes(operand.alias(SCREEN)),
+                _ if matches!(operand, Expr::Not(_)) => Transformed::yes(operand.alias(SCREEN)),
+                _ => Transformed::no(operand),
+            };
+            if outer.is_some() || matches!(expr, Expr::Not(_) | Expr::Case(_)) {
+                Ok(expr.map_children(|operand| Ok(screen(operand)))?.data)
+            } else {
+                Ok(expr)
+            }
+        }
     })?;
     each_expr(rule.rewrite(screened.data, config)?.data, |expr| match expr {
         Expr::Alias(alias) if alias.name == SCREEN => Ok(*alias.expr),
@@ -212,13 +224,22 @@ fn simplify(rule: &Rule, node: LogicalPlan, config: &dyn OptimizerConfig) -> Res
     })
 }
 
-fn lists_a_subject_twice(root: &Expr) -> Result<bool> {
+fn operator_of(expr: &Expr) -> Option<Operator> {
+    if let Expr::BinaryExpr(binary) = expr { Some(binary.op) } else { None }
+}
+
+fn equates_a_subject_twice(root: &Expr) -> Result<bool> {
     let mut subjects = Vec::new();
     root.apply(|expr| {
         match expr {
             Expr::InList(within) => subjects.extend(within.expr.column_refs()),
+            Expr::BinaryExpr(BinaryExpr { op: Operator::Eq | Operator::NotEq, left, right })
+                if !left.any_column_refs() || !right.any_column_refs() =>
+            {
+                subjects.extend(expr.column_refs());
+            }
             Expr::BinaryExpr(BinaryExpr { op: Operator::Or, right, .. })
-                if matches!(**right, Expr::BinaryExpr(BinaryExpr { op: Operator::Eq, .. })) =>
+                if operator_of(right) == Some(Operator::Eq) =>
             {
                 subjects.extend(right.column_refs());
             }

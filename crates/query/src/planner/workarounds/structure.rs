@@ -78,13 +78,15 @@ fn values_as_floats(values: &Values) -> Result<Option<LogicalPlan>> {
         return Ok(None);
     }
     let mut rows = values.values.clone();
-    for row in &mut rows {
-        for &column in &mixed {
+    for &column in &mixed {
+        let was_double = |value: &Expr| matches!(value, Expr::Cast(cast) if matches!(cast.expr.get_type(&DFSchema::empty()), Ok(DataType::Float64)));
+        let float = if rows.iter().any(|row| was_double(&row[column])) { DataType::Float64 } else { DataType::Float32 };
+        for row in &mut rows {
             let written = match std::mem::take(&mut row[column]) {
                 Expr::Cast(cast) if cast.field.data_type() == values.schema.field(column).data_type() => *cast.expr,
                 other => other,
             };
-            row[column] = cast(written, DataType::Float64);
+            row[column] = cast(written, float.clone());
         }
     }
     LogicalPlanBuilder::values(rows)?.build().map(Some)

@@ -14,21 +14,59 @@
 
 use std::ops::ControlFlow;
 
+use datafusion::arrow::datatypes::{DataType, Field};
+use datafusion::common::ExprSchema;
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::{self as logical, JoinType, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{
     Distinct, Expr, GroupByExpr, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, TableFactor, TableWithJoins,
     VisitorMut,
 };
+use itertools::Itertools;
 use silt_core::{Error, Result};
 use silt_sql::walk::walk_mut;
 
-use crate::planner::tree::columns::{NameLookup, Visible, VisibleColumns, merging};
+use crate::planner::tree::columns::{MergedType, NameLookup, Visible, VisibleColumns, merging};
 use crate::planner::tree::syntax::{flow, literal, name_of, number, outcome, quoted};
 
-pub(crate) fn spell_out(query: &mut Query, relations: &dyn NameLookup) -> Result<()> {
-    if walk_mut(query, &mut FindsUsing).is_continue() {
+pub(crate) fn may_merge(query: &mut Query) -> bool {
+    walk_mut(query, &mut FindsUsing).is_break()
+}
+
+/// Whether some join equates columns of one name, of which the one that `USING` would keep lacks their common type. Two
+/// integers, or two decimals, count as alike, since either gives the same answers.
+pub(crate) fn joins_unlike_namesakes(plan: &LogicalPlan) -> bool {
+    let width = |field: &Field| match field.data_type() {
+        DataType::Decimal128(..) | DataType::Timestamp(_, None) => 1,
+        DataType::Float32 | DataType::Timestamp(_, Some(_)) => 2,
+        DataType::Float64 => 3,
+        _ => 0,
+    };
+    let found = plan.apply_with_subqueries(|node| {
+        let LogicalPlan::Join(join) = node else { return Ok(TreeNodeRecursion::Continue) };
+        let (kept, other) =
+            if join.join_type == JoinType::Right { (&join.right, &join.left) } else { (&join.left, &join.right) };
+        let is_unlike = |condition: &logical::Expr| {
+            let columns = condition.column_refs();
+            let widest = |side: &LogicalPlan| {
+                columns.iter().filter_map(|column| Some(width(side.schema().field_from_column(column).ok()?))).max()
+            };
+            columns.iter().map(|column| &column.name).all_equal()
+                && widest(kept).is_some_and(|it| Some(it) < widest(other))
+        };
+        let is_found = join.filter.iter().flat_map(split_conjunction).any(is_unlike);
+        Ok(if is_found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+    });
+    found.is_ok_and(|walk| walk == TreeNodeRecursion::Stop)
+}
+
+pub(crate) fn spell_out(query: &mut Query, merged_type: MergedType, relations: &dyn NameLookup) -> Result<()> {
+    if !may_merge(query) {
         return Ok(());
     }
-    let columns = VisibleColumns::new(relations);
+    let mut columns = VisibleColumns::new(relations);
+    columns.merged_type = merged_type;
     let mut rewriter = UsingRewriter { columns, scopes: Vec::new(), hidden_scopes: Vec::new(), orders: Vec::new() };
     outcome(walk_mut(query, &mut rewriter))
 }
@@ -42,10 +80,9 @@ impl VisitorMut for FindsUsing {
         fn merges(from: &mut TableWithJoins) -> bool {
             let nested = |factor: &mut TableFactor| matches!(factor, TableFactor::NestedJoin { .. });
             nested(&mut from.relation)
-                || from
-                    .joins
-                    .iter_mut()
-                    .any(|join| nested(&mut join.relation) || merging(&mut join.join_operator).is_some())
+                || from.joins.iter_mut().any(|join| {
+                    nested(&mut join.relation) || merging(&mut join.join_operator, MergedType::OfOneSide).is_some()
+                })
         }
         if select.from.iter_mut().any(merges) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     }
@@ -178,7 +215,7 @@ fn merged(columns: &[Visible], name: &str) -> Option<Expr> {
 
 fn spell_items(items: &mut Vec<SelectItem>, columns: &[Visible]) {
     let item = |expr: Expr, name: &str| match expr {
-        Expr::Function(_) => SelectItem::ExprWithAlias { expr, alias: quoted(name) },
+        Expr::Nested(_) => SelectItem::ExprWithAlias { expr, alias: quoted(name) },
         _ => SelectItem::UnnamedExpr(expr),
     };
     for old in std::mem::take(items) {

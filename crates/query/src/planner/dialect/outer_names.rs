@@ -1,0 +1,208 @@
+//! Which outer query's column a name means, where DataFusion would find another's.
+//!
+//! A plan knows an outer column only by its name and its table's, and takes the nearest that fits. That is SQL's rule too, but in
+//! two places DataFusion sees more tables than SQL does:
+//!
+//! - It copies a `WITH` query to each place that reads it, where other tables may be nearer.
+//! - It lets a `LATERAL` subquery see the tables beside each subquery that encloses it, and those as near as the outer query's.
+//!
+//! So in those places a name is written with its table, and a table that shares its name with another gets an alias.
+
+use std::collections::{BTreeSet, HashSet};
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr, OrderBy, Query, Select, TableFactor, VisitorMut};
+use itertools::Itertools;
+use silt_sql::walk::walk_mut;
+
+use crate::planner::tree::columns::{NameLookup, Visible, VisibleColumns, label};
+use crate::planner::tree::names;
+use crate::planner::tree::syntax::name_of;
+
+/// Returns the names of the tables that need aliases of their own.
+pub(crate) fn qualify(query: &mut Query, relations: &dyn NameLookup) -> BTreeSet<String> {
+    let mut survey = NestingSurvey::default();
+    let _ = walk_mut(query, &mut survey);
+    if !survey.is_at_risk {
+        return BTreeSet::new();
+    }
+    let mut qualifier = OuterNameQualifier {
+        columns: VisibleColumns::new(relations),
+        scopes: Vec::new(),
+        queries: Vec::new(),
+        tables: BTreeSet::new(),
+    };
+    let _ = walk_mut(query, &mut qualifier);
+    survey.tables.into_iter().duplicates().filter(|table| qualifier.tables.contains(table)).collect()
+}
+
+/// Most queries have neither place, and are spared the listing of their columns.
+#[derive(Default)]
+struct NestingSurvey {
+    depth: usize,
+    tables: Vec<String>,
+    is_at_risk: bool,
+}
+
+impl VisitorMut for NestingSurvey {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        self.is_at_risk |= self.depth > 0 && query.with.is_some();
+        self.depth += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
+        self.depth -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<()> {
+        self.is_at_risk |= self.depth > 1 && matches!(factor, TableFactor::Derived { lateral: true, .. });
+        self.tables.extend(label(factor));
+        ControlFlow::Continue(())
+    }
+}
+
+/// What one query shows to the part of it that is being visited.
+#[derive(Default)]
+struct ShownColumns {
+    /// Those of its `FROM` clause, or `None` if they cannot be listed.
+    columns: Option<Vec<Visible>>,
+    /// The names of its results, if it has keys that may use them.
+    results: HashSet<String>,
+    /// The tables of its `FROM` clause that have been visited.
+    tables_passed: HashSet<String>,
+    place: Place,
+}
+
+/// What lasts through all the `SELECT`s of a query.
+struct OpenQuery {
+    is_one_select: bool,
+    is_sorted: bool,
+    /// The `ORDER BY` of a set operation means only its results, so it is kept out of the walk.
+    order: Option<OrderBy>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Place {
+    #[default]
+    Expression,
+    With,
+    Subquery,
+    LateralSubquery,
+}
+
+impl ShownColumns {
+    fn shows(&self, column: &Visible) -> bool {
+        match self.place {
+            Place::Expression => true,
+            Place::With | Place::Subquery => false,
+            Place::LateralSubquery => column.table.as_ref().is_none_or(|table| self.tables_passed.contains(table)),
+        }
+    }
+}
+
+struct OuterNameQualifier<'a> {
+    columns: VisibleColumns<'a>,
+    /// One for each enclosing query, innermost last.
+    scopes: Vec<ShownColumns>,
+    queries: Vec<OpenQuery>,
+    /// The tables to which a name in one of those places refers.
+    tables: BTreeSet<String>,
+}
+
+impl OuterNameQualifier<'_> {
+    fn scope(&mut self) -> &mut ShownColumns {
+        self.scopes.last_mut().expect("the walk begins with a query")
+    }
+
+    /// The column that a name means, if DataFusion may find another. The flag says whether it may even if given the table.
+    fn at_risk(&self, table: Option<String>, name: &str) -> Option<(Visible, bool)> {
+        let mut is_at_risk = false;
+        let mut is_in_lateral = false;
+        for scope in self.scopes.iter().rev() {
+            let is_it = |column: &&Visible| column.name == name && (table.is_none() || column.table == table);
+            let (shown, hidden): (Vec<_>, Vec<_>) =
+                scope.columns.as_ref()?.iter().filter(is_it).partition(|column| scope.shows(column));
+            is_in_lateral |= scope.place == Place::LateralSubquery;
+            match shown[..] {
+                [] => is_at_risk |= scope.place == Place::With || (is_in_lateral && !hidden.is_empty()),
+                // A bare name is ambiguous to DataFusion if the next query out has it too.
+                [only] => return (is_at_risk || is_in_lateral).then(|| (only.clone(), is_at_risk)),
+                _ => return None,
+            }
+        }
+        None
+    }
+}
+
+impl VisitorMut for OuterNameQualifier<'_> {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        let columns = self.columns.enter(query).ok().map(|()| Vec::new());
+        let place = if query.with.is_some() { Place::With } else { Place::Expression };
+        self.scopes.push(ShownColumns { columns, place, ..ShownColumns::default() });
+        let (is_one_select, is_sorted) = (query.body.as_select().is_some(), query.order_by.is_some());
+        self.queries.push(OpenQuery { is_one_select, is_sorted, order: query.order_by.take_if(|_| !is_one_select) });
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        query.order_by = query.order_by.take().or(self.queries.pop().and_then(|open| open.order));
+        self.scopes.pop();
+        self.columns.leave();
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+        let columns = self.columns.of_from(&mut select.from.clone()).ok();
+        let has_keys = self.queries.last().is_some_and(|open| open.is_one_select && open.is_sorted)
+            || select.distinct.is_some()
+            || select.having.is_some()
+            || !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty());
+        let results = select.projection.iter().filter(|_| has_keys).filter_map(names::of_item).collect();
+        *self.scope() = ShownColumns { columns, results, ..ShownColumns::default() };
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_select(&mut self, _: &mut Select) -> ControlFlow<()> {
+        if !self.queries.last().is_some_and(|open| open.is_one_select) {
+            *self.scope() = ShownColumns { columns: Some(Vec::new()), ..ShownColumns::default() };
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<()> {
+        if let TableFactor::Derived { lateral, .. } = factor {
+            self.scope().place = if *lateral { Place::LateralSubquery } else { Place::Subquery };
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<()> {
+        self.scope().place = Place::Expression;
+        self.scope().tables_passed.extend(label(factor));
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        let (table, name) = match &*expr {
+            Expr::Identifier(name) => (None, name_of(name)),
+            Expr::CompoundIdentifier(path) if let [.., table, name] = &path[..] => {
+                (Some(name_of(table)), name_of(name))
+            }
+            _ => return ControlFlow::Continue(()),
+        };
+        let may_be_result = table.is_none() && self.scope().results.contains(&name);
+        if let Some((column, needs_alias)) = self.at_risk(table, &name) {
+            self.tables.extend(column.table.filter(|_| needs_alias));
+            if matches!(expr, Expr::Identifier(_)) && !may_be_result {
+                *expr = column.expr;
+            }
+        }
+        ControlFlow::Continue(())
+    }
+}

@@ -1,0 +1,95 @@
+//! Draws a random value once, where a later rewrite would copy the expression that has it.
+//!
+//! | written | would become | so it is |
+//! |---|---|---|
+//! | `coalesce(a, b)` | a `CASE`, with a copy of `a` | a function that computes both once |
+//! | `a IN (SELECT …)` | a join, which computes `a` for each pair of rows | drawn in a projection below |
+//! | `greatest` and its like, of intervals | a `CASE`, with a copy of each | drawn in a projection below |
+//!
+//! `draws.slt` shows when each of these can go.
+
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, DFSchema, Result, not_impl_err};
+use datafusion::logical_expr::expr::{InSubquery, ScalarFunction, SetComparison};
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder};
+use silt_sql::functions::casts::EAGER_COALESCE;
+
+use crate::planner::rewrite::each_expr;
+
+/// An equivalent whose volatile parts the simplifier does not copy. Its operands must have their final types.
+pub(crate) fn hide_from_simplifier(mut expr: Expr) -> Expr {
+    if let Expr::ScalarFunction(ScalarFunction { func, args }) = &mut expr
+        && func.name() == "coalesce"
+    {
+        while let Some(index) = args.split_last().and_then(|(_, copied)| copied.iter().rposition(Expr::is_volatile)) {
+            let rest = func.call(args.split_off(index + 1));
+            args[index] = EAGER_COALESCE.call(vec![std::mem::take(&mut args[index]), rest]);
+        }
+    }
+    expr
+}
+
+/// Moves the volatile calls that would be copied to a projection below the node.
+pub(crate) fn draw_below(node: LogicalPlan) -> Result<LogicalPlan> {
+    if !has_volatile_expression(&node) {
+        return Ok(node);
+    }
+    let schema = merge_schema(&node.inputs());
+    let mut draws = Vec::new();
+    let changed = each_expr(node.clone(), |mut expr| {
+        for operand in copied_operands(&mut expr, &schema) {
+            let drawn = std::mem::take(operand).transform_up(|part| match part {
+                // A call with no arguments cannot fail, so it does no harm to draw it for a row that will not use it.
+                Expr::ScalarFunction(ref call) if part.is_volatile_node() && call.args.is_empty() => {
+                    let name = format!("__draw_{}", schema.fields().len() + draws.len());
+                    draws.push(part.alias(&name));
+                    Ok(Transformed::yes(Column::new_unqualified(name).into()))
+                }
+                other => Ok(Transformed::no(other)),
+            })?;
+            *operand = drawn.data;
+        }
+        Ok(expr)
+    })?;
+    if draws.is_empty() {
+        return Ok(node);
+    }
+    let input = match &node.inputs()[..] {
+        [input] if !node.contains_outer_reference() => Arc::new(LogicalPlan::clone(input)),
+        _ => return not_impl_err!("a random value is not supported in this place: compute it in a subquery"),
+    };
+    let columns = input.schema().columns().into_iter().map(Expr::Column).chain(draws);
+    let rows = LogicalPlanBuilder::from(input).project(columns)?.build()?;
+    let changed = changed.data.with_new_exprs(changed.data.expressions(), vec![rows])?;
+    if changed.schema().fields().len() == node.schema().fields().len() {
+        return Ok(changed);
+    }
+    LogicalPlanBuilder::from(changed).project(node.schema().columns())?.build()
+}
+
+pub(crate) fn has_volatile_expression(node: &LogicalPlan) -> bool {
+    let found = node.apply_expressions(|root| {
+        Ok(if root.is_volatile() { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+    });
+    found.is_ok_and(|walk| walk == TreeNodeRecursion::Stop)
+}
+
+fn copied_operands<'a>(expr: &'a mut Expr, schema: &DFSchema) -> Vec<&'a mut Expr> {
+    let is_interval =
+        |value: &Expr| matches!(value.get_type(schema), Ok(DataType::Interval(_) | DataType::Duration(_)));
+    match expr {
+        Expr::InSubquery(InSubquery { expr: needle, .. }) | Expr::SetComparison(SetComparison { expr: needle, .. }) => {
+            vec![needle]
+        }
+        Expr::ScalarFunction(call)
+            if ["nullif", "greatest", "least"].contains(&call.name()) && call.args.iter().any(is_interval) =>
+        {
+            call.args.iter_mut().collect()
+        }
+        _ => Vec::new(),
+    }
+}

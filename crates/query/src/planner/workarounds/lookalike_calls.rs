@@ -1,0 +1,144 @@
+//! Tells apart the aggregates and window functions of a query that DataFusion would give one name.
+//!
+//! A name leaves out parentheses, casts and subqueries, and two columns of one name are an error. So the second of
+//! `sum((a + b) * c)` and `sum(a + b * c)` is given a number, which is part of its name and nothing more. So is a second
+//! `sum(random())`, which has draws of its own. `grammar.slt` shows when this can go.
+
+use std::collections::HashMap;
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{Expr, Function, Query, Select, VisitorMut, WindowType};
+use silt_sql::walk::{walk_expressions_mut, walk_mut};
+
+use crate::planner::tree::columns::NameLookup;
+use crate::planner::tree::syntax::{arguments, call, is_volatile, last_name, null, number, take};
+
+pub(crate) fn tell_apart(query: &mut Query, relations: &dyn NameLookup) {
+    let _ = walk_mut(query, &mut Numberer { relations, queries: Vec::new() });
+}
+
+struct Numberer<'a> {
+    relations: &'a dyn NameLookup,
+    /// The calls of each enclosing query, innermost last.
+    queries: Vec<CallsSoFar>,
+}
+
+#[derive(Default)]
+struct CallsSoFar {
+    /// The different calls so far, by what they would have in common with a namesake.
+    by_outline: HashMap<String, Vec<Expr>>,
+    /// Whether the walk is past the `SELECT`. A call in `ORDER BY` means the item that is written like it.
+    is_in_order: bool,
+}
+
+impl VisitorMut for Numberer<'_> {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
+        self.queries.push(CallsSoFar::default());
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
+        self.queries.pop();
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, _: &mut Select) -> ControlFlow<()> {
+        *self.calls() = CallsSoFar::default();
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_select(&mut self, _: &mut Select) -> ControlFlow<()> {
+        self.calls().is_in_order = true;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        let Expr::Function(function) = expr else { return ControlFlow::Continue(()) };
+        let name = last_name(&function.name);
+        if function.over.is_none() && (name == "grouping" || !self.relations.is_aggregate(&name)) {
+            return ControlFlow::Continue(());
+        }
+        let calls = self.calls();
+        let draws_afresh = !calls.is_in_order && arguments(function).any(|argument| is_volatile(argument));
+        let shape = without_tables(Expr::Function(function.clone()));
+        let namesakes = calls.by_outline.entry(outline(shape.clone())).or_default();
+        let position = namesakes.iter().position(|other| !draws_afresh && *other == shape).unwrap_or(namesakes.len());
+        if position == namesakes.len() {
+            namesakes.push(shape);
+        }
+        if position > 0
+            && let Some(part) = first_part(function)
+        {
+            *part = call("named_cast", [take(part), number(position)]);
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+impl Numberer<'_> {
+    fn calls(&mut self) -> &mut CallsSoFar {
+        self.queries.last_mut().expect("the walk begins with a query")
+    }
+}
+
+/// `sum(t.a)` and `sum(a)` may be one call. If they are two, then their names differ. A subquery is left as it is.
+fn without_tables(mut call: Expr) -> Expr {
+    struct Unqualifier {
+        depth: usize,
+    }
+    impl VisitorMut for Unqualifier {
+        type Break = ();
+
+        fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
+            self.depth += 1;
+            ControlFlow::Continue(())
+        }
+
+        fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
+            self.depth -= 1;
+            ControlFlow::Continue(())
+        }
+
+        fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+            if let Expr::CompoundIdentifier(path) = expr
+                && let Some(column) = path.pop_if(|_| self.depth == 0)
+            {
+                *expr = Expr::Identifier(column);
+            }
+            ControlFlow::Continue(())
+        }
+    }
+    let _ = walk_mut(&mut call, &mut Unqualifier { depth: 0 });
+    call
+}
+
+/// The text of a call, less all that DataFusion may leave out of its name.
+fn outline(mut call: Expr) -> String {
+    let _ = walk_expressions_mut(&mut call, |expr| {
+        match expr {
+            Expr::Subquery(_) | Expr::Exists { .. } => *expr = null(),
+            Expr::Nested(inner) | Expr::Cast { expr: inner, .. } | Expr::InSubquery { expr: inner, .. } => {
+                *expr = take(inner);
+            }
+            _ => {}
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    call.to_string()
+}
+
+/// An expression that is part of the call's name.
+fn first_part(function: &mut Function) -> Option<&mut Expr> {
+    if arguments(function).next().is_some() {
+        return arguments(function).next();
+    }
+    let keys = function.over.iter_mut().flat_map(|window| match window {
+        WindowType::WindowSpec(spec) => {
+            spec.partition_by.first_mut().or(spec.order_by.first_mut().map(|key| &mut key.expr))
+        }
+        WindowType::NamedWindow(_) => None,
+    });
+    function.filter.as_deref_mut().into_iter().chain(keys).next()
+}
