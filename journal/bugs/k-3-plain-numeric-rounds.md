@@ -12,5 +12,5 @@ query that multiplies or divides. In a primary key nothing is rounded.
 
 **Cost.** Such numbers are refused with `22003`, among them a quotient of 20 places in a dump of PostgreSQL. A column that is declared as `NUMERIC(38,16)` refuses them too.
 
-**What is left.** An exact number below 1 that happens to be the spelling of a float, such as `0.012345678901234567`, is still rounded outside a key. psycopg2 and CSV send
+**What is left** is D-23. An exact number below 1 that happens to be the spelling of a float, such as `0.012345678901234567`, is still rounded outside a key. psycopg2 and CSV send
 floats in just that way, so nothing can tell the two apart. Only a type with a scale for each value would keep both.

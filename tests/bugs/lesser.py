@@ -105,6 +105,29 @@ def arithmetic_at_the_edge_of_a_type_is_right_or_an_error():
 
 
 @sql_case
+def a_sum_of_floats_that_overflows_is_an_error():
+    """K-20."""
+    found = outcome(servers()[0].connect(), "SELECT sum(x) FROM (VALUES (1e308::float8), (1e308::float8)) v(x)")
+    assert found == "22003", f"it gave {found}"
+
+
+@sql_case
+def an_exact_number_that_looks_like_a_float_is_kept_or_refused():
+    """D-23. A plain NUMERIC takes it for a float, whose last digits are not meant."""
+    db, number = servers()[0].connect(), "0.012345678901234567"
+    db.execute("CREATE TABLE d23 (n NUMERIC)")
+    if not is_refusal(outcome(db, f"INSERT INTO d23 VALUES ({number})")):
+        found = outcome(db, "SELECT n::text FROM d23")
+        assert found == [(number,)], f"{number} was stored as {found}"
+
+
+@sql_case
+def a_window_that_reads_no_column_can_be_spread():
+    """D-24."""
+    answers_alike("SELECT count(*) OVER (ORDER BY '12'::text) FROM (SELECT 1 FROM t) q", distribute="shuffle")
+
+
+@sql_case
 def a_transaction_has_one_timestamp():
     """K-21."""
     db = servers()[0].connect()
