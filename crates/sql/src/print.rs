@@ -59,7 +59,12 @@ fn parenthesize(expr: &mut Expr) {
 
 /// Whether it applies `~`, `!~~*` or one of their like.
 fn is_match(expr: &Expr) -> bool {
-    matches!(expr, Expr::BinaryOp { op, .. } if op.to_string().starts_with(['~', '!']))
+    match expr {
+        Expr::BinaryOp { op, .. } | Expr::AnyOp { compare_op: op, .. } | Expr::AllOp { compare_op: op, .. } => {
+            op.to_string().starts_with(['~', '!'])
+        }
+        _ => false,
+    }
 }
 
 /// Doubles the quotes inside literals and names. The walk does not visit names, so each place that has one is listed.
