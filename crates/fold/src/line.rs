@@ -120,7 +120,7 @@ impl Line {
     }
 
     /// The number and the renewal of the head.
-    pub(crate) fn place(&self) -> (u64, u64) {
+    pub fn place(&self) -> (u64, u64) {
         self.records.last().copied().unwrap_or_default()
     }
 
