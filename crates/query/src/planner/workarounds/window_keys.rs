@@ -26,12 +26,15 @@ impl OptimizerRule for ComputeWindowKeys {
 
     fn rewrite(&self, node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
         let LogicalPlan::Window(window) = &node else { return Ok(Transformed::no(node)) };
+        // Rows of no columns cannot be sorted, so then even a constant key becomes one.
+        let has_columns = !window.input.schema().fields().is_empty();
         let mut keys = Vec::new();
         let changed = each_expr(node.clone(), |mut expr| {
             let Expr::WindowFunction(call) = &mut expr else { return Ok(expr) };
             let params = &mut call.params;
             for key in params.order_by.iter_mut().map(|key| &mut key.expr).chain(&mut params.partition_by) {
-                if !matches!(key, Expr::Column(_) | Expr::Literal(..)) && !key.contains_outer() {
+                let is_plain = matches!(key, Expr::Column(_)) || (has_columns && matches!(key, Expr::Literal(..)));
+                if !is_plain && !key.contains_outer() {
                     let index = keys.iter().position(|known| known == key).unwrap_or(keys.len());
                     let computed = std::mem::replace(key, Column::new_unqualified(name(index)).into());
                     keys.extend((index == keys.len()).then_some(computed));
