@@ -133,6 +133,9 @@ each other, labelled unions, `WITH` queries that are read twice, and names that 
 million rows, so two of its tables are views that keep a few of 1.1 million. PostgreSQL is given only those few. Four seeds are in
 `make test`. On the old rules, 146 of their 800 queries fail or differ. On the new ones it found [S-21](bugs/s-21-valid-stacks-fail.md).
 
+In about 55,000 more, two differed, both because PostgreSQL 15 is wrong. Seed 302 met its fault with `ROLLUP` of a column that `WHERE` fixes. In seed 401
+it loses rows of a windowed `count` that a `LATERAL` subquery compares with an outer column, and gives Silt's answer once `OFFSET 0` is added.
+
 ## Why the grammar is not in `make test`
 
 It needs a PostgreSQL server, whose answers change between versions, and any change to the grammar changes every seed's
