@@ -342,11 +342,11 @@ impl EnteredAttempt {
         }
     }
 
-    /// Keeps sending heartbeats, until a worker that the attempt relies on does not answer one, or answers that the query
-    /// has failed there. Returns the error, and whether the worker is lost.
+    /// Keeps sending heartbeats, until a worker that the attempt relies on does not answer one, or any answers that the
+    /// query has failed there. Returns the error, and whether the worker is lost.
     ///
     /// A task that has failed would say so when it was next read, but that may be never if the client is idle. Until it is
-    /// dropped it keeps its memory, and its permits to fetch.
+    /// dropped it keeps its memory, and its permits to fetch. An idle client may even keep its first page from being read.
     async fn until_a_worker_fails(&self) -> (Error, bool) {
         let state = &self.attempt.state;
         let progress = QueryProgress::of(&self.attempt.context);
@@ -355,11 +355,10 @@ impl EnteredAttempt {
                 || format!("the workers {}", state.busy_workers().iter().map(|worker| &worker.name).join(", "));
             waiting_for(describe, tokio::time::sleep(HEARTBEAT_INTERVAL)).await;
             let lost = self.heartbeat().await;
-            let relied_on = state.workers_relied_on();
-            if let Some(worker) = relied_on.iter().find(|worker| lost.contains(&worker.name)) {
+            if let Some(worker) = state.workers_relied_on().iter().find(|worker| lost.contains(&worker.name)) {
                 return (Error::retry(format!("lost the worker {}", worker.name)), true);
             }
-            if let Some(error) = relied_on.iter().find_map(|worker| progress.failure_on(&worker.name)) {
+            if let Some(error) = state.busy_workers().iter().find_map(|worker| progress.failure_on(&worker.name)) {
                 return (error, false);
             }
         }
