@@ -11,4 +11,4 @@ encoder of each column, so fewer jobs of a wide table run at once.
 **Tests.** `entry_cost::a_fold_of_rows_that_are_far_larger_in_arrow_stays_within_the_limit` and
 `a_job_of_a_wide_table_reserves_memory_however_few_its_rows`.
 
-**Cost.** None that was measured. One array of millions of items is still converted whole.
+**Cost.** None that was measured. [F-21](f-21-arrays-are-read-back-whole.md) deals with reading them back.

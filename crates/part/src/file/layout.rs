@@ -13,8 +13,8 @@ use parquet::file::reader::{ChunkReader, Length};
 use silt_core::error::contain_panics;
 use silt_core::{Class, ColumnId, ColumnType, Error, Result, Value};
 
-use super::{CONTENTS_KEY, StoredVector, TableOfContents, dictionary_type, parquet_form};
-use crate::{BLOCK_ROWS, Bounds, Vector, arrow_type};
+use super::{CONTENTS_KEY, StoredVector, TableOfContents, arrays, dictionary_type, parquet_form};
+use crate::{Bounds, Vector, arrow_type};
 
 /// A parsed footer. Columns go by id; one that the file was written without has no type, bytes or bounds.
 #[derive(Debug)]
@@ -117,11 +117,10 @@ impl FileLayout {
         let slice = FileSlice { start: stored.bytes.start, bytes };
         let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(slice, metadata.clone())
             .with_projection(ProjectionMask::leaves(metadata.parquet_schema(), [index]))
-            .with_row_groups(vec![block as usize])
-            .with_batch_size(BLOCK_ROWS as usize);
-        let read = || match reader.build().map_err(Error::corrupt)?.next().transpose().map_err(Error::corrupt)? {
-            Some(batch) if batch.num_rows() == stored.bounds.rows as usize => Vector::from_arrow(batch.column(0)),
-            _ => Err(Error::corrupt("has the wrong number of rows")),
+            .with_row_groups(vec![block as usize]);
+        let read = || {
+            let items = metadata.metadata().row_group(block as usize).column(index).num_values();
+            arrays::decode_in_slices(reader, stored.bounds.rows as usize, items as usize)
         };
         contain_panics("a page", read).map_err(|error| corrupt(&error))
     }

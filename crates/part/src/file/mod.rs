@@ -6,6 +6,7 @@
 //!
 //! Scans start from the footer ([`layout`]). Look-ups read single pages, and start from a [`directory`] instead.
 
+mod arrays;
 mod directory;
 mod layout;
 mod packing;

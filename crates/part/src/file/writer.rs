@@ -15,11 +15,11 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::SchemaDescriptor;
 use silt_core::catalog::ColumnStats;
-use silt_core::{ColumnType, Datum, Error, Result, Schema};
+use silt_core::{ColumnType, Error, Result, Schema};
 
 use super::directory::{ColumnPages, PageDirectory, StoredPage};
 use super::pages::{self, PageSize, Pages};
-use super::{CONTENTS_KEY, PAGE_ROWS, StoredVector, TableOfContents, parquet_form};
+use super::{CONTENTS_KEY, PAGE_ROWS, StoredVector, TableOfContents, arrays, parquet_form};
 use crate::vector::Values;
 use crate::{BLOCK_ROWS, Bounds, Vector, arrow_type};
 
@@ -191,7 +191,7 @@ impl BlockEncoder {
                 leaves.iter().try_for_each(|leaf| writer.write(leaf)).map_err(Error::internal)
             };
             if matches!(arrow_type(ty), DataType::List(_)) {
-                slices_of_arrays(vector).iter().try_for_each(|rows| write(vector.to_arrow_at(ty, rows)?))?;
+                arrays::encode_in_slices(vector, ty, write)?;
             } else {
                 write(vector.to_arrow(ty)?)?;
             }
@@ -201,22 +201,6 @@ impl BlockEncoder {
         });
         Ok(EncodedBlock { rows: rows as u32, columns: columns.collect::<Result<_>>()? })
     }
-}
-
-/// Divides a vector's rows into slices to encode one after another. An item of an array may take one byte in the vector, and
-/// fifty on its way through Arrow.
-fn slices_of_arrays(vector: &Vector) -> Vec<Vec<u32>> {
-    const SLICE_BYTES: usize = 256 << 10;
-    let (mut slices, mut size_bytes) = (vec![Vec::new()], 0);
-    for (row, array) in (0..).zip(vector.iter()) {
-        if size_bytes >= SLICE_BYTES {
-            slices.push(Vec::new());
-            size_bytes = 0;
-        }
-        size_bytes += if let Datum::Bytes(items) = array { items.len() } else { 0 };
-        slices.last_mut().expect("there is one").push(row);
-    }
-    slices
 }
 
 /// Takes the library's offset index out of a column, because the page directory has the same and the checksums too.

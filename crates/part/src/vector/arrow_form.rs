@@ -10,7 +10,7 @@ use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer};
 use arrow::datatypes::*;
 use silt_core::{Class, ColumnType, Datum, Error, Result};
 
-use super::composite::{decode_interval, decode_items, encode_interval, push_item};
+use super::composite::{decode_interval, encode_interval, items_of, push_item};
 use super::{Code, Codes, Strings, Values, Vector};
 use crate::with_codes;
 
@@ -215,11 +215,12 @@ impl Vector {
 }
 
 fn list(item: ColumnType, arrays: Vec<&[u8]>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
-    let mut items = Vec::new();
-    let lengths = arrays.into_iter().map(|array| decode_items(item.class(), array, &mut items));
+    // The items are decoded twice, since a list of them would take thirty times the memory of the arrays.
+    let lengths =
+        arrays.iter().map(|array| items_of(item.class(), array).try_fold(0, |count, it| it.map(|_| count + 1)));
     let offsets = OffsetBuffer::from_lengths(lengths.collect::<Result<Vec<_>>>()?);
     let field = Arc::new(Field::new_list_field(arrow_type(item), true));
-    let items = Vector::arrow_of(item, items.iter().copied())?;
+    let items = Vector::arrow_of(item, arrays.iter().flat_map(|array| items_of(item.class(), array).flatten()))?;
     Ok(Arc::new(ListArray::try_new(field, offsets, items, nulls).map_err(Error::corrupt)?))
 }
 

@@ -45,14 +45,24 @@ pub fn push_item(item: Datum<'_>, array: &mut Vec<u8>) {
 }
 
 /// Appends an array's items to `items`, and returns how many there were.
-pub fn decode_items<'a>(class: Class, mut array: &'a [u8], items: &mut Vec<Datum<'a>>) -> Result<usize> {
+pub fn decode_items<'a>(class: Class, array: &'a [u8], items: &mut Vec<Datum<'a>>) -> Result<usize> {
     let before = items.len();
-    while !array.is_empty() {
-        let mut reader = RowReader::new(array, 1)?;
-        items.push(reader.next(0, class)?);
-        array = reader.rest();
+    for item in items_of(class, array) {
+        items.push(item?);
     }
     Ok(items.len() - before)
+}
+
+/// An array's items, up to the first that is damaged.
+pub(super) fn items_of(class: Class, mut array: &[u8]) -> impl Iterator<Item = Result<Datum<'_>>> + Clone {
+    std::iter::from_fn(move || {
+        let rest = Some(std::mem::take(&mut array)).filter(|rest| !rest.is_empty())?;
+        Some(RowReader::new(rest, 1).and_then(|mut reader| {
+            let item = reader.next(0, class)?;
+            array = reader.rest();
+            Ok(item)
+        }))
+    })
 }
 
 #[cfg(test)]
