@@ -19,4 +19,4 @@ where the first change may be ignored and the second not, so they are priced ins
 
 **Cost.** Open chunks share `delta.chunk_memory_bytes` with sealed ones, so those spill sooner, and a chunk of several runs is
 joined for each read. Each batch is scanned twice more on its query node. A transaction whose partial updates would copy more than
-the delta's budget gets `54000`. One with over a thousand repeated keys conflicts with other writers of them, and is repaired.
+the delta's budget gets `54000`. One with over a thousand repeated keys conflicts with other writers of them, and is [priced again](f-22-repeated-upserts-are-all-read-again.md).

@@ -19,7 +19,8 @@ use silt_core::{Error, KeyHash, Lsn, Result, SchemaVersion, TableId, UnixMillis}
 
 use crate::compression::{Compression, decompress};
 use crate::{
-    Accepted, CommitRequest, DeltaReport, Maintenance, Op, Outcome, ReadSet, Record, SourcePosition, StagingId, Step,
+    Accepted, CommitRequest, DeltaReport, Growth, Maintenance, Op, Outcome, ReadSet, Record, SourcePosition, StagingId,
+    Step,
 };
 
 /// A header has a version of its own, because log nodes copy it untouched into entries of whatever version they write.
@@ -61,7 +62,7 @@ pub(crate) struct Commit {
     #[serde(deserialize_with = "silt_core::version::since::<12, _, _>")]
     pub is_bounded: bool,
     #[serde(deserialize_with = "silt_core::version::since::<12, _, _>")]
-    pub growth_bytes: u64,
+    pub growth: Growth,
 }
 
 /// One entry's worth of a staging's batches.
@@ -156,7 +157,7 @@ impl ProposalBuilder {
             source: transaction.source.clone(),
             read_sets: transaction.read_sets.clone(),
             is_bounded: true,
-            growth_bytes: transaction.growth_bytes,
+            growth: transaction.growth,
         }
     }
 

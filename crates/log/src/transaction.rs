@@ -24,8 +24,16 @@ pub struct CommitRequest {
     /// The table lock that the transaction has taken, if any. The commit is let past that lock, and releases it.
     pub lock: Option<LockId>,
     pub commit_delay: CommitDelay,
-    /// How much more its rows will take in the delta than in the log, if the writer knows of any. Admission control counts it.
-    pub growth_bytes: u64,
+    pub growth: Growth,
+}
+
+/// How much more a transaction's rows will take in the delta than in the log, as far as its writer knows. Admission control
+/// counts it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Growth {
+    pub bytes: u64,
+    /// The part of that which cannot spill.
+    pub unspillable_bytes: u64,
 }
 
 impl CommitRequest {

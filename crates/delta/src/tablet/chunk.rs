@@ -157,9 +157,9 @@ impl Chunk {
         self.runs.iter().filter(|run| matches!(run.columns, Columns::InMemory(_))).map(|run| run.size_bytes).sum()
     }
 
-    /// The memory that its columns keep when they have spilled.
-    pub fn bounds_bytes(&self) -> u64 {
-        size_of_val(&*self.bounds) as u64
+    /// The memory that it keeps when its columns have spilled, apart from its keys and tombstones.
+    pub fn overhead_bytes(&self) -> u64 {
+        (size_of::<Self>() + size_of_val(&*self.runs) + size_of_val(&*self.bounds)) as u64
     }
 
     fn rows_in_runs(&self) -> u32 {

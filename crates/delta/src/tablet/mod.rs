@@ -190,7 +190,7 @@ impl DeltaTablet {
         for chunk in self.chunks.values() {
             count(
                 chunk.life,
-                (chunk.body_bytes() + chunk.bounds_bytes() + chunk.keys.size_bytes(), chunk.rows.size_bytes()),
+                (chunk.body_bytes() + chunk.overhead_bytes() + chunk.keys.size_bytes(), chunk.rows.size_bytes()),
             );
             count(chunk.life, chunk.tombstones.size_bytes(0));
             usage.chunk_bytes += if chunk.life.is_alive() { chunk.body_bytes() } else { 0 };

@@ -67,12 +67,12 @@ impl LogClient {
     /// Turns writes into stagings until the rest fit in one proposal.
     pub(super) async fn stage_writes(&self, transaction: &mut CommitRequest) -> Result<Stager> {
         let mut stager =
-            self.stager(transaction.size_bytes() as u64 + transaction.growth_bytes, transaction.source.clone());
+            self.stager(transaction.size_bytes() as u64 + transaction.growth.bytes, transaction.source.clone());
         let batches =
             transaction.ops.iter().filter_map(|op| if let Op::Write(batch) = op { Some(batch) } else { None });
         let unspillable =
             |batch: &Batch| DeltaReport::unspillable_bytes_of(batch.len(), Footprint::of(batch).extra_key_bytes);
-        stager.unspillable_bytes = Some(batches.map(unspillable).sum());
+        stager.unspillable_bytes = Some(transaction.growth.unspillable_bytes + batches.map(unspillable).sum::<u64>());
         stager.lock = transaction.lock;
         stager.first =
             transaction.ops.iter().find_map(|op| if let Op::Staged { id, .. } = op { Some(*id) } else { None });

@@ -54,11 +54,14 @@ pub(super) struct Totals {
 impl Totals {
     /// Of one entry, before it is decided.
     pub fn of(command: &Command, log_bytes: u64) -> Self {
+        let of_keys = command.batch_headers().map(BatchHeader::unspillable_bytes);
         Self {
             log_bytes,
             cost_bytes: command.batch_headers().map(BatchHeader::cost_bytes).sum(),
-            growth_bytes: command.commits().iter().map(|commit| commit.growth_bytes).sum(),
-            unspillable_bytes: command.batch_headers().map(BatchHeader::unspillable_bytes).sum(),
+            growth_bytes: command.commits().iter().map(|commit| commit.growth.bytes).sum(),
+            unspillable_bytes: of_keys
+                .chain(command.commits().iter().map(|commit| commit.growth.unspillable_bytes))
+                .sum(),
             ..Self::default()
         }
     }

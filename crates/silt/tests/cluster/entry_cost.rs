@@ -143,3 +143,72 @@ async fn a_fold_of_rows_that_are_far_larger_in_arrow_stays_within_the_limit() {
     };
     within_limits(&cluster, work).await;
 }
+
+/// Each `ALTER` ends the open chunk of every tablet, and each chunk keeps the bounds of 1,500 columns.
+#[tokio::test]
+async fn a_write_is_charged_for_the_chunks_that_it_begins() {
+    let cluster = start().await;
+    let client = cluster.client(0).await;
+    let work = async {
+        let columns = Vec::from_iter((0..1500).map(|number| format!("c{number} INT"))).join(", ");
+        rows(&client, &format!("CREATE TABLE t (k INT PRIMARY KEY, {columns}) WITH (tablets = 64)")).await;
+        let step =
+            |n| format!("ALTER TABLE t ADD d{n} INT; INSERT INTO t (k) SELECT {n} * 200 + generate_series(1, 200);");
+        let refusal = client.batch_execute(&String::from_iter((0..90).map(step))).await.unwrap_err();
+        assert!(refusal.as_db_error().unwrap().message().contains("never fit the delta's memory"), "{refusal:?}");
+        client.batch_execute(&String::from_iter((0..3).map(step))).await.unwrap();
+        assert_eq!(rows_with_retry(&client, "SELECT count(*) FROM t").await, ["600"]);
+    };
+    within_limits(&cluster, work).await;
+}
+
+/// The second checkpoint reads back the files that the first has written.
+#[tokio::test]
+async fn files_of_long_arrays_and_of_huge_ones_are_rewritten_within_the_limit() {
+    let cluster = Cluster::with(&["--delta-memory=1GiB", "--query-nodes=1", "--query-memory=4GiB"]).await;
+    let client = cluster.client(0).await;
+    let work = async {
+        rows(&client, "ALTER SYSTEM SET folding = off").await;
+        let nulls = ["NULL"; 1000].join(",");
+        for table in ["a", "b"] {
+            let columns = format!("k INT PRIMARY KEY, items BIGINT[] DEFAULT '{{{nulls},7}}'");
+            rows(&client, &format!("CREATE TABLE {table} ({columns}) WITH (tablets = 1)")).await;
+            rows(&client, &format!("INSERT INTO {table} (k) SELECT generate_series(1, 65000)")).await;
+        }
+        rows(&client, "CREATE TABLE huge (k INT PRIMARY KEY, items TEXT[]) WITH (tablets = 1)").await;
+        rows(&client, "INSERT INTO huge VALUES (1, string_to_array(repeat('x', 1000000), NULL, 'x'))").await;
+        rows(&client, &format!("UPDATE huge SET items = {}", ["items"; 12].join(" || "))).await;
+        for key in [0, -1] {
+            for table in ["a", "b", "huge"] {
+                rows(&client, &format!("INSERT INTO {table} (k) VALUES ({key})")).await;
+            }
+            rows_with_retry(&client, "CHECKPOINT").await;
+        }
+        let sums = "SELECT count(*), sum(cardinality(items)), sum(items[1001]) FROM a WHERE k < 300";
+        assert_eq!(rows(&client, sums).await, ["301|301301|2107"]);
+        assert_eq!(rows(&client, "SELECT max(cardinality(items)) FROM huge").await, ["12000000"]);
+    };
+    within_limits(&cluster, work).await;
+}
+
+/// Another writer changes the rows after their hints were read. If it makes them long, each update will copy that.
+#[tokio::test]
+async fn repeated_partial_updates_are_priced_again_but_not_read_again_after_a_conflict() {
+    let cluster = Cluster::with(&["--delta-budget=32MB", "--query-nodes=1"]).await;
+    let (client, other) = (cluster.client(0).await, cluster.client(0).await);
+    rows(&client, "CREATE TABLE t (k INT PRIMARY KEY, n INT, doc TEXT); INSERT INTO t VALUES (1, 0, '')").await;
+    let lookups = async || cluster.metric("query-1", "silt_rpc_calls_total").await;
+    for length in [10, 100_000] {
+        let upserts = (1..=1100).map(|n| format!("INSERT INTO t (k, n) VALUES (1, {n}) {SET_COUNTER};"));
+        client.batch_execute(&format!("BEGIN; {}", String::from_iter(upserts))).await.unwrap();
+        rows(&other, &format!("UPDATE t SET n = 0, doc = repeat('x', {length})")).await;
+        let before = lookups().await;
+        if length == 10 {
+            rows(&client, "COMMIT").await;
+            assert!(lookups().await - before < 1000.0);
+            assert_eq!(rows(&client, "SELECT n, length(doc) FROM t").await, ["1100|10"]);
+        } else {
+            assert_eq!(error_code(&client, "COMMIT").await, "54000");
+        }
+    }
+}

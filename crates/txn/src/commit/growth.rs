@@ -1,17 +1,24 @@
 //! How much more a write set will take in the delta than in the log. Admission control needs it, and never sees a row.
 //!
-//! Two things grow. A null is one bit in the log, but has its column's width in a chunk. And a partial update becomes a whole
-//! row. Its hint pays for that if the row is a stored one, but not if the transaction has itself written the row before.
+//! - A null is one bit in the log, but has its column's width in a chunk.
+//! - One row can begin a chunk, which keeps the bounds of every column in memory.
+//! - A partial update becomes a whole row. Its hint pays for that if the row is a stored one, but not if the transaction has
+//!   itself written the row before.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use hashbrown::{HashMap, HashSet};
 use itertools::Itertools;
 use silt_core::change::{Action, Change};
-use silt_core::{Class, ColumnId, Datum, KeyHash, Result, Schema, TableId, row};
+use silt_core::{Class, ColumnId, Datum, KeyHash, Result, Schema, row};
+use silt_host::Reservation;
+use silt_log::{Ddl, Growth, ReadSet, ReadSetKind};
+use silt_part::Bounds;
+use silt_scan::reader::ReadSnapshot;
 
 use crate::resources::Resources;
-use crate::table_write::{ConflictRepair, KeySelection, TableWrite};
+use crate::table_write::{ConflictRepair, KeySelection, TableWrite, keys_of};
 use crate::values::rows;
 use crate::workspace::Workspace;
 use crate::write_set::WriteStep;
@@ -23,40 +30,121 @@ const UNCOUNTED_ROW_BYTES: usize = 1024;
 const VALUE_BYTES: u64 = 80;
 /// From this many changes to keys that it has already changed, a transaction must know what rows they are merged with.
 const MANY_REPEATS: usize = 1024;
+/// How many of those rows are read at once.
+const ROWS_AT_ONCE: usize = 256;
+/// What a chunk takes besides its rows and the bounds of its columns, roughly.
+const CHUNK_BYTES: u64 = 1024;
+/// Most writes only add to chunks that are open, so this much of the chunks that one might begin is not counted.
+const UNCOUNTED_CHUNK_BYTES: u64 = 8 << 20;
 
-#[derive(Default)]
-pub(super) struct Growth {
-    pub bytes: u64,
-    /// The tables for which the count could be far too low if someone else wrote one of the keys first.
-    pub needs_unchanged: BTreeSet<TableId>,
-}
+type LongRows = HashMap<KeyHash, LongValues>;
 
-pub(super) async fn growth(workspace: &Workspace) -> Result<Growth> {
-    let mut growth = Growth::default();
+/// Where the count could be far too low if someone else wrote a key first, it adds a read set of such keys. That covers no
+/// step, so a conflict on it needs no repair. The workspace then `has_moved` to a new snapshot, whose rows are measured.
+pub(super) async fn measure(
+    workspace: &mut Workspace,
+    has_moved: bool,
+    read_sets: &mut Vec<ReadSet>,
+) -> Result<Growth> {
+    let snapshot = if has_moved { Some(workspace.snapshot().await?) } else { None };
+    let (workspace, resources) = (&*workspace, workspace.resources());
+    let unspillable_bytes = chunk_bytes(workspace.writes().steps()).saturating_sub(UNCOUNTED_CHUNK_BYTES);
+    let mut bytes = unspillable_bytes;
     let mut tables = BTreeMap::<_, Vec<_>>::new();
     for step in workspace.writes().steps() {
         if let WriteStep::Write(write) = step {
             let rows: u64 = write.batches.iter().map(|buffered| buffered.footprint.rows).sum();
-            growth.bytes += (rows * narrowest_row_bytes(&write.table.schema)).saturating_sub(write.size_bytes());
+            bytes += (rows * narrowest_row_bytes(&write.table.schema)).saturating_sub(write.size_bytes());
             tables.entry(write.table.id).or_default().push(write);
         }
     }
-    let merges =
-        |write: &&TableWrite| write.basis.as_ref().is_some_and(|it| matches!(it.repair, ConflictRepair::Hint { .. }));
-    for (table, writes) in tables.into_iter().filter(|(_, writes)| writes.iter().any(merges)) {
-        let mut hashes = Vec::from_iter(writes.iter().flat_map(|write| write.live_hashes()));
-        hashes.sort_unstable();
-        let repeats = || hashes.iter().tuple_windows().filter(|(a, b)| a == b).map(|(hash, _)| *hash);
-        if repeats().count() >= MANY_REPEATS {
-            growth.needs_unchanged.insert(table);
+    for (table, writes) in tables {
+        let bases = writes.iter().filter_map(|write| write.basis.as_ref());
+        let hinted = bases.filter(|basis| matches!(basis.repair, ConflictRepair::Hint { .. }));
+        let Some(hinted_since) = hinted.map(|basis| basis.since).min() else { continue };
+        let hashes = writes.iter().flat_map(|write| write.live_hashes()).sorted_unstable();
+        let repeats = Vec::from_iter(hashes.tuple_windows().filter(|(a, b)| a == b).map(|(hash, _)| hash));
+        if repeats.is_empty() || !writes.iter().any(|write| has_long_values(&write.table.schema)) {
+            continue;
         }
-        let repeated = HashSet::from_iter(repeats());
-        drop(hashes);
-        if !repeated.is_empty() {
-            growth.bytes += Box::pin(copied_bytes(workspace.resources(), &writes, repeated)).await?;
+        let repeated = HashSet::from_iter(repeats.iter().copied());
+        let needs_unchanged = repeats.len() >= MANY_REPEATS && !Ddl::is_alias(table);
+        if needs_unchanged {
+            let keys =
+                (repeated.len() <= resources.settings.max_read_set_keys).then(|| repeats.into_iter().dedup().collect());
+            let since = snapshot.as_ref().map_or(hinted_since, ReadSnapshot::lsn);
+            read_sets.push(ReadSet { table, since, keys, kind: ReadSetKind::Unchanged });
+        }
+        let (repeated, memory) = (KeySelection::Only(repeated), resources.budgets.working_memory());
+        let stored = match snapshot.as_ref().filter(|_| needs_unchanged && workspace.overlay().keeps_stored(table)) {
+            Some(snapshot) => Box::pin(stored_rows(workspace, snapshot, &writes, &repeated, &memory)).await?,
+            None => LongRows::new(),
+        };
+        bytes += Box::pin(copied_bytes(resources, &writes, &repeated, stored, &memory)).await?;
+    }
+    Ok(Growth { bytes, unspillable_bytes })
+}
+
+/// The most that the chunks which these steps begin keep in memory. Each tablet begins one after `ALTER` or `TRUNCATE`.
+fn chunk_bytes(steps: &[WriteStep]) -> u64 {
+    let mut begun = HashMap::new();
+    let mut bytes = 0;
+    for step in steps {
+        match step {
+            WriteStep::Write(write) => {
+                let schema = &write.table.schema;
+                let (version, chunks) = begun.entry(write.table.id).or_insert((schema.version, 0));
+                if *version != schema.version {
+                    (*version, *chunks) = (schema.version, 0);
+                }
+                let rows: u64 = write.batches.iter().map(|buffered| buffered.footprint.rows).sum();
+                let more = rows.min((write.table.tablets.len() as u64).saturating_sub(*chunks));
+                *chunks += more;
+                bytes += more * (CHUNK_BYTES + (schema.columns.len() * size_of::<Bounds>()) as u64);
+            }
+            WriteStep::Ddl(_, Some(truncated)) => _ = begun.remove(truncated),
+            WriteStep::Ddl(_, None) => {}
         }
     }
-    Ok(growth)
+    bytes
+}
+
+/// Whether a partial update can copy a value of any length.
+fn has_long_values(schema: &Schema) -> bool {
+    schema.columns.iter().any(|column| column.ty.class() == Class::Bytes && !schema.key.contains(&column.id))
+}
+
+/// The long values that these keys have in the snapshot.
+async fn stored_rows(
+    workspace: &Workspace,
+    snapshot: &ReadSnapshot,
+    writes: &[&TableWrite],
+    selection: &KeySelection,
+    memory: &Reservation,
+) -> Result<LongRows> {
+    let mut keys = HashSet::new();
+    for write in writes {
+        for buffered in &write.batches {
+            for key in keys_of(&write.load(buffered, selection, &workspace.resources().host.cores).await?)? {
+                if !keys.contains(&key) {
+                    buffer::reserve(memory, key.len() as u64 + VALUE_BYTES)?;
+                    keys.insert(Bytes::copy_from_slice(&key));
+                }
+            }
+        }
+    }
+    let (table, keys) = (&writes[0].table, Vec::from_iter(keys.into_iter().sorted_unstable()));
+    let mut rows = LongRows::new();
+    for keys in keys.chunks(ROWS_AT_ONCE) {
+        for (key, row) in keys.iter().zip(workspace.overlay().rows_after(0, table, snapshot, keys).await?) {
+            let Some(row) = row else { continue };
+            let mut values = LongValues::default();
+            values.apply(&table.schema, Change { key, version: None, action: Action::Upsert { row: &row } })?;
+            buffer::reserve(memory, values.0.capacity() as u64 * VALUE_BYTES)?;
+            rows.extend((values.0.capacity() > 0).then_some((KeyHash::of(key), values)));
+        }
+    }
+    Ok(rows)
 }
 
 /// A sealed chunk narrows every class of values but floats.
@@ -65,10 +153,13 @@ fn narrowest_row_bytes(schema: &Schema) -> u64 {
 }
 
 /// What the partial updates of these keys will copy from earlier changes. It fails if that would make a row too long.
-async fn copied_bytes(resources: &Resources, writes: &[&TableWrite], keys: HashSet<KeyHash>) -> Result<u64> {
-    let keys = KeySelection::Only(keys);
-    let memory = resources.budgets.working_memory();
-    let mut rows = HashMap::<KeyHash, LongValues>::new();
+async fn copied_bytes(
+    resources: &Resources,
+    writes: &[&TableWrite],
+    keys: &KeySelection,
+    mut rows: LongRows,
+    memory: &Reservation,
+) -> Result<u64> {
     let mut copied_bytes = 0;
     for write in writes {
         let schema = &write.table.schema;
@@ -76,12 +167,12 @@ async fn copied_bytes(resources: &Resources, writes: &[&TableWrite], keys: HashS
         let added = schema.columns.iter().filter(|column| column.id >= writes[0].table.schema.next_column);
         let backfill_bytes: usize = added.map(|column| length(column.backfill.as_datum())).sum();
         for buffered in &write.batches {
-            for change in write.load(buffered, &keys, &resources.host.cores).await?.iter() {
+            for change in write.load(buffered, keys, &resources.host.cores).await?.iter() {
                 let (hash, change) = change?;
                 let mut values = rows.remove(&hash).unwrap_or_default();
                 let room = values.0.capacity();
                 values.apply(schema, change)?;
-                buffer::reserve(&memory, (values.0.capacity() - room) as u64 * VALUE_BYTES)?;
+                buffer::reserve(memory, (values.0.capacity() - room) as u64 * VALUE_BYTES)?;
                 if let Action::Merge { row, hint, .. } = change.action {
                     let hint_bytes = hint.map_or(0, <[u8]>::len);
                     let most_bytes = resources.settings.max_row_bytes.max(hint_bytes);

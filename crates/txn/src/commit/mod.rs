@@ -22,10 +22,10 @@ use futures::{StreamExt, stream};
 use silt_core::{Error, Lsn, Result};
 use silt_host::Reservation;
 use silt_log::{
-    CommitDelay, CommitRequest, Ddl, Op, Outcome, ReadSet, ReadSetKind, SourcePosition, Stager, TableLock, too_busy,
+    CommitDelay, CommitRequest, Ddl, Growth, Op, Outcome, ReadSet, ReadSetKind, SourcePosition, Stager, TableLock,
+    too_busy,
 };
 
-use self::growth::{Growth, growth};
 use self::retry::RetryPolicy;
 use crate::buffer;
 use crate::resources::Resources;
@@ -88,6 +88,7 @@ impl OptimisticCommit {
         }
         let mut stager = None;
         let mut rows_dropped = 0;
+        let mut has_moved = false;
         loop {
             if workspace.writes().is_empty() && self.source.is_none() {
                 return Ok(CommitEnding::Committed { rows_dropped });
@@ -98,9 +99,9 @@ impl OptimisticCommit {
                 }
                 Box::pin(repair::add_hints(workspace)).await?;
             }
-            let growth = growth(workspace).await?;
-            let (covered_steps, read_sets) = read_sets(workspace, &growth);
-            let outcome = match self.propose(workspace, &mut stager, read_sets.clone(), growth.bytes).await {
+            let (covered_steps, mut read_sets) = read_sets(workspace);
+            let growth = growth::measure(workspace, has_moved, &mut read_sets).await?;
+            let outcome = match self.propose(workspace, &mut stager, read_sets.clone(), growth).await {
                 // It joins the lock queue instead. That wait may be longer, and can be cancelled.
                 Err(error) if workspace.is_lone() && !read_sets.is_empty() && error == too_busy() => None,
                 outcome => Some(outcome?),
@@ -155,6 +156,7 @@ impl OptimisticCommit {
                 Err(error) if error.is_retry() && workspace.is_lone() => return Ok(CommitEnding::StartOver),
                 moved => moved?,
             };
+            has_moved = true;
             let conflicts = BTreeMap::from_iter(conflicts.iter().map(|it| (it.read_set, repair::Conflicting::of(it))));
             // The last step comes first, because a repair puts a new step after the one that it repairs.
             for &(step, read_set) in covered_steps.iter().rev() {
@@ -173,10 +175,10 @@ impl OptimisticCommit {
         workspace: &mut Workspace,
         stager: &mut Option<Stager>,
         read_sets: Vec<ReadSet>,
-        growth_bytes: u64,
+        growth: Growth,
     ) -> Result<Outcome> {
         let memory = workspace.resources().budgets.working_memory();
-        let ops = ops(workspace, &self.source, stager, self.lock.as_ref(), growth_bytes, &memory).await?;
+        let ops = ops(workspace, &self.source, stager, self.lock.as_ref(), growth, &memory).await?;
         // The leader releases the lock when the commit arrives. Until then this variable keeps renewing it.
         let lock = self.lock.take();
         let commit_delay = if read_sets.is_empty() { self.commit_delay } else { CommitDelay::Off };
@@ -186,7 +188,7 @@ impl OptimisticCommit {
             read_sets,
             lock: lock.as_ref().map(|lock| lock.id),
             commit_delay,
-            growth_bytes,
+            growth,
         };
         self.in_flight.store(true, Ordering::Release);
         workspace.resources().engine.log().commit(request).await
@@ -202,14 +204,15 @@ async fn ops(
     source: &Option<SourcePosition>,
     stager: &mut Option<Stager>,
     lock: Option<&TableLock>,
-    growth_bytes: u64,
+    growth: Growth,
     memory: &Reservation,
 ) -> Result<Vec<Op>> {
     let resources = workspace.resources().clone();
     let mut ops = Vec::from_iter(workspace.act_as());
     let writes = workspace.writes_mut();
-    let total_bytes = growth_bytes + writes.table_writes_mut().map(|write| write.size_bytes()).sum::<u64>();
-    let unspillable_bytes = writes.table_writes_mut().map(|write| write.unspillable_bytes()).sum();
+    let total_bytes = growth.bytes + writes.table_writes_mut().map(|write| write.size_bytes()).sum::<u64>();
+    let unspillable_bytes =
+        growth.unspillable_bytes + writes.table_writes_mut().map(|write| write.unspillable_bytes()).sum::<u64>();
     let Resources { engine, host, settings, .. } = &*resources;
     let expect = |writes: &WriteSet, ddl_steps| {
         let premises = Vec::from_iter(writes.premises_after(ddl_steps).cloned());
@@ -262,7 +265,7 @@ async fn ops(
 ///
 /// The statements of a transaction share one for each table and kind, as of the earliest of them, so that their number does
 /// not follow that of the statements. A key that this wrongly reports as conflicting is only read again.
-fn read_sets(workspace: &Workspace, growth: &Growth) -> (Vec<(usize, usize)>, Vec<ReadSet>) {
+fn read_sets(workspace: &Workspace) -> (Vec<(usize, usize)>, Vec<ReadSet>) {
     let mut read_sets = workspace.writes().table_reads().to_vec();
     let mut covered_steps = Vec::new();
     let mut groups = Vec::<Vec<_>>::new();
@@ -295,10 +298,7 @@ fn read_sets(workspace: &Workspace, growth: &Growth) -> (Vec<(usize, usize)>, Ve
             keys_left -= count;
             keys = Some(group.iter().flat_map(|(write, _)| write.live_hashes()).collect());
         }
-        let table = first.table.id;
-        let kind =
-            if growth.needs_unchanged.contains(&table) { ReadSetKind::Unchanged } else { basis.repair.read_set_kind() };
-        read_sets.push(ReadSet { table, since, keys, kind });
+        read_sets.push(ReadSet { table: first.table.id, since, keys, kind: basis.repair.read_set_kind() });
     }
     (covered_steps, read_sets)
 }

@@ -109,12 +109,11 @@ impl WriteCost {
     /// The cost of these commits, apart from their stagings.
     pub fn of_commits(commits: &[Commit]) -> Self {
         let carried = Self::of(commits.iter().flat_map(Commit::batch_headers));
-        let growth_bytes: u64 = commits.iter().map(|commit| commit.growth_bytes).sum();
-        Self {
-            size_bytes: carried.size_bytes + growth_bytes,
-            delta_bytes: carried.delta_bytes + growth_bytes,
-            ..carried
-        }
+        commits.iter().fold(carried, |sum, Commit { growth, .. }| Self {
+            size_bytes: sum.size_bytes + growth.bytes,
+            delta_bytes: sum.delta_bytes + growth.bytes,
+            unspillable_bytes: sum.unspillable_bytes + growth.unspillable_bytes,
+        })
     }
 
     /// The cost of a transaction of `total_bytes` whose rows are like those of this sample.
