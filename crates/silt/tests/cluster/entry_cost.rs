@@ -194,10 +194,11 @@ async fn files_of_long_arrays_and_of_huge_ones_are_rewritten_within_the_limit() 
 /// Another writer changes the rows after their hints were read. If it makes them long, each update will copy that.
 #[tokio::test]
 async fn repeated_partial_updates_are_priced_again_but_not_read_again_after_a_conflict() {
+    const LOOKUPS: &str = r#"silt_rpc_calls_total{method="delta.locate"}"#;
     let cluster = Cluster::with(&["--delta-budget=32MB", "--query-nodes=1"]).await;
     let (client, other) = (cluster.client(0).await, cluster.client(0).await);
     rows(&client, "CREATE TABLE t (k INT PRIMARY KEY, n INT, doc TEXT); INSERT INTO t VALUES (1, 0, '')").await;
-    let lookups = async || cluster.metric("query-1", "silt_rpc_calls_total").await;
+    let lookups = async || cluster.metric("delta-1", LOOKUPS).await + cluster.metric("delta-2", LOOKUPS).await;
     for length in [10, 100_000] {
         let upserts = (1..=1100).map(|n| format!("INSERT INTO t (k, n) VALUES (1, {n}) {SET_COUNTER};"));
         client.batch_execute(&format!("BEGIN; {}", String::from_iter(upserts))).await.unwrap();
@@ -205,7 +206,7 @@ async fn repeated_partial_updates_are_priced_again_but_not_read_again_after_a_co
         let before = lookups().await;
         if length == 10 {
             rows(&client, "COMMIT").await;
-            assert!(lookups().await - before < 1000.0);
+            assert!((1.0..100.0).contains(&(lookups().await - before)));
             assert_eq!(rows(&client, "SELECT n, length(doc) FROM t").await, ["1100|10"]);
         } else {
             assert_eq!(error_code(&client, "COMMIT").await, "54000");
