@@ -37,7 +37,7 @@ use silt_sql::error::{CROWDED_OUT, from_datafusion, to_datafusion};
 use silt_sql::{cancel, scratch};
 
 use super::fairness::CpuAccount;
-use super::progress::QueryProgress;
+use super::progress::{BudgetShortage, QueryProgress};
 use super::spill::SpillFolder;
 use crate::settings::EngineSettings;
 
@@ -61,6 +61,7 @@ pub struct QueryId(pub u64);
 #[derive(Clone)]
 pub(crate) struct QueryMemory {
     node: ByteBudget,
+    shortage: BudgetShortage,
     account_limit_bytes: u64,
     /// The pools of the distributed queries that have work on this node.
     pools: Arc<Mutex<HashMap<QueryId, Weak<dyn MemoryPool>>>>,
@@ -90,6 +91,7 @@ impl QueryMemory {
         let account_limit_bytes = node.limit_bytes() + settings.reuse_bytes + settings.layout_bytes + BATCHES_BYTES;
         Ok(Self {
             node,
+            shortage: BudgetShortage::default(),
             account_limit_bytes,
             pools: Arc::default(),
             shared: shared.build().map_err(from_datafusion)?,
@@ -137,11 +139,16 @@ impl QueryMemory {
     }
 
     fn new_pool(&self, account: MemoryAccount) -> Arc<dyn MemoryPool> {
+        let reservation = Arc::new(self.node.reserve(0));
         Arc::new(QueryPool {
-            progress: Arc::new(QueryProgress::new(account.clone())),
+            progress: Arc::new(QueryProgress::new(
+                account.clone(),
+                Arc::downgrade(&reservation),
+                self.shortage.clone(),
+            )),
             account,
             cpu: OnceLock::new(),
-            reservation: self.node.reserve(0),
+            reservation,
             understated_bytes: 0.into(),
             spillers: 0.into(),
         })
@@ -202,7 +209,7 @@ struct QueryPool {
     /// The account of the first of its tasks to start here.
     cpu: OnceLock<CpuAccount>,
     /// The query's bytes in the node's budget.
-    reservation: Reservation,
+    reservation: Arc<Reservation>,
     /// How much of that is held by the [`UNDERSTATED`] operators.
     understated_bytes: AtomicUsize,
     /// How many of its operators can spill.
@@ -310,6 +317,10 @@ impl MemoryPool for QueryPool {
         let would_fit_alone = totals.node_bytes > self.limit_bytes()
             && self.allows(reservation, additional, PoolTotals { node_bytes: totals.query_bytes, ..totals });
         self.shrink(reservation, additional);
+        let can_spill_more = reservation.consumer().can_spill() && reservation.size() > 0;
+        if would_fit_alone && !can_spill_more {
+            self.progress.shortage.note();
+        }
         let what = if would_fit_alone { CROWDED_OUT } else { "out of memory" };
         Err(resources_datafusion_err!("{what} in {}: {self}", reservation.consumer().name()))
     }

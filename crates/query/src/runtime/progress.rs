@@ -6,13 +6,13 @@
 //!
 //! - Its client is waiting for rows, and it has advanced on no node for `engine.stall_timeout`. The error is retryable, and
 //!   says what each node was waiting for.
-//! - It is waiting for its client, and has held memory for some seconds on a node that is too full for new work. Nothing else
-//!   would ever free that memory.
+//! - It is waiting for its client, and has held memory for some seconds on a node that is too full for new work, or whose
+//!   budget keeps failing other queries. Nothing else would ever free that memory.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -22,9 +22,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use silt_core::settings::MIB;
 use silt_core::{Error, NodeName, Result};
+use silt_host::Reservation;
 use silt_host::memory::{self, MemoryAccount};
 use silt_host::stall::{StallWatch, note_progress};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::fairness::CpuAccount;
 
@@ -35,12 +36,31 @@ const TIME_PER_ADVANCE: Duration = Duration::from_millis(50);
 const MAX_CROWDING: Duration = Duration::from_secs(5);
 /// Failing a query that holds less would not help.
 const MIN_CROWDING_BYTES: u64 = MIB;
+/// A node's budget counts as short for this long after it has failed a query. So one failure alone ends no idle query.
+const SHORTAGE_LASTS: Duration = Duration::from_secs(3);
+
+/// When a query was last refused memory that it could not do without, because others held the node's budget. Cheap to clone.
+#[derive(Clone, Debug, Default)]
+pub(super) struct BudgetShortage(Arc<Mutex<Option<Instant>>>);
+
+impl BudgetShortage {
+    pub(super) fn note(&self) {
+        *self.0.lock() = Some(Instant::now());
+    }
+
+    fn is_recent(&self) -> bool {
+        self.0.lock().is_some_and(|at| at.elapsed() < SHORTAGE_LASTS)
+    }
+}
 
 /// How one query is doing on this node, and on its workers if this is its coordinator.
 #[derive(Debug)]
 pub(crate) struct QueryProgress {
     pub(super) waits: StallWatch,
     memory: MemoryAccount,
+    /// What its operators hold of the node's budget.
+    reservation: Weak<Reservation>,
+    pub(super) shortage: BudgetShortage,
     times: Mutex<Vec<CpuAccount>>,
     /// How many advances the last report had.
     reported: AtomicU64,
@@ -60,9 +80,9 @@ pub struct ProgressReport {
 }
 
 impl QueryProgress {
-    pub(super) fn new(memory: MemoryAccount) -> Self {
+    pub(super) fn new(memory: MemoryAccount, reservation: Weak<Reservation>, shortage: BudgetShortage) -> Self {
         let (times, reported, workers) = Default::default();
-        Self { waits: StallWatch::of_part(), memory, times, reported, workers }
+        Self { waits: StallWatch::of_part(), memory, reservation, shortage, times, reported, workers }
     }
 
     pub(super) fn count_time_of(&self, account: &CpuAccount) {
@@ -84,7 +104,9 @@ impl QueryProgress {
     }
 
     fn is_crowding(&self) -> bool {
-        memory::is_full() && self.memory.bytes() > MIN_CROWDING_BYTES
+        let reserved_bytes = self.reservation.upgrade().map_or(0, |reservation| reservation.bytes());
+        (memory::is_full() && self.memory.bytes() > MIN_CROWDING_BYTES)
+            || (self.shortage.is_recent() && reserved_bytes > MIN_CROWDING_BYTES)
     }
 
     pub(crate) fn report(&self) -> ProgressReport {
@@ -170,14 +192,14 @@ mod tests {
     use std::future::pending;
 
     use silt_host::stall::waiting_for;
-    use tokio::time::{Instant, sleep};
+    use tokio::time::sleep;
 
     use super::*;
 
     const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
     fn progress() -> Arc<QueryProgress> {
-        Arc::new(QueryProgress::new(MemoryAccount::new(u64::MAX)))
+        Arc::new(QueryProgress::new(MemoryAccount::new(u64::MAX), Weak::new(), BudgetShortage::default()))
     }
 
     #[tokio::test(start_paused = true)]

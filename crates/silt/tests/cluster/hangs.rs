@@ -187,3 +187,25 @@ async fn one_long_call_of_a_function_stops_on_every_node_when_it_is_cancelled() 
     let sql = format!("SELECT {translated}, {trimmed}, levenshtein('kitten', 'sitting'), levenshtein('', 'é')");
     assert_eq!(rows(&client, &sql).await, [r"t|z|\x7a|3|1"]);
 }
+
+/// The node has memory to spare, but the cursors' joins hold its whole budget for operators.
+#[tokio::test]
+async fn idle_cursors_give_up_the_budget_that_another_query_keeps_asking_for() {
+    let options = ["--query-nodes=1", "--set=engine.memory_bytes=64MiB,engine.threads=2"];
+    let (cluster, client) = with_table(&options, 100_000).await;
+    let join = "SELECT a.k, b.k FROM t a JOIN t b ON a.k % 1000 = b.k % 1000";
+    let mut readers = Vec::new();
+    let refusal = loop {
+        let reader = cluster.client(0).await;
+        match reader.batch_execute(&format!("BEGIN; DECLARE c CURSOR FOR {join}; FETCH 1 FROM c")).await {
+            Ok(()) => readers.push(reader),
+            Err(error) => break error,
+        }
+        assert!(readers.len() < 100);
+    };
+    assert_eq!(refusal.code().unwrap().code(), "53000");
+    let larger = "SELECT count(*), max(a.w || b.w) FROM t a JOIN t b ON a.k = b.k + 1";
+    let answer = eventually("the cursors to make room", async || try_rows(&client, larger).await.ok()).await;
+    assert_eq!(answer, ["99999|w9w8"]);
+    assert_eq!(error_code(&readers[0], "FETCH ALL FROM c").await, "53000");
+}
