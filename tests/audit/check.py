@@ -24,7 +24,8 @@ def check_errors(ops):
             if op.code == "hung":
                 yield "no request waits forever", op.message, op
             elif op.code and op.code not in RETRYABLE and (kind, op.code) not in ASKED_FOR:
-                yield "error codes", f"{op.code} for a valid request", op
+                if not history.is_excused(op, ops.get("trouble", [])):
+                    yield "error codes", f"{op.code} for a valid request", op
 
 
 def check_ending(ops):

@@ -102,8 +102,8 @@ class Client:
         except (psycopg.Error, Hung) as error:
             broken = "hung" if isinstance(error, Hung) else "broken"
             op.code, op.message = getattr(error, "sqlstate", None) or broken, str(error)[:300]
-            unknown = op.code in ("40003", broken) or self.db.broken
-            op.outcome = "unknown" if unknown and self.at_stake else "refused"
+            # An error that closes the connection, such as 57P01, still says that nothing was written.
+            op.outcome = "unknown" if op.code in ("40003", broken) and self.at_stake else "refused"
         signal.setitimer(signal.ITIMER_REAL, 0)
         op.end = time.monotonic()
         self.file.write(json.dumps(vars(op), default=int) + "\n")

@@ -40,6 +40,11 @@ def possible(ops):
     return [op for op in ops if op.outcome != "refused"]
 
 
+def is_excused(op, troubles):
+    """Whether its error is the documented one for a full disk or a wrong clock that there was at the time."""
+    return any(op.code in trouble.excuses and op.start < trouble.end and trouble.start < op.end for trouble in troubles)
+
+
 class HighWater:
     """The highest of some `(time, value)` events before a given time."""
 

@@ -11,6 +11,7 @@ import socket
 import struct
 import subprocess
 import tempfile
+import time
 import urllib.request
 from pathlib import Path
 
@@ -59,9 +60,9 @@ class Session:
         self.input.close()
         self.socket.close()
 
-    def exchange(self, request):
+    def exchange(self, request, copy_data=b"", dawdle_s=0):
         """Returns the rows, or raises the first error. An error that a broken connection follows keeps its own code."""
-        rows, failure = [], None
+        rows, failure, self.tags = [], None, []
         try:
             self.socket.sendall(request)
             while True:
@@ -71,8 +72,14 @@ class Session:
                 match head[:1]:
                     case b"D" | b"d" as kind:
                         rows.append(self.row(body) if kind == b"D" else body.decode().rstrip("\n").split("\t"))
+                        if dawdle_s and len(rows) % 10_000 == 0:
+                            time.sleep(dawdle_s)
+                    case b"C":
+                        self.tags.append(body[:-1].decode())
                     case b"K":
                         self.key = body
+                    case b"G":
+                        self.socket.sendall(message(b"d", copy_data) + message(b"c"))
                     case b"E":
                         fields = {field[:1]: field[1:].decode() for field in body.split(b"\0") if field}
                         failure = failure or Failed(fields[b"C"], fields[b"M"])
@@ -95,8 +102,12 @@ class Session:
             at += 4 + max(size, 0)
         return values
 
-    def run(self, sql):
-        return self.exchange(message(b"Q", sql.encode() + b"\0"))
+    def run(self, sql, **options):
+        return self.exchange(message(b"Q", sql.encode() + b"\0"), **options)
+
+    def pipeline(self, *statements):
+        bind = message(b"B", b"\0" * 8) + message(b"E", b"\0" * 5)
+        return self.exchange(b"".join(message(b"P", b"\0" + sql.encode() + b"\0" * 3) + bind for sql in statements) + message(b"S"))
 
     def cancel(self):
         with contextlib.suppress(OSError), socket.create_connection((self.ip, 5432), 3) as other:
@@ -113,16 +124,24 @@ def ask(ip, sql, patience=PATIENCE_S):
 
 
 class Machine:
-    """A network namespace with one address."""
+    """A network namespace with one address. Switching it off loses its connections without a word to their other ends."""
 
     def __init__(self, number):
         self.number, self.ip, self.port = number, f"10.77.0.{number}", f"port{number}"
+        self.switch_on()
+
+    def switch_on(self):
         self.holder = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; exec sleep infinity"], stdout=subprocess.PIPE)
         self.holder.stdout.readline()
         self.inside = ["nsenter", f"--net=/proc/{self.holder.pid}/ns/net"]
         peer = f"peer name eth0 address 02:00:00:00:00:{self.number:02x} netns {self.holder.pid}"
         sh("ip", "-batch", "-", input=f"link add name {self.port} type veth {peer}\nlink set {self.port} master br0 up\n")
         sh(*self.inside, "ip", "-batch", "-", input=f"link set lo up\naddress add {self.ip}/24 dev eth0\nlink set eth0 up\n")
+
+    def switch_off(self):
+        sh("ip", "link", "del", self.port)
+        self.holder.kill()
+        self.holder.communicate()
 
 
 class Node:

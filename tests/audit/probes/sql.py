@@ -362,10 +362,13 @@ def a_query_is_right_or_out_of_memory(cluster):
         sql, spread, timeout_ms = case
         db = cluster.connect()
         db.execute(f"SET silt.distribute = {spread}; SET statement_timeout = {timeout_ms}")
-        return answer(db, sql), "!53000|53200|57014" if timeout_ms == hasty_ms else "!53000|53200"
+        return answer(db, sql), "!53200|57014" if timeout_ms == hasty_ms else "!53200"
 
+    cases = list(itertools.product(greedy, ["never", "always"], [patient_ms, hasty_ms] * 2))
     with ThreadPoolExecutor(4) as pool:
-        outcomes = list(pool.map(ask, itertools.product(greedy, ["never", "always"], [patient_ms, hasty_ms] * 2)))
+        outcomes = list(pool.map(ask, cases))
+    # A query that others crowded out may be told to retry. Alone, it has no such excuse.
+    outcomes = [ask(case) if outcome[0].startswith("!53000") else outcome for case, outcome in zip(cases, outcomes)]
     for got, errors in outcomes:
         expect(got, errors if got.startswith("!") else f"[({rows},)]")
     assert any(got.startswith("!53200") for got, _ in outcomes), "no query was greedy enough"
