@@ -55,7 +55,7 @@ async fn load_once(client: &mut Client, loader: &TableLoader) -> Result<()> {
 
     let (mut rows, mut shuffled) = (Vec::new(), Vec::new());
     for _task in 0..client.random.random_range(0..4) {
-        let mut shuffle = ShuffleWriter::new(loader, loader.shuffle_target(&open));
+        let mut shuffle = ShuffleWriter::new(loader, loader.shuffle_target(&open), &table.schema);
         for _ in 0..client.random.random_range(1..3) {
             let writes = client.whole_writes(&table.schema, 1..15);
             let upserts = Vec::from_iter(writes.iter().map(|write| Write::Upsert(write.values().clone())));

@@ -116,7 +116,7 @@ impl TableLoader {
         let mut tasks = Vec::new();
         for (tablet, hashes) in load.hash_ranges().into_iter().enumerate() {
             let parcels = shuffled.iter().filter_map(|object| object.parcel(tablet)).collect();
-            let stretches = write::stretches(parcels, max_bytes).into_iter();
+            let stretches = write::stretches(parcels, &shape(hashes).schema, max_bytes).into_iter();
             tasks.extend(stretches.map(|parcels| WriteFiles { shape: shape(hashes), parcels }));
         }
         tasks

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use silt_core::change::{Batch, BatchBuilder, Footprint, MAX_KEY_BYTES, key_too_long};
 use silt_core::envelope::{Format, Payload};
 use silt_core::object::Publisher;
-use silt_core::{Error, Extent, HashRange, JobId, ObjectName, Result, SchemaVersion, TableId};
+use silt_core::{Class, Error, Extent, HashRange, JobId, ObjectName, Result, Schema, SchemaVersion, TableId};
 use silt_log::OpenLoad;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -85,6 +85,11 @@ impl ShuffleObject {
     }
 }
 
+/// What a row takes once it is in columns, where even a null has its place. In a parcel, a null is one bit.
+pub(super) fn least_row_bytes(schema: &Schema) -> u64 {
+    schema.columns.iter().map(|column| if column.ty.class() == Class::Decimal { 16 } else { 8 }).sum()
+}
+
 /// The rows that one task has read and not yet uploaded.
 struct Gathered {
     hash_ranges: Vec<HashRange>,
@@ -128,12 +133,15 @@ pub struct ShuffleWriter {
     gathered: Option<Gathered>,
     /// The table and the schema of the rows.
     origin: (TableId, SchemaVersion),
+    /// How many rows may go into one object, so that a parcel fits in memory as columns, and how many have.
+    max_rows: u64,
+    rows: u64,
     objects: Vec<ShuffleObject>,
     upload: Option<AbortOnDropHandle<Result<()>>>,
 }
 
 impl ShuffleWriter {
-    pub fn new(loader: &TableLoader, target: ShuffleTarget) -> Self {
+    pub fn new(loader: &TableLoader, target: ShuffleTarget, schema: &Schema) -> Self {
         let hash_ranges = HashRange::ALL.divide(target.tablets);
         let builders = hash_ranges.iter().map(|_| BatchBuilder::default()).collect();
         Self {
@@ -142,6 +150,8 @@ impl ShuffleWriter {
             attempt: loader.context.host.random.next_u64(),
             gathered: Some(Gathered { hash_ranges, builders, size_bytes: 0 }),
             origin: (TableId::ZERO, SchemaVersion::ZERO),
+            max_rows: if target.is_bulk { 2 * target.object_bytes / least_row_bytes(schema) } else { u64::MAX },
+            rows: 0,
             objects: Vec::new(),
             upload: None,
         }
@@ -153,8 +163,9 @@ impl ShuffleWriter {
         if self.target.is_bulk && Footprint::of(&batch).longest_key_bytes > MAX_KEY_BYTES {
             return Err(key_too_long());
         }
+        self.rows += batch.len() as u64;
         let size_bytes = self.compute(move |gathered| gathered.add(&batch).map(|()| gathered.size_bytes)).await??;
-        if size_bytes >= self.target.object_bytes {
+        if size_bytes >= self.target.object_bytes || self.rows >= self.max_rows {
             self.flush().await?;
         }
         Ok(())
@@ -171,6 +182,7 @@ impl ShuffleWriter {
 
     async fn flush(&mut self) -> Result<()> {
         self.await_upload().await?;
+        self.rows = 0;
         let (table, schema) = self.origin;
         let (bytes, sizes) = self.compute(move |gathered| gathered.take_object(table, schema)).await?;
         let context = &self.loader.context;

@@ -16,7 +16,7 @@ use silt_core::{Error, KeyHash, Result, Schema};
 use silt_host::rpc::{Lane, Request};
 use silt_part::{BLOCK_ROWS, VectorBuilder};
 
-use super::shuffle::ShuffleParcel;
+use super::shuffle::{ShuffleParcel, least_row_bytes};
 use super::tasks::{LoadTask, TableLoader};
 use crate::rewrite::{OutputShape, Rewrite, SortedBlock, SortedRun};
 
@@ -40,7 +40,7 @@ impl Request for WriteFiles {
 
 impl LoadTask for WriteFiles {
     fn memory_bytes(&self) -> u64 {
-        self.parcels.iter().map(memory_for).sum()
+        self.parcels.iter().map(|parcel| memory_for(parcel, &self.shape.schema)).sum()
     }
 
     fn input_bytes(&self) -> u64 {
@@ -49,18 +49,23 @@ impl LoadTask for WriteFiles {
 }
 
 /// A parcel's values are held as rows or as columns, and then again in the file and in the blocks on their way to it.
-fn memory_for(parcel: &ShuffleParcel) -> u64 {
-    3 * u64::from(parcel.size.plain_bytes) + ROW_OVERHEAD_BYTES * u64::from(parcel.size.rows)
+fn memory_for(parcel: &ShuffleParcel, schema: &Schema) -> u64 {
+    let rows = u64::from(parcel.size.rows);
+    (3 * u64::from(parcel.size.plain_bytes)).max(2 * rows * least_row_bytes(schema)) + ROW_OVERHEAD_BYTES * rows
 }
 
 /// Divides a tablet's parcels into stretches of about equal size, which each need at most `max_memory_bytes` or so.
-pub(super) fn stretches(parcels: Vec<ShuffleParcel>, max_memory_bytes: u64) -> Vec<Vec<ShuffleParcel>> {
-    let total_bytes: u64 = parcels.iter().map(memory_for).sum();
+pub(super) fn stretches(
+    parcels: Vec<ShuffleParcel>,
+    schema: &Schema,
+    max_memory_bytes: u64,
+) -> Vec<Vec<ShuffleParcel>> {
+    let total_bytes: u64 = parcels.iter().map(|parcel| memory_for(parcel, schema)).sum();
     let count = total_bytes.div_ceil(max_memory_bytes.max(1));
     let mut before_bytes = 0;
     let numbered = parcels.into_iter().chunk_by(|parcel| {
         let stretch = u128::from(before_bytes) * u128::from(count) / u128::from(total_bytes);
-        before_bytes += memory_for(parcel);
+        before_bytes += memory_for(parcel, schema);
         stretch
     });
     numbered.into_iter().map(|(_, parcels)| parcels.collect()).collect()

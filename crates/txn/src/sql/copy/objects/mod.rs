@@ -28,6 +28,7 @@ mod parquet_types;
 mod read;
 mod row_groups;
 mod section;
+mod thrift;
 mod uploads;
 
 use std::sync::Arc;

@@ -10,6 +10,8 @@ use parquet::file::metadata::RowGroupMetaData;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
+use super::thrift::{take_signed, take_unsigned};
+
 /// The numbers of two fields of a page's header.
 const SIZE_FIELD: i64 = 3;
 const CHECKSUM_FIELD: i64 = 4;
@@ -71,20 +73,4 @@ fn take_page<'a>(rest: &mut &'a [u8]) -> Option<(&'a [u8], Option<u32>)> {
         }
     }
     Some((rest.split_off(..size_bytes?)?, checksum))
-}
-
-fn take_unsigned(rest: &mut &[u8]) -> Option<u64> {
-    let mut value = 0;
-    for shift in (0..64).step_by(7) {
-        let byte = *rest.split_off_first()?;
-        value |= u64::from(byte & 0x7f) << shift;
-        if byte < 0x80 {
-            return Some(value);
-        }
-    }
-    None
-}
-
-fn take_signed(rest: &mut &[u8]) -> Option<i64> {
-    take_unsigned(rest).map(|zigzag| (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64))
 }

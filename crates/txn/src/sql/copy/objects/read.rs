@@ -96,7 +96,7 @@ pub(super) async fn read_sections(resources: Arc<Resources>, task: ReadSections)
     let mut bindings = workspace.begin_statement(&[], &settings);
     bindings.now_micros = now_micros;
     let settings = TxnSettings { batch_bytes: BATCH_BYTES, ..resources.settings.clone() };
-    let shuffle = ShuffleWriter::new(loader, task.target);
+    let shuffle = ShuffleWriter::new(loader, task.target, &table.schema);
     let mut reader = SectionReader { loader, store, statement, table, workspace, bindings, settings, shuffle };
     for section in &task.sections {
         match reader.statement.options.format {

@@ -6,15 +6,18 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use datafusion::arrow::array::{ArrayRef, RecordBatch};
 use datafusion::arrow::datatypes::Field;
 use parquet::DecodeResult;
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::ArrowReaderMetadata;
 use parquet::arrow::push_decoder::{ParquetPushDecoder, ParquetPushDecoderBuilder};
+use parquet::basic::{Encoding, Type as PhysicalType};
+use parquet::column::page::{Page, PageReader};
 use parquet::file::FOOTER_SIZE;
-use parquet::file::metadata::{FooterTail, ParquetMetaDataReader, RowGroupMetaData};
+use parquet::file::metadata::{ColumnChunkMetaData, FooterTail, ParquetMetaDataReader, RowGroupMetaData};
+use parquet::file::serialized_reader::SerializedPageReader;
 use silt_core::catalog::Table;
 use silt_core::error::{SqlState, contain_panics};
 use silt_core::{ColumnType, Datum, Error, ErrorKind, Result};
@@ -25,6 +28,7 @@ use silt_store::{ExternalObject, ExternalStore};
 use super::page_checksums::check_page_checksums;
 use super::parquet_types::{exact_footer, parquet_values};
 use super::section::Section;
+use super::thrift::check_schema_depth;
 use crate::TxnSettings;
 use crate::sql::copy::row::CopyRow;
 use crate::values::assign::{self, OutputColumn};
@@ -76,7 +80,9 @@ fn footer_bytes(tail: &[u8], object_bytes: u64) -> Result<u64> {
 
 fn parse_footer(footer: &[u8]) -> Result<ArrowReaderMetadata> {
     decoding(|| {
-        let metadata = ParquetMetaDataReader::decode_metadata(&footer[..footer.len() - FOOTER_SIZE]);
+        let footer = &footer[..footer.len() - FOOTER_SIZE];
+        check_schema_depth(footer)?;
+        let metadata = ParquetMetaDataReader::decode_metadata(footer);
         exact_footer(metadata.map_err(Error::corrupt)?)
     })
 }
@@ -133,6 +139,42 @@ pub(super) fn check_section(footer: &ArrowReaderMetadata, section: &Section, byt
     })
 }
 
+/// How wide a decoded row of the columns under `roots` may be. A dictionary stores a value once, and may give it to every row.
+fn row_bytes(group: &RowGroupMetaData, roots: &[usize], section: &Section, bytes: &Bytes) -> u64 {
+    let rows = group.num_rows().max(1);
+    let is_read = |leaf: usize| roots.contains(&group.schema_descr().get_column_root_idx(leaf));
+    let columns = group.columns().iter().enumerate().filter(|&(leaf, _)| is_read(leaf));
+    let repeated = columns.map(|(_, column)| {
+        let values_in_a_row = (column.num_values() / rows).max(1) as u64;
+        longest_word_bytes(column, section, bytes).unwrap_or(0).saturating_mul(values_in_a_row)
+    });
+    repeated.fold((group.total_byte_size() / rows).max(1) as u64, u64::saturating_add)
+}
+
+/// The longest string in a column's dictionary, if it has one. What is malformed is left for the decoder to refuse.
+fn longest_word_bytes(column: &ColumnChunkMetaData, section: &Section, bytes: &Bytes) -> Option<u64> {
+    match column.column_type() {
+        PhysicalType::BYTE_ARRAY if column.encodings().any(is_dictionary) => {}
+        PhysicalType::FIXED_LEN_BYTE_ARRAY => return column.column_descr().type_length().try_into().ok(),
+        _ => return None,
+    }
+    let start = (column.byte_range().0 - section.bytes.start) as i64;
+    let within =
+        column.clone().into_builder().set_dictionary_page_offset(None).set_data_page_offset(start).build().ok()?;
+    let mut pages = SerializedPageReader::new(Arc::new(bytes.clone()), &within, 0, None).ok()?;
+    let Page::DictionaryPage { buf, .. } = pages.get_next_page().ok()?? else { return None };
+    let mut rest = &buf[..];
+    let lengths = std::iter::from_fn(|| {
+        let length = rest.try_get_u32_le().ok()?;
+        rest.split_off(..length as usize).map(|_| length.into())
+    });
+    lengths.max()
+}
+
+fn is_dictionary(encoding: Encoding) -> bool {
+    matches!(encoding, Encoding::PLAIN_DICTIONARY | Encoding::RLE_DICTIONARY)
+}
+
 /// Turns the row groups of one section into changes. It does no I/O.
 pub(super) struct ParquetDecoder {
     decoder: ParquetPushDecoder,
@@ -155,9 +197,8 @@ impl ParquetDecoder {
         let row = CopyRow::new(table, &names, zone, settings)?;
         decoding(|| {
             let numbers = section.row_groups.start as usize..section.row_groups.end as usize;
-            let row_bytes =
-                |group: &RowGroupMetaData| (group.total_byte_size() / group.num_rows().max(1)).max(1) as u64;
-            let widest = footer.metadata().row_groups()[numbers.clone()].iter().map(row_bytes).max().unwrap_or(1);
+            let groups = &footer.metadata().row_groups()[numbers.clone()];
+            let widest = groups.iter().map(|group| row_bytes(group, &roots, section, &bytes)).max().unwrap_or(1);
             let builder = ParquetPushDecoderBuilder::new_with_metadata(footer);
             let projection = ProjectionMask::roots(builder.parquet_schema(), roots);
             let builder = builder.with_projection(projection).with_row_groups(numbers.collect());
