@@ -8,7 +8,10 @@
 message needs twice its size and not three times, and the longest still fits in a share. Reserving as the bytes arrive was rejected,
 because honest clients could then each hold half of what they need, and all fail.
 
-**Test.** `greedy_roles::unsent_long_messages_do_not_block_those_of_other_roles`.
+That still let two roles hold everything, with no deadline for those who waited. So a role may also take only seven eighths of what the
+others have left, and no queue is shared between roles. A message that is first in its role's queue and gets no room for 30 seconds is
+skipped, and answered with `53000`.
 
-**What is left.** A message that needs more than the remaining third still waits for the holder, and two roles together can hold
-everything. The wait has no deadline of its own.
+**Tests.** `greedy_roles::unsent_long_messages_do_not_block_those_of_other_roles` and `two_roles_cannot_block_long_messages_and_no_message_waits_for_ever`.
+
+**Cost.** A message that needs nearly a whole share gets `53000` if other roles keep a quarter of the budget busy for 30 seconds.

@@ -13,5 +13,7 @@ hold what other queries wait for.
 
 **Tests.** `greedy_roles::a_statement_times_out_in_the_middle_of_a_batch` and `a_cursor_may_wait_but_not_work_for_longer_than_its_roles_limit`.
 
-**What is left.** The watchdog sees only its own node's cores. It misses a query whose batches are waiting for the client while
-other nodes work on.
+The watchdog first saw only its own node's cores. It now also counts the progress that workers report in their heartbeats, so it stops a
+query whose batches are waiting for the client while other nodes work on. `watchdog::tests` shows that.
+
+**Cost.** Such a query is stopped up to four seconds after its limit.

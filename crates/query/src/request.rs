@@ -72,6 +72,8 @@ pub struct QueryScope {
     pub substitutes: Vec<(RelationName, Arc<dyn TableProvider>)>,
     /// Whether the snapshot was taken during this statement. If not, the engine looks up the present privileges.
     pub is_fresh: bool,
+    /// The catalog with those privileges, once the engine has looked them up.
+    pub present: Option<Arc<Catalog>>,
     /// The one table that the query may read without `SELECT`, because its caller shows the client nothing of the rows.
     pub unchecked_read: Option<RelationName>,
 }
@@ -79,7 +81,7 @@ pub struct QueryScope {
 impl QueryScope {
     pub fn at(snapshot: ReadSnapshot) -> Self {
         let catalog = Arc::clone(snapshot.catalog());
-        Self { catalog, snapshot, substitutes: Vec::new(), is_fresh: false, unchecked_read: None }
+        Self { catalog, snapshot, substitutes: Vec::new(), is_fresh: false, present: None, unchecked_read: None }
     }
 }
 

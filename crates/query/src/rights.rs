@@ -29,12 +29,13 @@ pub(crate) struct Rights {
 
 impl Rights {
     /// Checks the login of a query that has a scope. That of any other is checked when it takes its snapshot.
-    pub async fn of(query: &Query, log: &LogClient) -> Result<Self> {
+    pub async fn of(query: &mut Query, log: &LogClient) -> Result<Self> {
         let role = query.settings.role;
         let is_irrevocable = role == RoleId::ADMIN && query.settings.login.is_none_or(|login| login.is_simply(role));
         let may_be_outdated = !is_irrevocable && query.scope.as_ref().is_some_and(|scope| !scope.is_fresh);
         let present = if may_be_outdated { Some(log.snapshot().await?.catalog) } else { None };
-        if let Some(scope) = &query.scope {
+        if let Some(scope) = &mut query.scope {
+            scope.present.clone_from(&present);
             query.settings.check_login(&present.as_deref().unwrap_or(scope.snapshot.catalog()).access)?;
         }
         let unchecked_read = query.scope.as_ref().and_then(|scope| scope.unchecked_read.clone());

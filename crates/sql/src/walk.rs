@@ -3,6 +3,8 @@
 //! sqlparser's own walk is generic in the visitor, so the compiler copies all of it, some 370 functions, for each visitor
 //! and each closure. That was a large part of the time that Silt took to build. The functions here call the visitor
 //! through a trait object instead. `clippy.toml` forbids sqlparser's own.
+//!
+//! Each node is a stop point, at which the planning of a query ends if it has been cancelled or has run out of memory.
 
 use std::ops::ControlFlow;
 
@@ -128,6 +130,7 @@ macro_rules! adapt {
     };
     ($hook:ident, $node:ty) => {
         fn $hook(&mut self, node: $node) -> ControlFlow<()> {
+            silt_host::memory::stop_point();
             self.visitor.$hook(node).map_break(|value| self.stopped_with = Some(value))
         }
     };

@@ -63,7 +63,7 @@ pub(crate) async fn check_absent(
     for buffered in &write.batches {
         let batch = write.load(buffered, keys, &workspace.resources().host.cores).await?;
         let entries =
-            workspace.overlay().entries_after(steps, table, &snapshot, &table_write::keys_of(&batch)?).await?;
+            workspace.overlay().presence_after(steps, table, &snapshot, &table_write::keys_of(&batch)?).await?;
         for (entry, change) in entries.iter().zip(batch.iter()) {
             if entry.row.is_some() {
                 return Err(already_exists(table));

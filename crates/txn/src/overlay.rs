@@ -17,6 +17,7 @@ use datafusion::logical_expr::{Expr, LogicalPlanBuilder, cast, lit};
 use hashbrown::HashMap;
 use silt_core::catalog::{Catalog, Relation, Table};
 use silt_core::change::{Action, Change};
+use silt_core::error::SqlState;
 use silt_core::names::WrittenName;
 use silt_core::{Column, Datum, Error, KeyHash, RelationName, Result, Schema, TableId, Value, key, row};
 use silt_host::Reservation;
@@ -36,6 +37,9 @@ use crate::{buffer, convert};
 const BATCH_ROWS: usize = 8192;
 /// What a key costs in [`ChangedKeys`] besides its bytes, roughly.
 const ENTRY_BYTES: u64 = 128;
+/// The bounds on how much [`RowsByKey`] reads at once.
+const MIN_PIECE_BYTES: u64 = 1 << 20;
+const MAX_PIECE_BYTES: u64 = 64 << 20;
 
 pub(crate) type Substitute = (RelationName, Arc<dyn TableProvider>);
 
@@ -70,11 +74,13 @@ impl OwnWrites<'_> {
 pub(crate) struct Overlay<'a> {
     resources: &'a Resources,
     writes: &'a WriteSet,
+    /// Reading more stored rows than this at once fails with `54000`.
+    max_read_bytes: u64,
 }
 
 impl<'a> Overlay<'a> {
     pub fn new(resources: &'a Resources, writes: &'a WriteSet) -> Self {
-        Self { resources, writes }
+        Self { resources, writes, max_read_bytes: resources.settings.working_bytes }
     }
 
     pub fn has_written(&self, table: TableId) -> bool {
@@ -121,7 +127,7 @@ impl<'a> Overlay<'a> {
     }
 
     /// The rows of these keys after the first `steps`, in the schema of `table`.
-    pub(crate) async fn rows_after(
+    async fn rows_after(
         &self,
         steps: usize,
         table: &Table,
@@ -136,7 +142,7 @@ impl<'a> Overlay<'a> {
     }
 
     /// The same with their versions, which may take another round trip.
-    pub(crate) async fn entries_after(
+    async fn entries_after(
         &self,
         steps: usize,
         table: &Table,
@@ -152,6 +158,22 @@ impl<'a> Overlay<'a> {
         let mut overlay = self.replay(&own, table, snapshot, &wanted, &self.resources.budgets.working_memory()).await?;
         self.add_stored(&mut overlay, &own, table, snapshot, keys.to_vec()).await?;
         Ok(keys.iter().map(|key| overlay[key].clone()).collect())
+    }
+
+    /// The same for a caller that only asks whether each key has a row. The rows are left empty.
+    pub(crate) async fn presence_after(
+        &self,
+        steps: usize,
+        table: &Table,
+        snapshot: &ReadSnapshot,
+        keys: &[Bytes],
+    ) -> Result<Vec<KeyState>> {
+        let mut stored = RowsByKey::new(steps, table, snapshot, keys).with_versions();
+        let mut entries = Vec::with_capacity(keys.len());
+        while let Some(piece) = stored.next_piece(*self).await? {
+            entries.extend(piece.into_iter().map(|entry| KeyState { row: entry.row.map(|_| Bytes::new()), ..entry }));
+        }
+        Ok(entries)
     }
 
     fn own(&self, steps: usize, table: TableId) -> OwnWrites<'_> {
@@ -181,7 +203,7 @@ impl<'a> Overlay<'a> {
             let value = |column| convert::value_in(column, &stored.schema, |index| values[index].as_datum());
             encoded(table.schema.columns.iter().map(value))
         };
-        let rows = self.resources.engine.reader().rows_by_key(snapshot, table.id, keys).await?;
+        let rows = self.resources.engine.reader().rows_by_key(snapshot, table.id, keys, self.max_read_bytes).await?;
         Ok(rows.into_iter().map(|row| row.map(encode)).collect())
     }
 
@@ -310,6 +332,86 @@ impl<'a> Overlay<'a> {
                 .build()
         };
         Ok(Arc::new(ViewTable::new(plan().map_err(from_datafusion)?, None)))
+    }
+}
+
+/// Reads the rows of some keys after the first `steps`, in order, a piece at a time. A batch of short keys can stand for gigabytes of
+/// rows, and only reading tells how wide they are. So a piece that turns out to be too large is read again with fewer keys.
+pub(crate) struct RowsByKey<'a> {
+    steps: usize,
+    table: &'a Table,
+    snapshot: &'a ReadSnapshot,
+    keys_left: &'a [Bytes],
+    needs_versions: bool,
+    keys_at_a_time: usize,
+    /// What [`Self::next`] has yet to give of the last piece.
+    piece: std::vec::IntoIter<KeyState>,
+    piece_memory: Option<Reservation>,
+}
+
+impl<'a> RowsByKey<'a> {
+    pub fn new(steps: usize, table: &'a Table, snapshot: &'a ReadSnapshot, keys: &'a [Bytes]) -> Self {
+        let (piece, keys_at_a_time) = (Vec::new().into_iter(), keys.len());
+        Self {
+            steps,
+            table,
+            snapshot,
+            keys_left: keys,
+            needs_versions: false,
+            keys_at_a_time,
+            piece,
+            piece_memory: None,
+        }
+    }
+
+    /// Makes [`KeyState::outranks`] work, which may take another round trip.
+    pub fn with_versions(self) -> Self {
+        Self { needs_versions: true, ..self }
+    }
+
+    /// Call it once for each key.
+    pub async fn next(&mut self, overlay: Overlay<'_>) -> Result<KeyState> {
+        if self.piece.len() == 0 {
+            self.piece = Box::pin(self.next_piece(overlay)).await?.unwrap_or_default().into_iter();
+        }
+        self.piece.next().ok_or_else(|| Error::internal("more rows were wanted than there are keys"))
+    }
+
+    /// The piece is paid for until the next call.
+    pub async fn next_piece(&mut self, overlay: Overlay<'_>) -> Result<Option<Vec<KeyState>>> {
+        let Self { steps, table, snapshot, .. } = *self;
+        self.piece_memory = None;
+        let memory = overlay.resources.budgets.working_memory();
+        while !self.keys_left.is_empty() {
+            let (keys, later) = self.keys_left.split_at(self.keys_at_a_time.min(self.keys_left.len()));
+            // The more statements read at once, the smaller their pieces.
+            let free_bytes = memory.budget().limit_bytes().saturating_sub(memory.budget().used_bytes());
+            let max_read_bytes =
+                if keys.len() == 1 { u64::MAX } else { (free_bytes / 8).clamp(MIN_PIECE_BYTES, MAX_PIECE_BYTES) };
+            let overlay = Overlay { max_read_bytes, ..overlay };
+            let read = if self.needs_versions {
+                overlay.entries_after(steps, table, snapshot, keys).await
+            } else {
+                let rows = overlay.rows_after(steps, table, snapshot, keys).await;
+                rows.map(|rows| rows.into_iter().map(|row| KeyState { row, version: None }).collect())
+            };
+            match read {
+                Err(error) if error.sql_state() == SqlState::LIMIT_EXCEEDED && keys.len() > 1 => {
+                    self.keys_at_a_time = keys.len().div_ceil(4);
+                }
+                Err(error) => return Err(error),
+                Ok(piece) => {
+                    let bytes: u64 = piece.iter().flat_map(|entry| &entry.row).map(|row| row.len() as u64).sum();
+                    if bytes < max_read_bytes.min(MAX_PIECE_BYTES) / 8 {
+                        self.keys_at_a_time = 2 * keys.len();
+                    }
+                    memory.grow(bytes);
+                    (self.keys_left, self.piece_memory) = (later, Some(memory));
+                    return Ok(Some(piece));
+                }
+            }
+        }
+        Ok(None)
     }
 }
 

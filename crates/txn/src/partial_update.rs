@@ -9,7 +9,7 @@ use silt_core::error::SqlState;
 use silt_core::{Column, ColumnDefault, ColumnId, Error, Result, Schema, Value};
 
 use crate::convert;
-use crate::overlay::merged;
+use crate::overlay::{RowsByKey, merged};
 use crate::table_write::{self, ConflictRepair, KeySelection, ReadBasis, TableWrite};
 use crate::values::rows;
 use crate::workspace::Workspace;
@@ -44,13 +44,15 @@ pub(crate) async fn hint(
         let batch = from.load(buffered, &KeySelection::All, &workspace.resources().host.cores).await?;
         // A hint is the stored row even if this transaction has written the key, since a version may void that write.
         let keys = table_write::keys_of(&batch)?;
-        let hints = workspace.overlay().rows_after(0, table, &snapshot, &keys).await?;
+        let mut hints = RowsByKey::new(0, table, &snapshot, &keys);
         let present = match missing {
-            Some(_) if steps > 0 => &workspace.overlay().rows_after(steps, table, &snapshot, &keys).await?,
-            _ => &hints,
+            Some(_) if steps > 0 => workspace.overlay().presence_after(steps, table, &snapshot, &keys).await?,
+            _ => Vec::new(),
         };
         let mut merges = BatchBuilder::default();
-        for ((change, hint), present) in batch.iter().zip(&hints).zip(present) {
+        for (index, change) in batch.iter().enumerate() {
+            let hint = &hints.next(workspace.overlay()).await?.row;
+            let present = present.get(index).map_or(hint, |entry| &entry.row);
             let (_, change) = change?;
             let (row, named) = match change.action {
                 Action::Merge { row, named, .. } => (row, named),

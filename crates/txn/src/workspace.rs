@@ -382,8 +382,8 @@ impl Workspace {
         let mut keys = keys_of(batch)?;
         keys.retain(|key| key.len() > MAX_KEY_BYTES);
         let snapshot = self.snapshot().await?;
-        let rows = self.overlay().rows_after(0, table, &snapshot, &keys).await?;
-        if rows.iter().all(Option::is_some) { Ok(()) } else { Err(key_too_long()) }
+        let rows = self.overlay().presence_after(0, table, &snapshot, &keys).await?;
+        if rows.iter().all(|entry| entry.row.is_some()) { Ok(()) } else { Err(key_too_long()) }
     }
 
     /// What a query must read to see the steps so far.
@@ -428,7 +428,7 @@ impl Workspace {
             substitutes.extend(self.overlay().substitute(table, &snapshot, keys, &memory).await?);
         }
         self.overlay_memory = Some(memory);
-        Ok(QueryScope { snapshot, catalog, substitutes, is_fresh: true, unchecked_read: None })
+        Ok(QueryScope { snapshot, catalog, substitutes, is_fresh: true, present: None, unchecked_read: None })
     }
 
     /// A table with its hidden key, as the steps so far leave it. It is for the query whose scope was made last.

@@ -318,7 +318,7 @@ impl Client {
     /// Reads rows as the transaction manager does. No task stands between the client and the caches here.
     async fn look_up(&self, snapshot: &ReadSnapshot, table: &Table, keys: Range<i64>) -> Result<()> {
         let encoded = keys.clone().map(encode_key).collect_vec();
-        let found = self.engine.reader().rows_by_key(snapshot, table.id, &encoded).await?;
+        let found = self.engine.reader().rows_by_key(snapshot, table.id, &encoded, u64::MAX).await?;
         self.check_rows(snapshot, table, keys, found.into_iter().flatten().collect());
         Ok(())
     }

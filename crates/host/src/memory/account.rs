@@ -2,7 +2,7 @@
 //!
 //! A thread charges the account of the future that it is polling. A large block is credited to that same account when it
 //! is freed, whoever frees it, so that count is exact. Small blocks are only sampled, and are credited to whoever frees
-//! them. They help to choose the largest query, but never count against a query's own limit.
+//! them. They help to choose the largest query, and count against a query's own limit only while it is [planned](super::stoppable).
 
 use std::cell::Cell;
 use std::pin::{Pin, pin};
@@ -139,6 +139,16 @@ impl MemoryAccount {
             )),
             Some(Failure::Crowded) => Err(Error::over_budget("a node has more work than fits in its memory")),
         }
+    }
+
+    /// Fails the present account, if there is one, unless it has room for this much more. Call it before building something
+    /// that cannot be stopped half way.
+    pub fn check_room(bytes: u64) -> Result<()> {
+        let checked = Self::with_current(|account| {
+            account.fail_unless_it_fits(bytes);
+            account.check()
+        });
+        checked.unwrap_or(Ok(()))
     }
 
     pub(super) fn has_failed(&self) -> bool {

@@ -10,6 +10,7 @@
 //!   limit waits for it.
 //! - Rust's allocator cannot refuse without ending the process, and a query can be stopped only when it yields. So until
 //!   then, a query that has been failed gets its large blocks from a file, the [`overflow`].
+//! - Planning never yields, and its blocks are too small for the overflow. It has [stop points](stopping) instead.
 //!
 //! The state is global, because memory is. In a process without [`Metered`] and a governor, such as a simulation, no
 //! account ever fails and [`admit`] never waits.
@@ -19,8 +20,10 @@ mod governor;
 mod metered;
 mod overflow;
 mod owners;
+mod stopping;
 mod usage;
 
 pub use self::account::{Charged, MemoryAccount, inherit};
 pub use self::governor::{ElasticCache, Governor, QueryNodeMemory, admit, is_full};
 pub use self::metered::Metered;
+pub use self::stopping::{stop_point, stoppable};

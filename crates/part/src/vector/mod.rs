@@ -90,6 +90,23 @@ impl Vector {
         Self::new(class, nulls, values)
     }
 
+    /// A vector of only these rows. It shares nothing with the original, unless they repeat long words so often that the whole
+    /// dictionary is the smaller.
+    pub fn copy_rows(&self, rows: &[u32]) -> Self {
+        const MIN_SHARED_BYTES: usize = 1 << 20;
+        let rows = || rows.iter().map(|&row| row as usize);
+        if let Values::Dictionary { words, codes } = &self.values {
+            let copied_bytes: usize =
+                rows().map(|row| if let Datum::Bytes(word) = self.get(row) { word.len() } else { 0 }).sum();
+            if copied_bytes > words.size_bytes().max(MIN_SHARED_BYTES) {
+                let codes = Codes::narrowest(words.len() as u64 - 1, rows().map(|row| codes.get(row)));
+                let nulls = rows().any(|row| self.is_null(row)).then(|| rows().map(|row| !self.is_null(row)).collect());
+                return Self::new(self.class, nulls, Values::Dictionary { words: words.clone(), codes });
+            }
+        }
+        Self::from_datums(self.class, rows().map(|row| self.get(row)))
+    }
+
     pub fn class(&self) -> Class {
         self.class
     }

@@ -26,7 +26,10 @@ use super::Session;
 use super::resend::ReturningState;
 use super::statement::{Modes, Statement};
 use super::variables::{self, Isolation, SessionVariables};
+use crate::wire::{FREE_BYTES, HeldMemory};
 
+/// The variables are kept as they are, and as a commit and a rollback would leave them.
+pub(super) const VARIABLES_COPIES: usize = 3;
 /// A session that pauses this long between transactions will not notice the commit delay, which is far shorter.
 const COMMIT_DELAY_AFTER: Duration = Duration::from_millis(50);
 
@@ -81,6 +84,7 @@ pub(super) struct NamedSavepoint {
     pub settings: BlockSettings,
     /// How many portals the session had opened.
     pub portals_opened: u64,
+    pub _memory: HeldMemory,
 }
 
 /// The parts of a block that `SET` can change, and that a savepoint must therefore remember.
@@ -89,6 +93,12 @@ pub(super) struct BlockSettings {
     read_only: Option<bool>,
     source: SourceVariables,
     restore: Option<SavedVariables>,
+}
+
+impl BlockSettings {
+    pub fn size_bytes(&self) -> usize {
+        self.source.name.as_ref().map_or(0, String::len)
+    }
 }
 
 #[derive(Clone)]
@@ -233,9 +243,13 @@ impl Session {
         match self.block.writes.as_mut().filter(|writes| !writes.is_empty()) {
             Some(_) if is_repeatable => Err(self.mixed_read_and_write()),
             Some(writes) => {
+                let _permit;
                 let statement = match sql {
                     #[expect(clippy::disallowed_methods, reason = "the text is the client's own")]
-                    Sql::Text(text) => &silt_query::parse(text)?,
+                    Sql::Text(text) => {
+                        _permit = self.client.watch(self.server.engine.admit(text)).await?;
+                        &silt_query::parse(text)?
+                    }
                     Sql::Parsed(statement) | Sql::Within(statement, _) => &**statement,
                 };
                 self.client.watch(writes.scope(statement, &self.variables.query)).await.map(Some)
@@ -295,6 +309,9 @@ impl Session {
             value.map(|value| parse(value).ok_or_else(|| variables::invalid(name, value))).transpose()
         };
         match (name, value) {
+            ("silt.source", Some(source)) if source.len() > FREE_BYTES => {
+                return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "the name of the source is too long"));
+            }
             ("silt.source", _) if is_local => self.block.source.name = value.map(str::to_owned),
             // If it outlived its transaction, every later one would be taken for a resend, and dropped.
             ("silt.sequence" | "silt.previous_sequence", Some(_)) if !is_local => {
@@ -336,7 +353,12 @@ impl Session {
         if !is_local {
             restore.on_commit = change(&restore.on_commit)?;
         }
-        self.variables = change(&self.variables)?;
+        let changed = change(&self.variables)?;
+        let bytes = VARIABLES_COPIES * changed.size_bytes();
+        if bytes > self.variables_memory.0.max(FREE_BYTES) {
+            self.variables_memory = (bytes, self.client.budgets.for_lasting(bytes)?);
+        }
+        self.variables = changed;
         Ok(())
     }
 

@@ -13,7 +13,7 @@ use silt_sql::{PgType, TimeZone};
 use silt_txn::Returned;
 
 use super::prepared::Described;
-use crate::wire::{Client, Formats, ReplyBuffer};
+use crate::wire::{Client, FREE_BYTES, Formats, ReplyBuffer, SessionBudgets};
 
 /// This is PostgreSQL's limit on the columns of a result.
 const MAX_COLUMNS: usize = 1_664;
@@ -36,16 +36,23 @@ impl ExpectedResult<'_> {
     }
 
     /// Fails if anything but the connection would keep a write's rows from being sent.
-    pub fn check_returned(&self, returned: Option<&Returned>, zone: &TimeZone) -> Result<()> {
+    pub fn check_returned(&self, returned: Option<&Returned>, zone: &TimeZone, budgets: &SessionBudgets) -> Result<()> {
         self.check_types(returned.map(|returned| &returned.columns[..]))?;
         let Some(returned) = returned else { return Ok(()) };
         self.formats.check(returned.columns.len())?;
-        returned.batches().try_for_each(|batch| printers_of(&returned.columns, batch, zone).map(drop))
+        returned.batches().try_for_each(|batch| {
+            let printers = printers_of(&returned.columns, batch, zone)?;
+            (0..batch.num_rows()).try_for_each(|row| budgets.check_passing(size_of_row(&printers, row)))
+        })
     }
 }
 
 fn printers_of(columns: &[ResultColumn], batch: &RecordBatch, zone: &TimeZone) -> Result<Vec<Printer>> {
     columns.iter().zip(batch.columns()).map(|(column, values)| Printer::new(column.ty, values, zone)).collect()
+}
+
+fn size_of_row(printers: &[Printer], row: usize) -> usize {
+    printers.iter().map(|printer| printer.size_bytes(row)).sum()
 }
 
 pub(super) struct ResultCursor {
@@ -133,6 +140,8 @@ impl ResultCursor {
                 self.rows = 0..batch.num_rows();
                 continue;
             };
+            let bytes = size_of_row(&self.printers, row);
+            let _room = if bytes > FREE_BYTES { Some(Box::pin(client.room_for_row(bytes)).await?) } else { None };
             client.replies.or_nothing(|replies| write(&self.printers, row, replies))?;
             count += 1;
             if client.is_full() {

@@ -26,7 +26,7 @@ use crate::wire::{Bind, Formats, NamedObject, violation};
 const UNKNOWN_OID: u32 = 705;
 
 impl Session {
-    pub(super) fn parse(&mut self, name: String, sql: &str, type_oids: Vec<u32>) -> Result<()> {
+    pub(super) async fn parse(&mut self, name: String, sql: &str, type_oids: Vec<u32>) -> Result<()> {
         let mut statements = split(sql);
         let text = statements.next().unwrap_or_default();
         let chars_before = chars_before(text, sql);
@@ -38,7 +38,7 @@ impl Session {
             ));
         }
         self.refuse_if_failed(&statement)?;
-        self.keep_statement(name, Prepared { chars_before, ..Prepared::new(statement, type_oids) })?;
+        self.keep_statement(name, Prepared { chars_before, ..Prepared::new(statement, type_oids) }, text.len()).await?;
         self.client.replies.parsed();
         Ok(())
     }
@@ -73,7 +73,7 @@ impl Session {
         });
         let parameters = parameters.collect();
         let portal = self.new_portal(prepared, parameters, bind.result_formats);
-        self.keep_portal(bind.portal, portal)?;
+        self.keep_portal(bind.portal, portal).await?;
         self.client.replies.bound();
         Ok(())
     }
@@ -136,7 +136,10 @@ impl Session {
             let inferred = inferred.get(index).copied().flatten().and_then(|ty| PgType::from_oid(ty.oid()));
             prepared.parameter_type(index).or(inferred).unwrap_or(PgType::TEXT)
         });
-        let described = Described { parameters: parameters.collect(), columns };
+        let parameters = Vec::from_iter(parameters);
+        let columns_bytes: usize = columns.iter().flatten().map(|column| size_of_val(column) + column.name.len()).sum();
+        let _memory = self.memory_to_keep(prepared.is_named, size_of_val(&parameters[..]) + columns_bytes).await?;
+        let described = Described { parameters, columns, _memory };
         Ok(prepared.described.get_or_init(|| described))
     }
 

@@ -50,7 +50,7 @@ use silt_host::stall::StallWatch;
 use silt_query::Engine;
 use silt_txn::{CurrentValues, SqlWriter, TransactionManager};
 use tokio::net::TcpStream;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
@@ -63,7 +63,7 @@ use self::role::LoginWatch;
 pub(crate) use self::startup::SessionList;
 use self::variables::SessionVariables;
 use crate::PostgresSettings;
-use crate::wire::{Client, ClientMessage, LongMessages, Severity, violation};
+use crate::wire::{Client, ClientMessage, HeldMemory, SessionBudgets, Severity, violation};
 
 /// How long a session that is ending may take to send its last replies.
 const FINAL_FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
@@ -77,7 +77,7 @@ pub(crate) struct Server {
     pub settings: PostgresSettings,
     pub security: ClientSecurity,
     pub sessions: SessionList,
-    pub long_messages: LongMessages,
+    pub budgets: SessionBudgets,
     pub drain: CancellationToken,
 }
 
@@ -91,6 +91,8 @@ struct Session {
     initial_variables: Arc<SessionVariables>,
     /// The variables as they were last reported to the client.
     reported_variables: Arc<SessionVariables>,
+    /// Pays for the largest that the variables have been.
+    variables_memory: (usize, HeldMemory),
     statements: HashMap<String, Arc<Prepared>>,
     portals: HashMap<String, Portal>,
     portals_opened: u64,
@@ -106,19 +108,24 @@ struct Session {
     current_values: CurrentValues,
 }
 
-pub(crate) async fn run(socket: TcpStream, server: Arc<Server>) {
+/// `displaced` says that a newer connection needs this one's place. It counts only until the login.
+pub(crate) async fn run(socket: TcpStream, server: Arc<Server>, displaced: oneshot::Receiver<()>) {
     let (cancel, cancelled) = watch::channel(());
     let deadline = Instant::now() + server.settings.login_timeout;
-    let accepted = Box::pin(Client::accept(
-        socket,
-        server.security.tls.as_ref(),
-        cancelled,
-        &server.settings,
-        server.long_messages.clone(),
-    ));
-    let Ok(Ok(mut client)) = timeout_at(deadline, accepted).await else { return };
-    let greeted = timeout_at(deadline, Box::pin(startup::greet(&mut client, cancel, &server)));
-    let ending = match greeted.await.unwrap_or_else(|_| Err(violation("the connection took too long to start"))) {
+    let arrival = Box::pin(async {
+        let tls = server.security.tls.as_ref();
+        let accepted = Client::accept(socket, tls, cancelled, &server.settings, server.budgets.clone());
+        let mut client = timeout_at(deadline, accepted).await.ok()?.ok()?;
+        let greeted = timeout_at(deadline, startup::greet(&mut client, cancel, &server)).await;
+        Some((client, greeted))
+    });
+    let arrived = tokio::select! {
+        biased;
+        arrived = arrival => arrived,
+        Ok(()) = displaced => None,
+    };
+    let Some((mut client, greeted)) = arrived else { return };
+    let ending = match greeted.unwrap_or_else(|_| Err(violation("the connection took too long to start"))) {
         Ok(Some((_registration, login, variables))) => {
             let mut session = Session::new(server, client, login, variables);
             let ending = session.serve().await;
@@ -153,6 +160,7 @@ impl Session {
             initial_variables: Arc::clone(&variables),
             reported_variables: Arc::clone(&variables),
             variables,
+            variables_memory: Default::default(),
             statements: HashMap::new(),
             portals: HashMap::new(),
             portals_opened: 0,
@@ -229,7 +237,7 @@ impl Session {
     async fn answer(&mut self, request: ClientMessage) -> Result<()> {
         match request {
             ClientMessage::Query(sql) => self.simple_query(&sql).await,
-            ClientMessage::Parse { name, sql, type_oids } => self.parse(name, &sql, type_oids),
+            ClientMessage::Parse { name, sql, type_oids } => self.parse(name, &sql, type_oids).await,
             // As in `perform`, large futures are boxed so that other requests need not move them.
             ClientMessage::Bind(bind) => Box::pin(self.bind(bind)).await,
             ClientMessage::Describe(target) => Box::pin(self.describe(target)).await,

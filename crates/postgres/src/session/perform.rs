@@ -145,12 +145,16 @@ impl Session {
                 let role = self.confirmed_role().await?;
                 Box::pin(self.server.transactions.set_folding(role, *folding)).await.map(|()| "ALTER SYSTEM")?
             }
-            Statement::Prepare { name, types, statement } => {
+            Statement::Prepare { name, types, statement, text_bytes } => {
                 let prepared = Prepared::new((**statement).clone(), types.iter().map(|ty| ty.oid()).collect());
-                self.keep_statement(name.clone(), prepared).map(|()| "PREPARE")?
+                Box::pin(self.keep_statement(name.clone(), prepared, *text_bytes)).await.map(|()| "PREPARE")?
             }
             Statement::Execute { name, arguments } => {
                 let prepared = self.statement_named(name)?;
+                // The protocol's `Parse` can give a name to an `EXECUTE`, even to one of that same name.
+                if matches!(prepared.statement, Statement::Execute { .. }) {
+                    return Err(Error::unsupported("EXECUTE cannot run another EXECUTE"));
+                }
                 let arguments = Box::pin(self.arguments(&prepared, arguments.as_ref(), parameters)).await?;
                 return Box::pin(self.perform(&prepared.statement, &arguments, position, expected)).await;
             }
@@ -165,7 +169,7 @@ impl Session {
             }
             Statement::Declare { name, query } => {
                 let cursor = Box::pin(self.query(query, parameters)).await?;
-                self.declare(name.clone(), cursor).map(|()| "DECLARE CURSOR")?
+                Box::pin(self.declare(name.clone(), cursor)).await.map(|()| "DECLARE CURSOR")?
             }
             Statement::Fetch { name, max_rows } => {
                 return Ok(StatementOutcome::Fetch { name: name.clone(), max_rows: *max_rows });
@@ -201,8 +205,11 @@ impl Session {
         let query = self.query_request(sql, parameters).await?;
         let mut rows = self.client.watch(self.server.engine.run(query)).await?;
         let row = self.client.watch(rows.try_next()).await?.ok_or_else(|| Error::internal("VALUES gave no row"))?;
+        let mut bytes_so_far = 0;
         let arguments = rows.columns().iter().zip(row.columns()).enumerate().map(|(index, (column, value))| {
             let printer = Printer::new(column.ty, value, &self.variables.query.time_zone)?;
+            bytes_so_far += printer.size_bytes(0);
+            self.client.budgets.check_passing(bytes_so_far)?;
             let bytes = if printer.is_null(0) {
                 None
             } else {

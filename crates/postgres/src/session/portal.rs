@@ -6,6 +6,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_query::ResultColumn;
@@ -15,7 +16,7 @@ use super::Session;
 use super::cursor::ResultCursor;
 use super::prepared::Prepared;
 use super::statement::Statement;
-use crate::wire::Formats;
+use crate::wire::{Formats, HeldMemory};
 
 /// The limit is low because each portal may keep a query running.
 const MAX_PORTALS: usize = 64;
@@ -28,6 +29,7 @@ pub(super) struct Portal {
     pub formats: Formats,
     /// `None` until the statement has been started.
     pub outcome: Option<StatementOutcome>,
+    pub _memory: HeldMemory,
 }
 
 /// What a statement has left to send. The reply ends with a *command tag*, such as `INSERT 0 5`.
@@ -49,15 +51,32 @@ impl Session {
         formats: Formats,
     ) -> Portal {
         self.portals_opened += 1;
-        Portal { number: self.portals_opened, prepared, parameters, formats, outcome: None }
+        Portal {
+            number: self.portals_opened,
+            prepared,
+            parameters,
+            formats,
+            outcome: None,
+            _memory: HeldMemory::default(),
+        }
     }
 
-    pub(super) fn keep_portal(&mut self, name: String, portal: Portal) -> Result<()> {
+    pub(super) async fn keep_portal(&mut self, name: String, mut portal: Portal) -> Result<()> {
         if !name.is_empty() && self.portals.contains_key(&name) {
             return Err(Error::invalid(SqlState::DUPLICATE_PORTAL, format!("cursor \"{name}\" already exists")));
         }
         if !name.is_empty() && self.portals.len() >= MAX_PORTALS {
             return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "the transaction has too many cursors"));
+        }
+        self.portals.remove(&name);
+        let size_of_parameter =
+            |parameter: &Parameter| size_of_val(parameter) + parameter.bytes.as_ref().map_or(0, Bytes::len);
+        let bytes = size_of::<Portal>() + name.len() + portal.parameters.iter().map(size_of_parameter).sum::<usize>();
+        portal._memory = self.memory_to_keep(!name.is_empty(), bytes).await?;
+        if !name.is_empty() {
+            // A parameter is a slice of the connection's buffer, and would keep all of that.
+            let values = portal.parameters.iter_mut().filter_map(|parameter| parameter.bytes.as_mut());
+            values.for_each(|value| *value = Bytes::copy_from_slice(value));
         }
         self.portals.insert(name, portal);
         Ok(())
@@ -70,11 +89,11 @@ impl Session {
     }
 
     /// Keeps the result of `DECLARE` as a portal that has already been started.
-    pub(super) fn declare(&mut self, name: String, cursor: ResultCursor) -> Result<()> {
+    pub(super) async fn declare(&mut self, name: String, cursor: ResultCursor) -> Result<()> {
         let prepared = Arc::new(Prepared::new(Statement::Query("".into()), vec![]));
         let mut portal = self.new_portal(prepared, vec![], Formats::default());
         portal.outcome = Some(StatementOutcome::Rows { cursor, verb: "SELECT" });
-        self.keep_portal(name, portal)
+        self.keep_portal(name, portal).await
     }
 
     pub(super) fn declared_columns(&self, name: &str) -> Option<&[ResultColumn]> {

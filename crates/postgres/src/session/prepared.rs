@@ -13,9 +13,9 @@ use silt_sql::PgType;
 use super::Session;
 use super::diagnosis::with_position;
 use super::statement::Statement;
+use crate::wire::HeldMemory;
 
 const MAX_STATEMENTS: usize = 10_000;
-const MAX_STATEMENT_BYTES: usize = 128 << 20;
 
 pub(super) struct Prepared {
     pub statement: Statement,
@@ -25,6 +25,8 @@ pub(super) struct Prepared {
     pub described: OnceLock<Described>,
     /// The blanks and comments that the client sent before the statement. The position of an error counts them.
     pub chars_before: usize,
+    pub is_named: bool,
+    pub _memory: HeldMemory,
 }
 
 /// The types that planning found for a statement's parameters and result.
@@ -32,11 +34,19 @@ pub(super) struct Described {
     pub parameters: Vec<PgType>,
     /// `None` if the statement returns no rows.
     pub columns: Option<Vec<ResultColumn>>,
+    pub _memory: HeldMemory,
 }
 
 impl Prepared {
     pub fn new(statement: Statement, declared_oids: Vec<u32>) -> Self {
-        Self { statement, declared_oids, described: OnceLock::new(), chars_before: 0 }
+        Self {
+            statement,
+            declared_oids,
+            described: OnceLock::new(),
+            chars_before: 0,
+            is_named: false,
+            _memory: HeldMemory::default(),
+        }
     }
 
     /// Gives an error of this statement its position in the text.
@@ -55,23 +65,28 @@ impl Prepared {
 }
 
 impl Session {
-    /// Stores a statement. The one with the empty name is replaced freely, and the limits do not apply to it.
-    pub(super) fn keep_statement(&mut self, name: String, prepared: Prepared) -> Result<()> {
-        if !name.is_empty() {
-            if self.statements.contains_key(&name) {
-                return Err(Error::invalid(
-                    SqlState::DUPLICATE_STATEMENT,
-                    format!("prepared statement \"{name}\" already exists"),
-                ));
-            }
-            let bytes: usize =
-                self.statements.iter().map(|(name, kept)| name.len() + kept.statement.size_bytes()).sum();
-            if self.statements.len() >= MAX_STATEMENTS || bytes > MAX_STATEMENT_BYTES {
-                return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "the session has too many prepared statements"));
-            }
+    /// Stores a statement that was made from this much text. The one with the empty name is replaced freely.
+    pub(super) async fn keep_statement(&mut self, name: String, prepared: Prepared, text_bytes: usize) -> Result<()> {
+        let is_named = !name.is_empty();
+        if !is_named {
+            self.statements.remove("");
+        } else if self.statements.contains_key(&name) {
+            return Err(Error::invalid(
+                SqlState::DUPLICATE_STATEMENT,
+                format!("prepared statement \"{name}\" already exists"),
+            ));
+        } else if self.statements.len() >= MAX_STATEMENTS {
+            return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "the session has too many prepared statements"));
         }
-        self.statements.insert(name, Arc::new(prepared));
+        let bytes = size_of::<Prepared>() + name.len() + text_bytes + size_of_val(&prepared.declared_oids[..]);
+        let _memory = self.memory_to_keep(is_named, bytes).await?;
+        self.statements.insert(name, Arc::new(Prepared { is_named, _memory, ..prepared }));
         Ok(())
+    }
+
+    /// Pays for a statement or a portal, or for a part of one.
+    pub(super) async fn memory_to_keep(&mut self, is_named: bool, bytes: usize) -> Result<HeldMemory> {
+        if is_named { self.client.budgets.for_lasting(bytes) } else { self.client.budgets.for_passing(bytes).await }
     }
 
     pub(super) fn statement_named(&self, name: &str) -> Result<Arc<Prepared>> {

@@ -9,7 +9,7 @@ use silt_core::{Error, Result};
 use silt_txn::Transaction;
 
 use super::Session;
-use super::block::{BlockState, NamedSavepoint};
+use super::block::{BlockState, NamedSavepoint, VARIABLES_COPIES};
 
 const MAX_SAVEPOINTS: usize = 10_000;
 
@@ -19,11 +19,17 @@ impl Session {
         if self.block.savepoints.len() >= MAX_SAVEPOINTS {
             return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "the transaction has too many savepoints"));
         }
+        let settings = self.block.settings();
+        let shares_variables =
+            self.block.savepoints.last().is_some_and(|last| Arc::ptr_eq(&last.variables, &self.variables));
+        let variables_bytes = if shares_variables { 0 } else { VARIABLES_COPIES * self.variables.size_bytes() };
+        let bytes = size_of::<NamedSavepoint>() + name.len() + settings.size_bytes() + variables_bytes;
         self.block.savepoints.push(NamedSavepoint {
+            _memory: self.client.budgets.for_lasting(bytes)?,
             name: name.to_owned(),
             point: self.block.writes.as_mut().map(Transaction::savepoint).unwrap_or_default(),
             variables: Arc::clone(&self.variables),
-            settings: self.block.settings(),
+            settings,
             portals_opened: self.portals_opened,
         });
         Ok(())

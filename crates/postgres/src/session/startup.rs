@@ -73,7 +73,7 @@ pub(super) async fn greet(
     }
     let user = option(&options, "user").unwrap_or_default();
     let accepted = log_in(client, user, &server.security, server.engine.log()).await?;
-    client.long_messages.charge_to(accepted.login.role);
+    client.budgets.charge_to(accepted.login.role);
     let secret = rand::random();
     let temporary = Arc::new(TemporarySchema::new(rand::random(), server.node.clone()));
     let registration = register(
@@ -93,6 +93,16 @@ fn register(server: &Arc<Server>, accepted: &AcceptedLogin, session: ListedSessi
     let reserved = if role.is_superuser { 0 } else { RESERVED_CONNECTIONS };
     if sessions.len() + reserved >= server.settings.max_connections {
         return Err(Error::invalid(SqlState::TOO_MANY_CONNECTIONS, "this node has too many connections"));
+    }
+    // Nor can one role take all the rest.
+    let most = server.settings.max_connections;
+    let is_nearly_full = sessions.len() + reserved + most / 16 >= most;
+    let has_half = || sessions.values().filter(|it| it.role == session.role).count() > most / 2;
+    if !role.is_superuser && is_nearly_full && has_half() {
+        return Err(Error::invalid(
+            SqlState::TOO_MANY_CONNECTIONS,
+            "this node's last connections are kept for other roles",
+        ));
     }
     let is_reached = |limit: u32| sessions.values().filter(|it| it.role == session.role).count() >= limit as usize;
     if !role.is_superuser && role.max_connections.is_some_and(is_reached) {

@@ -59,6 +59,7 @@ pub(super) enum Statement {
         name: String,
         types: Vec<PgType>,
         statement: Box<Statement>,
+        text_bytes: usize,
     },
     /// `arguments` is a query that computes them.
     Execute {
@@ -167,23 +168,6 @@ impl Statement {
             _ => return Err(at_start.unexpected()),
         };
         if words.peek().is_some() { Err(words.unexpected()) } else { Ok(statement) }
-    }
-
-    /// How much of the client's text it holds.
-    pub fn size_bytes(&self) -> usize {
-        match self {
-            Self::Query(sql)
-            | Self::Write(sql)
-            | Self::Command(sql)
-            | Self::CopyIn(sql)
-            | Self::Load(sql)
-            | Self::CopyOut(sql) => sql.len(),
-            Self::Declare { query: sql, .. } | Self::Execute { arguments: Some(sql), .. } => sql.len(),
-            Self::Lock { sql, .. } => sql.len(),
-            Self::Prepare { statement, .. } => statement.size_bytes(),
-            Self::Set { value, .. } => value.as_ref().map_or(0, String::len),
-            _ => 0,
-        }
     }
 }
 
@@ -346,7 +330,12 @@ fn prepare(words: &mut StatementWords<'_>) -> Result<Statement> {
     if !words.clone().eat_any(&["select", "values", "with", "table", "(", "insert", "update", "delete", "merge"]) {
         return Err(words.unexpected());
     }
-    Ok(Statement::Prepare { name, types, statement: Box::new(Statement::classify(words.rest())?) })
+    Ok(Statement::Prepare {
+        name,
+        types,
+        statement: Box::new(Statement::classify(words.rest())?),
+        text_bytes: words.rest().len(),
+    })
 }
 
 fn type_name(words: &mut StatementWords<'_>) -> Result<PgType> {

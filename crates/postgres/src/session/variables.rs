@@ -144,6 +144,11 @@ impl SessionVariables {
         &self.query.variables
     }
 
+    /// Roughly what one copy takes.
+    pub fn size_bytes(&self) -> usize {
+        self.all().iter().map(|(name, value)| size_of::<[String; 2]>() + name.len() + value.len()).sum()
+    }
+
     pub fn get(&self, name: &str) -> Result<&str> {
         self.all().get(name).map(String::as_str).ok_or_else(|| unrecognized(name))
     }

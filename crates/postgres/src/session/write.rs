@@ -97,8 +97,8 @@ impl Session {
         let is_committing = writes.commit_in_flight();
         let mut work = match parameters {
             Some((parameters, expected)) => {
-                let zone = &settings.time_zone;
-                let check = move |done: &Done| expected.check_returned(done.returned.as_ref(), zone);
+                let (zone, budgets) = (&settings.time_zone, self.client.budgets.clone());
+                let check = move |done: &Done| expected.check_returned(done.returned.as_ref(), zone, &budgets);
                 self.server.sql_writer.execute_check_and_commit(writes, sql, parameters, &settings, check).boxed()
             }
             None => self.server.sql_writer.execute_command_and_commit(writes, sql, &settings).boxed(),

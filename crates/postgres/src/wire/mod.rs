@@ -4,8 +4,8 @@
 //! transaction that arrives in one packet is answered in one. Memory follows the bytes that have arrived, never a
 //! length that a client claims.
 
+mod budgets;
 mod encryption;
-mod long_messages;
 mod reply;
 mod request;
 
@@ -20,10 +20,9 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+pub(crate) use self::budgets::{FREE_BYTES, HeldMemory, SessionBudgets};
 pub use self::encryption::ClientTls;
 use self::encryption::Socket;
-pub(crate) use self::long_messages::LongMessages;
-use self::long_messages::MessageRoom;
 pub(crate) use self::reply::{ReplyBuffer, Severity};
 pub(crate) use self::request::{Bind, ClientMessage, Formats, Greeting, NamedObject, SaslStart, violation};
 use crate::PostgresSettings;
@@ -36,6 +35,12 @@ const MAX_GREETING_BYTES: usize = 10_000;
 const HEADER_BYTES: usize = 5;
 /// How long a silent peer goes unquestioned. This is what finds a client whose machine has gone.
 const KEEPALIVE: Duration = Duration::from_secs(60);
+/// A long message is copied out of its buffer.
+const MESSAGE_COPIES: usize = 2;
+/// Once there is room for a long message, others may be waiting for that. So its client has this long to send it, and a second more for
+/// each [`MIN_BYTES_PER_SECOND`].
+const SEND_TIME: Duration = Duration::from_secs(30);
+const MIN_BYTES_PER_SECOND: usize = 128 << 10;
 
 pub(crate) struct Client {
     socket: Socket,
@@ -43,12 +48,14 @@ pub(crate) struct Client {
     input: BytesMut,
     /// What has yet to arrive of a large `CopyData`, which is passed on in pieces.
     copy_bytes_left: usize,
+    /// What has yet to be skipped of a long message for which there was no room.
+    refused_bytes_left: usize,
     pub replies: ReplyBuffer,
     max_message_bytes: usize,
-    pub long_messages: LongMessages,
-    /// Room for the long message that is arriving, and then for the one that is being answered.
-    arriving: Option<MessageRoom>,
-    answering: Option<MessageRoom>,
+    pub budgets: SessionBudgets,
+    /// Room for the long message that is arriving, with its deadline, and then for the one that is being answered.
+    arriving: Option<(HeldMemory, Instant)>,
+    answering: Option<HeldMemory>,
     stalled: Duration,
     /// Changes when another connection asks to cancel this one's statement.
     cancel: watch::Receiver<()>,
@@ -66,7 +73,7 @@ impl Client {
         tls: Option<&ClientTls>,
         cancel: watch::Receiver<()>,
         settings: &PostgresSettings,
-        long_messages: LongMessages,
+        budgets: SessionBudgets,
     ) -> std::io::Result<Self> {
         let is_on_loopback = socket.peer_addr()?.ip().to_canonical().is_loopback();
         socket.set_nodelay(true).ok();
@@ -77,9 +84,10 @@ impl Client {
             is_on_loopback,
             input,
             copy_bytes_left: 0,
+            refused_bytes_left: 0,
             replies: ReplyBuffer::default(),
             max_message_bytes: settings.max_message_bytes,
-            long_messages,
+            budgets,
             arriving: None,
             answering: None,
             stalled: settings.send_timeout,
@@ -132,6 +140,12 @@ impl Client {
     /// May be dropped half way without losing input.
     pub async fn request(&mut self) -> Result<ClientMessage> {
         self.answering = None;
+        while self.refused_bytes_left > 0 {
+            self.fill(1).await?;
+            let skipped_bytes = self.refused_bytes_left.min(self.input.len());
+            self.input.advance(skipped_bytes);
+            self.refused_bytes_left -= skipped_bytes;
+        }
         if self.copy_bytes_left == 0 {
             self.fill(HEADER_BYTES).await?;
             let tag = self.input[0];
@@ -143,7 +157,14 @@ impl Client {
                 return Err(self.fatal(violation(format_args!("{tag} is not a type of message"))));
             }
             if tag != b'd' || body_bytes <= BUFFER_BYTES {
-                return Ok(ClientMessage::decode(tag, self.body(body_bytes).await?));
+                return match self.body(body_bytes).await {
+                    Ok(body) => Ok(ClientMessage::decode(tag, body)),
+                    Err(error) if self.is_broken => Err(error),
+                    Err(error) => {
+                        self.refused_bytes_left = HEADER_BYTES + body_bytes;
+                        Ok(ClientMessage::refused(tag, error))
+                    }
+                };
             }
             self.input.advance(HEADER_BYTES);
             self.copy_bytes_left = body_bytes;
@@ -174,17 +195,18 @@ impl Client {
 
     async fn fill_long_message(&mut self, bytes: usize) -> Result<()> {
         let deadline = match &self.arriving {
-            Some(room) => room.deadline,
+            Some((_, deadline)) => *deadline,
             None => {
                 self.flush().await?;
-                let room = self.long_messages.reserve(bytes).await;
+                let room = self.budgets.for_message(MESSAGE_COPIES * bytes).await?;
                 // The buffer would otherwise grow by doubling.
                 self.input.reserve(HEADER_BYTES + bytes + BUFFER_BYTES);
-                self.arriving.insert(room).deadline
+                let allowed = SEND_TIME + Duration::from_secs((bytes / MIN_BYTES_PER_SECOND) as u64);
+                self.arriving.insert((room, Instant::now() + allowed)).1
             }
         };
         let filled = tokio::time::timeout_at(deadline, self.fill(HEADER_BYTES + bytes)).await;
-        self.answering = self.arriving.take();
+        self.answering = self.arriving.take().map(|(room, _)| room);
         filled.unwrap_or_else(|_| Err(self.fatal(violation("a long message took too long to arrive"))))
     }
 
@@ -247,6 +269,14 @@ impl Client {
             note_progress();
         }
         Ok(())
+    }
+
+    /// Waits for memory to write a long row in. Keep it until the row has been flushed.
+    pub async fn room_for_row(&mut self, bytes: usize) -> Result<HeldMemory> {
+        let budgets = self.budgets.clone();
+        let room = self.watch(budgets.for_passing(bytes)).await?;
+        self.replies.reserve(bytes + BUFFER_BYTES);
+        Ok(room)
     }
 
     pub fn is_full(&self) -> bool {

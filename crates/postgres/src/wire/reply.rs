@@ -39,6 +39,11 @@ impl ReplyBuffer {
         }
     }
 
+    /// The buffer would otherwise grow by doubling.
+    pub(super) fn reserve(&mut self, bytes: usize) {
+        self.bytes.reserve_exact(bytes);
+    }
+
     fn message(&mut self, tag: u8, body: impl FnOnce(&mut Vec<u8>)) {
         self.bytes.put_slice(&[tag, 0, 0, 0, 0]);
         let start = self.bytes.len() - 4;

@@ -46,7 +46,7 @@ pub(crate) enum ClientMessage {
     CopyFail(String),
     FunctionCall,
     Terminate,
-    /// Its length was sound, so the messages after it can still be read.
+    /// It makes no sense, or there was no room for it. Its length was sound, so the messages after it can still be read.
     Malformed {
         error: Error,
         is_extended: bool,
@@ -109,7 +109,11 @@ impl ClientMessage {
             0 => Ok(request),
             _ => Err(violation("a message is longer than its fields")),
         });
-        decoded.unwrap_or_else(|error| Self::Malformed { error, is_extended: b"PBDECH".contains(&tag) })
+        decoded.unwrap_or_else(|error| Self::refused(tag, error))
+    }
+
+    pub(super) fn refused(tag: u8, error: Error) -> Self {
+        Self::Malformed { error, is_extended: b"PBDECH".contains(&tag) }
     }
 
     fn read(tag: u8, body: &mut MessageBody) -> Result<Self> {

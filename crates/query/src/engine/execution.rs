@@ -62,6 +62,10 @@ impl Execution {
         Self { engine, settings, state, context, cpu, id: OnceLock::new() }
     }
 
+    pub(super) fn context(&self) -> &TaskContext {
+        &self.context
+    }
+
     /// Optimises and runs a plan, and sends its rows to `batches`.
     pub(super) async fn send_rows(&self, plan: LogicalPlan, batches: mpsc::Sender<RecordBatch>) -> Result<()> {
         let plan = self.optimise(plan, &mut Timings::default()).await?;
@@ -130,7 +134,7 @@ impl Execution {
         subqueries::materialize(&plan, self, &self.context).await?;
         let plan = subqueries::evaluate(plan, self).await?;
         let evaluated = Instant::now();
-        let plan = self.state.optimizer().optimize(plan, &self.state, |_, _| {}).map_err(from_optimiser)?;
+        let plan = crate::planner::optimise(plan, &self.state).map_err(from_optimiser)?;
         let optimising = evaluated.elapsed();
         let plan = self.narrow(plan).await?;
         timings.planning += optimising;

@@ -29,7 +29,7 @@ use silt_host::Host;
 use silt_host::rpc::Routes;
 use silt_log::LogClient;
 use silt_scan::reader::TableReader;
-use silt_sql::types::PgType;
+use silt_sql::types::{Parameter, PgType};
 use tokio::time::Instant;
 
 use self::execution::Execution;
@@ -138,14 +138,19 @@ impl Engine {
 
     /// Waits until the node has memory for a statement with this text. Keep the permit for as long as its syntax tree.
     pub async fn admit(&self, sql: &str) -> Result<ParsePermit> {
+        self.admit_with(sql, &[]).await
+    }
+
+    /// The same for a statement with these parameters, which are copied to each place that names them.
+    pub async fn admit_with(&self, sql: &str, parameters: &[Parameter]) -> Result<ParsePermit> {
         silt_host::memory::admit().await?;
-        self.0.parsing.reserve(sql).await
+        self.0.parsing.reserve(sql, parameters).await
     }
 
     /// A query that is already parsed is part of a write statement, which has been admitted.
     async fn admit_query(&self, query: &Query) -> Result<Option<ParsePermit>> {
         let Sql::Text(text) = &query.sql else { return Ok(None) };
-        self.admit(text).await.map(Some)
+        self.admit_with(text, &query.parameters).await.map(Some)
     }
 
     /// Returns once the query is planned and its columns are known. Dropping the future or the rows stops it.
@@ -155,16 +160,17 @@ impl Engine {
         RowStream::from_task(&self.0.threads, self.0.memory.new_account(), async move |output| {
             let _registration = engine.0.activity.register(&query);
             let state = engine.0.sessions.for_query(&query.settings);
-            output.watch(&state);
-            let rights = Rights::of(&query, &engine.0.log).await?;
+            let rights = Rights::of(&mut query, &engine.0.log).await?;
             let text = cacheable_sql(&query).and_then(|sql| QueryText::of(sql, &query.parameters, &query.settings));
             let cached = match engine.plan_of_text(text.as_ref(), &mut query, &rights).await? {
                 Some(bound) => Some(bound),
                 None => engine.generic_plan(&mut query, &state, &rights).await?,
             };
             if let Some(bound) = cached {
+                let execution = Execution::new(engine.clone(), state);
+                output.watch(execution.context());
                 let rows = output.begin(bound.generic.columns.clone());
-                return Execution::new(engine.clone(), state).send_bound_rows(bound, rows).await;
+                return execution.send_bound_rows(bound, rows).await;
             }
             let (began, mut timings) = (Instant::now(), Timings::default());
             let (syntax, mut wanted, scope) =
@@ -183,6 +189,7 @@ impl Engine {
                 (plan, columns, optimised)
             };
             let execution = Execution::new(engine.clone(), state);
+            output.watch(execution.context());
             match wanted {
                 _ if let Some(plan) = optimised => execution.send_optimised_rows(plan, output.begin(columns)).await,
                 WantedResult::Rows => execution.send_rows(plan, output.begin(columns)).await,
@@ -198,22 +205,24 @@ impl Engine {
     /// Plans a query to find its columns and the types of its parameters. The values of the parameters are not used,
     /// and their types may be missing. As in PostgreSQL, this needs no privilege: the names and types of columns are public
     /// to whoever may log in.
-    pub async fn describe(&self, query: Query) -> Result<QueryDescription> {
+    pub async fn describe(&self, mut query: Query) -> Result<QueryDescription> {
         let _permit = self.admit_query(&query).await?;
         let engine = self.clone();
-        let task = self.0.threads.spawn_small(async move {
-            Rights::of(&query, &engine.0.log).await?;
+        let description = Box::pin(async move {
+            Rights::of(&mut query, &engine.0.log).await?;
             let (syntax, wanted, scope) = engine
                 .parse_and_take_snapshot(query.sql, query.scope, &query.settings, &mut Timings::default())
                 .await?;
             let state = engine.0.sessions.for_query(&query.settings);
             let relations = Relations::new(engine.sources(), &state, &query.settings, scope.as_ref());
-            let (parameters, columns) = planner::describe_parameters(syntax, &query.parameters, &relations)?;
+            let (parameters, columns) =
+                planner::stoppable(|| planner::describe_parameters(syntax, &query.parameters, &relations))?;
             let columns = if let WantedResult::Plan(options) = wanted { plan_columns(options) } else { columns };
             let named = relations.named();
             Ok(QueryDescription { parameters, columns, relations: named.directly })
         });
-        task.await
+        let account = self.0.memory.new_account();
+        self.0.threads.spawn_small(async move { account.run(description).await }).await
     }
 
     /// Returns the plan of an earlier query with the same text, if it still holds. A snapshot that this takes is left in `query`.

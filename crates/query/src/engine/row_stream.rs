@@ -6,7 +6,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use datafusion::arrow::array::RecordBatch;
-use datafusion::execution::SessionState;
+use datafusion::execution::TaskContext;
 use futures::future::BoxFuture;
 use futures::{FutureExt, Stream};
 use silt_core::{Error, Result};
@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::watchdog::Watchdog;
 use crate::request::ResultColumn;
-use crate::runtime::{CpuAccount, Threads};
+use crate::runtime::{CpuAccount, QueryProgress, Threads};
 
 /// How many batches a query may produce ahead of its client before backpressure stops it.
 const BATCHES_AHEAD: usize = 2;
@@ -37,11 +37,12 @@ pub(super) struct RowSender {
 }
 
 impl RowSender {
-    /// Shows the watchdog the account on which the query runs.
-    pub(super) fn watch(&self, state: &SessionState) {
-        if let Some(cpu) = state.config().get_extension::<CpuAccount>() {
-            self.watchdog.cpu.get_or_init(|| CpuAccount::clone(&cpu));
+    /// Shows the watchdog where the query's work is counted.
+    pub(super) fn watch(&self, context: &TaskContext) {
+        if let Some(cpu) = CpuAccount::of(context) {
+            self.watchdog.cpu.get_or_init(|| cpu);
         }
+        self.watchdog.progress.get_or_init(|| QueryProgress::of(context));
     }
 
     /// Announces the result's columns, and returns the sender for its rows.

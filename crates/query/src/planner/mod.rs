@@ -39,12 +39,12 @@ use datafusion::logical_expr::planner::ContextProvider;
 use datafusion::sql::sqlparser::ast;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
-use silt_sql::error::from_datafusion;
+use silt_sql::error::{from_datafusion, to_datafusion};
 use silt_sql::functions::arithmetic::QUOTIENT_SCALE;
 use silt_sql::types::{Parameter, PgType};
 
-use self::checks::allow;
 pub(crate) use self::checks::listed::ListedOperators;
+use self::checks::{allow, growth};
 pub use self::dialect::key_groups::AS_ALTERED;
 pub use self::dialect::namesakes::MAYBE_TARGET;
 use self::dialect::quoted_cells;
@@ -123,14 +123,26 @@ pub(crate) fn plan(
     parameters: &[Parameter],
     relations: &Relations<'_>,
 ) -> Result<(LogicalPlan, Vec<ResultColumn>)> {
-    parameters::bind(&mut query, parameters, &relations.settings.time_zone)?;
-    analyse(relations.plan(query)?, relations)
+    stoppable(|| {
+        parameters::bind(&mut query, parameters, &relations.settings.time_zone)?;
+        analyse(relations.plan(query)?, relations)
+    })
+}
+
+/// Runs a part of planning, for as long as the query is wanted and has memory.
+pub(crate) fn stoppable<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
+    silt_host::memory::stoppable(silt_sql::cancel::check, work)
+}
+
+pub(crate) fn optimise(plan: LogicalPlan, state: &SessionState) -> datafusion::common::Result<LogicalPlan> {
+    stoppable(|| Ok(state.optimizer().optimize(plan, state, |_, _| {}))).map_err(to_datafusion)?
 }
 
 /// Runs the passes over the plan, and works out the result's columns.
 fn analyse(plan: LogicalPlan, relations: &Relations<'_>) -> Result<(LogicalPlan, Vec<ResultColumn>)> {
     let state: &SessionState = relations.state;
     allow::check(&plan)?;
+    growth::check(&plan).map_err(from_datafusion)?;
     let plan = prepare_nodes(plan).map_err(from_datafusion)?;
     let oid_names = || relations.get_function_meta("oid_name").expect("it is listed");
     let (plan, text_types) = text_types::resolve(plan, &oid_names).map_err(from_datafusion)?;

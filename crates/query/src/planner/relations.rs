@@ -37,7 +37,7 @@ use silt_sql::functions::lists::{Kind, LISTS};
 use silt_sql::stored_dates::check_stored_dates;
 use silt_sql::walk::{walk, walk_expressions};
 
-use super::checks::{allow, listed};
+use super::checks::{allow, growth, listed};
 use super::decorrelation::MarksLateral;
 use super::dialect::spellings::SessionInputs;
 use super::dialect::{
@@ -164,6 +164,8 @@ impl<'a> Relations<'a> {
             grouping::spell_out(&mut query)?;
             key_groups::spell_out(&mut query, self);
             rows::spell_out(&mut query)?;
+            let is_alias = |name: &str| self.get_function_meta(name).is_some_and(|function| function.name() != name);
+            growth::check_aliases(&query, is_alias).map_err(from_datafusion)?;
             let plan =
                 SqlToRel::new(self).sql_statement_to_plan(ast::Statement::Query(query)).map_err(from_datafusion)?;
             // The copies of nested `WITH` queries can make a huge plan of a short text, and what follows walks them all.
@@ -202,6 +204,9 @@ impl<'a> Relations<'a> {
 
     /// A sequence can be read like a table of one row, though not by a view.
     fn sequence(&self, written: &WrittenName, scope: &QueryScope) -> Result<Arc<dyn TableProvider>> {
+        if let Some(present) = &scope.present {
+            system::sequence_query(written, present, self.settings)?;
+        }
         let sql = system::sequence_query(written, &scope.catalog, self.settings)?;
         let sql = sql.filter(|_| self.open_views.borrow().is_empty()).ok_or_else(|| no_such_relation(written))?;
         self.view(OpenView { name: written.name.as_str().into(), bindings: BTreeMap::new() }, &sql).map(view_of)
@@ -278,6 +283,7 @@ impl<'a> Relations<'a> {
     /// The argument of a table function, as the literal that it must be.
     fn constant(&self, argument: Expr) -> DataFusionResult<Expr> {
         let context = SimplifyContext::builder().with_config_options(Arc::clone(self.state.config_options())).build();
+        growth::check_expression(&argument)?;
         let (simplifier, nothing) = (ExprSimplifier::new(context), DFSchema::empty());
         let argument = argument.transform_up(|expr| listed::resolve(expr, &nothing).map(Transformed::yes))?.data;
         let argument = match argument.get_type(&nothing)? {
@@ -441,7 +447,14 @@ impl ContextProvider for Relations<'_> {
         self.sources.functions.scalar_functions().get(name).cloned().or_else(|| {
             let latest = || self.sources.system.log().latest().catalog;
             let catalog = self.scope.map_or_else(latest, |scope| Arc::clone(&scope.catalog));
-            let function = system::function(name, catalog, self.settings)?;
+            // Whoever wrote a view must not change the session of its reader.
+            let settings = match self.settings.changes {
+                Some(_) if !self.open_views.borrow().is_empty() => {
+                    &Arc::new(QuerySettings { changes: None, ..QuerySettings::clone(self.settings) })
+                }
+                _ => self.settings,
+            };
+            let function = system::function(name, catalog, settings)?;
             self.session.was_asked.set(true);
             Some(function)
         })

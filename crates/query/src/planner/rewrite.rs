@@ -4,13 +4,20 @@ use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Expr, LogicalPlan};
+use silt_host::memory::stop_point;
 
 /// Applies `change` to every expression of one node, innermost first.
 pub(crate) fn each_expr(
     node: LogicalPlan,
     mut change: impl FnMut(Expr) -> Result<Expr>,
 ) -> Result<Transformed<LogicalPlan>> {
-    each_root(node, |root| Ok(root.transform_up(|expr| change(expr).map(Transformed::yes))?.data))
+    each_root(node, |root| {
+        let changed = root.transform_up(|expr| {
+            stop_point();
+            change(expr).map(Transformed::yes)
+        });
+        Ok(changed?.data)
+    })
 }
 
 /// Applies `change` to each of a node's expressions as a whole.
@@ -20,6 +27,7 @@ pub(crate) fn each_root(
 ) -> Result<Transformed<LogicalPlan>> {
     let names = NamePreserver::new(&node);
     let mut rewrite = |root: Expr| {
+        stop_point();
         let name = names.save(&root);
         Ok(Transformed::yes(name.restore(change(root)?)))
     };

@@ -65,6 +65,7 @@ pub(crate) struct QueryProgress {
     /// How many advances the last report had.
     reported: AtomicU64,
     workers: Mutex<BTreeMap<NodeName, ProgressReport>>,
+    advances_heard: AtomicU64,
 }
 
 /// How a query is doing on one worker.
@@ -79,10 +80,22 @@ pub struct ProgressReport {
     failure: Option<Error>,
 }
 
+#[cfg(test)]
+impl ProgressReport {
+    pub(crate) fn of(advances: u64) -> Self {
+        Self { advances, waits: None, is_crowding: false, failure: None }
+    }
+}
+
 impl QueryProgress {
+    #[cfg(test)]
+    pub(crate) fn unlimited() -> Self {
+        Self::new(MemoryAccount::new(u64::MAX), Weak::new(), BudgetShortage::default())
+    }
+
     pub(super) fn new(memory: MemoryAccount, reservation: Weak<Reservation>, shortage: BudgetShortage) -> Self {
-        let (times, reported, workers) = Default::default();
-        Self { waits: StallWatch::of_part(), memory, reservation, shortage, times, reported, workers }
+        let (times, reported, workers, advances_heard) = Default::default();
+        Self { waits: StallWatch::of_part(), memory, reservation, shortage, times, reported, workers, advances_heard }
     }
 
     pub(super) fn count_time_of(&self, account: &CpuAccount) {
@@ -101,6 +114,11 @@ impl QueryProgress {
         }
         let used: Duration = times.iter().map(CpuAccount::used).sum();
         self.waits.progress() + (used.as_nanos() / TIME_PER_ADVANCE.as_nanos()) as u64
+    }
+
+    /// How often the query has advanced on its workers, as far as they have said.
+    pub(crate) fn advances_elsewhere(&self) -> u64 {
+        self.advances_heard.load(Relaxed)
     }
 
     fn is_crowding(&self) -> bool {
@@ -125,6 +143,8 @@ impl QueryProgress {
         let mut workers = self.workers.lock();
         let before = workers.remove(worker);
         let Some(report) = report else { return };
+        let advances = report.advances.saturating_sub(before.as_ref().map_or(0, |before| before.advances));
+        self.advances_heard.fetch_add(advances, Relaxed);
         if before.is_none_or(|before| before.advances != report.advances) {
             self.waits.enter(note_progress);
         }
@@ -199,7 +219,7 @@ mod tests {
     const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
     fn progress() -> Arc<QueryProgress> {
-        Arc::new(QueryProgress::new(MemoryAccount::new(u64::MAX), Weak::new(), BudgetShortage::default()))
+        Arc::new(QueryProgress::unlimited())
     }
 
     #[tokio::test(start_paused = true)]

@@ -116,17 +116,26 @@ impl RowSource {
         &self.scope.catalog.access
     }
 
+    /// An old snapshot shows only what the role could see then, and still can.
+    fn has_rights_of(&self, role: RoleId) -> bool {
+        let mut catalogs = self.scope.present.iter().chain([&self.scope.catalog]);
+        catalogs.all(|catalog| catalog.access.has_rights_of(self.settings.role, role))
+    }
+
     pub fn sees_all_stats(&self) -> bool {
-        self.access().has_rights_of(self.settings.role, RoleId::READ_ALL_STATS)
+        self.has_rights_of(RoleId::READ_ALL_STATS)
     }
 
     pub fn sees_work_of(&self, role: RoleId) -> bool {
-        self.sees_all_stats() || self.access().has_rights_of(self.settings.role, role)
+        self.sees_all_stats() || self.has_rights_of(role)
     }
 
     pub fn sees_stats_of(&self, table: TableId) -> bool {
-        let access = &self.stored().access;
-        let may_read = |name| access.has(self.settings.role, access.relation(name), Privileges::SELECT);
-        self.sees_all_stats() || self.name_of(table).is_some_and(may_read)
+        let may_read = |Catalog { access, tables, .. }: &Catalog| {
+            tables
+                .get(&table)
+                .is_some_and(|table| access.has(self.settings.role, access.relation(&table.name), Privileges::SELECT))
+        };
+        self.sees_all_stats() || (may_read(self.stored()) && self.scope.present.as_deref().is_none_or(may_read))
     }
 }

@@ -45,7 +45,7 @@ impl TableReader {
         routes.on(self, |reader, PickRows { vectors, rows }| async move {
             let pick = |key| match reader.0.cache.get(key)? {
                 CacheEntry::Vector(vector) if rows.iter().all(|&row| (row as usize) < vector.len()) => {
-                    Some(copy_rows(&vector, &rows).to_bytes())
+                    Some(vector.copy_rows(&rows).to_bytes())
                 }
                 _ => None,
             };
@@ -71,9 +71,4 @@ impl TableReader {
         metrics::counter!("silt_scan_columns_from_holders_total").increment(found.iter().flatten().count() as u64);
         found
     }
-}
-
-/// A vector of only these rows, which shares nothing with the original, not even its dictionary.
-pub(super) fn copy_rows(vector: &Vector, rows: &[u32]) -> Vector {
-    Vector::from_datums(vector.class(), rows.iter().map(|&row| vector.get(row as usize)))
 }

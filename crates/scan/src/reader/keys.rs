@@ -8,8 +8,10 @@ use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use silt_core::catalog::Table;
-use silt_core::{Error, PartId, Result, TableId, Value};
+use silt_core::error::SqlState;
+use silt_core::{Datum, Error, PartId, Result, TableId, Value};
 use silt_host::stall::waiting_for;
+use silt_host::{ByteBudget, Reservation};
 use silt_part::BLOCK_ROWS;
 
 use super::{BlockRows, Part, ReadContext, ReadCounters, ReadSnapshot, TableReader};
@@ -25,20 +27,23 @@ pub struct LocatedKeys {
 }
 
 impl TableReader {
-    /// Returns the live row of each encoded key, if it has one, in the snapshot's schema.
+    /// Returns the live row of each encoded key, if it has one, in the snapshot's schema. It fails with `54000` if the
+    /// rows' strings come to more than `max_bytes`.
     pub async fn rows_by_key(
         &self,
         snapshot: &ReadSnapshot,
         table: TableId,
         keys: &[Bytes],
+        max_bytes: u64,
     ) -> Result<Vec<Option<Vec<Value>>>> {
+        let memory = ByteBudget::new(max_bytes).reserve(0);
         let table = snapshot.table(table)?;
         let context = self.read_context(snapshot.lsn(), ReadCounters::default());
         let found = self.locate(snapshot, table, keys).await?;
         let mut reads = Vec::new();
         for LocatedKeys { part, rows } in &found {
             for rows in rows.chunk_by(|a, b| a.0 / BLOCK_ROWS == b.0 / BLOCK_ROWS) {
-                reads.push(context.rows_of_block(table, part, rows));
+                reads.push(context.rows_of_block(table, part, rows, &memory));
             }
         }
         let mut reads = stream::iter(reads).buffer_unordered(BLOCKS_AT_ONCE);
@@ -96,10 +101,19 @@ impl ReadContext {
         table: &Table,
         part: &Arc<Part>,
         found: &[(u32, usize)],
+        memory: &Reservation,
     ) -> Result<Vec<(usize, Vec<Value>)>> {
         let rows = found.iter().map(|(position, _)| position % BLOCK_ROWS).collect();
         let wanted = BlockRows { table: table.id, part: part.clone(), block: found[0].0 / BLOCK_ROWS, rows };
         let vectors = self.pick_rows(&wanted, &table.schema.columns).await?;
+        // A dictionary or a default may give one long string to every row.
+        let data = vectors.iter().flat_map(|vector| (0..found.len()).map(|row| vector.get(row)));
+        if !memory
+            .try_grow(data.map(|datum| if let Datum::Bytes(bytes) = datum { bytes.len() as u64 } else { 0 }).sum())
+        {
+            let message = format!("the rows of {} are too wide to read so many at once", table.name);
+            return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, message));
+        }
         let values = |row| vectors.iter().map(|vector| vector.get(row).to_value()).collect();
         Ok(found.iter().enumerate().map(|(row, &(_, key))| (key, values(row))).collect())
     }

@@ -13,7 +13,6 @@ use silt_host::stall::waiting_for;
 use silt_part::{ColumnPages, PageDirectory, PageLocation, Vector};
 
 use super::entry::{CacheEntry, CacheItem, PartCacheKey};
-use super::holders::copy_rows;
 use super::parts::PartOrigin;
 use super::picking::BlockRows;
 use super::{Part, ReadContext};
@@ -111,7 +110,7 @@ impl ReadContext {
     fn cached(&self, wanted: &BlockRows, column: ColumnId, pages: &[WantedPage]) -> Option<Vector> {
         let get = |key| self.reader.0.cache.get(&key).map(CacheEntry::into_vector);
         if let Some(whole) = get(self.whole_vector_key(wanted, column)) {
-            return Some(copy_rows(&whole, &wanted.rows));
+            return Some(whole.copy_rows(&wanted.rows));
         }
         let vectors: Vec<_> = pages.iter().map(|page| get(page.key)).collect::<Option<_>>()?;
         Some(pick_from_pages(&wanted.rows, pages, &vectors))

@@ -14,7 +14,6 @@ use silt_part::{BLOCK_ROWS, Vector};
 
 use super::context::SMALL_FILE_BYTES;
 use super::entry::{CacheItem, PartCacheKey};
-use super::holders::copy_rows;
 use super::parts::PartOrigin;
 use super::{BlockId, Part, ReadContext};
 
@@ -70,7 +69,7 @@ impl ReadContext {
             let keys = unscanned.map(|(column, _)| self.vector_key(&(id.clone(), column.id))).collect();
             self.put_on_probation(wanted, keys, size_bytes);
         }
-        Ok(vectors.iter().map(|vector| copy_rows(vector, &wanted.rows)).collect())
+        Ok(vectors.iter().map(|vector| vector.copy_rows(&wanted.rows)).collect())
     }
 
     /// Records that only a look-up has use for these entries. See [`super::probation`].

@@ -1,6 +1,7 @@
 //! Statements that once ended the process of a query node.
 
 use crate::harness::{Cluster, error_code, rows};
+use crate::wire::{Wire, parse, sync};
 
 #[tokio::test]
 async fn a_huge_number_of_centroids_is_refused() {
@@ -30,4 +31,40 @@ async fn the_word_when_does_not_hide_a_long_chain_of_operators() {
     // The branches of a CASE do lie side by side.
     let branches = String::from_iter((0..1000).map(|n| format!("WHEN k = {n} THEN {n} + 1 ")));
     assert_eq!(rows(&client, &format!("SELECT CASE {branches} END + 1 FROM t")).await, ["902"]);
+}
+
+fn nested(form: &str, depth: usize, innermost: &str) -> String {
+    (0..depth).fold(innermost.to_owned(), |inner, _| form.replace('@', &inner))
+}
+
+#[tokio::test]
+async fn an_expression_that_doubles_at_each_level_is_refused() {
+    let cluster = Cluster::with(&["--query-nodes=1", "--query-memory=1GiB"]).await;
+    let client = cluster.client(0).await;
+    let forms = [
+        "coalesce(@, 1)",
+        "((@) BETWEEN 0 AND 1)::int",
+        "ifnull(@, 1)",
+        "CASE WHEN @ = 1 THEN 1 WHEN a = 2 THEN 1 ELSE 0 END",
+    ];
+    for form in forms {
+        let query = |depth| format!("SELECT {} FROM generate_series(1, 1) a", nested(form, depth, "nullif(a, 2)::int"));
+        assert_eq!(error_code(&client, &query(40)).await, "54001", "{form}");
+        assert_eq!(rows(&client, &query(5)).await, ["1"], "{form}");
+    }
+    for form in ["SELECT a + a AS a FROM (@) t", "SELECT a + a AS a FROM (@) t GROUP BY 1"] {
+        let doubled = nested(form, 40, "SELECT a FROM generate_series(0::bigint, 1) a");
+        assert_eq!(
+            rows(&client, &format!("SELECT * FROM ({doubled}) t WHERE a > 0")).await,
+            [(1_u64 << 40).to_string()]
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_prepared_statement_cannot_execute_itself() {
+    let cluster = Cluster::with(&["--query-nodes=1"]).await;
+    let mut wire = Wire::connect(cluster.port).await;
+    assert_eq!(wire.talk(&[parse("p", "EXECUTE p"), sync()]).await, "1 Z(I)");
+    assert_eq!(wire.ask("EXECUTE p").await, "E(0A000) Z(I)");
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
 use crate::harness::{Cluster, PATIENCE, connect, error_code, eventually, rows};
-use crate::wire::{Wire, message, untagged};
+use crate::wire::{Wire, message, parse, sync, untagged};
 
 #[tokio::test]
 async fn unsent_long_messages_do_not_block_those_of_other_roles() {
@@ -22,6 +22,77 @@ async fn unsent_long_messages_do_not_block_those_of_other_roles() {
     }
     let long = format!("SELECT length('{}')", "a".repeat(100_000));
     assert_eq!(timeout(PATIENCE, rows(&admin, &long)).await.unwrap(), ["100000"]);
+}
+
+/// A session that has sent only the header of a message, and has been given room for it or is waiting for that.
+async fn hoarder(cluster: &Cluster, role: &str, bytes: u32) -> Wire {
+    let mut wire = Wire::open(cluster.port).await;
+    let greeting = untagged(format!("\0\x03\0\0user\0{role}\0\0").as_bytes());
+    wire.talk(&[greeting]).await;
+    // The answer to `Sync` is sent when the node next waits, which is for the long message.
+    wire.talk(&[message('Q', "BEGIN\0")]).await;
+    wire.talk(&[[sync(), b"Q".to_vec(), bytes.to_be_bytes().to_vec()].concat()]).await;
+    wire
+}
+
+#[tokio::test]
+async fn two_roles_cannot_block_long_messages_and_no_message_waits_for_ever() {
+    let settings = "--set=postgres.message_buffer_bytes=60000000,postgres.memory_timeout=1s";
+    let cluster = Cluster::with(&["--query-nodes=1", settings]).await;
+    let admin = cluster.client(0).await;
+    rows(&admin, "CREATE USER ann; CREATE USER bob").await;
+    let _ann = hoarder(&cluster, "ann", 20 << 20).await;
+    let _bob = hoarder(&cluster, "bob", 20 << 20).await;
+    let long = |bytes| format!("SELECT length('{}')", "a".repeat(bytes));
+    assert_eq!(timeout(PATIENCE, rows(&admin, &long(100_000))).await.unwrap(), ["100000"]);
+    assert_eq!(timeout(PATIENCE, error_code(&admin, &long(15_000_000))).await.unwrap(), "53000");
+    assert_eq!(rows(&admin, &long(100_000)).await, ["100000"]);
+}
+
+#[tokio::test]
+async fn what_the_sessions_of_one_role_keep_leaves_room_for_others() {
+    let cluster = Cluster::with(&["--query-nodes=1", "--set=postgres.session_bytes=6000000"]).await;
+    let admin = cluster.client(0).await;
+    rows(&admin, "CREATE USER ann").await;
+    let long = "a".repeat(500_000);
+    let mut wire = Wire::open(cluster.port).await;
+    wire.talk(&[untagged(b"\0\x03\0\0user\0ann\0\0")]).await;
+    for name in ["a", "b", "c"] {
+        assert_eq!(wire.talk(&[parse(name, &format!("RELEASE {long}")), sync()]).await, "1 Z(I)");
+    }
+    let ann = connect(&cluster.url(0).replace("silt@", "ann@")).await.unwrap();
+    let prepare = format!("PREPARE p AS SELECT '{long}'");
+    assert_eq!(error_code(&ann, &prepare).await, "53000");
+    assert_eq!(error_code(&ann, &format!("BEGIN; SAVEPOINT {long}")).await, "53000");
+    rows(&ann, "ROLLBACK").await;
+    let settings = String::from_iter((0..200).map(|number| format!("SET my.s{number} = '{}';", &long[..4000])));
+    assert_eq!(error_code(&ann, &settings).await, "53000");
+    // Its ordinary work goes on, and so does that of other roles.
+    rows(&ann, "PREPARE short AS SELECT 1; BEGIN; SAVEPOINT s; COMMIT").await;
+    assert_eq!(rows(&ann, "SELECT repeat('a', 1000000) FROM generate_series(1, 5)").await.len(), 5);
+    assert_eq!(error_code(&ann, "SELECT x, x, x FROM repeat('a', 1000000) x").await, "54000");
+    rows(&admin, &prepare).await;
+    wire.ask("DEALLOCATE ALL").await;
+    rows(&ann, &prepare).await;
+}
+
+#[tokio::test]
+async fn neither_strangers_nor_one_role_can_take_every_connection() {
+    let cluster =
+        Cluster::with(&["--query-nodes=1", "--set=postgres.max_connections=32,postgres.login_timeout=1h"]).await;
+    let admin = cluster.client(0).await;
+    rows(&admin, "CREATE USER ann; CREATE USER bob").await;
+    let mut strangers = Vec::new();
+    for _ in 0..100 {
+        strangers.push(Wire::open(cluster.port).await);
+    }
+    let log_in = async |role| timeout(PATIENCE, connect(&cluster.url(0).replace("silt@", role))).await.unwrap();
+    let mut crowd = Vec::new();
+    while let Ok(ann) = log_in("ann@").await {
+        crowd.push(ann);
+    }
+    assert!(crowd.len() > 20, "only {} got in", crowd.len());
+    log_in("bob@").await.unwrap();
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 //! The real binary, through a real client. All such tests share this one program, because each link is slow.
 
+mod borrowed_rights;
 mod bucket;
 mod damage;
 mod harness;

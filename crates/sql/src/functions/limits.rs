@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::AsArray;
+use datafusion::arrow::array::{ArrayRef, AsArray};
+use datafusion::arrow::compute::kernels::concat_elements::concat_elements_dyn;
 use datafusion::arrow::datatypes::{DataType, Float64Type, Int64Type};
 use datafusion::logical_expr::ScalarUDF;
 use silt_core::Error;
 use silt_core::error::SqlState;
+use silt_host::memory::MemoryAccount;
 
 use super::{Function, LazyUdf, Nulls};
 use crate::error::from_datafusion;
@@ -55,6 +57,27 @@ pub static ROOM_TO_REPEAT: LazyUdf = LazyUdf::new(|| {
     })
 });
 
+/// `join_texts(texts…)`: what `||` makes of texts of one type, unless the query has no memory for that. Arrow's own operator
+/// would go on building the batch's other columns after its query had failed.
+pub static JOIN_TEXTS: LazyUdf = LazyUdf::new(|| {
+    let returns = |types: &[&DataType]| types.last().map(|&ty| ty.clone());
+    Function::udf("join_texts", Nulls::IfAnyArgumentIs, returns, |call| {
+        let text = |index| call.array_as(index, call.result_type());
+        (1..call.argument_count()).try_fold(text(0)?, |left, index| {
+            let right = text(index)?;
+            MemoryAccount::check_room(text_bytes(&left) + text_bytes(&right))?;
+            concat_elements_dyn(&left, &right).map_err(|error| from_datafusion(error.into()))
+        })
+    })
+});
+
+fn text_bytes(texts: &ArrayRef) -> u64 {
+    match texts.as_string_view_opt() {
+        Some(views) => views.lengths().map(u64::from).sum(),
+        None => texts.to_data().get_slice_memory_size().unwrap_or(0) as u64,
+    }
+}
+
 /// `only_row(value, rows)`: the value of a subquery that gave that many rows.
 pub static ONLY_ROW: LazyUdf = LazyUdf::new(|| {
     Function::udf("only_row", Nulls::IfFirstArgumentIs, first_of_two, |call| {
@@ -67,7 +90,7 @@ pub static ONLY_ROW: LazyUdf = LazyUdf::new(|| {
 });
 
 pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
-    vec![Arc::clone(&WITHIN_MEMORY), Arc::clone(&ROOM_TO_REPEAT), Arc::clone(&ONLY_ROW)]
+    vec![Arc::clone(&WITHIN_MEMORY), Arc::clone(&ROOM_TO_REPEAT), Arc::clone(&JOIN_TEXTS), Arc::clone(&ONLY_ROW)]
 }
 
 pub fn more_than_one_row() -> Error {

@@ -198,6 +198,8 @@ impl ScalarUDFImpl for Function {
     }
 
     fn return_field_from_args(&self, arguments: ReturnFieldArgs) -> DataFusionResult<FieldRef> {
+        // DataFusion can take exponential time to find the type of a nested expression, and asks here all along.
+        silt_host::memory::stop_point();
         let fields = arguments.arg_fields;
         let types: Vec<_> = fields.iter().map(|field| field.data_type()).collect();
         let Some(ty) = (self.returns)(&types) else {

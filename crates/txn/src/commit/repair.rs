@@ -5,6 +5,7 @@ use silt_core::{Error, Lsn, Result};
 use silt_log::{Conflict, ReadSetKind};
 
 use crate::generated_keys::check_absent;
+use crate::overlay::RowsByKey;
 use crate::partial_update::hint;
 use crate::table_write::{self, ColumnCoverage, ConflictRepair, KeySelection, ReadBasis, TableWrite};
 use crate::workspace::Workspace;
@@ -74,9 +75,10 @@ pub(super) async fn repair(
                 let batch = conflicting.load(buffered, &KeySelection::All, &resources.host.cores).await?;
                 let keys = table_write::keys_of(&batch)?;
                 let overlay = workspace.overlay();
-                let entries_at = |snapshot| overlay.entries_after(step, &table, snapshot, &keys);
-                let (before, after) = futures::try_join!(entries_at(&first_read), entries_at(&now))?;
-                for ((before, after), change) in before.iter().zip(after).zip(batch.iter()) {
+                let [mut before, mut after] =
+                    [&first_read, &now].map(|snapshot| RowsByKey::new(step, &table, snapshot, &keys).with_versions());
+                for change in batch.iter() {
+                    let (before, after) = futures::try_join!(before.next(overlay), after.next(overlay))?;
                     if before.row != after.row || after.outranks(&change?.1) {
                         let changed = format!("another transaction changed a row of {} that this one used", table.name);
                         return Err(Error::retry(changed + "; nothing was written"));

@@ -16,13 +16,13 @@ use super::Done;
 use super::on_conflict::{self, OnConflict, apply_on_conflict};
 use super::parameters::ParameterPlaces;
 use crate::defaults::{Assigned, inserted, is_overridden, refill};
-use crate::generated_keys;
 use crate::table_write::TableWrite;
 use crate::values::assign;
 use crate::values::literal::Bindings;
 use crate::values::rows::{self, RowWriter};
 use crate::values::syntax;
 use crate::workspace::Workspace;
+use crate::{buffer, generated_keys};
 
 /// How many rows of `VALUES` are evaluated together, and how many expressions one query to the engine takes.
 const ROWS_AT_A_TIME: usize = 256;
@@ -243,6 +243,7 @@ async fn evaluate(
             },
         );
     }
+    let memory = workspace.resources().budgets.working_memory();
     for computed in computed.chunks(EXPRESSIONS_AT_A_TIME) {
         let query = target.select(computed.iter().map(|(_, expr)| Expr::clone(expr)).collect());
         let result = workspace.query(query, bindings).await?;
@@ -253,7 +254,11 @@ async fn evaluate(
         let batch = batch.ok_or_else(|| Error::unsupported("an expression in VALUES must give exactly one row"))?;
         for (&(position, _), output) in computed.iter().zip(assign::results(batch, &columns, bindings.zone())?) {
             let value = output.value_for(0, column_of(position), is_plain_key(position), bindings.zone());
-            values[position] = Some(value.map_err(|error| at(position, error))?);
+            let value = value.map_err(|error| at(position, error))?;
+            if let Value::Bytes(bytes) = &value {
+                buffer::reserve(&memory, bytes.len() as u64)?;
+            }
+            values[position] = Some(value);
         }
     }
     Ok(values)

@@ -89,7 +89,7 @@ impl SqlWriter {
         settings: &Arc<QuerySettings>,
     ) -> Result<Done> {
         let workspace = transaction.workspace();
-        let (statement, _permit) = self.parse(workspace, sql).await?;
+        let (statement, _permit) = self.parse(workspace, sql, parameters).await?;
         let bindings = workspace.begin_statement(parameters, settings);
         perform(workspace, &statement, &bindings).await
     }
@@ -120,7 +120,7 @@ impl SqlWriter {
             transaction.commit().await?;
             return Ok(done);
         }
-        let (statement, _permit) = self.parse(transaction.workspace(), sql).await?;
+        let (statement, _permit) = self.parse(transaction.workspace(), sql, parameters).await?;
         let (mut workspace, mut commit) = transaction.begin_commit();
         loop {
             let bindings = workspace.begin_statement(parameters, settings);
@@ -215,7 +215,7 @@ impl SqlWriter {
         settings: &Arc<QuerySettings>,
     ) -> Result<StatementTypes> {
         let workspace = transaction.workspace();
-        let (statement, _permit) = self.parse(workspace, sql).await?;
+        let (statement, _permit) = self.parse(workspace, sql, &[]).await?;
         let bindings = workspace.begin_statement(&[], settings);
         let (with, statement) = split_with(&statement);
         let catalog = workspace.fresh_catalog().await?;
@@ -264,9 +264,14 @@ impl SqlWriter {
     }
 
     /// Waits until the node has memory for the statement, and parses it.
-    async fn parse(&self, workspace: &mut Workspace, sql: &str) -> Result<(Arc<Statement>, ParsePermit)> {
+    async fn parse(
+        &self,
+        workspace: &mut Workspace,
+        sql: &str,
+        parameters: &[Parameter],
+    ) -> Result<(Arc<Statement>, ParsePermit)> {
         let resources = workspace.resources();
-        let permit = resources.engine.admit(sql).await?;
+        let permit = resources.engine.admit_with(sql, parameters).await?;
         Ok((self.cache.statement(sql, &resources.host.cores).await?, permit))
     }
 }

@@ -22,6 +22,7 @@ use silt_sql::walk::walk_relations;
 use super::request::UpdateRequest;
 use super::update::{PreparedUpdate, prepare, update_rows};
 use crate::buffer::KeySet;
+use crate::overlay::RowsByKey;
 use crate::partial_update::{self, cannot_insert, hint};
 use crate::table_write::{self, ColumnCoverage, ConflictRepair, KeySelection, ReadBasis, TableWrite};
 use crate::values::literal::Bindings;
@@ -179,38 +180,41 @@ pub(super) async fn resolve(
     let mut row_number = 0;
     for buffered in &proposed.batches {
         let batch = proposed.load(buffered, keys, &workspace.resources().host.cores).await?;
-        let present =
-            workspace.overlay().entries_after(steps, table, &snapshot, &table_write::keys_of(&batch)?).await?;
-        let mut inserts = BatchBuilder::default();
-        let mut old_rows = Vec::new();
-        let mut new_rows = Vec::new();
-        for (change, present) in batch.iter().zip(present) {
-            let (_, change) = change?;
-            row_number += 1;
-            if present.row.is_none() && present.outranks(&change) {
-                continue;
-            }
-            match (seen.insert(change.key)?, present.row, change.action) {
-                (false, ..) if update.is_some() => {
-                    let error =
-                        Error::invalid(SqlState::CARDINALITY_VIOLATION, "ON CONFLICT cannot update a key twice");
-                    return Err(rows::locate(&table.name, None, row_number, error));
+        let keys = table_write::keys_of(&batch)?;
+        let mut stored = RowsByKey::new(steps, table, &snapshot, &keys).with_versions();
+        let mut changes = batch.iter();
+        while let Some(present) = stored.next_piece(workspace.overlay()).await? {
+            let mut inserts = BatchBuilder::default();
+            let mut old_rows = Vec::new();
+            let mut new_rows = Vec::new();
+            for (present, change) in present.into_iter().zip(&mut changes) {
+                let (_, change) = change?;
+                row_number += 1;
+                if present.row.is_none() && present.outranks(&change) {
+                    continue;
                 }
-                (true, None, _) => match missing {
-                    Some(missing) => return Err(cannot_insert(table, *missing, row_number)),
-                    None => inserts.push(change),
-                },
-                (true, Some(old), Action::Upsert { row }) => {
-                    old_rows.push(old);
-                    new_rows.push(batch.changes.slice_ref(row));
+                match (seen.insert(change.key)?, present.row, change.action) {
+                    (false, ..) if update.is_some() => {
+                        let error =
+                            Error::invalid(SqlState::CARDINALITY_VIOLATION, "ON CONFLICT cannot update a key twice");
+                        return Err(rows::locate(&table.name, None, row_number, error));
+                    }
+                    (true, None, _) => match missing {
+                        Some(missing) => return Err(cannot_insert(table, *missing, row_number)),
+                        None => inserts.push(change),
+                    },
+                    (true, Some(old), Action::Upsert { row }) => {
+                        old_rows.push(old);
+                        new_rows.push(batch.changes.slice_ref(row));
+                    }
+                    _ => {}
                 }
-                _ => {}
             }
-        }
-        workspace.keep(&mut write, inserts.finish(table.id, table.schema.version)).await?;
-        if let Some(update) = update {
-            let proposed = (PROPOSED.into(), overlay::table_of(&table.schema.columns, &table.schema, &new_rows)?);
-            update_rows(workspace, update, &old_rows, Some(proposed), &mut write).await?;
+            workspace.keep(&mut write, inserts.finish(table.id, table.schema.version)).await?;
+            if let Some(update) = update {
+                let proposed = (PROPOSED.into(), overlay::table_of(&table.schema.columns, &table.schema, &new_rows)?);
+                update_rows(workspace, update, &old_rows, Some(proposed), &mut write).await?;
+            }
         }
     }
     Ok(write)

@@ -17,6 +17,7 @@ use silt_host::Reservation;
 use silt_query::{QueryScope, ResultColumn};
 
 use crate::buffer;
+use crate::overlay::RowsByKey;
 use crate::overlay::{self, Substitute};
 use crate::table_write::{ConflictRepair, KeySelection, ReadBasis};
 use crate::values::literal::Bindings;
@@ -150,11 +151,14 @@ pub(super) async fn returned(
             // An `UPDATE` deletes the keys that its rows move from.
             changes.retain(|change| returning.deletes || !matches!(change.action, Action::Delete));
             let keys = Vec::from_iter(changes.iter().map(|change| batch.changes.slice_ref(change.key)));
-            let entries = workspace.overlay().entries_after(steps, &returning.table, &scope.snapshot, &keys).await?;
-            // A change that a higher version overrules writes nothing, and so returns nothing.
-            let written = entries.into_iter().zip(&changes).filter(|(entry, change)| !entry.outranks(change));
-            let rows = Vec::from_iter(written.filter_map(|(entry, _)| entry.row));
-            add_returned(workspace, &mut returned, returning, &rows, scope, bindings).await?;
+            let mut stored = RowsByKey::new(steps, &returning.table, &scope.snapshot, &keys).with_versions();
+            let mut changes = changes.iter();
+            while let Some(entries) = stored.next_piece(workspace.overlay()).await? {
+                // A change that a higher version overrules writes nothing, and so returns nothing.
+                let written = entries.into_iter().zip(&mut changes).filter(|(entry, change)| !entry.outranks(change));
+                let rows = Vec::from_iter(written.filter_map(|(entry, _)| entry.row));
+                add_returned(workspace, &mut returned, returning, &rows, scope, bindings).await?;
+            }
         }
     }
     if returned.columns.is_empty() {

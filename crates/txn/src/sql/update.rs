@@ -26,7 +26,7 @@ use super::request::UpdateRequest;
 use super::{Done, point, target};
 use crate::buffer::KeySet;
 use crate::defaults::{self, refill};
-use crate::overlay::{self, Substitute};
+use crate::overlay::{self, RowsByKey, Substitute};
 use crate::table_write::{ConflictRepair, ReadBasis, TableWrite};
 use crate::values::literal::Bindings;
 use crate::values::rows::RowWriter;
@@ -242,8 +242,9 @@ async fn check_arrivals(workspace: &mut Workspace, write: &TableWrite, old_keys:
         let mut keys = write.keys_in(buffered, &workspace.resources().host.cores).await?;
         let are_distinct = keys.iter().try_fold(true, |all, key| Ok::<_, Error>(all & new_keys.insert(key)?))?;
         keys.retain(|key| !old_keys.contains(key));
-        let present = workspace.overlay().rows_after(workspace.writes().len(), &write.table, &snapshot, &keys).await?;
-        if !are_distinct || present.iter().any(Option::is_some) {
+        let present =
+            workspace.overlay().presence_after(workspace.writes().len(), &write.table, &snapshot, &keys).await?;
+        if !are_distinct || present.iter().any(|entry| entry.row.is_some()) {
             let message =
                 format!("the UPDATE would give two rows of {} the same key; nothing was written", write.table.name);
             return Err(Error::invalid(SqlState::UNIQUE_VIOLATION, message));
@@ -269,12 +270,12 @@ impl Redo for PreparedUpdate {
                 return Ok(None);
             }
             let mut redone = TableWrite::new(table, Some(ReadBasis::new(&now, ConflictRepair::Redo)));
-            let mut rows = Vec::new();
-            for (index, buffered) in conflicting.batches.iter().enumerate() {
+            for buffered in &conflicting.batches {
                 let keys = conflicting.keys_in(buffered, &resources.host.cores).await?;
-                rows.extend(workspace.overlay().rows_after(0, table, &now, &keys).await?.into_iter().flatten());
-                if rows.len() >= resources.settings.max_read_set_keys || index + 1 == conflicting.batches.len() {
-                    update_rows(workspace, self, &std::mem::take(&mut rows), None, &mut redone).await?;
+                let mut stored = RowsByKey::new(0, table, &now, &keys);
+                while let Some(piece) = stored.next_piece(workspace.overlay()).await? {
+                    let rows = Vec::from_iter(piece.into_iter().filter_map(|entry| entry.row));
+                    update_rows(workspace, self, &rows, None, &mut redone).await?;
                 }
             }
             Ok(Some(redone))

@@ -77,6 +77,8 @@ impl Generator {
 struct PartialRow {
     values: Vec<RowValue>,
     bytes: Vec<u8>,
+    /// Past this the row is too long, and takes no more values. One long value may be given to a thousand columns.
+    max_bytes: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -87,12 +89,18 @@ enum RowValue {
 
 impl PartialRow {
     #[inline]
+    fn is_too_long(&self) -> bool {
+        self.bytes.len() > self.max_bytes
+    }
+
+    #[inline]
     fn set(&mut self, column: usize, datum: Datum<'_>) {
         self.values[column] = match datum {
             Datum::Null => RowValue::Scalar(Datum::Null),
             Datum::Int(int) => RowValue::Scalar(Datum::Int(int)),
             Datum::Float(float) => RowValue::Scalar(Datum::Float(float)),
             Datum::Decimal(decimal) => RowValue::Scalar(Datum::Decimal(decimal)),
+            Datum::Bytes(_) if self.is_too_long() => RowValue::Scalar(Datum::Null),
             Datum::Bytes(bytes) => {
                 let start = self.bytes.len();
                 self.bytes.extend_from_slice(bytes);
@@ -115,7 +123,8 @@ impl RowWriter {
     pub fn new(table: &Arc<Table>, given: &[usize], zone: &TimeZone, settings: &TxnSettings) -> Self {
         let schema = &table.schema;
         let count = schema.columns.len();
-        let mut current = PartialRow { values: vec![RowValue::Scalar(Datum::Null); count], bytes: Vec::new() };
+        let mut current =
+            PartialRow { values: vec![RowValue::Scalar(Datum::Null); count], bytes: Vec::new(), max_bytes: usize::MAX };
         let mut drawn = Vec::new();
         for (index, column) in schema.columns.iter().enumerate().filter(|(index, _)| !given.contains(index)) {
             match &column.default {
@@ -142,6 +151,7 @@ impl RowWriter {
             }
             false
         });
+        current.max_bytes = current.bytes.len() + 2 * settings.max_row_bytes;
         Self {
             table: table.clone(),
             zone: zone.clone(),
@@ -295,8 +305,12 @@ impl RowWriter {
         self.generated_keys.take()
     }
 
+    /// It comes first at the end of any row, so it also refuses one that has lost values.
     #[inline]
     fn round(&mut self) -> Result<()> {
+        if self.current.is_too_long() {
+            return Err(self.too_long());
+        }
         for &(column, digits) in &self.rounded {
             let rounded = round_seconds(self.table.schema.columns[column].ty, self.current.get(column), digits);
             let rounded = rounded.map_err(|error| self.at(Some(column), error))?;

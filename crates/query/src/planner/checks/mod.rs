@@ -2,4 +2,5 @@
 
 pub(crate) mod allow;
 pub(crate) mod constants;
+pub(crate) mod growth;
 pub(crate) mod listed;

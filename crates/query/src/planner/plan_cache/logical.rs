@@ -22,6 +22,7 @@ use super::stand_ins::{Layouts, StandIn};
 use crate::materialized::Materialized;
 use crate::planner::parameters::index_in;
 use crate::planner::{Relations, analyse};
+use crate::planner::{optimise, stoppable};
 use crate::request::ResultColumn;
 use crate::rights::RelationRead;
 use crate::settings::QuerySettings;
@@ -52,13 +53,14 @@ pub(crate) struct BoundPlan {
 impl GenericPlan {
     /// Plans and optimises a shape. Returns `None` if the plan would depend on anything besides the shape and the catalog.
     pub fn make(shape: &QueryShape, relations: Relations<'_>) -> Option<Self> {
-        let (plan, columns) = analyse(relations.plan(shape.query()?).ok()?, &relations).ok()?;
+        let query = shape.query()?;
+        let (plan, columns) = stoppable(|| analyse(relations.plan(query)?, &relations)).ok()?;
         let state = relations.state;
         let types = types_of_placeholders(&plan, &shape.key.spellings)?;
         if relations.depends_on_session() || !is_reusable(&plan).ok()? {
             return None;
         }
-        let plan = state.optimizer().optimize(plan, state, |_, _| {}).ok()?;
+        let plan = optimise(plan, state).ok()?;
         Self::of_optimised(plan, columns, types, &relations)
     }
 
@@ -72,7 +74,7 @@ impl GenericPlan {
         if relations.catalog().is_none() || relations.depends_on_session() || depends_on_moment(plan).ok()? {
             return None;
         }
-        let plan = relations.state.optimizer().optimize(plan.clone(), relations.state, |_, _| {}).ok()?;
+        let plan = optimise(plan.clone(), relations.state).ok()?;
         let is_reusable = is_reusable(&plan).ok()?;
         let generic = is_reusable.then(|| Self::of_optimised(plan.clone(), columns.to_vec(), Vec::new(), relations));
         Some((plan, generic.flatten()))

@@ -19,7 +19,7 @@ use silt_sql::functions::arithmetic::{
     NUMERIC_REM, ONE_NAN, QUOTIENT_SCALE,
 };
 use silt_sql::functions::casts::{NAMED_CAST, PG_CAST, TYPED_CASE};
-use silt_sql::functions::limits::WITHIN_MEMORY;
+use silt_sql::functions::limits::{JOIN_TEXTS, WITHIN_MEMORY};
 use silt_sql::types::{TimeZone, convert, input};
 
 use crate::planner::rewrite;
@@ -105,7 +105,11 @@ fn with_one_nan(node: LogicalPlan) -> Result<LogicalPlan> {
 }
 
 pub(crate) fn apply_to(root: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
-    Ok(root.transform_up(|expr| replace(expr, schema, zone).map(Transformed::yes))?.data)
+    let strict = root.transform_up(|expr| {
+        silt_host::memory::stop_point();
+        replace(expr, schema, zone).map(Transformed::yes)
+    });
+    Ok(strict?.data)
 }
 
 fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
@@ -126,6 +130,16 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
                 _ => return Ok(Expr::BinaryExpr(BinaryExpr { left, op, right })),
             };
             function.call(vec![*left, *right])
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op: StringConcat, right }) if right.get_type(schema)?.is_string() => {
+            match *left {
+                // A chain is one call, because DataFusion takes cubic time over nested ones.
+                Expr::ScalarFunction(mut call) if call.func == *JOIN_TEXTS => {
+                    call.args.push(*right);
+                    Expr::ScalarFunction(call)
+                }
+                left => JOIN_TEXTS.call(vec![left, *right]),
+            }
         }
         Expr::Case(mut case) => {
             crate::planner::checks::constants::check_constant_results(&case)?;

@@ -7,6 +7,7 @@
 //! | a filter on a volatile key of a group | one on another draw of that key |
 //! | a filter on `a` above a window that is partitioned by a cast of `a` | one that drops whole partitions |
 //! | `1 / a.k > 0` above `a.k = b.k` | a filter of `b` too, which may divide by a zero that `a` lacks |
+//! | a filter above many `SELECT a + a AS a` | one that is cheap to write out |
 //! | `1 = a AND a = 1` | a contradiction |
 //! | `f >= 0` beside `f > '-0'` | the tighter bound |
 //!
@@ -23,6 +24,8 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
 use silt_sql::functions::arithmetic::ONE_NAN;
+
+use crate::planner::checks::growth;
 
 pub(super) fn push_down(
     rule: &dyn OptimizerRule,
@@ -59,8 +62,10 @@ fn filtered(rows: LogicalPlan, conditions: Vec<&Expr>) -> Result<LogicalPlan> {
 fn may_pass(condition: &Expr, node: &LogicalPlan) -> bool {
     match node {
         _ if condition.is_volatile() => false,
+        LogicalPlan::Projection(items) => growth::stays_small_below(condition, &items.expr, &items.schema),
         LogicalPlan::Aggregate(totals) => {
             !(totals.group_expr.is_empty() || has_sets(totals) || totals.group_expr.iter().any(Expr::is_volatile))
+                && growth::stays_small_below(condition, &totals.group_expr, &totals.schema)
         }
         LogicalPlan::Window(window) => {
             let is_key = |column: &Column, call: &Expr| match call.clone().unalias() {

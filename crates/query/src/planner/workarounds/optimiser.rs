@@ -44,7 +44,7 @@ pub(crate) fn rules() -> Vec<Rule> {
     let all = Optimizer::new().rules;
     let stock = |name: &str| Arc::clone(all.iter().find(|rule| rule.name() == name).expect("DataFusion has this rule"));
     let fenced = |name: &str, fence: RuleWrapper| Arc::new(WrappedRule(stock(name), fence)) as Rule;
-    vec![
+    let listed = vec![
         // It spells out `ANY` and `ALL` by their definition, which nothing else could run.
         stock("rewrite_set_comparison"),
         // It only flattens nested unions.
@@ -91,7 +91,12 @@ pub(crate) fn rules() -> Vec<Rule> {
         stock("optimize_projections"),
         Arc::new(DropRepeatedKeys),
         Arc::new(RefreshUnionNulls),
-    ]
+    ];
+    let with_stop_point = |rule: &Rule, node, config: &dyn OptimizerConfig| {
+        silt_host::memory::stop_point();
+        rule.rewrite(node, config)
+    };
+    listed.into_iter().map(|rule| Arc::new(WrappedRule(rule, with_stop_point)) as Rule).collect()
 }
 
 #[derive(Debug)]

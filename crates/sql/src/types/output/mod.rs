@@ -54,6 +54,20 @@ impl Printer {
         self.nulls.as_ref().is_some_and(|nulls| nulls.is_null(row))
     }
 
+    /// About how much a value takes in either form. Values that share their bytes in memory can be far larger when written.
+    pub fn size_bytes(&self, row: usize) -> usize {
+        /// A length, or quotes and a comma.
+        const FRAMING_BYTES: usize = 4;
+        FRAMING_BYTES
+            + match (&self.items, self.values.data_type()) {
+                _ if self.is_null(row) => 0,
+                (Some(items), _) => self.items_of(row).map(|item| items.size_bytes(item)).sum(),
+                (None, DataType::Utf8View) => self.values.as_string_view().value(row).len(),
+                (None, DataType::Binary) => 2 * self.values.as_binary::<i32>().value(row).len(),
+                (None, ty) => 2 * ty.primitive_width().unwrap_or(8),
+            }
+    }
+
     /// Appends a value that is not null.
     pub fn text(&self, row: usize, out: &mut Vec<u8>) {
         use ColumnType::*;

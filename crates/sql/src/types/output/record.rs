@@ -12,6 +12,8 @@ use crate::types::{PgType, TimeZone};
 
 /// Each level of nesting doubles the quotes inside it, so a short query could ask for any amount of text.
 const MAX_TEXT_BYTES: usize = 64 << 20;
+/// The limit for all the rows of a batch, which may share one long value in memory.
+const MAX_BATCH_BYTES: usize = 256 << 20;
 
 /// Replaces rows, even those inside arrays, by their text. Other values are left as they are.
 pub(super) fn rows_as_text(values: &ArrayRef, zone: &TimeZone) -> Result<ArrayRef> {
@@ -30,6 +32,10 @@ pub(super) fn rows_as_text(values: &ArrayRef, zone: &TimeZone) -> Result<ArrayRe
 fn print(rows: &StructArray, zone: &TimeZone) -> Result<ArrayRef> {
     let fields = rows.columns().iter().map(|field| Printer::new(PgType::of(field.data_type()), field, zone));
     let fields = fields.collect::<Result<Vec<_>>>()?;
+    let size_of_row = |row| fields.iter().map(|field| field.size_bytes(row)).sum::<usize>();
+    if (0..rows.len()).map(size_of_row).sum::<usize>() > MAX_BATCH_BYTES {
+        return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "the text of these rows is too long"));
+    }
     let mut texts = StringViewBuilder::with_capacity(rows.len());
     let (mut text, mut value) = (Vec::new(), Vec::new());
     for row in 0..rows.len() {

@@ -4,7 +4,7 @@ mod parser;
 mod password;
 
 use silt_core::Result;
-use silt_core::access::Secret;
+use silt_core::access::{Access, RoleId, Secret, denied};
 use silt_log::{AccessDdl, Ddl, RoleOption};
 
 pub use self::password::verifier_of;
@@ -24,9 +24,24 @@ pub(super) async fn define(workspace: &mut Workspace, tokens: Tokens, bindings: 
         {
             notice = Some(format!("role \"{name}\" does not exist, skipping"));
         }
+        check_login_change(&catalog.access, workspace.role(), &change)?;
         apply(workspace, change).await?;
     }
     Ok(Defined::noting(verb, notice))
+}
+
+/// Whoever can log in as a member of a superuser can become one, so only a superuser may open that way in. The log does not
+/// check this, because it must decide its old entries as it always has.
+fn check_login_change(access: &Access, actor: RoleId, change: &AccessDdl) -> Result<()> {
+    let AccessDdl::AlterRole { name, options } = change else { return Ok(()) };
+    let opens_login = options.iter().any(|option| matches!(option, RoleOption::Password(_) | RoleOption::Login(true)));
+    let Some((role, _)) = access.find(name).filter(|_| opens_login && !access.is_superuser(actor)) else {
+        return Ok(());
+    };
+    if role != actor && access.roles.iter().any(|(group, it)| it.is_superuser && access.is_member(role, *group)) {
+        return Err(denied(format!("permission denied for role \"{name}\": this needs SUPERUSER")));
+    }
+    Ok(())
 }
 
 /// Returns false if `IF EXISTS` left nothing to do.

@@ -68,6 +68,15 @@ impl CopyDecoder {
         self.input.extend_from_slice(data);
     }
 
+    /// Lets go of the memory of a long row that has ended, and returns how much has come of the next row.
+    pub fn unfinished_bytes(&mut self, usual_bytes: usize) -> usize {
+        let bytes = self.input.len() - self.consumed;
+        if self.input.capacity() > 4 * bytes.max(usual_bytes) {
+            self.input = self.input.split_off(std::mem::take(&mut self.consumed));
+        }
+        bytes
+    }
+
     /// Loads the whole rows that have come. Returns false if it had to stop because the writer needs a refill.
     pub fn load(&mut self, is_last: bool) -> Result<bool> {
         while !self.row.writer.needs_refill() {

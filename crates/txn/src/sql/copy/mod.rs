@@ -18,6 +18,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use silt_core::Result;
+use silt_host::Reservation;
 use silt_query::QuerySettings;
 
 use self::decoder::CopyDecoder;
@@ -26,18 +27,20 @@ pub(crate) use self::objects::{load, serve_loads};
 pub use self::options::{CopyFormat, CopyHeader, CopyOptions};
 pub(super) use self::statement::CopyStatement;
 use crate::defaults::refill;
-use crate::generated_keys;
 use crate::table_write::TableWrite;
 use crate::transaction::Transaction;
 use crate::values::literal::Bindings;
 use crate::values::syntax;
 use crate::workspace::Workspace;
+use crate::{buffer, generated_keys};
 
 /// A `COPY` in progress. It joins its transaction only when it is done.
 pub struct CopyIn {
     loader: CopyDecoder,
     write: TableWrite,
     bindings: Bindings,
+    /// Pays for a row that is longer than a batch, while it arrives.
+    long_row: Reservation,
 }
 
 impl CopyIn {
@@ -61,16 +64,24 @@ impl CopyIn {
         let table = syntax::table(&catalog, &bindings.existing(&catalog, &statement.table)?)?;
         let loader = CopyDecoder::new(statement, &table, bindings.zone(), &workspace.resources().settings)?;
         workspace.authorize(&loader.row.writer.table, loader.row.privileges()).await?;
-        Ok(Self { write: TableWrite::new(&loader.row.writer.table, None), loader, bindings })
+        let long_row = workspace.resources().budgets.working_memory();
+        Ok(Self { write: TableWrite::new(&loader.row.writer.table, None), loader, bindings, long_row })
     }
 
     /// Takes more of the data, which may end anywhere, even within a field.
     pub async fn write(&mut self, transaction: &mut Transaction, data: Bytes) -> Result<()> {
         let workspace = transaction.workspace();
         // A huge message is taken a little at a time, so that it is not held twice.
-        for data in data.chunks(workspace.resources().settings.batch_bytes.max(1)) {
+        let batch_bytes = workspace.resources().settings.batch_bytes.max(1);
+        for data in data.chunks(batch_bytes) {
             self.loader.push(data);
             self.load(workspace, false).await?;
+            let bytes = self.loader.unfinished_bytes(batch_bytes).saturating_sub(batch_bytes) as u64;
+            match bytes.checked_sub(self.long_row.bytes()) {
+                Some(0) => {}
+                Some(more) => buffer::reserve(&self.long_row, more)?,
+                None => self.long_row.shrink(self.long_row.bytes() - bytes),
+            }
         }
         Ok(())
     }

@@ -6,17 +6,21 @@
 
 mod request;
 
+use std::ops::ControlFlow;
+
 use bytes::Bytes;
 use datafusion::sql::sqlparser::ast::{self, Expr};
 use futures::TryStreamExt;
 use silt_core::error::SqlState;
 use silt_core::{Datum, Error, Result, key};
+use silt_host::Reservation;
+use silt_sql::walk::walk_expressions;
 
 pub(super) use self::request::MergeRequest;
 use self::request::RowAction;
 use super::column_source::ColumnSource;
 use super::{Done, target};
-use crate::buffer::KeySet;
+use crate::buffer::{self, KeySet};
 use crate::defaults::{self, refill};
 use crate::generated_keys;
 use crate::table_write::{self, ConflictRepair, KeySelection, ReadBasis, TableWrite};
@@ -40,9 +44,10 @@ struct MergePlan {
 }
 
 impl MergePlan {
-    fn new(request: &MergeRequest<'_>, bindings: &Bindings) -> Result<Self> {
+    fn new(request: &MergeRequest<'_>, bindings: &Bindings, memory: &Reservation) -> Result<Self> {
         let schema = &request.table.schema;
         let mut outputs = vec![request.clause_number()];
+        let conditions_bytes = tree_bytes(&outputs[0]);
         let mut old_outputs = vec![None; schema.columns.len()];
         let mut old = |column: usize, outputs: &mut Vec<Expr>| {
             *old_outputs[column].get_or_insert_with(|| push(outputs, request.old_value(column)))
@@ -73,12 +78,27 @@ impl MergePlan {
                 };
                 let assigned =
                     assigned.map_err(|error| error.context(format_args!("{}.{}", request.table.name, column.name)))?;
+                if matches!(assigned, defaults::Assigned::Expression(_)) {
+                    buffer::reserve(memory, conditions_bytes).map_err(|error| {
+                        error.context("a MERGE repeats its conditions for each value that it computes")
+                    })?;
+                }
                 sources.push(ColumnSource::of(assigned, |expr| push(&mut outputs, request.only_for(number, expr))));
             }
             clauses.push((clause.action, sources));
         }
         Ok(Self { outputs, old_key, old_version, clauses })
     }
+}
+
+/// About how much memory a copy takes.
+fn tree_bytes(expr: &Expr) -> u64 {
+    let mut bytes = expr.to_string().len();
+    let _ = walk_expressions(expr, |_| {
+        bytes += size_of::<Expr>();
+        ControlFlow::<()>::Continue(())
+    });
+    bytes as u64
 }
 
 fn push(outputs: &mut Vec<Expr>, expr: Expr) -> usize {
@@ -95,7 +115,8 @@ pub(super) async fn merge(
     let request = MergeRequest::read(&*workspace.fresh_catalog().await?, merge, with, bindings)?;
     let table = &request.table;
     workspace.authorize(table, request.privileges()).await?;
-    let mut plan = MergePlan::new(&request, bindings)?;
+    let query_memory = workspace.resources().budgets.working_memory();
+    let mut plan = MergePlan::new(&request, bindings, &query_memory)?;
     let query = request.query(std::mem::take(&mut plan.outputs))?;
     let mut scope = workspace.scope_of(&query).await?;
     scope.substitutes.extend(target::rows_with_key(workspace, table).await?);
@@ -107,6 +128,7 @@ pub(super) async fn merge(
 
     let mut taken = vec![0; plan.clauses.len()];
     let mut rows = engine.run(bindings.query(query, &scope)).await?;
+    drop(query_memory);
     while let Some(batch) = rows.try_next().await? {
         let outputs = assign::results(&batch, rows.columns(), bindings.zone())?;
         for row in 0..batch.num_rows() {
@@ -223,9 +245,11 @@ impl<'a> Merger<'a> {
         let snapshot = workspace.snapshot().await?;
         for keys in self.arrivals.without(&self.vacated).chunks(KEYS_AT_A_TIME) {
             let keys = Vec::from_iter(keys.iter().map(|key| Bytes::copy_from_slice(key)));
-            let rows =
-                workspace.overlay().rows_after(workspace.writes().len(), &self.write.table, &snapshot, &keys).await?;
-            if rows.iter().any(Option::is_some) {
+            let rows = workspace
+                .overlay()
+                .presence_after(workspace.writes().len(), &self.write.table, &snapshot, &keys)
+                .await?;
+            if rows.iter().any(|entry| entry.row.is_some()) {
                 return Err(self.duplicate_key());
             }
         }
@@ -257,7 +281,7 @@ async fn void_outranked(
         let batch = write.load(buffered, &KeySelection::All, &workspace.resources().host.cores).await?;
         let keys = table_write::keys_of(&batch)?;
         let entries =
-            workspace.overlay().entries_after(workspace.writes().len(), &write.table, &snapshot, &keys).await?;
+            workspace.overlay().presence_after(workspace.writes().len(), &write.table, &snapshot, &keys).await?;
         for ((entry, key), change) in entries.iter().zip(keys).zip(batch.iter()) {
             let (hash, change) = change?;
             if entry.outranks(&change) {

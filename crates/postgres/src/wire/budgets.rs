@@ -1,0 +1,167 @@
+//! The node's budgets for what its sessions hold beyond their usual buffers.
+//!
+//! No role can take a budget from the others. One may hold two thirds of it, and never more than seven eighths of what the
+//! others have left. A role's requests wait in a queue of its own, so a small one never waits behind another role's large one.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use silt_core::access::RoleId;
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+use silt_host::stall::waiting_for;
+use silt_host::{ByteBudget, Reservation};
+use tokio::time::{sleep, timeout};
+
+use crate::PostgresSettings;
+
+/// A session has only a few things of each kind that is [`SessionBudgets::passing`], so those up to this size count as part of its
+/// connection. So do its first prepared statements, up to this size together.
+pub(crate) const FREE_BYTES: usize = 64 << 10;
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// One session's view of the budgets.
+#[derive(Clone)]
+pub(crate) struct SessionBudgets {
+    /// For long messages, from their headers until they have been answered.
+    messages: RoleBudget,
+    /// For what soon gives way to the next of its kind: a row that is being sent, and the unnamed statement and portal.
+    passing: RoleBudget,
+    /// For what stays until its client lets it go: prepared statements, portals, savepoints and settings.
+    lasting: RoleBudget,
+    allowance: ByteBudget,
+}
+
+/// Memory in a budget, which is given back when this is dropped.
+#[derive(Default)]
+pub(crate) struct HeldMemory {
+    _of_all: Option<Reservation>,
+    _of_role: Option<Reservation>,
+}
+
+impl SessionBudgets {
+    /// Budgets for a client that has not logged in. Clones share them.
+    pub fn new(settings: &PostgresSettings) -> Self {
+        let budget = |limit_bytes| RoleBudget {
+            all: ByteBudget::new(limit_bytes),
+            shares: Arc::default(),
+            own: Arc::default(),
+            max_wait: settings.memory_timeout,
+        };
+        Self {
+            messages: budget(settings.message_buffer_bytes),
+            passing: budget(settings.session_bytes / 2),
+            lasting: budget(settings.session_bytes / 2),
+            allowance: ByteBudget::new(0),
+        }
+    }
+
+    /// From now on, this clone belongs to one session of a role.
+    pub fn charge_to(&mut self, role: RoleId) {
+        for budget in [&mut self.messages, &mut self.passing, &mut self.lasting] {
+            budget.charge_to(role);
+        }
+        self.allowance = ByteBudget::new(FREE_BYTES as u64);
+    }
+
+    /// A message that needs more than a whole share waits until it is its role's only one.
+    pub(super) async fn for_message(&self, bytes: usize) -> Result<HeldMemory> {
+        self.messages.wait_for((bytes as u64).min(self.messages.share_bytes())).await
+    }
+
+    pub async fn for_passing(&self, bytes: usize) -> Result<HeldMemory> {
+        if bytes <= FREE_BYTES {
+            return Ok(HeldMemory::default());
+        }
+        self.check_passing(bytes)?;
+        Box::pin(self.passing.wait_for(bytes as u64)).await
+    }
+
+    /// Fails if [`Self::for_passing`] could never succeed.
+    pub fn check_passing(&self, bytes: usize) -> Result<()> {
+        self.passing.check_size(bytes as u64)
+    }
+
+    /// It does not wait, because what fills this budget is not about to go.
+    pub fn for_lasting(&self, bytes: usize) -> Result<HeldMemory> {
+        let own = self.allowance.reserve(0);
+        if own.try_grow(bytes as u64) {
+            return Ok(HeldMemory { _of_all: Some(own), _of_role: None });
+        }
+        self.lasting.check_size(bytes as u64)?;
+        self.lasting.try_take(bytes as u64).ok_or_else(|| {
+            Error::over_budget(
+                "prepared statements, cursors and savepoints fill this role's share of the node's memory",
+            )
+        })
+    }
+}
+
+#[derive(Clone)]
+struct RoleBudget {
+    all: ByteBudget,
+    /// The share of each role that has a session.
+    shares: Arc<Mutex<HashMap<RoleId, Weak<RoleShare>>>>,
+    own: Arc<RoleShare>,
+    max_wait: Duration,
+}
+
+#[derive(Default)]
+struct RoleShare {
+    held: ByteBudget,
+    queue: tokio::sync::Mutex<()>,
+}
+
+impl RoleBudget {
+    fn charge_to(&mut self, role: RoleId) {
+        let mut shares = self.shares.lock();
+        self.own = shares.get(&role).and_then(Weak::upgrade).unwrap_or_else(|| {
+            shares.retain(|_, share| share.strong_count() > 0);
+            let share = Arc::default();
+            shares.insert(role, Arc::downgrade(&share));
+            share
+        });
+    }
+
+    fn share_bytes(&self) -> u64 {
+        self.all.limit_bytes() / 3 * 2
+    }
+
+    fn check_size(&self, bytes: u64) -> Result<()> {
+        if bytes > self.share_bytes() {
+            let message = format!("a row or a statement of {} MiB is too large for this node's memory", bytes >> 20);
+            return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, message));
+        }
+        Ok(())
+    }
+
+    fn try_take(&self, bytes: u64) -> Option<HeldMemory> {
+        let _alone = self.shares.lock();
+        let own_bytes = self.own.held.used_bytes();
+        let left_by_others = (self.all.limit_bytes() + own_bytes).saturating_sub(self.all.used_bytes());
+        (own_bytes + bytes <= self.share_bytes().min(left_by_others / 8 * 7)).then(|| HeldMemory {
+            _of_all: Some(self.all.reserve(bytes)),
+            _of_role: Some(self.own.held.reserve(bytes)),
+        })
+    }
+
+    /// The time runs only at the head of the queue, so a long queue that keeps moving fails nobody.
+    async fn wait_for(&self, bytes: u64) -> Result<HeldMemory> {
+        let taken = async {
+            loop {
+                match self.try_take(bytes) {
+                    Some(held) => return held,
+                    None => sleep(POLL_INTERVAL).await,
+                }
+            }
+        };
+        let in_turn = async {
+            let _turn = self.own.queue.lock().await;
+            timeout(self.max_wait, taken).await
+        };
+        let waited = waiting_for(|| "memory for a message".to_owned(), in_turn).await;
+        waited.map_err(|_| Error::over_budget("other long messages and rows fill this node's memory"))
+    }
+}

@@ -1,0 +1,144 @@
+//! How large an expression becomes once the optimiser has written out its operands.
+//!
+//! The simplifier turns `coalesce(a, b)` into a `CASE` that has `a` twice, so forty nested calls would have it a trillion
+//! times. It does that in one step which nothing can stop, so the size is worked out first, in linear time.
+
+use std::cell::LazyCell;
+use std::ops::ControlFlow;
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{BinaryExpr, Case, Expr, ExprSchemable, LogicalPlan, Operator};
+use datafusion::sql::sqlparser::ast;
+use silt_sql::error::to_datafusion;
+use silt_sql::walk::walk;
+
+use crate::planner::tree::parse::too_complex;
+use crate::planner::tree::syntax::last_name;
+
+/// A plan's expressions may grow to this many times their size, and by this many nodes besides.
+const MAX_GROWTH: u64 = 8;
+const SPARE_NODES: u64 = 100_000;
+/// A long literal counts as one node for each this many bytes.
+const NODE_BYTES: u64 = 100;
+/// A condition is not moved if that would add more nodes to it than this.
+const MAX_MOVED_NODES: u64 = 500;
+
+/// Refuses a plan whose expressions would grow too much.
+pub(crate) fn check(plan: &LogicalPlan) -> Result<()> {
+    let (mut before, mut after) = (0_u64, 0_u64);
+    plan.apply_with_subqueries(|node| {
+        let schema = LazyCell::new(|| merge_schema(&node.inputs()));
+        node.apply_expressions(|root| {
+            before += plain_size(root);
+            after = after.saturating_add(size(root, &|expr, position| copies(expr, position, &|| &schema), &|_| 1));
+            Ok(TreeNodeRecursion::Continue)
+        })
+    })?;
+    check_sizes(before, after)
+}
+
+/// The same for an expression that is simplified on its own.
+pub(crate) fn check_expression(root: &Expr) -> Result<()> {
+    let schema = DFSchema::empty();
+    check_sizes(plain_size(root), size(root, &|expr, position| copies(expr, position, &|| &schema), &|_| 1))
+}
+
+/// Refuses calls that are nested too deeply under other names than their own. DataFusion gives each such call an alias that spells out
+/// its arguments, aliases and all, while it builds the plan.
+pub(crate) fn check_aliases(query: &ast::Query, is_alias: impl Fn(&str) -> bool) -> Result<()> {
+    struct Sizes<F> {
+        is_alias: F,
+        /// How often the text of each open expression is there.
+        open: Vec<u64>,
+        before: u64,
+        after: u64,
+    }
+
+    impl<F: Fn(&str) -> bool> ast::Visitor for Sizes<F> {
+        type Break = ();
+
+        fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<()> {
+            let copies = self.open.last().copied().unwrap_or(1);
+            let weight =
+                if let ast::Expr::Value(value) = expr { 1 + value.to_string().len() as u64 / NODE_BYTES } else { 1 };
+            self.before += weight;
+            self.after = self.after.saturating_add(copies.saturating_mul(weight));
+            let doubles = matches!(expr, ast::Expr::Function(call) if (self.is_alias)(&last_name(&call.name)));
+            self.open.push(copies.saturating_mul(1 + u64::from(doubles)));
+            ControlFlow::Continue(())
+        }
+
+        fn post_visit_expr(&mut self, _: &ast::Expr) -> ControlFlow<()> {
+            self.open.pop();
+            ControlFlow::Continue(())
+        }
+    }
+
+    let mut sizes = Sizes { is_alias, open: Vec::new(), before: 0, after: 0 };
+    let _ = walk(query, &mut sizes);
+    check_sizes(sizes.before, sizes.after)
+}
+
+fn check_sizes(before: u64, after: u64) -> Result<()> {
+    if after > MAX_GROWTH * before + SPARE_NODES { Err(to_datafusion(too_complex())) } else { Ok(()) }
+}
+
+/// Whether a condition stays small if `items` are put in the place of its columns, which are the first of `schema`.
+pub(crate) fn stays_small_below(condition: &Expr, items: &[Expr], schema: &DFSchema) -> bool {
+    let item_size = |leaf: &Expr| {
+        let index = leaf.try_as_col().and_then(|column| schema.maybe_index_of_column(column));
+        match index.and_then(|index| items.get(index)) {
+            Some(Expr::Alias(alias)) => plain_size(&alias.expr),
+            Some(item) => plain_size(item),
+            None => 1,
+        }
+    };
+    size(condition, &|_, _| 1, &item_size) <= plain_size(condition) + MAX_MOVED_NODES
+}
+
+fn plain_size(expr: &Expr) -> u64 {
+    size(expr, &|_, _| 1, &|_| 1)
+}
+
+/// The number of nodes, if each operand is there as often as `copies` says, and each node counts for its `weight`.
+fn size(expr: &Expr, copies: &dyn Fn(&Expr, usize) -> u64, weight: &dyn Fn(&Expr) -> u64) -> u64 {
+    let (mut total, mut position) = (weight(expr), 0);
+    let _ = expr.apply_children(|operand| {
+        total = total.saturating_add(copies(expr, position).saturating_mul(size(operand, copies, weight)));
+        position += 1;
+        Ok(TreeNodeRecursion::Continue)
+    });
+    total
+}
+
+/// The most times that the simplifier writes out the operand at this position.
+fn copies<'a>(expr: &Expr, position: usize, schema: &dyn Fn() -> &'a DFSchema) -> u64 {
+    let is_condition =
+        |case: &Case| case.expr.is_none() && position.is_multiple_of(2) && position / 2 < case.when_then_expr.len();
+    let may_be_boolean = |case: &Case| {
+        matches!(case.when_then_expr[0].1.get_type(schema()), Ok(DataType::Boolean | DataType::Null) | Err(_))
+    };
+    let gives_literals = |case: &Case| case.when_then_expr.iter().all(|(_, result)| !result.any_column_refs());
+    match expr {
+        Expr::Between(_) | Expr::Like(_) if position == 0 => 2,
+        Expr::SetComparison(_) => 2,
+        // A boolean `CASE` becomes an `OR`, each of whose terms denies the conditions before it.
+        Expr::Case(case) if is_condition(case) && may_be_boolean(case) => 3,
+        // A `CASE` of literals that is compared with a literal becomes a boolean one.
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq | Operator::NotEq, .. })
+            if position == 0 && matches!(&**left, Expr::Case(case) if gives_literals(case)) =>
+        {
+            3
+        }
+        Expr::ScalarFunction(call) => match call.name() {
+            "coalesce" | "nvl" if position + 1 < call.args.len() => 2,
+            // A comparison with one of these becomes a range of its argument.
+            "floor" | "date_part" => 2,
+            _ => 1,
+        },
+        _ => 1,
+    }
+}
