@@ -12,3 +12,6 @@ A type's name that is parsed from a string is bounded too, since each `[]` deepe
 
 **Cost.** The measuring has a budget of ten million steps. A statement with both a `CASE` of hundreds of branches and several chains of
 nearly 2,000 operators can be refused with `54001`.
+
+An independent review then found that the parser takes `MINUS` for `EXCEPT`, and that the estimate did not count it (X-25). A chain of 20,000 filled
+the node's memory. It is now counted, and the same test has it.

@@ -28,6 +28,9 @@ async fn the_word_when_does_not_hide_a_long_chain_of_operators() {
             assert_eq!(error_code(&client, &format!("DELETE FROM t WHERE 0 = {deep}")).await, "54001", "{link}");
         }
     }
+    // The parser also knows another dialect's word for EXCEPT.
+    let chain = " MINUS SELECT 1, 1".repeat(20_000);
+    assert_eq!(error_code(&client, &format!("INSERT INTO t SELECT 1, 1 AS x{chain}")).await, "54001");
     // The branches of a CASE do lie side by side.
     let branches = String::from_iter((0..1000).map(|n| format!("WHEN k = {n} THEN {n} + 1 ")));
     assert_eq!(rows(&client, &format!("SELECT CASE {branches} END + 1 FROM t")).await, ["902"]);

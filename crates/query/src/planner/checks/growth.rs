@@ -49,7 +49,7 @@ pub(crate) fn check_expression(root: &Expr) -> Result<()> {
 /// Refuses calls that are nested too deeply under other names than their own. DataFusion gives each such call an alias that spells out
 /// its arguments, aliases and all, while it builds the plan.
 pub(crate) fn check_aliases(query: &ast::Query, is_alias: impl Fn(&str) -> bool) -> Result<()> {
-    struct Sizes<F> {
+    struct AliasCounter<F> {
         is_alias: F,
         /// How often the text of each open expression is there.
         open: Vec<u64>,
@@ -57,7 +57,7 @@ pub(crate) fn check_aliases(query: &ast::Query, is_alias: impl Fn(&str) -> bool)
         after: u64,
     }
 
-    impl<F: Fn(&str) -> bool> ast::Visitor for Sizes<F> {
+    impl<F: Fn(&str) -> bool> ast::Visitor for AliasCounter<F> {
         type Break = ();
 
         fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<()> {
@@ -77,7 +77,7 @@ pub(crate) fn check_aliases(query: &ast::Query, is_alias: impl Fn(&str) -> bool)
         }
     }
 
-    let mut sizes = Sizes { is_alias, open: Vec::new(), before: 0, after: 0 };
+    let mut sizes = AliasCounter { is_alias, open: Vec::new(), before: 0, after: 0 };
     let _ = walk(query, &mut sizes);
     check_sizes(sizes.before, sizes.after)
 }

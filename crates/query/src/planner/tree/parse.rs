@@ -227,7 +227,10 @@ impl Bracketed {
 }
 
 fn is_chained(keyword: Keyword) -> bool {
-    matches!(keyword, Keyword::UNION | Keyword::INTERSECT | Keyword::EXCEPT | Keyword::JOIN | Keyword::CASE)
+    matches!(
+        keyword,
+        Keyword::UNION | Keyword::INTERSECT | Keyword::EXCEPT | Keyword::MINUS | Keyword::JOIN | Keyword::CASE
+    )
 }
 
 /// The parser says `Expected: ), found: x at Line: 1, Column: 8`. This puts that in PostgreSQL's words.
