@@ -95,6 +95,8 @@ pub(super) fn oid_of_name(text: &str) -> Option<u32> {
     let text = text.to_lowercase().split(['(', ')']).step_by(2).join(" ").split_whitespace().join(" ");
     let text = text.strip_prefix("pg_catalog.").unwrap_or(&text);
     if let Some(item) = text.strip_suffix("[]") {
+        // An array of any number of dimensions has the same type.
+        let item = Some(item.trim_end_matches(['[', ']', ' '])).filter(|item| !item.contains('['))?;
         return Some(with_oid(oid_of_name(item)?)?.array_oid).filter(|&oid| oid != 0);
     }
     let name = match text {

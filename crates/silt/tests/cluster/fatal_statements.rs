@@ -71,3 +71,10 @@ async fn a_prepared_statement_cannot_execute_itself() {
     assert_eq!(wire.talk(&[parse("p", "EXECUTE p"), sync()]).await, "1 Z(I)");
     assert_eq!(wire.ask("EXECUTE p").await, "E(0A000) Z(I)");
 }
+
+#[tokio::test]
+async fn the_name_of_a_type_may_have_any_number_of_dimensions() {
+    let cluster = Cluster::with(&["--query-nodes=1"]).await;
+    let query = format!("SELECT 'int{}'::regtype", "[]".repeat(100_000));
+    assert_eq!(rows(&cluster.client(0).await, &query).await, ["integer[]"]);
+}
