@@ -48,6 +48,7 @@ async fn an_expression_that_doubles_at_each_level_is_refused() {
         "coalesce(@, 1)",
         "((@) BETWEEN 0 AND 1)::int",
         "ifnull(@, 1)",
+        "((@) IN (1, 2))::int",
         "CASE WHEN @ = 1 THEN 1 WHEN a = 2 THEN 1 ELSE 0 END",
     ];
     for form in forms {

@@ -125,6 +125,8 @@ fn copies<'a>(expr: &Expr, position: usize, schema: &dyn Fn() -> &'a DFSchema) -
     match expr {
         Expr::Between(_) | Expr::Like(_) if position == 0 => 2,
         Expr::SetComparison(_) => 2,
+        // This is not copied, but the physical plan works out its type twice, which costs as much time.
+        Expr::Cast(cast) if matches!(cast.expr.get_type(schema()), Ok(DataType::Boolean)) => 2,
         // A boolean `CASE` becomes an `OR`, each of whose terms denies the conditions before it.
         Expr::Case(case) if is_condition(case) && may_be_boolean(case) => 3,
         // A `CASE` of literals that is compared with a literal becomes a boolean one.
