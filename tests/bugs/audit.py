@@ -332,3 +332,18 @@ def an_export_that_is_cancelled_leaves_no_objects():
         time.sleep(15)
         left = list(cluster.objects("audit"))
         assert outcome != ["57014"] or not left, f"it reported 57014, left {left}, and a retry gets {attempt(session, sql)}"
+
+
+@case
+def a_snapshot_of_an_ordinary_role_outlasts_a_swap_of_its_table():
+    """A-20. A report reads one snapshot while a job replaces a table. Nothing is revoked."""
+    with Cluster(queries=1) as cluster:
+        ip = cluster.of("query")[0].ip
+        ask(ip, "CREATE USER ann; CREATE USER reader IN ROLE pg_read_all_data; CREATE TABLE t (k INT); GRANT SELECT ON t TO ann")
+        ask(ip, "INSERT INTO t VALUES (1)")
+        sessions = {user: Session(ip, user) for user in ("silt", "ann", "reader")}
+        for session in sessions.values():
+            assert session.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT * FROM t") == [["1"]]
+        ask(ip, "CREATE TABLE new (k INT); GRANT SELECT ON new TO ann; DROP TABLE t; ALTER TABLE new RENAME TO t")
+        lost = {user: got for user, session in sessions.items() if (got := attempt(session, "SELECT * FROM t")) != [["1"]]}
+        assert not lost, f"these roles lost their snapshots: {lost}"
