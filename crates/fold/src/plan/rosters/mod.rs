@@ -77,11 +77,12 @@ impl RosterPlanner {
         }
 
         let nodes = Nodes { catalog, reports, staying: &self.staying };
+        let ready = nodes.ready_groups(&rosters);
         for index in 0..rosters.groups.len() {
             let group = &rosters.groups[index];
             let Some(next) = &group.next else { continue };
             let is_overdue = now >= *self.changing_since.entry(group.number).or_insert(now) + settings.load_timeout;
-            if nodes.may_promote(&rosters, group, next, is_overdue) {
+            if nodes.may_promote(&rosters, group, next, is_overdue || ready.contains(&group.number)) {
                 let group = &mut rosters.groups[index];
                 group.serving = group.next.take().expect("it has a next roster").roster;
             }
@@ -145,27 +146,47 @@ impl Nodes<'_> {
         group.serving.nodes.iter().any(|node| matches!(self.state(node), MemberState::Up | MemberState::Draining))
     }
 
-    fn may_promote(&self, rosters: &Rosters, group: &ReplicaGroup, next: &NextRoster, is_overdue: bool) -> bool {
+    fn may_promote(&self, rosters: &Rosters, group: &ReplicaGroup, next: &NextRoster, is_due: bool) -> bool {
         let others = || rosters.groups.iter().filter(|other| other.number != group.number);
         let is_warm = |group: &ReplicaGroup| self.has_warm_node(group);
         if !rosters.groups.iter().any(is_warm) {
             // No cache is in use, so there is nothing to wait for.
             return true;
         }
-        let is_dissolving = next.roster.nodes.is_empty();
-        if is_dissolving && is_warm(group) && !self.staying.is_empty() && !others().any(is_warm) {
-            return false;
-        }
-        // A node that moves to another group serves this one until it serves that.
-        let is_placed = |node: &NodeName| {
-            next.roster.has(node) || !self.staying.contains(node) || others().any(|other| other.serving.has(node))
-        };
-        let has_loaded = |node: &NodeName| match self.state(node) {
+        // The last warm group is not dissolved, nor handed to nodes that are all down, while others have yet to load.
+        let would_serve_nothing = next.roster.nodes.iter().all(|node| self.state(node) == MemberState::Down);
+        is_due && !(would_serve_nothing && is_warm(group) && !self.staying.is_empty() && !others().any(is_warm))
+    }
+
+    fn has_loaded(&self, next: &NextRoster) -> bool {
+        next.roster.nodes.iter().all(|node| match self.state(node) {
             MemberState::Up => self.reports.get(node).is_some_and(|report| report.loaded >= next.since),
             MemberState::Down => self.staying.contains(node),
             MemberState::Starting | MemberState::Draining => false,
-        };
-        is_overdue || next.roster.nodes.iter().all(has_loaded) && group.serving.nodes.iter().all(is_placed)
+        })
+    }
+
+    /// The numbers of the groups that need wait for nothing more. A node that moves to another group serves its old one
+    /// until it serves that, so groups that exchange nodes are ready only together.
+    fn ready_groups(&self, rosters: &Rosters) -> BTreeSet<u32> {
+        let loaded =
+            rosters.groups.iter().filter(|group| group.next.as_ref().is_some_and(|next| self.has_loaded(next)));
+        let mut ready: BTreeSet<_> = loaded.map(|group| group.number).collect();
+        loop {
+            let would_serve = |node: &NodeName| {
+                let has_it = |group: &ReplicaGroup| match ready.contains(&group.number) {
+                    true => group.latest().has(node),
+                    false => group.serving.has(node),
+                };
+                rosters.groups.iter().any(has_it)
+            };
+            let would_drop_a_node = |group: &&ReplicaGroup| {
+                ready.contains(&group.number)
+                    && group.serving.nodes.iter().any(|node| self.staying.contains(node) && !would_serve(node))
+            };
+            let Some(waiting) = rosters.groups.iter().find(would_drop_a_node) else { return ready };
+            ready.remove(&waiting.number);
+        }
     }
 }
 

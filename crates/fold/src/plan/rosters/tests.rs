@@ -288,6 +288,38 @@ fn event() -> impl Strategy<Value = FleetEvent> {
     ]
 }
 
+#[test]
+fn the_last_warm_node_does_not_hand_over_to_nodes_that_are_down() {
+    let mut model = Model::new(0, 20);
+    model.settings.group_nodes = 1;
+    model.start(3..8);
+    model.run_for(TICK * 5);
+    model.start([75]);
+    model.run_for(TICK);
+    model.kill(3..8);
+    model.run_for(TICK * 4);
+    model.stop([75]);
+    model.start(8..14);
+    // Each step checks that no work moves to a cold node.
+    model.settle();
+    assert!(!model.serves(75) && (8..14).all(|number| model.serves(number)));
+}
+
+#[test]
+fn groups_that_exchange_nodes_do_not_wait_for_each_other() {
+    let mut model = Model::new(0, 20);
+    model.settings.group_nodes = 24;
+    model.start(10..70);
+    model.stuck.extend([name(22), name(34)]);
+    model.run_for(TICK * 5);
+    model.stop(52..55);
+    model.run_for(TICK * 5);
+    model.start(8..55);
+    model.stuck.clear();
+    model.settle();
+    assert!((8..70).all(|number| model.serves(number)));
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(200))]
 
