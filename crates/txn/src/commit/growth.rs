@@ -17,6 +17,7 @@ use silt_log::{Ddl, Growth, ReadSet, ReadSetKind};
 use silt_part::Bounds;
 use silt_scan::reader::ReadSnapshot;
 
+use crate::overlay::RowsByKey;
 use crate::resources::Resources;
 use crate::table_write::{ConflictRepair, KeySelection, TableWrite, keys_of};
 use crate::values::rows;
@@ -30,8 +31,6 @@ const UNCOUNTED_ROW_BYTES: usize = 1024;
 const VALUE_BYTES: u64 = 80;
 /// From this many changes to keys that it has already changed, a transaction must know what rows they are merged with.
 const MANY_REPEATS: usize = 1024;
-/// How many of those rows are read at once.
-const ROWS_AT_ONCE: usize = 256;
 /// What a chunk takes besides its rows and the bounds of its columns, roughly.
 const CHUNK_BYTES: u64 = 1024;
 /// Most writes only add to chunks that are open, so this much of the chunks that one might begin is not counted.
@@ -135,14 +134,13 @@ async fn stored_rows(
     }
     let (table, keys) = (&writes[0].table, Vec::from_iter(keys.into_iter().sorted_unstable()));
     let mut rows = LongRows::new();
-    for keys in keys.chunks(ROWS_AT_ONCE) {
-        for (key, row) in keys.iter().zip(workspace.overlay().rows_after(0, table, snapshot, keys).await?) {
-            let Some(row) = row else { continue };
-            let mut values = LongValues::default();
-            values.apply(&table.schema, Change { key, version: None, action: Action::Upsert { row: &row } })?;
-            buffer::reserve(memory, values.0.capacity() as u64 * VALUE_BYTES)?;
-            rows.extend((values.0.capacity() > 0).then_some((KeyHash::of(key), values)));
-        }
+    let mut stored = RowsByKey::new(0, table, snapshot, &keys);
+    for key in &keys {
+        let Some(row) = stored.next(workspace.overlay()).await?.row else { continue };
+        let mut values = LongValues::default();
+        values.apply(&table.schema, Change { key, version: None, action: Action::Upsert { row: &row } })?;
+        buffer::reserve(memory, values.0.capacity() as u64 * VALUE_BYTES)?;
+        rows.extend((values.0.capacity() > 0).then_some((KeyHash::of(key), values)));
     }
     Ok(rows)
 }
