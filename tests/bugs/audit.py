@@ -1,12 +1,13 @@
 """What an independent audit found from outside (A). These cases cut the network or skew a clock, with the cluster of `network.py`."""
 
 import contextlib
+import re
 import signal
 import threading
 import time
 
 from harness import case, happens, until
-from network import Cluster, Failed, Session, ask, both_ways, one_way
+from network import MEMORY_MIB, Cluster, Failed, Session, ask, both_ways, one_way, sh
 
 
 def attempt(session, sql):
@@ -347,3 +348,47 @@ def a_snapshot_of_an_ordinary_role_outlasts_a_swap_of_its_table():
         ask(ip, "CREATE TABLE new (k INT); GRANT SELECT ON new TO ann; DROP TABLE t; ALTER TABLE new RENAME TO t")
         lost = {user: got for user, session in sessions.items() if (got := attempt(session, "SELECT * FROM t")) != [["1"]]}
         assert not lost, f"these roles lost their snapshots: {lost}"
+
+
+def give_small_disk(node, size):
+    node.kill()
+    sh("mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", node.dir)
+    node.start()
+
+
+def write_megabytes(ip, count):
+    ask(ip, "CREATE TABLE t (k INT PRIMARY KEY, pad TEXT)")
+    for first in range(0, count * 1000, 10_000):
+        ask(ip, f"INSERT INTO t SELECT k, repeat(md5(k::text), 32) FROM generate_series({first}, {first + 9999}) k")
+
+
+@case
+def a_delta_node_whose_own_chunks_filled_its_disk_comes_back_once_they_are_folded():
+    """A-21. It was paused while the store was away, and what it then has to catch up with is more than its disk holds."""
+    with Cluster(queries=1, settings=["fold.checkpoint_interval=2s"]) as cluster:
+        ip, node = cluster.of("query")[0].ip, cluster.of("delta")[0]
+        give_small_disk(node, "100m")
+        until(node.is_up)
+        node.signal(signal.SIGSTOP)
+        cluster.store_faults(outage=True)
+        time.sleep(7)
+        write_megabytes(ip, 800)
+        node.signal(signal.SIGCONT)
+        happens(lambda: node.status()["state"] == "starting", 60)
+        cluster.store_faults()
+        until(lambda: attempt(Session(ip), "DROP TABLE IF EXISTS t; CHECKPOINT") == [])
+        assert happens(node.is_up, 60), "a minute after its only table was dropped, the node was not up"
+
+
+@case
+def a_delta_node_that_restores_onto_a_full_disk_stays_within_its_memory():
+    """A-22. The checkpoint holds more than the node's memory."""
+    with Cluster(queries=1, settings=["fold.checkpoint_interval=2s"]) as cluster:
+        ip, node = cluster.of("query")[0].ip, cluster.of("delta")[0]
+        ask(ip, "ALTER SYSTEM SET folding = off")
+        write_megabytes(ip, 1200)
+        until(lambda: sum(cluster.objects().values()) > 30e6)
+        time.sleep(10)
+        give_small_disk(node, "10m")
+        peak_mib = lambda: int(re.search(r"VmHWM:\s*(\d+)", open(f"/proc/{node.process.pid}/status").read())[1]) >> 10
+        assert not happens(lambda: not node.is_running() or peak_mib() > MEMORY_MIB, 30), f"it passed its {MEMORY_MIB} MiB"
