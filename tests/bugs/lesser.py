@@ -269,3 +269,27 @@ def a_key_may_be_spelled_otherwise_than_its_item():
 def an_order_after_parentheses_is_that_of_their_query():
     """Q-20."""
     answers_alike("(SELECT id AS x FROM t) ORDER BY x + 0, id", "(SELECT id FROM t LIMIT 2) ORDER BY id DESC")
+
+
+@sql_case
+def some_rare_forms_have_the_answers_of_postgresql():
+    """Q-38."""
+    answers_alike(
+        "SELECT count(*) FROM (VALUES ('a'::char(2)), ('b ')) v(c) WHERE c = 'b'",
+        "SELECT 1 FROM t WINDOW unused AS (ORDER BY sum(x))",
+        "SELECT '-1'::oid::text",
+        "SELECT has_type_privilege(NULL, 'int4', 'USAGE')",
+        "SELECT (string_agg('foo', NULL::bytea) OVER ())::text",
+    )
+
+
+@sql_case
+def some_rare_forms_are_answered():
+    """Q-39."""
+    answers_alike(
+        "SELECT count(*) FROM t a JOIN t b JOIN t c ON b.id = c.id ON a.id = b.id",
+        "SELECT id FROM (SELECT l.* FROM t a FULL JOIN t b USING (id), LATERAL (SELECT id) l) q ORDER BY id",
+        "WITH RECURSIVE a AS (WITH b AS (SELECT 1) SELECT * FROM b), b AS (SELECT * FROM a) SELECT * FROM b",
+        "VALUES (CASE WHEN false THEN NULL END), ('b')",
+        "SELECT coalesce(nullif(random() < 2, false), 1 / (id - id) = 1) FROM t",
+    )

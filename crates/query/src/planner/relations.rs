@@ -152,16 +152,17 @@ impl<'a> Relations<'a> {
         lookalike_calls::tell_apart(&mut query, self);
         result_names::resolve(&mut query, is_view, self)?;
         let names = common_tables::names_in(&query);
+        let may_merge = using::may_merge(&mut query);
         let finish = |mut query: Box<ast::Query>, merged_type| {
             using::spell_out(&mut query, merged_type, self)?;
-            if merged_type == MergedType::Common {
+            if may_merge {
                 // The merged columns have become aliases, which may hide the columns that they were made of.
                 result_names::resolve(&mut query, is_view, self)?;
             }
             whole_rows::spell_out(&mut query, self)?;
             let contested = outer_names::qualify(&mut query, self);
             namesakes::give_aliases(&mut query, contested, &schema_of)?;
-            grouping::spell_out(&mut query)?;
+            grouping::spell_out(&mut query, is_view)?;
             key_groups::spell_out(&mut query, self);
             rows::spell_out(&mut query)?;
             let is_alias = |name: &str| self.get_function_meta(name).is_some_and(|function| function.name() != name);
@@ -174,7 +175,7 @@ impl<'a> Relations<'a> {
             }
             Ok::<_, Error>(plan)
         };
-        let copy = using::may_merge(&mut query).then(|| query.clone());
+        let copy = may_merge.then(|| query.clone());
         let mut plan = finish(query, MergedType::OfOneSide)?;
         if let Some(query) = copy.filter(|_| using::joins_unlike_namesakes(&plan)) {
             plan = finish(query, MergedType::Common)?;

@@ -26,7 +26,7 @@ use datafusion::sql::sqlparser::ast::{
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
-use silt_sql::walk::{walk, walk_expressions, walk_mut};
+use silt_sql::walk::{walk, walk_expressions, walk_expressions_mut, walk_mut};
 
 use super::set_returning::returns_set;
 use crate::planner::tree::columns::{NameLookup, Visible, VisibleColumns};
@@ -114,7 +114,7 @@ impl ResultNameResolver<'_> {
         let mut sort_keys = order;
         let is_distinct = select.distinct == Some(Distinct::Distinct);
         for key in sort_keys.iter_mut().filter(|key| bare_name(key).is_none() && (is_distinct || is_volatile(key))) {
-            if let Some(alias) = alias_of(key, &select.projection) {
+            if let Some(alias) = alias_of(key, &select.projection, own.unwrap_or_default()) {
                 **key = Expr::Identifier(alias);
             }
         }
@@ -182,12 +182,32 @@ impl ResultNameResolver<'_> {
     }
 }
 
-/// The alias of the item that is written just as this key is. A number is a position, and no such key.
-fn alias_of(key: &Expr, items: &[SelectItem]) -> Option<Ident> {
+/// The alias of the item that computes this key. A number is a position, and no such key.
+fn alias_of(key: &Expr, items: &[SelectItem], own: &[Visible]) -> Option<Ident> {
+    let key = literal(key).is_none().then(|| with_tables(key, own))?;
     items.iter().find_map(|item| match item {
-        SelectItem::ExprWithAlias { expr, alias } if expr == key && literal(key).is_none() => Some(alias.clone()),
+        SelectItem::ExprWithAlias { expr, alias } if with_tables(expr, own) == key => Some(alias.clone()),
         _ => None,
     })
+}
+
+/// Writes each of a query's own columns in one way. In a subquery a name may mean another, so then nothing is changed.
+fn with_tables(written: &Expr, own: &[Visible]) -> Expr {
+    let mut spelled = written.clone();
+    let walked = walk_expressions_mut(&mut spelled, |expr| {
+        let (table, name) = match &*expr {
+            Expr::Identifier(name) => (None, name_of(name)),
+            Expr::CompoundIdentifier(path) if let [table, name] = &path[..] => (Some(name_of(table)), name_of(name)),
+            Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. } => return ControlFlow::Break(()),
+            _ => return ControlFlow::Continue(()),
+        };
+        let named = own.iter().filter(|column| column.name == name && (table.is_none() || column.table == table));
+        if let Ok(column) = named.exactly_one() {
+            *expr = column.expr.clone();
+        }
+        ControlFlow::Continue(())
+    });
+    if walked.is_break() { written.clone() } else { spelled }
 }
 
 /// DataFusion would call an outer query's column `outer_ref(t.x)`, and a query around this one would look for `x` elsewhere.

@@ -11,7 +11,7 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
 use super::names;
-use super::syntax::{binary, call, last_name, mark, name_of, quoted};
+use super::syntax::{MERGED_MARK, binary, call, last_name, mark, mark_as, name_of, quoted};
 
 /// The most columns that are listed for one query. In nested subqueries, each `*` can double their number.
 const MAX_COLUMNS_LISTED: usize = 200_000;
@@ -189,15 +189,18 @@ pub(crate) fn merging(operator: &mut JoinOperator, ty: MergedType) -> Option<(&m
     fn either(first: Expr, second: Expr) -> Expr {
         mark(&mut call("coalesce", [first, second]))
     }
+    fn widened(kept: Expr, other: Expr) -> Expr {
+        mark_as(&mut call("coalesce", [kept, other]), MERGED_MARK)
+    }
     let (constraint, merge): (_, MergeKeys) = match operator {
         FullOuter(constraint) => (constraint, either),
         Join(constraint) | Inner(constraint) | Left(constraint) | LeftOuter(constraint) => match ty {
             MergedType::OfOneSide => (constraint, |left, _| left),
-            MergedType::Common => (constraint, either),
+            MergedType::Common => (constraint, widened),
         },
         Right(constraint) | RightOuter(constraint) => match ty {
             MergedType::OfOneSide => (constraint, |_, right| right),
-            MergedType::Common => (constraint, |left, right| either(right, left)),
+            MergedType::Common => (constraint, |left, right| widened(right, left)),
         },
         _ => return None,
     };

@@ -9,7 +9,7 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use silt_core::{Error, Result};
-use silt_sql::walk::walk_expressions;
+use silt_sql::walk::{Tree, walk_expressions};
 
 /// The longest operand that a rewrite may repeat. Without a bound, nested rewrites would double the query at each level.
 pub(crate) const MAX_COPIED_BYTES: usize = 16 << 10;
@@ -170,7 +170,11 @@ pub(crate) fn arguments(function: &mut ast::Function) -> impl Iterator<Item = &m
 
 /// Whether it calls a function that gives another value each time, so that no rewrite may copy it.
 pub(crate) fn is_volatile(expr: &Expr) -> bool {
-    let found = walk_expressions(expr, |expr| match expr {
+    has_volatile_call(expr)
+}
+
+pub(crate) fn has_volatile_call(tree: &impl Tree) -> bool {
+    let found = walk_expressions(tree, |expr| match expr {
         Expr::Function(call) if ["random", "gen_random_uuid", "uuid"].contains(&&*last_name(&call.name)) => {
             ControlFlow::Break(())
         }
@@ -204,6 +208,8 @@ pub(crate) fn narrow(expr: &mut Expr) {
 
 const MARK: &str = "once typed";
 pub(crate) const NEGATED_MARK: &str = "to be negated";
+/// The mark of a `coalesce` that stands for its first argument, with the type that both have in common.
+pub(crate) const MERGED_MARK: &str = "merged by using";
 /// What a `named_cast` has for a name if it holds a number such as `1e300`, which is a float only because no `NUMERIC` can hold it.
 pub(crate) const EXTREME_MARK: &str = "extreme number";
 /// Marks an item of a list that was written after `IN`, whose items have other types than those of an array after `= ANY`.
@@ -222,5 +228,5 @@ pub(crate) fn mark_as(expr: &mut Expr, mark: &str) -> Expr {
 }
 
 pub(crate) fn is_mark(op: &BinaryOperator) -> bool {
-    matches!(op, BinaryOperator::Custom(name) if name == MARK || name == NEGATED_MARK)
+    matches!(op, BinaryOperator::Custom(name) if [MARK, NEGATED_MARK, MERGED_MARK].contains(&name.as_str()))
 }

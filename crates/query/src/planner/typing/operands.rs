@@ -34,9 +34,9 @@ use super::{calls, keys, sides};
 use crate::planner::checks::listed;
 use crate::planner::dialect::collectors;
 use crate::planner::rewrite;
-use crate::planner::tree::syntax::{EXTREME_MARK, LIST_MARK, NEGATED_MARK, is_mark, last_name};
+use crate::planner::tree::syntax::{EXTREME_MARK, LIST_MARK, MERGED_MARK, NEGATED_MARK, is_mark, last_name};
 use crate::planner::workarounds::correlated::Unnester;
-use crate::planner::workarounds::{case_types, correlated, grouping, scalar_nulls, structure};
+use crate::planner::workarounds::{case_types, correlated, grouping, scalar_nulls, structure, using};
 
 /// Past this, the exact scale of a product leaves too few of 38 digits before the point.
 const MAX_PRODUCT_SCALE: i8 = 20;
@@ -68,6 +68,9 @@ impl ExprPlanner for Operators {
                 cast_to(&mut left, PgType::from(BaseType::Interval).arrow());
             }
             return Ok(PlannerResult::Planned(left));
+        }
+        if matches!(&op, Custom(mark) if mark == MERGED_MARK) {
+            return merged_column(left, schema).map(PlannerResult::Planned);
         }
         if is_mark(&op) {
             return adjust_marked(left, schema).map(PlannerResult::Planned);
@@ -274,6 +277,17 @@ fn adjust_marked(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     }
     align_list(&mut expr, schema)?;
     case_types::declare_type(expr, schema)
+}
+
+/// The value of a column that `USING` merges comes from one side alone, so that a query may group by that side's column.
+fn merged_column(either: Expr, schema: &DFSchema) -> Result<Expr> {
+    let Expr::ScalarFunction(call) = &either else { return Ok(either) };
+    let kept = call.args[0].clone();
+    if using::width(&kept.get_type(schema)?) >= using::width(&call.args[1].get_type(schema)?) {
+        return Ok(kept);
+    }
+    let common = adjust_marked(either, schema)?.get_type(schema)?;
+    Ok(NAMED_CAST.call(vec![cast(kept, common), lit(MERGED_MARK)]))
 }
 
 /// The constants of an `IN` list take the type that they have in common with its subject, and that may be `REAL`.

@@ -256,6 +256,7 @@ impl Resolver<'_> {
                 use_keys([&mut **left, &mut **right].into_iter(), &types, schema);
                 None
             }
+            Expr::ScalarFunction(call) if call.func == *NAMED_CAST && is_numbered(&call.args) => types[0],
             Expr::ScalarFunction(call) if call.func == *NAMED_CAST => declared_by_cast(&call.args),
             _ => None,
         };
@@ -279,6 +280,11 @@ impl Resolver<'_> {
 /// The innermost scope that has the column decides.
 fn find(scopes: &[(DFSchemaRef, Vec<TextType>)], column: &Column) -> TextType {
     scopes.iter().rev().find_map(|(schema, types)| Some(types[schema.maybe_index_of_column(column)?]))?
+}
+
+/// Whether a `named_cast` only gives its value a number, to tell it from another.
+fn is_numbered(arguments: &[Expr]) -> bool {
+    arguments.get(1).and_then(Expr::as_literal).is_some_and(|name| name.data_type().is_integer())
 }
 
 /// The type that a `named_cast` names, if it is a `VARCHAR`, a `CHAR` or a `NUMERIC(p,s)`.

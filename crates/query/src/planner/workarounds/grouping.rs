@@ -35,13 +35,15 @@ const MAX_COPIED_BYTES: usize = 1 << 20;
 /// A grouping set, as positions in the list of all keys.
 type Set = Vec<usize>;
 
-pub(crate) fn spell_out(query: &mut Query) -> Result<()> {
-    struct GroupingRewriter;
+pub(crate) fn spell_out(query: &mut Query, is_view: bool) -> Result<()> {
+    struct GroupingRewriter {
+        is_view: bool,
+    }
     impl VisitorMut for GroupingRewriter {
         type Break = Error;
 
         fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
-            flow(respell(select).and_then(|()| resolve_distinct_on(select)))
+            flow(respell(select, self.is_view).and_then(|()| resolve_distinct_on(select)))
         }
 
         /// `ORDER BY (1)` is a position too.
@@ -56,10 +58,10 @@ pub(crate) fn spell_out(query: &mut Query) -> Result<()> {
             ControlFlow::Continue(())
         }
     }
-    outcome(walk_mut(query, &mut GroupingRewriter))
+    outcome(walk_mut(query, &mut GroupingRewriter { is_view }))
 }
 
-fn respell(select: &mut Select) -> Result<()> {
+fn respell(select: &mut Select, is_view: bool) -> Result<()> {
     let GroupByExpr::Expressions(elements, _) = &mut select.group_by else { return Ok(()) };
     let is_grouped = !elements.is_empty() || select.having.is_some();
     if elements
@@ -68,8 +70,9 @@ fn respell(select: &mut Select) -> Result<()> {
     {
         let mut keys = GroupingKeys { items: &select.projection, keys: Vec::new() };
         let sets = keys.product(std::mem::take(elements))?;
-        let is_distinct = select.distinct == Some(Distinct::Distinct);
-        let keys = resolve(keys.keys, &mut select.projection, is_distinct && sets.len() > 1)?;
+        let is_checked = select.distinct == Some(Distinct::Distinct) && !is_view;
+        let refuses_constant = |key| is_checked && !sets.iter().all(|set| set.contains(&key));
+        let keys = resolve(keys.keys, &mut select.projection, refuses_constant)?;
         let sizes = keys.iter().map(|key| key.to_string().len()).collect_vec();
         if sets.iter().flatten().map(|&key| sizes[key]).sum::<usize>() > MAX_COPIED_BYTES {
             return Err(too_complex());
@@ -209,8 +212,12 @@ fn check_count(sets: usize) -> Result<()> {
 /// so such an item is marked to make it differ. So is a constant, which other items may happen to contain.
 ///
 /// Under `DISTINCT`, PostgreSQL 15 overlooks that some sets make such a constant null, and the standard does not. So
-/// `refuses_constants` is set there.
-fn resolve(keys: Vec<GroupingKey>, items: &mut [SelectItem], refuses_constants: bool) -> Result<Vec<Expr>> {
+/// `refuses_constant` holds for the position of such a key. A view that is already stored keeps the standard's answer.
+fn resolve(
+    keys: Vec<GroupingKey>,
+    items: &mut [SelectItem],
+    refuses_constant: impl Fn(usize) -> bool,
+) -> Result<Vec<Expr>> {
     let mut grouped: Vec<Expr> = Vec::new();
     for (index, item) in items.iter_mut().enumerate() {
         let Some(name) = names::of_item(item) else { continue };
@@ -225,7 +232,7 @@ fn resolve(keys: Vec<GroupingKey>, items: &mut [SelectItem], refuses_constants: 
             if keys.iter().any(|key| matches!(key, GroupingKey::Written(key) if **key == *expr)) {
                 grouped.push(expr.clone());
             }
-        } else if refuses_constants && is_constant(expr) {
+        } else if is_constant(expr) && keys.iter().positions(names_it).any(&refuses_constant) {
             return Err(Error::unsupported("DISTINCT is not supported if a key of grouping sets is a constant"));
         } else if grouped.contains(expr) || is_constant(expr) {
             let marked = call("named_cast", [take(expr), number(index)]);

@@ -1,14 +1,15 @@
-//! Tells apart the aggregates and window functions of a query that DataFusion would give one name.
+//! Tells apart the aggregates, window functions and keys of a query that DataFusion would give one name.
 //!
 //! A name leaves out parentheses, casts and subqueries, and two columns of one name are an error. So the second of
 //! `sum((a + b) * c)` and `sum(a + b * c)` is given a number, which is part of its name and nothing more. So is a second
-//! `sum(random())`, which has draws of its own. `grammar.slt` shows when this can go.
+//! `sum(random())`, which has draws of its own. The keys of `GROUP BY` are told apart likewise. `grammar.slt` shows when this can go.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{Expr, Function, Query, Select, VisitorMut, WindowType};
-use silt_sql::walk::{walk_expressions_mut, walk_mut};
+use datafusion::sql::sqlparser::ast::{Expr, Function, GroupByExpr, Query, Select, SelectItem, VisitorMut, WindowType};
+use itertools::Itertools;
+use silt_sql::walk::{Tree, walk_expressions_mut, walk_mut};
 
 use crate::planner::tree::columns::NameLookup;
 use crate::planner::tree::syntax::{arguments, call, is_volatile, last_name, null, number, take};
@@ -34,7 +35,8 @@ struct CallsSoFar {
 impl VisitorMut for Numberer<'_> {
     type Break = ();
 
-    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        number_keys(&query.body.as_select().map(lookalike_keys).unwrap_or_default(), query);
         self.queries.push(CallsSoFar::default());
         ControlFlow::Continue(())
     }
@@ -44,7 +46,8 @@ impl VisitorMut for Numberer<'_> {
         ControlFlow::Continue(())
     }
 
-    fn pre_visit_select(&mut self, _: &mut Select) -> ControlFlow<()> {
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+        number_keys(&lookalike_keys(select), select);
         *self.calls() = CallsSoFar::default();
         ControlFlow::Continue(())
     }
@@ -62,7 +65,7 @@ impl VisitorMut for Numberer<'_> {
         }
         let calls = self.calls();
         let draws_afresh = !calls.is_in_order && arguments(function).any(|argument| is_volatile(argument));
-        let shape = without_tables(Expr::Function(function.clone()));
+        let shape = shape_of(Expr::Function(function.clone()));
         let namesakes = calls.by_outline.entry(outline(shape.clone())).or_default();
         let position = namesakes.iter().position(|other| !draws_afresh && *other == shape).unwrap_or(namesakes.len());
         if position == namesakes.len() {
@@ -83,8 +86,35 @@ impl Numberer<'_> {
     }
 }
 
-/// `sum(t.a)` and `sum(a)` may be one call. If they are two, then their names differ. A subquery is left as it is.
-fn without_tables(mut call: Expr) -> Expr {
+/// The shapes of the keys and items of a grouped query that differ from an earlier one only in their order of operations.
+fn lookalike_keys(select: &Select) -> Vec<Expr> {
+    let GroupByExpr::Expressions(keys, _) = &select.group_by else { return Vec::new() };
+    let items = select.projection.iter().filter_map(|item| match item {
+        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } if !keys.is_empty() => Some(expr),
+        _ => None,
+    });
+    let shapes = keys.iter().chain(items).map(|key| shape_of(key.clone()));
+    let mut texts = HashSet::new();
+    let operations = shapes.filter(|shape| matches!(shape, Expr::BinaryOp { .. }));
+    operations.unique().filter(|shape| !texts.insert(shape.to_string())).collect()
+}
+
+/// Gives each of these its number wherever it is written, so that an item still finds its key.
+fn number_keys(shapes: &[Expr], tree: &mut impl Tree) {
+    if shapes.is_empty() {
+        return;
+    }
+    let _ = walk_expressions_mut(tree, |expr| {
+        let shape = matches!(expr, Expr::BinaryOp { .. }).then(|| shape_of(expr.clone()));
+        if let Some(position) = shapes.iter().position(|other| Some(other) == shape.as_ref()) {
+            *expr = call("named_cast", [take(expr), number(position + 1)]);
+        }
+        ControlFlow::<()>::Continue(())
+    });
+}
+
+/// `sum(t.a)` and `sum((a))` may be one call. If they are two, then their names differ. A subquery keeps its tables.
+fn shape_of(mut call: Expr) -> Expr {
     struct Unqualifier {
         depth: usize,
     }
@@ -106,6 +136,8 @@ fn without_tables(mut call: Expr) -> Expr {
                 && let Some(column) = path.pop_if(|_| self.depth == 0)
             {
                 *expr = Expr::Identifier(column);
+            } else if let Expr::Nested(inner) = expr {
+                *expr = take(inner);
             }
             ControlFlow::Continue(())
         }
@@ -119,7 +151,7 @@ fn outline(mut call: Expr) -> String {
     let _ = walk_expressions_mut(&mut call, |expr| {
         match expr {
             Expr::Subquery(_) | Expr::Exists { .. } => *expr = null(),
-            Expr::Nested(inner) | Expr::Cast { expr: inner, .. } | Expr::InSubquery { expr: inner, .. } => {
+            Expr::Cast { expr: inner, .. } | Expr::InSubquery { expr: inner, .. } => {
                 *expr = take(inner);
             }
             _ => {}

@@ -193,7 +193,13 @@ fn share_expressions(rule: &Rule, plan: LogicalPlan, config: &dyn OptimizerConfi
     plan.apply_with_subqueries(|node| node.apply_expressions(|root| root.apply(&mut note)))?;
     let types_by_value = timestamps.into_iter().into_group_map_by(ScalarValue::clone);
     let are_told_apart = types_by_value.values().all(|equal| equal.iter().map(ScalarValue::data_type).all_equal());
-    if are_told_apart { rule.rewrite(plan, config) } else { Ok(Transformed::no(plan)) }
+    // It would move a window function that is there twice to a projection, which cannot compute one.
+    let repeats_window = plan.apply_with_subqueries(|node| {
+        let LogicalPlan::Window(window) = node else { return Ok(TreeNodeRecursion::Continue) };
+        let are_unique = window.window_expr.iter().map(|call| call.clone().unalias_nested().data).all_unique();
+        Ok(if are_unique { TreeNodeRecursion::Continue } else { TreeNodeRecursion::Stop })
+    })? == TreeNodeRecursion::Stop;
+    if are_told_apart && !repeats_window { rule.rewrite(plan, config) } else { Ok(Transformed::no(plan)) }
 }
 
 fn simplify(rule: &Rule, node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {

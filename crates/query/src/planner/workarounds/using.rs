@@ -14,7 +14,7 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::arrow::datatypes::{DataType, Field};
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::ExprSchema;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::utils::split_conjunction;
@@ -34,15 +34,19 @@ pub(crate) fn may_merge(query: &mut Query) -> bool {
     walk_mut(query, &mut FindsUsing).is_break()
 }
 
-/// Whether some join equates columns of one name, of which the one that `USING` would keep lacks their common type. Two
-/// integers, or two decimals, count as alike, since either gives the same answers.
-pub(crate) fn joins_unlike_namesakes(plan: &LogicalPlan) -> bool {
-    let width = |field: &Field| match field.data_type() {
+/// Of two types that can be compared, the wider is their common type. Two integers, or two decimals, count as alike, since
+/// either gives the same answers.
+pub(crate) fn width(ty: &DataType) -> u8 {
+    match ty {
         DataType::Decimal128(..) | DataType::Timestamp(_, None) => 1,
         DataType::Float32 | DataType::Timestamp(_, Some(_)) => 2,
         DataType::Float64 => 3,
         _ => 0,
-    };
+    }
+}
+
+/// Whether some join equates columns of one name, of which the one that `USING` would keep lacks their common type.
+pub(crate) fn joins_unlike_namesakes(plan: &LogicalPlan) -> bool {
     let found = plan.apply_with_subqueries(|node| {
         let LogicalPlan::Join(join) = node else { return Ok(TreeNodeRecursion::Continue) };
         let (kept, other) =
@@ -50,7 +54,7 @@ pub(crate) fn joins_unlike_namesakes(plan: &LogicalPlan) -> bool {
         let is_unlike = |condition: &logical::Expr| {
             let columns = condition.column_refs();
             let widest = |side: &LogicalPlan| {
-                columns.iter().filter_map(|column| Some(width(side.schema().field_from_column(column).ok()?))).max()
+                columns.iter().filter_map(|column| Some(width(side.schema().data_type(column).ok()?))).max()
             };
             columns.iter().map(|column| &column.name).all_equal()
                 && widest(kept).is_some_and(|it| Some(it) < widest(other))
