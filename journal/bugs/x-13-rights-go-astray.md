@@ -9,4 +9,4 @@ table through the privileges of its namesake.
 
 **Test.** `ddl_races::rights_go_to_the_role_and_the_table_that_were_named`.
 
-**Cost.** A role that is not a superuser gets `40001` if its `REPEATABLE READ` transaction reads what has been dropped since, even if a namesake has taken its place.
+**Cost.** See [A-20](a-20-snapshot-lost-to-a-swap.md), which this fix first caused.

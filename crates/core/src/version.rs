@@ -37,7 +37,7 @@ use crate::{Error, Result};
 ///     A commit is held to bounds and says how its rows grow, and the log keeps the budgets of the delta nodes.
 ///     The catalog has the log's last mark, entries and jobs have a steady time, and a key index has a digest.
 ///     A log node has a watermark, marks the first entry of each write, and knows whether it has been replaced.
-///     A column may be a `CHAR(n)`.
+///     A column may be a `CHAR(n)`, and the catalog has the last revocation of a right.
 pub const DATA_VERSION: u16 = 12;
 
 /// The version of the messages between nodes. It need not be raised together with [`DATA_VERSION`].

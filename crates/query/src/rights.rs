@@ -53,12 +53,23 @@ impl Rights {
         for read in reads {
             self.check_read(read, catalog)?;
             if let Some(present) = self.present.as_ref().filter(|present| !present.access.is_superuser(self.role)) {
-                let follow = |name| present_name(name, catalog, present);
-                let through = read.through.as_ref().map(follow).transpose()?;
-                self.check_read(&RelationRead { name: follow(&read.name)?, through }, present)?;
+                self.check_still_allowed(read, catalog, present)?;
             }
         }
         Ok(())
+    }
+
+    fn check_still_allowed(&self, read: &RelationRead, older: &Catalog, present: &Catalog) -> Result<()> {
+        let follow = |name| present_name(name, older, present).ok_or(name);
+        let followed = read.through.as_ref().map(follow).transpose();
+        match followed.and_then(|through| Ok(RelationRead { name: follow(&read.name)?, through })) {
+            Ok(read) => self.check_read(&read, present),
+            Err(_) if present.access.last_revocation == older.access.last_revocation => Ok(()),
+            Err(_) if present.access.has_rights_of(self.role, RoleId::READ_ALL_DATA) => Ok(()),
+            Err(name) => {
+                Err(Error::retry(format!("{name} has been dropped since the snapshot, and rights have been revoked")))
+            }
+        }
     }
 
     fn check_read(&self, RelationRead { name, through }: &RelationRead, catalog: &Catalog) -> Result<()> {
@@ -71,9 +82,9 @@ impl Rights {
     }
 }
 
-/// What a table or view of an older catalog is called now. Privileges are kept by name, and those of a namesake say nothing
+/// What a table or view of an older catalog is called now, if it still exists. Privileges are kept by name, and those of a namesake say nothing
 /// about it.
-fn present_name(name: &RelationName, older: &Catalog, present: &Catalog) -> Result<RelationName> {
+fn present_name(name: &RelationName, older: &Catalog, present: &Catalog) -> Option<RelationName> {
     let found = match older.names.get(name) {
         Some(Relation::Table(id)) => present.tables.get(id).map(|table| &table.name),
         Some(Relation::View(old)) if present.view_named(name).is_some_and(|view| view.id == old.id) => Some(name),
@@ -82,7 +93,5 @@ fn present_name(name: &RelationName, older: &Catalog, present: &Catalog) -> Resu
         }
         None => Some(name),
     };
-    found
-        .cloned()
-        .ok_or_else(|| Error::retry(format!("{name} has been dropped since the snapshot, with its privileges")))
+    found.cloned()
 }

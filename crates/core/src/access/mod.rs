@@ -26,7 +26,7 @@ pub use self::password::{Secret, Verifier, before_password};
 pub use self::privileges::{Acl, Object, Privileges};
 use crate::error::SqlState;
 use crate::names::{PUBLIC_SCHEMA, is_temporary_schema};
-use crate::{Error, RelationName, Result};
+use crate::{Error, Lsn, RelationName, Result};
 
 static ADMIN_ONLY: Acl = Acl::owned_by(RoleId::ADMIN);
 
@@ -97,6 +97,10 @@ pub struct Access {
     pub next_role: RoleId,
     /// The key from which a login makes up a salt for a role that does not exist. It is set with the first password.
     pub decoy_key: Option<Secret>,
+    /// When a right was last taken from anyone. The privileges on a dropped table are gone with it, so only this can tell
+    /// an older snapshot that it may still read that table.
+    #[serde(deserialize_with = "crate::version::since::<12, _, _>")]
+    pub last_revocation: Option<Lsn>,
 }
 
 /// A change to [`Access`] that the log has already checked.
@@ -129,6 +133,7 @@ impl Default for Access {
             database: open_to_all(Privileges::CONNECT),
             next_role: RoleId::FIRST_CREATED,
             decoy_key: None,
+            last_revocation: None,
         }
     }
 }
@@ -139,7 +144,10 @@ pub fn denied(message: impl ToString) -> Error {
 }
 
 impl Access {
-    pub fn apply(&mut self, edit: &AccessEdit) {
+    pub fn apply(&mut self, lsn: Lsn, edit: &AccessEdit) {
+        if self.is_revocation(edit) {
+            self.last_revocation = Some(lsn);
+        }
         match edit {
             AccessEdit::PutRole(id, role) => {
                 self.next_role = self.next_role.max(RoleId(id.0 + 1));
@@ -153,6 +161,25 @@ impl Access {
             AccessEdit::PutAcl(Object::PublicSchema | Object::Namespace(_), acl) => self.public_schema = acl.clone(),
             AccessEdit::PutAcl(Object::Database, acl) => self.database = acl.clone(),
             AccessEdit::SetDecoyKey(key) => self.decoy_key = Some(key.clone()),
+        }
+    }
+
+    fn is_revocation(&self, edit: &AccessEdit) -> bool {
+        match edit {
+            AccessEdit::PutRole(id, new) => self.roles.get(id).is_some_and(|old| {
+                old.is_superuser && !new.is_superuser
+                    || old.inherits && !new.inherits
+                    || !old.member_of.is_subset(&new.member_of)
+            }),
+            AccessEdit::DropRole(_) => true,
+            AccessEdit::PutAcl(object, new) => {
+                let old = self.acl(object);
+                // An object that is being created has no list yet, and so seems to be `silt`'s.
+                let loses_owner = old.owner != new.owner && !std::ptr::eq(old, &ADMIN_ONLY);
+                loses_owner
+                    || old.grants.iter().any(|(role, had)| !new.grants.get(role).is_some_and(|has| has.contains(*had)))
+            }
+            AccessEdit::SetDecoyKey(_) => false,
         }
     }
 

@@ -208,7 +208,7 @@ impl Catalog {
                 self.names.remove(name);
                 self.move_details(name, None);
             }
-            Edit::Access(edit) => Arc::make_mut(&mut self.access).apply(edit),
+            Edit::Access(edit) => Arc::make_mut(&mut self.access).apply(lsn, edit),
 
             Edit::PutNamespace { name, namespace } => {
                 self.namespaces.next_id = self.namespaces.next_id.max(namespace.id + 1);
