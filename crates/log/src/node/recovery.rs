@@ -178,8 +178,8 @@ impl LogNodeState {
         self.identity_file().cluster().as_ref() == Some(cluster)
     }
 
-    /// Clauses 1, 2 and 5.
-    pub(super) async fn recover(&self, voter_id: VoterId, voters: usize, wal: &Wal) -> Result<Floor> {
+    /// Clause 1.
+    async fn hear_from_all(&self, voter_id: VoterId, voters: usize) -> Result<Standings> {
         let mut heard = BTreeMap::new();
         let mut complained = Instant::now();
         loop {
@@ -204,18 +204,30 @@ impl LogNodeState {
             sleep(self.host.random.jitter(ASK_PAUSE)).await;
         }
         self.identity_file().finish_moving().await?;
-        let peers = Standings::from_iter(heard.into_iter().map(|(peer, (standing, _))| (peer, standing)));
-        if let Err(refusal) = self.check_for_loss(wal, &peers) {
-            // The others need this node's answer to come to the same end.
-            sleep(2 * ASK_TIMEOUT).await;
-            return Err(refusal);
-        }
+        Ok(Standings::from_iter(heard.into_iter().map(|(peer, (standing, _))| (peer, standing))))
+    }
+
+    /// Clauses 1, 2 and 5.
+    pub(super) async fn recover(&self, voter_id: VoterId, voters: usize, wal: &Wal) -> Result<Floor> {
+        let peers = loop {
+            let peers = self.hear_from_all(voter_id, voters).await?;
+            if let Err(refusal) = self.check_for_loss(wal, &peers) {
+                // The others need this node's answer to come to the same end.
+                sleep(2 * ASK_TIMEOUT).await;
+                return Err(refusal);
+            }
+            self.identity_file().set_gone_back(false).await?;
+            // A consent names the log's end, so the log must not grow until every node has made use of it.
+            if !peers.values().any(|it| it.has_gone_back) {
+                break peers;
+            }
+            sleep(GOSSIP_PAUSE).await;
+        };
         let term = peers.values().map(|it| it.term).fold(wal.standing().0, u64::max);
         let floor = Floor(Arc::new(Mutex::new(peers)));
         wal.limit_loss(floor.height()).await?;
         // A vote for itself keeps it from voting again in that term, yet lets it follow that term's leader.
         wal.clone().save_vote(&Vote::new(term, voter_id)).await?;
-        self.identity_file().set_gone_back(false).await?;
         tracing::info!(term, floor = %floor.height(), own = %wal.standing().1, "heard from every voter");
         Ok(floor)
     }

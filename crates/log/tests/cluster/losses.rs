@@ -273,6 +273,33 @@ async fn a_client_stops_a_log_that_has_gone_back() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_consent_holds_for_a_node_that_hears_from_the_others_late() {
+    let (mut cluster, witness) = Cluster::start(6, tiny()).await;
+    write(&witness, 0).await;
+    sleep(secs(1)).await;
+    let old = cluster.disks.each_ref().map(MemoryDisk::copy);
+    write_all(&witness, 100..120).await;
+    cluster.kill_all();
+    cluster.disks = old;
+    cluster.run_all();
+    cluster.refusal(&[0, 1, 2], "the log has gone back").await;
+    drop(witness);
+    cluster.kill_all();
+    cluster.run_all();
+    let refusal = cluster.refusal(&[0, 1, 2], "a node has seen writes").await;
+
+    // It answers the others' questions, and its own are lost.
+    let network = cluster.world.network.clone();
+    network.cut_large_requests(&cluster.addresses[2], 0);
+    let mend = async {
+        sleep(secs(5)).await;
+        network.heal();
+    };
+    tokio::join!(cluster.consent(&refusal), mend);
+    assert_eq!(cluster.all_keys().await, [0]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_disk_of_another_cluster_brings_no_entries_with_it() {
     let (mut theirs, client) = Cluster::start(7, tiny()).await;
     for _ in 0..4 {
