@@ -13,7 +13,7 @@ That was not enough for a copy of a running, idle cluster's store, since such a 
 **Tests.** `stores::a_node_on_a_fresh_copy_of_the_store_stops_before_it_writes` fails without the fix, and L-22's case in `tests/bugs` fails without its second part.
 
 **Cost.** Three more requests before a node's first write, and one more mark at a start. A new node's first write waits up to two seconds, or eight after a restart of every log node. A node that starts while the log's
-leader cannot reach the store writes nothing until the leader can.
+leader cannot reach the store writes nothing until the leader can, or [gives way](l-35-leader-without-the-store.md).
 
-**What is left.** With a `fold.lease_interval` of over ten seconds, no renewal is awaited. A node on the copy fails its jobs until the log has made two marks, and only then stops. If the first leader is the node on the copy,
+**What is left.** A node on the copy fails its jobs until the log has made two marks, and only then stops. If the first leader is the node on the copy,
 then the copy is the cluster's store, and it is the other nodes that stop.

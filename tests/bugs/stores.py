@@ -1,15 +1,14 @@
-"""What is left of the ways to give a node the wrong store (L)."""
+"""What is left of the ways to give a node the wrong store, or none (L)."""
 
 import subprocess
 import time
 
-from harness import SILT, Cluster, case, happens, outcome
+import network
+from harness import SILT, Cluster, case, happens, outcome, until
 
 
-@case
-def a_node_on_a_copy_of_an_idle_clusters_store_takes_no_rows_with_it():
-    """L-22. The log makes only one mark between the copy and the node's first fold."""
-    with Cluster("--query-memory", "1GiB", "--delta-memory", "1GiB") as cluster:
+def fold_beside_a_node_on_a_copy(*options):
+    with Cluster("--query-memory", "1GiB", "--delta-memory", "1GiB", *options) as cluster:
         db, port = cluster.connect(), cluster.options[1] + 900
         db.execute("CREATE TABLE t (id INT PRIMARY KEY)")
         time.sleep(5)
@@ -27,3 +26,30 @@ def a_node_on_a_copy_of_an_idle_clusters_store_takes_no_rows_with_it():
             assert total == [(500500,)], f"after a fold, the table gives {total}"
         finally:
             added.kill()
+
+
+@case
+def a_node_on_a_copy_of_an_idle_clusters_store_takes_no_rows_with_it():
+    """L-22. The log makes only one mark between the copy and the node's first fold."""
+    fold_beside_a_node_on_a_copy()
+
+
+@case
+def a_node_on_a_copy_takes_no_rows_with_it_although_the_lease_is_rarely_renewed():
+    """L-37."""
+    fold_beside_a_node_on_a_copy("--set", "fold.lease_interval=1h")
+
+
+@case
+def a_checkpoint_finishes_although_the_leader_has_lost_the_store():
+    """L-35. Every other node can reach it."""
+    with network.Cluster(queries=1, settings=["fold.checkpoint_interval=2s"]) as cluster:
+        ip = cluster.of("query")[0].ip
+        network.ask(ip, "CREATE TABLE t (k INT PRIMARY KEY)")
+        manifests = lambda: {name for name in cluster.objects() if "manifest" in name}
+        until(manifests, what="a checkpoint")
+        cluster.set_rules("cut", network.both_ways([cluster.leader()], [cluster.store]))
+        time.sleep(1)
+        before = manifests()
+        network.ask(ip, "INSERT INTO t VALUES (1)")
+        assert happens(lambda: manifests() - before, 120), "no checkpoint finished in two minutes"

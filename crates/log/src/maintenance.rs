@@ -167,6 +167,8 @@ pub struct FoldEverything {
 }
 
 impl FoldEverything {
+    /// There is nothing to fold, so the leader only renews its lease on the bucket.
+    pub const NOTHING: Self = Self { through: Lsn::ZERO };
     pub const MAX_WAIT: std::time::Duration = std::time::Duration::from_secs(2);
 }
 

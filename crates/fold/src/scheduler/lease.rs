@@ -55,7 +55,7 @@ pub(super) async fn run(context: &Context, mark_at_start: u64, permit: &WritePer
             Err(error) => note_failure("lease", &error),
             Ok(()) => {}
         }
-        // Whoever runs `CHECKPOINT` may be about to stop the cluster.
+        // Whoever runs `CHECKPOINT` may be about to stop the cluster. A new node may also ask for a renewal.
         timeout_at(next_at, wanted.changed()).await.ok();
     }
 }

@@ -90,6 +90,10 @@ impl Scheduler {
         if !*self.leading.borrow() {
             return Err(Error::retry("this log node does not lead"));
         }
+        if request.through == FoldEverything::NOTHING.through {
+            self.requests.wanted.send_modify(|_| ());
+            return Ok(true);
+        }
         let through = Some(request.through);
         self.requests.wanted.send_if_modified(|wanted| {
             let is_later = through > *wanted;

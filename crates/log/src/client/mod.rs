@@ -229,6 +229,11 @@ impl LogClient {
         }
         Ok(())
     }
+
+    /// Asks the leader to renew its lease on the bucket now. It does not wait for that.
+    pub async fn ask_for_renewal(&self) -> Result<()> {
+        self.link().ask(&FoldEverything::NOTHING).await.map(drop)
+    }
 }
 
 /// How many running nodes of the same role come before this one in the catalog.

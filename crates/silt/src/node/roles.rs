@@ -33,7 +33,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::security::{Credentials, set_first_password};
 use super::store_check::StoreCheck;
-use super::{NodeStatus, Vitals};
+use super::{NodeStatus, Vitals, store_link};
 use crate::memory::{MemoryLimit, allocator};
 use crate::settings::{Settings, report};
 
@@ -75,8 +75,13 @@ impl RunningNode {
         let probe = node.clone();
         self.vitals.follow(move || NodeStatus { leader: *probe.leading().borrow(), ..probe.state().into() });
         // The scheduler is a client of the log like any other, so it can connect only once the log is being served.
-        let scheduling =
-            async { scheduler.run(self.fold_context(self.connect().await), self.settings.rosters.clone()).await };
+        let scheduling = async {
+            let log = self.connect().await;
+            tokio::select! {
+                outcome = scheduler.run(self.fold_context(log.clone()), self.settings.rosters.clone()) => outcome,
+                never = store_link::watch(&node, &log, &self.store) => match never {},
+            }
+        };
         let stopping = async {
             self.stop.cancelled().await;
             node.hand_over().await;

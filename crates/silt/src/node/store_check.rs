@@ -4,8 +4,9 @@
 //!
 //! A fresh copy of the store looks like the store itself until the log has made two more marks. A log that starts makes those
 //! before it has anyone write, so each node checks again just before its first write. A delta or query node must by then also
-//! have seen the leader renew its lease, since an idle log makes no marks.
+//! have seen the leader renew its lease, since an idle log makes no marks. It asks for that, in case renewals are rare.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -19,13 +20,11 @@ use tokio::time::{sleep, timeout};
 
 /// How long a starting node waits for its store's answer, so that it does not join the cluster only to leave again.
 const ANSWER_WAIT: Duration = Duration::from_secs(2);
-/// A write would time out while it waited for a lease that is renewed more rarely.
-const LONGEST_AWAITED_RENEWAL: Duration = Duration::from_secs(10);
+const ASKING_PAUSE: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 pub struct StoreCheck {
     role: Role,
-    expects_renewals: bool,
     url: String,
     store: Store,
     permit: WritePermit,
@@ -35,18 +34,9 @@ pub struct StoreCheck {
 }
 
 impl StoreCheck {
-    pub fn new(role: Role, lease_interval: Duration, url: &str, store: Store) -> Self {
+    pub fn new(role: Role, url: &str, store: Store) -> Self {
         let (permit, log, has_answered, has_passed) = Default::default();
-        Self {
-            role,
-            expects_renewals: lease_interval <= LONGEST_AWAITED_RENEWAL,
-            url: url.into(),
-            store,
-            permit,
-            log,
-            has_answered,
-            has_passed,
-        }
+        Self { role, url: url.into(), store, permit, log, has_answered, has_passed }
     }
 
     /// The store that all of the node's work must use.
@@ -91,7 +81,10 @@ impl StoreCheck {
         self.has_passed.set(()).ok();
 
         self.permit.wanted().await;
-        until_decided(|| self.check_before_writing(log, &line)).await?;
+        tokio::select! {
+            checked = until_decided(|| self.check_before_writing(log, &line)) => checked?,
+            never = ask_for_renewals(log), if self.role != Role::Log => match never {},
+        }
         self.permit.grant();
         Ok(())
     }
@@ -99,11 +92,20 @@ impl StoreCheck {
     async fn check_before_writing(&self, log: &LogClient, at_start: &Line) -> silt_core::Result<()> {
         let line = Line::find(&self.store, &log.snapshot().await?.catalog).await?;
         // Only the leader may begin a line. To any other node, a store with none may be a copy from before there were marks.
-        let is_unused = line.is_empty() || (self.expects_renewals && line.place() == at_start.place());
+        let is_unused = line.is_empty() || line.place() == at_start.place();
         if is_unused && self.role != Role::Log {
             return Err(Error::retry("the log's leader has left no mark in this store since this node started"));
         }
         line.check(log).await
+    }
+}
+
+async fn ask_for_renewals(log: &LogClient) -> Infallible {
+    // Most nodes have seen one already.
+    sleep(RETRY_PAUSE / 2).await;
+    loop {
+        log.ask_for_renewal().await.ok();
+        sleep(ASKING_PAUSE).await;
     }
 }
 
