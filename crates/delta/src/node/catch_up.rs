@@ -21,6 +21,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::damage::Damage;
 use super::dispatcher::{Dispatcher, DispatcherScope};
+use super::health::DeltaHealth;
 use super::rest::until_rebuild_can_succeed;
 use super::tail::{Relay, rebuild_all, rebuild_some, truncated};
 use super::{DeltaState, LogFeed, Served};
@@ -91,6 +92,12 @@ async fn follow(node: &Arc<DeltaState>, log: &impl LogFeed) -> Result<Infallible
         let is_chased = chase.is_some();
         let ask = async {
             while node.has_stalled_at_its_budget() {
+                // The node's own chunks may be what fills its disk, and it cannot read on to the folds that would free them.
+                // A later checkpoint is without them.
+                let is_overtaken = log.catalog().checkpoint.as_ref().is_some_and(|last| last.lsn > dispatcher.through);
+                if is_overtaken && node.health() == DeltaHealth::DiskFailed {
+                    return Ok(Feed::Truncated);
+                }
                 node.pause().await;
             }
             if log_end == Some(dispatcher.through) && !is_chased {
