@@ -64,3 +64,176 @@ Many early figures come from a machine that was busy with other work, and say so
 - [Look-ups by key, idle nodes and the autoscaler](look-ups.md)
 - [The cost of a build](build-time.md)
 - [The baseline](baseline.md), [checking every answer](checking-every-answer.md), and [the peers](peers.md)
+
+## Bugs
+
+One page for each bug that a directed review found, or a later one. [What the fixes cost](cost-of-correctness.md) is gathered on one page.
+
+- [A-1: The answers of a replaced log node still count](bugs/a-1-replaced-log-node-still-counts.md)
+- [A-2, X-17, X-5: A login and its `SET ROLE` are checked against an old catalog](bugs/a-2-login-checked-against-old-catalog.md)
+- [A-7: pg_has_role gives stale answers](bugs/a-7-stale-pg-has-role.md)
+- [A-10: A store that refuses a request gives `XX000`](bugs/a-10-store-refusal-is-internal.md)
+- [A-11: One delta node that cannot reach the store stops `CHECKPOINT`](bugs/a-11-delta-node-without-the-store.md)
+- [A-12: A leader whose link drops large packets goes on leading](bugs/a-12-leader-whose-link-drops-large-packets.md)
+- [A-13: Two processes of one name are both up](bugs/a-13-two-processes-of-one-name.md)
+- [A-20: An ordinary role's snapshot does not outlast a swap of its table](bugs/a-20-snapshot-lost-to-a-swap.md)
+- [A-21: A delta node whose own chunks fill its disk never comes back](bugs/a-21-a-disk-that-its-own-chunks-fill.md)
+- [D-1, W-10: One write kills both replicas, again at every restart](bugs/d-1-a-write-outgrows-the-delta.md)
+- [D-2, F-13, L-12: Long keys or a large default kill nodes, or keep a tablet from folding](bugs/d-2-long-keys-and-defaults-kill-the-log.md)
+- [D-4, F-7, D-13, A-9: A failed export damages the next, or stays](bugs/d-4-exports-share-names.md)
+- [D-5: Parquet is loaded with other values than it holds](bugs/d-5-parquet-loaded-with-other-values.md)
+- [D-6: A fold needs many times the memory that it reserved](bugs/d-6-a-fold-outgrows-its-reservation.md)
+- [D-7: One damaged object stops every table](bugs/d-7-damaged-object.md)
+- [D-10: A small Parquet object kills query nodes](bugs/d-10-small-parquet-object-kills-nodes.md)
+- [D-11: Read-only snapshots kill both delta nodes](bugs/d-11-old-snapshots-fill-the-delta.md)
+- [D-14: silt load --create guesses types that change values](bugs/d-14-load-guesses-change-values.md)
+- [D-15: A key index is not tied to its file](bugs/d-15-index-of-another-file.md)
+- [D-20: A date in a view or a default changed with its reader](bugs/d-20-dates-in-views.md)
+- [D-21: `silt load --create` took floats for text](bugs/d-21-floats-guessed-as-text.md)
+- [D-22: `-0.0` was stored as a float's negative zero](bugs/d-22-minus-zero-literal.md)
+- [D-24: A window that is ordered by a constant fails if its query reads no column](bugs/d-24-window-of-no-columns.md)
+- [F-1: A failed sync is believed after a restart](bugs/f-1-failed-sync-believed.md)
+- [F-2: A copy of a cluster, with its own addresses and store, takes the original over](bugs/f-2-copy-takes-the-original-over.md)
+- [F-3: A copy of a cluster deletes the original's objects](bugs/f-3-copy-on-the-same-bucket.md)
+- [F-4: A log disk of another cluster is accepted if its `identity` is gone](bugs/f-4-disk-of-another-cluster.md)
+- [F-5: A damaged spill file gives a wrong answer](bugs/f-5-damaged-spill-file.md)
+- [F-6: A put that is answered with 303 counts as stored](bugs/f-6-redirected-put.md)
+- [F-8, F-14: A query's spill fills the log's disk, and a full disk is an internal error](bugs/f-8-a-spill-stops-the-log.md)
+- [F-9: A delta node that cannot spill grows past its memory](bugs/f-9-a-delta-node-cannot-spill.md)
+- [F-10: Queries wait for ever for a cache disk that hangs](bugs/f-10-hung-cache-disk.md)
+- [F-11: A delta node never starts if its own stale indexes take the room for the new ones](bugs/f-11-stale-indexes-keep-a-delta-node-from-starting.md)
+- [F-12: Commits with no rows take the log past its budget and its memory](bugs/f-12-commits-without-rows-skip-the-budget.md)
+- [F-15: Only two folders above a new one are synced](bugs/f-15-folders-not-synced.md)
+- [F-20: Many chunks of a few rows kill both replicas](bugs/f-20-chunks-of-one-row-kill-the-delta.md)
+- [F-21: A rewrite of a file of arrays outgrows its node](bugs/f-21-arrays-are-read-back-whole.md)
+- [F-22: A transaction of repeated upserts stops a feed for seconds](bugs/f-22-repeated-upserts-are-all-read-again.md)
+- [F-24: Idle cursors hold the operators' budget for good](bugs/f-24-idle-cursors-hold-the-budget.md)
+- [K-2: An acknowledged INSERT of a generated key adds no row](bugs/k-2-generated-key-adds-no-row.md)
+- [K-3, W-24: A plain `NUMERIC` dropped digits, and merged keys](bugs/k-3-plain-numeric-rounds.md)
+- [K-4: A cancelled join keeps the node's threads](bugs/k-4-cancelled-join-keeps-threads.md)
+- [K-5: A delta node with a full or hung disk stays `up`, and stops the stream for good](bugs/k-5-a-delta-node-with-a-failed-disk-stays-up.md)
+- [K-6: A resend's RETURNING gives keys that do not exist](bugs/k-6-resend-returns-unwritten-keys.md)
+- [K-8: A sum of differences of times lost its hours](bugs/k-8-sum-of-differences.md)
+- [K-9: The `NaN` of a sum was below all numbers](bugs/k-9-nan-of-a-sum.md)
+- [K-11: A delta node that runs out of descriptors never recovers](bugs/k-11-a-delta-node-runs-out-of-descriptors.md)
+- [K-12: A condition on one table is run on the other table of a join, and fails there](bugs/k-12-filter-copied-across-join.md)
+- [K-15: UPDATE, DELETE and MERGE can read the hidden key](bugs/k-15-hidden-key-can-be-read.md)
+- [K-17: `make test` did not install or pin all that it needs](bugs/k-17-unpinned-judges.md)
+- [K-18: The actions of a foreign key are accepted and never carried out](bugs/k-18-foreign-key-actions-ignored.md)
+- [K-20: Arithmetic at the edge of a type gave another number (partly fixed)](bugs/k-20-edges-of-types.md)
+- [K-21, K-13, K-22: A query does not know its transaction's time and settings](bugs/k-21-two-times-in-a-transaction.md)
+- [K-23: An upsert that its version voids is counted, and returns the stored row](bugs/k-23-ignored-upsert-is-returned.md)
+- [K-24: Writes stop if one log node restarts while another is away](bugs/k-24-restart-while-another-is-away.md)
+- [L-2: One commit of many upserts stops the log for a minute](bugs/l-2-many-read-sets-stall-the-log.md)
+- [L-3, D-3, A-8: A node with the wrong store joins, and takes rows with it](bugs/l-3-wrong-store.md)
+- [L-4, A-3: A log that has gone back starts without a word](bugs/l-4-log-goes-back.md)
+- [L-5: A replaced leader acknowledges a write that the cluster then drops](bugs/l-5-replaced-leader-acknowledges.md)
+- [L-6: One flipped bit on each log disk silently drops entries](bugs/l-6-damage-taken-for-a-torn-tail.md)
+- [L-8, D-8, A-6: A leader's wrong clock brings deleted rows back](bugs/l-8-markers-and-the-wall-clock.md)
+- [L-9: The delta has no budget while no delta node is in step](bugs/l-9-no-budget-without-a-report.md)
+- [L-13: `silt down` leaves nodes running if `silt scale` is under way](bugs/l-13-down-meets-scale.md)
+- [L-20: A copy of a cluster answers with the original's rows](bugs/l-20-copy-reads-the-original.md)
+- [L-21, L-22: A node on a fresh copy of the store takes rows with it](bugs/l-21-fresh-copy-of-the-store.md)
+- [L-35: No checkpoint finishes while the leader cannot reach the store](bugs/l-35-leader-without-the-store.md)
+- [L-36: A log node that is slow to hear from the others refuses the operator's consent](bugs/l-36-consent-that-comes-late.md)
+- [L-37: With rare renewals, a node on a copy of the store still takes rows with it](bugs/l-37-copy-and-rare-renewals.md)
+- [N-1: `price % 1` was always 0](bugs/n-1-remainder-of-a-decimal.md)
+- [N-2: `t.user` was the session's user](bugs/n-2-keyword-after-a-dot.md)
+- [N-3: The rows of a set shared one `gen_random_uuid()`](bugs/n-3-one-uuid-for-a-set.md)
+- [N-4: `WHERE random() < 0.1` moves below groups, windows and joins](bugs/n-4-volatile-filters-move.md)
+- [N-5: Rewrites copied a volatile expression, or shared one among rows](bugs/n-5-draws-copied-or-shared.md)
+- [N-6: `array_agg` and `string_agg` in a window come out backwards](bugs/n-6-windows-read-backwards.md)
+- [N-10: Totals are answered from statistics that are not true](bugs/n-10-false-statistics.md)
+- [N-11: Different expressions compare as equal, and one replaces the other](bugs/n-11-unequal-expressions-are-equal.md)
+- [N-12: Expressions are matched by their printed names](bugs/n-12-expressions-matched-by-name.md)
+- [N-13: A quotient of a `sum` lost its fraction in subqueries and arrays](bugs/n-13-quotient-in-a-subquery.md)
+- [N-14: Above a `UNION`, a literal took the first side's type](bugs/n-14-literal-above-a-union.md)
+- [N-15: A correlated total of no rows was computed in UTC, or became null](bugs/n-15-totals-of-no-rows.md)
+- [N-16: `ARRAY(…)`, `string_agg` and `json_agg` lose the order of their query](bugs/n-16-collected-out-of-order.md)
+- [N-17: A value was rounded to its neighbour's type](bugs/n-17-rounded-to-a-neighbour.md)
+- [N-18: Rare forms with another meaning](bugs/n-18-rare-forms.md)
+- [N-21, K-14, K-25: Columns whose names collide, and a quoted date in `VALUES`](bugs/n-21-calls-that-print-alike.md)
+- [O-3: A fleet stays overloaded after the fault has ended](bugs/o-3-overload-outlasts-its-cause.md)
+- [O-4: A scan of wide unfolded rows takes both delta nodes past their memory](bugs/o-4-a-scan-of-wide-unfolded-rows.md)
+- [O-6: A task that fails for memory stops its node's reads](bugs/o-6-failed-task-keeps-permits.md)
+- [O-7: Idle cursors starve other queries of permits and memory](bugs/o-7-idle-cursors-starve-others.md)
+- [O-8: A query that others have crowded out is told not to retry](bugs/o-8-crowded-out-of-memory.md)
+- [O-9: After an interrupted `silt scale`, the next reports nodes that are gone](bugs/o-9-interrupted-scale.md)
+- [O-19: Replica groups wait for each other, or hand over to nodes that are down](bugs/o-19-rosters-wait-for-each-other.md)
+- [Q-1, S-5: A former key of a group is still taken to be unique](bugs/q-1-false-dependencies.md)
+- [Q-4: A name in `ORDER BY` or `HAVING` meant the wrong column](bugs/q-4-names-in-order-by.md)
+- [Q-5: A subquery read another table's column than the one it named](bugs/q-5-outer-names-captured.md)
+- [Q-6: A `NUMERIC` did not become the nearest float](bugs/q-6-nearest-float.md)
+- [Q-7: A number of over 38 digits became a float, or was rounded](bugs/q-7-long-numbers.md)
+- [Q-8, N-19: Text was parsed with another meaning](bugs/q-8-text-parsed-otherwise.md)
+- [Q-9, K-7, D-12: Equal values were told apart in groups and keys](bugs/k-7-equal-values-told-apart.md)
+- [Q-10: Two rare forms of `DISTINCT`](bugs/q-10-rare-forms-of-distinct.md)
+- [Q-11, N-22, S-10, S-11: Valid queries panic or give `XX000`](bugs/q-11-valid-queries-fail.md)
+- [Q-20: The `ORDER BY` after a query in parentheses was not that query's](bugs/q-20-order-outside-parentheses.md)
+- [Q-21: A key could fail to find its item](bugs/q-21-keys-spelled-otherwise.md)
+- [Q-35: One call was taken for two](bugs/q-35-one-call-taken-for-two.md)
+- [Q-36: A column that `USING` merges was computed from both sides](bugs/q-36-merged-column-of-both-sides.md)
+- [Q-37: A `WITH` inside a recursive query was drawn once for each term](bugs/q-37-inner-with-drawn-twice.md)
+- [S-1: Each worker took its own rows for a `LIMIT`](bugs/s-1-limit-on-each-worker.md)
+- [S-2, Q-2, Q-3, N-9, K-10: Limits move, shrink or vanish](bugs/s-2-limits-move.md)
+- [S-3, S-7, N-7, N-8: Rows are taken to be in an order that they are not in](bugs/s-3-false-orderings.md)
+- [S-4: A join on an inequality that is short of memory repeats or loses its unmatched rows](bugs/s-4-range-join-spills.md)
+- [S-6: A `WITH` query that was read twice was run twice](bugs/s-6-with-query-run-twice.md)
+- [S-8, O-1: A large sorted query in stages deadlocks](bugs/s-8-sorted-stages-deadlock.md)
+- [S-9, O-2: A few idle cursors stop every query in stages](bugs/s-9-idle-cursors-stop-stages.md)
+- [S-12: A catalog function of a column fails now and then when it is spread](bugs/s-12-function-that-workers-lack.md)
+- [S-20, N-20: A value is computed for a row that the query keeps from it](bugs/s-20-values-computed-too-soon.md)
+- [S-21, K-16: Valid queries of the new generator fail](bugs/s-21-valid-stacks-fail.md)
+- [S-22: A recursion or a series is shuffled, and `DISTINCT ON` ignores its sorted subquery](bugs/s-22-unsorted-order-lost.md)
+- [S-23: Two `WITH` queries that are written alike share their random values](bugs/s-23-two-with-queries-taken-for-one.md)
+- [S-24: A condition is tested on rows that an earlier one has removed](bugs/s-24-conditions-tested-together.md)
+- [W-1, L-1: Two copies of a migration empty a table](bugs/w-1-migration-empties-table.md)
+- [W-2: Rows are committed under another schema](bugs/w-2-rows-under-another-schema.md)
+- [W-3, A-5: A write with RETURNING commits, and then reports an error](bugs/w-3-error-after-commit.md)
+- [W-5, A-4: A write inside BEGIN misses an ALTER that was acknowledged before it](bugs/w-5-write-misses-alter.md)
+- [W-6: A migration destroys rows that others wrote meanwhile](bugs/w-6-migration-loses-rows.md)
+- [W-7: LOCK TABLE is forgotten if one write follows it in a string](bugs/w-7-lock-forgotten.md)
+- [W-8, L-7: DDL that was planned for an older table or view is applied to the newer one](bugs/w-8-ddl-on-newer-table.md)
+- [W-9: ON CONFLICT DO UPDATE erases a column that it does not name](bugs/w-9-on-conflict-erases-column.md)
+- [W-11: Writes of wide rows take a query node far past its memory](bugs/w-11-wide-rows-read-at-once.md)
+- [W-12: An INTERVAL(p) default takes another column's value](bugs/w-12-rounded-interval-default.md)
+- [W-13: DateStyle is accepted and ignored](bugs/w-13-date-style-ignored.md)
+- [W-14, D-9: A load of text drops rows, and reports success](bugs/w-14-loads-drop-rows.md)
+- [W-15: A value in a VALUES list is changed to suit its neighbours](bugs/w-15-values-changed-by-neighbours.md)
+- [W-16, W-31: An ALTER changes what a view means](bugs/w-16-alter-changes-a-view.md)
+- [W-17: The writes of a REPEATABLE READ transaction each read a new snapshot](bugs/w-17-repeatable-read-writes.md)
+- [W-18: CHECKPOINT and DISCARD commit half of a query string](bugs/w-18-half-a-string-commits.md)
+- [W-19: ON CONFLICT DO UPDATE does not see its statement's WITH](bugs/w-19-on-conflict-misses-with.md)
+- [W-20: With some drivers, a lone UPDATE fails because of other writers](bugs/w-20-flush-before-sync.md)
+- [W-21: A float is rounded differently when it is stored than when it is cast](bugs/w-21-float-rounded-twice-ways.md)
+- [W-22: now() has two values in one statement](bugs/w-22-two-values-of-now.md)
+- [W-23: A _deleted row takes its key or its version from a constant default](bugs/w-23-delete-takes-default.md)
+- [W-25: A COPY of generated keys that meets an ALTER floods the log](bugs/w-25-copy-floods-log.md)
+- [W-26: Smaller differences that store or return a wrong value](bugs/w-26-smaller-differences.md)
+- [W-30: A lone INSERT fails because its sequence is restarted](bugs/w-30-lone-insert-meets-a-restart.md)
+- [W-32: A REPEATABLE READ write to a newer table fails with an internal error](bugs/w-32-repeatable-write-to-a-newer-table.md)
+- [X-1, W-4, K-1: A correctly quoted name or literal becomes other SQL](bugs/x-1-printed-sql-becomes-other-sql.md)
+- [X-2, L-10: A short transaction of DDL takes the cluster down, again at every restart](bugs/x-2-ddl-expands-without-bound.md)
+- [X-3: `approx_percentile_cont` aborts the node](bugs/x-3-centroids-abort-node.md)
+- [X-4: The word `WHEN` defeats the limit on depth](bugs/x-4-when-defeats-depth-limit.md)
+- [X-7: Half a kilobyte of SQL makes the planner allocate without end](bugs/x-7-planning-without-bound.md)
+- [X-8, O-5: Much of a query node's memory is in no budget](bugs/x-8-memory-in-no-budget.md)
+- [X-9: Anyone who reaches the HTTP port can kill the node](bugs/x-9-http-port-fills-memory.md)
+- [X-10, L-11: A role with no privilege uses up every source, or the log's memory](bugs/x-10-one-role-takes-every-source.md)
+- [X-11: `EXPLAIN` shows the values that a view hides](bugs/x-11-explain-shows-hidden-values.md)
+- [X-12: A default reads tables with the rights of whoever inserts](bugs/x-12-default-reads-tables.md)
+- [X-13: Rights go to the wrong role or table when a name or an id is used again](bugs/x-13-rights-go-astray.md)
+- [X-14: Five bytes from one client block every other client's long statements](bugs/x-14-five-bytes-block-long-messages.md)
+- [X-15: Other users of the machine can read a locked cluster](bugs/x-15-files-readable-by-all.md)
+- [X-16: Two ways round a role's time limit](bugs/x-16-ways-round-a-time-limit.md)
+- [X-18: A cross join of three series gives an internal error](bugs/x-18-cross-join-of-three-series.md)
+- [X-20: A view changes its reader's session](bugs/x-20-view-changes-session.md)
+- [X-21: `CREATEROLE` can become a superuser](bugs/x-21-createrole-becomes-superuser.md)
+- [X-22: `REPEATABLE READ` keeps revoked rights on the system tables](bugs/x-22-old-snapshot-keeps-statistics.md)
+- [X-23: A prepared statement that executes itself ends the node](bugs/x-23-execute-runs-itself.md)
+- [X-24: One client takes every connection](bugs/x-24-one-client-takes-every-connection.md)
+- [X-26: A type's name with many `brackets` ends the node](bugs/x-26-dimensions-of-a-regtype.md)
+- [A forced shuffle is hedged, so a test waits for a retry that never comes](bugs/forced-shuffle-is-hedged.md)
+- [A nested-loop join counts its strings eight times](bugs/nested-loop-join-overcounts-strings.md)
+- [A test of what a scan fetches races a split](bugs/scan-test-races-a-split.md)
+- [One call of a function goes on after its cancel (part of X-6)](bugs/long-calls-go-on-after-cancel.md)
