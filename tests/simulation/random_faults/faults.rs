@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::clients::{QUERY_NODES, Workload};
 use super::query_node::query_node;
+use super::seeds::FAILING_DISKS;
 use crate::harness::{FaultModel, LOG_NODES, Machines};
 
 const FAULTS: usize = 20;
@@ -227,6 +228,7 @@ impl<'a> FaultInjector<'a> {
                 } else {
                     disk.fail_syncs(true)
                 }
+                FAILING_DISKS.lock().insert(victim.clone());
                 Repair::Restart(victim)
             }
             Fault::LostDisk if self.recovering.is_none() || !victim.starts_with("log") => {
@@ -325,6 +327,7 @@ impl<'a> FaultInjector<'a> {
             Repair::Stop(name) => drop(self.crash([name]).await),
             Repair::Restart(name) => {
                 self.crash([name.clone()]).await;
+                FAILING_DISKS.lock().remove(&name);
                 self.start(&name);
             }
             Repair::Resume(name) => _ = self.machines.process(&name).inspect(|process| process.set_paused(false)),

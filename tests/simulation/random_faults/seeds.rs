@@ -8,7 +8,7 @@
 
 #![expect(clippy::disallowed_methods, reason = "the threads are outside the simulation")]
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{Debug, Write};
 use std::ops::Range;
 use std::process::{Command, exit};
@@ -28,7 +28,11 @@ use tracing_subscriber::{EnvFilter, Layer};
 const LONGEST_SEED: Duration = Duration::from_secs(300);
 /// A replica that lags may find that an index has been collected, and a disk may fail.
 const EXCUSES: [&str; 2] = ["is not in the object store", "the simulated disk failed"];
+const DISK_ALARM: &str = "this node's disk is full, broken or hung";
 const MOST_FAILURES: usize = 10;
+
+/// The nodes whose disks the seed is making fail. Only they may raise the [`DISK_ALARM`].
+pub static FAILING_DISKS: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
 
 /// Which clients a seed has, beside those that every seed has.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -121,6 +125,9 @@ impl<S: Subscriber> Layer<S> for Errors {
     fn on_event(&self, event: &Event<'_>, _: Context<'_, S>) {
         let mut line = String::new();
         event.record(&mut |_: &Field, value: &dyn Debug| write!(line, "{value:?}; ").unwrap());
-        assert!(EXCUSES.iter().any(|excuse| line.contains(excuse)), "a node logged an error: {line}");
+        let has_failing_disk = tokio::runtime::Handle::try_current()
+            .is_ok_and(|runtime| runtime.name().is_some_and(|node| FAILING_DISKS.lock().contains(node)));
+        let is_true_alarm = has_failing_disk && line.contains(DISK_ALARM);
+        assert!(is_true_alarm || EXCUSES.iter().any(|excuse| line.contains(excuse)), "a node logged an error: {line}");
     }
 }
