@@ -73,4 +73,6 @@ class Cluster(network.Cluster):
             if node.process and not node.may_exit and not node.is_running():
                 node.may_exit = True
                 last = (self.dir / f"{node.name}.log").read_text(errors="replace").splitlines()[-3:]
-                self.violate("P66", f"{node} exited unasked with status {node.process.returncode}: {last}")
+                # The store refuses the key of a node that starts with a wrong clock, and P63 then has it stop.
+                if not (last[0].startswith("--- started") and re.match("error: cannot use .*RequestTimeTooSkewed", last[-1])):
+                    self.violate("P66", f"{node} exited unasked with status {node.process.returncode}: {last}")
