@@ -293,3 +293,12 @@ def some_rare_forms_are_answered():
         "VALUES (CASE WHEN false THEN NULL END), ('b')",
         "SELECT coalesce(nullif(random() < 2, false), 1 / (id - id) = 1) FROM t",
     )
+
+
+@sql_case
+def each_reading_of_a_view_draws_its_own_values():
+    """W-49."""
+    db = servers()[0].connect()
+    db.execute("CREATE VIEW v AS WITH t AS (SELECT gen_random_uuid() AS r) SELECT a.r FROM t AS a, t AS b")
+    found = outcome(db, "SELECT count(DISTINCT r) FROM (SELECT r FROM v UNION ALL SELECT r FROM v) s")
+    assert found == [(2,)], f"it gave {found}"

@@ -8,8 +8,7 @@
 //! which give them their final types, and only then are they [replaced](materialize).
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -19,10 +18,10 @@ use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, SubqueryAlias};
 use datafusion::sql::sqlparser::ast::{Query, TableAlias, TableFactor, Visitor};
 use itertools::Itertools;
-use silt_sql::walk::walk;
+use silt_sql::walk::{walk, walk_relations};
 
 use super::decorrelation::{is_correlated, is_repeatable_step, reads_work_table};
-use super::tree::syntax::name_of;
+use super::tree::syntax::{last_name, name_of};
 use crate::materialized::Materialized;
 
 /// A mark is an alias in this schema. A client's aliases have no schema, so none can pass for a mark.
@@ -31,23 +30,27 @@ const MARKS: &str = "WITH";
 /// The names of all the `WITH` queries in a query.
 #[derive(Default)]
 pub(super) struct DeclaredNames {
-    /// Each with a hash of every query that is given that name.
-    texts: BTreeMap<String, Vec<u64>>,
+    /// For each, the relations that are read by every query of that name, be it in `WITH` or in `FROM`.
+    sources: BTreeMap<String, Vec<BTreeSet<String>>>,
 }
 
 impl DeclaredNames {
     pub fn is_empty(&self) -> bool {
-        self.texts.is_empty()
+        self.sources.is_empty()
     }
 
-    /// Equal plans are copies of one query, unless two were written alike. Then those are copies that share their input.
+    /// Equal plans are copies of one query, unless two read the same relations. Then those are copies that share their input.
     fn are_copies(&self, a: &SubqueryAlias, b: &SubqueryAlias) -> bool {
-        a == b && (share_a_node(&a.input, &b.input) || self.texts[a.alias.table()].iter().all_unique())
+        a == b && (share_a_node(&a.input, &b.input) || self.sources[a.alias.table()].iter().all_unique())
     }
 
     fn note(&mut self, alias: &TableAlias, query: &Query) {
-        let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(query);
-        self.texts.entry(name_of(&alias.name)).or_default().push(hash);
+        let mut read = BTreeSet::new();
+        let _ = walk_relations(query, |name| {
+            read.insert(last_name(name));
+            ControlFlow::<()>::Continue(())
+        });
+        self.sources.entry(name_of(&alias.name)).or_default().push(read);
     }
 }
 
@@ -65,21 +68,31 @@ impl Visitor for DeclaredNames {
         query.with.iter().flat_map(|with| &with.cte_tables).for_each(|table| self.note(&table.alias, &table.query));
         ControlFlow::Continue(())
     }
+}
+
+/// Adds the subqueries that have the name of a `WITH` query, which may be declared after them.
+struct NamesakeFinder(DeclaredNames);
+
+impl Visitor for NamesakeFinder {
+    type Break = ();
 
     fn pre_visit_table_factor(&mut self, item: &TableFactor) -> ControlFlow<()> {
         if let TableFactor::Derived { subquery, alias: Some(alias), .. } = item
-            && self.texts.contains_key(&name_of(&alias.name))
+            && self.0.sources.contains_key(&name_of(&alias.name))
         {
-            self.note(alias, subquery);
+            self.0.note(alias, subquery);
         }
         ControlFlow::Continue(())
     }
 }
 
 pub(super) fn names_in(query: &Query) -> DeclaredNames {
-    let mut names = DeclaredNames::default();
-    let _ = walk(query, &mut names);
-    names
+    let mut finder = NamesakeFinder(DeclaredNames::default());
+    let _ = walk(query, &mut finder.0);
+    if !finder.0.is_empty() {
+        let _ = walk(query, &mut finder);
+    }
+    finder.0
 }
 
 /// Marks each copy of the `WITH` queries that are to be computed once. `marks` counts them for the whole statement.
@@ -130,7 +143,7 @@ fn count_reads(plan: &LogicalPlan, names: &DeclaredNames, repeats: bool, reads: 
                 count_reads(&recursion.static_term, names, repeats, reads)?;
                 count_reads(&recursion.recursive_term, names, true, reads)?;
             }
-            LogicalPlan::SubqueryAlias(table) if names.texts.contains_key(table.alias.table()) => {
+            LogicalPlan::SubqueryAlias(table) if names.sources.contains_key(table.alias.table()) => {
                 // Its inside is counted once. If that is not repeatable then neither is this, which is then run once.
                 if let Some(earlier) = reads.iter_mut().find(|earlier| names.are_copies(&earlier.table, table)) {
                     earlier.is_read_again = true;
