@@ -14,4 +14,4 @@ A rewritten table keeps its key for `GROUP BY`, for want of which some `ALTER`s 
 **Test.** `write_under_views.slt`, and the case of W-16.
 
 **Cost.** New refusals with `2BP01`, nearly all of which PostgreSQL has too. The uses are told from the text, so a `NATURAL JOIN` uses every column, and a name in a subquery
-over a view may be taken for the outer table's. What an earlier `ALTER` did to a view stays.
+over a `SELECT *` may be taken for the outer table's. What an earlier `ALTER` did to a view stays.

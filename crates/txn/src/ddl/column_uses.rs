@@ -1,17 +1,18 @@
 //! Which columns of one *watched* relation a query uses, as told from its text.
 //!
-//! A name means a column of the innermost `FROM` that has one. Only the columns of tables are known, and not those of views
-//! or subqueries. So a name that means one of the latter may be taken for a watched column further out, but no use is missed.
+//! A name means a column of the innermost `FROM` that has one. Of a view or a subquery, only the columns that its select list
+//! spells out are known. So a name that means one of its others may be taken for a watched column further out.
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     self, Expr, JoinConstraint, JoinOperator, OrderByKind, SelectItem, SelectItemQualifiedWildcardKind, SetExpr,
-    TableFactor, TableWithJoins, Visitor,
+    TableFactor, TableWithJoins, Visitor, VisitorMut,
 };
-use silt_sql::walk::walk;
+use silt_sql::walk::{walk, walk_mut};
 
+use super::with_scopes::{WithScopes, known_columns};
 use crate::values::syntax;
 
 /// A column of an item of `FROM`, by the names that the query has for them.
@@ -34,9 +35,11 @@ pub(super) struct ColumnUses {
 }
 
 impl ColumnUses {
-    pub fn of(query: &ast::Query, columns_in: &dyn Fn(&TableFactor) -> Vec<VisibleColumn>) -> Self {
-        let mut finder = UseFinder { columns_in, scopes: Vec::new(), uses: Self::default() };
-        let _ = walk(query, &mut finder);
+    pub fn of(mut query: ast::Query, columns_in: ColumnLookup<'_>) -> Self {
+        let _ = walk_mut(&mut query, &mut SortKeyMover);
+        let (with, uses) = Default::default();
+        let mut finder = UseFinder { columns_in, with, scopes: Vec::new(), uses };
+        let _ = walk(&query, &mut finder);
         finder.uses
     }
 
@@ -50,18 +53,46 @@ impl ColumnUses {
     }
 }
 
+/// Moves the keys of `ORDER BY` into their `SELECT`, whose columns they see. The tree has them outside it.
+struct SortKeyMover;
+
+impl VisitorMut for SortKeyMover {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<()> {
+        let results = known_columns(query);
+        if let (SetExpr::Select(select), Some(order)) = (&mut *query.body, &mut query.order_by)
+            && let OrderByKind::Expressions(keys) = &mut order.kind
+        {
+            // A key that is only a name means a column of the result, if there is one.
+            let is_result = |key: &Expr| matches!(key, Expr::Identifier(name) if results.contains(&syntax::name(name)));
+            select.sort_by.extend(keys.drain(..).filter(|key| !is_result(&key.expr)));
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+type ColumnLookup<'a> = &'a dyn Fn(&TableFactor, &WithScopes) -> Vec<VisibleColumn>;
+
 struct UseFinder<'a> {
-    columns_in: &'a dyn Fn(&TableFactor) -> Vec<VisibleColumn>,
-    /// The columns of each enclosing `SELECT`, innermost last.
-    scopes: Vec<Vec<VisibleColumn>>,
+    columns_in: ColumnLookup<'a>,
+    with: WithScopes,
+    /// Each enclosing `SELECT`, innermost last.
+    scopes: Vec<SelectScope>,
     uses: ColumnUses,
+}
+
+struct SelectScope {
+    columns: Vec<VisibleColumn>,
+    /// How many items of its `FROM` the walk is in. These cannot see all its columns, which therefore hide no others.
+    open_items: usize,
 }
 
 impl UseFinder<'_> {
     fn enter(&mut self, select: &ast::Select) {
-        let scope = Vec::from_iter(select.from.iter().flat_map(|from| self.joined(from)));
-        self.uses.add(scope.iter().filter(|column| column.is_named_by_position));
-        self.scopes.push(scope);
+        let columns = Vec::from_iter(select.from.iter().flat_map(|from| self.joined(from)));
+        self.uses.add(columns.iter().filter(|column| column.is_named_by_position));
+        self.scopes.push(SelectScope { columns, open_items: 0 });
     }
 
     /// The columns of some joined tables. It notes those that they are joined by.
@@ -83,7 +114,9 @@ impl UseFinder<'_> {
     }
 
     fn columns_of(&mut self, factor: &TableFactor) -> Vec<VisibleColumn> {
-        let TableFactor::NestedJoin { table_with_joins, alias } = factor else { return (self.columns_in)(factor) };
+        let TableFactor::NestedJoin { table_with_joins, alias } = factor else {
+            return (self.columns_in)(factor, &self.with);
+        };
         let columns = self.joined(table_with_joins);
         // Its alias stands for a `SELECT *`.
         if alias.is_some() {
@@ -94,10 +127,13 @@ impl UseFinder<'_> {
 
     fn note(&mut self, table: Option<String>, name: String) {
         let is_meant = |it: &&VisibleColumn| it.name == name && table.as_ref().is_none_or(|table| it.table == *table);
-        if let Some(scope) = self.scopes.iter().rfind(|scope| scope.iter().any(|column| is_meant(&column))) {
-            self.uses.add(scope.iter().filter(is_meant));
+        for scope in self.scopes.iter().rev() {
+            self.uses.add(scope.columns.iter().filter(is_meant));
+            if scope.open_items == 0 && scope.columns.iter().any(|column| is_meant(&column)) {
+                break;
+            }
         }
-        if table.is_none() && self.scopes.iter().flatten().any(|column| column.watched.is_some()) {
+        if table.is_none() && self.scopes.iter().flat_map(|scope| &scope.columns).any(|it| it.watched.is_some()) {
             self.uses.bare_names.insert(name);
         }
     }
@@ -110,10 +146,11 @@ impl Visitor for UseFinder<'_> {
         self.enter(select);
         for item in &select.projection {
             match item {
-                SelectItem::Wildcard(_) => self.uses.add_all(self.scopes.last().into_iter().flatten()),
+                SelectItem::Wildcard(_) => self.uses.add_all(self.scopes.last().into_iter().flat_map(|it| &it.columns)),
                 SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), _) => {
                     let table = syntax::parts(name).pop().unwrap_or_default();
-                    self.uses.add_all(self.scopes.iter().flatten().filter(|column| column.table == table));
+                    let columns = self.scopes.iter().flat_map(|scope| &scope.columns);
+                    self.uses.add_all(columns.filter(|column| column.table == table));
                 }
                 _ => {}
             }
@@ -126,15 +163,27 @@ impl Visitor for UseFinder<'_> {
         ControlFlow::Continue(())
     }
 
-    /// `ORDER BY` lies outside its `SELECT` in the tree.
-    fn post_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
-        if let (SetExpr::Select(select), Some(order)) = (&*query.body, &query.order_by)
-            && let OrderByKind::Expressions(keys) = &order.kind
-        {
-            self.enter(select);
-            keys.iter().try_for_each(|key| walk(&key.expr, self))?;
-            self.scopes.pop();
+    fn pre_visit_table_factor(&mut self, _: &TableFactor) -> ControlFlow<()> {
+        if let Some(scope) = self.scopes.last_mut() {
+            scope.open_items += 1;
         }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_table_factor(&mut self, _: &TableFactor) -> ControlFlow<()> {
+        if let Some(scope) = self.scopes.last_mut() {
+            scope.open_items -= 1;
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
+        self.with.enter(query);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &ast::Query) -> ControlFlow<()> {
+        self.with.leave();
         ControlFlow::Continue(())
     }
 

@@ -17,6 +17,7 @@ mod table;
 mod temporary;
 mod tokens;
 mod view;
+mod with_scopes;
 
 use datafusion::sql::sqlparser::ast::{self, ObjectType, Statement};
 use itertools::Itertools;

@@ -17,6 +17,7 @@ use silt_query::{AS_ALTERED, ResultColumn};
 use silt_sql::walk::walk_mut;
 
 use super::column_uses::{ColumnUses, VisibleColumn};
+use super::with_scopes::{WithScopes, known_columns};
 use crate::values::stored;
 use crate::values::syntax::{self, derived, quoted};
 
@@ -65,7 +66,8 @@ impl Reshaping {
     /// `catalog` is from before the change.
     pub fn effect_on(&self, view: &View, catalog: &Catalog) -> Result<Effect> {
         let bound_names = view.bindings();
-        let uses = ColumnUses::of(&stored::query_of(view)?, &|factor| self.columns_in(factor, &bound_names, catalog));
+        let query = stored::query_of(view)?;
+        let uses = ColumnUses::of(query, &|factor, with| self.columns_in(factor, with, &bound_names, catalog));
         let used = || self.columns.iter().filter(|(old, _)| uses.columns.contains(old));
         Ok(if used().any(|(old, new)| new.is_none() || self.retyped.contains(old)) {
             Effect::Breaks
@@ -81,12 +83,20 @@ impl Reshaping {
     }
 
     /// The columns of an item of `FROM`, as far as they can be told without planning it.
-    fn columns_in(&self, factor: &TableFactor, bound_names: &BoundNames, catalog: &Catalog) -> Vec<VisibleColumn> {
-        let as_created = AsCreated { reshaping: self, bound_names };
+    fn columns_in(
+        &self,
+        factor: &TableFactor,
+        with: &WithScopes,
+        bound_names: &BoundNames,
+        catalog: &Catalog,
+    ) -> Vec<VisibleColumn> {
+        let as_created = AsCreated { reshaping: self, bound_names, with };
+        let unwatched = |names: Vec<String>| Vec::from_iter(names.into_iter().map(|name| (name, None)));
         let (label, alias, columns): (_, _, Vec<_>) = match factor {
             TableFactor::Table { name, alias, .. } => {
                 let Ok(written) = syntax::written(name) else { return Vec::new() };
                 let columns = match bound_names.get(&written) {
+                    _ if let Some(columns) = with.columns_of(factor) => unwatched(columns.to_vec()),
                     // The rewrite names every column, and the view may still use none.
                     Some(meant) if *meant == self.relation => {
                         let is_read = !as_created.is_marked(factor);
@@ -94,6 +104,11 @@ impl Reshaping {
                     }
                     Some(meant) if let Some(other) = catalog.table_named(meant) => {
                         other.schema.visible_columns().iter().map(|column| (column.name.clone(), None)).collect()
+                    }
+                    Some(meant)
+                        if let Some(Ok(query)) = catalog.view_named(meant).map(|view| stored::query_of(view)) =>
+                    {
+                        unwatched(known_columns(&query))
                     }
                     _ => Vec::new(),
                 };
@@ -111,6 +126,7 @@ impl Reshaping {
                 });
                 (String::new(), alias, shown.collect())
             }
+            TableFactor::Derived { subquery, alias, .. } => (String::new(), alias, unwatched(known_columns(subquery))),
             _ => return Vec::new(),
         };
         let label = alias.as_ref().map_or(label, |alias| syntax::name(&alias.name));
@@ -125,7 +141,8 @@ impl Reshaping {
     /// The view's query, which is shown the relation with the columns that it had, as far as they still exist.
     pub fn rewritten(&self, view: &View) -> Result<ast::Query> {
         let mut query = stored::query_of(view)?;
-        match walk_mut(&mut query, &mut AsCreated { reshaping: self, bound_names: &view.bindings() }) {
+        let mut rewriter = ViewRewriter { reshaping: self, bound_names: view.bindings(), with: WithScopes::default() };
+        match walk_mut(&mut query, &mut rewriter) {
             ControlFlow::Break(error) => Err(error),
             ControlFlow::Continue(()) => Ok(query),
         }
@@ -137,6 +154,7 @@ type BoundNames = BTreeMap<WrittenName, RelationName>;
 struct AsCreated<'a> {
     reshaping: &'a Reshaping,
     bound_names: &'a BoundNames,
+    with: &'a WithScopes,
 }
 
 impl AsCreated<'_> {
@@ -144,6 +162,7 @@ impl AsCreated<'_> {
     fn alias_in<'a>(&self, factor: &'a TableFactor) -> Option<(&'a ast::ObjectName, Option<&'a TableAlias>)> {
         let is_meant = |name: WrittenName| self.bound_names.get(&name) == Some(&self.reshaping.relation);
         match factor {
+            _ if self.with.columns_of(factor).is_some() => None,
             TableFactor::Table { name, alias, .. } if syntax::written(name).is_ok_and(is_meant) => {
                 Some((name, alias.as_ref()))
             }
@@ -181,10 +200,27 @@ impl AsCreated<'_> {
     }
 }
 
-impl VisitorMut for AsCreated<'_> {
+struct ViewRewriter<'a> {
+    reshaping: &'a Reshaping,
+    bound_names: BoundNames,
+    with: WithScopes,
+}
+
+impl VisitorMut for ViewRewriter<'_> {
     type Break = Error;
 
+    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
+        self.with.enter(query);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<Error> {
+        self.with.leave();
+        ControlFlow::Continue(())
+    }
+
     fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
-        self.rewrite(factor).map_or_else(ControlFlow::Break, ControlFlow::Continue)
+        let as_created = AsCreated { reshaping: self.reshaping, bound_names: &self.bound_names, with: &self.with };
+        as_created.rewrite(factor).map_or_else(ControlFlow::Break, ControlFlow::Continue)
     }
 }
