@@ -8,6 +8,7 @@ mod merge;
 mod on_conflict;
 mod parameters;
 mod point;
+mod recomputed;
 mod request;
 mod returning;
 mod sequence_calls;
