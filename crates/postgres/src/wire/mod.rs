@@ -225,7 +225,8 @@ impl Client {
             self.fill(at + HEADER_BYTES).await?;
             let tag = self.input[at];
             let body = at + HEADER_BYTES..at + 1 + (&self.input[at + 1..]).get_u32() as usize;
-            if !b"SHC".contains(&tag) || !(body.start..=BUFFER_BYTES).contains(&body.end) {
+            let last_end = if wants_reply { BUFFER_BYTES.min(self.input.len()) } else { BUFFER_BYTES };
+            if !b"SHC".contains(&tag) || !(body.start..=last_end).contains(&body.end) {
                 return Ok(false);
             }
             self.fill(body.end).await?;

@@ -80,6 +80,12 @@ async fn a_pipeline_is_one_transaction_up_to_each_sync() {
     assert_eq!(wire.talk(&[run("SELECT nothing", &[]), sync()]).await, "1 2 E(42703) Z(I)");
     assert_eq!(wire.ask("SELECT k FROM t").await, "T C(SELECT 0) Z(I)");
 
+    // It does so although only a part of the next message has come.
+    let close = message('C', "Sother\0");
+    wire.send(&[insert("6"), message('H', ""), close[..6].to_vec()]).await;
+    assert_eq!(show(&wire.until('C').await), "1 2 C(INSERT 0 1)");
+    assert_eq!(wire.talk(&[close[6..].to_vec(), run("SELECT nothing", &[]), sync()]).await, "3 1 2 E(42703) Z(I)");
+
     // The client would read the wider column with the type that it was told.
     wire.ask("ALTER TABLE t ALTER k TYPE BIGINT").await;
     assert_eq!(wire.talk(&[bind("", "s", &["0", "{}", "9"]), execute("", 0), sync()]).await, "2 E(0A000) Z(I)");
