@@ -302,3 +302,13 @@ def each_reading_of_a_view_draws_its_own_values():
     db.execute("CREATE VIEW v AS WITH t AS (SELECT gen_random_uuid() AS r) SELECT a.r FROM t AS a, t AS b")
     found = outcome(db, "SELECT count(DISTINCT r) FROM (SELECT r FROM v UNION ALL SELECT r FROM v) s")
     assert found == [(2,)], f"it gave {found}"
+
+
+@sql_case
+def a_whole_row_in_a_view_follows_its_table():
+    """W-51. The rename makes Silt rewrite the view."""
+    db = servers()[0].connect()
+    db.execute("CREATE TABLE t (a INT); INSERT INTO t VALUES (1); CREATE VIEW v AS SELECT a, row_to_json(t) AS r FROM t")
+    db.execute("ALTER TABLE t RENAME a TO b; ALTER TABLE t ADD c INT")
+    found = outcome(db, "SELECT r FROM v")
+    assert found == [({"b": 1, "c": None},)], f"it gave {found}"
