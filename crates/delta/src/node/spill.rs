@@ -82,11 +82,14 @@ pub struct ResidentChunks {
     scratch: Arc<Scratch>,
     limit_bytes: u64,
     size_bytes: AtomicI64,
+    /// How much the chunks must grow before a tablet tries again to spill its own. A run is encoded before the disk can
+    /// refuse it, and to do that at every small write would all but stop the node.
+    backoff_bytes: AtomicI64,
 }
 
 impl ResidentChunks {
     pub fn new(scratch: Arc<Scratch>, limit_bytes: u64) -> Self {
-        Self { scratch, limit_bytes, size_bytes: AtomicI64::new(0) }
+        Self { scratch, limit_bytes, size_bytes: AtomicI64::new(0), backoff_bytes: AtomicI64::new(0) }
     }
 
     pub fn size_bytes(&self) -> i64 {
@@ -102,14 +105,21 @@ impl ResidentChunks {
 impl ChunkMemory for ResidentChunks {
     fn note(&self, before_bytes: u64, after_bytes: u64) {
         self.correct(before_bytes as i64, after_bytes);
+        if self.backoff_bytes.load(Ordering::Relaxed) > 0 {
+            self.backoff_bytes.fetch_sub(after_bytes.saturating_sub(before_bytes) as i64, Ordering::Relaxed);
+        }
     }
 
     fn is_exhausted(&self) -> bool {
         self.size_bytes().max(0) as u64 > self.limit_bytes.saturating_add(self.limit_bytes / 4)
+            && self.backoff_bytes.load(Ordering::Relaxed) <= 0
     }
 
     fn spill(&self, vectors: &[Vector]) -> Result<Arc<dyn SpilledColumns>> {
-        self.scratch.write_chunk(vectors)
+        let spilled = self.scratch.write_chunk(vectors);
+        let wasted_bytes = if spilled.is_ok() { 0 } else { vectors.iter().map(Vector::size_bytes).sum() };
+        self.backoff_bytes.store(wasted_bytes as i64, Ordering::Relaxed);
+        spilled
     }
 }
 
@@ -180,5 +190,31 @@ impl SpilledColumns for SpilledChunk {
 impl Drop for SpilledChunk {
     fn drop(&mut self) {
         (0..self.columns).for_each(|column| drop(self.file.scratch.columns.remove(&(self.file.id, column))));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use silt_core::{Class, Datum};
+    use silt_host::disk::Folder;
+
+    use super::*;
+
+    #[test]
+    fn a_refused_spill_is_tried_again_only_once_the_chunks_have_grown_by_as_much() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Arc::new(Folder::open(folder.path()).unwrap());
+        folder.close().unwrap();
+        let scratch = Scratch { disk, next_id: AtomicU64::new(0), columns: Cache::with_weighter(1, 1, VectorBytes) };
+        let memory = ResidentChunks::new(Arc::new(scratch), 0);
+        let run = [Vector::from_datums(Class::Int, (0..1000).map(Datum::Int))];
+        let run_bytes = run[0].size_bytes() as u64;
+
+        memory.note(0, run_bytes);
+        assert!(memory.is_exhausted() && memory.spill(&run).is_err());
+        memory.note(run_bytes, 2 * run_bytes - 1);
+        assert!(!memory.is_exhausted());
+        memory.note(2 * run_bytes - 1, 2 * run_bytes);
+        assert!(memory.is_exhausted());
     }
 }
