@@ -11,6 +11,6 @@ Dropping each task as soon as its account fails was rejected: its consumer could
 At first only the workers that the attempt relied on were heeded, and the case still failed on a busy machine (F-23). If the coordinator's own rows came first and
 filled the client's buffer, nobody read the worker's first page, so it was never relied on. Now every worker with an unfinished task is heeded.
 
-**Test.** `hangs::a_task_that_fails_is_dropped_although_its_client_is_idle`.
+**Tests.** `hangs::a_task_that_fails_is_dropped_although_its_client_is_idle`, and for F-23 `hangs::a_task_that_fails_is_dropped_although_its_first_page_is_unread`.
 
 **Cost.** None.

@@ -157,6 +157,48 @@ async fn a_task_that_fails_is_dropped_although_its_client_is_idle() {
     assert_eq!(cluster.metric("query-2", "silt_memory_queries_failed_total").await, 1.0);
 }
 
+/// As above, but in a gather. The worker is slow to make its first page of the join, and by then the coordinator's own rows
+/// have filled every buffer. So nobody reads that page, and the attempt never comes to rely on the worker.
+#[tokio::test]
+async fn a_task_that_fails_is_dropped_although_its_first_page_is_unread() {
+    let memory = "--set=engine.memory_bytes=64MiB,engine.reuse_bytes=1MiB,engine.layout_bytes=1MiB,engine.threads=2";
+    let options = ["--query-nodes=2", "--store=emulator", "--calm", "--set=store.request_timeout=1h", memory];
+    let (cluster, _) = with_table(&options, 100).await;
+    let client = spreading(&cluster, "always").await;
+    let create = async |table: &str, count| {
+        rows(&client, &format!("CREATE TABLE {table} (k BIGINT PRIMARY KEY, v BIGINT, w TEXT) WITH (tablets = 1)"))
+            .await;
+        fill(&client, table, 0..count).await;
+        rows(&client, "CHECKPOINT").await;
+    };
+    create("build", 1000).await;
+    create("probe", 8000).await;
+    for (table, keys) in [("low", "k < 1000"), ("high", "k >= 7000")] {
+        create(table, 8000).await;
+        rows(&client, "SELECT max(b.w || p.w) FROM build b JOIN probe p ON b.k = p.k").await;
+        let slow = "levenshtein(repeat(p.w, 500), repeat('y', 1000)) > 0";
+        let passes = format!("CASE WHEN p.{keys} AND p.k % 10 = 0 THEN {slow} ELSE true END");
+        // Without their limits, the halves of the union would run in stages.
+        let join = "build b JOIN probe p ON length(b.w) = length(p.w)";
+        let long = format!("SELECT p.k, b.k FROM {join} WHERE {passes} LIMIT 100000000");
+        let huge = format!("md5(w || '{}') = ''", "x".repeat(400_000));
+        let failing = format!("SELECT k, v FROM {table} WHERE CASE WHEN {keys} THEN {huge} END LIMIT 100000000");
+        let union = format!("SELECT * FROM ({long}) l(a, b) UNION ALL ({failing})");
+        let plan = rows(&client, &format!("EXPLAIN {union}")).await.concat();
+        assert!(plan.matches("GatherExec").count() == 2 && plan.find("table=build") < plan.find("table=probe"));
+        cluster.faults(r#"{"outage": true}"#).await;
+        open_cursor(&client, &union).await;
+        until_idle(&cluster, "query-2").await;
+        cluster.faults("{}").await;
+
+        let has_no_tasks = async || cluster.metric("query-2", "silt_query_task_partitions").await == 0.0;
+        eventually("the tasks to be dropped", async || has_no_tasks().await.then_some(())).await;
+        assert_eq!(error_code(&client, "FETCH ALL FROM c").await, "53200");
+        rows(&client, "ROLLBACK").await;
+    }
+    assert_eq!(cluster.metric("query-2", "silt_memory_queries_failed_total").await, 1.0);
+}
+
 #[tokio::test]
 async fn one_long_call_of_a_function_stops_on_every_node_when_it_is_cancelled() {
     let (cluster, _) = with_table(&["--query-nodes=2", "--set=engine.threads=2"], 2).await;
