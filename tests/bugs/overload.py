@@ -512,3 +512,50 @@ def scaling_again_after_an_interrupted_scale_gives_those_nodes():
             return
         states = [node["state"] for node in cluster.nodes("query")]
         assert states == ["up"] * 4, f"`silt scale 4` said '{said}', but they are {states}"
+
+
+@case
+def a_sort_of_wide_rows_spills_and_succeeds():
+    """400 MB in rows of 1 kB, on a node of 1 GiB whose disk has room for them."""
+    with Cluster("--query-nodes", 1, "--query-memory", "1GiB") as cluster:
+        connection = cluster.connect()
+        query = "SELECT g FROM generate_series(1, {0}) g ORDER BY repeat(md5(g::text), 31) OFFSET {0} - 1"
+        assert len(connection.execute(query.format(4000)).fetchall()) == 1
+        found = outcome(connection, query.format(400_000))
+        assert not isinstance(found, str), f"the sort gave {found}"
+
+
+@case
+def a_query_ends_although_its_spill_hangs():
+    """Writes to a query node's disk stop returning. The query may fail."""
+    with Cluster("--query-nodes", 1, "--set", "engine.memory_bytes=32MiB,engine.stall_timeout=5s") as cluster:
+        connection, endings = cluster.connect(), []
+        query = "SELECT g FROM generate_series(1, 3000000) g ORDER BY g % 1000003 OFFSET 2999999"
+        connection.execute(query)
+        line = ["strace", "-f", "-o", "/dev/null", "-p", str(cluster.nodes("query")[0]["pid"]), "-e", "trace=pwrite64"]
+        tracer = subprocess.Popen([*line, "-e", "inject=pwrite64:delay_enter=600s"], stderr=subprocess.DEVNULL)
+        try:
+            time.sleep(2)
+            threading.Thread(target=lambda: endings.append(outcome(connection, query)), daemon=True).start()
+            has_ended = happens(lambda: endings, 30)
+        finally:
+            tracer.kill()
+            tracer.wait()
+        until(lambda: endings, 120, "the control, in which the disk answers again")
+        assert has_ended, f"the query had not ended after 30 s, with a stall timeout of 5 s; later it gave {endings}"
+
+
+@case
+def many_small_commits_that_each_begin_wide_chunks_keep_delta_nodes_within_their_memory():
+    """Each ALTER ends the open chunks of 48 tablets of 1,500 columns, and nothing is folded. The writer may be refused."""
+    with Cluster("--query-nodes", 1, "--delta-memory", "1GiB", "--set", "fold.checkpoint_interval=5s") as cluster:
+        connection, nodes, deadline = cluster.connect(), cluster.nodes("delta"), time.monotonic() + 30
+        columns = ", ".join(f"c{number} INT" for number in range(1500))
+        connection.execute("ALTER SYSTEM SET folding = off")
+        connection.execute(f"CREATE TABLE t (k INT PRIMARY KEY, {columns}) WITH (tablets = 48)")
+        for n in range(99):
+            outcome(connection, f"ALTER TABLE t ADD d{n} INT; INSERT INTO t (k) SELECT {n} * 200 + generate_series(1, 200)")
+            peak = max(map(peak_mib, nodes))
+            assert peak <= 1024, f"after {n + 1} commits, a delta node of 1 GiB had had {peak} MiB"
+            if time.monotonic() > deadline:
+                break
