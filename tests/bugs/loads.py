@@ -218,6 +218,58 @@ def a_deeply_nested_parquet_schema_does_not_kill_a_query_node():
         assert not down, f"{result}, and {down} died"
 
 
+# X-37
+
+
+@case
+def a_parquet_footer_with_false_types_does_not_kill_a_query_node():
+    """The version is declared as a string that covers what follows. The library reads it as a number, and so sees the rest."""
+
+    def number(n):
+        return bytes([n]) if n < 128 else bytes([n & 127 | 128]) + number(n >> 7)
+
+    root, group, leaf = b"\x48\x01r\x15\x02\0", b"\x35\x02\x18\x01v\x15\x02\0", b"\x15\x02\x25\x02\x18\x01v\0"
+    deep = b"\x19\xfc" + number(30002) + root + group * 30000 + leaf + b"\x16\x00\x19\x0c"
+    countless = b"\x19\x2c" + root + leaf + b"\x16\x00\x19\xfc" + number(2**31 - 1)
+    with Bucket() as bucket, Cluster(*ALLOW) as cluster:
+        c = cluster.connect()
+        c.execute("CREATE TABLE t (id INT, v JSONB)")
+        for hidden in (deep, countless):
+            footer = b"\x18" + number(len(hidden)) + hidden + b"\0"
+            bucket.put("in", b"PAR1" + footer + len(footer).to_bytes(4, "little") + b"PAR1")
+            result = outcome(c, "COPY t FROM 's3://data/in' (FORMAT parquet)")
+            assert result == "22P04" and all(node["state"] == "up" for node in cluster.nodes()), result
+
+
+# X-38
+
+
+@case
+def strings_that_share_a_long_prefix_do_not_kill_a_query_node():
+    """The object has 30 kB. `DELTA_BYTE_ARRAY` stores only what each value adds to the last."""
+    with Bucket() as bucket, within_memory(*ALLOW) as (_, c):
+        c.execute("CREATE TABLE t (id INT PRIMARY KEY, v BYTEA)")
+        # The load fails at its first row, but only after that row's batch has been decoded.
+        ids, values = [2**40] * 4000, pa.chunked_array([pa.array([b"x" * 400000] * 100)] * 40)
+        encoding = {"v": "DELTA_BYTE_ARRAY"}
+        bucket.put("in/a", parquet({"id": ids, "v": values}, use_dictionary=False, column_encoding=encoding, write_statistics=False))
+        assert outcome(c, "COPY t FROM 's3://data/in' (FORMAT parquet)") == "22003", "the load met another error"
+
+
+# X-39
+
+
+@case
+def one_huge_parquet_page_does_not_kill_a_query_node():
+    """The object has 200 kB, and its one page of strings has 1.2 GB once it is decompressed."""
+    with Bucket() as bucket, within_memory(*ALLOW) as (_, c):
+        c.execute("CREATE TABLE t (id INT PRIMARY KEY, v BYTEA)")
+        ids, values = [2**40] * 3000, pa.chunked_array([pa.array([b"x" * 400000] * 100)] * 30)
+        options = dict(use_dictionary=False, data_page_size=2**31 - 1, compression="zstd", write_statistics=False)
+        bucket.put("in/a", parquet({"id": ids, "v": values}, **options))
+        outcome(c, "COPY t FROM 's3://data/in' (FORMAT parquet)")
+
+
 # D-14
 
 

@@ -131,14 +131,15 @@ impl SectionReader<'_> {
             row_groups::read_footer(self.loader, store, object),
             store.read(object, section.bytes.clone())
         )?;
-        let check = {
-            let (footer, section, bytes) = (footer.clone(), section.clone(), bytes.clone());
-            self.loader.context.host.cores.background(move || row_groups::check_section(&footer, &section, &bytes))
+        let decoder = {
+            let (section, table, listed) = (section.clone(), self.table.clone(), self.statement.columns.clone());
+            let (zone, settings) = (self.bindings.zone().clone(), self.settings.clone());
+            self.loader.context.host.cores.background(move || {
+                row_groups::check_section(&footer, &section, &bytes)?;
+                ParquetDecoder::new(footer, (&section, bytes), (&table, &listed), &zone, &settings)
+            })
         };
-        check.await.map_err(|error| error.context(store.url_of(&object.key)))?;
-        let columns = (&self.table, &self.statement.columns[..]);
-        let decoder = ParquetDecoder::new(footer, (section, bytes), columns, self.bindings.zone(), &self.settings);
-        let mut decoder = decoder.map_err(|error| error.context(store.url_of(&object.key)))?;
+        let mut decoder = decoder.await.map_err(|error| error.context(store.url_of(&object.key)))?;
         decoder.writer().rows_ended = section.rows_before;
         let mut decoder = self.decode(section, decoder, ParquetDecoder::load).await?;
         self.shuffle.write(decoder.writer().take_batch()).await

@@ -15,6 +15,8 @@ use parquet::arrow::arrow_reader::ArrowReaderMetadata;
 use parquet::arrow::push_decoder::{ParquetPushDecoder, ParquetPushDecoderBuilder};
 use parquet::basic::{Encoding, Type as PhysicalType};
 use parquet::column::page::{Page, PageReader};
+use parquet::column::reader::ColumnReaderImpl;
+use parquet::data_type::ByteArrayType;
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{ColumnChunkMetaData, FooterTail, ParquetMetaDataReader, RowGroupMetaData};
 use parquet::file::serialized_reader::SerializedPageReader;
@@ -28,7 +30,7 @@ use silt_store::{ExternalObject, ExternalStore};
 use super::page_checksums::check_page_checksums;
 use super::parquet_types::{exact_footer, parquet_values};
 use super::section::Section;
-use super::thrift::check_schema_depth;
+use super::thrift::check_footer;
 use crate::TxnSettings;
 use crate::sql::copy::row::CopyRow;
 use crate::values::assign::{self, OutputColumn};
@@ -40,6 +42,11 @@ const FOOTER_FRACTION: u64 = 16;
 /// Rows are decoded about this many bytes at a time.
 const BATCH_BYTES: u64 = 2 << 20;
 const MAX_BATCH_ROWS: u64 = 8192;
+/// A column that is this large, and compressed this well, may have long strings among so many short ones that their average hides them.
+const DENSE_BYTES: i64 = 64 << 20;
+const DENSE_RATIO: i64 = 8;
+/// The strings of such a column are measured this many rows at a time.
+const ROWS_MEASURED: usize = 4;
 /// What decoding takes beside the section itself: a batch in two forms, and a page and a dictionary of each column.
 pub(super) const DECODING_MEMORY_BYTES: u64 = 16 << 20;
 
@@ -81,7 +88,7 @@ fn footer_bytes(tail: &[u8], object_bytes: u64) -> Result<u64> {
 fn parse_footer(footer: &[u8]) -> Result<ArrowReaderMetadata> {
     decoding(|| {
         let footer = &footer[..footer.len() - FOOTER_SIZE];
-        check_schema_depth(footer)?;
+        check_footer(footer)?;
         let metadata = ParquetMetaDataReader::decode_metadata(footer);
         exact_footer(metadata.map_err(Error::corrupt)?)
     })
@@ -139,7 +146,7 @@ pub(super) fn check_section(footer: &ArrowReaderMetadata, section: &Section, byt
     })
 }
 
-/// How wide a decoded row of the columns under `roots` may be. A dictionary stores a value once, and may give it to every row.
+/// How wide a decoded row of the columns under `roots` may be. A dictionary or a shared prefix is stored once, and may be in every row.
 fn row_bytes(group: &RowGroupMetaData, roots: &[usize], section: &Section, bytes: &Bytes) -> u64 {
     let rows = group.num_rows().max(1);
     let is_read = |leaf: usize| roots.contains(&group.schema_descr().get_column_root_idx(leaf));
@@ -151,17 +158,31 @@ fn row_bytes(group: &RowGroupMetaData, roots: &[usize], section: &Section, bytes
     repeated.fold((group.total_byte_size() / rows).max(1) as u64, u64::saturating_add)
 }
 
-/// The longest string in a column's dictionary, if it has one. What is malformed is left for the decoder to refuse.
+/// The longest string in a column, if it may be far longer than what is stored of it. What is malformed is left for the decoder to refuse.
 fn longest_word_bytes(column: &ColumnChunkMetaData, section: &Section, bytes: &Bytes) -> Option<u64> {
     match column.column_type() {
-        PhysicalType::BYTE_ARRAY if column.encodings().any(is_dictionary) => {}
+        PhysicalType::BYTE_ARRAY => {}
         PhysicalType::FIXED_LEN_BYTE_ARRAY => return column.column_descr().type_length().try_into().ok(),
         _ => return None,
     }
+    let is_dense = column.uncompressed_size() > column.compressed_size().saturating_mul(DENSE_RATIO).max(DENSE_BYTES);
+    let needs_reading = is_dense || column.encodings().any(|encoding| encoding == Encoding::DELTA_BYTE_ARRAY);
     let start = (column.byte_range().0 - section.bytes.start) as i64;
     let within =
         column.clone().into_builder().set_dictionary_page_offset(None).set_data_page_offset(start).build().ok()?;
     let mut pages = SerializedPageReader::new(Arc::new(bytes.clone()), &within, 0, None).ok()?;
+    if needs_reading {
+        let mut reader = ColumnReaderImpl::<ByteArrayType>::new(column.column_descr_ptr(), Box::new(pages));
+        let (mut defined, mut repeated, mut values) = (Vec::new(), Vec::new(), Vec::new());
+        let lengths = std::iter::from_fn(|| {
+            defined.clear();
+            repeated.clear();
+            let (rows, ..) =
+                reader.read_records(ROWS_MEASURED, Some(&mut defined), Some(&mut repeated), &mut values).ok()?;
+            (rows > 0).then(|| values.drain(..).map(|value| value.len() as u64).max())
+        });
+        return lengths.max()?;
+    }
     let Page::DictionaryPage { buf, .. } = pages.get_next_page().ok()?? else { return None };
     let mut rest = &buf[..];
     let lengths = std::iter::from_fn(|| {
@@ -169,10 +190,6 @@ fn longest_word_bytes(column: &ColumnChunkMetaData, section: &Section, bytes: &B
         rest.split_off(..length as usize).map(|_| length.into())
     });
     lengths.max()
-}
-
-fn is_dictionary(encoding: Encoding) -> bool {
-    matches!(encoding, Encoding::PLAIN_DICTIONARY | Encoding::RLE_DICTIONARY)
 }
 
 /// Turns the row groups of one section into changes. It does no I/O.
