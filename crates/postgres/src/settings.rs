@@ -14,9 +14,9 @@ silt_core::settings! {
         pub max_message_bytes: usize = 64 << 20,
         /// Memory for the long messages of all clients together, which wait for it. A node derives it from `--memory`.
         pub message_buffer_bytes: u64 = 1 << 30,
-        /// Memory for what all sessions keep. Half is for prepared statements, cursors, savepoints and settings, and half for long
-        /// rows, unnamed statements and their parameters. A node derives it from `--memory`.
-        pub session_bytes: u64 = 4 << 30,
+        /// Memory for what all sessions keep. A third is for prepared statements, cursors, savepoints and settings, a third for
+        /// unnamed statements and their parameters, and a third for long rows. A node derives it from `--memory`.
+        pub session_bytes: u64 = 6 << 30,
         /// A long message or row that is next in line for memory, and gets none for this long, fails with `53000`.
         pub memory_timeout: Duration = Duration::from_secs(30),
         /// A client that reads none of its results for this long is disconnected, which frees its query.

@@ -42,7 +42,7 @@ impl ExpectedResult<'_> {
         self.formats.check(returned.columns.len())?;
         returned.batches().try_for_each(|batch| {
             let printers = printers_of(&returned.columns, batch, zone)?;
-            (0..batch.num_rows()).try_for_each(|row| budgets.check_passing(size_of_row(&printers, row)))
+            (0..batch.num_rows()).try_for_each(|row| budgets.check_row(size_of_row(&printers, row)))
         })
     }
 }

@@ -4,6 +4,7 @@
 //! usual sequence of `Bind`, `Describe` and `Execute` plans the query once.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
@@ -72,6 +73,7 @@ impl Session {
             bytes,
         });
         let parameters = parameters.collect();
+        prepared.was_bound.store(true, Relaxed);
         let portal = self.new_portal(prepared, parameters, bind.result_formats);
         self.keep_portal(bind.portal, portal).await?;
         self.client.replies.bound();
@@ -138,8 +140,8 @@ impl Session {
         });
         let parameters = Vec::from_iter(parameters);
         let columns_bytes: usize = columns.iter().flatten().map(|column| size_of_val(column) + column.name.len()).sum();
-        let _memory = self.memory_to_keep(prepared.is_named, size_of_val(&parameters[..]) + columns_bytes).await?;
-        let described = Described { parameters, columns, _memory };
+        let memory = self.memory_to_keep(prepared.is_named, size_of_val(&parameters[..]) + columns_bytes).await?;
+        let described = Described { parameters, columns, memory };
         Ok(prepared.described.get_or_init(|| described))
     }
 

@@ -263,6 +263,7 @@ impl Session {
     }
 
     fn ready(&mut self) {
+        self.drop_spent_statement();
         if !Arc::ptr_eq(&self.variables, &self.reported_variables) {
             self.variables.report(Some(&self.reported_variables), &mut self.client.replies);
             self.reported_variables = Arc::clone(&self.variables);

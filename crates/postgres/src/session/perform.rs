@@ -209,7 +209,7 @@ impl Session {
         let arguments = rows.columns().iter().zip(row.columns()).enumerate().map(|(index, (column, value))| {
             let printer = Printer::new(column.ty, value, &self.variables.query.time_zone)?;
             bytes_so_far += printer.size_bytes(0);
-            self.client.budgets.check_passing(bytes_so_far)?;
+            self.client.budgets.check_row(bytes_so_far)?;
             let bytes = if printer.is_null(0) {
                 None
             } else {

@@ -3,6 +3,7 @@
 //! A prepared statement keeps its text and not a plan, because each execution has its own snapshot and is pruned by its
 //! own values.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use silt_core::error::SqlState;
@@ -26,7 +27,8 @@ pub(super) struct Prepared {
     /// The blanks and comments that the client sent before the statement. The position of an error counts them.
     pub chars_before: usize,
     pub is_named: bool,
-    pub _memory: HeldMemory,
+    pub was_bound: AtomicBool,
+    pub memory: HeldMemory,
 }
 
 /// The types that planning found for a statement's parameters and result.
@@ -34,7 +36,7 @@ pub(super) struct Described {
     pub parameters: Vec<PgType>,
     /// `None` if the statement returns no rows.
     pub columns: Option<Vec<ResultColumn>>,
-    pub _memory: HeldMemory,
+    pub memory: HeldMemory,
 }
 
 impl Prepared {
@@ -45,8 +47,13 @@ impl Prepared {
             described: OnceLock::new(),
             chars_before: 0,
             is_named: false,
-            _memory: HeldMemory::default(),
+            was_bound: AtomicBool::new(false),
+            memory: HeldMemory::default(),
         }
+    }
+
+    fn holds_memory(&self) -> bool {
+        self.memory.is_in_a_share() || self.described.get().is_some_and(|described| described.memory.is_in_a_share())
     }
 
     /// Gives an error of this statement its position in the text.
@@ -79,9 +86,18 @@ impl Session {
             return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "the session has too many prepared statements"));
         }
         let bytes = size_of::<Prepared>() + name.len() + text_bytes + size_of_val(&prepared.declared_oids[..]);
-        let _memory = self.memory_to_keep(is_named, bytes).await?;
-        self.statements.insert(name, Arc::new(Prepared { is_named, _memory, ..prepared }));
+        let memory = self.memory_to_keep(is_named, bytes).await?;
+        self.statements.insert(name, Arc::new(Prepared { is_named, memory, ..prepared }));
         Ok(())
+    }
+
+    /// Drivers hardly ever bind the unnamed statement again, but never close it. So the idle sessions of a pool would hold their
+    /// last long statements for ever, and keep the next ones out. One that is missed after all gets `26000`.
+    pub(super) fn drop_spent_statement(&mut self) {
+        let is_spent = |kept: &Arc<Prepared>| kept.was_bound.load(Relaxed) && kept.holds_memory();
+        if self.statements.get("").is_some_and(is_spent) && self.client.budgets.is_passing_scarce() {
+            self.statements.remove("");
+        }
     }
 
     /// Pays for a statement or a portal, or for a part of one.

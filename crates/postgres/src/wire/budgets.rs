@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::PostgresSettings;
 
-/// A session has only a few things of each kind that is [`SessionBudgets::passing`], so those up to this size count as part of its
+/// A session has only a few things of each kind that is not [`SessionBudgets::lasting`], so those up to this size count as part of its
 /// connection. So do its first prepared statements, up to this size together.
 pub(crate) const FREE_BYTES: usize = 64 << 10;
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -27,8 +27,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 pub(crate) struct SessionBudgets {
     /// For long messages, from their headers until they have been answered.
     messages: RoleBudget,
-    /// For what soon gives way to the next of its kind: a row that is being sent, and the unnamed statement and portal.
+    /// For what gives way to the next of its kind: the unnamed statement and portal.
     passing: RoleBudget,
+    /// For a long row while it is being sent. A session waits for this while it holds its portal, so the two cannot share a budget.
+    rows: RoleBudget,
     /// For what stays until its client lets it go: prepared statements, portals, savepoints and settings.
     lasting: RoleBudget,
     allowance: ByteBudget,
@@ -38,7 +40,13 @@ pub(crate) struct SessionBudgets {
 #[derive(Default)]
 pub(crate) struct HeldMemory {
     _of_all: Option<Reservation>,
-    _of_role: Option<Reservation>,
+    of_role: Option<Reservation>,
+}
+
+impl HeldMemory {
+    pub fn is_in_a_share(&self) -> bool {
+        self.of_role.is_some()
+    }
 }
 
 impl SessionBudgets {
@@ -52,15 +60,16 @@ impl SessionBudgets {
         };
         Self {
             messages: budget(settings.message_buffer_bytes),
-            passing: budget(settings.session_bytes / 2),
-            lasting: budget(settings.session_bytes / 2),
+            passing: budget(settings.session_bytes / 3),
+            rows: budget(settings.session_bytes / 3),
+            lasting: budget(settings.session_bytes / 3),
             allowance: ByteBudget::new(0),
         }
     }
 
     /// From now on, this clone belongs to one session of a role.
     pub fn charge_to(&mut self, role: RoleId) {
-        for budget in [&mut self.messages, &mut self.passing, &mut self.lasting] {
+        for budget in [&mut self.messages, &mut self.passing, &mut self.rows, &mut self.lasting] {
             budget.charge_to(role);
         }
         self.allowance = ByteBudget::new(FREE_BYTES as u64);
@@ -72,23 +81,28 @@ impl SessionBudgets {
     }
 
     pub async fn for_passing(&self, bytes: usize) -> Result<HeldMemory> {
-        if bytes <= FREE_BYTES {
-            return Ok(HeldMemory::default());
-        }
-        self.check_passing(bytes)?;
-        Box::pin(self.passing.wait_for(bytes as u64)).await
+        self.passing.take_if_long(bytes).await
     }
 
-    /// Fails if [`Self::for_passing`] could never succeed.
-    pub fn check_passing(&self, bytes: usize) -> Result<()> {
-        self.passing.check_size(bytes as u64)
+    /// Whether sessions that are between statements should give back what they hold of that.
+    pub fn is_passing_scarce(&self) -> bool {
+        self.passing.all.used_bytes() > self.passing.share_bytes() / 4
+    }
+
+    pub(super) async fn for_row(&self, bytes: usize) -> Result<HeldMemory> {
+        self.rows.take_if_long(bytes).await
+    }
+
+    /// Fails if [`Self::for_row`] could never succeed.
+    pub fn check_row(&self, bytes: usize) -> Result<()> {
+        self.rows.check_size(bytes as u64)
     }
 
     /// It does not wait, because what fills this budget is not about to go.
     pub fn for_lasting(&self, bytes: usize) -> Result<HeldMemory> {
         let own = self.allowance.reserve(0);
         if own.try_grow(bytes as u64) {
-            return Ok(HeldMemory { _of_all: Some(own), _of_role: None });
+            return Ok(HeldMemory { _of_all: Some(own), of_role: None });
         }
         self.lasting.check_size(bytes as u64)?;
         self.lasting.try_take(bytes as u64).ok_or_else(|| {
@@ -141,10 +155,16 @@ impl RoleBudget {
         let _alone = self.shares.lock();
         let own_bytes = self.own.held.used_bytes();
         let left_by_others = (self.all.limit_bytes() + own_bytes).saturating_sub(self.all.used_bytes());
-        (own_bytes + bytes <= self.share_bytes().min(left_by_others / 8 * 7)).then(|| HeldMemory {
-            _of_all: Some(self.all.reserve(bytes)),
-            _of_role: Some(self.own.held.reserve(bytes)),
-        })
+        (own_bytes + bytes <= self.share_bytes().min(left_by_others / 8 * 7))
+            .then(|| HeldMemory { _of_all: Some(self.all.reserve(bytes)), of_role: Some(self.own.held.reserve(bytes)) })
+    }
+
+    async fn take_if_long(&self, bytes: usize) -> Result<HeldMemory> {
+        if bytes <= FREE_BYTES {
+            return Ok(HeldMemory::default());
+        }
+        self.check_size(bytes as u64)?;
+        Box::pin(self.wait_for(bytes as u64)).await
     }
 
     /// The time runs only at the head of the queue, so a long queue that keeps moving fails nobody.

@@ -275,7 +275,7 @@ impl Client {
     /// Waits for memory to write a long row in. Keep it until the row has been flushed.
     pub async fn room_for_row(&mut self, bytes: usize) -> Result<HeldMemory> {
         let budgets = self.budgets.clone();
-        let room = self.watch(budgets.for_passing(bytes)).await?;
+        let room = self.watch(budgets.for_row(bytes)).await?;
         self.replies.reserve(bytes + BUFFER_BYTES);
         Ok(room)
     }

@@ -55,7 +55,7 @@ impl MemoryLimit {
         txn.batch_bytes = txn.batch_bytes.min((self.bytes() / (16 * KIB)) as usize);
         load.memory_bytes = sixty_fourths(24);
         postgres.message_buffer_bytes = sixty_fourths(6);
-        postgres.session_bytes = sixty_fourths(16);
+        postgres.session_bytes = sixty_fourths(24);
         postgres.max_connections = postgres.max_connections.min((self.bytes() / (512 * KIB)) as usize);
         postgres.max_message_bytes = postgres.max_message_bytes.min((self.bytes() / 32) as usize);
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
 use crate::harness::{Cluster, PATIENCE, connect, error_code, eventually, rows};
-use crate::wire::{Wire, message, parse, sync, untagged};
+use crate::wire::{Wire, bind, execute, message, parse, sync, untagged};
 
 #[tokio::test]
 async fn unsent_long_messages_do_not_block_those_of_other_roles() {
@@ -51,7 +51,7 @@ async fn two_roles_cannot_block_long_messages_and_no_message_waits_for_ever() {
 
 #[tokio::test]
 async fn what_the_sessions_of_one_role_keep_leaves_room_for_others() {
-    let cluster = Cluster::with(&["--query-nodes=1", "--set=postgres.session_bytes=6000000"]).await;
+    let cluster = Cluster::with(&["--query-nodes=1", "--set=postgres.session_bytes=9000000"]).await;
     let admin = cluster.client(0).await;
     rows(&admin, "CREATE USER ann").await;
     let long = "a".repeat(500_000);
@@ -74,6 +74,37 @@ async fn what_the_sessions_of_one_role_keep_leaves_room_for_others() {
     rows(&admin, &prepare).await;
     wire.ask("DEALLOCATE ALL").await;
     rows(&ann, &prepare).await;
+}
+
+/// A role may hold 2 MB of each kind.
+async fn with_small_sessions() -> Cluster {
+    Cluster::with(&["--query-nodes=1", "--set=postgres.session_bytes=9000000,postgres.memory_timeout=1s"]).await
+}
+
+#[tokio::test]
+async fn a_long_row_does_not_wait_for_the_memory_of_long_parameters() {
+    let cluster = with_small_sessions().await;
+    let mut wire = Wire::connect(cluster.port).await;
+    let long = "a".repeat(1_500_000);
+    let replies = wire.talk(&[parse("", "SELECT $1::text"), bind("", "", &[&long]), execute("", 0), sync()]).await;
+    assert!(replies.contains(&long), "{replies}");
+}
+
+#[tokio::test]
+async fn the_idle_sessions_of_a_pool_leave_room_for_long_statements() {
+    let cluster = with_small_sessions().await;
+    let long = format!("SELECT length('{}')", "a".repeat(300_000));
+    let mut pool = Vec::new();
+    for number in 0..12 {
+        let mut wire = Wire::connect(cluster.port).await;
+        // It is always kept until it has run, and for longer while there is plenty of room.
+        assert_eq!(wire.talk(&[parse("", &long), sync()]).await, "1 Z(I)");
+        for _ in 0..if number == 0 { 2 } else { 1 } {
+            let replies = wire.talk(&[bind("", "", &[]), execute("", 0), sync()]).await;
+            assert!(replies.contains("300000"), "{replies}");
+        }
+        pool.push(wire);
+    }
 }
 
 #[tokio::test]
