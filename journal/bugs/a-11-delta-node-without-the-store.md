@@ -4,11 +4,12 @@
 
 **Cause.** Each job went to the least busy runner, which was the one whose jobs had just failed. A request for packs waited on that node too, and each swap waited 20 s for its indexes.
 
-**Fix.** A delta node whose requests keep failing probes the store. If that takes three seconds, it says so in its heartbeats until a probe is answered. The scheduler then ends its jobs and gives it no
+**Fix.** A delta node whose requests keep failing probes the store. If that takes 15% of `store.request_timeout`, or by default three seconds, it says so in its heartbeats until a probe is answered. The scheduler then ends its jobs and gives it no
 more, unless no other node is better off. It turns down packs, so the other replica writes them, and no swap waits for it.
 
 **Test.** `cut_off::` in the simulation fails without the fix.
 
 **Cost.** A field in the heartbeat. The node falls behind on each tablet that is folded, until it can fetch the indexes. It takes up to 20 s to notice a link that drops packets in silence.
 
-**What is left.** The scheduler writes the manifests, so no checkpoint finishes while the log's leader lacks the store.
+**A first attempt** waited three seconds whatever the setting, and so ended jobs that had been told to wait for the store. `outages::sixteen_clients_…` showed that on a busy machine.
+A leader that lacks the store is [L-35](l-35-leader-without-the-store.md).

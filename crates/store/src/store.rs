@@ -151,6 +151,11 @@ impl Store {
         Self { permit: Some(permit.clone()), ..self.clone() }
     }
 
+    /// How long a small request is retried before it fails.
+    pub fn request_timeout(&self) -> Duration {
+        self.sender.settings.request_timeout
+    }
+
     /// Waits for the store's permit, for as long as a request would wait for a store that is away.
     pub async fn until_writable(&self) -> Result<()> {
         let Some(permit) = &self.permit else { return Ok(()) };

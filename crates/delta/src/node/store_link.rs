@@ -13,8 +13,8 @@ use tokio::time::{sleep, timeout};
 use super::DeltaState;
 
 const PAUSE: Duration = Duration::from_secs(1);
-/// A store that only fails many requests answers a probe within this time.
-const PROBE_WAIT: Duration = Duration::from_secs(3);
+/// A store that only fails many requests answers a probe within this share of a request's time, which by default is three seconds.
+const PROBE_WAIT_RATIO: f64 = 0.15;
 
 pub(super) async fn watch(node: &DeltaState) -> Infallible {
     loop {
@@ -27,7 +27,7 @@ pub(super) async fn watch(node: &DeltaState) -> Infallible {
                 sleep(PAUSE).await;
             }
         });
-        if timeout(PROBE_WAIT, &mut until_answered).await.is_err() {
+        if timeout(node.store.request_timeout().mul_f64(PROBE_WAIT_RATIO), &mut until_answered).await.is_err() {
             node.lacks_store.send_replace(true);
             until_answered.await;
             node.lacks_store.send_replace(false);
