@@ -109,8 +109,11 @@ async fn a_wave_of_nodes_forms_groups_that_share_one_coordinators_queries() {
     fleet.stays_warm_during(cluster.scale(9)).await;
     assert_eq!(rows(client, GROUPS).await, ["3", "3", "3"]);
     fleet.assert_fetched_only_their_shares(4..=9).await;
+    // The work of a slow node would be divided among others, and each piece would count as a worker.
+    rows(client, "SET silt.hedge = never").await;
     let [workers] = counters(client, QUERY, ["parts_read"]).await;
     assert!(workers.len() <= 3, "a query ran in more than one group");
+    rows(client, "RESET silt.hedge").await;
     for node in names(4..=9) {
         eventually("every group to be given work", async || {
             rows(client, QUERY).await;
