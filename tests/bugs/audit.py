@@ -392,3 +392,17 @@ def a_delta_node_that_restores_onto_a_full_disk_stays_within_its_memory():
         give_small_disk(node, "10m")
         peak_mib = lambda: int(re.search(r"VmHWM:\s*(\d+)", open(f"/proc/{node.process.pid}/status").read())[1]) >> 10
         assert not happens(lambda: not node.is_running() or peak_mib() > MEMORY_MIB, 30), f"it passed its {MEMORY_MIB} MiB"
+
+
+@case
+def a_snapshot_outlasts_a_drop_and_the_revocation_of_something_else():
+    """A-23. What is revoked is another role's right to another table."""
+    with Cluster(queries=1) as cluster:
+        ip = cluster.of("query")[0].ip
+        ask(ip, "CREATE USER ann; CREATE USER bob; CREATE TABLE t AS SELECT 1 AS k; CREATE TABLE other (k INT)")
+        ask(ip, "GRANT SELECT ON t TO ann; GRANT SELECT ON other TO bob")
+        ann = Session(ip, "ann")
+        assert ann.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT * FROM t") == [["1"]]
+        ask(ip, "REVOKE SELECT ON other FROM bob; DROP TABLE t")
+        got = attempt(ann, "SELECT * FROM t")
+        assert got == [["1"]], f"ann's snapshot gave {got}"
