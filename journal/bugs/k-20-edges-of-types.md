@@ -4,11 +4,12 @@
 
 **Cause.** Arrow's floats do not fail, an epoch was a float, and a quotient has 16 places.
 
-**Fix.** Arithmetic on floats fails with `22003` where PostgreSQL does. `extract(epoch …)` is an exact `NUMERIC`.
+**Fix.** Arithmetic on floats fails with `22003` where PostgreSQL does. `extract(epoch …)` is an exact `NUMERIC`. `sum` and `avg` of floats have accumulators of Silt's own, with
+the same partial states, which check each addition and each merge. Variances and the like refuse a finite float beyond 1e140, whose square could overflow.
 
 **Test.** `common_types.slt`, and the edge cases, which have two exemptions fewer.
 
-**Cost.** Both are slower. Since arithmetic on floats may now fail, a filter that has some is moved less freely.
+**Cost.** All are slower. Since arithmetic on floats may now fail, a filter that has some is moved less freely.
 
-**What is left.** The quotient, and a `sum` of floats that overflows. All values of a column share a scale, so a small quotient could only be refused. That was rejected: the
+**What is left.** The quotient. All values of a column share a scale, so a small quotient could only be refused. That was rejected: the
 remainder of an earlier rounding, as in `(1 - 1.0 / 3 * 3) / n`, is just such a quotient, and everyday ratios would fail on one row in a million.

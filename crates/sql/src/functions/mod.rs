@@ -10,6 +10,7 @@ pub mod arrays;
 pub mod bitmaps;
 pub mod casts;
 pub mod extremes;
+mod float_sum;
 pub mod intervals;
 pub mod json;
 pub mod limits;

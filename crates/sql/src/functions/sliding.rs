@@ -8,6 +8,8 @@ use datafusion::arrow::datatypes::Float64Type;
 use datafusion::common::{Result, ScalarValue, internal_err};
 use datafusion::logical_expr::Accumulator;
 
+use super::float_sum::checked_add;
+
 #[derive(Debug)]
 pub(super) struct FloatFrame {
     pub averages: bool,
@@ -31,7 +33,8 @@ impl Accumulator for FloatFrame {
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
         let divisor = if self.averages { self.values.len() as f64 } else { 1.0 };
-        Ok(self.values.iter().copied().reduce(|sum, value| sum + value).map(|sum| sum / divisor).into())
+        let sum = self.values.iter().copied().try_fold(-0.0, checked_add)?;
+        Ok((!self.values.is_empty()).then_some(sum / divisor).into())
     }
 
     fn size(&self) -> usize {

@@ -9,7 +9,7 @@
 //! | `sum(NUMERIC(p, s))` | `NUMERIC(38, s)` | the total, as `Decimal128(38, s)` |
 //! | `avg` of either | `NUMERIC`, 16 places | the same total, and a `UInt64` count |
 //!
-//! Floats go to DataFusion's own functions, and intervals to [`IntervalTotal`].
+//! Floats go to [`FloatSums`], and intervals to [`IntervalTotal`].
 
 use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
@@ -32,6 +32,7 @@ use silt_core::Error;
 use silt_core::error::SqlState;
 
 use super::arithmetic::{QUOTIENT_SCALE, exact_scale, overflow, quotient};
+use super::float_sum::{FloatSum, FloatSums, kept};
 use super::intervals::IntervalTotal;
 use super::sliding::FloatFrame;
 use super::{Function, LazyUdf, Nulls};
@@ -64,7 +65,7 @@ pub(super) fn all() -> [Arc<AggregateUDF>; 2] {
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Exact {
     averages: bool,
-    /// DataFusion's function of the same name.
+    /// DataFusion's function of the same name, which gives the types for floats.
     inexact: Arc<AggregateUDF>,
     signature: Signature,
 }
@@ -139,7 +140,7 @@ impl AggregateUDFImpl for Exact {
     }
 
     fn accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        self.single(&arguments).map_or_else(|| self.inexact.accumulator(arguments), Ok)
+        Ok(self.single(&arguments).unwrap_or_else(|| Box::new(FloatSum::new(self.averages, arguments.is_distinct))))
     }
 
     fn create_sliding_accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
@@ -150,16 +151,13 @@ impl AggregateUDFImpl for Exact {
     }
 
     fn groups_accumulator_supported(&self, arguments: AccumulatorArgs) -> bool {
-        match self.totals(&arguments) {
-            Some(_) => !arguments.is_distinct,
-            None => !is_interval(arguments.return_type()) && self.inexact.groups_accumulator_supported(arguments),
-        }
+        !arguments.is_distinct && !is_interval(arguments.return_type())
     }
 
     fn create_groups_accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
         match self.totals(&arguments) {
             Some(totals) => Ok(Box::new(totals)),
-            None => self.inexact.create_groups_accumulator(arguments),
+            None => Ok(Box::new(FloatSums::new(self.averages))),
         }
     }
 
@@ -228,12 +226,6 @@ impl GroupSums {
         let results = totals.map(|total| total.map(finish).transpose().map_err(to_datafusion));
         Ok(Arc::new(results.collect::<Result<Decimal128Array>>()?.with_data_type(self.result.clone())))
     }
-}
-
-/// The rows that are not null and pass the filter, or `None` for all.
-fn kept(values: &ArrayRef, filter: Option<&BooleanArray>) -> Option<NullBuffer> {
-    let passed = filter.and_then(|filter| NullBuffer::union(Some(&filter.values().clone().into()), filter.nulls()));
-    NullBuffer::union(values.nulls(), passed.as_ref()).filter(|kept| kept.null_count() > 0)
 }
 
 fn for_each_value(values: &ArrayRef, mut visit: impl FnMut(Option<i128>)) {

@@ -19,11 +19,14 @@ use datafusion::logical_expr::{
 
 use super::moments::{ENCODED_BYTES, Moments};
 use crate::functions::arithmetic::exact_scale;
+use crate::functions::float_sum::overflow;
 
 /// The result for a set of at least one point.
 type StatisticFormula = fn(&Moments) -> Option<f64>;
 
 const COUNT: &str = "regr_count";
+/// The squares of larger floats could add up to an infinity, which could not be told from one that a row had.
+const MAX_MAGNITUDE: f64 = 1e140;
 
 /// The name of each function, how many arguments it takes, and its formula. Two arguments are `y` and then `x`.
 const STATISTICS: [(&str, usize, StatisticFormula); 18] = [
@@ -171,10 +174,16 @@ impl Finisher {
 }
 
 /// Calls `visit` with the number and the point of each row that has no null argument and passes the filter.
-fn for_each_point(arguments: &[ArrayRef], filter: Option<&BooleanArray>, mut visit: impl FnMut(usize, Moments)) {
+fn for_each_point(
+    arguments: &[ArrayRef],
+    filter: Option<&BooleanArray>,
+    mut visit: impl FnMut(usize, Moments),
+) -> Result<()> {
+    let mut is_too_large = false;
     let passed = filter.map(|filter| Vec::from_iter(filter.iter().map(|passes| passes == Some(true))));
     let mut offer = |(row, point): (usize, Option<Moments>)| {
         if let Some(point) = point.filter(|_| passed.as_ref().is_none_or(|passed| passed[row])) {
+            is_too_large |= [point.x.sum, point.y.sum].iter().any(|it| it.is_finite() && it.abs() > MAX_MAGNITUDE);
             visit(row, point);
         }
     };
@@ -188,6 +197,7 @@ fn for_each_point(arguments: &[ArrayRef], filter: Option<&BooleanArray>, mut vis
     } else {
         floats(0).zip(floats(1)).map(|(y, x)| Some(Moments::of_point(x?, y?))).enumerate().for_each(&mut offer);
     }
+    if is_too_large { Err(overflow()) } else { Ok(()) }
 }
 
 /// Calls `visit` with the number of each row of partial states, and each set of moments in it.
@@ -215,8 +225,7 @@ impl GroupsAccumulator for GroupedMoments {
         group_count: usize,
     ) -> Result<()> {
         self.sets.resize(group_count, Moments::default());
-        for_each_point(arguments, filter, |row, point| self.sets[groups[row]].merge(point));
-        Ok(())
+        for_each_point(arguments, filter, |row, point| self.sets[groups[row]].merge(point))
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], group_count: usize) -> Result<()> {
@@ -227,7 +236,7 @@ impl GroupsAccumulator for GroupedMoments {
 
     fn convert_to_state(&self, arguments: &[ArrayRef], filter: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
         let mut sets = vec![Moments::default(); arguments[0].len()];
-        for_each_point(arguments, filter, |row, point| sets[row] = point);
+        for_each_point(arguments, filter, |row, point| sets[row] = point)?;
         Ok(states_of(&sets))
     }
 
@@ -268,8 +277,7 @@ impl AccumulatedRows {
 
 impl Accumulator for OneGroup {
     fn update_batch(&mut self, arguments: &[ArrayRef]) -> Result<()> {
-        for_each_point(arguments, None, |_, point| self.rows.add(point));
-        Ok(())
+        for_each_point(arguments, None, |_, point| self.rows.add(point))
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
@@ -307,13 +315,11 @@ struct MovingFrame {
 
 impl Accumulator for MovingFrame {
     fn update_batch(&mut self, entering: &[ArrayRef]) -> Result<()> {
-        for_each_point(entering, None, |_, point| self.points.push_back(point));
-        Ok(())
+        for_each_point(entering, None, |_, point| self.points.push_back(point))
     }
 
     fn retract_batch(&mut self, leaving: &[ArrayRef]) -> Result<()> {
-        for_each_point(leaving, None, |_, _| _ = self.points.pop_front());
-        Ok(())
+        for_each_point(leaving, None, |_, _| _ = self.points.pop_front())
     }
 
     fn supports_retract_batch(&self) -> bool {
