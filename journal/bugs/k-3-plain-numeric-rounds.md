@@ -10,7 +10,7 @@ query that multiplies or divides. In a primary key nothing is rounded.
 
 **Test.** `plain_numeric.slt`.
 
-**Cost.** Such numbers are refused with `22003`, among them a quotient of 20 places in a dump of PostgreSQL. A column that is declared as `NUMERIC(38,16)` refuses them too.
+**Cost.** Such numbers are refused with `22003`. D-35 lets the long quotients of other programs through again. A column that is declared as `NUMERIC(38,16)` refuses them too.
 
 **What is left** is D-23. An exact number below 1 that happens to be the spelling of a float, such as `0.012345678901234567`, is still rounded outside a key. psycopg2 and CSV send
 floats in just that way, so nothing can tell the two apart. Only a type with a scale for each value would keep both.

@@ -11,6 +11,10 @@ use crate::types::declared::{PLAIN_NUMERIC, PLAIN_SCALE};
 const MAX_DIGITS: u8 = 38;
 /// No float is printed with more digits, and hardly any that has been computed is printed with fewer.
 const FLOAT_DIGITS: std::ops::RangeInclusive<usize> = 12..=17;
+/// The finest amounts in common use, those of crypto-currencies, have this many places.
+const MAX_EXACT_PLACES: i64 = 18;
+/// PostgreSQL gives a quotient at least this many digits.
+const MIN_QUOTIENT_DIGITS: usize = 16;
 const ANY_NUMERIC: ColumnType = ColumnType::Numeric { precision: MAX_DIGITS, scale: 0 };
 
 #[inline]
@@ -98,12 +102,19 @@ impl<'a> Spelling<'a> {
         self.whole.iter().chain(self.fraction).rev().take(beyond).any(|&digit| digit != b'0')
     }
 
-    /// Whether this is how a program prints a float, whose last digits are not meant.
-    fn is_of_float(&self) -> bool {
+    /// Whether it has the digits of a quotient that was cut off somewhere, as by PostgreSQL or by Python's `Decimal`.
+    fn is_of_quotient(&self) -> bool {
+        let significant = self.whole.iter().chain(self.fraction).skip_while(|&&digit| digit == b'0');
+        self.scale() > MAX_EXACT_PLACES && significant.count() >= MIN_QUOTIENT_DIGITS
+    }
+
+    /// Whether this is how a program prints a float, whose last digits are not meant. With an exponent, NumPy prints 19.
+    fn is_of_float(&self, has_exponent: bool) -> bool {
         let digits = String::from_iter(self.whole.iter().chain(self.fraction).copied().map(char::from));
         let Ok(float) = format!("{digits}e{}", -self.scale()).parse::<f64>() else { return false };
         let digits = digits.trim_matches('0');
-        FLOAT_DIGITS.contains(&digits.len())
+        let is_scientific = has_exponent && !self.fraction.is_empty() && digits.len() > *FLOAT_DIGITS.end();
+        (FLOAT_DIGITS.contains(&digits.len()) || is_scientific)
             && format!("{float:.*e}", digits.len() - 1).replace('.', "").starts_with(digits)
     }
 
@@ -124,10 +135,13 @@ impl<'a> Spelling<'a> {
     }
 }
 
-/// The unscaled value of a number that a client has written. A plain `NUMERIC` rounds off only the digits of a float.
+/// The unscaled value of a number that a client has written. A plain `NUMERIC` rounds off only the digits of a float or of
+/// a long quotient.
 pub(super) fn written_decimal(input: &[u8], precision: u8, scale: u8) -> Result<i128> {
     if (ColumnType::Numeric { precision, scale }) == PLAIN_NUMERIC
-        && Spelling::read(input).is_some_and(|spelling| spelling.is_rounded_at(scale) && !spelling.is_of_float())
+        && let Some(spelling) = Spelling::read(input).filter(|spelling| spelling.is_rounded_at(scale))
+        && !spelling.is_of_quotient()
+        && !spelling.is_of_float(input.iter().any(u8::is_ascii_alphabetic))
     {
         return Err(too_many_places(quoted(input)));
     }
