@@ -192,6 +192,7 @@ impl Dialect<'_> {
                     DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) => {
                         matches!(column_type(item), Ok(ColumnType::Numeric { .. }))
                     }
+                    DataType::Custom(name, _) => last_name(name) == "bpchar",
                     other => matches!(
                         column_type(other),
                         Ok(ColumnType::Varchar { .. } | ColumnType::Char { .. } | ColumnType::Numeric { .. })
@@ -506,6 +507,10 @@ fn quantified(left: &mut Expr, op: &BinaryOperator, array: &Expr, is_all: bool) 
             if let Some(text) = string_in(expr) =>
         {
             let typed = |item: Option<String>| {
+                // Like a quoted literal, a `VARCHAR` loses its trailing spaces beside a `CHAR(n)`.
+                if let (Some(item), Ok(ColumnType::Varchar { max_chars: None })) = (&item, column_type(item_type)) {
+                    return Ok(string(item.clone()));
+                }
                 let (mut item, mut ty) = (item.map_or_else(null, string), (**item_type).clone());
                 Ok(respell_cast(&mut item, &mut ty)?.unwrap_or_else(|| cast(item, ty)))
             };

@@ -147,7 +147,7 @@ impl Resolver<'_> {
         let in_order = |skipped: usize| computed.iter().skip(skipped).map(|it| it.as_ref().map(|(ty, _)| *ty));
 
         let inputs = &self.scopes[outer_scopes..];
-        padding::apply_to_sides(&mut node, inputs);
+        padding::apply_to_sides(&mut node, inputs)?;
         let width = node.schema().fields().len();
         let types: Vec<_> = match &mut node {
             LogicalPlan::TableScan(scan) => self.of_table(scan),
@@ -229,7 +229,7 @@ impl Resolver<'_> {
         if let Some(ty) = system_types::apply(&mut expr, &system_types, schema, self.oid_names)? {
             return Ok((expr, Some(Nominal::System(ty))));
         }
-        if let Some(ty) = padding::apply(&mut expr, &types).filter(|_| !types.iter().any(|&ty| is_json(ty))) {
+        if let Some(ty) = padding::apply(&mut expr, &types, schema).filter(|_| !types.iter().any(|&ty| is_json(ty))) {
             return Ok((expr, Some(ty)));
         }
         if sort_by_keys(&mut expr, types.first().copied().flatten(), schema) {
@@ -290,6 +290,10 @@ fn is_numbered(arguments: &[Expr]) -> bool {
 /// The type that a `named_cast` names, if it is a `VARCHAR`, a `CHAR` or a `NUMERIC(p,s)`.
 fn declared_by_cast(arguments: &[Expr]) -> TextType {
     let name = arguments.get(1)?.as_literal()?.try_as_str()??;
+    // A dump of PostgreSQL gives this type to what meets a `CHAR(n)`. Like a `VARCHAR`, it loses its spaces only there.
+    if name.eq_ignore_ascii_case("bpchar") {
+        return Some(Nominal::Varchar { max_chars: None });
+    }
     let ty = column_type(&data_type(name).ok()?).ok()?;
     Nominal::of(ty).filter(|ty| matches!(ty, Nominal::Varchar { .. } | Nominal::Char { .. } | Nominal::Numeric { .. }))
 }
