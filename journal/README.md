@@ -91,6 +91,8 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [D-20: A date in a view or a default changed with its reader](bugs/d-20-dates-in-views.md)
 - [D-21: `silt load --create` took floats for text](bugs/d-21-floats-guessed-as-text.md)
 - [D-22: `-0.0` was stored as a float's negative zero](bugs/d-22-minus-zero-literal.md)
+- [D-35: A plain `NUMERIC` refused the quotients of other programs](bugs/d-35-quotients-of-other-programs.md)
+- [D-36: A `CHAR(n)` missed padded values in set operations and arrays](bugs/d-36-char-beside-varchar.md)
 - [D-24: A window that is ordered by a constant fails if its query reads no column](bugs/d-24-window-of-no-columns.md)
 - [F-1: A failed sync is believed after a restart](bugs/f-1-failed-sync-believed.md)
 - [F-2: A copy of a cluster, with its own addresses and store, takes the original over](bugs/f-2-copy-takes-the-original-over.md)

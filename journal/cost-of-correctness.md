@@ -31,7 +31,7 @@ A directed review of `d69194e` found about 130 bugs, and later reviews found mor
 [docs/sql.md](../docs/sql.md) lists them all. These are the ones that existing work is most likely to meet:
 
 - A foreign key's `CASCADE`, `SET NULL` and `SET DEFAULT`, which were accepted and never carried out.
-- A number that a plain `NUMERIC` would round, a literal of over 38 digits, and a new primary key of `JSONB`. A dump that has one must be edited.
+- An exact number that a plain `NUMERIC` would round (D-35 says which are taken for inexact), a literal of over 38 digits, a variance of floats beyond 1e140, and a new primary key of `JSONB`. A dump that has one must be edited.
 - Dropping a column that a view uses.
 - A bare carriage return in a load of text, which used to be data.
 - A default that reads a table, and `set_config` in a view.

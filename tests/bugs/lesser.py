@@ -112,13 +112,29 @@ def a_sum_of_floats_that_overflows_is_an_error():
 
 
 @sql_case
+def a_column_that_is_altered_to_char_ignores_trailing_spaces():
+    """D-37. It stays a VARCHAR(n)."""
+    db = servers()[0].connect()
+    db.execute("CREATE TABLE d37 (code VARCHAR(3)); INSERT INTO d37 VALUES ('US ')")
+    if not is_refusal(outcome(db, "ALTER TABLE d37 ALTER code TYPE CHAR(4)")):
+        found = outcome(db, "SELECT count(*) FROM d37 WHERE code = 'US'")
+        assert found == [(1,)], f"it gave {found}"
+
+
+@sql_case
+def a_char_ignores_the_trailing_spaces_of_a_computed_array():
+    """D-37. The array is taken for one of TEXT."""
+    agree(*both(), "SELECT 'US'::char(3) = ANY(ARRAY(SELECT 'US '::varchar))")
+
+
+@sql_case
 def an_exact_number_that_looks_like_a_float_is_kept_or_refused():
-    """D-23. A plain NUMERIC takes it for a float, whose last digits are not meant."""
-    db, number = servers()[0].connect(), "0.012345678901234567"
+    """D-23. A plain NUMERIC takes it for a float or a quotient, whose last digits are not meant."""
+    db = servers()[0].connect()
     db.execute("CREATE TABLE d23 (n NUMERIC)")
-    if not is_refusal(outcome(db, f"INSERT INTO d23 VALUES ({number})")):
-        found = outcome(db, "SELECT n::text FROM d23")
-        assert found == [(number,)], f"{number} was stored as {found}"
+    for number in "0.012345678901234567", "1.00000000000000000001":
+        found = outcome(db, f"INSERT INTO d23 VALUES ({number}) RETURNING n::text")
+        assert is_refusal(found) or found == [(number,)], f"{number} was stored as {found}"
 
 
 @sql_case
