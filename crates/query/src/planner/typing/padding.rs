@@ -82,7 +82,7 @@ pub(super) fn apply(expr: &mut Expr, types: &[Option<Nominal>], schema: &DFSchem
     // Among strings, the first that has a type gives it to the rest.
     chosen.iter().find(|(value, _)| value.as_literal().is_none()).filter(|&&(_, ty)| is_char(ty))?;
     for (value, ty) in chosen {
-        let is_text = ty.is_none() && value.get_type(schema).is_ok_and(|ty| ty == DataType::Utf8View);
+        let is_text = ty.is_none() && value.get_type(schema).is_ok_and(|ty| ty.is_string());
         trim_any((value, if is_text { Some(ANY_VARCHAR) } else { ty }));
     }
     Some(ANY_CHAR)
