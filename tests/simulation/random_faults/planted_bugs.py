@@ -78,8 +78,8 @@ BUGS = {
     # A partial update is filled in from a hint that a fold has overtaken.
     "stale-hint": (
         "log/src/state_machine/commit.rs",
-        "tablet.folded_through <= read_set.since",
-        "tablet.folded_through <= read_set.since.max(self.lsn)",
+        "or_insert_with(last_fold) > Some(read_set.since)",
+        "or_insert_with(last_fold) > Some(read_set.since.max(self.lsn))",
     ),
     # A compaction drops the markers of deleted keys, so a late change revives the row.
     "markers-dropped": (

@@ -37,7 +37,7 @@ impl WithScopes {
         let TableFactor::Table { name, args: None, .. } = factor else { return None };
         let [name] = &syntax::parts(name)[..] else { return None };
         let visible = self.0.iter().flat_map(|clause| clause.queries.iter().take(clause.visible));
-        visible.filter(|(declared, _)| declared == name).map(|(_, columns)| &columns[..]).last()
+        visible.filter(|(declared, _)| declared == name).map(|(_, columns)| &columns[..]).next_back()
     }
 }
 

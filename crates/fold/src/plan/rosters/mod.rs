@@ -155,7 +155,9 @@ impl Nodes<'_> {
         }
         // The last warm group is not dissolved, nor handed to nodes that are all down, while others have yet to load.
         let would_serve_nothing = next.roster.nodes.iter().all(|node| self.state(node) == MemberState::Down);
-        is_due && !(would_serve_nothing && is_warm(group) && !self.staying.is_empty() && !others().any(is_warm))
+        let is_last_warm = is_warm(group) && !others().any(is_warm);
+        let must_stay = would_serve_nothing && is_last_warm && !self.staying.is_empty();
+        is_due && !must_stay
     }
 
     fn has_loaded(&self, next: &NextRoster) -> bool {
