@@ -91,9 +91,9 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [D-20: A date in a view or a default changed with its reader](bugs/d-20-dates-in-views.md)
 - [D-21: `silt load --create` took floats for text](bugs/d-21-floats-guessed-as-text.md)
 - [D-22: `-0.0` was stored as a float's negative zero](bugs/d-22-minus-zero-literal.md)
+- [D-24: A window that is ordered by a constant fails if its query reads no column](bugs/d-24-window-of-no-columns.md)
 - [D-35: A plain `NUMERIC` refused the quotients of other programs](bugs/d-35-quotients-of-other-programs.md)
 - [D-36: A `CHAR(n)` missed padded values in set operations and arrays](bugs/d-36-char-beside-varchar.md)
-- [D-24: A window that is ordered by a constant fails if its query reads no column](bugs/d-24-window-of-no-columns.md)
 - [F-1: A failed sync is believed after a restart](bugs/f-1-failed-sync-believed.md)
 - [F-2: A copy of a cluster, with its own addresses and store, takes the original over](bugs/f-2-copy-takes-the-original-over.md)
 - [F-3: A copy of a cluster deletes the original's objects](bugs/f-3-copy-on-the-same-bucket.md)
@@ -139,6 +139,7 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [L-35: No checkpoint finishes while the leader cannot reach the store](bugs/l-35-leader-without-the-store.md)
 - [L-36: A log node that is slow to hear from the others refuses the operator's consent](bugs/l-36-consent-that-comes-late.md)
 - [L-37: With rare renewals, a node on a copy of the store still takes rows with it](bugs/l-37-copy-and-rare-renewals.md)
+- [L-38: The simulation takes a true alarm for a fault](bugs/l-38-true-alarm-fails-the-simulation.md)
 - [N-1: `price % 1` was always 0](bugs/n-1-remainder-of-a-decimal.md)
 - [N-2: `t.user` was the session's user](bugs/n-2-keyword-after-a-dot.md)
 - [N-3: The rows of a set shared one `gen_random_uuid()`](bugs/n-3-one-uuid-for-a-set.md)
@@ -162,6 +163,7 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [O-8: A query that others have crowded out is told not to retry](bugs/o-8-crowded-out-of-memory.md)
 - [O-9: After an interrupted `silt scale`, the next reports nodes that are gone](bugs/o-9-interrupted-scale.md)
 - [O-19: Replica groups wait for each other, or hand over to nodes that are down](bugs/o-19-rosters-wait-for-each-other.md)
+- [O-30: A delta node that cannot spill takes half a minute to apply a large commit](bugs/o-30-a-full-disk-all-but-stops-a-delta-node.md)
 - [Q-1, S-5: A former key of a group is still taken to be unique](bugs/q-1-false-dependencies.md)
 - [Q-4: A name in `ORDER BY` or `HAVING` meant the wrong column](bugs/q-4-names-in-order-by.md)
 - [Q-5: A subquery read another table's column than the one it named](bugs/q-5-outer-names-captured.md)
@@ -214,6 +216,10 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [W-26: Smaller differences that store or return a wrong value](bugs/w-26-smaller-differences.md)
 - [W-30: A lone INSERT fails because its sequence is restarted](bugs/w-30-lone-insert-meets-a-restart.md)
 - [W-32: A REPEATABLE READ write to a newer table fails with an internal error](bugs/w-32-repeatable-write-to-a-newer-table.md)
+- [W-45, W-46: An ALTER takes something else in a view for its table or its column](bugs/w-45-with-query-taken-for-its-table.md)
+- [W-47: Two queries of one name still share their random values](bugs/w-47-with-queries-spelled-otherwise.md)
+- [W-48: RETURNING and ON CONFLICT see other rows of a WITH than their statement did](bugs/w-48-with-computed-again-in-a-write.md)
+- [W-50: A Flush gets no reply while half a Close follows it](bugs/w-50-flush-before-half-a-close.md)
 - [X-1, W-4, K-1: A correctly quoted name or literal becomes other SQL](bugs/x-1-printed-sql-becomes-other-sql.md)
 - [X-2, L-10: A short transaction of DDL takes the cluster down, again at every restart](bugs/x-2-ddl-expands-without-bound.md)
 - [X-3: `approx_percentile_cont` aborts the node](bugs/x-3-centroids-abort-node.md)
@@ -235,7 +241,10 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [X-23: A prepared statement that executes itself ends the node](bugs/x-23-execute-runs-itself.md)
 - [X-24: One client takes every connection](bugs/x-24-one-client-takes-every-connection.md)
 - [X-26: A type's name with many `brackets` ends the node](bugs/x-26-dimensions-of-a-regtype.md)
+- [X-35, X-36: Ordinary sessions fill the budget for long rows and unnamed statements](bugs/x-35-long-rows-wait-for-their-own-parameters.md)
+- [X-37, X-38: A Parquet object gets round the checks of D-10](bugs/x-37-parquet-hides-its-size.md)
 - [A forced shuffle is hedged, so a test waits for a retry that never comes](bugs/forced-shuffle-is-hedged.md)
 - [A nested-loop join counts its strings eight times](bugs/nested-loop-join-overcounts-strings.md)
+- [A test of replica groups counts hedges as workers](bugs/roster-test-counts-hedges.md)
 - [A test of what a scan fetches races a split](bugs/scan-test-races-a-split.md)
 - [One call of a function goes on after its cancel (part of X-6)](bugs/long-calls-go-on-after-cancel.md)
