@@ -328,3 +328,48 @@ def a_whole_row_in_a_view_follows_its_table():
     db.execute("ALTER TABLE t RENAME a TO b; ALTER TABLE t ADD c INT")
     found = outcome(db, "SELECT r FROM v")
     assert found == [({"b": 1, "c": None},)], f"it gave {found}"
+
+
+@sql_case
+def a_with_query_over_a_random_view_is_drawn_once_or_refused():
+    """K-32. The refusals of W-48 and Q-37 look only for `random` and `gen_random_uuid` in the statement's own text."""
+    db = servers()[0].connect()
+    db.execute("CREATE TABLE t (k INT PRIMARY KEY, v FLOAT8); INSERT INTO t VALUES (1, 0); CREATE VIEW r AS SELECT random() AS v")
+    statements = [
+        "WITH x AS (SELECT v FROM r) INSERT INTO t SELECT 1, v FROM x"
+        " ON CONFLICT (k) DO UPDATE SET v = EXCLUDED.v - (SELECT v FROM x) RETURNING v = 0",
+        "WITH x AS (SELECT extract(epoch FROM clock_timestamp())::float8 AS v)"
+        " INSERT INTO t SELECT 2, v FROM x RETURNING v = (SELECT v FROM x)",
+        "WITH RECURSIVE s AS (WITH x AS (SELECT v FROM r) SELECT v, 1 AS n FROM x UNION ALL SELECT x.v, 2 FROM s, x WHERE n = 1)"
+        " SELECT count(DISTINCT v) = 1 FROM s",
+    ]
+    found = [outcome(db, statement) for statement in statements]
+    assert all(it in ([(True,)], "0A000") for it in found), f"they gave {found}"
+
+
+@sql_case
+def a_column_that_merges_two_integers_has_the_wider_type():
+    """K-33."""
+    answers_alike("SELECT id * 2147483647 FROM t JOIN (SELECT id::bigint FROM t) b USING (id) ORDER BY 1")
+
+
+@case
+def a_drop_gives_an_old_snapshot_back_no_right():
+    """K-31. Neither way of taking the right away counts as a revocation."""
+    with Cluster("--query-memory", "1GiB", "--delta-memory", "1GiB") as cluster:
+        db = cluster.connect()
+        db.execute("CREATE USER ann; CREATE USER bob; CREATE SCHEMA hidden; CREATE TABLE t AS SELECT 1 AS k")
+        db.execute("CREATE TABLE u AS SELECT 1 AS k; CREATE VIEW near AS SELECT k FROM u; CREATE VIEW far AS SELECT k FROM near")
+        db.execute("GRANT SELECT ON t, far TO ann")
+        ann, found = cluster.connect(user="ann"), []
+        for name, *changes in [
+            ("t", "ALTER TABLE t SET SCHEMA hidden", "DROP TABLE hidden.t"),
+            ("far", "ALTER VIEW near OWNER TO bob", "DROP TABLE u CASCADE"),
+        ]:
+            ann.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+            assert outcome(ann, f"SELECT k FROM {name}") == [(1,)]
+            for change in changes:
+                db.execute(change)
+            found.append(outcome(ann, f"SELECT k FROM {name}"))
+            ann.execute("ROLLBACK")
+        assert [(1,)] not in found, f"ann's snapshots gave {found}"
