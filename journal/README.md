@@ -126,6 +126,7 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [K-21, K-13, K-22: A query does not know its transaction's time and settings](bugs/k-21-two-times-in-a-transaction.md)
 - [K-23: An upsert that its version voids is counted, and returns the stored row](bugs/k-23-ignored-upsert-is-returned.md)
 - [K-24: Writes stop if one log node restarts while another is away](bugs/k-24-restart-while-another-is-away.md)
+- [K-31: A drop gives an old snapshot a right back](bugs/k-31-a-drop-gives-a-right-back.md)
 - [L-2: One commit of many upserts stops the log for a minute](bugs/l-2-many-read-sets-stall-the-log.md)
 - [L-3, D-3, A-8: A node with the wrong store joins, and takes rows with it](bugs/l-3-wrong-store.md)
 - [L-4, A-3: A log that has gone back starts without a word](bugs/l-4-log-goes-back.md)

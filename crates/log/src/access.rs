@@ -109,7 +109,10 @@ impl AccessDdl {
                 if !access.is_superuser(actor) {
                     access.check_schema(owner, relation.schema(), Privileges::CREATE)?;
                 }
-                Ok(vec![AccessEdit::PutAcl(object, Arc::new(Acl { owner, ..acl }))])
+                // A relation's first list is taken for its creation, and so would not count as a revocation.
+                let is_first = !access.relations.contains_key(relation) && owner != acl.owner;
+                let lists = is_first.then(|| acl.clone()).into_iter().chain([Acl { owner, ..acl }]);
+                Ok(lists.map(|acl| AccessEdit::PutAcl(object.clone(), Arc::new(acl))).collect())
             }
             Self::SetSchemaOwner { schema, owner } => {
                 let object = Object::Namespace(schema.clone());

@@ -224,7 +224,13 @@ impl Catalog {
                 sequences.remove(name.name());
                 sequences.extend(unused.map(|unused| (name.name().to_owned(), unused)));
             }
-            Edit::Rename(renamed) => self.rename(renamed),
+            Edit::Rename(renamed) => {
+                // Whoever may not use the new schema loses the relation.
+                if renamed.iter().any(|(from, to)| from.schema() != to.schema()) {
+                    Arc::make_mut(&mut self.access).last_revocation = Some(lsn);
+                }
+                self.rename(renamed)
+            }
             Edit::Annotate { name, annotations } => {
                 self.annotations.insert(name.clone(), annotations.clone());
             }
