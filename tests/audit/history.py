@@ -42,6 +42,8 @@ def possible(ops):
 
 def is_excused(op, troubles):
     """Whether its error is the documented one for a full disk or a wrong clock that there was at the time."""
+    if op.code == "42501" and "the store refuses" not in op.message:
+        return False  # No clock excuses the denial of a privilege.
     return any(op.code in trouble.excuses and op.start < trouble.end and trouble.start < op.end for trouble in troubles)
 
 
