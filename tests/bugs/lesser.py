@@ -1,6 +1,11 @@
 """Valid queries that fail, differences from PostgreSQL that change an answer, and faults that stop work for a while."""
 
+import contextlib
+import tarfile
 import time
+from pathlib import Path
+
+import psycopg
 
 import network
 from audit import attempt
@@ -373,3 +378,111 @@ def a_drop_gives_an_old_snapshot_back_no_right():
             found.append(outcome(ann, f"SELECT k FROM {name}"))
             ann.execute("ROLLBACK")
         assert [(1,)] not in found, f"ann's snapshots gave {found}"
+
+
+@sql_case
+def a_cast_to_numeric_does_not_make_two_keys_one():
+    """K-40. The cast takes each text for a quotient or a float, and has rounded it before the key sees it."""
+    db, lost = servers()[0].connect(), []
+    db.execute("CREATE TABLE staged (n TEXT); CREATE TABLE t (n NUMERIC PRIMARY KEY)")
+    for stem in "0.3333333333333333333", "0.1234567890123456":
+        db.execute(f"TRUNCATE staged, t; INSERT INTO staged VALUES ('{stem}1'), ('{stem}2')")
+        found = outcome(db, "INSERT INTO t SELECT n::numeric FROM staged")
+        if not is_refusal(found) and len(rows := db.execute("SELECT n::text FROM t").fetchall()) != 2:
+            lost.append(f"{found} left {rows}")
+    assert not lost, "; ".join(lost)
+
+
+@contextlib.contextmanager
+def upgraded():
+    """A connection to the cluster that data version 11 left. `tests/formats/fixtures/make` says what is in it."""
+    cluster = Cluster(*SMALL)
+    cluster.options[:2] = "--port", 18000  # A cluster cannot change its port.
+    with tarfile.open(Path(__file__).parents[1] / "formats/fixtures/data-version-11.tar.gz") as archive:
+        archive.extractall(cluster.dir)
+    with cluster:
+        yield cluster.connect()
+
+
+@case
+def an_old_jsonb_key_has_one_live_row():
+    """K-41. The second spelling may replace the first, or be refused."""
+    with upgraded() as db:
+        count = "SELECT count(*) FROM documents_folded WHERE k = '2'"
+        assert outcome(db, count) == [(1,)]
+        outcome(db, "INSERT INTO documents_folded VALUES ('2.0')")
+        found = db.execute(count).fetchall()
+        assert found == [(1,)], f"the key has {found} rows"
+
+
+@case
+def an_old_char_column_ignores_trailing_spaces():
+    """K-42. The column was declared as CHAR(3)."""
+    with upgraded() as db:
+        assert outcome(db, "SELECT count(*) FROM orders_folded WHERE code = 'US '") == [(1,)]
+        found = db.execute("SELECT count(*) FROM orders_folded WHERE code = 'US'").fetchall()
+        assert found == [(1,)], f"it gave {found}"
+
+
+@sql_case
+def a_char_is_padded_for_patterns_and_keeps_its_type_in_the_catalog():
+    """K-43. `pg_dump` takes a column's type from `format_type`."""
+    agree(
+        *both("CREATE TABLE t (c CHAR(3))", "INSERT INTO t VALUES ('US')"),
+        "SELECT c LIKE 'US_', c LIKE 'US' FROM t",
+        "SELECT c ~ ' $' FROM t",
+        "SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 't'::regclass AND attname = 'c'",
+    )
+
+
+@sql_case
+def a_char_from_unnest_or_from_a_cast_ignores_trailing_spaces():
+    """K-44."""
+    agree(
+        *both("CREATE TABLE t (c CHAR(3), s TEXT, a CHAR(3)[])", "INSERT INTO t VALUES ('US', 'US ', ARRAY['US '])"),
+        "SELECT u = 'US ' FROM t, unnest(a) u",
+        "SELECT s::bpchar = 'US' FROM t",
+        "SELECT c = ANY(ARRAY['US ']::bpchar[]) FROM t",
+    )
+
+
+@sql_case
+def a_time_zone_from_set_config_holds_in_its_own_statement():
+    """K-45."""
+    agree(
+        *both("CREATE TABLE t AS SELECT TIMESTAMPTZ '2020-01-01 00:00+00' AS at"),
+        "SELECT set_config('TimeZone', 'Asia/Tokyo', false), at::text FROM t",
+    )
+
+
+@sql_case
+def an_operand_that_settles_a_condition_guards_the_next():
+    """K-46. PostgreSQL promises no order for AND and OR, but queries count on the one that it has."""
+    answers_alike(
+        "SELECT id FROM t WHERE x = 3 OR id / (x - 3) > 1 ORDER BY id",
+        "SELECT x <> 3 AND id / (x - 3) > 1 FROM t ORDER BY id",
+        "SELECT a.id, b.id FROM t a LEFT JOIN t b ON a.id = b.id AND a.x <> 3 AND b.id / (a.x - 3) < 1 ORDER BY 1",
+        "SELECT coalesce(nullif(x = 3, false), id / (x - 3) > 1) FROM t ORDER BY id",
+    )
+
+
+@sql_case
+def a_cast_to_one_byte_and_a_variance_of_huge_floats_are_answered():
+    """K-47."""
+    answers_alike('SELECT 65::"char"', "SELECT var_pop(f) > 0 FROM (VALUES (1e150::float8), (2e150)) v(f)")
+
+
+@sql_case
+def the_table_command_is_a_query_for_copy_and_for_a_view():
+    """K-47."""
+
+    def outcomes(db):
+        try:
+            with db.cursor().copy("COPY (TABLE t) TO STDOUT") as copy:
+                copied = sorted(copy.rows())
+        except psycopg.Error as error:
+            copied = error.sqlstate
+        return copied, outcome(db, "CREATE VIEW v AS TABLE t")
+
+    found, right = map(outcomes, both(*NUMBERS))
+    assert found == right, f"they gave {found}, and PostgreSQL {right}"
