@@ -249,3 +249,4 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [A test of replica groups counts hedges as workers](bugs/roster-test-counts-hedges.md)
 - [A test of what a scan fetches races a split](bugs/scan-test-races-a-split.md)
 - [One call of a function goes on after its cancel (part of X-6)](bugs/long-calls-go-on-after-cancel.md)
+- [`silt up` waits five minutes for a log that has stopped](bugs/silt-up-misses-a-log-that-stops.md)

@@ -32,7 +32,23 @@ pub async fn wait_until_up(nodes: &[Daemon]) -> Result<()> {
         sleep(POLL_INTERVAL).await;
     };
     // A node that has died must be reported at once, and not only after the nodes before it are ready.
-    FuturesUnordered::from_iter(nodes.iter().map(wait)).try_collect().await
+    tokio::select! {
+        biased;
+        ready = FuturesUnordered::from_iter(nodes.iter().map(wait)).try_collect() => ready,
+        stopped = until_the_log_has_stopped(nodes) => bail!(stopped.failure("has stopped")),
+    }
+}
+
+/// Log nodes may be up for a moment before they find that the store is not theirs. Without most of them, no other node comes up.
+async fn until_the_log_has_stopped(nodes: &[Daemon]) -> &Daemon {
+    let log_nodes = Vec::from_iter(nodes.iter().filter(|node| node.role == Some(Role::Log)));
+    loop {
+        let stopped = Vec::from_iter(log_nodes.iter().filter(|node| !node.is_running()));
+        if stopped.len() > log_nodes.len() / 2 {
+            return stopped[0];
+        }
+        sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// The log learns of a node's state a heartbeat later than we do, and places new tablets by what it knows.
