@@ -12,5 +12,5 @@
 
 **Cost.** Clients are told that a cast to `bpchar` is a `VARCHAR`, and no longer a `TEXT`.
 
-**What is left** is D-37, for lack of time. An array that is computed from `VARCHAR`s is taken for one of `TEXT`, and is not trimmed. A `VARCHAR` that is altered to
+**What was left** was [D-37](d-37-char-has-one-set-of-rules.md), which has since been fixed. An array that is computed from `VARCHAR`s is taken for one of `TEXT`, and is not trimmed. A `VARCHAR` that is altered to
 `CHAR(n)` stays a `VARCHAR(n)`, since its stored values would have to be rewritten. A later review found that `unnest` and some casts to `bpchar` are not trimmed either (K-44).

@@ -118,7 +118,7 @@ def a_sum_of_floats_that_overflows_is_an_error():
 
 @sql_case
 def a_column_that_is_altered_to_char_ignores_trailing_spaces():
-    """D-37. It stays a VARCHAR(n)."""
+    """D-37."""
     db = servers()[0].connect()
     db.execute("CREATE TABLE d37 (code VARCHAR(3)); INSERT INTO d37 VALUES ('US ')")
     if not is_refusal(outcome(db, "ALTER TABLE d37 ALTER code TYPE CHAR(4)")):
@@ -128,7 +128,7 @@ def a_column_that_is_altered_to_char_ignores_trailing_spaces():
 
 @sql_case
 def a_char_ignores_the_trailing_spaces_of_a_computed_array():
-    """D-37. The array is taken for one of TEXT."""
+    """D-37."""
     agree(*both(), "SELECT 'US'::char(3) = ANY(ARRAY(SELECT 'US '::varchar))")
 
 
@@ -424,6 +424,26 @@ def an_old_char_column_ignores_trailing_spaces():
         assert found == [(1,)], f"it gave {found}"
 
 
+@case
+def an_old_char_column_can_be_altered_to_char():
+    """K-42. This is the way out."""
+    with upgraded() as db:
+        db.execute("ALTER TABLE orders_folded ALTER code TYPE CHAR(3)")
+        found = db.execute("SELECT code FROM orders_folded WHERE code = 'US'").fetchall()
+        assert found == [("US ",)], f"it gave {found}"
+
+
+@sql_case
+def a_char_keeps_its_padding_in_a_row_and_in_a_choice_by_order():
+    """K-55."""
+    agree(
+        *both("CREATE TABLE t (c CHAR(3), d CHAR(5))", "INSERT INTO t VALUES ('US', 'DE')"),
+        "SELECT t::text FROM t",
+        "SELECT greatest(c, d) FROM t",
+        "SELECT max(coalesce(c, d)) FROM t",
+    )
+
+
 @sql_case
 def a_char_is_padded_for_patterns_and_keeps_its_type_in_the_catalog():
     """K-43. `pg_dump` takes a column's type from `format_type`."""
@@ -431,6 +451,7 @@ def a_char_is_padded_for_patterns_and_keeps_its_type_in_the_catalog():
         *both("CREATE TABLE t (c CHAR(3))", "INSERT INTO t VALUES ('US')"),
         "SELECT c LIKE 'US_', c LIKE 'US' FROM t",
         "SELECT c ~ ' $' FROM t",
+        "SELECT c FROM t",
         "SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 't'::regclass AND attname = 'c'",
     )
 

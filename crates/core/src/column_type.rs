@@ -75,6 +75,9 @@ item_types! {
 }
 
 impl ColumnType {
+    /// A `CHAR` of any length.
+    pub const BPCHAR: Self = Self::Char { max_chars: u32::MAX };
+
     pub fn class(self) -> Class {
         use ColumnType::*;
         match self {
@@ -148,6 +151,7 @@ impl fmt::Display for ColumnType {
         f.write_str(match self {
             Self::Numeric { precision, scale } => return write!(f, "NUMERIC({precision},{scale})"),
             Self::Varchar { max_chars: Some(max_chars) } => return write!(f, "VARCHAR({max_chars})"),
+            &Self::BPCHAR => "BPCHAR",
             Self::Char { max_chars } => return write!(f, "CHAR({max_chars})"),
             Self::Varchar { max_chars: None } => "VARCHAR",
             Self::Boolean => "BOOLEAN",

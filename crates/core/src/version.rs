@@ -38,7 +38,8 @@ use crate::{Error, Result};
 ///     The catalog has the log's last mark, entries and jobs have a steady time, and a key index has a digest.
 ///     A log node has a watermark, marks the first entry of each write, and knows whether it has been replaced.
 ///     A column may be a `CHAR(n)`, and the catalog has the last revocation of a right.
-pub const DATA_VERSION: u16 = 12;
+/// 13. A column can be given another type while its table is rewritten.
+pub const DATA_VERSION: u16 = 13;
 
 /// The version of the messages between nodes. It need not be raised together with [`DATA_VERSION`].
 pub const PROTOCOL_VERSION: u16 = 12;

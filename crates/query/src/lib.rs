@@ -34,7 +34,9 @@ pub use self::planner::{
 };
 pub use self::request::{Query, QueryDescription, QueryScope, ResultColumn, Sql, arrow_schema};
 pub use self::runtime::ParsePermit;
-pub use self::settings::{Distribute, EngineSettings, PlanCacheMode, QuerySettings, SettingChange, SettingChanges};
+pub use self::settings::{
+    Distribute, EngineSettings, PlanCacheMode, QuerySettings, SettingChange, SettingChanges, ZoneUse,
+};
 pub use self::system::FetchSettings;
 
 pub use silt_core::names::DATABASE;

@@ -108,13 +108,11 @@ pub struct ResultColumn {
     pub(crate) is_declared: bool,
     /// Whether a `NUMERIC` has more places than a plain one, and may have got them from arithmetic.
     pub is_computed: bool,
-    /// Whether it is a `CHAR(n)`, which clients are told is a `VARCHAR(n)`.
-    pub(crate) is_char: bool,
 }
 
 impl ResultColumn {
     pub fn new(name: impl Into<String>, ty: PgType) -> Self {
-        Self { name: name.into(), ty, is_declared: true, is_computed: false, is_char: false }
+        Self { name: name.into(), ty, is_declared: true, is_computed: false }
     }
 
     /// What the catalog shows after the name of its type, if it is a view's column. A tool may cast other values to
@@ -129,11 +127,6 @@ impl ResultColumn {
         match self.ty.base {
             BaseType::Column(ColumnType::Numeric { scale, .. }) if !self.is_declared => {
                 PgType { base: BaseType::Column(plain_numeric(scale)), ..self.ty }.stored()
-            }
-            BaseType::Column(ColumnType::Varchar { max_chars: Some(max_chars) })
-                if self.is_char && !self.ty.is_array =>
-            {
-                ColumnType::Char { max_chars }
             }
             _ => self.ty.stored(),
         }

@@ -109,20 +109,32 @@ pub struct QuerySettings {
 }
 
 /// What a call of `set_config` asks for. No value means the default.
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub struct SettingChange {
     pub name: String,
     pub value: Option<String>,
     pub is_local: bool,
 }
 
+/// Where a query computes something that may depend on the time zone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ZoneUse {
+    None,
+    /// Only in the items of its select list that follow a call that sets the zone.
+    AfterTheCall,
+    Elsewhere,
+}
+
 /// The changes that one query has asked for, until its session has taken them.
 #[derive(Debug)]
-pub struct SettingChanges(Mutex<Option<Vec<SettingChange>>>);
+pub struct SettingChanges {
+    asked: Mutex<Option<Vec<SettingChange>>>,
+    zone_use: Mutex<ZoneUse>,
+}
 
 impl Default for SettingChanges {
     fn default() -> Self {
-        Self(Mutex::new(Some(Vec::new())))
+        Self { asked: Mutex::new(Some(Vec::new())), zone_use: Mutex::new(ZoneUse::None) }
     }
 }
 
@@ -130,7 +142,7 @@ impl SettingChanges {
     const MAX: usize = 1_000;
 
     pub(crate) fn push(&self, change: SettingChange) -> Result<()> {
-        let mut changes = self.0.lock();
+        let mut changes = self.asked.lock();
         let changes = changes.as_mut().filter(|changes| changes.len() < Self::MAX);
         let refusal = || Error::invalid(SqlState::LIMIT_EXCEEDED, "a query that calls set_config has too many rows");
         changes.ok_or_else(refusal).map(|changes| changes.push(change))
@@ -138,7 +150,7 @@ impl SettingChanges {
 
     /// The value that the query has given a setting so far, if any.
     pub(crate) fn value_of(&self, name: &str) -> Result<Option<String>> {
-        let changes = self.0.lock();
+        let changes = self.asked.lock();
         let values = Vec::from_iter(changes.iter().flatten().filter(|it| it.name == name).map(|it| &it.value));
         match values[..] {
             [] => Ok(None),
@@ -152,7 +164,15 @@ impl SettingChanges {
 
     /// Returns the changes so far. Any later one fails its query.
     pub fn close(&self) -> Vec<SettingChange> {
-        self.0.lock().take().unwrap_or_default()
+        self.asked.lock().take().unwrap_or_default()
+    }
+
+    pub(crate) fn note_zone_use(&self, zone_use: ZoneUse) {
+        *self.zone_use.lock() = zone_use;
+    }
+
+    pub fn zone_use(&self) -> ZoneUse {
+        *self.zone_use.lock()
     }
 }
 

@@ -65,6 +65,12 @@ pub enum Alteration {
     },
     /// Sets [`Schema::migrated_in`].
     MarkMigrated,
+    /// Gives a column a type that it need not widen to. It must follow a `SetKey`, which has emptied the table, and the sender
+    /// converts the rows and the default. Since data version 13.
+    RetypeColumn {
+        name: String,
+        to: ColumnType,
+    },
 }
 
 /// `is_meant` says whether an id that the sender gave names the table that is being altered.
@@ -123,6 +129,10 @@ pub(super) fn alter_column(
                 ColumnDefault::Sequence(sequence) => sequence.widen(from, to),
                 ColumnDefault::Expression(_) => {}
             }
+        }
+        Alteration::RetypeColumn { name, to } => {
+            let index = find(schema, name)?;
+            schema.columns[index].ty = *to;
         }
         Alteration::SetDefault { name, default } => {
             let index = find(schema, name)?;

@@ -103,6 +103,11 @@ impl ResultCursor {
         }
     }
 
+    /// Changes the zone of the rows, before any has been sent.
+    pub fn print_in(&mut self, zone: TimeZone) {
+        self.zone = zone;
+    }
+
     /// Computes rows without sending them, until it holds about `max_bytes`. Says whether the result has ended.
     pub async fn read_ahead(&mut self, max_bytes: usize) -> Result<bool> {
         let (mut held, mut bytes) = (Vec::new(), 0);

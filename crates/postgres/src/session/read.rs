@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
-use silt_query::{Query, SettingChange, SettingChanges, Sql};
+use silt_query::{Query, SettingChange, SettingChanges, Sql, ZoneUse};
 use silt_sql::Parameter;
 
 use super::cursor::ResultCursor;
@@ -17,41 +18,63 @@ const MAX_HELD_BYTES: usize = 1 << 20;
 impl Session {
     /// Starts a query. Its rows are computed as the cursor is read.
     pub(super) async fn query(&mut self, sql: impl Into<Sql>, parameters: &[Parameter]) -> Result<ResultCursor> {
-        let mut query = self.query_request(sql, parameters).await?;
+        let query = self.query_request(sql, parameters).await?;
         let text = query.sql.text().map_or("", |text| text);
         let may_set = text.as_bytes().windows(SET_CONFIG.len()).any(|word| word.eq_ignore_ascii_case(SET_CONFIG));
-        let changes = may_set.then(Arc::<SettingChanges>::default);
-        if may_set {
-            Arc::make_mut(&mut query.settings).changes.clone_from(&changes);
-        }
+        if may_set { Box::pin(self.query_with_changes(query)).await } else { self.open_cursor(query).await }
+    }
+
+    async fn open_cursor(&mut self, query: Query) -> Result<ResultCursor> {
         let rows = self.client.watch(self.server.engine.run(query)).await?;
         if let Some(limit) = self.time_limit() {
             rows.limit_unattended_work(limit);
         }
-        let mut cursor = ResultCursor::new(rows, &self.variables.query.time_zone)?;
-        if let Some(changes) = changes {
-            self.apply_changes(&mut cursor, &changes).await?;
-        }
-        Ok(cursor)
+        ResultCursor::new(rows, &self.variables.query.time_zone)
     }
 
     /// Runs a query to its end, and then makes the changes that its calls of `set_config` asked for.
-    async fn apply_changes(&mut self, cursor: &mut ResultCursor, changes: &SettingChanges) -> Result<()> {
+    async fn query_with_changes(&mut self, mut query: Query) -> Result<ResultCursor> {
+        let (mut cursor, changes, zone_use) = self.run_ahead(query.clone()).await?;
+        for SettingChange { name, value, is_local } in &changes {
+            match &**name {
+                "role" => Box::pin(self.set_role(value.as_deref(), *is_local)).await?,
+                _ => self.set(name, value.as_deref(), *is_local)?,
+            }
+        }
+        let mut zone = self.variables.query.time_zone.clone();
+        let old_zone = &query.settings.time_zone;
+        if zone.name() == old_zone.name() || zone_use == ZoneUse::None {
+            cursor.print_in(zone);
+            return Ok(cursor);
+        }
+        // The first run has only found the zone that the rest of the select list is to be computed in.
+        if zone_use == ZoneUse::AfterTheCall
+            && changes.iter().filter(|it| it.name == "timezone").map(|it| &it.value).all_equal()
+        {
+            zone.date_order = old_zone.date_order;
+            Arc::make_mut(&mut query.settings).time_zone = zone;
+            let (cursor, repeated, _) = self.run_ahead(query).await?;
+            if repeated == changes {
+                return Ok(cursor);
+            }
+        }
+        let refusal = Error::unsupported("a query that sets TimeZone can use it only in the items after that call");
+        Err(refusal.with_hint("Set it in a statement of its own."))
+    }
+
+    async fn run_ahead(&mut self, mut query: Query) -> Result<(ResultCursor, Vec<SettingChange>, ZoneUse)> {
+        let changes = Arc::<SettingChanges>::default();
+        Arc::make_mut(&mut query.settings).changes = Some(Arc::clone(&changes));
+        let mut cursor = self.open_cursor(query).await?;
         let has_ended = self.client.watch(cursor.read_ahead(MAX_HELD_BYTES)).await?;
-        let changes = changes.close();
-        if !has_ended && !changes.is_empty() {
+        let asked = changes.close();
+        if !has_ended && !asked.is_empty() {
             return Err(Error::invalid(
                 SqlState::LIMIT_EXCEEDED,
                 "the result of a query that calls set_config is too large",
             ));
         }
-        for SettingChange { name, value, is_local } in changes {
-            match &*name {
-                "role" => Box::pin(self.set_role(value.as_deref(), is_local)).await?,
-                _ => self.set(&name, value.as_deref(), is_local)?,
-            }
-        }
-        Ok(())
+        Ok((cursor, asked, changes.zone_use()))
     }
 
     /// Joins a query with the session's settings, and with the snapshot and writes that its block must see.

@@ -44,7 +44,7 @@ use silt_sql::functions::arithmetic::QUOTIENT_SCALE;
 use silt_sql::types::{Parameter, PgType};
 
 pub(crate) use self::checks::listed::ListedOperators;
-use self::checks::{allow, growth};
+use self::checks::{allow, growth, zone_use};
 pub use self::dialect::key_groups::AS_ALTERED;
 pub use self::dialect::namesakes::MAYBE_TARGET;
 use self::dialect::quoted_cells;
@@ -144,6 +144,9 @@ fn analyse(plan: LogicalPlan, relations: &Relations<'_>) -> Result<(LogicalPlan,
     allow::check(&plan)?;
     growth::check(&plan).map_err(from_datafusion)?;
     let plan = prepare_nodes(plan).map_err(from_datafusion)?;
+    if let Some(changes) = &relations.settings.changes {
+        changes.note_zone_use(zone_use::of(&plan).map_err(from_datafusion)?);
+    }
     let oid_names = || relations.get_function_meta("oid_name").expect("it is listed");
     let (plan, text_types) = text_types::resolve(plan, &oid_names).map_err(from_datafusion)?;
     let unnester = if decorrelation::simple::are_all_simple(&plan) { Unnester::DataFusion } else { Unnester::Silt };
@@ -161,7 +164,6 @@ fn analyse(plan: LogicalPlan, relations: &Relations<'_>) -> Result<(LogicalPlan,
             name: names::shown(field.name()).to_owned(),
             ty: PgType { base: text_type.and_then(Nominal::shown_as).unwrap_or(ty.base), ..ty },
             is_declared,
-            is_char: matches!(text_type, Some(Nominal::Char { .. })),
             is_computed: adds_places && !is_declared && has_more_places(field.data_type()),
         }
     });

@@ -125,7 +125,7 @@ fn named_type(name: &ast::DataType, relations: &Relations<'_>) -> Option<PgType>
 /// Drivers declare a parameter as text even if it is meant as a date or a UUID. So a text parameter takes its type from its
 /// context, as a quoted literal does.
 pub(super) fn is_text(ty: PgType) -> bool {
-    matches!(ty.as_column(), Some(ColumnType::Text | ColumnType::Varchar { .. }))
+    matches!(ty.as_column(), Some(ColumnType::Text | ColumnType::Varchar { .. } | ColumnType::Char { .. }))
 }
 
 fn typed(value: Expr, ty: Option<PgType>) -> Result<Expr> {

@@ -41,7 +41,7 @@ use super::checks::{allow, growth, listed};
 use super::decorrelation::MarksLateral;
 use super::dialect::spellings::SessionInputs;
 use super::dialect::{
-    catalog_calls, key_groups, namesakes, outer_names, result_names, rows, spellings, times, whole_rows,
+    catalog_calls, key_groups, named_windows, namesakes, outer_names, result_names, rows, spellings, times, whole_rows,
 };
 use super::tree::columns::{MergedType, NameLookup};
 use super::tree::parse::parse_stored;
@@ -146,6 +146,7 @@ impl<'a> Relations<'a> {
         listed::check_names(&query)?;
         self.names_table_oid.update(|earlier| earlier || names_table_oid(&query));
         catalog_calls::spell_out(&mut query)?;
+        named_windows::keep_aggregation(&mut query, self);
         frames::with_plain_offsets(&mut query, |query| spellings::respell(query, &self.session))?;
         let is_view = !self.open_views.borrow().is_empty();
         ignored::check(&query, is_view, self)?;

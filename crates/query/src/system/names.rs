@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock};
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, ListArray, StringViewArray};
 use datafusion::arrow::buffer::OffsetBuffer;
+use datafusion::arrow::compute::{is_null, nullif};
 use datafusion::arrow::datatypes::{DataType, Field, Int64Type};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::ScalarUDF;
@@ -15,7 +16,7 @@ use itertools::Itertools;
 use silt_core::access::RoleId;
 use silt_core::catalog::{Catalog, Relation, SearchPath, Table, View};
 use silt_core::names::{SYSTEM_SCHEMAS, WrittenName, quoted_in_full, split_names};
-use silt_core::{ColumnId, RelationName, TableId};
+use silt_core::{ColumnId, Error, RelationName, TableId};
 use silt_sql::error::from_datafusion;
 use silt_sql::functions::{Call, Function, Nulls, quote_identifier};
 
@@ -351,6 +352,12 @@ pub(super) fn constant(name: &'static str, value: ScalarValue) -> Arc<ScalarUDF>
         name,
         Nulls::Whenever,
         move |_| Some(ty.clone()),
-        move |call| value.to_array_of_size(call.rows()).map_err(from_datafusion),
+        move |call| {
+            // As in PostgreSQL, a null argument gives a null.
+            let values = value.to_array_of_size(call.rows()).map_err(from_datafusion)?;
+            (0..call.argument_count()).try_fold(values, |values, argument| {
+                is_null(&call.array(argument)?).and_then(|nulls| nullif(&values, &nulls)).map_err(Error::internal)
+            })
+        },
     )
 }

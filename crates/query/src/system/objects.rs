@@ -169,7 +169,7 @@ impl RowSource {
             ..ListedColumn::default()
         };
         let stored = |column: &Column| {
-            let listed = plain(&column.name, column.ty.into());
+            let listed = plain(&column.name, PgType::of_column(column.ty));
             ListedColumn { modifier: column.second_digits.map_or(listed.modifier, i32::from), ..listed }
         };
         match relation {

@@ -119,6 +119,8 @@ pub(super) fn formatted(oid: i64, modifier: Option<i64>) -> Option<String> {
     Some(match (&*ty.name, modifier) {
         ("numeric", Some(packed @ 4..)) => format!("{name}({},{})", (packed - 4) >> 16, (packed - 4) & 0xffff),
         ("varchar" | "bpchar", Some(length @ 4..)) => format!("{name}({})", length - 4),
+        // Without a length, `character` would be read as `character(1)`.
+        ("bpchar", Some(_)) => ty.name.clone(),
         ("timestamp" | "timestamptz" | "time", Some(digits @ 0..)) => name.replacen(' ', &format!("({digits}) "), 1),
         ("interval", Some(packed @ 0..)) => format!("{name}({})", packed & 0xffff),
         _ => name.clone(),

@@ -204,9 +204,9 @@ CREATE VIEW information_schema.columns AS
 SELECT current_database() AS table_catalog, table_schema, table_name, c.name AS column_name, c.position AS ordinal_position,
        default_value AS column_default, CASE WHEN nullable THEN 'YES' ELSE 'NO' END AS is_nullable,
        CASE category WHEN 'A' THEN 'ARRAY' ELSE format_type(c.type_oid, NULL) END AS data_type,
-       CASE WHEN t.name = 'varchar' AND type_modifier > 0 THEN type_modifier - 4 END AS character_maximum_length,
-       CASE WHEN t.name = 'varchar' AND type_modifier > 0 THEN 4 * (type_modifier - 4)
-            WHEN t.name IN ('text', 'varchar') THEN 1073741824 END AS character_octet_length,
+       CASE WHEN t.name IN ('varchar', 'bpchar') AND type_modifier > 0 THEN type_modifier - 4 END AS character_maximum_length,
+       CASE WHEN t.name IN ('varchar', 'bpchar') AND type_modifier > 0 THEN 4 * (type_modifier - 4)
+            WHEN t.name IN ('text', 'varchar', 'bpchar') THEN 1073741824 END AS character_octet_length,
        CASE t.name WHEN 'numeric' THEN (nullif(type_modifier, -1) - 4) / 65536 WHEN 'int2' THEN 16 WHEN 'int4' THEN 32
                    WHEN 'int8' THEN 64 WHEN 'float4' THEN 24 WHEN 'float8' THEN 53 END AS numeric_precision,
        CASE WHEN t.name = 'numeric' THEN 10 WHEN t.name IN ('int2', 'int4', 'int8', 'float4', 'float8') THEN 2

@@ -57,6 +57,11 @@ pub fn column_type(ty: &DataType) -> Result<ColumnType> {
             ColumnType::Varchar { max_chars: Some(max_chars) } => ColumnType::Char { max_chars },
             _ => ColumnType::Char { max_chars: 1 },
         },
+        Custom(name, modifiers)
+            if modifiers.is_empty() && name.to_string().trim_matches('"').eq_ignore_ascii_case("bpchar") =>
+        {
+            ColumnType::BPCHAR
+        }
         Bytea => ColumnType::Bytea,
         Uuid => ColumnType::Uuid,
         Date => ColumnType::Date,
@@ -82,7 +87,7 @@ pub fn declared_type(ty: &DataType) -> Result<ColumnType> {
             Ok(declared_type(item)?.array())
         }
         Custom(name, modifiers) if modifiers.is_empty() => match name.to_string().to_ascii_lowercase().as_str() {
-            "name" | "bpchar" => Ok(ColumnType::Text),
+            "name" => Ok(ColumnType::Text),
             _ => column_type(ty),
         },
         _ => column_type(ty),

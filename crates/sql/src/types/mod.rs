@@ -33,7 +33,7 @@ pub struct PgType {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum BaseType {
-    /// Never a time, an interval, a `CHAR(n)` or an array, which [`PgType::from`] spells in the other ways.
+    /// Never a time, an interval, or an array, which [`PgType::from`] spells in the other ways.
     Column(ColumnType),
     Interval,
     Time,
@@ -56,7 +56,7 @@ struct PgTypeRow {
     sql_name: &'static str,
 }
 
-static ENTRIES: [PgTypeRow; 20] = {
+static ENTRIES: [PgTypeRow; 21] = {
     use BaseType::{Char, Column, Interval, Oid, Time};
     use ColumnType::*;
     const fn entry(
@@ -78,6 +78,7 @@ static ENTRIES: [PgTypeRow; 20] = {
         entry(Column(ANY_NUMERIC), [1700, 1231], -1, "numeric", "numeric"),
         entry(Column(Text), [25, 1009], -1, "text", "text"),
         entry(Column(Varchar { max_chars: None }), [1043, 1015], -1, "varchar", "character varying"),
+        entry(Column(ColumnType::BPCHAR), [1042, 1014], -1, "bpchar", "character"),
         entry(Column(Bytea), [17, 1001], -1, "bytea", "bytea"),
         entry(Column(Uuid), [2950, 2951], 16, "uuid", "uuid"),
         entry(Column(Date), [1082, 1182], 4, "date", "date"),
@@ -103,7 +104,8 @@ impl From<ColumnType> for PgType {
         let base = match ty.item() {
             ColumnType::Time => BaseType::Time,
             ColumnType::Interval => BaseType::Interval,
-            // A client would expect the values of a `CHAR(n)` to be padded.
+            // A value on its way into a column must not be padded. See `of_column`.
+            ColumnType::BPCHAR => BaseType::Column(ColumnType::Varchar { max_chars: None }),
             ColumnType::Char { max_chars } => BaseType::Column(ColumnType::Varchar { max_chars: Some(max_chars) }),
             item => BaseType::Column(item),
         };
@@ -113,6 +115,14 @@ impl From<ColumnType> for PgType {
 
 impl PgType {
     pub const TEXT: Self = Self { base: BaseType::Column(ColumnType::Text), is_array: false };
+
+    /// What clients are told that a column of this type is.
+    pub fn of_column(ty: ColumnType) -> Self {
+        match ty.item() {
+            item @ ColumnType::Char { .. } => Self { base: BaseType::Column(item), ..ty.into() },
+            _ => ty.into(),
+        }
+    }
 
     /// Every type but the arrays.
     pub fn bases() -> impl Iterator<Item = Self> {
@@ -214,7 +224,10 @@ impl PgType {
             BaseType::Column(ColumnType::Numeric { precision, scale }) => {
                 (i32::from(precision) << 16 | i32::from(scale)) + 4
             }
-            BaseType::Column(ColumnType::Varchar { max_chars: Some(max_chars) }) => (max_chars as i32).wrapping_add(4),
+            BaseType::Column(ColumnType::BPCHAR) => -1,
+            BaseType::Column(ColumnType::Varchar { max_chars: Some(max_chars) } | ColumnType::Char { max_chars }) => {
+                (max_chars as i32).wrapping_add(4)
+            }
             _ => -1,
         }
     }
@@ -223,6 +236,7 @@ impl PgType {
         let base = match self.base {
             BaseType::Column(ColumnType::Numeric { .. }) => BaseType::Column(ANY_NUMERIC),
             BaseType::Column(ColumnType::Varchar { .. }) => BaseType::Column(ColumnType::Varchar { max_chars: None }),
+            BaseType::Column(ColumnType::Char { .. }) => BaseType::Column(ColumnType::BPCHAR),
             base => base,
         };
         ENTRIES.iter().find(|entry| entry.base == base).expect("every type has an entry")

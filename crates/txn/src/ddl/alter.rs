@@ -16,6 +16,7 @@ use super::rekey::Rekeying;
 use super::sequence::take_as_default;
 use super::table::{column_name, define_column, define_default};
 use crate::defaults::draw_defaults;
+use crate::values::assign::is_text;
 use crate::values::literal::Bindings;
 use crate::values::stored;
 use crate::values::syntax::{self, refuse, unsupported};
@@ -48,6 +49,7 @@ pub(super) async fn alter_table(
         alterations: Vec::new(),
         not_null: Vec::new(),
         numbered: Vec::new(),
+        retyped: Vec::new(),
         constraints: DeclaredConstraints::new(&name),
         drops_key: false,
     };
@@ -65,6 +67,7 @@ struct AlterPlanner<'a> {
     not_null: Vec<String>,
     /// The new columns that have sequences.
     numbered: Vec<String>,
+    retyped: Vec<(String, ColumnType)>,
     constraints: DeclaredConstraints,
     drops_key: bool,
 }
@@ -145,13 +148,16 @@ impl AlterPlanner<'_> {
             DropDefault => Alteration::SetDefault { name, default: ColumnDefault::Constant(Value::Null) },
             DropNotNull => Alteration::DropNotNull { name },
             SetDataType { data_type, using, .. } if using.as_ref().is_none_or(|it| is_just(it, &name, data_type)) => {
-                let to = match (column.ty, declared_type(data_type)?) {
-                    // Such a column may have been declared as a `CHAR(n)` before that was a type, and may hold trailing spaces.
-                    (ColumnType::Varchar { .. }, ColumnType::Char { max_chars }) => {
-                        ColumnType::Varchar { max_chars: Some(max_chars) }
-                    }
-                    (_, to) => to,
-                };
+                let to = declared_type(data_type)?;
+                // The values may have trailing spaces, or be too long, so each has to be converted.
+                if matches!(to.item(), ColumnType::Char { .. })
+                    && is_text(column.ty.item())
+                    && (to == to.item()) == (column.ty == column.ty.item())
+                    && !column.ty.widens_to(to)
+                {
+                    self.retyped.push((name, to));
+                    return Ok(());
+                }
                 self.alterations.push(Alteration::WidenColumn { name: name.clone(), to });
                 if let (ColumnType::Real, ColumnType::Double, ColumnDefault::Constant(Value::Float(real))) =
                     (column.ty, to, &column.default)
@@ -224,7 +230,8 @@ impl AlterPlanner<'_> {
             None => Vec::new(),
         };
         self.constraints.check_uniques(&key)?;
-        let rewrites = self.constraints.key.is_some() || self.drops_key || !self.numbered.is_empty();
+        let rewrites =
+            self.constraints.key.is_some() || self.drops_key || !self.numbered.is_empty() || !self.retyped.is_empty();
         let (constraints, now): (Vec<_>, Vec<_>) =
             self.constraints.named.into_iter().partition(|it| rewrites && it.kind != ConstraintKind::Unenforced);
         self.alterations.extend(now.into_iter().map(Alteration::AddConstraint));
@@ -232,7 +239,13 @@ impl AlterPlanner<'_> {
             self.alterations.push(Alteration::DropConstraint { name });
         }
         self.not_null.retain(|column| !self.numbered.contains(column));
-        let rekeying = rewrites.then(|| Rekeying { table: name.clone(), key, numbered: self.numbered, constraints });
+        let rekeying = rewrites.then(|| Rekeying {
+            table: name.clone(),
+            key,
+            numbered: self.numbered,
+            retyped: self.retyped,
+            constraints,
+        });
         let ddl = Ddl::AlterTable { name, if_exists, alterations: self.alterations };
         Ok(AlterPlan { ddl, not_null: self.not_null, rekeying })
     }

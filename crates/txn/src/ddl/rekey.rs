@@ -1,4 +1,5 @@
-//! Writing a table's rows again under another key: to add or drop a primary key, or to number the rows in a new column.
+//! Writing a table's rows again under another key: to add or drop a primary key, to number the rows in a new column, or to
+//! make a column a `CHAR(n)`.
 //!
 //! The key decides which tablet has a row, so it cannot change in place. One transaction reads every row, empties the table,
 //! changes the key and writes the rows back. The whole table is in its read set, so no write that commits meanwhile is lost. A
@@ -7,7 +8,7 @@
 use futures::TryStreamExt;
 use itertools::Itertools;
 use silt_core::error::SqlState;
-use silt_core::{Column, Constraint, Error, RelationName, Result};
+use silt_core::{Column, ColumnDefault, ColumnType, Constraint, Error, RelationName, Result};
 use silt_log::{Alteration, Ddl};
 
 use super::table::check_new_key;
@@ -25,12 +26,14 @@ pub(super) struct Rekeying {
     pub key: Vec<String>,
     /// New columns, which get their values from their sequences and then become `NOT NULL`.
     pub numbered: Vec<String>,
+    /// Columns whose values are converted to these types.
+    pub retyped: Vec<(String, ColumnType)>,
     /// The constraints that hold once the key is set.
     pub constraints: Vec<Constraint>,
 }
 
 pub(super) async fn rekey(workspace: &mut Workspace, rekeying: Rekeying, bindings: &Bindings) -> Result<()> {
-    let Rekeying { table: name, key, numbered, constraints } = rekeying;
+    let Rekeying { table: name, key, numbered, retyped, constraints } = rekeying;
     let old = syntax::table(&*workspace.fresh_catalog().await?, &name)?;
     let is_new_in_key = |column: &&Column| key.contains(&column.name) && !old.schema.key.contains(&column.id);
     check_new_key(&name, old.schema.columns.iter().filter(is_new_in_key))?;
@@ -46,6 +49,14 @@ pub(super) async fn rekey(workspace: &mut Workspace, rekeying: Rekeying, binding
         table: old.id,
         column: it.id,
     }));
+    for (name, to) in &retyped {
+        let column = &old.schema.columns[syntax::column(&old, name)?];
+        alterations.push(Alteration::RetypeColumn { name: name.clone(), to: *to });
+        if let ColumnDefault::Constant(value) = &column.default {
+            let default = ColumnDefault::Constant(bindings.assign(column.ty, value.as_datum(), *to)?);
+            alterations.push(Alteration::SetDefault { name: name.clone(), default });
+        }
+    }
     alterations.extend(constraints.into_iter().map(Alteration::AddConstraint));
     workspace.push_ddl(Ddl::AlterTable { name: name.clone(), if_exists: false, alterations }).await?;
 
@@ -60,7 +71,13 @@ pub(super) async fn rekey(workspace: &mut Workspace, rekeying: Rekeying, binding
             if writer.needs_refill() {
                 refill(workspace, &mut writer, &mut write, bindings).await?;
             }
-            given.iter().zip(&outputs).for_each(|(&column, output)| writer.set(column, output.values.get(row)));
+            for (&(index, column), output) in kept.iter().zip(&outputs) {
+                if column.ty == table.schema.columns[index].ty {
+                    writer.set(index, output.values.get(row));
+                } else {
+                    writer.set_from(index, output.ty, output.values.get(row))?;
+                }
+            }
             writer.upsert()?;
             if !table.schema.has_hidden_key() && !keys.insert(writer.last_key())? {
                 let message = format!("two rows of {name} would have the same primary key; nothing was written");

@@ -12,6 +12,7 @@ use silt_core::{Class, Column, ColumnType, Datum, Error, Result, Schema, Value};
 use silt_part::Vector;
 use silt_part::vector::composite::{decode_items, push_item};
 use silt_query::ResultColumn;
+use silt_sql::functions::padded;
 use silt_sql::types::declared::{PLAIN_NUMERIC, PLAIN_SCALE};
 use silt_sql::types::{self, PgType, TimeZone, input};
 
@@ -202,22 +203,27 @@ impl OutputColumn {
 
 /// The [outputs] of a query that has these columns.
 pub(crate) fn results(batch: &RecordBatch, columns: &[ResultColumn], zone: &TimeZone) -> Result<Vec<OutputColumn>> {
-    let described = |(output, column): (_, &ResultColumn)| OutputColumn { is_computed: column.is_computed, ..output };
-    Ok(outputs(batch, zone)?.into_iter().zip(columns).map(described).collect())
+    let described = |(array, column): (&ArrayRef, &ResultColumn)| {
+        // No type keeps the padding of a `BPCHAR` that is assigned to it.
+        let array = if column.ty.stored().item() == ColumnType::BPCHAR { &padded(array, 0)? } else { array };
+        Ok(OutputColumn { is_computed: column.is_computed, ..output(array, zone)? })
+    };
+    batch.columns().iter().zip(columns).map(described).collect()
 }
 
 pub(crate) fn outputs(batch: &RecordBatch, zone: &TimeZone) -> Result<Vec<OutputColumn>> {
-    let output = |array: &ArrayRef| {
-        let ty = match array.data_type() {
-            // No column can hold an array of several dimensions, but its text can still be stored.
-            DataType::List(item) if matches!(item.data_type(), DataType::List(_)) => ColumnType::Text,
-            other => PgType::of(other).stored(),
-        };
-        let values = match array.data_type() {
-            DataType::Null => Vector::constant(ty.class(), Datum::Null, array.len()),
-            _ => Vector::from_arrow(&types::convert(array, ty.into(), zone)?)?,
-        };
-        Ok(OutputColumn { ty, values, is_computed: false })
+    batch.columns().iter().map(|array| output(array, zone)).collect()
+}
+
+fn output(array: &ArrayRef, zone: &TimeZone) -> Result<OutputColumn> {
+    let ty = match array.data_type() {
+        // No column can hold an array of several dimensions, but its text can still be stored.
+        DataType::List(item) if matches!(item.data_type(), DataType::List(_)) => ColumnType::Text,
+        other => PgType::of(other).stored(),
     };
-    batch.columns().iter().map(output).collect()
+    let values = match array.data_type() {
+        DataType::Null => Vector::constant(ty.class(), Datum::Null, array.len()),
+        _ => Vector::from_arrow(&types::convert(array, ty.into(), zone)?)?,
+    };
+    Ok(OutputColumn { ty, values, is_computed: false })
 }

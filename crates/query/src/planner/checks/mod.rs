@@ -4,3 +4,4 @@ pub(crate) mod allow;
 pub(crate) mod constants;
 pub(crate) mod growth;
 pub(crate) mod listed;
+pub(crate) mod zone_use;

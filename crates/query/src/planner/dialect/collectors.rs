@@ -4,7 +4,7 @@
 //! wrong way, to share a sort with another aggregate.
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::{DFSchema, Result, plan_err};
+use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::functions_aggregate::array_agg::array_agg_udaf;
 use datafusion::logical_expr::{self as logical, ExprSchemable};
 use datafusion::sql::sqlparser::ast::{
@@ -80,6 +80,12 @@ pub(crate) fn adjust_string_agg(mut call: logical::Expr, schema: &DFSchema) -> R
         _ => return Ok(call),
     };
     let [value, separator] = &arguments[..] else { return Ok(call) };
+    // A quoted literal takes the type of the separator.
+    let is_quoted = matches!(value, logical::Expr::Literal(ScalarValue::Utf8(_) | ScalarValue::Null, _));
+    let value = match separator.get_type(schema) {
+        Ok(DataType::Binary) if is_quoted => logical::cast(value.clone(), DataType::Binary),
+        _ => value.clone(),
+    };
     let is_bytes = match value.get_type(schema) {
         Ok(DataType::Binary) => true,
         Ok(ty) if !ty.is_string() && !ty.is_null() => return plan_err!("No function matches string_agg({ty}, …)"),
@@ -88,7 +94,7 @@ pub(crate) fn adjust_string_agg(mut call: logical::Expr, schema: &DFSchema) -> R
     if !is_bytes && !frame_moves && matches!(separator, logical::Expr::Literal(..)) {
         return Ok(call);
     }
-    let pairs = vec![RECORD.call(arguments.clone())];
+    let pairs = vec![RECORD.call(vec![value, separator.clone()])];
     match &mut call {
         logical::Expr::AggregateFunction(call) => (call.func, call.params.args) = (array_agg_udaf(), pairs),
         logical::Expr::WindowFunction(call) => (call.fun, call.params.args) = (array_agg_udaf().into(), pairs),

@@ -5,7 +5,7 @@ pub(crate) mod catalog_calls;
 pub(crate) mod collectors;
 pub(crate) mod containers;
 pub(crate) mod key_groups;
-mod named_windows;
+pub(crate) mod named_windows;
 pub(crate) mod namesakes;
 pub(crate) mod outer_names;
 pub(crate) mod quoted_cells;

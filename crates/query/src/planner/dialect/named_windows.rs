@@ -4,13 +4,19 @@
 //! takes a subquery's `w` for that of the query around it.
 
 use std::collections::HashMap;
+use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{Expr, Ident, NamedWindowDefinition, NamedWindowExpr, WindowSpec, WindowType};
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, Expr, Ident, NamedWindowDefinition, NamedWindowExpr, Query, Select, Visitor, VisitorMut,
+    WindowSpec, WindowType,
+};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
+use silt_sql::walk::{walk, walk_mut};
 
+use crate::planner::tree::columns::NameLookup;
 use crate::planner::tree::parse::too_complex;
-use crate::planner::tree::syntax::{MAX_COPIED_BYTES, name_of};
+use crate::planner::tree::syntax::{MAX_COPIED_BYTES, binary, call, last_name, name_of, number};
 
 #[derive(Default)]
 pub(super) struct NamedWindows(HashMap<String, WindowSpec>);
@@ -63,4 +69,45 @@ pub(super) fn keys_of(definition: &mut NamedWindowDefinition) -> impl Iterator<I
     let spec = if let NamedWindowExpr::WindowSpec(spec) = &mut definition.1 { Some(spec) } else { None };
     spec.into_iter()
         .flat_map(|spec| spec.partition_by.iter_mut().chain(spec.order_by.iter_mut().map(|key| &mut key.expr)))
+}
+
+/// An aggregate in a `WINDOW` clause makes its query one of aggregates, even if no call uses that window. Such a window is
+/// about to be dropped, so the query is given a `HAVING` that always holds.
+pub(crate) fn keep_aggregation(query: &mut Query, relations: &dyn NameLookup) {
+    struct AggregateFinder<'a> {
+        relations: &'a dyn NameLookup,
+        subquery_depth: usize,
+    }
+    impl Visitor for AggregateFinder<'_> {
+        type Break = ();
+
+        fn pre_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
+            self.subquery_depth += 1;
+            ControlFlow::Continue(())
+        }
+
+        fn post_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
+            self.subquery_depth -= 1;
+            ControlFlow::Continue(())
+        }
+
+        fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+            let is_aggregate = matches!(expr, Expr::Function(it) if self.relations.is_aggregate(&last_name(&it.name)));
+            if is_aggregate && self.subquery_depth == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        }
+    }
+    struct HavingAdder<'a>(&'a dyn NameLookup);
+    impl VisitorMut for HavingAdder<'_> {
+        type Break = ();
+
+        fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+            let mut finder = AggregateFinder { relations: self.0, subquery_depth: 0 };
+            let has_aggregate = |key: &mut Expr| walk(&*key, &mut finder).is_break();
+            if select.having.is_none() && select.named_window.iter_mut().flat_map(keys_of).any(has_aggregate) {
+                select.having = Some(binary(call("count", [number(1)]), BinaryOperator::GtEq, number(0)));
+            }
+            ControlFlow::Continue(())
+        }
+    }
+    let _ = walk_mut(query, &mut HavingAdder(relations));
 }

@@ -22,8 +22,8 @@ use crate::planner::checks::listed;
 use crate::planner::tree::names;
 use crate::planner::tree::parse::too_complex;
 use crate::planner::tree::syntax::{
-    EXTREME_MARK, LIST_MARK, MAX_COPIED_BYTES, NEGATED_MARK, arguments, binary, call, cast, data_type, flow,
-    is_volatile, last_name, literal, mark, mark_as, name_of, narrow, null, number, operator, outcome, string,
+    EXTREME_MARK, LIST_MARK, MAX_COPIED_BYTES, NEGATED_MARK, PADDED_MARK, arguments, binary, call, cast, data_type,
+    flow, is_volatile, last_name, literal, mark, mark_as, name_of, narrow, null, number, operator, outcome, string,
     string_in, take,
 };
 use crate::settings::QuerySettings;
@@ -188,16 +188,10 @@ impl Dialect<'_> {
             Expr::Cast { expr: value, data_type, .. } => {
                 let respelled = respell_cast(value, data_type)?;
                 // Arrow's type does not say that these were declared, so `typing/text_types.rs` reads it from the name.
-                let declares = match &*data_type {
-                    DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) => {
-                        matches!(column_type(item), Ok(ColumnType::Numeric { .. }))
-                    }
-                    DataType::Custom(name, _) => last_name(name) == "bpchar",
-                    other => matches!(
-                        column_type(other),
-                        Ok(ColumnType::Varchar { .. } | ColumnType::Char { .. } | ColumnType::Numeric { .. })
-                    ),
-                };
+                let declares = matches!(
+                    item_type(data_type),
+                    Some(ColumnType::Varchar { .. } | ColumnType::Char { .. } | ColumnType::Numeric { .. })
+                );
                 if declares || respelled.is_none() && literal(value).is_none() {
                     let name = string(data_type.to_string());
                     Some(call("named_cast", [respelled.unwrap_or_else(|| take(expr)), name]))
@@ -205,9 +199,20 @@ impl Dialect<'_> {
                     respelled
                 }
             }
-            // Only in a cast is `char` the same as `char(1)`.
-            Expr::TypedString(typed) if matches!(typed.data_type, DataType::Char(None) | DataType::Character(None)) => {
-                None
+            Expr::TypedString(typed)
+                if matches!(
+                    item_type(&typed.data_type),
+                    Some(ColumnType::Varchar { .. } | ColumnType::Char { .. })
+                ) =>
+            {
+                let ty = match &typed.data_type {
+                    // Only in a cast is `char` the same as `char(1)`.
+                    DataType::Char(None) | DataType::Character(None) => data_type("bpchar")?,
+                    ty => ty.clone(),
+                };
+                let mut text = Expr::Value(typed.value.clone());
+                let text = self.respell(&mut text)?.unwrap_or(text);
+                self.respell(&mut cast(text, ty))?
             }
             Expr::TypedString(typed) => {
                 let mut text = Expr::Value(typed.value.clone());
@@ -452,6 +457,14 @@ pub(crate) fn oid_alias(ty: &DataType) -> Option<&'static str> {
     }
 }
 
+/// The type of this name, or of its elements if it is an array.
+fn item_type(ty: &DataType) -> Option<ColumnType> {
+    match ty {
+        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) => item_type(item),
+        _ => column_type(ty).ok(),
+    }
+}
+
 /// Casts to types that Arrow cannot tell from others become calls.
 fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<Expr>> {
     drop_schema(ty)?;
@@ -463,6 +476,12 @@ fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<Expr>> {
         {
             *ty = (**element).clone();
             respell_cast(expr, ty)?
+        }
+        _ if item_type(ty) == Some(ColumnType::BPCHAR) => {
+            if literal(expr).is_none() && !matches!(expr, Expr::Array(array) if array.elem.is_empty()) {
+                *expr = call("named_cast", [take(expr), string(PADDED_MARK)]);
+            }
+            None
         }
         DataType::Array(_) if let Some(alias) = alias => {
             let names = if string_in(expr).is_some() { cast(take(expr), data_type("text[]")?) } else { take(expr) };
@@ -478,7 +497,7 @@ fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<Expr>> {
         _ if let Some(alias) = alias => Some(call(alias, [take(expr)])),
         DataType::Custom(name, _) if last_name(name) == "oid" => Some(call("as_oid", [take(expr)])),
         DataType::Custom(name, _) if last_name(name) == "char" && string_in(expr).is_none_or(|text| text.len() > 1) => {
-            Some(cast(call("left", [take(expr), number(1)]), ty.clone()))
+            Some(cast(call("one_byte", [take(expr)]), ty.clone()))
         }
         DataType::Timestamp(..) | DataType::Time(..) | DataType::Interval { .. } => times::respell_cast(expr, ty)?,
         DataType::JSON => Some(call("json", [take(expr)])),
@@ -497,11 +516,22 @@ fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<Expr>> {
     })
 }
 
+/// The cast inside the call that `'{a,b}'::varchar[]` has been respelled as. Drivers send arrays of strings in this form.
+fn uncast_varchars(array: &Expr) -> Option<&Expr> {
+    let Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. }) = array else {
+        return None;
+    };
+    let ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(inner)) = list.args.first()? else { return None };
+    let Expr::Cast { expr, data_type, .. } = inner else { return None };
+    let is_varchar = item_type(data_type) == Some(ColumnType::Varchar { max_chars: None });
+    (last_name(name) == "named_cast" && is_varchar && string_in(expr).is_some()).then_some(inner)
+}
+
 /// `x = ANY('{1,2}')` is `x IN ('1', '2')`, whose items take the type of `x`, and by which scans can prune.
 /// With other operators it is a chain of comparisons, since DataFusion's own way takes null for false.
 fn quantified(left: &mut Expr, op: &BinaryOperator, array: &Expr, is_all: bool) -> Result<Option<Expr>> {
     let is_in = *op == if is_all { BinaryOperator::NotEq } else { BinaryOperator::Eq };
-    let list = match array {
+    let list = match uncast_varchars(array).unwrap_or(array) {
         Expr::Array(array) if !array.elem.iter().any(|element| matches!(element, Expr::Array(_))) => array.elem.clone(),
         Expr::Cast { expr, data_type: DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item_type, _)), .. }
             if let Some(text) = string_in(expr) =>

@@ -67,10 +67,6 @@ fn outermost(tokens: &[TokenWithSpan]) -> impl Iterator<Item = usize> {
 
 fn respell_query(tokens: &mut Vec<TokenWithSpan>) {
     let Some(as_at) = outermost(tokens).find(|&at| is(&tokens[at], "as")) else { return };
-    if tokens.get(as_at + 1).is_some_and(|token| is(token, "table")) {
-        let select = [Token::make_keyword("SELECT"), Token::Mul, Token::make_keyword("FROM")];
-        tokens.splice(as_at + 1..as_at + 2, select.map(TokenWithSpan::wrap));
-    }
     match &tokens[as_at + 1..] {
         [.., with, data] if is(with, "with") && is(data, "data") => tokens.truncate(tokens.len() - 2),
         [.., with, no, data] if is(with, "with") && is(no, "no") && is(data, "data") => {

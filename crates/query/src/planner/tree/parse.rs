@@ -49,7 +49,7 @@ pub(crate) fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Statement> {
 }
 
 fn parse_from(origin: Origin, tokens: Vec<TokenWithSpan>) -> Result<Statement> {
-    let tokens = without_only(with_plain_quantified_operators(with_names_after_dots(tokens)));
+    let tokens = without_only(with_plain_quantified_operators(with_tables_as_selects(with_names_after_dots(tokens))));
     let mut tokens = create_table::respell(with_stars_as_fields(without_casts_of_offsets(tokens)));
     if writes::has_exclusion(&tokens) {
         return Err(Error::unsupported("an EXCLUDE constraint is not supported"));
@@ -87,6 +87,33 @@ fn with_names_after_dots(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
         follows_dot = token.token == Token::Period;
     }
     tokens
+}
+
+/// The query `TABLE t` is `SELECT * FROM t`. The parser would drop the quotes of its name, and the token after it.
+fn with_tables_as_selects(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    use Keyword::*;
+    let keyword = |token: &TokenWithSpan| if let Token::Word(word) = &token.token { Some(word.keyword) } else { None };
+    let solid = || tokens.iter().enumerate().filter(|(_, token)| !matches!(token.token, Token::Whitespace(_)));
+    let verb = solid().next().and_then(|(_, token)| keyword(token));
+    let places = solid().tuple_windows().filter_map(|((_, before), (at, table), (_, name))| {
+        let begins_query = matches!(before.token, Token::LParen | Token::RParen)
+            || matches!(keyword(before), Some(AS | UNION | INTERSECT | EXCEPT | ALL | DISTINCT))
+            || (verb == Some(INSERT) && keyword(before) != Some(INTO))
+            || (verb == Some(EXPLAIN) && matches!(keyword(before), Some(EXPLAIN | ANALYZE | VERBOSE)));
+        // It may also be the alias of a column, which only a keyword can follow.
+        let ends_item = [FROM, WHERE, GROUP, HAVING, WINDOW, ORDER, LIMIT, OFFSET, FETCH, FOR, INTO, ON, RETURNING];
+        let is_name =
+            keyword(name).is_some_and(|it| !ends_item.contains(&it) && ![UNION, INTERSECT, EXCEPT, WITH].contains(&it));
+        (keyword(table) == Some(TABLE) && begins_query && is_name).then_some(at)
+    });
+    let places =
+        solid().next().filter(|_| verb == Some(TABLE)).map(|(at, _)| at).into_iter().chain(places).collect_vec();
+    if places.is_empty() {
+        return tokens;
+    }
+    let select = || [Token::make_keyword("SELECT"), Token::Mul, Token::make_keyword("FROM")].map(TokenWithSpan::wrap);
+    let respell = |(at, token)| if places.binary_search(&at).is_ok() { select().to_vec() } else { vec![token] };
+    tokens.into_iter().enumerate().flat_map(respell).collect()
 }
 
 /// The parser reads a quoted offset of a window frame as an interval, and then stumbles over the cast in

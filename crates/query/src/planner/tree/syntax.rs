@@ -214,6 +214,8 @@ pub(crate) const MERGED_MARK: &str = "merged by using";
 pub(crate) const EXTREME_MARK: &str = "extreme number";
 /// Marks an item of a list that was written after `IN`, whose items have other types than those of an array after `= ANY`.
 pub(crate) const LIST_MARK: &str = "written as a list";
+/// Marks the operand of a cast to `BPCHAR`, which unlike any other cast keeps the padding of a `CHAR(n)`.
+pub(crate) const PADDED_MARK: &str = "with its padding";
 
 /// Wraps an expression that must be adjusted as soon as its operands have types, before anything is built on it.
 ///

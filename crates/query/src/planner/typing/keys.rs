@@ -1,6 +1,6 @@
 //! Makes a plan compare, sort and group values by keys, where equal values may be stored differently.
 //!
-//! For `JSONB`, [`super::text_types`] finds the places. Intervals show in Arrow's types, and their keys are their lengths.
+//! For `JSONB` and `BPCHAR`, [`super::text_types`] finds the places. Intervals show in Arrow's types, and their keys are their lengths.
 
 use std::sync::Arc;
 
@@ -12,6 +12,7 @@ use silt_sql::functions::intervals::{INTERVAL_KEY, has_interval};
 use silt_sql::functions::json::order::{JSONB_KEY, JSONB_ROW_KEY};
 
 use super::nominal::Nominal;
+use super::padding::{self, BPCHAR};
 use super::system_types::listed_call;
 
 /// Replaces a value with its key.
@@ -34,6 +35,7 @@ pub(super) fn use_any_key(value: &mut Expr, nominal: Option<Nominal>, schema: &D
     match nominal {
         Some(Nominal::Jsonb) if !is_row(value, schema) => use_key(value),
         Some(Nominal::RowWithJsonb { fields }) if is_row(value, schema) => use_row_key(value, fields),
+        Some(BPCHAR) => padding::use_key(value, value.get_type(schema).is_ok_and(|ty| ty.is_list())),
         _ => {}
     }
 }
@@ -68,14 +70,20 @@ pub(super) fn sort_by_keys(expr: &mut Expr, first: Option<Nominal>, schema: &DFS
     true
 }
 
-/// Makes a node that groups its rows do so by the keys of `JSONB`. `types` are those of its columns.
-pub(super) fn group_by_jsonb(node: LogicalPlan, types: &[Option<Nominal>]) -> Result<LogicalPlan> {
+/// Makes a node that groups its rows do so by the keys of `JSONB` and `BPCHAR`. `types` are those of its columns.
+pub(super) fn group_by_nominal_keys(node: LogicalPlan, types: &[Option<Nominal>]) -> Result<LogicalPlan> {
+    // Where a group cannot show a value beside its key, a `BPCHAR` has been trimmed already.
+    let is_trimmed = match &node {
+        LogicalPlan::Aggregate(totals) => matches!(totals.group_expr[..], [Expr::GroupingSet(_)]),
+        other => matches!(other, LogicalPlan::RecursiveQuery(_)),
+    };
     let grouped = group_by_keys(
         &node,
         "JSONB",
-        |index, ty| has_key(types[index], ty),
+        |index, ty| has_key(types[index], ty) || (types[index] == Some(BPCHAR) && !is_trimmed),
         |index, value| match types[index] {
             Some(Nominal::RowWithJsonb { fields }) => use_row_key(value, fields),
+            Some(BPCHAR) => padding::use_key(value, node.schema().field(index).data_type().is_list()),
             _ => use_key(value),
         },
     )?;

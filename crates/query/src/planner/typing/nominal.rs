@@ -11,6 +11,7 @@ pub(crate) enum Nominal {
     Varchar {
         max_chars: Option<u32>,
     },
+    /// Without a length it is a `BPCHAR`, which is [held in another way](super::padding).
     Char {
         max_chars: Option<u32>,
     },
@@ -33,6 +34,7 @@ impl Nominal {
         match ty.item() {
             ColumnType::Varchar { max_chars } => Some(Self::Varchar { max_chars }),
             ColumnType::Numeric { precision, scale } => Some(Self::Numeric { precision, scale }),
+            ColumnType::BPCHAR => Some(Self::Char { max_chars: None }),
             ColumnType::Char { max_chars } => Some(Self::Char { max_chars: Some(max_chars) }),
             ColumnType::Json => Some(Self::Json),
             ColumnType::Jsonb => Some(Self::Jsonb),
@@ -43,9 +45,9 @@ impl Nominal {
     /// What a client is told that such a value is, unless that follows from its Arrow type.
     pub fn shown_as(self) -> Option<BaseType> {
         Some(match self {
-            Self::Varchar { max_chars } | Self::Char { max_chars } => {
-                BaseType::Column(ColumnType::Varchar { max_chars })
-            }
+            Self::Varchar { max_chars } => BaseType::Column(ColumnType::Varchar { max_chars }),
+            Self::Char { max_chars: Some(max_chars) } => BaseType::Column(ColumnType::Char { max_chars }),
+            Self::Char { max_chars: None } => BaseType::Column(ColumnType::BPCHAR),
             Self::Json => BaseType::Column(ColumnType::Json),
             Self::Jsonb => BaseType::Column(ColumnType::Jsonb),
             Self::System(SystemType::Oid) => BaseType::Oid,

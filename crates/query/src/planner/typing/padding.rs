@@ -1,171 +1,376 @@
-//! Trailing spaces do not count in a `CHAR(n)`. Its own values have none, so only the values that it meets must lose them.
+//! The trailing spaces of a `CHAR(n)`, which PostgreSQL shows but does not compare, and drops when it makes a text of one.
+//!
+//! Such a value is held in one of two ways, and its type says which:
+//!
+//! | type | `'US '` is held as | because |
+//! |---|---|---|
+//! | `CHAR(3)` | `'US'` | The type says what the padding is. So a column is compared, sorted and grouped as it is stored. |
+//! | `BPCHAR` | `'US '` | It has no length: it is what a choice among several lengths gives, such as `coalesce(code, '-')`. |
+//!
+//! Every operand of every expression has a [`Role`], which says whether it is padded, trimmed or left alone. Unless
+//! [`role_of`] knows better it becomes a text, so a function that is not named here needs no rule.
 
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, DFSchemaRef, NullEquality, Result, ScalarValue};
 use datafusion::logical_expr::Operator::{self, *};
 use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, LogicalPlan, Projection, Subquery, cast, lit};
+use silt_sql::types::PgType;
 
 use super::nominal::Nominal;
 use super::system_types::listed_call;
+use crate::planner::tree::syntax::PADDED_MARK;
 
+pub(super) const BPCHAR: Nominal = Nominal::Char { max_chars: None };
+const VARCHAR: Nominal = Nominal::Varchar { max_chars: None };
 const COMPARISONS: [Operator; 8] = [Eq, NotEq, Lt, LtEq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom];
-/// The aggregates and windows that give one of the values of their first argument.
-const PICKERS: [&str; 8] = ["min", "max", "any_value", "first_value", "last_value", "nth_value", "lag", "lead"];
-/// The type of a value that is chosen among `CHAR(n)`s.
-const ANY_CHAR: Nominal = Nominal::Char { max_chars: None };
-const ANY_VARCHAR: Nominal = Nominal::Varchar { max_chars: None };
+/// The functions that print all their arguments, whatever their types.
+const PRINTERS: [&str; 12] = [
+    "array_to_json",
+    "concat",
+    "json_build_array",
+    "json_build_object",
+    "json_from_collected",
+    "json_from_collected_rows",
+    "json_of_row",
+    "jsonb_build_array",
+    "jsonb_build_object",
+    "row_to_json",
+    "to_json",
+    "to_jsonb",
+];
 
-type Typed<'a> = (&'a mut Expr, Option<Nominal>);
+/// What an expression does with one of its operands. For an array, it is what it does with the elements.
+#[derive(Clone, Copy, PartialEq)]
+enum Role {
+    /// It reads it as a text, or only sorts or groups by it.
+    Text,
+    /// It sees the padding.
+    Printed,
+    /// It compares it with the others of this role, as texts if one of them is a `TEXT`.
+    Compared,
+    /// It may give it as its result, which has the [common type](common_type) of all those of this role.
+    Chosen,
+    /// The same, but it compares them too.
+    Ranked,
+}
 
-/// Trims what the expression compares or mixes with a `CHAR(n)`, and returns its type if that is one too. `types` are those of
-/// its children, in order.
-pub(super) fn apply(expr: &mut Expr, types: &[Option<Nominal>], schema: &DFSchema) -> Option<Nominal> {
-    if !types.iter().any(|&ty| is_char(ty)) {
+/// A string or an array of them, with what is known of its type.
+#[derive(Clone, Copy)]
+struct StringOperand {
+    ty: Option<Nominal>,
+    /// Whether it is a quoted literal, a parameter or a null.
+    is_untyped: bool,
+    is_null: bool,
+    is_array: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Respacing {
+    None,
+    Trim,
+    Pad(u32),
+}
+
+/// Pads and trims an expression's operands, and returns its type if that is a `CHAR(n)` or a `VARCHAR`. `types` are those of
+/// its children, in order. `is_printed` is what [`prints_rows`] said of its parent.
+pub(super) fn apply(
+    expr: &mut Expr,
+    types: &[Option<Nominal>],
+    is_printed: bool,
+    schema: &DFSchema,
+) -> Result<Option<Nominal>> {
+    if !types.iter().any(|&ty| is_char(ty) || is_varchar(ty)) {
+        return Ok(None);
+    }
+    let mut operands = Vec::new();
+    expr.apply_children(|operand| {
+        operands.push(StringOperand::of(operand, types[operands.len()], schema));
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    let name = function_name(expr).to_owned();
+    if let ("pg_typeof", [StringOperand { ty: Some(ty), is_array, .. }]) = (&*name, &operands[..]) {
+        let ty = PgType { base: ty.shown_as().expect("it is a string"), is_array: *is_array };
+        *expr = lit(ScalarValue::Utf8View(Some(ty.to_string())));
+        return Ok(None);
+    }
+    let roles = Vec::from_iter((0..types.len()).map(|index| role_of(expr, index, &operands, is_printed)));
+    let with_role = |wanted: &[Role]| {
+        Vec::from_iter(operands.iter().zip(&roles).filter(|(_, role)| wanted.contains(role)).map(|(it, _)| *it))
+    };
+    let (compared, mut results) = (with_role(&[Role::Compared]), with_role(&[Role::Chosen, Role::Ranked]));
+    // PostgreSQL looks at the type of `ELSE` first.
+    if matches!(&*expr, Expr::Case(case) if case.else_expr.is_some()) {
+        results.rotate_right(1);
+    }
+    let (meets_char, common) = (compared.iter().any(|it| is_char(it.ty)), common_type(&results));
+    let has_arrays = compared.iter().chain(&results).any(|it| it.is_array);
+
+    let mut index = 0;
+    let respaced = std::mem::take(expr).map_children(|mut value| {
+        let (operand, role) = (operands[index], roles[index]);
+        let respacing = match role {
+            Role::Printed => operand.converted_to(Some(BPCHAR)),
+            Role::Compared if meets_char && !operand.is_text() => operand.trimmed(),
+            Role::Ranked if is_char(common) => operand.trimmed(),
+            Role::Chosen => operand.converted_to(common),
+            _ => operand.converted_to(None),
+        };
+        let is_element = match &*name {
+            "compare_with_any" => index == 0,
+            _ => index > 0 && name.starts_with("array_"),
+        };
+        if respacing != Respacing::None {
+            respacing.apply(&mut value, operand.is_array || (operand.is_untyped && !is_element && has_arrays));
+        }
+        index += 1;
+        Ok(Transformed::yes(value))
+    });
+    *expr = respaced?.data;
+
+    Ok(match &*name {
+        "nullif" if meets_char && !compared.iter().any(|it| it.is_text()) => {
+            types[0].filter(|&ty| is_char(Some(ty))).or(Some(BPCHAR))
+        }
+        "array_position" | "array_positions" => None,
+        "array_remove" if is_char(types[0]) => types[0],
+        // These take a `VARCHAR` as a text.
+        "min" | "max" => common.filter(|&ty| is_char(Some(ty))),
+        "named_cast" | "array_subscript" => common,
+        _ if is_varchar(common) && !matches!(expr, Expr::Alias(_)) => Some(VARCHAR),
+        _ => common,
+    })
+}
+
+/// Whether the rows among its operands are only printed. Any other row may be compared, so its fields stay trimmed.
+pub(super) fn prints_rows(expr: &Expr, is_printed: bool) -> bool {
+    match (expr, function_name(expr)) {
+        (Expr::Cast(cast), _) => cast.field.data_type().is_string(),
+        (_, "record" | "named_cast") => is_printed,
+        (_, name) => PRINTERS.contains(&name) || ["concat_ws", "format"].contains(&name),
+    }
+}
+
+fn function_name(expr: &Expr) -> &str {
+    match expr {
+        Expr::ScalarFunction(call) => call.func.name(),
+        Expr::AggregateFunction(call) => call.func.name(),
+        Expr::WindowFunction(call) => call.fun.name(),
+        _ => "",
+    }
+}
+
+fn role_of(expr: &Expr, index: usize, operands: &[StringOperand], is_printed: bool) -> Role {
+    use Role::*;
+    let (arguments, is_distinct) = match expr {
+        Expr::Alias(_) => return Chosen,
+        Expr::BinaryExpr(binary) if COMPARISONS.contains(&binary.op) => return Compared,
+        Expr::InList(_) | Expr::Between(_) => return Compared,
+        Expr::Cast(cast) if operands[0].is_array && cast.field.data_type().is_string() => return Printed,
+        Expr::Case(case) => {
+            let Some(index) = index.checked_sub(case.expr.is_some().into()) else { return Compared };
+            let is_result = index % 2 == 1 || index == 2 * case.when_then_expr.len();
+            return if is_result { Chosen } else { Compared };
+        }
+        Expr::ScalarFunction(call) => (&call.args, false),
+        Expr::AggregateFunction(call) => (&call.params.args, call.params.distinct),
+        Expr::WindowFunction(call) => (&call.params.args, call.params.distinct),
+        _ => return Text,
+    };
+    match (function_name(expr), index) {
+        _ if index >= arguments.len() => Text,
+        (name, _) if PRINTERS.contains(&name) => Printed,
+        ("record", _) if is_printed => Printed,
+        ("named_cast", 0) if arguments.get(1) == Some(&lit(PADDED_MARK)) => Printed,
+        ("concat_ws" | "format", 1..) | ("array_to_string" | "octet_length", 0) => Printed,
+        ("~~" | "!~~" | "~~*" | "!~~*" | "~" | "!~" | "~*" | "!~*", 0) => Printed,
+
+        ("@>" | "<@" | "&&" | "<" | "<=" | ">" | ">=" | "nullif" | "compare_with_any", 0 | 1) => Compared,
+
+        ("greatest" | "least" | "array_remove" | "array_replace", _) => Ranked,
+        ("array_position" | "array_positions", 0 | 1) => Ranked,
+        ("min" | "max" | "array_sort" | "array_distinct" | "mode_of" | "discrete_percentile_of", 0) => Ranked,
+        ("array_agg", 0) if is_distinct => Ranked,
+
+        ("coalesce" | "nvl" | "make_array" | "array_append" | "array_prepend" | "array_cat", _) => Chosen,
+        ("||", _) if operands.iter().any(|it| it.is_array) => Chosen,
+        ("lag" | "lead", 0 | 2) => Chosen,
+        ("array_agg" | "any_value" | "first_value" | "last_value" | "nth_value", 0) => Chosen,
+        ("array_subscript" | "array_part" | "array_flatten" | "array_repeat" | "or_empty_array", 0) => Chosen,
+        ("named_cast" | "typed_case" | "rectangular", 0) => Chosen,
+        _ => Text,
+    }
+}
+
+/// Among strings, the first that has a type gives it to the rest. They keep a length only if they all have it.
+fn common_type(values: &[StringOperand]) -> Option<Nominal> {
+    let first = values.iter().find(|it| !it.is_untyped)?.ty;
+    match first? {
+        Nominal::Char { .. } | Nominal::Varchar { .. } if values.iter().all(|it| it.is_null || it.ty == first) => first,
+        Nominal::Char { .. } => Some(BPCHAR),
+        Nominal::Varchar { .. } => Some(VARCHAR),
+        _ => None,
+    }
+}
+
+/// [`apply`], for the cells of one column of `VALUES`.
+pub(super) fn apply_to_cells(cells: Vec<(&mut Expr, Option<Nominal>)>) -> Option<Nominal> {
+    if !cells.iter().any(|&(_, ty)| is_char(ty) || is_varchar(ty)) {
         return None;
     }
-    let is_array = |value: &Expr| value.get_type(schema).is_ok_and(|ty| ty.is_list());
-    let mut each = types.iter().copied();
-    let mut typed = |value| (value, each.next().flatten());
-    let (compared, chosen): (Vec<Typed<'_>>, Vec<Typed<'_>>) = match expr {
-        Expr::BinaryExpr(binary) if COMPARISONS.contains(&binary.op) => {
-            (vec![typed(&mut *binary.left), typed(&mut *binary.right)], Vec::new())
-        }
-        Expr::InList(within) => {
-            ([&mut *within.expr].into_iter().chain(&mut within.list).map(typed).collect(), Vec::new())
-        }
-        Expr::Between(range) => ([&mut *range.expr, &mut *range.low, &mut *range.high].map(typed).into(), Vec::new()),
-        Expr::Case(case) => {
-            let (mut tests, mut results) = (Vec::from_iter(case.expr.as_deref_mut().map(&mut typed)), Vec::new());
-            for (when, then) in &mut case.when_then_expr {
-                tests.push(typed(when));
-                results.push(typed(then));
-            }
-            // PostgreSQL looks at the type of `ELSE` first.
-            results.splice(..0, case.else_expr.as_deref_mut().map(typed));
-            (tests, results)
-        }
-        Expr::ScalarFunction(call) => {
-            let (name, mut values) = (call.func.name(), Vec::from_iter(call.args.iter_mut().map(typed)));
-            let has_text = values.iter().any(|(value, ty)| ty.is_none() && value.as_literal().is_none());
-            match (name, &mut values[..]) {
-                ("array_subscript", [(_, ty), ..]) => return ty.filter(|&ty| is_char(Some(ty))),
-                ("compare_with_any", [item, array, _])
-                | ("array_position" | "array_positions" | "array_remove", [array, item, ..]) => {
-                    trim(item.0, item.1);
-                    trim_items(array.0, array.1);
-                    return None;
-                }
-                ("@>" | "<@" | "&&" | "<" | "<=" | ">" | ">=", _) => (values, Vec::new()),
-                ("coalesce" | "greatest" | "least", _) => (Vec::new(), values),
-                ("nullif", _) if !has_text => {
-                    values.sort_by_key(|&(_, ty)| !is_char(ty));
-                    (Vec::new(), values)
-                }
-                _ => return None,
-            }
-        }
-        Expr::AggregateFunction(call) if PICKERS.contains(&call.func.name()) => {
-            (Vec::new(), call.params.args.iter_mut().take(1).map(typed).collect())
-        }
-        Expr::WindowFunction(call) if PICKERS.contains(&call.fun.name()) => {
-            (Vec::new(), call.params.args.iter_mut().map(typed).step_by(2).collect())
-        }
-        _ => return None,
+    let operand = |(cell, ty): &(&mut Expr, _)| {
+        // By now, a literal has been cast to the type of its column.
+        let written = if let Expr::Cast(cast) = &**cell { &*cast.expr } else { &**cell };
+        StringOperand::of(written, *ty, &DFSchema::empty())
     };
-    let are_arrays = compared.iter().chain(&chosen).any(|(value, _)| is_array(value));
-    let trim_any = |(value, ty): Typed<'_>| if are_arrays { trim_items(value, ty) } else { trim(value, ty) };
-    if compared.iter().any(|&(_, ty)| is_char(ty)) {
-        compared.into_iter().for_each(trim_any);
+    let operands = Vec::from_iter(cells.iter().map(operand));
+    let common = common_type(&operands);
+    for ((cell, _), operand) in cells.into_iter().zip(operands) {
+        operand.converted_to(common).apply(cell, operand.is_array);
     }
-    // Among strings, the first that has a type gives it to the rest.
-    chosen.iter().find(|(value, _)| value.as_literal().is_none()).filter(|&&(_, ty)| is_char(ty))?;
-    for (value, ty) in chosen {
-        let is_text = ty.is_none() && value.get_type(schema).is_ok_and(|ty| ty.is_string());
-        trim_any((value, if is_text { Some(ANY_VARCHAR) } else { ty }));
-    }
-    Some(ANY_CHAR)
+    common
 }
 
-/// The same, for a value that is compared with the rows of a subquery.
-pub(super) fn apply_to_rows((value, ty): Typed<'_>, rows: &mut Subquery, row_type: Option<Nominal>) -> Result<()> {
-    if is_char(row_type) {
-        trim(value, ty);
-    } else if is_char(ty) && is_varchar(row_type) {
-        let mut item = Expr::from(rows.subquery.schema().qualified_field(0));
-        trim(&mut item, row_type);
-        let trimmed = Projection::try_new(vec![item.alias("__trimmed")], Arc::clone(&rows.subquery))?;
-        rows.subquery = Arc::new(LogicalPlan::Projection(trimmed));
+/// [`apply`], for a value that is compared with the rows of a subquery.
+pub(super) fn apply_to_rows(
+    (value, ty): (&mut Expr, Option<Nominal>),
+    (rows, row_type): (&mut Subquery, Option<Nominal>),
+    schema: &DFSchema,
+) -> Result<()> {
+    if is_char(ty) || is_char(row_type) {
+        let (operand, item) = (StringOperand::of(value, ty, schema), column(rows.subquery.schema(), 0, row_type));
+        if !operand.is_text() {
+            operand.trimmed().apply(value, item.is_array);
+        }
+        if item.ty.is_some() {
+            item.trimmed().apply_to_column(&mut rows.subquery, 0)?;
+        }
     }
     Ok(())
 }
 
-/// The same, for the sides of a set operation. `sides` has the columns of each.
+/// [`apply`], for the sides of a set operation. `sides` has the columns of each.
 pub(super) fn apply_to_sides(node: &mut LogicalPlan, sides: &[(DFSchemaRef, Vec<Option<Nominal>>)]) -> Result<()> {
-    let plans = match node {
-        LogicalPlan::Union(union) => union.inputs.iter_mut().collect(),
-        LogicalPlan::Join(join) if join.null_equality == NullEquality::NullEqualsNull => {
-            vec![&mut join.left, &mut join.right]
+    let is_recursive = matches!(node, LogicalPlan::RecursiveQuery(_));
+    let (plans, are_compared) = match node {
+        LogicalPlan::Union(union) => (union.inputs.iter_mut().collect(), false),
+        LogicalPlan::RecursiveQuery(query) => {
+            (vec![&mut query.static_term, &mut query.recursive_term], query.is_distinct)
         }
-        _ => Vec::new(),
+        LogicalPlan::Join(join) if join.null_equality == NullEquality::NullEqualsNull => {
+            (vec![&mut join.left, &mut join.right], true)
+        }
+        _ => return Ok(()),
     };
-    for (plan, (_, own)) in plans.into_iter().zip(sides) {
-        for (index, &ty) in own.iter().enumerate() {
-            let is_text = !is_char(ty) && *plan.schema().field(index).data_type() == DataType::Utf8View;
-            if is_text && of_union(sides, index).is_some() {
-                let mut columns = Vec::from_iter(plan.schema().columns().into_iter().map(Expr::Column));
-                let (table, name) = columns[index].qualified_name();
-                trim(&mut columns[index], Some(ANY_VARCHAR));
-                columns[index] = std::mem::take(&mut columns[index]).alias_qualified(table, name);
-                *plan = Arc::new(LogicalPlan::Projection(Projection::try_new(columns, Arc::clone(plan))?));
-            } else if sides.iter().any(|(_, types)| is_char(types[index])) {
-                trim_column(plan, index);
+    let width = sides.first().map_or(0, |(_, types)| types.len());
+    let has_char = |&index: &usize| sides.iter().any(|(_, types)| is_char(types[index]));
+    let typing_sides = if is_recursive { &sides[..1] } else { sides };
+    let common = Vec::from_iter((0..width).filter(has_char).map(|index| (index, of_union(typing_sides, index))));
+    for (plan, (schema, types)) in plans.into_iter().zip(sides) {
+        for &(index, common) in &common {
+            let own = column(schema, index, types[index]);
+            let is_compared = are_compared && is_char(common);
+            // The keys of a join have been trimmed already, so its left side can keep its padding.
+            let is_key = is_compared && !is_recursive && own.ty == Some(BPCHAR);
+            if !is_key {
+                if is_compared { own.trimmed() } else { own.converted_to(common) }.apply_to_column(plan, index)?;
             }
         }
     }
     Ok(())
 }
 
-/// The type of a union's column, if the first side that has more than a literal there has a `CHAR(n)`.
+/// The type of a union's column, if it is a `CHAR(n)` or a `VARCHAR`.
 pub(super) fn of_union(sides: &[(DFSchemaRef, Vec<Option<Nominal>>)], index: usize) -> Option<Nominal> {
-    let is_literal = |schema: &DFSchemaRef| matches!(schema.field(index).data_type(), DataType::Utf8 | DataType::Null);
-    let (_, first) = sides.iter().find(|(schema, types)| types[index].is_some() || !is_literal(schema))?;
-    is_char(first[index]).then_some(ANY_CHAR)
+    common_type(&Vec::from_iter(sides.iter().map(|(schema, types)| column(schema, index, types[index]))))
 }
 
-fn trim_column(side: &mut Arc<LogicalPlan>, index: usize) {
-    match Arc::make_mut(side) {
-        LogicalPlan::Projection(projection) => {
-            if let Expr::Alias(alias) = &mut projection.expr[index] {
-                trim(&mut alias.expr, None);
+fn column(schema: &DFSchema, index: usize, ty: Option<Nominal>) -> StringOperand {
+    let arrow = schema.field(index).data_type();
+    let is_untyped = ty.is_none() && matches!(arrow, DataType::Utf8 | DataType::Null);
+    StringOperand { ty, is_untyped, is_null: arrow.is_null(), is_array: arrow.is_list() }
+}
+
+/// Replaces a `BPCHAR` with what it is sorted and grouped by.
+pub(super) fn use_key(value: &mut Expr, is_array: bool) {
+    *value = std::mem::take(value).unalias();
+    Respacing::Trim.apply(value, is_array);
+}
+
+impl StringOperand {
+    fn of(value: &Expr, ty: Option<Nominal>, schema: &DFSchema) -> Self {
+        // A quoted literal may already have been cast to the type of an array beside it.
+        let (written, is_cast_to_array) = match value {
+            Expr::Cast(cast) if cast.field.data_type().is_list() => (&*cast.expr, true),
+            _ => (value, false),
+        };
+        let is_null = matches!(written, Expr::Literal(ScalarValue::Null, _));
+        let is_untyped = is_null || matches!(written, Expr::Placeholder(_) | Expr::Literal(ScalarValue::Utf8(_), _));
+        let is_array = is_cast_to_array || value.get_type(schema).is_ok_and(|ty| ty.is_list());
+        Self { ty, is_untyped, is_null, is_array }
+    }
+
+    fn is_text(self) -> bool {
+        !self.is_untyped && !is_char(self.ty) && !is_varchar(self.ty)
+    }
+
+    fn trimmed(self) -> Respacing {
+        let is_trimmed = self.is_null || matches!(self.ty, Some(Nominal::Char { max_chars: Some(_) }));
+        if is_trimmed { Respacing::None } else { Respacing::Trim }
+    }
+
+    fn converted_to(self, to: Option<Nominal>) -> Respacing {
+        match (self.ty, to) {
+            (Some(Nominal::Char { max_chars: Some(length) }), Some(BPCHAR)) => Respacing::Pad(length),
+            (_, Some(BPCHAR)) => Respacing::None,
+            (Some(BPCHAR), _) | (_, Some(Nominal::Char { .. })) => self.trimmed(),
+            _ => Respacing::None,
+        }
+    }
+}
+
+impl Respacing {
+    fn apply(self, value: &mut Expr, is_array: bool) {
+        let padded = |value: Expr, length: u32| listed_call("padded", vec![value, lit(length as i32)]);
+        match (self, &mut *value) {
+            (Self::None, _) => {}
+            (_, Expr::Alias(alias)) => self.apply(&mut alias.expr, is_array),
+            (Self::Pad(length), _) => *value = padded(std::mem::take(value), length),
+            (_, Expr::Literal(ScalarValue::Utf8(_), _) | Expr::Placeholder(_)) if is_array => {
+                *value = padded(cast(std::mem::take(value), DataType::new_list(DataType::Utf8View, true)), 0);
+            }
+            _ if is_array => *value = padded(std::mem::take(value), 0),
+            // It stays a literal, by which a scan can prune.
+            (_, Expr::Literal(ScalarValue::Utf8(Some(text)), _)) => text.truncate(text.trim_end_matches(' ').len()),
+            _ => *value = listed_call("rtrim", vec![std::mem::take(value)]),
+        }
+    }
+
+    /// A projection is changed in place, so that its quoted literals can still take the types of another side's columns.
+    fn apply_to_column(self, plan: &mut Arc<LogicalPlan>, index: usize) -> Result<()> {
+        if self == Self::None {
+            return Ok(());
+        }
+        let schema = Arc::clone(plan.schema());
+        let respace = |item: &mut Expr| {
+            let (table, field) = schema.qualified_field(index);
+            let mut value = std::mem::take(item).unalias();
+            self.apply(&mut value, field.data_type().is_list());
+            *item = value.alias_qualified(table.cloned(), field.name());
+        };
+        match Arc::make_mut(plan) {
+            LogicalPlan::Projection(projection) => respace(&mut projection.expr[index]),
+            LogicalPlan::Distinct(Distinct::All(input)) => self.apply_to_column(input, index)?,
+            LogicalPlan::SubqueryAlias(alias) => self.apply_to_column(&mut alias.input, index)?,
+            _ => {
+                let mut columns = Vec::from_iter(schema.columns().into_iter().map(Expr::Column));
+                respace(&mut columns[index]);
+                *plan = Arc::new(LogicalPlan::Projection(Projection::try_new(columns, Arc::clone(plan))?));
             }
         }
-        LogicalPlan::Distinct(Distinct::All(input)) => trim_column(input, index),
-        LogicalPlan::SubqueryAlias(alias) => trim_column(&mut alias.input, index),
-        _ => {}
-    }
-}
-
-/// A `TEXT` is left as it is, because PostgreSQL compares it with a `CHAR(n)` as a text, whose spaces count.
-fn trim(value: &mut Expr, ty: Option<Nominal>) {
-    match value {
-        Expr::Alias(alias) => trim(&mut alias.expr, ty),
-        Expr::Literal(ScalarValue::Utf8(Some(text)), _) => text.truncate(text.trim_end_matches(' ').len()),
-        _ if matches!(value, Expr::Placeholder(_)) || is_varchar(ty) => {
-            *value = listed_call("rtrim", vec![std::mem::take(value)]);
-        }
-        _ => {}
-    }
-}
-
-/// The same, for the items of an array.
-fn trim_items(array: &mut Expr, ty: Option<Nominal>) {
-    // A quoted literal may already have been cast to the type of its neighbour.
-    let written = if let Expr::Cast(cast) = &*array { &*cast.expr } else { &*array };
-    if is_varchar(ty) || matches!(written, Expr::Placeholder(_) | Expr::Literal(ScalarValue::Utf8(_), _)) {
-        let texts = cast(std::mem::take(array), DataType::new_list(DataType::Utf8View, true));
-        *array = listed_call("cut_elements", vec![texts, lit(i32::MAX), lit(true)]);
+        Ok(())
     }
 }
 
@@ -173,6 +378,6 @@ fn is_varchar(ty: Option<Nominal>) -> bool {
     matches!(ty, Some(Nominal::Varchar { .. }))
 }
 
-fn is_char(ty: Option<Nominal>) -> bool {
+pub(super) fn is_char(ty: Option<Nominal>) -> bool {
     matches!(ty, Some(Nominal::Char { .. }))
 }

@@ -8,9 +8,10 @@ use std::sync::Arc;
 use datafusion::arrow::array::{ArrayRef, AsArray};
 use datafusion::arrow::datatypes::{DataType, Int32Type};
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, ScalarUDF, lit};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, ScalarUDF, cast, lit};
 use silt_sql::functions::lists::{Kind, LISTS};
 use silt_sql::functions::{Function, LazyUdf, Nulls};
+use silt_sql::types::PgType;
 
 use crate::system::{SystemType, map_items};
 
@@ -109,6 +110,12 @@ pub(super) fn apply(
             // Between arrays, `||` prints nothing.
             "||" if call.args.iter().any(|it| it.get_type(schema).is_ok_and(|ty| ty.is_nested())) => of_items,
             name if PRINTERS.contains(&name) => {
+                let is_json = name.contains("json");
+                // In JSON, even a plain OID is a string.
+                for (value, _) in call.args.iter_mut().zip(types).filter(|(_, ty)| is_json && **ty == Some(Oid)) {
+                    let is_array = value.get_type(schema)?.is_nested();
+                    *value = cast(std::mem::take(value), PgType { is_array, ..PgType::TEXT }.arrow());
+                }
                 let aliases = call.args.iter_mut().zip(types).filter(|(_, ty)| matches!(ty, Some(OidAlias(_))));
                 aliases.for_each(|(value, ty)| print(value, *ty));
                 None

@@ -10,7 +10,8 @@
 //! direction, a quoted literal that meets JSON is checked and, for `JSONB`, put into normal form. Wherever values of
 //! `JSONB` are compared, sorted or grouped, their [keys](super::keys) take their place.
 //!
-//! The same walk carries the types that only the catalogs have, whose rules are in [`system_types`].
+//! The same walk carries the types that only the catalogs have, whose rules are in [`system_types`], and
+//! `CHAR(n)` and `VARCHAR`, whose rules are in [`padding`].
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -29,6 +30,7 @@ use datafusion::logical_expr::{
     lit,
 };
 use datafusion::physical_plan::ExecutionPlan;
+use datafusion::sql::sqlparser::ast;
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error};
 
@@ -42,9 +44,9 @@ use silt_sql::functions::signature::Type;
 use silt_sql::types::declared::column_type;
 use silt_sql::types::{TimeZone, convert};
 
-use super::keys::{group_by_jsonb, keys_of_rows, sort_by_keys, use_any_key, use_key};
+use super::keys::{group_by_nominal_keys, keys_of_rows, sort_by_keys, use_any_key, use_key};
 use super::nominal::Nominal;
-use super::padding;
+use super::padding::{self, BPCHAR};
 use super::system_types::{self, OidNames, listed_call};
 use crate::planner::tree::syntax::data_type;
 use crate::system::SystemType;
@@ -129,9 +131,14 @@ impl Resolver<'_> {
             LogicalPlan::Distinct(Distinct::On(on)) => on.on_expr.len()..on.on_expr.len() + on.select_expr.len(),
             _ => 0..usize::MAX,
         };
+        let has_grouping_sets = matches!(&node.data, LogicalPlan::Aggregate(totals) if matches!(totals.group_expr[..], [Expr::GroupingSet(_)]));
         let mut resolve_root = |root: Expr| {
             let name = names.save(&root);
-            let (root, mut ty) = self.expr(root, &schema)?;
+            let (mut root, mut ty) = self.expr(root, false, &schema)?;
+            if has_grouping_sets && ty == Some(BPCHAR) && !matches!(root.clone().unalias(), Expr::AggregateFunction(_))
+            {
+                use_any_key(&mut root, ty, &schema);
+            }
             let mut root = name.restore(root);
             if !results.contains(&computed.len()) && ty.is_some() {
                 use_any_key(&mut root, ty.take(), &schema);
@@ -158,11 +165,13 @@ impl Resolver<'_> {
             LogicalPlan::Values(values) => {
                 let types: Vec<_> = in_order(0).collect();
                 let column = |index: usize| {
-                    let cells = values.values.iter_mut().map(|row| &mut row[index]);
                     let types = types.iter().copied().skip(index).step_by(width);
+                    let cells = values.values.iter_mut().map(|row| &mut row[index]);
+                    let string = padding::apply_to_cells(cells.zip(types.clone()).collect());
+                    let cells = values.values.iter_mut().map(|row| &mut row[index]);
                     let alias =
                         types.clone().flatten().find(|ty| matches!(ty, Nominal::System(SystemType::OidAlias(_))));
-                    Ok(unify(cells.zip(types))?.or(alias))
+                    Ok(unify(cells.zip(types))?.or(alias).or(string))
                 };
                 (0..width).map(column).collect::<Result<_>>()?
             }
@@ -172,8 +181,15 @@ impl Resolver<'_> {
             {
                 inputs[inputs.len() - 1].1.clone()
             }
-            LogicalPlan::Union(_) | LogicalPlan::RecursiveQuery(_) => {
+            LogicalPlan::Union(_) => {
                 (0..width).map(|index| common_column_type(inputs, index)).collect::<Result<_>>()?
+            }
+            LogicalPlan::RecursiveQuery(_) => {
+                let column = |(index, &first): (usize, &TextType)| match common_column_type(inputs, index)? {
+                    _ if padding::is_char(first) => Ok(first),
+                    common => Ok(common.filter(|&ty| !padding::is_char(Some(ty)))),
+                };
+                inputs[0].1.iter().enumerate().map(column).collect::<Result<_>>()?
             }
             _ => {
                 let of_column = |column: Column| {
@@ -185,7 +201,7 @@ impl Resolver<'_> {
             }
         };
         self.scopes.truncate(outer_scopes);
-        Ok((group_by_jsonb(node, &types)?, types))
+        Ok((group_by_nominal_keys(node, &types)?, types))
     }
 
     fn of_table(&self, scan: &TableScan) -> Vec<TextType> {
@@ -214,10 +230,11 @@ impl Resolver<'_> {
         Ok(types.first().copied().flatten())
     }
 
-    fn expr(&mut self, expr: Expr, schema: &DFSchema) -> Result<(Expr, TextType)> {
+    fn expr(&mut self, expr: Expr, is_printed: bool, schema: &DFSchema) -> Result<(Expr, TextType)> {
         let mut types = Vec::new();
+        let prints_rows = padding::prints_rows(&expr, is_printed);
         let resolved = expr.map_children(|operand| {
-            let (operand, ty) = self.expr(operand, schema)?;
+            let (operand, ty) = self.expr(operand, prints_rows, schema)?;
             types.push(ty);
             Ok(Transformed::yes(operand))
         });
@@ -229,9 +246,7 @@ impl Resolver<'_> {
         if let Some(ty) = system_types::apply(&mut expr, &system_types, schema, self.oid_names)? {
             return Ok((expr, Some(Nominal::System(ty))));
         }
-        if let Some(ty) = padding::apply(&mut expr, &types, schema).filter(|_| !types.iter().any(|&ty| is_json(ty))) {
-            return Ok((expr, Some(ty)));
-        }
+        let string = padding::apply(&mut expr, &types, is_printed, schema)?;
         if sort_by_keys(&mut expr, types.first().copied().flatten(), schema) {
             return Ok((expr, types[0]));
         }
@@ -240,8 +255,10 @@ impl Resolver<'_> {
             Expr::Alias(_) => types[0],
             Expr::ScalarSubquery(query) => self.subquery(query)?,
             Expr::Exists(exists) => self.subquery(&mut exists.subquery).map(|_| None)?,
-            Expr::InSubquery(within) => self.compare_with_rows(&mut within.expr, types[0], &mut within.subquery)?,
-            Expr::SetComparison(set) => self.compare_with_rows(&mut set.expr, types[0], &mut set.subquery)?,
+            Expr::InSubquery(within) => {
+                self.compare_with_rows((&mut within.expr, types[0]), &mut within.subquery, schema)?
+            }
+            Expr::SetComparison(set) => self.compare_with_rows((&mut set.expr, types[0]), &mut set.subquery, schema)?,
             Expr::ScalarFunction(call) if call.func == *TO_JSON => Some(Nominal::Json),
             Expr::ScalarFunction(call) if call.func == *TO_JSONB => Some(Nominal::Jsonb),
             Expr::ScalarFunction(call) if Overloads::of(&call.func).is_some() => by_signature(call, &types, schema)?,
@@ -260,10 +277,15 @@ impl Resolver<'_> {
             Expr::ScalarFunction(call) if call.func == *NAMED_CAST => declared_by_cast(&call.args),
             _ => None,
         };
-        Ok((expr, ty))
+        Ok((expr, ty.or(string)))
     }
 
-    fn compare_with_rows(&mut self, value: &mut Expr, ty: TextType, rows: &mut Subquery) -> Result<TextType> {
+    fn compare_with_rows(
+        &mut self,
+        (value, ty): (&mut Expr, TextType),
+        rows: &mut Subquery,
+        schema: &DFSchema,
+    ) -> Result<TextType> {
         match self.subquery(rows)? {
             Some(Nominal::Jsonb) => {
                 require(value, ty, Nominal::Jsonb)?;
@@ -272,7 +294,7 @@ impl Resolver<'_> {
                 Ok(None)
             }
             other if is_json(other) || is_json(ty) => Err(refusal("this comparison")),
-            other => padding::apply_to_rows((value, ty), rows, other).map(|()| None),
+            other => padding::apply_to_rows((value, ty), (rows, other), schema).map(|()| None),
         }
     }
 }
@@ -290,12 +312,14 @@ fn is_numbered(arguments: &[Expr]) -> bool {
 /// The type that a `named_cast` names, if it is a `VARCHAR`, a `CHAR` or a `NUMERIC(p,s)`.
 fn declared_by_cast(arguments: &[Expr]) -> TextType {
     let name = arguments.get(1)?.as_literal()?.try_as_str()??;
-    // A dump of PostgreSQL gives this type to what meets a `CHAR(n)`. Like a `VARCHAR`, it loses its spaces only there.
-    if name.eq_ignore_ascii_case("bpchar") {
-        return Some(Nominal::Varchar { max_chars: None });
-    }
-    let ty = column_type(&data_type(name).ok()?).ok()?;
-    Nominal::of(ty).filter(|ty| matches!(ty, Nominal::Varchar { .. } | Nominal::Char { .. } | Nominal::Numeric { .. }))
+    let (ty, is_array) = match data_type(name).ok()? {
+        ast::DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) => (*item, true),
+        ty => (ty, false),
+    };
+    Nominal::of(column_type(&ty).ok()?).filter(|ty| match ty {
+        Nominal::Numeric { .. } => !is_array,
+        _ => matches!(ty, Nominal::Varchar { .. } | Nominal::Char { .. }),
+    })
 }
 
 fn is_json(ty: TextType) -> bool {
@@ -371,11 +395,7 @@ fn common_column_type(sides: &[(DFSchemaRef, Vec<TextType>)], index: usize) -> R
     match types[..] {
         [first, ..] if types.iter().all(|&ty| ty == first) => Ok(first),
         _ if types.iter().any(|&ty| is_json(ty)) => Err(refusal("UNION")),
-        _ if let Some(ty) = padding::of_union(sides, index) => Ok(Some(ty)),
-        [_, ..] if types.iter().all(|ty| matches!(ty, Some(Nominal::Varchar { .. } | Nominal::Char { .. }))) => {
-            Ok(Some(Nominal::Varchar { max_chars: None }))
-        }
-        _ => Ok(None),
+        _ => Ok(padding::of_union(sides, index)),
     }
 }
 

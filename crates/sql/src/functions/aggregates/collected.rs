@@ -29,6 +29,8 @@ pub static JOINED: LazyUdf = LazyUdf::new(|| {
         };
         match value {
             DataType::Binary => Some(DataType::Binary),
+            // A quoted literal takes the type of the separator.
+            DataType::Utf8 | DataType::Null if types.get(1) == Some(&&DataType::Binary) => Some(DataType::Binary),
             _ => (value.is_string() || value.is_null()).then_some(DataType::Utf8View),
         }
     };

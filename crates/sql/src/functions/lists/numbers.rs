@@ -1,5 +1,7 @@
 //! Booleans, integers, decimals and floats.
 
+use datafusion::arrow::array::AsArray;
+use datafusion::arrow::datatypes::{DataType, Int64Type};
 use datafusion::functions::math;
 
 use super::List;
@@ -37,7 +39,11 @@ pub(super) fn list(list: &mut List) {
     list.internal("as_oid")
         .kernel(&[Int4], Int8, |call| call.map1(|x: i32| Ok(i64::from(x as u32))))
         .kernel(&[Int8], Int8, |call| call.map1(integers::oid))
-        .inline(&[Text], Int8, |mut arguments| arguments.remove(0));
+        .kernel(&[Text], Int8, |call| {
+            let numbers = call.array_as(0, &DataType::Int64)?;
+            let numbers = numbers.as_primitive::<Int64Type>();
+            call.map_rows(&[call.borrowed_array(0)?], |row| integers::written_oid(numbers.value(row)))
+        });
     list.refused("iszero rand signum nanvl");
 }
 

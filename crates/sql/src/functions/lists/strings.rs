@@ -34,6 +34,14 @@ pub(super) fn list(list: &mut List) {
     list.extension("levenshtein", "The edit distance between two texts.")
         .kernel(&[Text, Text], Int4, |call| call.map2(text::levenshtein));
     list.internal("uuid");
+    list.internal("padded").kernel(&[Text, Int4], Text, text::pad_to_constant).kernel(
+        &[Array, Int4],
+        Array,
+        text::pad_to_constant,
+    );
+    list.internal("one_byte")
+        .kernel(&[Text], Text, |call| call.map1(text::first_byte))
+        .kernel(&[Int4], Text, |call| call.map1(text::byte_numbered));
     list.refused("digest find_in_set instr substr_index substring_index");
 }
 

@@ -37,3 +37,8 @@ pub(crate) fn factorial(n: i64) -> Result<i128> {
 pub fn oid(value: i64) -> Result<i64> {
     u32::try_from(value).map(i64::from).map_err(|_| out_of_range("OID"))
 }
+
+/// In a text, it may also be written as the signed number of the same bits.
+pub fn written_oid(value: i64) -> Result<i64> {
+    i32::try_from(value).map_or_else(|_| oid(value), |signed| Ok(i64::from(signed as u32)))
+}

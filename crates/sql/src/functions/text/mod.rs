@@ -9,8 +9,10 @@ use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
 use std::ops::Range;
+use std::sync::Arc;
 
-use datafusion::arrow::array::ArrayRef;
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, ListArray, StringViewArray};
+use datafusion::arrow::datatypes::{DataType, Int32Type};
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::names::split_names;
@@ -19,6 +21,7 @@ use silt_core::{Error, Result};
 use super::Call;
 use super::limits::check_size;
 use super::rowwise::{Row, TextArray};
+use crate::types::convert::plain;
 
 /// Going through a text of up to this length, once for each letter of another, is quick enough.
 const SHORT_LIST_BYTES: usize = 128;
@@ -287,4 +290,49 @@ pub(super) fn like_escape(pattern: &str, escape: &str) -> Result<String> {
 /// Each byte as one character, so that `LIKE` can match a `BYTEA`.
 pub(super) fn bytes_as_characters(bytes: &[u8]) -> String {
     bytes.iter().map(|&byte| char::from(byte)).collect()
+}
+
+/// Strings, or arrays of them, with just the trailing spaces that bring each to this many characters. None is cut.
+pub fn padded(values: &ArrayRef, length: usize) -> Result<ArrayRef> {
+    if let Some(arrays) = values.as_list_opt::<i32>() {
+        let (field, offsets, items, nulls) = arrays.clone().into_parts();
+        return Ok(Arc::new(ListArray::new(field, offsets, padded(&items, length)?, nulls)));
+    }
+    let texts = plain(values, &DataType::Utf8View)?;
+    let texts = texts.as_string_view();
+    check_size((texts.len() - texts.null_count()).saturating_mul(length))?;
+    let pad = |text: &str| {
+        let text = text.trim_end_matches(' ');
+        text.to_owned() + &" ".repeat(length.saturating_sub(text.chars().count()))
+    };
+    let padded: ArrayRef = Arc::new(texts.iter().map(|text| text.map(pad)).collect::<StringViewArray>());
+    plain(&padded, values.data_type())
+}
+
+/// `padded(value, length)`. The length is a constant.
+pub(super) fn pad_to_constant(call: &Call) -> Result<ArrayRef> {
+    let length = call.array(1)?.as_primitive::<Int32Type>().iter().flatten().next().unwrap_or(0);
+    padded(&call.array(0)?, length as usize)
+}
+
+/// A cast of a text to `"char"`, which keeps its first byte. One beyond ASCII is written in octal, and may be given so.
+pub(super) fn first_byte(text: &str) -> Result<String> {
+    let octal =
+        text.strip_prefix('\\').filter(|digits| digits.len() == 3 && digits.bytes().all(|it| it.is_ascii_digit()));
+    let octal = octal.and_then(|digits| u16::from_str_radix(digits, 8).ok());
+    Ok(spelled_byte(octal.map_or(text.bytes().next().unwrap_or(0), |code| code as u8)))
+}
+
+/// A cast of a number to `"char"`.
+pub(super) fn byte_numbered(code: i32) -> Result<String> {
+    let code = i8::try_from(code).map_err(|_| Error::invalid(SqlState::OUT_OF_RANGE, "\"char\" out of range"))?;
+    Ok(spelled_byte(code as u8))
+}
+
+fn spelled_byte(byte: u8) -> String {
+    match byte {
+        0 => String::new(),
+        1..=127 => char::from(byte).into(),
+        _ => format!("\\{byte:03o}"),
+    }
 }

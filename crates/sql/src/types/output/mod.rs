@@ -62,7 +62,7 @@ impl Printer {
             + match (&self.items, self.values.data_type()) {
                 _ if self.is_null(row) => 0,
                 (Some(items), _) => self.items_of(row).map(|item| items.size_bytes(item)).sum(),
-                (None, DataType::Utf8View) => self.values.as_string_view().value(row).len(),
+                (None, DataType::Utf8View) => self.values.as_string_view().value(row).len() + self.padding(row),
                 (None, DataType::Binary) => 2 * self.values.as_binary::<i32>().value(row).len(),
                 (None, ty) => 2 * ty.primitive_width().unwrap_or(8),
             }
@@ -87,6 +87,7 @@ impl Printer {
             }
             BaseType::Column(Text | Varchar { .. } | Char { .. } | Json | Jsonb) | BaseType::Char => {
                 out.put_slice(values.as_string_view().value(row).as_bytes());
+                out.put_bytes(b' ', self.padding(row));
             }
             BaseType::Column(Bytea) => {
                 out.put_slice(b"\\x");
@@ -177,6 +178,17 @@ impl Printer {
             }
             let length = (out.len() - start) as u32;
             out[start - 4..start].copy_from_slice(&length.to_be_bytes());
+        }
+    }
+
+    /// The spaces that a `CHAR(n)` is held without.
+    fn padding(&self, row: usize) -> usize {
+        match self.ty.base {
+            BaseType::Column(ColumnType::BPCHAR) => 0,
+            BaseType::Column(ColumnType::Char { max_chars }) => {
+                (max_chars as usize).saturating_sub(self.values.as_string_view().value(row).chars().count())
+            }
+            _ => 0,
         }
     }
 
