@@ -7,7 +7,7 @@
 //! | `CHAR(3)` | `'US'` | The type says what the padding is. So a column is compared, sorted and grouped as it is stored. |
 //! | `BPCHAR` | `'US '` | It has no length: it is what a choice among several lengths gives, such as `coalesce(code, '-')`. |
 //!
-//! Every operand of every expression has a [`Role`], which says whether it is padded, trimmed or left alone. Unless
+//! Every operand of every expression has an [`OperandRole`], which says whether it is padded, trimmed or left alone. Unless
 //! [`role_of`] knows better it becomes a text, so a function that is not named here needs no rule.
 
 use std::sync::Arc;
@@ -44,7 +44,7 @@ const PRINTERS: [&str; 12] = [
 
 /// What an expression does with one of its operands. For an array, it is what it does with the elements.
 #[derive(Clone, Copy, PartialEq)]
-enum Role {
+enum OperandRole {
     /// It reads it as a text, or only sorts or groups by it.
     Text,
     /// It sees the padding.
@@ -97,10 +97,11 @@ pub(super) fn apply(
         return Ok(None);
     }
     let roles = Vec::from_iter((0..types.len()).map(|index| role_of(expr, index, &operands, is_printed)));
-    let with_role = |wanted: &[Role]| {
+    let with_role = |wanted: &[OperandRole]| {
         Vec::from_iter(operands.iter().zip(&roles).filter(|(_, role)| wanted.contains(role)).map(|(it, _)| *it))
     };
-    let (compared, mut results) = (with_role(&[Role::Compared]), with_role(&[Role::Chosen, Role::Ranked]));
+    let (compared, mut results) =
+        (with_role(&[OperandRole::Compared]), with_role(&[OperandRole::Chosen, OperandRole::Ranked]));
     // PostgreSQL looks at the type of `ELSE` first.
     if matches!(&*expr, Expr::Case(case) if case.else_expr.is_some()) {
         results.rotate_right(1);
@@ -112,10 +113,10 @@ pub(super) fn apply(
     let respaced = std::mem::take(expr).map_children(|mut value| {
         let (operand, role) = (operands[index], roles[index]);
         let respacing = match role {
-            Role::Printed => operand.converted_to(Some(BPCHAR)),
-            Role::Compared if meets_char && !operand.is_text() => operand.trimmed(),
-            Role::Ranked if is_char(common) => operand.trimmed(),
-            Role::Chosen => operand.converted_to(common),
+            OperandRole::Printed => operand.converted_to(Some(BPCHAR)),
+            OperandRole::Compared if meets_char && !operand.is_text() => operand.trimmed(),
+            OperandRole::Ranked if is_char(common) => operand.trimmed(),
+            OperandRole::Chosen => operand.converted_to(common),
             _ => operand.converted_to(None),
         };
         let is_element = match &*name {
@@ -162,8 +163,8 @@ fn function_name(expr: &Expr) -> &str {
     }
 }
 
-fn role_of(expr: &Expr, index: usize, operands: &[StringOperand], is_printed: bool) -> Role {
-    use Role::*;
+fn role_of(expr: &Expr, index: usize, operands: &[StringOperand], is_printed: bool) -> OperandRole {
+    use OperandRole::*;
     let (arguments, is_distinct) = match expr {
         Expr::Alias(_) => return Chosen,
         Expr::BinaryExpr(binary) if COMPARISONS.contains(&binary.op) => return Compared,
