@@ -57,11 +57,11 @@ Ten bugs were planted, one at a time, and both test programs run.
 | A read is not confirmed | yes | no |
 | The peers' term is not adopted | at first no; a test was added | no |
 | A replaced node is not fenced | at first no; a test was added | no |
-| A read does not wait for announced commits | **no** | no |
+| A read does not wait for announced commits | at first no; a test was added | no |
 
 So the random test is much weaker than its count of seeds suggests. Its disks take no time, and its clients are never
 stranded with an old leader. The last bug needs a leader that applies more slowly than a follower and a round trip
-together, which that simulation cannot produce.
+together, which that simulation cannot produce. Its scripted test slows the leader's disk, and keeps no entry in memory.
 
 ## Losing the leader
 

@@ -1,13 +1,18 @@
 //! What clients see of a cluster that is well.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures::future::join_all;
 use futures::stream;
 use silt_core::catalog::{MemberState, Role};
-use silt_core::{ErrorKind, Lsn};
-use silt_host::Disk;
-use silt_log::{CommitRequest, Ddl, Maintenance, Op, Outcome, ReadSet, ReadSetKind, Report, Step, too_busy};
+use silt_core::{ColumnType, ErrorKind, Lsn, Schema};
+use silt_host::{Cores, Disk};
+use silt_log::{
+    CommitRequest, Ddl, Feed, LogSettings, Maintenance, Op, Outcome, ReadSet, ReadSetKind, Report, Step, too_busy,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::harness::*;
@@ -345,4 +350,41 @@ async fn a_lock_lasts_as_long_as_was_asked_but_only_while_its_holder_lives() {
     assert!((secs(200)..secs(204)).contains(&began.elapsed()), "{:?}", began.elapsed());
     write(&client, 4).await;
     assert_eq!(keys_after(&client, Lsn::ZERO).await, [1, 3, 4]);
+}
+
+/// The entry is too large for the tail in memory, so the leader must read it from its slow disk before it can apply it.
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_has_what_a_follower_has_shown_although_the_leader_has_yet_to_apply_it() {
+    let mut cluster = Cluster::blank(1, LogSettings { tail_bytes: 1, ..tiny() });
+    let slow = Arc::new(AtomicUsize::new(usize::MAX));
+    for index in 0..3 {
+        let slow = slow.clone();
+        let cores = Cores::simulated(move || Duration::from_millis(if slow.load(SeqCst) == index { 200 } else { 0 }));
+        cluster.nodes[index] = Some(cluster.spawn(index, &cluster.addresses[index], &cluster.disks[index], cores));
+    }
+    cluster.all_up().await;
+    let [leader, follower, _] = cluster.roles().await;
+    let (writer, reader) = (cluster.client_of(leader).await, cluster.client("reader").await);
+    let feed = cluster.client_of(follower).await;
+    slow.store(leader, SeqCst);
+    let mut shown = reader.snapshot().await.unwrap().lsn;
+    let writing = async {
+        for table in 0..10 {
+            let create = Ddl::create_table(&*format!("t{table}"), Schema::new(&[("k", ColumnType::BigInt)], 1), 1);
+            writer.commit(CommitRequest::of([create.into()])).await.unwrap();
+        }
+    };
+    let reading = async {
+        loop {
+            // A leader whose read ends before what a client has seen takes the log to have gone back, and stops it.
+            let page = feed.follow(shown).await.expect("a stale read has stopped the log");
+            let Feed::Records { through, .. } = page else { panic!("the log is gone") };
+            shown = through;
+            assert!(reader.snapshot().await.unwrap().lsn >= shown);
+        }
+    };
+    tokio::select! {
+        () = writing => {}
+        () = reading => {}
+    }
 }
