@@ -209,8 +209,12 @@ impl LogNodeState {
 
     /// Clauses 1, 2 and 5.
     pub(super) async fn recover(&self, voter_id: VoterId, voters: usize, wal: &Wal) -> Result<Floor> {
+        let mut has_consented = false;
         let peers = loop {
-            let peers = self.hear_from_all(voter_id, voters).await?;
+            let mut peers = self.hear_from_all(voter_id, voters).await?;
+            let is_any_note_left = peers.values().any(|it| it.has_gone_back);
+            // One answer may still have its note, although another is from after the log has begun to grow.
+            peers.values_mut().for_each(|it| it.has_gone_back &= !has_consented);
             if let Err(refusal) = self.check_for_loss(wal, &peers) {
                 // The others need this node's answer to come to the same end.
                 sleep(2 * ASK_TIMEOUT).await;
@@ -218,9 +222,10 @@ impl LogNodeState {
             }
             self.identity_file().set_gone_back(false).await?;
             // A consent names the log's end, so the log must not grow until every node has made use of it.
-            if !peers.values().any(|it| it.has_gone_back) {
+            if !is_any_note_left {
                 break peers;
             }
+            has_consented = true;
             sleep(GOSSIP_PAUSE).await;
         };
         let term = peers.values().map(|it| it.term).fold(wal.standing().0, u64::max);

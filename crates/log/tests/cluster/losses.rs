@@ -272,8 +272,8 @@ async fn a_client_stops_a_log_that_has_gone_back() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_consent_holds_for_a_node_that_hears_from_the_others_late() {
+/// Returns the refusal that names the consent.
+async fn log_that_has_gone_back() -> (Cluster, String) {
     let (mut cluster, witness) = Cluster::start(6, tiny()).await;
     write(&witness, 0).await;
     sleep(secs(1)).await;
@@ -287,7 +287,12 @@ async fn a_consent_holds_for_a_node_that_hears_from_the_others_late() {
     cluster.kill_all();
     cluster.run_all();
     let refusal = cluster.refusal(&[0, 1, 2], "a node has seen writes").await;
+    (cluster, refusal)
+}
 
+#[tokio::test(start_paused = true)]
+async fn a_consent_holds_for_a_node_that_hears_from_the_others_late() {
+    let (mut cluster, refusal) = log_that_has_gone_back().await;
     // It answers the others' questions, and its own are lost.
     let network = cluster.world.network.clone();
     network.cut_large_requests(&cluster.addresses[2], 0);
@@ -296,6 +301,30 @@ async fn a_consent_holds_for_a_node_that_hears_from_the_others_late() {
         network.heal();
     };
     tokio::join!(cluster.consent(&refusal), mend);
+    assert_eq!(cluster.all_keys().await, [0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_consent_holds_for_a_node_that_has_an_old_answer_and_a_new_one() {
+    let (mut cluster, refusal) = log_that_has_gone_back().await;
+    let (network, [a, b, c]) = (cluster.world.network.clone(), cluster.addresses.clone());
+    // Only B keeps its note, since its questions are lost.
+    network.cut_large_requests(&b, 0);
+    let faults = async {
+        sleep(secs(3)).await;
+        // A hears of that note, and waits for C's answer.
+        network.cut(&a, &c);
+        sleep(secs(3)).await;
+        // B and C go on, and the log grows.
+        network.heal();
+        network.cut_large_requests(&a, 0);
+        sleep(secs(6)).await;
+        network.heal();
+        network.cut(&a, &b);
+        sleep(secs(3)).await;
+        network.heal();
+    };
+    tokio::join!(cluster.consent(&refusal), faults);
     assert_eq!(cluster.all_keys().await, [0]);
 }
 
