@@ -12,6 +12,7 @@
 //!
 //! The log is also asked before a `RETURNING`, because a resend would return rows that it does not write, with generated
 //! keys that no row has. So a resend returns none, and a transaction that has returned some is never acknowledged as one.
+//! A `SELECT` of `currval` or `lastval` after a write gives the same keys, and counts as a `RETURNING`.
 
 use silt_core::error::SqlState;
 use silt_core::{Error, ErrorKind, Result};
@@ -19,6 +20,7 @@ use silt_core::{Error, ErrorKind, Result};
 use silt_log::SourcePosition;
 
 use super::Session;
+use super::statement::uses_sequence;
 use super::words::StatementWords;
 
 const RETURNING: &str = "returning";
@@ -35,9 +37,8 @@ impl Session {
     /// Call this before a write. Says whether it has a `RETURNING` that must give no rows, because the block is a resend.
     pub(super) async fn hides_returned_rows(&mut self, sql: &str) -> Result<bool> {
         let source = self.source().ok().flatten();
-        // Few writes have the word at all, and searching for it is quicker than splitting a long statement into words.
-        let has_word = sql.as_bytes().windows(RETURNING.len()).any(|it| it.eq_ignore_ascii_case(RETURNING.as_bytes()));
-        if !has_word || StatementWords::new(sql).find_outermost(&[RETURNING]).is_none() {
+        let has_written = self.block.writes.as_ref().is_some_and(|writes| !writes.is_empty());
+        if !(has_returning(sql) || has_written && reads_generated_key(sql)) {
             return Ok(false);
         }
         let is_resend = match (source, &self.block.returning.asked) {
@@ -83,6 +84,16 @@ impl Session {
         }
         Err(error)
     }
+}
+
+fn has_returning(sql: &str) -> bool {
+    // Few writes have the word at all, and searching for it is quicker than splitting a long statement into words.
+    let has_word = sql.as_bytes().windows(RETURNING.len()).any(|it| it.eq_ignore_ascii_case(RETURNING.as_bytes()));
+    has_word && StatementWords::new(sql).find_outermost(&[RETURNING]).is_some()
+}
+
+fn reads_generated_key(sql: &str) -> bool {
+    uses_sequence(sql) && StatementWords::new(sql).find_outermost(&["currval", "lastval"]).is_some()
 }
 
 /// The tag of a write that was skipped.

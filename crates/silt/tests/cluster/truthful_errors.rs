@@ -98,4 +98,10 @@ async fn a_resend_is_never_acknowledged_with_rows_that_it_did_not_write() {
     rows(&client, &format!("{}; {insert}", number(2))).await;
     assert_eq!(wire.ask("COMMIT").await, "E(40003) Z(I)");
     assert_eq!(rows(&client, "SELECT count(*) FROM t").await, ["2"]);
+
+    for (sequence, call) in [(3, "lastval()"), (4, "currval('t_id_seq')")] {
+        let sending = format!("BEGIN; {}; INSERT INTO t (note) VALUES ('b'); SELECT {call}; COMMIT", number(sequence));
+        assert_eq!(rows(&client, &sending).await, rows(&client, "SELECT max(id) FROM t").await);
+        assert_eq!(rows(&client, &sending).await, [""; 0]);
+    }
 }
