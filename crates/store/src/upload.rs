@@ -16,7 +16,8 @@ use object_store::aws::AmazonS3;
 use object_store::multipart::MultipartStore;
 use object_store::path::Path;
 use object_store::{MultipartId, ObjectStoreExt, PutMode};
-use silt_core::{Error, ObjectName, Result};
+use silt_core::{Error, ErrorKind, ObjectName, Result};
+use tokio::sync::oneshot;
 
 use crate::Store;
 use crate::request::AttemptFailure;
@@ -88,13 +89,30 @@ impl Store {
         self.until_writable().await?;
         let begin = || async { Ok(s3.create_multipart(path).await?) };
         let upload = self.sender.send(self.request("begin_upload", 0, false), begin).await?;
-        let outcome = self.finish_upload(s3, path, &upload, bytes).await;
-        if outcome.is_err() {
-            // If this fails too, the parts are left to the bucket's rule for unfinished uploads.
-            let abort = || async { Ok(s3.abort_multipart(path, &upload).await?) };
+        let (finished, is_finished) = oneshot::channel();
+        // A task of its own outlives a put that is cancelled.
+        tokio::spawn(self.clone().abort_unless_finished(s3.clone(), path.clone(), upload.clone(), is_finished));
+        self.finish_upload(s3, path, &upload, bytes).await.map_err(|error| match error.kind {
+            // The store has forgotten the upload. Nothing refers to this object yet, so nothing is damaged.
+            ErrorKind::Corrupt => Error::retry(error.message),
+            _ => error,
+        })?;
+        finished.send(()).ok();
+        Ok(())
+    }
+
+    /// If this fails too, the parts are left to the bucket's rule for unfinished uploads.
+    async fn abort_unless_finished(
+        self,
+        s3: AmazonS3,
+        path: Path,
+        upload: MultipartId,
+        finished: oneshot::Receiver<()>,
+    ) {
+        if finished.await.is_err() {
+            let abort = || async { Ok(s3.abort_multipart(&path, &upload).await?) };
             self.sender.send(self.request("abort_upload", 0, false), abort).await.ok();
         }
-        outcome
     }
 
     async fn finish_upload(&self, s3: &AmazonS3, path: &Path, upload: &MultipartId, bytes: &Bytes) -> Result<()> {
