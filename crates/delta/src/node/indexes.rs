@@ -225,6 +225,19 @@ impl Indexes {
         self.shared.received_bytes.load(Ordering::Relaxed)
     }
 
+    /// Returns once nothing has been downloaded for as long as a request to the store may take.
+    pub async fn until_stalled(&self) -> Error {
+        let store = &self.shared.store;
+        loop {
+            let before = self.received_bytes();
+            tokio::time::sleep(store.request_timeout()).await;
+            if self.received_bytes() == before {
+                let why = store.problem().map_or("no reply".into(), |problem| problem.to_string());
+                return Error::retry(format!("a delta node cannot read key indexes from the object store: {why}"));
+            }
+        }
+    }
+
     /// Whether some index cannot be fetched because the disk does not take it.
     pub fn is_disk_refusing(&self) -> bool {
         self.shared.refused.used_bytes() > 0

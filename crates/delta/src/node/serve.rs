@@ -108,7 +108,11 @@ async fn await_load(node: Arc<DeltaState>, AwaitLoad { placed_at, indexes }: Awa
     // From there on the dispatcher holds the indexes, so they stay when this call has ended.
     node.reach(placed_at, Vec::new()).await?;
     for download in Vec::from_iter(indexes.iter().map(|index| node.indexes.want(index))) {
-        download.finished_or_set_back().await?;
+        tokio::select! {
+            biased;
+            outcome = download.finished_or_set_back() => outcome?,
+            error = node.indexes.until_stalled() => return Err(error),
+        };
     }
     Ok(())
 }

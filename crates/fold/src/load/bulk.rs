@@ -9,7 +9,7 @@ use std::sync::Arc;
 use futures::future::join_all;
 use itertools::Itertools;
 use silt_core::catalog::{BulkLoad, Catalog, File, Load, MemberState, Table};
-use silt_core::{Error, FileId, HashRange, Result, Schema};
+use silt_core::{Error, FileId, HashRange, NodeName, Result, Schema};
 use silt_log::{LoadCommand, LoadPhase, OpenLoad, Snapshot, open_load};
 
 use super::duplicates::{self, RemoveDuplicates};
@@ -139,7 +139,7 @@ impl TableLoader {
     }
 
     /// A replica that is not up is not waited for, because it will restore the tablet before it serves. Each tablet needs at
-    /// least one that is.
+    /// least one that is. Once the log has had a second choice, one replica that has the indexes is enough, as it is for a swap.
     async fn try_placing(&self, open: &OpenLoad, failures: u32) -> Result<()> {
         let crate::Context { log, delta, .. } = &self.context;
         let placed_at = log.advance_load(LoadCommand::Place { load: open.load.id }).await?.lsn;
@@ -151,7 +151,7 @@ impl TableLoader {
         }
         let replicas = load.replicas.iter().flatten().sorted().dedup().filter_map(up).collect_vec();
         open.note_progress(|it| (it.phase, it.tasks_done, it.tasks) = (LoadPhase::Indexing, 0, replicas.len() as u64));
-        let fetches = replicas.into_iter().map(|node| async move {
+        let fetches = replicas.iter().map(|node| async move {
             let index_bytes = load.files_for(&node.name).iter().map(|file| file.index.size_bytes).sum();
             let fetch = delta.await_load(node, load, placed_at, self.time_allowed(index_bytes, failures));
             self.unless_lost(node, fetch).await?;
@@ -159,6 +159,11 @@ impl TableLoader {
             Ok(())
         });
         let outcomes: Vec<Result<()>> = join_all(fetches.collect_vec()).await;
+        let is_ready =
+            |name: &NodeName| replicas.iter().zip(&outcomes).any(|(node, it)| node.name == *name && it.is_ok());
+        if failures > 0 && load.replicas.iter().all(|replicas| replicas.iter().any(is_ready)) {
+            return Ok(());
+        }
         outcomes.into_iter().try_for_each(|outcome| outcome.map_err(Error::retry))
     }
 }
