@@ -15,8 +15,4 @@ That was not enough for a copy of a running, idle cluster's store, since such a 
 **Cost.** Three more requests before a node's first write, and one more mark at a start. A new node's first write waits up to two seconds, or eight after a restart of every log node. A node that starts while the log's
 leader cannot reach the store writes nothing until the leader can, or [gives way](l-35-leader-without-the-store.md).
 
-**What is left.** A node on the copy fails its jobs until the log has made two marks, and only then stops. If the first leader is the node on the copy,
-then the copy is the cluster's store, and it is the other nodes that stop.
-
-K-30 is open, and no fix was attempted. A log node on a fresh copy may also come to lead while the cluster runs. Nodes that have written before do not check again, so they fold into
-the original while the marks and manifests go to the copy. At the next start the original is refused as an old copy, and if its marks are deleted, the delta nodes wait for a manifest that it lacks.
+**What is left.** A node on the copy fails its jobs until the log has made two marks, and only then stops. A log node on the copy that comes to lead was [K-30](k-30-leader-on-a-copy.md).

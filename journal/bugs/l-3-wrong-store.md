@@ -12,4 +12,4 @@ other work meanwhile. A mark of the line stands in for a `cluster` object that i
 **The tests.** `stores::a_node_with_the_wrong_store_stops_and_writes_nothing`, `stores::silt_up_starts_nothing_while_another_cluster_has_its_ports`,
 `stores::a_damaged_cluster_object_or_mark_stops_nothing`, and the store's `nothing_is_put_or_deleted_without_the_permit`.
 
-**The cost.** Three requests at each start, and two seconds more to start while the store is away. The check is made only then and [before the first write](l-21-fresh-copy-of-the-store.md), so a shared folder that is unmounted under a running node is not noticed.
+**The cost.** Three requests at each start, and two seconds more to start while the store is away. The check is made again [before the first write](l-21-fresh-copy-of-the-store.md), and [as the log makes marks](k-30-leader-on-a-copy.md).

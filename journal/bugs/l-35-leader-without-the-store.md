@@ -12,5 +12,4 @@ If the store is away for everyone, the delta nodes say so before then, and the l
 
 **Cost.** One change of leader. Folds on new nodes wait about 40 seconds for it, after a checkpoint has come due.
 
-**What is left.** The heir is not chosen by its link. If two log nodes lack the store, they may hand over to each other until one is mended. A leader that can list the store but not
-put to it stays.
+**What was left.** The heir was not chosen by its link, and a leader that could list the store but not put to it stayed. [L-51 and L-52](l-51-heir-without-the-store.md) replaced this rule.

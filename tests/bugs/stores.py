@@ -1,16 +1,18 @@
 """What is left of the ways to give a node the wrong store, or none (L)."""
 
-import shutil
+import contextlib
+import os
 import signal
 import subprocess
+import threading
 import time
-from pathlib import Path
 
+import disks
 import network
 from harness import SILT, Cluster, case, happens, outcome, until
 
 
-def fold_beside_a_node_on_a_copy(*options):
+def fold_beside_a_node_on_a_copy(*options, is_mirrored=False):
     with Cluster("--query-memory", "1GiB", "--delta-memory", "1GiB", *options) as cluster:
         db, port = cluster.connect(), cluster.options[1] + 900
         db.execute("CREATE TABLE t (id INT PRIMARY KEY)")
@@ -20,6 +22,8 @@ def fold_beside_a_node_on_a_copy(*options):
         line += ["--join", ",".join(node["rpc"] for node in cluster.nodes("log")), "--store", f"{cluster.dir}/copy"]
         line += ["--listen", f"127.0.0.1:{port}", "--http-listen", f"127.0.0.1:{port + 1}"]
         added = subprocess.Popen(line, stderr=subprocess.DEVNULL)
+        if is_mirrored:
+            subprocess.Popen(["sh", "-c", f"while [ -d {cluster.dir}/store ]; do cp -aln {cluster.dir}/store/. {cluster.dir}/copy; sleep 0.1; done"])
         try:
             happens(lambda: outcome(db, "SELECT 1 FROM silt.nodes WHERE name = 'added' AND state = 'up'"), 10)
             db.execute("INSERT INTO t SELECT generate_series(1, 1000)")
@@ -43,62 +47,205 @@ def a_node_on_a_copy_takes_no_rows_with_it_although_the_lease_is_rarely_renewed(
     fold_beside_a_node_on_a_copy("--set", "fold.lease_interval=1h")
 
 
-def lead_on_a_fresh_copy(cluster):
-    """Restarts a follower on a copy of the store, and pauses the leader, until that node wins. Returns its process."""
-    stray = next(node for node in cluster.nodes("log") if not node["leader"])
-    line = Path(f"/proc/{stray['pid']}/cmdline").read_text().split("\0")[:-1]
-    line = [f"--store={cluster.dir}/copy" if word.startswith("--store=") else word for word in line]
-    cluster.kill(stray)
-    for _ in range(12):
-        shutil.rmtree(f"{cluster.dir}/copy", ignore_errors=True)
-        subprocess.run(["cp", "-a", f"{cluster.dir}/store", f"{cluster.dir}/copy"])
-        process = subprocess.Popen(line, stderr=subprocess.DEVNULL)
-        time.sleep(2)
-        if (leader := cluster.leader())["name"] != stray["name"]:
-            cluster.signal(leader, signal.SIGSTOP)
-            time.sleep(3)
-            cluster.signal(leader, signal.SIGCONT)
-            time.sleep(1)
-        if process.poll() is not None or cluster.leader()["name"] == stray["name"]:
-            return process
-        process.kill()
-        process.wait()
-    raise TimeoutError("that node never came to lead")
+@case
+def a_node_on_a_mirror_of_the_store_takes_no_rows_with_it():
+    """L-50. All that is put in the store soon appears in the mirror, as with a replicated bucket. So do the leader's marks."""
+    fold_beside_a_node_on_a_copy(is_mirrored=True)
+
+
+def cluster_that_has_folded():
+    cluster = network.Cluster(queries=1, settings=["fold.checkpoint_interval=2s"])
+    network.ask(cluster.of("query")[0].ip, "CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)")
+    network.ask(cluster.of("query")[0].ip, "CHECKPOINT")
+    time.sleep(8)
+    return cluster
+
+
+def restart_on_a_copy(cluster, nodes):
+    for node in nodes:
+        node.kill()
+    cluster.s3.create_bucket(Bucket="copy")
+    while not any(name.startswith("line/") for name in cluster.objects("copy")):
+        for name in cluster.objects():
+            with contextlib.suppress(cluster.s3.exceptions.NoSuchKey):
+                cluster.s3.put_object(Bucket="copy", Key=name, Body=cluster.s3.get_object(Bucket="silt", Key=name)["Body"].read())
+    for node in nodes:
+        node.store = "s3://copy"
+        node.start()
+
+
+def attempt(cluster, statement, patience=40):
+    try:
+        return network.ask(cluster.of("query")[0].ip, statement, patience)
+    except network.Failed as error:
+        return error.code
+
+
+def write_and_fold(cluster):
+    until(lambda: attempt(cluster, "INSERT INTO t SELECT generate_series(2, 1000)") == [])
+    attempt(cluster, "CHECKPOINT")
+    time.sleep(8)
+
+
+def check_whole(cluster, store):
+    """Every row must be there once all nodes have this store, and the delta nodes have only what is in it."""
+    for node in cluster.nodes:
+        node.kill()
+    for node in cluster.of("delta") + cluster.of("query"):
+        node.wipe()
+    for node in cluster.nodes:
+        node.store = store
+        node.start()
+    total = lambda: attempt(cluster, "SELECT sum(id) FROM t", 10)
+    is_whole = happens(lambda: total() == [["500500"]], 60)
+    stopped = [node for node in cluster.nodes if not node.is_running()]
+    assert is_whole and not stopped, f"with every node on {store}, the table gives {total()}, and {stopped} have stopped"
 
 
 @case
 def a_log_node_that_leads_on_a_fresh_copy_takes_no_checkpoint_with_it():
     """K-30. Every other node has the right store, and in the end that node is given it too."""
-    with Cluster("--query-memory", "1GiB", "--delta-memory", "1GiB", "--set", "fold.checkpoint_interval=2s") as cluster:
-        db = cluster.connect()
-        db.execute("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)")
-        db.execute("CHECKPOINT")
-        time.sleep(8)
-        stray = lead_on_a_fresh_copy(cluster)
-        until(lambda: outcome(db, "INSERT INTO t SELECT generate_series(2, 1000)") == "INSERT 0 999")
-        db.execute("SET statement_timeout = '40s'")
-        outcome(db, "CHECKPOINT")
-        time.sleep(8)
-        stray.kill()
-        cluster.silt("down", "--now")
-        try:
-            cluster.up()
-            total = outcome(cluster.connect(), "SELECT sum(id) FROM t")
-        except RuntimeError as error:
-            total = error
-        assert total == [(500500,)], f"with every node on the right store, the table gives: {total}"
+    with cluster_that_has_folded() as cluster:
+        leader = cluster.leader()
+        stray, other = (node for node in cluster.of("log") if node is not leader)
+        restart_on_a_copy(cluster, [stray])
+        until(stray.is_up)
+        # The other follower misses an entry, so only the stray can be elected.
+        cluster.set_rules("cut", network.both_ways([other], [leader, stray]))
+        until(lambda: attempt(cluster, f"SELECT state FROM silt.nodes WHERE name = '{other}'") == [["down"]])
+        cluster.set_rules("cut", network.both_ways([leader], [other, stray]))
+        until(lambda: stray.status()["leader"], what="the stray to lead")
+        cluster.set_rules("cut", [])
+        write_and_fold(cluster)
+        check_whole(cluster, "s3://silt")
+
+
+@case
+def log_nodes_that_all_restart_on_a_copy_take_nothing_from_the_delta_nodes():
+    """K-30. They are the greater number, but the delta nodes have written to the original."""
+    with cluster_that_has_folded() as cluster:
+        restart_on_a_copy(cluster, cluster.of("log"))
+        write_and_fold(cluster)
+        check_whole(cluster, "s3://silt")
+
+
+@case
+def delta_nodes_that_slept_through_a_move_to_a_copy_fold_nothing_into_the_original():
+    """K-30. Nobody who has the original answers, so the copy becomes the cluster's store."""
+    with cluster_that_has_folded() as cluster:
+        marks = lambda bucket: max(name for name in cluster.objects(bucket) if name.startswith("line/")).split("/")[-1][:16]
+        for node in cluster.of("delta"):
+            node.signal(signal.SIGSTOP)
+        restart_on_a_copy(cluster, cluster.of("log"))
+        until(lambda: int(marks("copy")) >= int(marks("silt")) + 2, what="the move")
+        for node in cluster.of("delta"):
+            node.signal(signal.SIGCONT)
+        write_and_fold(cluster)
+        check_whole(cluster, "s3://copy")
+
+
+def manifests(cluster):
+    return {name for name in cluster.objects() if "manifest" in name}
+
+
+def check_that_a_checkpoint_finishes(cluster, cut):
+    ip = cluster.of("query")[0].ip
+    network.ask(ip, "CREATE TABLE t (k INT PRIMARY KEY)")
+    until(lambda: manifests(cluster), what="a checkpoint")
+    cluster.set_rules("cut", cut())
+    time.sleep(1)
+    before = manifests(cluster)
+    network.ask(ip, "INSERT INTO t VALUES (1)")
+    assert happens(lambda: manifests(cluster) - before, 120), "no checkpoint finished in two minutes"
 
 
 @case
 def a_checkpoint_finishes_although_the_leader_has_lost_the_store():
     """L-35. Every other node can reach it."""
     with network.Cluster(queries=1, settings=["fold.checkpoint_interval=2s"]) as cluster:
-        ip = cluster.of("query")[0].ip
-        network.ask(ip, "CREATE TABLE t (k INT PRIMARY KEY)")
-        manifests = lambda: {name for name in cluster.objects() if "manifest" in name}
-        until(manifests, what="a checkpoint")
-        cluster.set_rules("cut", network.both_ways([cluster.leader()], [cluster.store]))
-        time.sleep(1)
-        before = manifests()
-        network.ask(ip, "INSERT INTO t VALUES (1)")
-        assert happens(lambda: manifests() - before, 120), "no checkpoint finished in two minutes"
+        check_that_a_checkpoint_finishes(cluster, lambda: network.both_ways([cluster.leader()], [cluster.store]))
+
+
+@case
+def a_checkpoint_finishes_although_two_log_nodes_have_lost_the_store():
+    """L-51. Of two followers that are level, the last is the heir. So those two would hand over to each other."""
+    with network.Cluster(queries=1, settings=["fold.checkpoint_interval=2s"]) as cluster:
+        first, *others = cluster.of("log")
+        with cluster.rules_in_force(network.both_ways([first], others)):
+            until(lambda: any(node.status()["leader"] for node in others))
+        until(lambda: first.is_up() and cluster.leader() in others)
+        check_that_a_checkpoint_finishes(cluster, lambda: network.both_ways(others, [cluster.store]))
+
+
+@case
+def a_checkpoint_finishes_although_the_leader_can_only_read_the_store():
+    """L-52. Its puts are lost on the way, which the filter tells by the first bytes after the TCP header."""
+    puts = "tcp dport 9000 @ih,0,32 0x50555420"
+    with network.Cluster(queries=1, settings=["fold.checkpoint_interval=2s"]) as cluster:
+        check_that_a_checkpoint_finishes(cluster, lambda: network.one_way([cluster.leader()], [cluster.store], puts))
+
+
+def load_with_delta_nodes_cut_off(how_many):
+    """Returns the load's outcome, and the rows that the table then has."""
+    with network.Cluster(queries=1, settings=["store.request_timeout=5s"]) as cluster:
+        cluster.s3.put_object(Bucket="audit", Key="rows.csv", Body="".join(f"{k}\n" for k in range(1000)))
+        attempt(cluster, "CREATE TABLE t (k INT PRIMARY KEY)")
+        cluster.set_rules("cut", network.both_ways(cluster.of("delta")[:how_many], [cluster.store]))
+        loaded = attempt(cluster, "COPY t FROM 's3://audit/rows.csv' (FORMAT csv)", 150)
+        return loaded, attempt(cluster, "SELECT count(*) FROM t")
+
+
+@case
+def a_bulk_load_fails_in_time_if_no_delta_node_reaches_the_store():
+    """L-53."""
+    found = load_with_delta_nodes_cut_off(2)
+    assert found == ("40001", [["0"]]), f"the load and a count gave {found}"
+
+
+@case
+def a_bulk_load_succeeds_if_one_delta_node_reaches_the_store():
+    """L-53."""
+    found = load_with_delta_nodes_cut_off(1)
+    assert found == ([], [["1000"]]), f"the load and a count gave {found}"
+
+
+@contextlib.contextmanager
+def load_that_uploads_in_parts():
+    """Gives the store, a connection and the statement."""
+    options = ["--store=s3://silt/own", "--allow-location=s3://silt/input", "--set=store.upload_part_bytes=5MiB,load.max_task_attempts=2"]
+    with disks.Store() as store, disks.cluster("--query-nodes=1", *options) as cluster:
+        store.s3.put_object(Bucket="silt", Key="input/rows.csv", Body="".join(f"{k},{os.urandom(500).hex()}\n" for k in range(24_000)))
+        db = cluster.connect()
+        db.execute("CREATE TABLE t (k INT PRIMARY KEY, s TEXT)")
+        yield store, db, "COPY t FROM 's3://silt/input/rows.csv' (FORMAT csv)"
+
+
+@case
+def an_upload_that_the_store_has_forgotten_is_no_damage():
+    """L-55. A store forgets uploads when a rule expires them, or when a gateway restarts."""
+    with load_that_uploads_in_parts() as (store, db, load):
+        store.hook = lambda request: "uploadId" in request.path and (404, {}, b"<Error><Code>NoSuchUpload</Code></Error>")
+        failure = outcome(db, load)
+        store.hook = None
+        assert outcome(db, load) == "COPY 24000"
+        assert failure == "40001", f"the load gave {failure}"
+
+
+@case
+def a_cancelled_upload_leaves_no_parts_in_the_store():
+    """L-56. No listing of objects shows them, so the collector never would."""
+    with load_that_uploads_in_parts() as (store, db, load):
+        is_cancelled = threading.Event()
+
+        def cancel_at_a_part(request):
+            if "partNumber" in request.path:
+                if not is_cancelled.is_set():
+                    db.cancel()
+                is_cancelled.wait(60)
+                return 503, {}, b""
+
+        store.hook = cancel_at_a_part
+        assert outcome(db, load) == "57014"
+        is_cancelled.set()
+        unfinished = lambda: [upload["Key"] for upload in store.s3.list_multipart_uploads(Bucket="silt").get("Uploads", [])]
+        assert happens(lambda: not unfinished(), 15), f"these uploads are still open: {unfinished()}"

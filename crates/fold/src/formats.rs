@@ -7,6 +7,7 @@ use silt_formats::Record;
 
 use crate::line::MARK;
 use crate::load::{FindDuplicates, RemoveDuplicates, SEGMENT, WriteFiles};
+use crate::probe::{LookForProbe, PutProbe};
 use crate::runner::{HasJob, RunJob};
 
 #[test]
@@ -17,6 +18,8 @@ fn fold_messages() {
         .request::<WriteFiles>()
         .request::<FindDuplicates>()
         .request::<RemoveDuplicates>()
+        .request::<LookForProbe>()
+        .request::<PutProbe>()
         .envelope::<Batch>(SEGMENT)
         .check();
 }

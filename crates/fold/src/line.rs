@@ -44,9 +44,13 @@ pub struct Line {
 }
 
 impl Line {
-    async fn read(store: &Store, epoch: Epoch) -> Result<Self> {
+    async fn list(store: &Store, epoch: Epoch) -> Result<Vec<(u64, u64)>> {
         let listed = store.list(&ObjectName::line_prefix(epoch)).await?;
-        let records = Vec::from_iter(listed.iter().filter_map(|listed| listed.name.place_in_line()));
+        Ok(Vec::from_iter(listed.iter().filter_map(|listed| listed.name.place_in_line())))
+    }
+
+    async fn read(store: &Store, epoch: Epoch) -> Result<Self> {
+        let records = Self::list(store, epoch).await?;
         let Some(&place) = records.last() else { return Ok(Self { epoch, records, head: None }) };
         let bytes = store.get_if_present(&ObjectName::in_line(epoch, place)).await?;
         let bytes = bytes.ok_or_else(|| Error::retry("the line has moved on"))?;
@@ -71,15 +75,30 @@ impl Line {
             _ => {}
         }
         for _ in 0..LISTINGS_BELIEVED {
-            if line.is_empty() || line.place().0 + 1 >= catalog.line.number {
+            if line.is_empty() || Self::check_recent(line.place().0, catalog).is_ok() {
                 return Ok(line);
             }
             line = Self::read(store, epoch).await?;
         }
+        if !line.is_empty() {
+            Self::check_recent(line.place().0, catalog)?;
+        }
+        Ok(line)
+    }
+
+    /// The number of the head, which takes only a listing.
+    pub async fn last_number(store: &Store, epoch: Epoch) -> Result<Option<u64>> {
+        Ok(Self::list(store, epoch).await?.last().map(|&(number, _)| number))
+    }
+
+    /// Checks that a store whose head has this number lacks at most the last mark of a catalog from before it was read.
+    pub fn check_recent(number: u64, catalog: &Catalog) -> Result<()> {
+        if number + 1 >= catalog.line.number {
+            return Ok(());
+        }
         Err(mismatch(format!(
-            "it is an old copy of this cluster's store: it has mark {}, and the log has mark {}. Check --store, or see \
+            "it is an old copy of this cluster's store: it has mark {number}, and the log has mark {}. Check --store, or see \
              \"A log that does not match its bucket\" in docs/deploy.md",
-            line.place().0,
             catalog.line.number
         )))
     }

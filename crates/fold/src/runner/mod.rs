@@ -98,6 +98,8 @@ async fn run((context, jobs, memory): (Context, Jobs, Arc<JobMemory>), request: 
     log.propose(Maintenance::AnnounceOutput { job: job.id, output: output.clone() }).await?;
 
     handover::wait(&context, job, &output).await?;
+    // The others may have agreed on another store while this node was away.
+    context.store.until_writable().await?;
     log.propose(Maintenance::Swap { job: job.id }).await?;
 
     let kind = if job.folds_delta { "fold" } else { "compaction" };

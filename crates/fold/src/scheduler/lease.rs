@@ -19,8 +19,8 @@ use crate::{Context, FoldSettings};
 const QUIET_INTERVALS: u32 = 4;
 /// Fewer renewals than this could be late puts of this log's own earlier leaders.
 const RENEWALS_OF_A_RIVAL: u64 = 3;
-/// A store may lack the log's last mark, so it takes two to leave behind every copy that was made while the log was down.
-const MARKS_OF_A_START: u64 = 2;
+/// A store may lack the log's last mark, so it takes two to leave behind every store but the new leader's.
+const MARKS_OF_A_NEW_LEADER: u64 = 2;
 
 /// About the longest that the watch takes, if the store answers.
 pub(super) fn longest_watch(settings: &FoldSettings) -> Duration {
@@ -63,7 +63,6 @@ pub(super) async fn run(context: &Context, mark_at_start: u64, permit: &WritePer
 /// Waits until no other log is using the bucket, marks it as the one in use, and returns the log's end.
 async fn acquire(context: &Context, mark_at_start: u64) -> Result<Lsn> {
     let interval = context.settings.lease_interval;
-    context.store.until_writable().await?;
     let (first, ours) = Line::compare(context).await?;
     if first.is_empty() && ours.number == 0 {
         check_unmarked(context).await?;
@@ -87,7 +86,8 @@ async fn acquire(context: &Context, mark_at_start: u64) -> Result<Lsn> {
     }
     loop {
         let snapshot = context.log.snapshot().await?;
-        if snapshot.catalog.line.number >= mark_at_start + MARKS_OF_A_START {
+        if snapshot.catalog.line.number >= ours.number + MARKS_OF_A_NEW_LEADER {
+            context.store.until_writable().await?;
             return Ok(snapshot.lsn);
         }
         Line::cover(context, snapshot.lsn.next()).await?;

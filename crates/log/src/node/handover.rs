@@ -15,8 +15,13 @@ use super::{LogNode, Voting};
 impl LogNode {
     /// Returns once another node leads, at once if there is nobody to ask, and at worst after an election timeout.
     pub async fn hand_over(&self) {
+        self.hand_over_to(|_| true).await;
+    }
+
+    /// The same, but only a follower that is fit may be asked.
+    pub async fn hand_over_to(&self, is_fit: impl Fn(&NodeName) -> bool) {
         if let Ok(voting) = self.0.voting() {
-            voting.hand_over(|_| true).await;
+            voting.hand_over(is_fit).await;
         }
     }
 }

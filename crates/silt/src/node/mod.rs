@@ -69,7 +69,7 @@ pub async fn run(options: NodeOptions) -> Result<()> {
         // These decode what is fetched. The two extra threads are for transactions that wait for their spill files.
         Role::Query => host.cores.with_foreground_threads(options.memory().cores() + 2)?,
     };
-    let store_check = Arc::new(StoreCheck::new(member.role, &options.store, store));
+    let store_check = Arc::new(StoreCheck::new(&host, &member, &options.store, store));
     let node = RunningNode {
         host,
         store: store_check.store(),

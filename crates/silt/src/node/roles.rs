@@ -72,14 +72,15 @@ impl RunningNode {
         let (node, running) =
             LogNode::start(host, store, self.member.clone(), self.join.clone(), settings, &mut routes);
         let scheduler = Scheduler::new(node.leading(), &mut routes);
+        self.store_check.serve(&mut routes);
         let probe = node.clone();
         self.vitals.follow(move || NodeStatus { leader: *probe.leading().borrow(), ..probe.state().into() });
         // The scheduler is a client of the log like any other, so it can connect only once the log is being served.
         let scheduling = async {
-            let log = self.connect().await;
+            let context = self.fold_context(self.connect().await);
             tokio::select! {
-                outcome = scheduler.run(self.fold_context(log.clone()), self.settings.rosters.clone()) => outcome,
-                never = store_link::watch(&node, &log, &self.store) => match never {},
+                outcome = scheduler.run(context.clone(), self.settings.rosters.clone()) => outcome,
+                never = store_link::watch(&node, &context) => match never {},
             }
         };
         let stopping = async {
@@ -101,6 +102,7 @@ impl RunningNode {
         let (node, running) =
             DeltaNode::start(&self.host, store, log.clone(), self.member.clone(), settings, &mut routes);
         silt_fold::serve_jobs(&self.fold_context(log.clone()), node.clone(), &mut routes);
+        self.store_check.serve(&mut routes);
         let (probe, me, catalogs) = (node.clone(), self.member.clone(), log.watch());
         self.vitals.follow(move || {
             let me = Member { state: probe.state(), ..me.clone() };

@@ -2,28 +2,44 @@
 //!
 //! A store that does not answer delays only those writes. The node does the rest of its work, and keeps asking.
 //!
-//! A fresh copy of the store looks like the store itself until the log has made two more marks. A log that starts makes those
-//! before it has anyone write, so each node checks again just before its first write. A delta or query node must by then also
-//! have seen the leader renew its lease, since an idle log makes no marks. It asks for that, in case renewals are rare.
+//! | when | what the node makes sure of |
+//! |---|---|
+//! | at its start | The store has its cluster, and a [line](silt_fold::line) that agrees with the log. |
+//! | before its first write | The same, and that the other nodes find a [probe](silt_fold::probe) that it puts there. |
+//! | before a later write | The store has the log's last mark, or the one before it. |
+//!
+//! A delta or query node puts its probe only once it has seen the leader renew its lease, so it leaves no trace in a plain
+//! copy. It asks for that, in case renewals are rare.
+//!
+//! The last check is for a writer that was away while the others agreed on another store. Each new leader makes two marks
+//! before it has anyone write, so that writer finds out before it does harm.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use silt_core::Error;
-use silt_core::catalog::Role;
+use silt_core::catalog::{Member, Role};
+use silt_core::{Error, NodeName};
 use silt_fold::line::{Line, is_mismatch};
+use silt_fold::probe::{self, LookForProbe, ProbeSighting, PutProbe};
+use silt_host::Host;
+use silt_host::rpc::Routes;
 use silt_log::LogClient;
 use silt_store::{Store, StoreProblem, WritePermit};
 use tokio::sync::SetOnce;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// How long a starting node waits for its store's answer, so that it does not join the cluster only to leave again.
 const ANSWER_WAIT: Duration = Duration::from_secs(2);
 const ASKING_PAUSE: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// A writer lists its store so often that some listings will be cut short. It believes only those that go on this long.
+const BEHIND_FOR: Duration = Duration::from_secs(10);
 
 pub struct StoreCheck {
+    host: Host,
+    name: NodeName,
     role: Role,
     url: String,
     store: Store,
@@ -34,9 +50,10 @@ pub struct StoreCheck {
 }
 
 impl StoreCheck {
-    pub fn new(role: Role, url: &str, store: Store) -> Self {
+    pub fn new(host: &Host, me: &Member, url: &str, store: Store) -> Self {
         let (permit, log, has_answered, has_passed) = Default::default();
-        Self { role, url: url.into(), store, permit, log, has_answered, has_passed }
+        let (host, name, role) = (host.clone(), me.name.clone(), me.role);
+        Self { host, name, role, url: url.into(), store, permit, log, has_answered, has_passed }
     }
 
     /// The store that all of the node's work must use.
@@ -47,6 +64,12 @@ impl StoreCheck {
     /// The same with no check, for the log nodes to found their cluster in.
     pub fn store_to_bootstrap(&self) -> Store {
         self.store.clone()
+    }
+
+    /// Answers other nodes' questions about this one's store.
+    pub fn serve(self: &Arc<Self>, routes: &mut Routes) {
+        routes.on(self, Self::look_for_probe);
+        routes.on(self, Self::put_probe);
     }
 
     /// Says which log the node has joined. Returns once the check has passed, or if the store is slow to answer.
@@ -81,22 +104,61 @@ impl StoreCheck {
         self.has_passed.set(()).ok();
 
         self.permit.wanted().await;
-        tokio::select! {
-            checked = until_decided(|| self.check_before_writing(log, &line)) => checked?,
+        let mut good_through = tokio::select! {
+            checked = until_decided(|| self.check_before_first_write(log, &line)) => checked?,
             never = ask_for_renewals(log), if self.role != Role::Log => match never {},
+        };
+        loop {
+            let follower = log.clone();
+            self.permit.grant_while(move || follower.latest().catalog.line.number <= good_through);
+            self.permit.wanted().await;
+            good_through = self.check_before_later_write(log).await?;
         }
-        self.permit.grant();
-        Ok(())
     }
 
-    async fn check_before_writing(&self, log: &LogClient, at_start: &Line) -> silt_core::Result<()> {
-        let line = Line::find(&self.store, &log.snapshot().await?.catalog).await?;
+    /// Returns the number of the log's last mark for which the check holds.
+    async fn check_before_first_write(&self, log: &LogClient, at_start: &Line) -> silt_core::Result<u64> {
+        let catalog = log.snapshot().await?.catalog;
+        let line = Line::find(&self.store, &catalog).await?;
         // Only the leader may begin a line. To any other node, a store with none may be a copy from before there were marks.
         let is_unused = line.is_empty() || line.place() == at_start.place();
         if is_unused && self.role != Role::Log {
             return Err(Error::retry("the log's leader has left no mark in this store since this node started"));
         }
-        line.check(log).await
+        line.check(log).await?;
+        probe::check_shared(&self.host, &self.name, &self.store, &catalog).await?;
+        Ok(catalog.line.number.max(line.place().0 + 1))
+    }
+
+    /// Returns the same. A store that has no line at all is only waited for, since it may be a folder that is not mounted.
+    async fn check_before_later_write(&self, log: &LogClient) -> Result<u64> {
+        let mut behind_since = None;
+        loop {
+            let catalog = log.latest().catalog;
+            match Line::last_number(&self.store, catalog.epoch).await {
+                Ok(Some(number)) => match Line::check_recent(number, &catalog) {
+                    Ok(()) => return Ok(number + 1),
+                    Err(error) if behind_since.get_or_insert_with(Instant::now).elapsed() >= BEHIND_FOR => bail!(error),
+                    Err(_) => {}
+                },
+                Ok(None) if self.role == Role::Log && Line::find(&self.store, &catalog).await.is_ok() => {
+                    return Ok(catalog.line.number);
+                }
+                _ => behind_since = None,
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn put_probe(self: Arc<Self>, _: PutProbe) -> silt_core::Result<()> {
+        probe::try_putting(&self.host, &self.store(), self.log.wait().await.latest().catalog.epoch).await
+    }
+
+    async fn look_for_probe(self: Arc<Self>, LookForProbe(name): LookForProbe) -> silt_core::Result<ProbeSighting> {
+        let is_writer = self.permit.was_granted();
+        let catalog = self.log.wait().await.snapshot().await?.catalog;
+        let (_, probe) = futures::try_join!(Line::find(&self.store, &catalog), self.store.get_if_present(&name))?;
+        Ok(ProbeSighting { is_found: probe.is_some(), is_writer })
     }
 }
 

@@ -1,40 +1,53 @@
-//! A leader that cannot reach the store gives way, if a delta node can.
+//! A leader that cannot write to the store gives way to a follower that can.
 //!
 //! Only the leader finishes checkpoints and renews the lease. So its link alone would let the log grow until writes stop.
 
 use std::convert::Infallible;
 use std::time::Duration;
 
-use silt_core::catalog::{MemberState, Role};
-use silt_log::{LogClient, LogNode, Report};
-use silt_store::Store;
-use tokio::time::{Instant, sleep};
+use futures::future::join_all;
+use silt_core::catalog::Role;
+use silt_fold::Context;
+use silt_fold::probe::{self, PutProbe};
+use silt_log::LogNode;
+use tokio::time::{Instant, sleep, timeout};
 
 const PAUSE: Duration = Duration::from_secs(1);
-/// If the store is away for everyone, the delta nodes that work on a checkpoint have said so by then.
+/// For how long the leader's requests must fail, or a checkpoint be open, before it suspects its own link.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// How long a node has to show that it can write.
+const PUT_WAIT: Duration = Duration::from_secs(10);
 
-pub async fn watch(node: &LogNode, log: &LogClient, store: &Store) -> Infallible {
+pub async fn watch(node: &LogNode, context: &Context) -> Infallible {
+    let Context { log, store, .. } = context;
     let leading = node.leading();
     let mut last_well = Instant::now();
     loop {
         sleep(PAUSE).await;
         let is_leading = *leading.borrow();
-        if !is_leading || !is_holding_up_a_checkpoint(log, store).await {
+        if !is_leading || (store.problem().is_none() && log.latest().catalog.open_checkpoint.is_none()) {
             last_well = Instant::now();
         } else if last_well.elapsed() >= PATIENCE {
-            tracing::warn!("this leader cannot reach the store and a delta node can, so it gives way");
-            node.hand_over().await;
+            give_way_if_that_helps(node, context).await;
             last_well = Instant::now();
         }
     }
 }
 
-async fn is_holding_up_a_checkpoint(log: &LogClient, store: &Store) -> bool {
-    let has_store =
-        |it: &Report| it.member.role == Role::Delta && it.member.state == MemberState::Up && !it.lacks_store;
-    store.problem().is_some()
-        && log.latest().catalog.open_checkpoint.is_some()
-        && log.reports().await.is_ok_and(|reports| reports.members.iter().any(has_store))
-        && store.check().await.is_err()
+async fn give_way_if_that_helps(node: &LogNode, context: &Context) {
+    let catalog = context.log.latest().catalog;
+    let put = || timeout(PUT_WAIT, probe::try_putting(&context.host, &context.store, catalog.epoch));
+    if put().await == Ok(Ok(())) {
+        return;
+    }
+    let followers = catalog.members_with(Role::Log).filter(|member| member.name != context.name);
+    let answers = followers.map(|member| async move {
+        context.host.rpc.call(&member.rpc, &PutProbe, PUT_WAIT).await.ok().map(|()| member.name.clone())
+    });
+    let heirs = Vec::from_iter(join_all(Vec::from_iter(answers)).await.into_iter().flatten());
+    // The store may have been away for everyone until just now.
+    if !heirs.is_empty() && put().await != Ok(Ok(())) {
+        tracing::warn!("this leader cannot write to the store and a follower can, so it gives way");
+        node.hand_over_to(|name| heirs.contains(name)).await;
+    }
 }

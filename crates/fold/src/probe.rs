@@ -1,0 +1,127 @@
+//! Finds out whether this node's store is the one that the others have.
+//!
+//! No read can tell a store from a fresh copy of it, or from a mirror. So a node puts a *probe* under a random name, and asks
+//! the log nodes and the delta nodes to look for it. A *writer* is a node that has been through that already.
+//!
+//! | who answers | then |
+//! |---|---|
+//! | a writer finds the probe | The store is shared, since all writers have one store. |
+//! | a writer does not | It is not. |
+//! | only nodes that have not written | The cluster has just started, and the greater number wins. A tie decides nothing. |
+
+use std::cmp::Ordering;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+use silt_core::catalog::{Catalog, MemberState, Role};
+use silt_core::object::Publisher;
+use silt_core::{Epoch, Error, Lsn, NodeName, ObjectName, Result};
+use silt_host::Host;
+use silt_host::rpc::Request;
+use silt_store::Store;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::line::{is_mismatch, mismatch};
+
+/// How long a node that may be a writer is waited for, before the others decide without it.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// A shared folder may be slow to show a new file on other machines, and that must not stop a node.
+const SECOND_LOOK_AFTER: Duration = Duration::from_secs(3);
+
+/// Asks a node to look for an object in its own store. It fails if that store is away, or is an old copy.
+#[derive(Serialize, Deserialize)]
+pub struct LookForProbe(pub ObjectName);
+
+#[derive(Serialize, Deserialize)]
+pub struct ProbeSighting {
+    pub is_found: bool,
+    pub is_writer: bool,
+}
+
+impl Request for LookForProbe {
+    const METHOD: &'static str = "fold.look_for_probe";
+    type Reply = ProbeSighting;
+}
+
+/// Asks a log node to show that it can write to the store.
+#[derive(Serialize, Deserialize)]
+pub struct PutProbe;
+
+impl Request for PutProbe {
+    const METHOD: &'static str = "fold.put_probe";
+    type Reply = ();
+}
+
+/// Puts a probe, and deletes it again.
+pub async fn try_putting(host: &Host, store: &Store, epoch: Epoch) -> Result<()> {
+    let name = put(host, store, epoch).await?;
+    store.delete(&[name]).await.ok();
+    Ok(())
+}
+
+async fn put(host: &Host, store: &Store, epoch: Epoch) -> Result<ObjectName> {
+    // No checkpoint has this LSN, so the collector deletes a probe that is left behind.
+    let name = ObjectName::new(epoch, Publisher::Checkpoint { lsn: Lsn::ZERO }, host.random.next_u64(), 0, "probe");
+    store.put(&name, "probe".into()).await?;
+    Ok(name)
+}
+
+/// Succeeds if the nodes of `catalog` have the same store as this one, which is called `me`.
+pub async fn check_shared(host: &Host, me: &NodeName, store: &Store, catalog: &Catalog) -> Result<()> {
+    let name = put(host, store, catalog.epoch).await?;
+    let request = LookForProbe(name.clone());
+    let ask = || poll(host, me, &request, catalog, store.request_timeout());
+    let mut verdict = ask().await;
+    if verdict.as_ref().is_err_and(is_mismatch) {
+        sleep(SECOND_LOOK_AFTER).await;
+        verdict = ask().await;
+    }
+    if verdict.is_err() && store.get_if_present(&name).await?.is_none() {
+        verdict = Err(Error::retry("the probe was collected before the other nodes had looked for it"));
+    }
+    store.delete(&[name]).await.ok();
+    verdict
+}
+
+async fn poll(host: &Host, me: &NodeName, request: &LookForProbe, catalog: &Catalog, allowed: Duration) -> Result<()> {
+    let witnesses = catalog.members_with(Role::Log).chain(catalog.members_with(Role::Delta));
+    let mut answers: FuturesUnordered<_> = witnesses
+        .filter(|member| member.name != *me && member.state != MemberState::Down)
+        .map(|member| async move { (&member.name, host.rpc.call(&member.rpc, request, allowed).await) })
+        .collect();
+    let deadline = Instant::now() + PATIENCE;
+    let (mut sharers, mut strangers) = (vec![me], Vec::new());
+    loop {
+        let next = match count(&sharers, &strangers) {
+            Some(_) => timeout_at(deadline, answers.next()).await.ok().flatten(),
+            None => answers.next().await,
+        };
+        match next {
+            Some((_, Ok(ProbeSighting { is_found: true, is_writer: true }))) => return Ok(()),
+            Some((name, Ok(ProbeSighting { is_found: false, is_writer: true }))) => return Err(not_shared(&[name])),
+            Some((name, Ok(ProbeSighting { is_found: true, .. }))) => sharers.push(name),
+            Some((name, Ok(ProbeSighting { is_found: false, .. }))) => strangers.push(name),
+            Some((name, Err(error))) => tracing::debug!(%name, ?error, "a node could not look for the probe"),
+            None => break,
+        }
+    }
+    count(&sharers, &strangers).unwrap_or_else(|| Err(Error::retry("too few nodes have looked for this node's probe")))
+}
+
+/// The verdict of nodes that are not writers, if they have one. This node is among the `sharers`, and cannot decide alone.
+fn count(sharers: &[&NodeName], strangers: &[&NodeName]) -> Option<Result<()>> {
+    match sharers.len().cmp(&strangers.len()) {
+        Ordering::Greater if sharers.len() > 1 => Some(Ok(())),
+        Ordering::Less => Some(Err(not_shared(strangers))),
+        _ => None,
+    }
+}
+
+fn not_shared(strangers: &[&NodeName]) -> Error {
+    mismatch(format!(
+        "it is a copy of this cluster's store: what this node puts there is not seen by {}. Give every node the same --store",
+        itertools::join(strangers, ", ")
+    ))
+}
