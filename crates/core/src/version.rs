@@ -39,6 +39,7 @@ use crate::{Error, Result};
 ///     A log node has a watermark, marks the first entry of each write, and knows whether it has been replaced.
 ///     A column may be a `CHAR(n)`, and the catalog has the last revocation of a right.
 /// 13. A column can be given another type while its table is rewritten.
+///     The catalog has the last privileges on the objects that have been dropped.
 pub const DATA_VERSION: u16 = 13;
 
 /// The version of the messages between nodes. It need not be raised together with [`DATA_VERSION`].

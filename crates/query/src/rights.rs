@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use silt_core::access::{Privileges, RoleId};
+use silt_core::access::{Acl, Privileges, RoleId, denied};
 use silt_core::catalog::{Catalog, Relation};
 use silt_core::{Error, RelationName, Result};
 use silt_log::LogClient;
@@ -66,10 +66,24 @@ impl Rights {
             Ok(read) => self.check_read(&read, present),
             Err(_) if present.access.last_revocation == older.access.last_revocation => Ok(()),
             Err(_) if present.access.has_rights_of(self.role, RoleId::READ_ALL_DATA) => Ok(()),
-            Err(name) => {
-                Err(Error::retry(format!("{name} has been dropped since the snapshot, and rights have been revoked")))
-            }
+            Err(_) => self.check_dropped(read, older, present),
         }
+    }
+
+    /// Checks a read of a relation that has been dropped, or through a view that has.
+    fn check_dropped(&self, read: &RelationRead, older: &Catalog, present: &Catalog) -> Result<()> {
+        let (name, access) = (&read.name, &present.access);
+        let privileges = |name| last_privileges(name, older, present);
+        let (relation, schema) = privileges(name)?;
+        let (reader, may_name) = match &read.through {
+            Some(view) => (privileges(view)?.0.owner, true),
+            None => (self.role, access.has(self.role, schema, Privileges::USAGE)),
+        };
+        if !may_name || !access.has(reader, relation, Privileges::SELECT) {
+            return Err(denied(format!("permission denied for relation {name}: its privileges have been revoked")));
+        }
+        // No `REVOKE` can name a table that is gone. One that names its replacement is meant for it too.
+        if read.through.is_none() && present.names.contains_key(name) { self.check_read(read, present) } else { Ok(()) }
     }
 
     fn check_read(&self, RelationRead { name, through }: &RelationRead, catalog: &Catalog) -> Result<()> {
@@ -94,4 +108,14 @@ fn present_name(name: &RelationName, older: &Catalog, present: &Catalog) -> Opti
         None => Some(name),
     };
     found.cloned()
+}
+
+/// The present privileges on a relation of an older catalog and on its schema, or the last that they had.
+fn last_privileges<'a>(name: &RelationName, older: &Catalog, present: &'a Catalog) -> Result<(&'a Acl, &'a Acl)> {
+    let found = match present_name(name, older, present) {
+        Some(name) => Some((present.access.relation(&name), present.access.schema(name.schema()))),
+        None => older.names.get(name).and_then(|relation| present.last_privileges(relation)),
+    };
+    found
+        .ok_or_else(|| Error::retry(format!("{name} has been dropped since the snapshot, and its privileges are lost")))
 }

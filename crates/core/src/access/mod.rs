@@ -97,8 +97,8 @@ pub struct Access {
     pub next_role: RoleId,
     /// The key from which a login makes up a salt for a role that does not exist. It is set with the first password.
     pub decoy_key: Option<Secret>,
-    /// When a right was last taken from anyone. The privileges on a dropped table are gone with it, so only this can tell
-    /// an older snapshot that it may still read that table.
+    /// When a right was last taken from anyone. If the catalog no longer has the last privileges on a dropped table, only
+    /// this can tell an older snapshot that it may still read that table.
     #[serde(deserialize_with = "crate::version::since::<12, _, _>")]
     pub last_revocation: Option<Lsn>,
 }

@@ -190,6 +190,7 @@ impl Catalog {
             Edit::DropTable { table } => {
                 self.retire_tablets(lsn, *table);
                 let name = self.tables[table].name.clone();
+                self.note_dropped_relation(lsn, &name);
                 self.names.remove(&name);
                 self.move_details(&name, None);
                 self.tables.remove(table);
@@ -205,6 +206,7 @@ impl Catalog {
                 self.names.insert(name.clone(), Relation::View(view.clone()));
             }
             Edit::DropView { name } => {
+                self.note_dropped_relation(lsn, name);
                 self.names.remove(name);
                 self.move_details(name, None);
             }
@@ -216,6 +218,7 @@ impl Catalog {
             }
             Edit::DropNamespace { name } => {
                 assert!(self.names_in(name).next().is_none(), "only an empty namespace is dropped");
+                self.note_dropped_schema(lsn, name);
                 self.namespaces.by_name.remove(name);
                 Arc::make_mut(&mut self.access).forget_schema(name);
             }
@@ -270,7 +273,10 @@ impl Catalog {
                 self.open_checkpoint = None;
             }
             &Edit::ExtendLine { token } => self.line = super::LineMark { number: self.line.number + 1, lsn, token },
-            Edit::RaiseHorizon { to } => self.horizon = *to,
+            Edit::RaiseHorizon { to } => {
+                self.horizon = *to;
+                self.forget_dropped();
+            }
             Edit::ForgetRetired { through } => {
                 while self.retired.front().is_some_and(|retired| retired.at <= *through) {
                     self.retired.pop_front();

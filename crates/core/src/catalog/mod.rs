@@ -5,6 +5,7 @@
 //!
 //! Chunks and tombstones are not here. They follow from the writes, and only delta nodes know them.
 
+mod dropped;
 mod edit;
 mod file;
 mod heat;
@@ -22,6 +23,7 @@ use std::sync::Arc;
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
+pub use self::dropped::DroppedObjects;
 pub use self::edit::Edit;
 pub use self::file::{Bitmap, ColumnStats, File, KeyIndex};
 pub use self::heat::{Heat, HeatMap, SCAN_HEAT, SortKeyRange, TableHeat};
@@ -66,6 +68,8 @@ pub struct Catalog {
     pub rosters: Arc<Rosters>,
     #[serde(deserialize_with = "crate::version::since::<5, _, _>")]
     pub access: Arc<Access>,
+    #[serde(deserialize_with = "crate::version::since::<13, _, _>")]
+    pub dropped: DroppedObjects,
     /// The oldest LSN that any snapshot can still be read at. Only a pinned snapshot may be older.
     pub horizon: Lsn,
     /// The pinned snapshots, keyed by the LSN of the entry that made each pin.
@@ -196,6 +200,7 @@ impl Catalog {
             members: OrdMap::new(),
             rosters: Arc::default(),
             access: Arc::default(),
+            dropped: DroppedObjects::default(),
             horizon: Lsn::ZERO,
             pins: OrdMap::new(),
             checkpoint: None,

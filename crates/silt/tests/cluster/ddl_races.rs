@@ -232,12 +232,12 @@ async fn rights_go_to_the_role_and_the_table_that_were_named() {
     race.refuses(&tables, "GRANT SELECT ON t TO mallory", "DROP ROLE mallory; CREATE ROLE mallory").await;
 
     let ann = connect(&race.cluster.url(0).replace("silt@", "ann@")).await.unwrap();
-    for (removal, code) in [("ALTER TABLE secrets RENAME TO old", "42501"), ("DROP TABLE secrets", "40001")] {
+    for removal in ["ALTER TABLE secrets RENAME TO old", "DROP TABLE secrets"] {
         rows(&race.quick, "GRANT SELECT ON t, secrets TO ann").await;
         rows(&ann, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM t").await;
         let namesake = "CREATE TABLE secrets (word TEXT); GRANT SELECT ON secrets TO ann";
         rows(&race.quick, &format!("REVOKE SELECT ON secrets FROM ann; {removal}; {namesake}")).await;
-        assert_eq!(error_code(&ann, "SELECT * FROM secrets").await, code);
+        assert_eq!(error_code(&ann, "SELECT * FROM secrets").await, "42501");
         rows(&ann, "ROLLBACK").await;
     }
 }

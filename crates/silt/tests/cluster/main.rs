@@ -19,6 +19,7 @@ mod copy_objects;
 mod ddl_races;
 mod delta_memory;
 mod delta_nodes;
+mod dropped_tables;
 mod durability;
 mod elastic;
 mod entry_cost;
