@@ -2,13 +2,24 @@
 
 **How it showed.** With version 5 stored, `INSERT INTO t VALUES (1, 3) RETURNING v` gave 5, and without `RETURNING` it said `INSERT 0 1`.
 
+**What is promised.** The interface promises a true count for `UPDATE`, `DELETE` and `DO NOTHING`, and names none for an upsert. But PostgreSQL does not count a row that it skips (P19).
+
 **Cause.** An upsert is blind: only the delta compares versions. `RETURNING` then read whatever row the key had.
 
 **Fix.** `RETURNING` leaves out a change that its key's version outranks, and so does its count.
 
-**Still open.** The count without `RETURNING`. To know it, every `INSERT` into such a table would have to read its keys' rows, from the store once they are folded. Those
-writes would then stop while the store or the delta is away, which breaks a larger promise.
+The count without `RETURNING` was first given up, because reading rows needs the store. But the key indexes hold every key's version, so a new request to the delta
+nodes gives them with no row read. An `INSERT` or a `COPY … FROM STDIN` subtracts the changes that those, or its transaction's own earlier changes, outrank. The answer decides only the count: every
+change is still sent, and nothing joins the read set. If no answer comes in two seconds, or the keys do not fit in memory, the write goes on with a notice.
 
-**Test.** `an_upsert_that_its_version_voids_returns_no_row`. The other case is expected to fail.
+**Still open.** Three counts can be too high. The first two cannot be true unless blind writes fail more often.
 
-**Cost.** None.
+- With no replica of the tablet in reach, nobody knows the version. Two clusters that differ only in it look the same to the writer, who must give both the same count or refuse both.
+- Inside `BEGIN` the count is told before the commit, and a higher version may commit in between. Only `40001` could take it back. For whole rows the outcome is that of the
+  serial order in which the counted write came first. A lone statement has the same race, for a moment. It could ask after its commit, but the delta keeps no outcome for each change, and one entry holds many transactions.
+- A `COPY` from a bucket counts the rows that it reads. This was not attempted: its tasks run on many nodes, and none sees all the versions of a key.
+
+**Tests.** `versions::an_upsert_that_a_higher_version_outranks_is_not_counted`, `an_upsert_that_cannot_learn_its_keys_versions_still_commits`, and the cases of K-23. That of the race is expected to fail.
+
+**Cost.** A message (protocol version 13). Each batch of a write to a table with a `version_column` takes a round trip to the log and one to the delta, which looks its keys up twice. While the
+delta lags or is cut off, a transaction waits up to two seconds for each batch that is answered late, and once for one that is not. Other tables pay nothing.

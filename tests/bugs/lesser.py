@@ -176,6 +176,17 @@ def an_upsert_that_its_version_voids_is_not_counted():
 
 
 @sql_case
+def an_upsert_that_loses_to_a_later_version_is_not_counted():
+    """K-23. The count has been told by then, and a blind write must not conflict."""
+    db, other = servers()[0].connect(), servers()[0].connect()
+    db.execute("CREATE TABLE t (id INT PRIMARY KEY, v INT) WITH (version_column = 'v')")
+    db.execute("BEGIN")
+    told = outcome(db, "INSERT INTO t VALUES (1, 3)")
+    other.execute("INSERT INTO t VALUES (1, 5)")
+    assert (told, outcome(db, "COMMIT")) != ("INSERT 0 1", "COMMIT"), "an upsert that changed nothing was counted"
+
+
+@sql_case
 def an_upsert_that_its_version_voids_returns_no_row():
     """K-23. Nor does a partial update."""
     db = servers()[0].connect()

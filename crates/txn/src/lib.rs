@@ -31,6 +31,7 @@ mod table_write;
 mod table_writer;
 mod transaction;
 mod values;
+mod versions;
 mod workspace;
 mod write_set;
 

@@ -54,10 +54,10 @@ pub(crate) struct KeyState {
 }
 
 /// What some steps have done to one table.
-struct OwnWrites<'a> {
-    writes: Vec<&'a TableWrite>,
+pub(crate) struct OwnWrites<'a> {
+    pub writes: Vec<&'a TableWrite>,
     /// The snapshot's rows still count: the steps have neither created nor truncated it.
-    keeps_stored: bool,
+    pub keeps_stored: bool,
 }
 
 impl OwnWrites<'_> {
@@ -81,6 +81,10 @@ pub(crate) struct Overlay<'a> {
 impl<'a> Overlay<'a> {
     pub fn new(resources: &'a Resources, writes: &'a WriteSet) -> Self {
         Self { resources, writes, max_read_bytes: resources.settings.working_bytes }
+    }
+
+    pub fn own_writes(&self, table: TableId) -> OwnWrites<'_> {
+        self.own(self.writes.len(), table)
     }
 
     pub fn has_written(&self, table: TableId) -> bool {

@@ -27,6 +27,7 @@ use crate::resources::Resources;
 use crate::sequences::{BorrowedValues, CurrentValues, PrivateSequences};
 use crate::table_write::{KeySelection, TableWrite, keys_of};
 use crate::values::literal::Bindings;
+use crate::versions::{WriteCount, WriteCounter};
 use crate::write_set::{Savepoint, WriteSet, WriteStep};
 
 pub(crate) struct Workspace {
@@ -44,6 +45,7 @@ pub(crate) struct Workspace {
     /// The session's temporary schema, if a step has created it. That step may since have been rolled back.
     new_temporary_schema: Option<Arc<TemporarySchema>>,
     writes: WriteSet,
+    counter: WriteCounter,
     /// Absent until the first statement, and after a rollback.
     view: Option<CatalogView>,
     /// Whether all its statements read the rows of one snapshot. Names and privileges are still those of each statement's.
@@ -81,6 +83,7 @@ impl Workspace {
         Self {
             began_micros: resources.host.clock.now_micros(),
             writes: WriteSet::new(&resources),
+            counter: WriteCounter::default(),
             resources,
             role,
             login: None,
@@ -197,6 +200,7 @@ impl Workspace {
 
     pub fn roll_back_to(&mut self, savepoint: Savepoint) {
         self.writes.roll_back_to(savepoint);
+        self.counter.forget_versions();
         self.view = None;
         self.redo = None;
     }
@@ -315,6 +319,7 @@ impl Workspace {
         let has_effect = view.apply(&ddl, self.role)?;
         if has_effect {
             self.writes.push_ddl(ddl, view.catalog());
+            self.counter.forget_versions();
         }
         Ok(has_effect)
     }
@@ -375,6 +380,13 @@ impl Workspace {
             Box::pin(self.refuse_new_long_keys(&write.table, &batch)).await?;
         }
         Ok(())
+    }
+
+    /// Makes a blind write the next step, and counts the changes that no higher version outranks.
+    pub async fn push_and_count(&mut self, write: TableWrite) -> WriteCount {
+        let count = self.counter.count(&self.resources, Overlay::new(&self.resources, &self.writes), &write).await;
+        self.writes.push(write);
+        count
     }
 
     /// A row whose key is from before there was a limit can still be changed and deleted.

@@ -76,7 +76,11 @@ impl Session {
             copy.write(writes, data).await?;
         }
         *stage = Stage::Received;
-        copy.finish(writes).await
+        let done = self.client.watch(Box::pin(copy.finish(writes))).await?;
+        if let Some(notice) = &done.notice {
+            self.client.replies.notice(notice);
+        }
+        Ok(done.rows.unwrap_or_default())
     }
 
     /// Returns the client's next piece of data, or `None` at the end of the `COPY`.

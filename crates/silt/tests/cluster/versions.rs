@@ -1,6 +1,11 @@
 //! Keys and versions that a client has not given, in tables with a `version_column`. The rest is in `write_versions.slt`.
 
-use crate::harness::{Cluster, error_code, psql, rows};
+use std::pin::pin;
+
+use bytes::Bytes;
+use futures::SinkExt;
+
+use crate::harness::{Cluster, error_code, psql, rows, rows_with_retry};
 use crate::races::count;
 
 #[tokio::test]
@@ -41,4 +46,53 @@ async fn an_insert_that_a_deleted_key_outranks_is_not_counted() {
     let id = rows(&client, "BEGIN; INSERT INTO t (v) VALUES (1) RETURNING id").await.remove(0);
     rows(&other, &format!("INSERT INTO t VALUES ({id}, 5); DELETE FROM t")).await;
     assert_eq!(error_code(&client, "COMMIT").await, "23505");
+}
+
+#[tokio::test]
+async fn an_upsert_that_a_higher_version_outranks_is_not_counted() {
+    let cluster = Cluster::start().await;
+    let client = cluster.client(0).await;
+    rows(&client, "CREATE TABLE t (id INT PRIMARY KEY, v INT, n INT) WITH (version_column = 'v')").await;
+    rows(&client, "INSERT INTO t VALUES (1, 5), (2, 5); DELETE FROM t WHERE id = 2; CHECKPOINT").await;
+    rows(&client, "INSERT INTO t VALUES (3, 5), (4, 5); DELETE FROM t WHERE id = 4").await;
+    let stale = "INSERT INTO t VALUES (1, 4), (2, 4), (3, 4), (4, 4)";
+    assert_eq!(count(&client, stale).await, 0);
+    assert_eq!(count(&client, &format!("{stale}, (5, 4) ON CONFLICT (id) DO UPDATE SET v = EXCLUDED.v")).await, 1);
+    assert_eq!(count(&client, "INSERT INTO t VALUES (1, 5), (6, 2), (6, 1), (6, 2)").await, 3);
+    let mut copy = pin!(client.copy_in("COPY t (id, v, _deleted) FROM STDIN").await.unwrap());
+    copy.send(Bytes::from("1\t4\tf\n3\t4\tt\n5\t6\tt\n5\t5\tf\n")).await.unwrap();
+    assert_eq!(copy.finish().await.unwrap(), 1);
+
+    for (sql, expected) in [
+        ("BEGIN", 0),
+        ("INSERT INTO t VALUES (7, 5)", 1),
+        ("INSERT INTO t VALUES (7, 4), (8, 4)", 1),
+        ("SAVEPOINT s", 0),
+        ("UPDATE t SET v = 9 WHERE id = 8", 1),
+        ("INSERT INTO t VALUES (8, 8)", 0),
+        ("ROLLBACK TO s", 0),
+        ("INSERT INTO t VALUES (7, 4), (8, 8)", 1),
+        ("TRUNCATE t", 0),
+        ("INSERT INTO t VALUES (1, 1), (8, 1)", 2),
+        ("ROLLBACK", 0),
+    ] {
+        assert_eq!(count(&client, sql).await, expected, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn an_upsert_that_cannot_learn_its_keys_versions_still_commits() {
+    let cluster = Cluster::start().await;
+    let client = cluster.client(0).await;
+    rows(&client, "CREATE TABLE t (id INT PRIMARY KEY, v INT) WITH (version_column = 'v')").await;
+    rows(&client, "INSERT INTO t VALUES (1, 5)").await;
+    for node in ["delta-1", "delta-2"] {
+        cluster.pause(node).await;
+    }
+    let told = psql(&cluster.url(0), &["INSERT INTO t VALUES (1, 3), (2, 3)"], "").await;
+    for node in ["delta-1", "delta-2"] {
+        cluster.resume(node).await;
+    }
+    told.unwrap();
+    assert_eq!(rows_with_retry(&client, "SELECT * FROM t ORDER BY id").await, ["1|5", "2|3"]);
 }

@@ -194,7 +194,12 @@ pub(super) async fn insert(
     if insert.on.is_none() {
         generated_keys::require_new(workspace, &mut writer, &mut write).await?;
     }
+    let is_blind = !matches!(on_conflict, OnConflict::Nothing | OnConflict::Update(_));
     let write = apply_on_conflict(workspace, on_conflict, write, missing, bindings).await?;
+    // `RETURNING` reads the rows, and counts those that it returns.
+    if is_blind && insert.returning.is_none() {
+        return Ok(Done::of_blind_write("INSERT 0", workspace.push_and_count(write).await));
+    }
     let count = write.len() as u64;
     workspace.writes_mut().push(write);
     Ok(Done::counted("INSERT 0", count))

@@ -39,6 +39,7 @@ use crate::commit::CommitEnding;
 use crate::ddl;
 use crate::transaction::Transaction;
 use crate::values::literal::{self, Bindings};
+use crate::versions::WriteCount;
 use crate::workspace::Workspace;
 
 type StatementTypes = (Vec<Option<PgType>>, Option<Vec<ResultColumn>>);
@@ -55,6 +56,10 @@ pub struct Done {
 impl Done {
     pub(super) fn counted(verb: &'static str, rows: u64) -> Self {
         Self { verb, rows: Some(rows), notice: None, returned: None }
+    }
+
+    fn of_blind_write(verb: &'static str, WriteCount { rows, notice }: WriteCount) -> Self {
+        Self { notice, ..Self::counted(verb, rows) }
     }
 
     pub fn tag(&self) -> String {
