@@ -456,7 +456,8 @@ impl ContextProvider for Relations<'_> {
                 }
                 _ => self.settings,
             };
-            let function = system::function(name, catalog, settings)?;
+            let present = self.scope.and_then(|scope| scope.present.clone());
+            let function = system::function(name, catalog, present, settings)?;
             self.session.was_asked.set(true);
             Some(function)
         })

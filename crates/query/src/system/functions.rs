@@ -21,6 +21,7 @@ use super::definitions::view_definition;
 use super::names::{self, ListedRelation, NameContext, constant, integers, quoted};
 use super::objects::acl_item;
 use super::roles::{has_privilege, has_role, inquiry};
+use super::source::shows_stats;
 use super::{aliases, routines, types, variables};
 use crate::settings::QuerySettings;
 
@@ -42,15 +43,22 @@ const NEED_NO_SNAPSHOT: [&str; 10] = [
 /// function that is given a catalog.
 pub(crate) fn looks_up_names(name: &str) -> bool {
     static GIVEN_A_CATALOG: LazyLock<BTreeSet<String>> = LazyLock::new(|| {
-        let is_given_one = |name: &String| function(name, Arc::new(Catalog::new(Epoch(0))), &Arc::default()).is_some();
+        let is_given_one =
+            |name: &String| function(name, Arc::new(Catalog::new(Epoch(0))), None, &Arc::default()).is_some();
         LISTS.public_names().into_iter().filter(is_given_one).collect()
     });
     // The keywords are read from a system table.
     name == "pg_get_keywords" || (GIVEN_A_CATALOG.contains(name) && !NEED_NO_SNAPSHOT.contains(&name))
 }
 
-/// These read one catalog, so unlike other functions they are made for each query.
-pub(crate) fn function(name: &str, catalog: Arc<Catalog>, settings: &Arc<QuerySettings>) -> Option<Arc<ScalarUDF>> {
+/// These read one catalog, so unlike other functions they are made for each query. `present` is given if that catalog is an
+/// older snapshot's.
+pub(crate) fn function(
+    name: &str,
+    catalog: Arc<Catalog>,
+    present: Option<Arc<Catalog>>,
+    settings: &Arc<QuerySettings>,
+) -> Option<Arc<ScalarUDF>> {
     let name = *LISTS.function(name)?.names.iter().find(|listed| **listed == name)?;
     let asker = settings.role;
     let context = NameContext::new(Arc::clone(&catalog), settings);
@@ -169,7 +177,11 @@ pub(crate) fn function(name: &str, catalog: Arc<Catalog>, settings: &Arc<QuerySe
         // The planner adds the bytes that are in the delta as a second argument.
         "pg_table_size" | "pg_relation_size" | "pg_total_relation_size" | "pg_indexes_size" => {
             size(name, move |call| {
+                let is_hidden = |table: &Table| {
+                    ![&catalog].into_iter().chain(&present).all(|catalog| shows_stats(catalog, asker, table.id))
+                };
                 let of = |oid| match context.relation(oid)? {
+                    ListedRelation::Table(table) | ListedRelation::Key(table) if is_hidden(&table) => None,
                     ListedRelation::Table(table) => Some(stored_bytes(&catalog, &table, name)),
                     ListedRelation::Key(table) if name != "pg_indexes_size" => {
                         Some(stored_bytes(&catalog, &table, "pg_indexes_size"))

@@ -131,11 +131,13 @@ impl RowSource {
     }
 
     pub fn sees_stats_of(&self, table: TableId) -> bool {
-        let may_read = |Catalog { access, tables, .. }: &Catalog| {
-            tables
-                .get(&table)
-                .is_some_and(|table| access.has(self.settings.role, access.relation(&table.name), Privileges::SELECT))
-        };
-        self.sees_all_stats() || (may_read(self.stored()) && self.scope.present.as_deref().is_none_or(may_read))
+        let shows = |catalog| shows_stats(catalog, self.settings.role, table);
+        self.sees_all_stats() || (shows(self.stored()) && self.scope.present.as_deref().is_none_or(shows))
     }
+}
+
+/// Whether a role may see a table's sizes and files.
+pub(super) fn shows_stats(Catalog { access, tables, .. }: &Catalog, role: RoleId, table: TableId) -> bool {
+    access.has_rights_of(role, RoleId::READ_ALL_STATS)
+        || tables.get(&table).is_some_and(|table| access.has(role, access.relation(&table.name), Privileges::SELECT))
 }

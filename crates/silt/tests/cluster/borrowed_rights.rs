@@ -46,3 +46,19 @@ async fn only_a_superuser_can_open_the_login_of_a_superusers_member() {
     }
     rows(&ann, "CREATE ROLE bob; ALTER ROLE bob LOGIN PASSWORD 'his'").await;
 }
+
+#[tokio::test]
+async fn a_role_learns_the_size_only_of_a_table_that_it_may_read() {
+    let cluster = Cluster::start().await;
+    let admin = cluster.client(0).await;
+    rows(&admin, "CREATE USER ann; CREATE TABLE t (k INT PRIMARY KEY); INSERT INTO t VALUES (1); CHECKPOINT").await;
+    let ann = connect(&cluster.url(0).replace("silt@", "ann@")).await.unwrap();
+    let shown = "SELECT count(*) FROM (VALUES (pg_table_size('t')), (pg_indexes_size('t')), (pg_relation_size('t_pkey'))) \
+                 AS sizes (size) WHERE size > 0";
+    assert_eq!(rows(&ann, shown).await, ["0"]);
+    rows(&admin, "GRANT SELECT ON t TO ann").await;
+    rows(&ann, "BEGIN ISOLATION LEVEL REPEATABLE READ").await;
+    assert_eq!(rows(&ann, shown).await, ["3"]);
+    rows(&admin, "REVOKE SELECT ON t FROM ann").await;
+    assert_eq!(rows(&ann, shown).await, ["0"]);
+}
