@@ -4,12 +4,14 @@ import contextlib
 import resource
 import socket
 import struct
+import subprocess
+import tempfile
 import threading
 import time
 
 import psycopg
-from harness import case, happens
-from security import Guarded, message, send, within
+from harness import SILT, case, happens
+from security import Guarded, message, resident_mib, send, within
 
 # X-7
 
@@ -150,6 +152,28 @@ def prepared_statements_stay_within_memory():
 
 
 # X-9
+
+
+@case
+def unfinished_handshakes_stay_within_memory():
+    """X-51. Each stranger on the RPC port sends most of a `ClientHello` of 64 KiB."""
+    hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (min(hard, 20_000), hard))
+    certs = tempfile.mkdtemp()
+    subprocess.run([SILT, "certs", "--dir", certs], check=True, capture_output=True)
+    hello = (b"\x01\x00\xff\xf0").ljust(16_000, b"\0"), *[bytes(16_000)] * 3
+    hello = b"".join(b"\x16\x03\x01" + struct.pack("!h", len(record)) + record for record in hello)
+    with Guarded("--certs", f"{certs}/node") as cluster, contextlib.ExitStack() as open_sockets:
+        host, port = cluster.nodes("query")[0]["rpc"].split(":")
+        before, deadline = resident_mib(cluster.pid), time.monotonic() + 60
+        for _ in range(min(hard - 200, 10_000)):
+            if cluster.over or time.monotonic() > deadline:
+                break
+            with contextlib.suppress(OSError):
+                open_sockets.enter_context(socket.create_connection((host, int(port)), timeout=2)).sendall(hello)
+        cluster.assert_unharmed(1)
+        grown = resident_mib(cluster.pid, "VmHWM") - before
+        assert grown < 200, f"strangers took {grown} MiB"
 
 
 @case

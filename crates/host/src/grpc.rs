@@ -13,11 +13,13 @@ use bytes::{Buf, BufMut, Bytes};
 use parking_lot::Mutex;
 use silt_core::{Error, Result};
 use tokio::net::TcpListener;
+use tokio_rustls::TlsAcceptor;
 use tonic::Status;
 use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
 use tonic::transport::server::TcpIncoming;
-use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity, Server, ServerTlsConfig};
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity, Server};
 
+use crate::handshakes::{self, HANDSHAKE_TIMEOUT};
 use crate::rpc::{CallError, Lane, Network, Routes};
 use crate::tls::{Certificates, NODE_NAME};
 
@@ -35,19 +37,16 @@ const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// pair of its nodes, so it does that seldom.
 const SERVER_PING_INTERVAL: Duration = Duration::from_secs(15);
 const PING_TIMEOUT: Duration = Duration::from_secs(5);
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
-static TLS: OnceLock<(ClientTlsConfig, ServerTlsConfig)> = OnceLock::new();
+static TLS: OnceLock<(ClientTlsConfig, TlsAcceptor)> = OnceLock::new();
 
-/// From now on this process calls and answers only over TLS, and only peers with a certificate from the same authority.
+/// From now on this process calls and answers only over TLS, and only peers with a node's certificate from the same authority.
 pub fn require_tls(certificates: &Certificates) -> Result<()> {
     let authority = Certificate::from_pem(&certificates.authority);
     let identity = Identity::from_pem(&certificates.node.certificate, &certificates.node.key);
-    let client = ClientTlsConfig::new().ca_certificate(authority.clone()).identity(identity.clone());
+    let client = ClientTlsConfig::new().ca_certificate(authority).identity(identity);
     let client = client.domain_name(NODE_NAME).timeout(HANDSHAKE_TIMEOUT);
-    let server = ServerTlsConfig::new().client_ca_root(authority).identity(identity).timeout(HANDSHAKE_TIMEOUT);
-    // This finds a bad certificate now, and not at the first call.
-    Server::builder().tls_config(server.clone()).map_err(Error::internal)?;
+    let server = handshakes::acceptor(certificates)?;
     TLS.set((client, server)).map_err(|_| Error::internal("the process has certificates already"))
 }
 
@@ -129,11 +128,7 @@ fn failed_to_connect(status: &Status) -> bool {
 /// Answers `routes`, and any `other` gRPC services, until it is dropped.
 pub async fn serve(listener: TcpListener, routes: Routes, other: tonic::service::Routes) -> Result<()> {
     let ours = axum::routing::post(answer).with_state(Arc::new(routes));
-    let mut server = Server::builder();
-    if let Some((_, tls)) = TLS.get() {
-        server = server.tls_config(tls.clone()).map_err(Error::internal)?;
-    }
-    server
+    let server = Server::builder()
         .http2_keepalive_interval(Some(SERVER_PING_INTERVAL))
         .http2_keepalive_timeout(Some(PING_TIMEOUT))
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
@@ -141,10 +136,12 @@ pub async fn serve(listener: TcpListener, routes: Routes, other: tonic::service:
         .max_frame_size(FRAME_BYTES)
         // Hedged and timed-out calls are cancelled all the time; that is not an attack.
         .http2_max_pending_accept_reset_streams(Some(1 << 16))
-        .add_routes(other.into_axum_router().route("/silt/{method}", ours).into())
-        .serve_with_incoming(TcpIncoming::from(listener).with_nodelay(Some(true)))
-        .await
-        .map_err(Error::internal)
+        .add_routes(other.into_axum_router().route("/silt/{method}", ours).into());
+    let served = match TLS.get() {
+        Some((_, acceptor)) => server.serve_with_incoming(handshakes::admitted(listener, acceptor.clone())).await,
+        None => server.serve_with_incoming(TcpIncoming::from(listener).with_nodelay(Some(true))).await,
+    };
+    served.map_err(Error::internal)
 }
 
 async fn answer(

@@ -10,6 +10,7 @@ mod cores;
 pub mod disk;
 mod flight;
 pub mod grpc;
+mod handshakes;
 pub mod memory;
 mod priority;
 mod random;

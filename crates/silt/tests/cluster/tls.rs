@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::process::Output;
 
+use rcgen::{CertificateParams, DistinguishedName, DnType, Issuer, KeyPair};
 use silt_host::tls::{Certificates, NODE_NAME};
 use tokio::process::Command;
 use tokio::time::timeout;
@@ -20,6 +21,20 @@ async fn make_certificates(dir: &Path, name: &str) -> Certificates {
     let output = run(Command::new(SILT).args(["certs", "--name", name, "--dir"]).arg(dir)).await;
     assert!(output.status.success(), "{output:?}");
     Certificates::load(&dir.join(name)).unwrap()
+}
+
+/// A certificate that the authority in `dir` has signed for a client, and not for a node.
+fn clients_identity(dir: &Path) -> Identity {
+    let authority_key = KeyPair::from_pem(&std::fs::read_to_string(dir.join("ca.key")).unwrap()).unwrap();
+    let mut authority = CertificateParams::default();
+    authority.distinguished_name = DistinguishedName::new();
+    authority.distinguished_name.push(DnType::CommonName, "Silt cluster authority");
+    let key = KeyPair::generate().unwrap();
+    let client = CertificateParams::new(["ann.example.com".to_owned()]).unwrap();
+    Identity::from_pem(
+        client.signed_by(&key, &Issuer::new(authority, authority_key)).unwrap().pem(),
+        key.serialize_pem(),
+    )
 }
 
 /// Whether the node at `address` gives any gRPC answer to a caller with these settings.
@@ -50,7 +65,8 @@ async fn only_holders_of_the_clusters_certificates_get_in() {
     let holding = |it: &Certificates| trusting.clone().identity(Identity::from_pem(&it.node.certificate, &it.node.key));
     for node in cluster.status().await.nodes {
         assert!(answers(&node.rpc, Some(holding(&later))).await, "{}", node.name);
-        for stranger in [None, Some(trusting.clone()), Some(holding(&foreign))] {
+        let client = trusting.clone().identity(clients_identity(&ours));
+        for stranger in [None, Some(trusting.clone()), Some(holding(&foreign)), Some(client)] {
             assert!(!answers(&node.rpc, stranger).await, "{}", node.name);
         }
     }
