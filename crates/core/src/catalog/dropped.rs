@@ -64,7 +64,7 @@ impl DroppedObjects {
     }
 
     fn forget_oldest(&mut self) {
-        self.weight -= self.objects.pop_front().expect("only objects have weight").weight();
+        self.weight = self.objects.pop_front().map_or(0, |oldest| self.weight.saturating_sub(oldest.weight()));
     }
 
     /// A schema that is renamed is dropped under its old name, so the latest counts.
@@ -112,5 +112,30 @@ impl Catalog {
         while self.dropped.objects.front().is_some_and(|object| object.at <= oldest_snapshot) {
             self.dropped.forget_oldest();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Epoch;
+    use crate::access::RoleId;
+    use crate::catalog::{Edit, Pin};
+
+    #[test]
+    fn dropped_objects_are_kept_while_a_snapshot_has_them_and_there_is_room() {
+        let mut catalog = Catalog::new(Epoch(0));
+        for number in 1..=MAX_WEIGHT + 1 {
+            let acl = Acl::owned_by(RoleId::ADMIN);
+            catalog.dropped.push(DroppedObject { at: Lsn(number), id: CatalogId::View(number), schema: 0, acl });
+        }
+        let oldest = |catalog: &Catalog| catalog.dropped.objects.front().map(|object| object.at);
+        assert_eq!(oldest(&catalog), Some(Lsn(2)));
+        catalog.pins.insert(Lsn(11), Pin { at: Lsn(10), holder: "query-1".into(), saved: None });
+        catalog.apply(Lsn(30), &Edit::RaiseHorizon { to: Lsn(20) });
+        assert_eq!(oldest(&catalog), Some(Lsn(11)));
+        catalog.pins.clear();
+        catalog.apply(Lsn(31), &Edit::RaiseHorizon { to: Lsn(21) });
+        assert_eq!(oldest(&catalog), Some(Lsn(22)));
     }
 }
