@@ -22,6 +22,7 @@ mod checks;
 mod common_tables;
 mod decorrelation;
 mod dialect;
+mod parameter_places;
 mod parameters;
 pub(crate) mod plan_cache;
 mod relations;

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use datafusion::arrow::datatypes::DataType as ArrowType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::{self as logical, LogicalPlan};
+use datafusion::logical_expr::{self as logical, BinaryExpr, LogicalPlan, Operator};
 use datafusion::sql::planner::{PlannerContext, SqlToRel};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr, Value};
 use silt_core::error::SqlState;
@@ -14,6 +14,7 @@ use silt_sql::error::from_datafusion;
 use silt_sql::types::{BaseType, Parameter, PgType, TimeZone};
 use silt_sql::walk::walk_expressions_mut;
 
+use super::parameter_places::{cast_open, fill_unplannable};
 use super::relations::Relations;
 use super::tree::syntax::{cast, data_type, flow, last_name, literal, null, outcome, string, take};
 use crate::request::ResultColumn;
@@ -22,23 +23,53 @@ use crate::request::ResultColumn;
 const MAX_PARAMETERS: usize = u16::MAX as usize;
 
 pub(super) fn bind(query: &mut ast::Query, parameters: &[Parameter], zone: &TimeZone) -> Result<()> {
+    let value = |parameter: &Parameter| Ok(parameter.text(zone)?.map_or_else(null, string));
+    if !parameters.is_empty() {
+        let type_of = |index: usize| parameters.get(index)?.ty;
+        cast_open(query, |expr| is_open(expr, type_of));
+        bind_lists_of_texts(query, type_of, |index| value(&parameters[index]))?;
+    }
     for_each_placeholder(query, |index, expr| {
         let parameter = parameters.get(index).ok_or_else(|| undefined(&format!("${}", index + 1)))?;
-        *expr = typed(parameter.text(zone)?.map_or_else(null, string), parameter.ty)?;
+        *expr = typed(value(parameter)?, parameter.ty)?;
         Ok(())
     })
 }
 
+/// Whether it is a parameter that takes its type from its place.
+fn is_open(expr: &Expr, type_of: impl Fn(usize) -> Option<PgType>) -> bool {
+    index_of(expr).is_some_and(|index| type_of(index).is_none_or(is_text))
+}
+
+/// In `x = ANY($1)`, an array of texts takes its type from `x`, just as [one text](is_text) would. So it is given no cast.
+fn bind_lists_of_texts(
+    query: &mut ast::Query,
+    type_of: impl Fn(usize) -> Option<PgType>,
+    value: impl Fn(usize) -> Result<Expr>,
+) -> Result<()> {
+    let has_texts = |ty: PgType| ty.is_array && is_text(PgType { is_array: false, ..ty });
+    outcome(walk_expressions_mut(query, |expr| match expr {
+        Expr::AnyOp { compare_op: BinaryOperator::Eq, right, .. }
+        | Expr::AllOp { compare_op: BinaryOperator::NotEq, right, .. }
+            if let Some(index) = index_of(right).filter(|&index| type_of(index).is_some_and(has_texts)) =>
+        {
+            flow(value(index).map(|value| **right = value))
+        }
+        _ => ControlFlow::Continue(()),
+    }))
+}
+
 /// The types of a query's parameters, and its result columns. A parameter that nothing gives a type is text.
 pub(crate) fn describe(
-    query: Box<ast::Query>,
+    mut query: Box<ast::Query>,
     declared: &[Parameter],
     relations: &Relations<'_>,
 ) -> Result<(Vec<PgType>, Vec<ResultColumn>)> {
     let mut types: Vec<_> = declared.iter().map(|parameter| parameter.ty).collect();
+    cast_open(&mut query, |expr| is_open(expr, |index| *types.get(index)?));
     infer(query.clone(), &mut types, relations)?;
     let types: Vec<_> = types.into_iter().map(|ty| ty.unwrap_or(PgType::TEXT)).collect();
-    let mut query = query;
+    bind_lists_of_texts(&mut query, |index| types.get(index).copied(), |_| Ok(null()))?;
     for_each_placeholder(&mut query, |index, expr| {
         // A text parameter stays a placeholder. Its value will be bound as a quoted literal, and both take their type from their context.
         if !is_text(types[index]) {
@@ -46,6 +77,7 @@ pub(crate) fn describe(
         }
         Ok(())
     })?;
+    fill_unplannable(&mut query);
     Ok((types, super::analyse(relations.plan(query)?, relations)?.1))
 }
 
@@ -81,9 +113,21 @@ fn infer(mut query: Box<ast::Query>, types: &mut Vec<Option<PgType>>, relations:
         }
         Ok(())
     })?;
+    fill_unplannable(&mut query);
     let plan = relations.plan(query)?;
     super::checks::allow::check(&plan)?;
     let mut note = |node: &LogicalPlan, expr: &logical::Expr| {
+        // DataFusion gives both operands of `||` one type, but a number or a time is joined to text.
+        if let logical::Expr::BinaryExpr(BinaryExpr { left, op: Operator::StringConcat, right }) = expr {
+            for operand in [left, right] {
+                if let logical::Expr::Placeholder(placeholder) = &**operand
+                    && placeholder.field.as_ref().is_some_and(|field| field.data_type().is_primitive())
+                    && let Some(ty) = index_in(&placeholder.id).and_then(|index| types.get_mut(index))
+                {
+                    ty.get_or_insert(PgType::TEXT);
+                }
+            }
+        }
         let logical::Expr::Placeholder(placeholder) = expr else { return };
         let Some(index) = index_in(&placeholder.id).filter(|&index| index < types.len()) else { return };
         let counts_rows = matches!(node, LogicalPlan::Limit(_)).then_some(&ArrowType::Int64);

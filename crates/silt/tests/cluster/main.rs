@@ -43,6 +43,7 @@ mod objects;
 mod old_snapshots;
 mod outages;
 mod overload;
+mod parameters;
 mod plans;
 mod privileges;
 mod protocol;

@@ -1,0 +1,185 @@
+//! The places in a query that decide a parameter's type, where DataFusion infers none or the wrong one.
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    self, BinaryOperator, DataType, Expr, FunctionArg, FunctionArgExpr, JoinConstraint, JoinOperator, NamedWindowExpr,
+    SelectItem, SetExpr, TableFactor, UnaryOperator, Value, VisitorMut, WindowFrameBound, WindowFrameUnits, WindowSpec,
+    WindowType,
+};
+use silt_sql::walk::{walk_expressions, walk_mut};
+
+use super::tree::syntax::{arguments, cast, last_name, literal, null, string, take};
+
+/// Casts each parameter that `is_open` to the one type that its place allows: that of a condition, or of a count.
+pub(super) fn cast_open(query: &mut ast::Query, is_open: impl Fn(&Expr) -> bool) {
+    let _ = walk_mut(query, &mut TypedPlaces(&is_open));
+}
+
+struct TypedPlaces<'a>(&'a dyn Fn(&Expr) -> bool);
+
+impl TypedPlaces<'_> {
+    fn require(&self, expr: &mut Expr, ty: DataType) {
+        if self.0(expr) {
+            *expr = cast(take(expr), ty);
+        }
+    }
+
+    fn type_offsets(&self, window: &mut WindowSpec) {
+        if window.window_frame.as_ref().is_some_and(|frame| frame.units != WindowFrameUnits::Range) {
+            offsets(window).for_each(|offset| self.require(offset, DataType::BigInt(None)));
+        }
+    }
+
+    /// One integer among its arguments makes it a series of integers.
+    fn type_series(&self, arguments: &mut [FunctionArg]) {
+        let mut values = Vec::from_iter(arguments.iter_mut().filter_map(|argument| match argument {
+            FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Some(value),
+            _ => None,
+        }));
+        let integer = |value: &&mut Expr| match literal(value)? {
+            Value::Number(digits, _) => digits.parse::<i64>().ok(),
+            _ => None,
+        };
+        if let Some(largest) = values.iter().filter_map(integer).max() {
+            let ty = if i32::try_from(largest).is_ok() { DataType::Int(None) } else { DataType::BigInt(None) };
+            values.iter_mut().for_each(|value| self.require(value, ty.clone()));
+        }
+    }
+}
+
+impl VisitorMut for TypedPlaces<'_> {
+    type Break = ();
+
+    fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
+        use JoinOperator::*;
+        let joins = select.from.iter_mut().flat_map(|from| &mut from.joins);
+        let of_joins = joins.filter_map(|join| match &mut join.join_operator {
+            Join(on) | Inner(on) | Left(on) | LeftOuter(on) | Right(on) | RightOuter(on) | FullOuter(on) => {
+                if let JoinConstraint::On(condition) = on {
+                    Some(condition)
+                } else {
+                    None
+                }
+            }
+            _ => None,
+        });
+        for condition in of_joins.chain(&mut select.selection).chain(&mut select.having) {
+            self.require(condition, DataType::Boolean);
+        }
+        named_windows(&mut select.named_window).for_each(|window| self.type_offsets(window));
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<()> {
+        if let TableFactor::Table { name, args: Some(ast::TableFunctionArgs { args, .. }), .. }
+        | TableFactor::Function { name, args, .. } = factor
+            && last_name(name) == "generate_series"
+        {
+            self.type_series(args);
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        match expr {
+            Expr::BinaryOp { left, op: BinaryOperator::And | BinaryOperator::Or, right } => {
+                self.require(left, DataType::Boolean);
+                self.require(right, DataType::Boolean);
+            }
+            Expr::UnaryOp { op: UnaryOperator::Not, expr }
+            | Expr::IsTrue(expr)
+            | Expr::IsNotTrue(expr)
+            | Expr::IsFalse(expr)
+            | Expr::IsNotFalse(expr) => self.require(expr, DataType::Boolean),
+            Expr::Function(function) => {
+                if last_name(&function.name) == "ntile" {
+                    arguments(function).for_each(|buckets| self.require(buckets, DataType::Int(None)));
+                }
+                if let Some(WindowType::WindowSpec(window)) = &mut function.over {
+                    self.type_offsets(window);
+                }
+            }
+            _ => {}
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+/// For a query that is only described, puts constants where DataFusion can plan neither a placeholder nor a null: in the
+/// offset of a frame, and as a whole column of a set operation. No column changes its type.
+pub(super) fn fill_unplannable(query: &mut ast::Query) {
+    let _ = walk_mut(query, &mut UnplannablePlaces);
+}
+
+struct UnplannablePlaces;
+
+impl UnplannablePlaces {
+    fn fill_offsets(window: &mut WindowSpec) {
+        let is_unknown = |expr: &Expr| match literal(expr) {
+            Some(Value::Placeholder(_) | Value::Null) => ControlFlow::Break(()),
+            _ => ControlFlow::Continue(()),
+        };
+        for offset in offsets(window).filter(|offset| walk_expressions(&**offset, is_unknown).is_break()) {
+            *offset = string("0");
+        }
+    }
+
+    fn fill_side(side: &mut SetExpr) {
+        match side {
+            SetExpr::SetOperation { left, right, .. } => {
+                Self::fill_side(left);
+                Self::fill_side(right);
+            }
+            SetExpr::Query(query) => Self::fill_side(&mut query.body),
+            SetExpr::Select(select) => {
+                for item in &mut select.projection {
+                    if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item
+                        && matches!(literal(expr), Some(Value::Placeholder(_)))
+                    {
+                        *expr = null();
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+impl VisitorMut for UnplannablePlaces {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<()> {
+        if matches!(*query.body, SetExpr::SetOperation { .. }) {
+            Self::fill_side(&mut query.body);
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
+        named_windows(&mut select.named_window).for_each(Self::fill_offsets);
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        if let Expr::Function(ast::Function { over: Some(WindowType::WindowSpec(window)), .. }) = expr {
+            Self::fill_offsets(window);
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn named_windows(definitions: &mut [ast::NamedWindowDefinition]) -> impl Iterator<Item = &mut WindowSpec> {
+    definitions
+        .iter_mut()
+        .filter_map(|it| if let NamedWindowExpr::WindowSpec(it) = &mut it.1 { Some(it) } else { None })
+}
+
+fn offsets(window: &mut WindowSpec) -> impl Iterator<Item = &mut Expr> {
+    let bounds =
+        window.window_frame.iter_mut().flat_map(|it| std::iter::once(&mut it.start_bound).chain(&mut it.end_bound));
+    bounds.filter_map(|bound| match bound {
+        WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset) => offset.as_deref_mut(),
+        WindowFrameBound::CurrentRow => None,
+    })
+}

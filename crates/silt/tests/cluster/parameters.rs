@@ -1,0 +1,43 @@
+//! Parameters whose types come from their places. The driver has each statement described, and sends binary values.
+
+use tokio_postgres::Client;
+use tokio_postgres::types::{ToSql, Type};
+
+use crate::harness::{Cluster, rows};
+
+async fn ids(client: &Client, sql: &str, value: &(dyn ToSql + Sync)) -> Vec<i32> {
+    let found = client.query(sql, &[value]).await.unwrap_or_else(|error| panic!("{sql}: {error:?}"));
+    found.iter().map(|row| row.get(0)).collect()
+}
+
+async fn start() -> (Cluster, Client) {
+    let cluster = Cluster::with(&["--query-nodes=1"]).await;
+    let client = cluster.client(0).await;
+    let create = "CREATE TABLE t (id INT PRIMARY KEY, c CHAR(3), w TEXT)";
+    rows(&client, &format!("{create}; INSERT INTO t VALUES (1, 'a', 'a'), (2, 'b', 'a ')")).await;
+    (cluster, client)
+}
+
+#[tokio::test]
+async fn the_padding_of_a_char_does_not_count_in_a_parameter() {
+    let (_cluster, client) = start().await;
+    assert_eq!(ids(&client, "SELECT id FROM t WHERE c = ANY($1)", &["a  "]).await, [1]);
+    assert_eq!(ids(&client, "SELECT id FROM t WHERE c <> ALL($1)", &["a  "]).await, [2]);
+    assert_eq!(ids(&client, "SELECT id FROM t WHERE w = ANY($1)", &["a "]).await, [2]);
+    let declared = client.query_typed("SELECT id FROM t WHERE w = $1", &[(&"a ", Type::BPCHAR)]).await.unwrap();
+    assert_eq!(declared[0].get::<_, i32>(0), 1);
+    assert_eq!(client.execute("DELETE FROM t WHERE c = ANY($1)", &[&["a  "]]).await.unwrap(), 1);
+}
+
+#[tokio::test]
+async fn a_parameter_takes_the_type_that_its_place_allows() {
+    let (_cluster, client) = start().await;
+    for condition in ["WHERE $1", "WHERE NOT $1 OR id > 0", "WHERE $1 IS TRUE", "JOIN (SELECT 1) one ON $1"] {
+        assert_eq!(ids(&client, &format!("SELECT id FROM t {condition} ORDER BY id"), &true).await, [1, 2]);
+    }
+    assert_eq!(ids(&client, "SELECT g::int FROM generate_series(1, $1) g", &2).await, [1, 2]);
+    assert_eq!(ids(&client, "SELECT (ntile($1) OVER (ORDER BY id))::int FROM t ORDER BY 1", &2).await, [1, 2]);
+    assert_eq!(ids(&client, "SELECT min(id) OVER (ORDER BY id ROWS $1 PRECEDING) FROM t", &1_i64).await, [1, 1]);
+    assert_eq!(ids(&client, "SELECT id FROM t WHERE $1 || id = 'x2'", &"x").await, [2]);
+    assert_eq!(ids(&client, "SELECT count(*)::int FROM (SELECT w FROM t UNION SELECT $1) u", &"x").await, [3]);
+}
