@@ -9,6 +9,8 @@
 **Fix.** An array of texts after `= ANY` or `<> ALL` is bound like a quoted literal, and a `bpchar` loses its padding when it is bound. A parameter with no type of its own is cast where its
 place allows only one. While a statement is described, constants stand in the places where no placeholder can be planned.
 
+**Still open (X-55).** A `bpchar` parameter is text once it is trimmed, so the trailing spaces of a `VARCHAR` beside it still count. Before, it matched such a value if its own spaces were the same.
+
 **Tests.** `parameters::` in the cluster tests.
 
 **Cost.** None. A bare parameter in a set operation is described as text, whatever the other side is, and its value is then read as that side's type.

@@ -212,6 +212,15 @@ def two_log_nodes_with_sound_disks_go_on_after_one_restarts():
 
 
 @sql_case
+def a_bpchar_parameter_ignores_the_padding_of_a_varchar():
+    """X-55. PostgreSQL compares the two as `bpchar`."""
+    db = servers()[0].connect()
+    db.execute("CREATE TABLE t (v VARCHAR(3)); INSERT INTO t VALUES ('a ')")
+    found = db.pgconn.exec_params(b"SELECT v FROM t WHERE v = $1", [b"a"], [1042])
+    assert found.ntuples == 1, "the row was missed"
+
+
+@sql_case
 def a_quoted_date_in_values_takes_its_neighbours_type():
     """K-25."""
     answers_alike("VALUES ('2020-01-01'::date), ('2020-01-02')")

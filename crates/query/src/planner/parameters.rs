@@ -67,13 +67,15 @@ pub(crate) fn describe(
 ) -> Result<(Vec<PgType>, Vec<ResultColumn>)> {
     let mut types: Vec<_> = declared.iter().map(|parameter| parameter.ty).collect();
     cast_open(&mut query, |expr| is_open(expr, |index| *types.get(index)?));
-    infer(query.clone(), &mut types, relations)?;
+    let joined = infer(query.clone(), &mut types, relations)?;
     let types: Vec<_> = types.into_iter().map(|ty| ty.unwrap_or(PgType::TEXT)).collect();
     bind_lists_of_texts(&mut query, |index| types.get(index).copied(), |_| Ok(null()))?;
     for_each_placeholder(&mut query, |index, expr| {
         // A text parameter stays a placeholder. Its value will be bound as a quoted literal, and both take their type from their context.
         if !is_text(types[index]) {
             *expr = typed(null(), Some(types[index]))?;
+        } else if joined.contains(&index) {
+            *expr = cast(null(), ast::DataType::Text);
         }
         Ok(())
     })?;
@@ -81,7 +83,12 @@ pub(crate) fn describe(
     Ok((types, super::analyse(relations.plan(query)?, relations)?.1))
 }
 
-fn infer(mut query: Box<ast::Query>, types: &mut Vec<Option<PgType>>, relations: &Relations<'_>) -> Result<()> {
+/// Fills in the types that it finds, and returns the parameters that `||` joins to something other than text.
+fn infer(
+    mut query: Box<ast::Query>,
+    types: &mut Vec<Option<PgType>>,
+    relations: &Relations<'_>,
+) -> Result<HashSet<usize>> {
     for_each_placeholder(&mut query, |index, _| {
         types.resize(types.len().max(index + 1), None);
         Ok(())
@@ -104,8 +111,9 @@ fn infer(mut query: Box<ast::Query>, types: &mut Vec<Option<PgType>>, relations:
         }
         ControlFlow::Continue(())
     }))?;
+    let mut joined = HashSet::new();
     if types.iter().all(Option::is_some) {
-        return Ok(());
+        return Ok(joined);
     }
     for_each_placeholder(&mut query, |index, expr| {
         if types[index].is_some_and(|ty| !is_text(ty)) {
@@ -122,9 +130,10 @@ fn infer(mut query: Box<ast::Query>, types: &mut Vec<Option<PgType>>, relations:
             for operand in [left, right] {
                 if let logical::Expr::Placeholder(placeholder) = &**operand
                     && placeholder.field.as_ref().is_some_and(|field| field.data_type().is_primitive())
-                    && let Some(ty) = index_in(&placeholder.id).and_then(|index| types.get_mut(index))
+                    && let Some(index) = index_in(&placeholder.id).filter(|&index| index < types.len())
                 {
-                    ty.get_or_insert(PgType::TEXT);
+                    types[index].get_or_insert(PgType::TEXT);
+                    joined.insert(index);
                 }
             }
         }
@@ -145,7 +154,7 @@ fn infer(mut query: Box<ast::Query>, types: &mut Vec<Option<PgType>>, relations:
         })
     })
     .map_err(from_datafusion)?;
-    Ok(())
+    Ok(joined)
 }
 
 fn named_type(name: &ast::DataType, relations: &Relations<'_>) -> Option<PgType> {
