@@ -22,4 +22,5 @@ change is still sent, and nothing joins the read set. If no answer comes in two 
 **Tests.** `versions::an_upsert_that_a_higher_version_outranks_is_not_counted`, `an_upsert_that_cannot_learn_its_keys_versions_still_commits`, and the cases of K-23. That of the race is expected to fail.
 
 **Cost.** A message (protocol version 13). Each batch of a write to a table with a `version_column` takes a round trip to the log and one to the delta, which looks its keys up twice. While the
-delta lags or is cut off, a transaction waits up to two seconds for each batch that is answered late, and once for one that is not. Other tables pay nothing.
+delta lags or is cut off, a transaction waits up to two seconds for each batch that is answered late, and once for one that is not. That time counts towards `statement_timeout`.
+The versions take 48 bytes for each key until the transaction ends, and only while half of `txn.working_bytes` stays free. Other tables pay nothing.
