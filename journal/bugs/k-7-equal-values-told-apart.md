@@ -14,5 +14,5 @@ is a column type of its own, since data version 12, whose values lose their trai
 **Cost.** Grouping sets and a recursive `UNION` refuse intervals, as they do `JSONB`. A dump of a table with a `JSONB` key does not restore. A query that compares a `CHAR(n)` with a
 value is planned each time.
 
-**What is left.** Tables that exist keep their keys, so that every row can still be found: an old `JSONB` key tells `1` from `1.0`, and an old `CHAR(n)` is the `VARCHAR(n)` that
+**What is left.** Tables that exist keep their keys, so that every row can still be found: an old `JSONB` key [refuses a second spelling](k-41-old-jsonb-key.md), and an old `CHAR(n)` is the `VARCHAR(n)` that
 the catalog shows. A row inside a row still compares its `JSONB` as text.

@@ -22,6 +22,7 @@ mod convert;
 mod ddl;
 mod defaults;
 mod generated_keys;
+mod jsonb_keys;
 mod overlay;
 mod partial_update;
 mod resources;

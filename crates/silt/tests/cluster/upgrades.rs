@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use silt_core::version::DATA_VERSION;
 use tokio_postgres::Client;
 
-use crate::harness::{Cluster, rows_with_retry};
+use crate::harness::{Cluster, error_code, rows_with_retry};
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/formats/fixtures");
 const LOG_NODES: [&str; 3] = ["log-1", "log-2", "log-3"];
@@ -123,6 +123,24 @@ async fn older_data_is_read_written_and_folded() {
         cluster.up().await;
         assert_contents(&cluster.client(0).await, &expected).await;
     }
+}
+
+#[tokio::test]
+async fn an_old_jsonb_key_gets_no_second_row() {
+    let cluster = unpack(&Path::new(FIXTURES).join("data-version-11.tar.gz")).await;
+    cluster.up().await;
+    let client = cluster.client(0).await;
+    rows_with_retry(&client, r#"INSERT INTO documents_folded VALUES ('2'), ('30'), ('"2.0"'), ('[0.05]')"#).await;
+    for write in [
+        "INSERT INTO documents_folded VALUES ('2.0')",
+        r#"INSERT INTO documents_folded VALUES ('{"n": 1.50}') ON CONFLICT DO NOTHING"#,
+        "INSERT INTO documents_folded VALUES ('4'), ('4.0')",
+        "UPDATE documents_folded SET k = '2.00' WHERE k = '30'",
+    ] {
+        assert_eq!(error_code(&client, write).await, "0A000", "{write}");
+    }
+    let count = "SELECT count(*), count(DISTINCT k) FROM documents_folded";
+    assert_eq!(rows_with_retry(&client, count).await, ["5|5"]);
 }
 
 /// Changes the envelope that a file of a log node starts with, and mends its checksum.

@@ -21,7 +21,7 @@ use crate::table_write::{KeySelection, TableWrite};
 use crate::values::literal::Bindings;
 use crate::values::syntax;
 use crate::workspace::Workspace;
-use crate::{buffer, generated_keys};
+use crate::{buffer, generated_keys, jsonb_keys};
 
 /// How many objects have their footers read, or their versions checked, at once.
 const OBJECTS_AT_ONCE: usize = 32;
@@ -54,7 +54,10 @@ pub(crate) async fn load(workspace: &mut Workspace, sql: &str, bindings: &Bindin
     }
     uploads::refuse_mixed_exports(&store, &objects)?;
     let input_bytes: u64 = objects.iter().map(|object| object.size_bytes).sum();
-    let is_bulk = is_empty && (is_last || input_bytes >= loader.settings.min_bulk_in_block_bytes);
+    // A bulk load's keys do not pass through this node, which must check those that have `JSONB`.
+    let is_bulk = is_empty
+        && !jsonb_keys::is_in(&table.schema)
+        && (is_last || input_bytes >= loader.settings.min_bulk_in_block_bytes);
     let begin = |rows| {
         let bulk = is_bulk.then(|| loader.bulk_terms(&snapshot, &table, rows));
         loader.context.log.begin_load(loader.context.name.clone(), table.id, bulk)
