@@ -2,6 +2,7 @@
 //!
 //! Points are added by the method of Youngs and Cramer, and sets are merged by that of Chan, Golub and LeVeque. Both
 //! avoid subtracting two large sums of squares. An infinity or a NaN makes the second moments NaN, even if it is alone.
+//! So squares that are infinite mean that finite points have overflowed, and they stay so.
 
 /// One coordinate of the points.
 #[derive(Clone, Copy, Debug, Default)]
@@ -9,6 +10,17 @@ pub(super) struct Axis {
     pub sum: f64,
     /// The sum of the squared distances from the mean.
     pub squares: f64,
+}
+
+impl Axis {
+    /// `between` is what the gap between the two means adds to the squares.
+    fn merge(&mut self, other: Self, between: f64) {
+        let (sum, squares) = (self.sum + other.sum, self.squares + (other.squares + between));
+        let were_finite = self.squares.is_finite() && other.squares.is_finite();
+        let overflows = were_finite && !(sum.is_finite() && squares.is_finite());
+        let has_overflowed = overflows || self.squares.is_infinite() || other.squares.is_infinite();
+        *self = Self { sum, squares: if has_overflowed { f64::INFINITY } else { squares } };
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -59,12 +71,14 @@ impl Moments {
         };
         let divisor = if is_one_point { count * self.count } else { count / (self.count * other.count) };
         let (x_gap, y_gap) = (gap(self.x, other.x), gap(self.y, other.y));
-        self.x.squares += other.x.squares + x_gap * x_gap / divisor;
-        self.y.squares += other.y.squares + y_gap * y_gap / divisor;
+        self.x.merge(other.x, x_gap * x_gap / divisor);
+        self.y.merge(other.y, y_gap * y_gap / divisor);
         self.products += other.products + x_gap * y_gap / divisor;
-        self.x.sum += other.x.sum;
-        self.y.sum += other.y.sum;
         self.count = count;
+    }
+
+    pub fn has_overflowed(&self) -> bool {
+        self.x.squares.is_infinite() || self.y.squares.is_infinite()
     }
 
     /// The form in which a partial aggregate travels.

@@ -25,8 +25,6 @@ use crate::functions::float_sum::overflow;
 type StatisticFormula = fn(&Moments) -> Option<f64>;
 
 const COUNT: &str = "regr_count";
-/// The squares of larger floats could add up to an infinity, which could not be told from one that a row had.
-const MAX_MAGNITUDE: f64 = 1e140;
 
 /// The name of each function, how many arguments it takes, and its formula. Two arguments are `y` and then `x`.
 const STATISTICS: [(&str, usize, StatisticFormula); 18] = [
@@ -155,9 +153,12 @@ struct Finisher {
 }
 
 impl Finisher {
-    fn results(&self, sets: &[Moments]) -> ArrayRef {
+    fn results(&self, sets: &[Moments]) -> Result<ArrayRef> {
         if self.is_count {
-            return Arc::new(Int64Array::from_iter_values(sets.iter().map(|set| set.count as i64)));
+            return Ok(Arc::new(Int64Array::from_iter_values(sets.iter().map(|set| set.count as i64))));
+        }
+        if sets.iter().any(Moments::has_overflowed) {
+            return Err(overflow());
         }
         let result = |mut set: Moments| {
             set.x.squares /= self.squared_unit;
@@ -165,25 +166,19 @@ impl Finisher {
             // Arrow would sort a NaN with a minus sign below all numbers.
             result.map(|result| if result.is_nan() { f64::NAN } else { result })
         };
-        Arc::new(sets.iter().copied().map(result).collect::<Float64Array>())
+        Ok(Arc::new(sets.iter().copied().map(result).collect::<Float64Array>()))
     }
 
     fn result(&self, set: Moments) -> Result<ScalarValue> {
-        ScalarValue::try_from_array(&self.results(&[set]), 0)
+        ScalarValue::try_from_array(&self.results(&[set])?, 0)
     }
 }
 
 /// Calls `visit` with the number and the point of each row that has no null argument and passes the filter.
-fn for_each_point(
-    arguments: &[ArrayRef],
-    filter: Option<&BooleanArray>,
-    mut visit: impl FnMut(usize, Moments),
-) -> Result<()> {
-    let mut is_too_large = false;
+fn for_each_point(arguments: &[ArrayRef], filter: Option<&BooleanArray>, mut visit: impl FnMut(usize, Moments)) {
     let passed = filter.map(|filter| Vec::from_iter(filter.iter().map(|passes| passes == Some(true))));
     let mut offer = |(row, point): (usize, Option<Moments>)| {
         if let Some(point) = point.filter(|_| passed.as_ref().is_none_or(|passed| passed[row])) {
-            is_too_large |= [point.x.sum, point.y.sum].iter().any(|it| it.is_finite() && it.abs() > MAX_MAGNITUDE);
             visit(row, point);
         }
     };
@@ -197,7 +192,6 @@ fn for_each_point(
     } else {
         floats(0).zip(floats(1)).map(|(y, x)| Some(Moments::of_point(x?, y?))).enumerate().for_each(&mut offer);
     }
-    if is_too_large { Err(overflow()) } else { Ok(()) }
 }
 
 /// Calls `visit` with the number of each row of partial states, and each set of moments in it.
@@ -225,7 +219,8 @@ impl GroupsAccumulator for GroupedMoments {
         group_count: usize,
     ) -> Result<()> {
         self.sets.resize(group_count, Moments::default());
-        for_each_point(arguments, filter, |row, point| self.sets[groups[row]].merge(point))
+        for_each_point(arguments, filter, |row, point| self.sets[groups[row]].merge(point));
+        Ok(())
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], group_count: usize) -> Result<()> {
@@ -236,7 +231,7 @@ impl GroupsAccumulator for GroupedMoments {
 
     fn convert_to_state(&self, arguments: &[ArrayRef], filter: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
         let mut sets = vec![Moments::default(); arguments[0].len()];
-        for_each_point(arguments, filter, |row, point| sets[row] = point)?;
+        for_each_point(arguments, filter, |row, point| sets[row] = point);
         Ok(states_of(&sets))
     }
 
@@ -245,7 +240,7 @@ impl GroupsAccumulator for GroupedMoments {
     }
 
     fn evaluate(&mut self, emit: EmitTo) -> Result<ArrayRef> {
-        Ok(self.finisher.results(&emit.take_needed(&mut self.sets)))
+        self.finisher.results(&emit.take_needed(&mut self.sets))
     }
 
     fn size(&self) -> usize {
@@ -277,7 +272,8 @@ impl AccumulatedRows {
 
 impl Accumulator for OneGroup {
     fn update_batch(&mut self, arguments: &[ArrayRef]) -> Result<()> {
-        for_each_point(arguments, None, |_, point| self.rows.add(point))
+        for_each_point(arguments, None, |_, point| self.rows.add(point));
+        Ok(())
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
@@ -315,11 +311,13 @@ struct MovingFrame {
 
 impl Accumulator for MovingFrame {
     fn update_batch(&mut self, entering: &[ArrayRef]) -> Result<()> {
-        for_each_point(entering, None, |_, point| self.points.push_back(point))
+        for_each_point(entering, None, |_, point| self.points.push_back(point));
+        Ok(())
     }
 
     fn retract_batch(&mut self, leaving: &[ArrayRef]) -> Result<()> {
-        for_each_point(leaving, None, |_, _| _ = self.points.pop_front())
+        for_each_point(leaving, None, |_, _| _ = self.points.pop_front());
+        Ok(())
     }
 
     fn supports_retract_batch(&self) -> bool {
