@@ -15,4 +15,4 @@ Amounts of 17 or 18 places, small exact numbers such as `1e-18`, and all keys ar
 cannot tell it from a quotient. That was judged the lesser harm, since the error is below one part in 10^16 of a unit, and the loads are common.
 
 **What is left.** A product that PostgreSQL gave 17 or 18 places is refused, because it cannot be told from an exact amount.
-A cast of a column of text rounds before a key sees the number, so two such keys become one row (K-40). Before this fix that was refused, unless they were spelled as floats are.
+A cast of a column of text rounds before a key sees the number, so two such keys became one row. That was [K-40](k-40-cast-makes-two-keys-one.md).

@@ -5,11 +5,23 @@
 **Cause.** Arrow's floats do not fail, an epoch was a float, and a quotient has 16 places.
 
 **Fix.** Arithmetic on floats fails with `22003` where PostgreSQL does. `extract(epoch …)` is an exact `NUMERIC`. `sum` and `avg` of floats have accumulators of Silt's own, with
-the same partial states, which check each addition and each merge. Variances and the like refuse a finite float beyond 1e140, whose square could overflow.
+the same partial states, which check each addition and each merge. Variances and the like first refused any finite float beyond 1e140 (K-47).
+They now fail only if their sums overflow: an infinite row makes the squares `NaN`, so squares that are infinite can only have overflowed, and they stay so through every merge.
 
-**Test.** `common_types.slt`, and the edge cases, which have two exemptions fewer.
+A quotient that is multiplied, divided or cast to more digits is computed together with those steps, by one function (`functions/formula.rs`). A step that would have fewer than 13 digits
+at its scale gets 20. Any other is rounded as before, so that an everyday ratio still equals the same ratio in a subquery or in a stored row.
 
-**Cost.** All are slower. Since arithmetic on floats may now fail, a filter that has some is moved less freely.
+**Test.** `common_types.slt`, `plain_numeric.slt`, `aggregates.slt`, and the edge cases, which have two exemptions fewer.
 
-**What is left.** The quotient. All values of a column share a scale, so a small quotient could only be refused. That was rejected: the
-remainder of an earlier rounding, as in `(1 - 1.0 / 3 * 3) / n`, is just such a quotient, and everyday ratios would fail on one row in a million.
+**Cost.** All are slower, and `a / b * c` is computed row by row in 256 bits. Since arithmetic on floats may now fail, a filter that has some is moved less freely.
+
+**What is left.** A small quotient that becomes a column, of a subquery or a table, or the argument of a function or an aggregate, has 16 places. That agrees with PostgreSQL to those
+places, but a later product enlarges the error. All values of a column share a scale, and these ways round that were weighed and rejected:
+
+| way | why not |
+|---|---|
+| Refuse a quotient that keeps few digits. | `round(bytes / 1099511627776.0, 2)` would fail for a file of 5 bytes, and `wei / 1e18` for any dust. So would the remainder of an earlier rounding, as in `(1 - 1.0 / 3 * 3) / n`. |
+| Give quotients more places. | Each place comes off the 22 digits before the point. With 20, the quotient of a large `BIGINT` no longer fits, and `1 / 3e18` still has only two digits. |
+| Refuse the product of a tiny and a huge number. | A quotient that was rounded to zero cannot be told from zero, so the worst case would stay. |
+
+Only a type with a scale for each value closes it.

@@ -9,4 +9,5 @@ cannot be added to an exact number. The remainder is computed in 256 bits. A neg
 
 **Test.** `common_types.slt`.
 
-**Cost.** Those refusals.
+**Cost.** Those refusals. They lost twelve queries of PostgreSQL's regression suite, which had been answered from rounded numbers. A short expression of constants is therefore now computed exactly before it is planned
+(`long_numbers.rs`, tested in `plain_numeric.slt`), which wins more back. Four products of 176 digits, and a logarithm of 48, are still refused.

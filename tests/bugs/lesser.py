@@ -133,6 +133,15 @@ def a_char_ignores_the_trailing_spaces_of_a_computed_array():
 
 
 @sql_case
+def a_small_quotient_keeps_its_digits_through_a_subquery():
+    """K-20. The subquery's column has 16 places."""
+    silt, postgres = both()
+    query = "SELECT round(q * n, 3)::text FROM (SELECT n, 1::numeric / n AS q FROM (VALUES (3000000000000000)) v(n)) s"
+    if not is_refusal(outcome(silt, query)):
+        agree(silt, postgres, query)
+
+
+@sql_case
 def an_exact_number_that_looks_like_a_float_is_kept_or_refused():
     """D-23. A plain NUMERIC takes it for a float or a quotient, whose last digits are not meant."""
     db = servers()[0].connect()

@@ -35,7 +35,7 @@ pub use self::planner::{
 pub use self::request::{Query, QueryDescription, QueryScope, ResultColumn, Sql, arrow_schema};
 pub use self::runtime::ParsePermit;
 pub use self::settings::{
-    Distribute, EngineSettings, PlanCacheMode, QuerySettings, SettingChange, SettingChanges, ZoneUse,
+    Distribute, EngineSettings, Exactness, PlanCacheMode, QuerySettings, SettingChange, SettingChanges, WriteDemands, ZoneUse,
 };
 pub use self::system::FetchSettings;
 

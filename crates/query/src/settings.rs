@@ -106,6 +106,31 @@ pub struct QuerySettings {
     /// Where `set_config` notes its changes, if the query may call it.
     #[serde(skip)]
     pub changes: Option<Arc<SettingChanges>>,
+    /// Present if the query's rows are to be written. Only planning reads it.
+    #[serde(skip)]
+    pub write_demands: Option<WriteDemands>,
+}
+
+/// Where a write cannot bear that its query rounds a number to the places of a plain `NUMERIC`.
+#[derive(Clone, Debug)]
+pub struct WriteDemands {
+    /// One for each of the query's first columns. The others may be approximate.
+    pub outputs: Vec<Exactness>,
+    /// Whether the query's conditions choose rows to change or to delete.
+    pub chooses_rows: bool,
+}
+
+/// How exact a value must be. Each level includes those before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Exactness {
+    #[default]
+    Approximate,
+    /// The comparisons that it comes from must be right.
+    Condition,
+    /// No cast of an exact number may round it.
+    Casts,
+    /// Nor may a quotient, a product or the cast of a float.
+    Arithmetic,
 }
 
 /// What a call of `set_config` asks for. No value means the default.
@@ -218,6 +243,7 @@ impl Default for QuerySettings {
             list_table_options: true,
             now_micros: None,
             changes: None,
+            write_demands: None,
         }
     }
 }

@@ -8,6 +8,7 @@
 pub mod cancel;
 pub mod error;
 pub mod functions;
+pub mod long_numbers;
 pub mod print;
 pub mod scratch;
 pub mod stored_dates;

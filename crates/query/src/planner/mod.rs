@@ -60,7 +60,7 @@ pub use self::tree::writes::Overriding;
 use self::typing::nominal::Nominal;
 pub(crate) use self::typing::operands::Operators;
 pub use self::typing::text_types::TypedRows;
-use self::typing::{limits, operands, quotients, strict, text_types};
+use self::typing::{limits, operands, quotients, rounding, strict, text_types};
 use self::workarounds::correlated::Unnester;
 use self::workarounds::{beside_sets, correlated, draws, frames, ordering, structure};
 use crate::request::ResultColumn;
@@ -169,6 +169,10 @@ fn analyse(plan: LogicalPlan, relations: &Relations<'_>) -> Result<(LogicalPlan,
         }
     });
     let columns = columns.collect();
+    let plan = match &relations.settings.write_demands {
+        Some(demands) => rounding::apply(plan, demands).map_err(from_datafusion)?,
+        None => plan,
+    };
     let plan = strict::apply(plan, &relations.settings.time_zone).map_err(from_datafusion)?;
     let decorrelate = |plan| match unnester {
         Unnester::DataFusion => Ok(plan),

@@ -15,9 +15,11 @@ use datafusion::physical_expr_common::datum::apply;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
+use super::formula::NUMERIC_FORMULA;
 use super::{Call, Function, LazyUdf, Nulls};
 use crate::error::from_datafusion;
 use crate::types::convert::plain;
+use crate::types::input::too_many_places;
 
 /// The places that a quotient or an average gets, which is what PostgreSQL gives to one of ordinary size.
 pub const QUOTIENT_SCALE: i8 = 16;
@@ -83,10 +85,40 @@ pub static NUMERIC_MUL: LazyUdf = LazyUdf::new(|| {
     })
 });
 
+/// [`NUMERIC_DIV`] for a key, which must not be rounded.
+pub static UNROUNDED_DIV: LazyUdf = LazyUdf::new(|| {
+    let returns = |types: &[&DataType]| rounded_type(types, |dividend, _| dividend);
+    Function::udf("unrounded_div", Nulls::IfAnyArgumentIs, returns, |call| {
+        decimals(call, |[dividend, divisor], [left, right, result]| {
+            let shifted = i256::from_i128(dividend).checked_mul(power_of_ten(result + right - left)?);
+            unrounded(shifted.ok_or_else(overflow)?, i256::from_i128(divisor), "a quotient in a key")
+        })
+    })
+});
+
+/// [`NUMERIC_MUL`] for a key.
+pub static UNROUNDED_MUL: LazyUdf = LazyUdf::new(|| {
+    let returns = |types: &[&DataType]| rounded_type(types, i8::max);
+    Function::udf("unrounded_mul", Nulls::IfAnyArgumentIs, returns, |call| {
+        decimals(call, |[a, b], [left, right, result]| {
+            let product = i256::from_i128(a) * i256::from_i128(b);
+            unrounded(product, power_of_ten(left + right - result)?, "a product in a key")
+        })
+    })
+});
+
+fn unrounded(dividend: i256, divisor: i256, what: &str) -> Result<i128> {
+    match dividend.checked_rem(divisor).ok_or_else(division_by_zero)? {
+        i256::ZERO => rounded(dividend, divisor),
+        _ => Err(too_many_places(what)),
+    }
+}
+
 pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
     let exact = [&CHECKED_ADD, &CHECKED_SUB, &CHECKED_MUL, &NUMERIC_DIV, &NUMERIC_MUL, &NUMERIC_REM];
     let others = [&FLOAT_ADD, &FLOAT_SUB, &FLOAT_MUL, &FLOAT_DIV, &FLOAT_REM, &FLOAT_NULLIF, &ONE_NAN];
-    exact.into_iter().chain(others).map(|function| Arc::clone(function)).collect()
+    let of_decimals = [&NUMERIC_FORMULA, &UNROUNDED_DIV, &UNROUNDED_MUL];
+    exact.into_iter().chain(of_decimals).chain(others).map(|function| Arc::clone(function)).collect()
 }
 
 type ArithmeticKernel = fn(&dyn Datum, &dyn Datum) -> Result<ArrayRef, ArrowError>;
@@ -196,13 +228,16 @@ pub(super) fn quotient(dividend: i128, divisor: i128, shift: i8) -> Result<i128>
     rounded(shifted, i256::from_i128(divisor))
 }
 
-fn rounded(dividend: i256, divisor: i256) -> Result<i128> {
+pub(super) fn rounded(dividend: i256, divisor: i256) -> Result<i128> {
     let half = divisor.wrapping_abs() / i256::from_i128(2) * dividend.signum();
     let result = dividend.checked_add(half).and_then(|nudged| (nudged / divisor).to_i128());
     result.filter(|result| result.unsigned_abs() < 10_u128.pow(38)).ok_or_else(overflow)
 }
 
-fn power_of_ten(exponent: i8) -> Result<i256> {
+pub(super) fn power_of_ten(exponent: i8) -> Result<i256> {
+    if let Some(&power) = usize::try_from(exponent).ok().and_then(|exponent| POWERS_OF_TEN.get(exponent)) {
+        return Ok(i256::from_i128(power));
+    }
     u32::try_from(exponent).ok().and_then(|exponent| i256::from_i128(10).checked_pow(exponent)).ok_or_else(overflow)
 }
 

@@ -2,16 +2,18 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, StringViewArray};
+use datafusion::arrow::array::{ArrayRef, AsArray, Int32Array, StringViewArray};
 use datafusion::arrow::compute::is_not_null;
 use datafusion::arrow::compute::kernels::zip::zip;
-use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::datatypes::{DataType, Decimal128Type, Float64Type};
 use datafusion::logical_expr::ScalarUDF;
 use silt_core::{ColumnType, Error, Result};
 
 use super::arithmetic::QUOTIENT_SCALE;
 use super::{Call, Function, LazyUdf, Nulls};
-use crate::types::{PgType, convert};
+use crate::types::convert::{array_items, output_text, plain};
+use crate::types::declared::PLAIN_SCALE;
+use crate::types::{PgType, TimeZone, convert, input};
 
 /// `pg_cast(value, NULL::target)`. A further argument only tells one call from another.
 pub static PG_CAST: LazyUdf = LazyUdf::new(|| {
@@ -41,6 +43,53 @@ pub static EAGER_COALESCE: LazyUdf = LazyUdf::new(|| {
     })
 });
 
+/// `value::numeric`, with no digits declared.
+pub static TO_NUMERIC: LazyUdf =
+    LazyUdf::new(|| Function::udf("numeric", Nulls::IfFirstArgumentIs, any_numeric, cast_to_result));
+
+/// `unrounded(value)` is its argument, and fails if a cast to a plain `NUMERIC`, or to an array of them, would round it.
+pub static UNROUNDED: LazyUdf = LazyUdf::new(|| {
+    let returns = |types: &[&DataType]| types.first().copied().cloned();
+    Function::udf("unrounded", Nulls::IfFirstArgumentIs, returns, |call| {
+        let values = call.array(0)?;
+        check_unrounded(&values).map(|()| values)
+    })
+});
+
+fn check_unrounded(values: &ArrayRef) -> Result<()> {
+    let check = |digits: &str| match input::is_rounded_at(digits.as_bytes(), PLAIN_SCALE) {
+        true => Err(input::too_many_places(format_args!("{digits:.64}, which decides the row that is written,"))),
+        false => Ok(()),
+    };
+    match values.data_type() {
+        DataType::List(_) => values.as_list::<i32>().iter().flatten().try_for_each(|items| check_unrounded(&items)),
+        ty if ty.is_floating() => {
+            let places = if *ty == DataType::Float64 { f64::DIGITS } else { f32::DIGITS } as usize - 1;
+            let floats = plain(values, &DataType::Float64)?;
+            floats.as_primitive::<Float64Type>().iter().flatten().try_for_each(|it| check(&format!("{it:.places$e}")))
+        }
+        _ => output_text(values, &TimeZone::utc())?.iter().flatten().try_for_each(|text| match text.contains('{') {
+            true => array_items(text)?.iter().flatten().try_for_each(|item| check(item)),
+            false => check(text),
+        }),
+    }
+}
+
+/// `compare_number(text, decimal)` is -1, 0 or 1 if the number that the text spells is less, equal or greater.
+pub static COMPARE_NUMBER: LazyUdf = LazyUdf::new(|| {
+    let returns = |types: &[&DataType]| matches!(types, [_, DataType::Decimal128(..)]).then_some(DataType::Int32);
+    Function::udf("compare_number", Nulls::IfAnyArgumentIs, returns, |call| {
+        let (texts, decimals) = (call.array_as(0, &DataType::Utf8View)?, call.array(1)?);
+        let decimals = decimals.as_primitive::<Decimal128Type>();
+        let compare = |(text, unscaled): (&str, i128)| {
+            let decimal = input::Decimal { unscaled, scale: decimals.scale() as u8 };
+            decimal.compare_text(text.as_bytes()).map(|order| order as i32)
+        };
+        let pairs = texts.as_string_view().iter().zip(decimals).map(|(text, decimal)| text.zip(decimal));
+        Ok(Arc::new(pairs.map(|pair| pair.map(compare).transpose()).collect::<Result<Int32Array>>()?))
+    })
+});
+
 pub static TO_JSON: LazyUdf = LazyUdf::new(|| to_json("json", ColumnType::Json));
 pub static TO_JSONB: LazyUdf = LazyUdf::new(|| to_json("jsonb", ColumnType::Jsonb));
 
@@ -61,7 +110,9 @@ pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
         Arc::clone(&EAGER_COALESCE),
         Arc::clone(&TO_JSON),
         Arc::clone(&TO_JSONB),
-        Function::udf("numeric", Nulls::IfFirstArgumentIs, any_numeric, cast_to_result),
+        Arc::clone(&TO_NUMERIC),
+        Arc::clone(&UNROUNDED),
+        Arc::clone(&COMPARE_NUMBER),
         Function::udf("pg_typeof", Nulls::Whenever, text, |call| {
             let name = PgType::of(call.arguments.arg_fields[0].data_type()).to_string();
             Ok(Arc::new(StringViewArray::from_iter_values(std::iter::repeat_n(name, call.rows))))

@@ -11,6 +11,7 @@ pub mod bitmaps;
 pub mod casts;
 pub mod extremes;
 mod float_sum;
+pub mod formula;
 pub mod intervals;
 pub mod json;
 pub mod limits;

@@ -1,10 +1,11 @@
 //! Where a statement that writes back the rows of a query gets each column of a row.
 
 use datafusion::sql::sqlparser::ast::Expr;
-use silt_core::{Result, Value};
+use silt_core::{Result, Schema, Value};
+use silt_query::{Exactness, WriteDemands};
 
 use crate::defaults::Assigned;
-use crate::values::assign::OutputColumn;
+use crate::values::assign::{self, OutputColumn};
 use crate::values::rows::RowWriter;
 
 pub(super) enum ColumnSource {
@@ -14,6 +15,21 @@ pub(super) enum ColumnSource {
     Computed(usize),
     /// The column's sequence, or a new hidden key.
     Generated,
+}
+
+/// What a statement that changes the rows it finds asks of its query, given the sources of the columns that it writes.
+pub(super) fn demands<'a>(
+    schema: &Schema,
+    outputs: usize,
+    sources: impl Iterator<Item = (usize, &'a ColumnSource)>,
+) -> WriteDemands {
+    let mut outputs = vec![Exactness::Approximate; outputs];
+    for (column, source) in sources {
+        if let ColumnSource::Computed(output) = *source {
+            outputs[output] = assign::exactness(schema, &schema.columns[column]);
+        }
+    }
+    WriteDemands { outputs, chooses_rows: true }
 }
 
 impl ColumnSource {

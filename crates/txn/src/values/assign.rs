@@ -11,7 +11,7 @@ use silt_core::error::SqlState;
 use silt_core::{Class, Column, ColumnType, Datum, Error, Result, Schema, Value};
 use silt_part::Vector;
 use silt_part::vector::composite::{decode_items, push_item};
-use silt_query::ResultColumn;
+use silt_query::{Exactness, ResultColumn};
 use silt_sql::functions::padded;
 use silt_sql::types::declared::{PLAIN_NUMERIC, PLAIN_SCALE};
 use silt_sql::types::{self, PgType, TimeZone, input};
@@ -159,6 +159,16 @@ fn too_large(digits: &[u8], to: ColumnType) -> Error {
 /// Whether the column is a plain `NUMERIC` in the key. Not even a float may be rounded there, or two keys could become one.
 pub(crate) fn is_plain_key(schema: &Schema, column: &Column) -> bool {
     column.ty == PLAIN_NUMERIC && schema.key.contains(&column.id)
+}
+
+/// How exact a query must keep a value for this column. A key that holds 16 places must get all that the value has.
+pub(crate) fn exactness(schema: &Schema, column: &Column) -> Exactness {
+    match column.ty {
+        _ if !schema.key.contains(&column.id) => Exactness::Approximate,
+        ColumnType::Numeric { scale: PLAIN_SCALE.., .. } => Exactness::Arithmetic,
+        ty if is_integer(ty) || ty.class() == Class::Decimal => Exactness::Condition,
+        _ => Exactness::Casts,
+    }
 }
 
 /// Refuses the digits of a value of a [plain key](is_plain_key), if it cannot hold them all.

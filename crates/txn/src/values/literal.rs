@@ -8,7 +8,7 @@ use silt_core::catalog::{Catalog, SearchPath, Table, refuse_system_schema};
 use silt_core::error::SqlState;
 use silt_core::names::{WrittenName, no_such_relation};
 use silt_core::{ColumnType, Datum, Error, RelationName, Result, Value};
-use silt_query::{Query, QueryScope, QuerySettings};
+use silt_query::{Query, QueryScope, QuerySettings, WriteDemands};
 use silt_sql::types::{Parameter, TimeZone, declared, input};
 use silt_sql::walk::{Tree, walk_expressions};
 
@@ -29,6 +29,13 @@ impl Bindings {
         let settings =
             Arc::new(QuerySettings { now_micros: Some(self.now_micros), ..QuerySettings::clone(&self.settings) });
         Query { sql: Statement::Query(Box::new(query)).into(), parameters, settings, scope: Some(scope.clone()) }
+    }
+
+    /// The bindings for a query whose rows are to be written.
+    pub fn demanding(&self, demands: WriteDemands) -> Self {
+        let mut bindings = self.clone();
+        Arc::make_mut(&mut bindings.settings).write_demands = Some(demands);
+        bindings
     }
 
     /// The table or view that a statement wants to change, if the session's search path leads to one.

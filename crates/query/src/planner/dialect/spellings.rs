@@ -11,6 +11,7 @@ use datafusion::sql::sqlparser::ast::{
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result};
+use silt_sql::long_numbers::{self, FoldedConstant};
 use silt_sql::types::convert::array_items;
 use silt_sql::types::declared::column_type;
 use silt_sql::types::input::Decimal;
@@ -104,6 +105,13 @@ impl VisitorMut for Dialect<'_> {
     }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        match long_numbers::fold(expr) {
+            Some(FoldedConstant::Number(digits)) => {
+                *expr = cast(string(digits), DataType::Numeric(ExactNumberInfo::None))
+            }
+            Some(FoldedConstant::Truth(truth)) => *expr = cast(Expr::value(Value::Boolean(truth)), DataType::Boolean),
+            None => {}
+        }
         // A cast that gives the digits to keep may round a number that has more than any `NUMERIC`.
         if let Expr::Cast { expr: value, data_type, .. } = expr
             && matches!(column_type(data_type), Ok(ColumnType::Numeric { .. } | ColumnType::Real | ColumnType::Double))

@@ -1,12 +1,14 @@
 //! Passes over the logical plan that give expressions PostgreSQL's types, and its checked arithmetic and casts.
 
 pub(crate) mod calls;
+mod formulas;
 mod keys;
 pub(crate) mod limits;
 pub(crate) mod nominal;
 pub(crate) mod operands;
 mod padding;
 pub(crate) mod quotients;
+pub(crate) mod rounding;
 pub(crate) mod sides;
 pub(crate) mod strict;
 mod system_types;

@@ -22,6 +22,7 @@ use silt_sql::functions::casts::{NAMED_CAST, PG_CAST, TYPED_CASE};
 use silt_sql::functions::limits::{JOIN_TEXTS, WITHIN_MEMORY};
 use silt_sql::types::{TimeZone, convert, input};
 
+use super::{formulas, rounding};
 use crate::planner::rewrite;
 use crate::planner::workarounds::filters::may_fail;
 use crate::planner::workarounds::{draws, ordering};
@@ -114,6 +115,9 @@ pub(crate) fn apply_to(root: Expr, schema: &DFSchema, zone: &TimeZone) -> Result
 
 fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
     use Operator::*;
+    if let Some(exact) = formulas::of(&expr, schema)?.or_else(|| rounding::compare_text(&expr, schema)) {
+        return Ok(exact);
+    }
     Ok(match expr {
         Expr::BinaryExpr(BinaryExpr { left, op: op @ (Plus | Minus | Multiply | Divide | Modulo), right }) => {
             let (a, b) = (type_of(&left, schema)?, type_of(&right, schema)?);

@@ -55,7 +55,8 @@ fn arithmetic(list: &mut List) {
     list.operator("-").native_prefix(Type::NUMBERS);
     list.internal(
         "checked_add checked_sub checked_mul numeric_div numeric_mul numeric_rem float_nullif one_nan
-         checked_float_add checked_float_sub checked_float_mul checked_float_div checked_float_rem",
+         checked_float_add checked_float_sub checked_float_mul checked_float_div checked_float_rem
+         numeric_formula unrounded_div unrounded_mul",
     )
     .scalars(arithmetic::all());
 

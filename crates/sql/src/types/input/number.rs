@@ -1,5 +1,6 @@
 //! Integers, floats and decimals.
 
+use std::cmp::Ordering;
 use std::io::Write;
 
 use silt_core::error::SqlState;
@@ -192,6 +193,21 @@ impl Decimal {
             return Err(Error::invalid(SqlState::OUT_OF_RANGE, message));
         }
         Ok(decimal)
+    }
+
+    /// How the number that a text spells compares with this one, however many digits it has.
+    pub fn compare_text(self, input: &[u8]) -> Result<Ordering> {
+        let spelling = Spelling::read(input).ok_or_else(|| not_a(ANY_NUMERIC, input))?;
+        let outwards = if spelling.negative { Ordering::Less } else { Ordering::Greater };
+        let Some(rounded) = spelling.unscaled(self.scale) else { return Ok(outwards) };
+        Ok(rounded.cmp(&self.unscaled).then_with(|| {
+            let beyond = (spelling.scale() - i64::from(self.scale) - 1).max(0) as usize;
+            match spelling.whole.iter().chain(spelling.fraction).rev().nth(beyond) {
+                _ if !spelling.is_rounded_at(self.scale) => Ordering::Equal,
+                Some(b'5'..) => outwards.reverse(),
+                _ => outwards,
+            }
+        }))
     }
 
     pub fn from_binary(input: &[u8]) -> Result<Self> {
