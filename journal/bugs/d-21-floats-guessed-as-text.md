@@ -4,7 +4,7 @@
 
 **Cause.** A float fitted only if its shortest spelling had the same digits.
 
-**Fix.** A fraction also fits if its nearest float has those digits when it is printed with as many.
+**Fix.** A fraction also fits if its nearest float has those digits when it is printed with as many. So does a whole number with an exponent, such as NumPy's `6.022140759999999870e+23`, which a later review found.
 
 **Test.** `exact_values::silt_load_takes_floats_for_floats_however_many_digits_they_are_printed_with`.
 

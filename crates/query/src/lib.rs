@@ -35,7 +35,8 @@ pub use self::planner::{
 pub use self::request::{Query, QueryDescription, QueryScope, ResultColumn, Sql, arrow_schema};
 pub use self::runtime::ParsePermit;
 pub use self::settings::{
-    Distribute, EngineSettings, Exactness, PlanCacheMode, QuerySettings, SettingChange, SettingChanges, WriteDemands, ZoneUse,
+    Distribute, EngineSettings, Exactness, PlanCacheMode, QuerySettings, SettingChange, SettingChanges, WriteDemands,
+    ZoneUse,
 };
 pub use self::system::FetchSettings;
 

@@ -1,6 +1,6 @@
 //! A query as its caller hands it to the engine, and what the engine can say about it without running it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{Field, Schema as ArrowSchema, SchemaRef};
@@ -91,6 +91,8 @@ pub struct QueryDescription {
     pub columns: Vec<ResultColumn>,
     /// The tables and views in its own text, by what it calls them.
     pub relations: BTreeMap<WrittenName, RelationName>,
+    /// The quoted literals that it reads as a `TIMESTAMPTZ`, or as an array of them.
+    pub instants: HashSet<String>,
 }
 
 /// The Arrow form of a table's rows.

@@ -219,7 +219,7 @@ impl Engine {
                 planner::stoppable(|| planner::describe_parameters(syntax, &query.parameters, &relations))?;
             let columns = if let WantedResult::Plan(options) = wanted { plan_columns(options) } else { columns };
             let named = relations.named();
-            Ok(QueryDescription { parameters, columns, relations: named.directly })
+            Ok(QueryDescription { parameters, columns, relations: named.directly, instants: relations.instants.take() })
         });
         let account = self.0.memory.new_account();
         self.0.threads.spawn_small(async move { account.run(description).await }).await

@@ -154,6 +154,8 @@ fn analyse(plan: LogicalPlan, relations: &Relations<'_>) -> Result<(LogicalPlan,
     let plan = operands::align_all(plan, unnester).map_err(from_datafusion)?;
     let plan = frames::resolve_offsets(plan, &relations.settings.time_zone).map_err(from_datafusion)?;
     let plan = coerce(plan, state, unnester).map_err(from_datafusion)?;
+    plan.apply_with_subqueries(|node| node.apply_expressions(|root| relations.note_instants(root)))
+        .map_err(from_datafusion)?;
     let has_more_places = |ty: &DataType| matches!(ty, DataType::Decimal128(_, scale) if *scale > QUOTIENT_SCALE);
     let adds_places = plan.schema().fields().iter().any(|field| has_more_places(field.data_type()))
         && quotients::adds_places(&plan).map_err(from_datafusion)?;

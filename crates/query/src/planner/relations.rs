@@ -4,7 +4,7 @@
 //! else can be found: no name means a file or a URL, and the only table functions are those on the lists.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ops::ControlFlow;
 use std::sync::{Arc, LazyLock};
 
@@ -12,7 +12,7 @@ use datafusion::arrow::datatypes::{DataType, SchemaRef};
 use datafusion::catalog::view::ViewTable;
 use datafusion::catalog::{TableFunctionArgs, TableProvider};
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result as DataFusionResult, ScalarValue, TableReference};
 use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::provider_as_source;
@@ -28,13 +28,14 @@ use datafusion::sql::sqlparser::ast::{self, Visitor};
 use silt_core::catalog::{Catalog, Relation};
 use silt_core::error::SqlState;
 use silt_core::names::{SYSTEM_SCHEMAS, WrittenName, no_such_relation};
-use silt_core::{Error, RelationName, Result};
+use silt_core::{ColumnType, Error, RelationName, Result};
 use silt_scan::leaf::SiltTable;
 use silt_scan::reader::TableReader;
 use silt_sql::TimeZone;
 use silt_sql::error::{from_datafusion, to_datafusion};
 use silt_sql::functions::lists::{Kind, LISTS};
 use silt_sql::stored_dates::check_stored_dates;
+use silt_sql::types::{BaseType, PgType};
 use silt_sql::walk::{walk, walk_expressions};
 
 use super::checks::{allow, growth, listed};
@@ -102,6 +103,8 @@ pub(crate) struct Relations<'a> {
     names_table_oid: Cell<bool>,
     /// How many `WITH` queries have been marked to be computed once.
     marks: Cell<usize>,
+    /// The quoted literals that have been read as a `TIMESTAMPTZ`.
+    pub(crate) instants: RefCell<HashSet<String>>,
 }
 
 impl<'a> Relations<'a> {
@@ -122,6 +125,7 @@ impl<'a> Relations<'a> {
             named: RefCell::default(),
             names_table_oid: Cell::new(false),
             marks: Cell::new(0),
+            instants: RefCell::default(),
         }
     }
 
@@ -282,6 +286,19 @@ impl<'a> Relations<'a> {
         Ok(plan)
     }
 
+    /// Notes the literals in an expression that are read as a `TIMESTAMPTZ`. Its operands must have been given their types.
+    pub(super) fn note_instants(&self, root: &Expr) -> DataFusionResult<TreeNodeRecursion> {
+        root.apply(|expr| {
+            if let Expr::Cast(cast) = expr
+                && PgType::of(cast.field.data_type()).base == BaseType::Column(ColumnType::TimestampTz)
+                && let Some(text) = cast.expr.as_literal().and_then(|literal| literal.try_as_str().flatten())
+            {
+                self.instants.borrow_mut().insert(text.to_owned());
+            }
+            Ok(TreeNodeRecursion::Continue)
+        })
+    }
+
     /// The argument of a table function, as the literal that it must be.
     fn constant(&self, argument: Expr) -> DataFusionResult<Expr> {
         let context = SimplifyContext::builder().with_config_options(Arc::clone(self.state.config_options())).build();
@@ -294,11 +311,9 @@ impl<'a> Relations<'a> {
             ty if ty.is_integer() => cast(argument, DataType::Int64),
             _ => argument,
         };
-        let argument = super::typing::strict::apply_to(
-            simplifier.coerce(argument, &nothing)?,
-            &nothing,
-            &self.settings.time_zone,
-        )?;
+        let argument = simplifier.coerce(argument, &nothing)?;
+        self.note_instants(&argument)?;
+        let argument = super::typing::strict::apply_to(argument, &nothing, &self.settings.time_zone)?;
         // DataFusion's table functions know only the null that has no type.
         let argument = simplifier.simplify(argument)?;
         Ok(if argument.as_literal().is_some_and(ScalarValue::is_null) { lit(ScalarValue::Null) } else { argument })

@@ -144,7 +144,8 @@ fn fits_double(number: &str) -> bool {
     let places = digits(number).len().saturating_sub(1);
     let is_shown_alike = |float: f64| {
         digits(&format!("{float:e}")) == digits(number)
-            || float.fract() != 0.0 && digits(&format!("{float:.places$e}")) == digits(number)
+            || (float.fract() != 0.0 || number.contains(['e', 'E']))
+                && digits(&format!("{float:.places$e}")) == digits(number)
     };
     is_short || number.parse().is_ok_and(is_shown_alike)
 }

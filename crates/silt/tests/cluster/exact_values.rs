@@ -215,8 +215,8 @@ async fn silt_load_guesses_no_type_that_changes_a_value() {
 async fn silt_load_takes_floats_for_floats_however_many_digits_they_are_printed_with() {
     let (_bucket, cluster, client) = start(&["--query-nodes=1"]).await;
     let file = cluster.dir.join("a.csv");
-    let text = "c,numpy,exact\n0.10000000000000001,1.000000000000000056e-01,0.1234567890123456789\n";
+    let text = "c,numpy,exact,large\n0.10000000000000001,1.000000000000000056e-01,0.1234567890123456789,6.022140759999999870e+23\n";
     std::fs::write(&file, text).unwrap();
     cluster.silt(&["load", "t", file.to_str().unwrap(), "--create"]).await;
-    assert_eq!(rows(&client, "SELECT * FROM t").await, ["0.1|0.1|0.1234567890123456789"]);
+    assert_eq!(rows(&client, "SELECT * FROM t").await, ["0.1|0.1|0.1234567890123456789|6.02214076e+23"]);
 }

@@ -8,6 +8,7 @@ mod constraints;
 mod create;
 pub(crate) mod identity;
 mod index;
+mod instants;
 mod naming;
 mod not_null;
 mod rekey;

@@ -143,8 +143,15 @@ pub(super) async fn define_default(
     {
         return Ok(ColumnDefault::Constant(value));
     }
+    let mut query = syntax::select(vec![expr.clone()], vec![], None);
+    super::instants::add_offsets(workspace, &mut query, bindings).await.map_err(located)?;
+    let Some(ast::SelectItem::UnnamedExpr(expr) | ast::SelectItem::ExprWithAlias { expr, .. }) =
+        syntax::select_of(&mut query).projection.pop()
+    else {
+        unreachable!("it selects one expression")
+    };
     // Try it now, so that a mistake fails this statement and not every later write.
-    let column = Column { default: stored::default(expr.clone())?, ..column.clone() };
+    let column = Column { default: stored::default(expr)?, ..column.clone() };
     draw_defaults(workspace, &column, 1, bindings).await.map_err(located)?;
     Ok(column.default)
 }

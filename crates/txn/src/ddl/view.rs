@@ -18,7 +18,7 @@ use silt_sql::stored_dates::check_stored_dates;
 use silt_sql::walk::walk_expressions;
 
 use super::reshaping::{Effect, Reshaping};
-use super::{Defined, temporary};
+use super::{Defined, instants, temporary};
 use crate::values::literal::{self, Bindings};
 use crate::values::stored;
 use crate::values::syntax::{self, derived, quoted, refuse};
@@ -35,6 +35,7 @@ pub(super) async fn create_view(
     check_stored_dates(&*create.query, bindings.zone())?;
     let mut query = (*create.query).clone();
     let described = describe_view(workspace, query.clone(), bindings).await?;
+    instants::add_offsets(workspace, &mut query, bindings).await?;
     let catalog = workspace.catalog().await?;
     for used in described.relations.values() {
         // Queries of the view check only the privileges on the tables themselves.

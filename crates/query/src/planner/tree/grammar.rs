@@ -188,6 +188,11 @@ impl Dialect for Grammar {
         })
     }
 
+    /// The parser would take the `ON` of `INSERT … SELECT 1 ON CONFLICT` for the name of the column.
+    fn is_column_alias(&self, word: &Keyword, parser: &mut Parser) -> bool {
+        !(*word == Keyword::ON && parser.peek_keyword(Keyword::CONFLICT)) && POSTGRES.is_column_alias(word, parser)
+    }
+
     /// The parser reserves these words for the clauses of other dialects.
     fn is_table_factor_alias(&self, is_explicit: bool, word: &Keyword, parser: &mut Parser) -> bool {
         use Keyword::{CLUSTER, FORMAT, GLOBAL, SAMPLE, SETTINGS, SORT, START, TOP};

@@ -18,7 +18,7 @@ use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err};
 use datafusion::logical_expr::expr::InList;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr, TypePlanner};
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, cast, lit};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, cast, lit, when};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator};
 use silt_core::Error;
 use silt_core::error::SqlState;
@@ -275,8 +275,30 @@ fn adjust_marked(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     if matches!(expr, Expr::AggregateFunction(_) | Expr::WindowFunction(_)) {
         return collectors::adjust_string_agg(expr, schema);
     }
+    if let Some(case) = nullif_of_unlike_types(&expr, schema)? {
+        return Ok(case);
+    }
     align_list(&mut expr, schema)?;
     case_types::declare_type(expr, schema)
+}
+
+/// `nullif` gives its first argument as it is, if `=` compares the two without a cast. A `DATE` stays one beside a `TIMESTAMP`.
+fn nullif_of_unlike_types(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    use DataType::*;
+    let Expr::ScalarFunction(call) = expr else { return Ok(None) };
+    let ("nullif", [value, other]) = (call.name(), &call.args[..]) else { return Ok(None) };
+    let are_unlike = match (value.get_type(schema), other.get_type(schema)) {
+        (Ok(Date32), Ok(Timestamp(..))) | (Ok(Timestamp(_, None)), Ok(Timestamp(_, Some(_)))) => true,
+        (Ok(Float32), Ok(other)) => other.is_numeric() && other != Float32,
+        _ => false,
+    };
+    if !are_unlike || value.is_volatile() {
+        return Ok(None);
+    }
+    let (mut left, mut right) = (value.clone(), other.clone());
+    align(vec![&mut left, &mut right], schema, Use::Compared)?;
+    let null = lit(ScalarValue::try_new_null(&value.get_type(schema)?)?);
+    when(left.eq(right), null).otherwise(value.clone()).map(Some)
 }
 
 /// The value of a column that `USING` merges comes from one side alone, so that a query may group by that side's column.

@@ -27,7 +27,7 @@ use itertools::Itertools;
 use super::correlated_casts::ComputeCorrelatedCasts;
 use super::dependencies::ForgetDependencies;
 use super::filters::{self, has_sets};
-use super::ordering::DropRepeatedKeys;
+use super::ordering::{DropRepeatedKeys, SkipEmptySorts};
 use super::union_nulls::RefreshUnionNulls;
 use super::window_keys::ComputeWindowKeys;
 use crate::planner::rewrite::each_expr;
@@ -90,6 +90,7 @@ pub(crate) fn rules() -> Vec<Rule> {
         // With no dependency to go by, it drops only the columns that nothing reads.
         stock("optimize_projections"),
         Arc::new(DropRepeatedKeys),
+        Arc::new(SkipEmptySorts),
         Arc::new(RefreshUnionNulls),
     ];
     let with_stop_point = |rule: &Rule, node, config: &dyn OptimizerConfig| {

@@ -217,6 +217,30 @@ impl OptimizerRule for DropRepeatedKeys {
     }
 }
 
+/// DataFusion cannot sort rows of no columns. They are all alike, so any order will do.
+#[derive(Debug)]
+pub(super) struct SkipEmptySorts;
+
+impl OptimizerRule for SkipEmptySorts {
+    fn name(&self) -> &str {
+        "skip_empty_sorts"
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        Some(ApplyOrder::BottomUp)
+    }
+
+    fn rewrite(&self, node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        match node {
+            LogicalPlan::Sort(sort) if sort.input.schema().fields().is_empty() => {
+                let rows = LogicalPlanBuilder::from(sort.input);
+                if sort.fetch.is_some() { rows.limit(0, sort.fetch)? } else { rows }.build().map(Transformed::yes)
+            }
+            other => Ok(Transformed::no(other)),
+        }
+    }
+}
+
 fn repeats_a_key(call: &Expr, schema: &DFSchema) -> bool {
     match call {
         Expr::Alias(alias) => repeats_a_key(&alias.expr, schema),
