@@ -4,7 +4,19 @@ A directed review of `d69194e` found about 130 bugs, and later reviews found mor
 
 ## Speed
 
-**It has not been measured against `d69194e` yet,** so [the published figures](../docs/performance.md) are of the code before these fixes. These are the changes that should show:
+These are from [three alternating runs each](../docs/performance.md#before-and-after-the-fixes) of `silt bench --size quick --warm-up 20 --measure 50`, in the order in which they were made. Later fixes have not been measured.
+
+| | `d69194e` | `0696dfe` |
+|---|---|---|
+| acknowledgment p50, ms | 23, 23, 24 | **55, 51, 54** |
+| acknowledgment p99, ms | 50, 55, 69 | **114, 109, 389** |
+| dashboard p50, ms | 96, 99, 103 | 103, 97, 110 |
+| dashboard p99, ms | 261, 256, 382 | 231, 207, **457** |
+| query nodes' CPU for a dashboard, ms | 1,125, 1,057, 1,077 | **1,277, 1,140, 1,158** |
+| load, thousand rows a second | 940, 1,086, 898 | 958, 1,088, 1,040 |
+
+A transaction of the benchmark has many `COPY`s, and each now asks the log's leader for its catalog. That is the likely cause of the slower acknowledgments, but no fix was measured alone.
+These are the changes that should show:
 
 - **Plans.** Optimizer rules that were not sound are off. Some queries sort or hash twice, `DISTINCT … LIMIT` reads all its input, and a count of a union, a limit or a cross join reads its rows. On a huge
   series the last two went from milliseconds to over two seconds. See [limits](bugs/s-2-limits-move.md), [orderings](bugs/s-3-false-orderings.md) and [statistics](bugs/n-10-false-statistics.md).
