@@ -21,5 +21,5 @@ store. When no writer answers, it waits up to five seconds for those that are si
 leader on a copy leaves a probe there for a few seconds, which cannot be avoided.
 
 **What is left.** If most nodes are given a copy, and no node that has written to the original answers within five seconds, the copy becomes the store. That is how a cluster is moved. If that copy
-was made while the cluster ran, it may lack the objects of its last seconds. Those are then still in the original, in which nothing is deleted. A node whose store is swapped under it is stopped
-only two marks later.
+was made while the cluster ran, it may lack the objects of its last seconds. Those are then still in the original, in which nothing is deleted. A node whose endpoint comes to lead to another store while it runs is stopped
+only two marks later, and not at all if that happens to every node. [A folder that is unmounted](l-58-unmounted-folder.md) is noticed at once.

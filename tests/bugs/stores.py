@@ -53,6 +53,23 @@ def a_node_on_a_mirror_of_the_store_takes_no_rows_with_it():
     fold_beside_a_node_on_a_copy(is_mirrored=True)
 
 
+@case
+def a_shared_folder_that_is_unmounted_for_a_while_loses_no_row():
+    """L-58. An empty folder is in its place meanwhile, as a mount point is."""
+    with disks.cluster("--query-nodes=1", "--set", disks.HURRIED) as cluster:
+        db = cluster.connect()
+        disks.run(db, "CREATE TABLE t (id INT PRIMARY KEY)", "INSERT INTO t VALUES (1)", "CHECKPOINT")
+        with disks.small_disk(f"{cluster.dir}/store", "100m") as empty:
+            disks.run(db, "INSERT INTO t SELECT generate_series(2, 1000)", "SET statement_timeout = '10s'")
+            outcome(db, "CHECKPOINT")
+            time.sleep(5)
+            strays = os.listdir(empty)
+        until(lambda: strays or outcome(db, "CHECKPOINT") == "CHECKPOINT", what="a fold")
+        cluster.silt("down", "--now")
+        total = disks.comes_up(cluster) and disks.answer(cluster, "SELECT sum(id) FROM t")
+        assert (strays, total) == ([], [(500500,)]), f"{strays} were put in the mount point, and the table gives {total}"
+
+
 def cluster_that_has_folded():
     cluster = network.Cluster(queries=1, settings=["fold.checkpoint_interval=2s"])
     network.ask(cluster.of("query")[0].ip, "CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)")

@@ -5,6 +5,9 @@
 //!
 //! `link` fails if the name is taken, which makes a conditional put atomic
 //! across processes, and nobody ever sees half an object.
+//!
+//! A shared folder that is unmounted leaves an empty one in its place. That is an outage: nothing is put there, and what is
+//! not found there does not count as missing (I7).
 #![allow(
     clippy::disallowed_methods,
     clippy::disallowed_types,
@@ -13,6 +16,7 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +31,7 @@ use object_store::{
     PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 use parking_lot::Mutex;
+use silt_core::ObjectName;
 use silt_host::Random;
 
 /// The library hides files whose names end in `#` and digits.
@@ -36,9 +41,32 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
 
 #[derive(Debug)]
 pub(crate) struct FolderStore {
-    root: PathBuf,
+    root: Root,
     files: LocalFileSystem,
     unsynced: Arc<Unsynced>,
+}
+
+#[derive(Clone, Debug)]
+struct Root {
+    path: PathBuf,
+    /// Its device and inode, when the store was opened.
+    identity: (u64, u64),
+}
+
+impl Root {
+    fn open(path: &std::path::Path) -> io::Result<Self> {
+        let folder = fs::metadata(path)?;
+        Ok(Self { path: path.canonicalize()?, identity: (folder.dev(), folder.ino()) })
+    }
+
+    /// A folder that is mounted again may have another identity, but it also has the cluster.
+    fn check_mounted(&self) -> io::Result<()> {
+        let folder = fs::metadata(&self.path)?;
+        if (folder.dev(), folder.ino()) == self.identity || self.path.join(ObjectName::cluster().as_str()).exists() {
+            return Ok(());
+        }
+        Err(io::Error::other(format!("{} no longer holds the cluster; is it mounted?", self.path.display())))
+    }
 }
 
 /// The objects whose names could not be synced. A sync that has failed once may later report a false success, so no
@@ -62,15 +90,15 @@ impl Unsynced {
 impl FolderStore {
     pub fn open(root: &std::path::Path) -> io::Result<Self> {
         silt_host::disk::Folder::open(root)?;
-        let root = root.canonicalize()?;
-        for entry in fs::read_dir(&root)?.flatten() {
+        let root = Root::open(root)?;
+        for entry in fs::read_dir(&root.path)?.flatten() {
             let age = entry.metadata().and_then(|file| file.modified()).ok().and_then(|at| at.elapsed().ok());
             if entry.file_name().to_string_lossy().starts_with(DRAFT_PREFIX) && age > Some(ABANDONED_AFTER) {
                 fs::remove_file(entry.path()).ok();
             }
         }
         Ok(Self {
-            files: LocalFileSystem::new_with_prefix(&root)?.with_automatic_cleanup(true),
+            files: LocalFileSystem::new_with_prefix(&root.path)?.with_automatic_cleanup(true),
             root,
             unsynced: Arc::default(),
         })
@@ -79,6 +107,10 @@ impl FolderStore {
     fn unsupported<T>(&self, operation: &str) -> Result<T> {
         Err(Error::NotImplemented { operation: operation.into(), implementer: self.to_string() })
     }
+}
+
+fn failure(error: io::Error) -> Error {
+    Error::Generic { store: "folder", source: error.into() }
 }
 
 /// Creates the object durably, and returns whether its name was free.
@@ -116,10 +148,15 @@ impl ObjectStore for FolderStore {
         }
         let (root, unsynced) = (self.root.clone(), self.unsynced.clone());
         let target = self.files.path_to_filesystem(location)?;
-        match tokio::task::spawn_blocking(move || create(&root, &target, &payload, &unsynced)).await? {
+        let put = move || {
+            root.check_mounted()?;
+            let created = create(&root.path, &target, &payload, &unsynced)?;
+            root.check_mounted().map(|()| created)
+        };
+        match tokio::task::spawn_blocking(put).await? {
             Ok(true) => Ok(PutResult { e_tag: None, version: None }),
             Ok(false) => Err(Error::AlreadyExists { path: location.to_string(), source: "the name is taken".into() }),
-            Err(error) => Err(Error::Generic { store: "folder", source: error.into() }),
+            Err(error) => Err(failure(error)),
         }
     }
 
@@ -128,7 +165,12 @@ impl ObjectStore for FolderStore {
     }
 
     async fn get_opts(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
-        self.files.get_opts(location, options).await
+        let outcome = self.files.get_opts(location, options).await;
+        if matches!(outcome, Err(Error::NotFound { .. })) {
+            let root = self.root.clone();
+            tokio::task::spawn_blocking(move || root.check_mounted()).await?.map_err(failure)?;
+        }
+        outcome
     }
 
     fn delete_stream(&self, locations: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
@@ -150,7 +192,7 @@ impl ObjectStore for FolderStore {
 
 impl fmt::Display for FolderStore {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.root.display().fmt(f)
+        self.root.path.display().fmt(f)
     }
 }
 
@@ -165,7 +207,7 @@ mod tests {
         let put = async |name: &str| store.put_opts(&name.into(), "x".into(), PutMode::Create.into()).await;
         put("linked").await.unwrap();
         // A device cannot be synced.
-        store.unsynced.sync(&store.root.join("linked"), &fs::File::open("/dev/null").unwrap()).unwrap_err();
+        store.unsynced.sync(&store.root.path.join("linked"), &fs::File::open("/dev/null").unwrap()).unwrap_err();
         let (again, other) = (put("linked").await, put("other").await);
         fs::remove_dir_all(&root).unwrap();
         assert!(matches!(again, Err(Error::Generic { .. })) && other.is_ok(), "{again:?}, {other:?}");
