@@ -13,6 +13,6 @@ Each sentence of [the security page](../docs/security.md) was tried against real
 | Secrets | Sixteen malformed statements, the nodes' folders, and every page of the HTTP port | Nothing |
 | Locations, temporary schemas | Sixteen paths near an allowed prefix, and seven statements about another session's schema | Nothing |
 | The protocol | 11,900 connections of mutated startup, SASL, extended-protocol and `COPY` messages, with binary values of 25 types | No panic and no internal error |
-| Plan caches | 3,800 random queries with generic plans and reused aggregates against custom plans; prepared statements against PostgreSQL across 28 changes of DDL, roles, paths and zones | Nothing in the caches. [X-53 to X-55](bugs/x-53-parameters-take-the-wrong-type.md) are in the typing of parameters. |
+| Plan caches | 7,500 random queries with generic plans and reused aggregates against custom plans; prepared statements against PostgreSQL across 28 changes of DDL, roles, paths and zones | Nothing in the caches. [X-53 to X-55](bugs/x-53-parameters-take-the-wrong-type.md) are in the typing of parameters. |
 
 Not tried: a proxy on a node's own machine, renewing certificates one node at a time, redirects from the store, and the leak through a view that hides rows, which the page admits.

@@ -7,7 +7,7 @@
 **Cause.** One text takes its type from its context, but an array of texts was cast to `text[]`. And DataFusion infers a placeholder's type only from the other operand, whatever the operator.
 
 **Fix.** An array of texts after `= ANY` or `<> ALL` is bound like a quoted literal, and a `bpchar` loses its padding when it is bound. A parameter with no type of its own is cast where its
-place allows only one. While a statement is described, constants stand in the places where no placeholder can be planned.
+place allows only one. While a statement is described, constants stand in the places where no placeholder can be planned, and if that fails, the operands of `||` are tried as text.
 
 **Still open (X-55).** A `bpchar` parameter is text once it is trimmed, so the trailing spaces of a `VARCHAR` beside it still count. Before, it matched such a value if its own spaces were the same.
 

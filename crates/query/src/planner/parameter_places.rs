@@ -7,13 +7,28 @@ use datafusion::sql::sqlparser::ast::{
     SelectItem, SetExpr, TableFactor, UnaryOperator, Value, VisitorMut, WindowFrameBound, WindowFrameUnits, WindowSpec,
     WindowType,
 };
-use silt_sql::walk::{walk_expressions, walk_mut};
+use silt_sql::walk::{walk_expressions, walk_expressions_mut, walk_mut};
 
 use super::tree::syntax::{arguments, cast, last_name, literal, null, string, take};
 
 /// Casts each parameter that `is_open` to the one type that its place allows: that of a condition, or of a count.
 pub(super) fn cast_open(query: &mut ast::Query, is_open: impl Fn(&Expr) -> bool) {
     let _ = walk_mut(query, &mut TypedPlaces(&is_open));
+}
+
+/// Casts to text each operand of `||` that `is_open`, and says whether there was one.
+pub(super) fn cast_joined(query: &mut ast::Query, is_open: impl Fn(&Expr) -> bool) -> bool {
+    let mut has_cast = false;
+    let _ = walk_expressions_mut(query, |expr| {
+        if let Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } = expr {
+            for operand in [left, right].into_iter().filter(|operand| is_open(operand)) {
+                **operand = cast(take(operand), DataType::Text);
+                has_cast = true;
+            }
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    has_cast
 }
 
 struct TypedPlaces<'a>(&'a dyn Fn(&Expr) -> bool);

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use datafusion::arrow::datatypes::DataType as ArrowType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::{self as logical, BinaryExpr, LogicalPlan, Operator};
+use datafusion::logical_expr::{self as logical, LogicalPlan};
 use datafusion::sql::planner::{PlannerContext, SqlToRel};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr, Value};
 use silt_core::error::SqlState;
@@ -14,7 +14,7 @@ use silt_sql::error::from_datafusion;
 use silt_sql::types::{BaseType, Parameter, PgType, TimeZone};
 use silt_sql::walk::walk_expressions_mut;
 
-use super::parameter_places::{cast_open, fill_unplannable};
+use super::parameter_places::{cast_joined, cast_open, fill_unplannable};
 use super::relations::Relations;
 use super::tree::syntax::{cast, data_type, flow, last_name, literal, null, outcome, string, take};
 use crate::request::ResultColumn;
@@ -65,17 +65,31 @@ pub(crate) fn describe(
     declared: &[Parameter],
     relations: &Relations<'_>,
 ) -> Result<(Vec<PgType>, Vec<ResultColumn>)> {
+    let is_open = |expr: &Expr| is_open(expr, |index| declared.get(index)?.ty);
+    cast_open(&mut query, is_open);
+    describe_as_written(query.clone(), declared, relations).or_else(|error| {
+        // DataFusion gives both operands of `||` one type. That suits an array, but a number or a time is joined to text.
+        if cast_joined(&mut query, is_open) {
+            describe_as_written(query, declared, relations).or(Err(error))
+        } else {
+            Err(error)
+        }
+    })
+}
+
+fn describe_as_written(
+    mut query: Box<ast::Query>,
+    declared: &[Parameter],
+    relations: &Relations<'_>,
+) -> Result<(Vec<PgType>, Vec<ResultColumn>)> {
     let mut types: Vec<_> = declared.iter().map(|parameter| parameter.ty).collect();
-    cast_open(&mut query, |expr| is_open(expr, |index| *types.get(index)?));
-    let joined = infer(query.clone(), &mut types, relations)?;
+    infer(query.clone(), &mut types, relations)?;
     let types: Vec<_> = types.into_iter().map(|ty| ty.unwrap_or(PgType::TEXT)).collect();
     bind_lists_of_texts(&mut query, |index| types.get(index).copied(), |_| Ok(null()))?;
     for_each_placeholder(&mut query, |index, expr| {
         // A text parameter stays a placeholder. Its value will be bound as a quoted literal, and both take their type from their context.
         if !is_text(types[index]) {
             *expr = typed(null(), Some(types[index]))?;
-        } else if joined.contains(&index) {
-            *expr = cast(null(), ast::DataType::Text);
         }
         Ok(())
     })?;
@@ -83,12 +97,7 @@ pub(crate) fn describe(
     Ok((types, super::analyse(relations.plan(query)?, relations)?.1))
 }
 
-/// Fills in the types that it finds, and returns the parameters that `||` joins to something other than text.
-fn infer(
-    mut query: Box<ast::Query>,
-    types: &mut Vec<Option<PgType>>,
-    relations: &Relations<'_>,
-) -> Result<HashSet<usize>> {
+fn infer(mut query: Box<ast::Query>, types: &mut Vec<Option<PgType>>, relations: &Relations<'_>) -> Result<()> {
     for_each_placeholder(&mut query, |index, _| {
         types.resize(types.len().max(index + 1), None);
         Ok(())
@@ -111,9 +120,8 @@ fn infer(
         }
         ControlFlow::Continue(())
     }))?;
-    let mut joined = HashSet::new();
     if types.iter().all(Option::is_some) {
-        return Ok(joined);
+        return Ok(());
     }
     for_each_placeholder(&mut query, |index, expr| {
         if types[index].is_some_and(|ty| !is_text(ty)) {
@@ -125,18 +133,6 @@ fn infer(
     let plan = relations.plan(query)?;
     super::checks::allow::check(&plan)?;
     let mut note = |node: &LogicalPlan, expr: &logical::Expr| {
-        // DataFusion gives both operands of `||` one type, but a number or a time is joined to text.
-        if let logical::Expr::BinaryExpr(BinaryExpr { left, op: Operator::StringConcat, right }) = expr {
-            for operand in [left, right] {
-                if let logical::Expr::Placeholder(placeholder) = &**operand
-                    && placeholder.field.as_ref().is_some_and(|field| field.data_type().is_primitive())
-                    && let Some(index) = index_in(&placeholder.id).filter(|&index| index < types.len())
-                {
-                    types[index].get_or_insert(PgType::TEXT);
-                    joined.insert(index);
-                }
-            }
-        }
         let logical::Expr::Placeholder(placeholder) = expr else { return };
         let Some(index) = index_in(&placeholder.id).filter(|&index| index < types.len()) else { return };
         let counts_rows = matches!(node, LogicalPlan::Limit(_)).then_some(&ArrowType::Int64);
@@ -154,7 +150,7 @@ fn infer(
         })
     })
     .map_err(from_datafusion)?;
-    Ok(joined)
+    Ok(())
 }
 
 fn named_type(name: &ast::DataType, relations: &Relations<'_>) -> Option<PgType> {

@@ -39,5 +39,6 @@ async fn a_parameter_takes_the_type_that_its_place_allows() {
     assert_eq!(ids(&client, "SELECT (ntile($1) OVER (ORDER BY id))::int FROM t ORDER BY 1", &2).await, [1, 2]);
     assert_eq!(ids(&client, "SELECT min(id) OVER (ORDER BY id ROWS $1 PRECEDING) FROM t", &1_i64).await, [1, 1]);
     assert_eq!(ids(&client, "SELECT id FROM t WHERE $1 || id = 'x2'", &"x").await, [2]);
+    assert_eq!(ids(&client, "SELECT id, $1 || id FROM t ORDER BY id", &"x").await, [1, 2]);
     assert_eq!(ids(&client, "SELECT count(*)::int FROM (SELECT w FROM t UNION SELECT $1) u", &"x").await, [3]);
 }
