@@ -44,6 +44,8 @@ pub struct PlanStats {
     pub is_awaited: bool,
     pub folds: LastOutcome,
     pub compactions: LastOutcome,
+    /// How many of its jobs have failed on each runner, since one last succeeded.
+    pub failures: BTreeMap<NodeName, u32>,
 }
 
 /// How a tablet's last job of some kind went.
@@ -230,7 +232,7 @@ impl JobPlanner<'_> {
     }
 
     /// The least busy runner that has room. Big folds and big compactions have room of their own, so that neither
-    /// starves the other.
+    /// starves the other. One on which the tablet's jobs fail is the last choice, although that leaves it the least busy.
     fn runner_for(&self, order: &JobOrder, granted: &[JobOrder]) -> Option<&NodeName> {
         let is_big = |order: &JobOrder| order.input_bytes > self.settings.min_fold_bytes;
         let FoldSettings { fold_interval, scheduler_interval, max_big_jobs_per_runner, .. } = *self.settings;
@@ -245,8 +247,10 @@ impl JobPlanner<'_> {
                 && (!is_big(order) || rivals.count() < most_rivals);
             fits.then(|| jobs.map(|other| other.input_bytes + 1).sum::<u64>())
         };
-        let loads = self.runners.iter().filter_map(|runner| Some((load_if_it_fits(runner)?, runner)));
-        loads.min().map(|(_, runner)| runner)
+        let failures = &self.plan_stats[&order.plan.tablet].failures;
+        let choices =
+            self.runners.iter().filter_map(|runner| Some((failures.get(runner), load_if_it_fits(runner)?, runner)));
+        choices.min().map(|(.., runner)| runner)
     }
 }
 

@@ -7,6 +7,7 @@ mod active_set;
 mod checkpoints;
 mod collector;
 mod horizon;
+mod inquiries;
 mod lease;
 mod loads;
 mod monitor;

@@ -2,11 +2,12 @@
 //!
 //! None of it is durable. Losing it can only delay a fold.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use silt_core::catalog::{File, Tablet};
-use silt_core::{Error, Lsn, UnixMillis};
+use silt_core::{Error, Lsn, NodeName, UnixMillis};
 use silt_delta::TabletStats;
 use silt_log::Snapshot;
 use tokio::time::Instant;
@@ -22,7 +23,7 @@ pub(super) struct TabletMonitor {
     /// The tablet and its figures, both as of `seen`.
     tablet: Arc<Tablet>,
     stats: TabletStats,
-    seen: Lsn,
+    pub seen: Lsn,
     /// Every write up to here is wholly in the store.
     pub clean_through: Option<Lsn>,
     last_fold: Instant,
@@ -30,6 +31,7 @@ pub(super) struct TabletMonitor {
     rate: Rate,
     folds: Failures,
     compactions: Failures,
+    failures_by_runner: BTreeMap<NodeName, u32>,
 }
 
 struct Rate {
@@ -48,8 +50,19 @@ struct Failures {
 impl TabletMonitor {
     pub fn new(tablet: Arc<Tablet>, stats: TabletStats, seen: Lsn) -> Self {
         let (last_fold, rate) = (Instant::now(), Rate { since: Instant::now(), rows: 0, per_second: 0.0 });
-        let (folds, compactions) = Default::default();
-        Self { tablet, stats, seen, clean_through: None, last_fold, last_compaction: None, rate, folds, compactions }
+        let (folds, compactions, failures_by_runner) = Default::default();
+        Self {
+            tablet,
+            stats,
+            seen,
+            clean_through: None,
+            last_fold,
+            last_compaction: None,
+            rate,
+            folds,
+            compactions,
+            failures_by_runner,
+        }
     }
 
     /// Whether nothing has happened to it since its figures were taken. An idle tablet is never asked again.
@@ -83,7 +96,7 @@ impl TabletMonitor {
     /// Notes that its figures are still those of `lsn`.
     pub fn confirm(&mut self, lsn: Lsn, settings: &FoldSettings) {
         if !self.has_delta() {
-            self.clean_through = Some(lsn);
+            self.clean_through = self.clean_through.max(Some(lsn));
             self.last_fold = Instant::now();
         }
         let window = self.rate.since.elapsed();
@@ -124,6 +137,10 @@ impl TabletMonitor {
     pub fn job_ended(&mut self, order: &JobOrder, begun: Lsn, outcome: Result<(), Error>) {
         if outcome.is_ok() && order.reason == Reason::Checkpoint {
             self.clean_through = self.clean_through.max(Some(begun));
+        }
+        match outcome {
+            Ok(()) => self.failures_by_runner.clear(),
+            Err(_) => *self.failures_by_runner.entry(order.plan.runner.clone()).or_default() += 1,
         }
         let failures = if order.plan.folds_delta { &mut self.folds } else { &mut self.compactions };
         *failures = match outcome {
@@ -171,6 +188,7 @@ impl TabletMonitor {
             is_awaited: self.clean_through < wanted,
             folds: record(&self.folds),
             compactions: record(&self.compactions),
+            failures: self.failures_by_runner.clone(),
         }
     }
 

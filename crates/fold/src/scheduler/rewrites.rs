@@ -14,14 +14,15 @@ use itertools::{Either, Itertools};
 use silt_core::catalog::{Catalog, Job, MemberState, Role};
 use silt_core::{Error, JobId, Lsn, NodeName, Result, TabletId, UnixMillis};
 use silt_log::{Maintenance, Reports, Snapshot};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::active_set::ActiveSet;
+use super::inquiries::{Inquiries, Observation};
 use super::monitor::TabletMonitor;
 use super::traffic::Traffic;
-use super::{FoldProgress, FoldRequests, escalating_timeout, note_failure};
+use super::{FoldProgress, FoldRequests, note_failure};
 use crate::Context;
 use crate::plan::jobs::{JobOrder, JobPlanner, can_finish_split};
 use crate::plan::split;
@@ -36,7 +37,7 @@ pub(super) async fn run(context: &Context, requests: &FoldRequests, traffic: &Tr
         folded_through: None,
         running: BTreeMap::new(),
         calls: FuturesUnordered::new(),
-        silent_rounds: 0,
+        inquiries: Inquiries::default(),
         last_unblocked: Instant::now(),
     };
     let mut wanted = requests.wanted.subscribe();
@@ -67,8 +68,7 @@ struct Rewrites<'a> {
     folded_through: Option<Lsn>,
     running: BTreeMap<JobId, RunningJob>,
     calls: FuturesUnordered<BoxFuture<'static, (JobId, Result<()>)>>,
-    /// How many recent rounds had no statistics from the delta in time. The timeout grows with it.
-    silent_rounds: u32,
+    inquiries: Inquiries,
     /// The last time at which a `CHECKPOINT` was either not waiting, or waiting for some tablet that can still fold.
     last_unblocked: Instant,
 }
@@ -88,7 +88,8 @@ impl Rewrites<'_> {
         let reports = log.reports().await?;
         self.wake(&snapshot, &reports, wanted);
         let mut known = self.observe(&snapshot).await;
-        let progress = self.progress(catalog, &known, wanted, snapshot.lsn);
+        let runners = runners(catalog, &reports);
+        let progress = self.progress(&snapshot, &known, !runners.is_empty(), wanted);
 
         // What these commands change is left for the next round's catalog to show.
         let commands = self.commands(catalog, &known, &reports);
@@ -104,7 +105,6 @@ impl Rewrites<'_> {
         let deltas = || reports.members.iter().filter_map(|report| report.delta.as_ref());
         let budgets = deltas().map(|delta| delta.budget_bytes.min(delta.unspillable_budget_bytes));
         let settings = &settings.within(deltas().map(|delta| delta.job_memory_bytes).min().unwrap_or(u64::MAX));
-        let runners = runners(catalog, &reports);
         self.end_jobs_of_spared_runners(&runners, &reports);
         let planner = JobPlanner {
             catalog,
@@ -117,7 +117,8 @@ impl Rewrites<'_> {
         };
         let orders = within_schema_bytes(catalog, planner.orders());
         if reports.delta_pressure < settings.pressure_ratio && wanted.is_none() {
-            for id in known.into_iter().filter(|id| self.monitors[id].is_still() && planner.is_idle(*id)) {
+            let is_still = |monitor: &TabletMonitor| monitor.is_still() && monitor.is_current(&snapshot);
+            for id in known.into_iter().filter(|id| is_still(&self.monitors[id]) && planner.is_idle(*id)) {
                 self.active.put_to_sleep(id, self.monitors[&id].fold_deadline(settings).filter(|_| catalog.folding));
             }
         }
@@ -153,42 +154,44 @@ impl Rewrites<'_> {
         metrics::counter!("silt_scheduler_visits_total").increment(self.active.awake.len() as u64);
     }
 
-    /// Asks the delta about the tablets that have changed, and returns those whose figures are now the snapshot's.
+    /// Asks the delta about the tablets that have changed, and returns those that can be planned for: their figures are the
+    /// snapshot's, or have just come and lack only its latest writes.
     async fn observe(&mut self, snapshot: &Snapshot) -> BTreeSet<TabletId> {
-        let Snapshot { catalog, lsn, .. } = snapshot;
         let is_current = |id: &TabletId| self.monitors.get(id).is_some_and(|monitor| monitor.is_current(snapshot));
         let (mut known, changed): (BTreeSet<_>, Vec<_>) = self
             .active
             .awake
             .iter()
             .partition_map(|&id| if is_current(&id) { Either::Left(id) } else { Either::Right(id) });
-        let allowed = escalating_timeout(self.context.settings.reply_timeout, self.silent_rounds);
-        let answers = timeout(allowed, self.context.delta.stats_of(catalog, changed, *lsn)).await;
-        self.silent_rounds =
-            if answers.is_ok() { self.silent_rounds.saturating_sub(1) } else { self.silent_rounds + 1 };
-        for (id, stats) in answers.unwrap_or_default() {
-            let tablet = catalog.tablets[&id].clone();
+        for Observation { tablet, stats, at } in self.inquiries.ask(self.context, snapshot, changed).await {
+            let id = tablet.id;
+            let Some(latest) = snapshot.catalog.tablets.get(&id) else { continue };
+            if Arc::ptr_eq(latest, &tablet) {
+                known.insert(id);
+            }
             match self.monitors.get_mut(&id) {
                 Some(monitor) => {
                     self.traffic.note(id, monitor.changes_until(&stats));
-                    monitor.update(tablet, stats, *lsn);
+                    monitor.update(tablet, stats, at);
                 }
-                None => drop(self.monitors.insert(id, TabletMonitor::new(tablet, stats, *lsn))),
+                None => drop(self.monitors.insert(id, TabletMonitor::new(tablet, stats, at))),
             }
-            known.insert(id);
         }
         for &id in &known {
-            self.monitors.entry(id).and_modify(|monitor| monitor.confirm(*lsn, &self.context.settings));
+            self.monitors.entry(id).and_modify(|monitor| {
+                let lsn = if monitor.is_current(snapshot) { snapshot.lsn } else { monitor.seen };
+                monitor.confirm(lsn, &self.context.settings);
+            });
         }
         known
     }
 
     fn progress(
         &mut self,
-        catalog: &Catalog,
+        Snapshot { catalog, lsn, .. }: &Snapshot,
         known: &BTreeSet<TabletId>,
+        has_runner: bool,
         wanted: Option<Lsn>,
-        lsn: Lsn,
     ) -> FoldProgress {
         if self.folded_through >= wanted {
             self.last_unblocked = Instant::now();
@@ -199,19 +202,31 @@ impl Rewrites<'_> {
             let born_empty = tablet.parent.is_none().then(|| Lsn(tablet.born.0.saturating_sub(1)));
             self.monitors.get(id).and_then(|monitor| monitor.clean_through).max(born_empty)
         };
-        let fold_errors =
-            catalog.tablets.keys().filter(|id| clean_through(id) < wanted).map(|id| match self.monitors.get(id) {
-                Some(monitor) if known.contains(id) => monitor.fold_error().cloned(),
-                _ => Some(Error::retry(format!("no replica of tablet {id} answers"))),
-            });
-        let fold_error = fold_errors.collect::<Option<Vec<_>>>().and_then(|mut fold_errors| fold_errors.pop());
-        if fold_error.is_none() {
+        let busy = BTreeSet::from_iter(self.running.values().map(|running| running.order.plan.tablet));
+        let obstacle = |id: &TabletId| {
+            let table = &catalog.tables[&catalog.tablets[id].table].name;
+            let waits_for = |what: String| Some(Error::retry(format!("table {table} waits for {what}")));
+            let fold_error = self.monitors.get(id).and_then(TabletMonitor::fold_error).cloned();
+            if busy.contains(id) {
+                fold_error
+            } else if !known.contains(id) {
+                let replicas = catalog.tablets[id].replicas.iter().join(" or ");
+                waits_for(format!("{replicas} to answer for tablet {id} at LSN {lsn}"))
+            } else if !has_runner {
+                waits_for("a delta node that is up".to_owned())
+            } else {
+                fold_error
+            }
+        };
+        let obstacles = catalog.tablets.keys().filter(|id| clean_through(id) < wanted).map(obstacle);
+        let obstacle = obstacles.collect::<Option<Vec<_>>>().and_then(|mut obstacles| obstacles.pop());
+        if obstacle.is_none() {
             self.last_unblocked = Instant::now();
         }
-        self.folded_through = catalog.tablets.keys().map(clean_through).min().unwrap_or(Some(lsn));
+        self.folded_through = catalog.tablets.keys().map(clean_through).min().unwrap_or(Some(*lsn));
         FoldProgress {
             folded_through: self.folded_through,
-            stuck: fold_error.filter(|_| self.last_unblocked.elapsed() > self.context.settings.job_timeout),
+            stuck: obstacle.filter(|_| self.last_unblocked.elapsed() > self.context.settings.job_timeout),
         }
     }
 
