@@ -36,6 +36,11 @@ pub struct Growth {
     pub unspillable_bytes: u64,
 }
 
+impl Growth {
+    /// Most writes only add to chunks that are open, so a writer leaves out this much of the chunks that it might begin.
+    pub const UNCOUNTED_CHUNK_BYTES: u64 = 8 << 20;
+}
+
 impl CommitRequest {
     /// The size of the writes that it carries. Those that are staged do not count.
     pub(crate) fn size_bytes(&self) -> usize {

@@ -174,11 +174,15 @@ impl Applied {
         };
         let header = stamped.proposal.header()?;
         let open_checkpoint = state.catalog().open_checkpoint;
-        let totals = Totals::of(&header.command, stamped.proposal.size_bytes());
+        let mut totals = Totals::of(&header.command, stamped.proposal.size_bytes());
+        let writes = Vec::from_iter(header.command.batch_headers().map(|it| (it.table, it.hashes.len() as u64)));
         let is_routine = matches!(&header.command, Command::Maintain(command) if command.is_routine());
         state.set_steady_clock(stamped.tenure);
         state.set_clock(stamped.at);
         let (reply, decisions) = state.decide(header);
+        let chunk_bytes = self.history.new_chunks.charge(state.catalog(), &decisions, &writes);
+        totals.growth_bytes += chunk_bytes;
+        totals.unspillable_bytes += chunk_bytes;
         self.history.push(state.now(), decisions, totals);
         if !is_routine {
             self.history.last_change = state.lsn();

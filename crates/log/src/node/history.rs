@@ -10,6 +10,7 @@ use silt_core::catalog::Edit;
 use silt_core::envelope::encoded_bytes;
 use silt_core::{Lsn, UnixMillis};
 
+use super::new_chunks::NewChunks;
 use crate::proposal::{BatchHeader, Command, Decision};
 
 /// A client further behind than this gets the whole catalog.
@@ -28,6 +29,7 @@ pub(super) struct History {
     edits_bytes: u64,
     /// No later entry is worth a checkpoint.
     pub last_change: Lsn,
+    pub new_chunks: NewChunks,
 }
 
 #[derive(Clone)]
@@ -84,8 +86,8 @@ impl Totals {
 
 impl History {
     pub fn after(start: Lsn) -> Self {
-        let (before_start, entries, edits) = Default::default();
-        Self { start, before_start, entries, edits, edits_start: start, edits_bytes: 0, last_change: start }
+        let (before_start, entries, edits, new_chunks) = Default::default();
+        Self { start, before_start, entries, edits, edits_start: start, edits_bytes: 0, last_change: start, new_chunks }
     }
 
     fn end(&self) -> Lsn {

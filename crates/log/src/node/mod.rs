@@ -13,6 +13,7 @@ mod formats;
 mod handover;
 mod history;
 mod leader;
+mod new_chunks;
 mod peers;
 mod raft;
 mod recovery;

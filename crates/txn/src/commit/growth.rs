@@ -33,8 +33,6 @@ const VALUE_BYTES: u64 = 80;
 const MANY_REPEATS: usize = 1024;
 /// What a chunk takes besides its rows and the bounds of its columns, roughly.
 const CHUNK_BYTES: u64 = 1024;
-/// Most writes only add to chunks that are open, so this much of the chunks that one might begin is not counted.
-const UNCOUNTED_CHUNK_BYTES: u64 = 8 << 20;
 
 type LongRows = HashMap<KeyHash, LongValues>;
 
@@ -47,7 +45,7 @@ pub(super) async fn measure(
 ) -> Result<Growth> {
     let snapshot = if has_moved { Some(workspace.snapshot().await?) } else { None };
     let (workspace, resources) = (&*workspace, workspace.resources());
-    let unspillable_bytes = chunk_bytes(workspace.writes().steps()).saturating_sub(UNCOUNTED_CHUNK_BYTES);
+    let unspillable_bytes = chunk_bytes(workspace.writes().steps()).saturating_sub(Growth::UNCOUNTED_CHUNK_BYTES);
     let mut bytes = unspillable_bytes;
     let mut tables = BTreeMap::<_, Vec<_>>::new();
     for step in workspace.writes().steps() {

@@ -1,6 +1,6 @@
 //! What the leader has heard from each member, and what follows from it. A new leader starts with nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,11 +21,18 @@ pub(super) struct Members {
     listening_since: Instant,
     last_review: Instant,
     heard: BTreeMap<NodeName, (Instant, Report)>,
+    /// The replicas of the tablets for which none was serving, at the last review.
+    indispensable: BTreeSet<NodeName>,
 }
 
 impl Members {
     pub fn new() -> Self {
-        Self { listening_since: Instant::now(), last_review: Instant::now(), heard: BTreeMap::new() }
+        Self {
+            listening_since: Instant::now(),
+            last_review: Instant::now(),
+            heard: BTreeMap::new(),
+            indispensable: BTreeSet::new(),
+        }
     }
 
     pub fn hear(&mut self, report: Report) {
@@ -60,23 +67,42 @@ impl Members {
         self.heard.get(&member.name).map_or(self.listening_since, |(at, _)| self.listening_since.max(*at)).elapsed()
     }
 
-    /// The delta nodes whose budgets bind writers: those that are serving, or if none is, the last that were heard.
+    /// The last figures of the delta nodes whose budgets bind writers.
     pub fn deltas(&self, down_after: Duration) -> impl Iterator<Item = (&NodeName, &DeltaReport)> {
-        let any_serving = self.heard.values().any(|heard| is_serving(heard, down_after));
-        let binding = self.heard.iter().filter(move |(_, heard)| !any_serving || is_serving(heard, down_after));
+        let binds = self.binding(down_after);
+        let binding = self.heard.iter().filter(move |(name, _)| binds(name));
         binding.filter_map(|(name, (_, report))| Some((name, report.delta.as_ref()?)))
     }
 
-    /// The figures of those nodes. While none is serving, one that has given this leader no figures binds writers by those
-    /// that the log has saved, because it will have to apply whatever is written meanwhile.
+    /// The same, but one that has given this leader no figures binds writers by those that the log has saved.
     pub fn delta_uses(&self, state: &StateMachine, down_after: Duration) -> Vec<DeltaUse> {
-        let mut uses = BTreeMap::new();
-        if !self.heard.values().any(|heard| is_serving(heard, down_after)) {
-            let saved = state.delta_uses.iter().filter(|(name, _)| state.catalog().members.contains_key(*name));
-            uses.extend(saved.map(|(name, usage)| (name, *usage)));
-        }
+        let binds = self.binding(down_after);
+        let saved =
+            state.delta_uses.iter().filter(|(name, _)| state.catalog().members.contains_key(*name) && binds(name));
+        let mut uses = BTreeMap::from_iter(saved.map(|(name, usage)| (name, *usage)));
         uses.extend(self.deltas(down_after).map(|(name, delta)| (name, delta.usage())));
         uses.into_values().collect()
+    }
+
+    /// Tells whether a delta node's budgets bind writers. They do if it is serving, and also if no replica of one of its
+    /// tablets is, because nothing that is written meanwhile can be folded before it has held it all.
+    fn binding(&self, down_after: Duration) -> impl Fn(&NodeName) -> bool {
+        let any_serving = self.heard.values().any(|heard| is_serving(heard, down_after));
+        move |name| !any_serving || self.indispensable.contains(name) || self.serves(name, down_after)
+    }
+
+    fn serves(&self, name: &NodeName, down_after: Duration) -> bool {
+        self.heard.get(name).is_some_and(|heard| is_serving(heard, down_after))
+    }
+
+    fn find_indispensable(&self, catalog: &Catalog, down_after: Duration) -> BTreeSet<NodeName> {
+        let names = catalog.members_with(Role::Delta).map(|member| &member.name);
+        let away = BTreeSet::from_iter(names.filter(|name| !self.serves(name, down_after)));
+        if away.is_empty() {
+            return BTreeSet::new();
+        }
+        let unserved = catalog.tablets.values().filter(|tablet| tablet.replicas.iter().all(|name| away.contains(name)));
+        unserved.flat_map(|tablet| &tablet.replicas).cloned().collect()
     }
 
     /// What the catalog should be told of members that have fallen silent.
@@ -88,6 +114,7 @@ impl Members {
         // A member is forgotten only once its removal has been applied. Any sooner, it would seem to be silent, and
         // marking it as down would bring it back.
         self.heard.retain(|name, (at, _)| catalog.members.contains_key(name) || at.elapsed() < down_after);
+        self.indispensable = self.find_indispensable(catalog, down_after);
         let review = |member: &Member| {
             let silence = self.silence(member);
             if member.state != MemberState::Down {
