@@ -8,4 +8,4 @@
 
 **Test.** `entry_cost::files_of_long_arrays_and_of_huge_ones_are_rewritten_within_the_limit`.
 
-**Cost.** A scan goes over the items of an array once more. That has not been timed. Slices are sized by the block's average array.
+**Cost.** A scan goes over the items of an array once more. That has not been timed. Slices are sized by the block's average array, which led to [F-38](f-38-huge-arrays-among-nulls.md).

@@ -14,6 +14,9 @@ use crate::Vector;
 const SLICE_ITEMS: usize = 1 << 16;
 /// A block with no more items than this is decoded whole.
 const WHOLE_BLOCK_ITEMS: usize = 1 << 20;
+/// Slices are sized by the block's average array, so one may have all of its items. A block with more than this many is
+/// decoded a row at a time, which costs little because its rows are long.
+const SLICED_BLOCK_ITEMS: usize = 1 << 22;
 const HUGE_ARRAY_ITEMS: usize = 1 << 20;
 
 /// One array cannot be divided, and no job has reserved what a huge one takes. So a process converts one at a time.
@@ -45,7 +48,13 @@ pub(super) fn decode_in_slices<T: ChunkReader + 'static>(
     items: usize,
 ) -> Result<Vector> {
     let items_per_row = items.div_ceil(rows.max(1));
-    let slice_rows = if items <= WHOLE_BLOCK_ITEMS { rows } else { SLICE_ITEMS / items_per_row };
+    let slice_rows = if items <= WHOLE_BLOCK_ITEMS {
+        rows
+    } else if items <= SLICED_BLOCK_ITEMS {
+        SLICE_ITEMS / items_per_row
+    } else {
+        1
+    };
     let _turn = (items_per_row > HUGE_ARRAY_ITEMS).then(|| HUGE_ARRAY.lock());
     let batches = reader.with_batch_size(slice_rows.max(1)).build().map_err(Error::corrupt)?;
     let slices = batches.map(|batch| Vector::from_arrow(batch.map_err(Error::corrupt)?.column(0)));
