@@ -11,4 +11,5 @@ file gives `58030`, as does a scan's read that the store refuses.
 **Tests.** The cases of both ids, and `a_query_with_no_more_room_to_spill_is_told_that_the_disk_is_full`.
 
 **Cost.** One more system call for each write. On a disk that is already that full, nothing spills, and the overflow cannot protect the
-node's memory. Key indexes, the files of a bulk load and a local store may still take the headroom, and a log node whose disk fills still exits.
+node's memory. Key indexes, the files of a bulk load and a local store may still take the headroom, because they are the data itself. A log node whose disk
+fills then [waits for room](f-36-a-log-node-exits-on-a-full-disk.md).

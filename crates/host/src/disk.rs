@@ -3,7 +3,7 @@
 //! A crash may lose any write since its file's [`DiskFile::sync`], and any creation, rename or removal since
 //! [`Disk::sync_names`].
 //!
-//! The log may share its disk with other nodes, and stops if that fills. So whatever is only spilled or cached leaves some
+//! The log may share its disk with other nodes, and stops for as long as that is full. So whatever is only spilled or cached leaves some
 //! *headroom*: the last gigabyte, or the last tenth of a smaller disk.
 
 use std::fs;
@@ -12,20 +12,51 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use nix::sys::statvfs::fstatvfs;
 
 const HEADROOM_BYTES: u64 = 1 << 30;
 
+static HAS_BEEN_FULL: AtomicBool = AtomicBool::new(false);
+
+/// Whether a [`Folder`] of this process has ever been refused a write for lack of room. A failed sync does not count.
+pub fn has_been_full() -> bool {
+    HAS_BEEN_FULL.load(Ordering::Relaxed)
+}
+
+fn note_if_full(error: &Error) {
+    if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) {
+        HAS_BEEN_FULL.store(true, Ordering::Relaxed);
+    }
+}
+
 /// Fails as a full disk does if this many more bytes would take the headroom of the file's disk. It allocates nothing.
-#[allow(clippy::useless_conversion, reason = "the types differ between systems")]
 pub fn check_headroom(file: impl AsFd, more_bytes: u64) -> Result<()> {
-    let Ok(disk) = fstatvfs(file) else { return Ok(()) };
+    match size_and_free_bytes(file) {
+        Some((size_bytes, free_bytes)) if free_bytes < more_bytes.saturating_add(headroom_bytes(size_bytes)) => {
+            Err(Error::from(nix::errno::Errno::ENOSPC))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// The most that could be spilled to this folder's disk, if it held nothing else.
+pub fn spill_capacity_bytes(folder: &Path) -> Option<u64> {
+    let (size_bytes, _) = size_and_free_bytes(fs::File::open(folder).ok()?)?;
+    Some(size_bytes - headroom_bytes(size_bytes))
+}
+
+fn headroom_bytes(size_bytes: u64) -> u64 {
+    HEADROOM_BYTES.min(size_bytes / 10)
+}
+
+/// Some file systems have no size.
+#[allow(clippy::useless_conversion, reason = "the types differ between systems")]
+fn size_and_free_bytes(file: impl AsFd) -> Option<(u64, u64)> {
+    let disk = fstatvfs(file).ok()?;
     let bytes = |blocks: u64| blocks.saturating_mul(disk.fragment_size().into());
-    let (size_bytes, free_bytes) = (bytes(disk.blocks().into()), bytes(disk.blocks_available().into()));
-    // Some file systems have no size.
-    let has_room = size_bytes == 0 || free_bytes >= more_bytes.saturating_add(HEADROOM_BYTES.min(size_bytes / 10));
-    if has_room { Ok(()) } else { Err(Error::from(nix::errno::Errno::ENOSPC)) }
+    Some((bytes(disk.blocks().into()), bytes(disk.blocks_available().into()))).filter(|&(size_bytes, _)| size_bytes > 0)
 }
 
 /// One flat folder.
@@ -97,7 +128,7 @@ fn sync_ancestors(path: &Path, mut sync: impl FnMut(&Path) -> Result<()>) -> Res
 impl Disk for Folder {
     fn create(&self, name: &str) -> Result<Arc<dyn DiskFile>> {
         self.remove(name)?;
-        Ok(Arc::new(fs::File::create_new(self.0.join(name))?))
+        Ok(Arc::new(fs::File::create_new(self.0.join(name)).inspect_err(note_if_full)?))
     }
 
     fn open(&self, name: &str) -> Result<Option<Arc<dyn DiskFile>>> {
@@ -109,7 +140,7 @@ impl Disk for Folder {
     }
 
     fn rename(&self, from: &str, to: &str) -> Result<()> {
-        fs::rename(self.0.join(from), self.0.join(to))
+        fs::rename(self.0.join(from), self.0.join(to)).inspect_err(note_if_full)
     }
 
     fn remove(&self, name: &str) -> Result<()> {
@@ -139,7 +170,7 @@ impl DiskFile for fs::File {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
-        self.write_all_at(bytes, offset)
+        self.write_all_at(bytes, offset).inspect_err(note_if_full)
     }
 
     fn size_bytes(&self) -> Result<u64> {

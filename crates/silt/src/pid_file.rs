@@ -27,7 +27,8 @@ pub async fn claim(path: &Path) -> Result<()> {
         sleep(POLL_INTERVAL).await;
     }
     file.set_len(0)?;
-    writeln!(file, "{}", std::process::id())?;
+    // A node must be able to wait on a full disk.
+    writeln!(file, "{}", std::process::id()).ok();
     std::mem::forget(file);
     Ok(())
 }

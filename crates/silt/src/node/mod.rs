@@ -3,6 +3,7 @@
 //! This file does what all roles share. `roles` puts each together from the other crates, and `http` says how it is
 //! doing. The data folder holds `lock`, `disk/` (the [`Host`]'s) and, on a query node, `cache/` and `spill/`.
 
+mod full_disk;
 mod http;
 mod options;
 mod roles;
@@ -39,6 +40,15 @@ pub fn thread_counts(options: &NodeOptions) -> ThreadCounts {
 }
 
 pub async fn run(options: NodeOptions) -> Result<()> {
+    let is_log = options.role == Role::Log;
+    let outcome = run_once(options).await;
+    if is_log && let Err(error) = &outcome {
+        full_disk::restart_if_full(error);
+    }
+    outcome
+}
+
+async fn run_once(options: NodeOptions) -> Result<()> {
     let (stop, retire) = (process::stop_signal()?, process::retire_signal()?);
     if options.role != Role::Query {
         process::exit_on_panic();
@@ -51,6 +61,9 @@ pub async fn run(options: NodeOptions) -> Result<()> {
     std::fs::create_dir_all(folder).with_context(|| folder.display().to_string())?;
     for path in options.pid_file.iter().chain([&folder.join("lock")]) {
         pid_file::claim(path).await?;
+    }
+    if stop.run_until_cancelled(full_disk::until_room(&folder.join("disk"))).await.is_none() {
+        return Ok(());
     }
 
     let (member, sockets) = options.bind().await?;

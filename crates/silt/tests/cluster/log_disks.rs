@@ -183,24 +183,30 @@ fn large_write() -> String {
     format!("INSERT INTO t VALUES (1, '{noise}')")
 }
 
-/// With `bystander` paused, nothing can be acknowledged unless `victim` says that it has it.
-async fn is_not_acknowledged(cluster: &Cluster, victim: &str, bystander: &str) {
+/// With `bystander` paused, nothing can be acknowledged unless both of the others say that they have it.
+async fn is_not_acknowledged(cluster: &Cluster, bystander: &str) {
     cluster.pause(bystander).await;
     let code = error_code(&cluster.client(0).await, &large_write()).await;
     assert!(["40001", "40003"].contains(&&*code), "{code}");
     cluster.resume(bystander).await;
-    wait_until_stopped(cluster, victim).await;
 }
 
 #[tokio::test]
-async fn a_log_node_with_a_full_disk_acknowledges_nothing_and_the_others_go_on() {
+async fn a_log_node_with_a_full_disk_acknowledges_nothing_and_comes_back_once_it_has_room() {
     let cluster = Cluster::with(HURRIED).await;
     rows_with_retry(&cluster.client(0).await, "CREATE TABLE t (k INT PRIMARY KEY, v TEXT)").await;
     let [_, victim, bystander] = roles(&cluster).await;
-    SmallDisk::under(&cluster, victim).await.fill();
-    is_not_acknowledged(&cluster, victim, bystander).await;
+    let disk = SmallDisk::under(&cluster, victim).await;
+    disk.fill();
+    is_not_acknowledged(&cluster, bystander).await;
+    eventually("it to stop", async || (cluster.node(victim).await.state == "down").then_some(())).await;
     let mut load = Load::start(&cluster).await;
-    cluster.up().await;
+    load.goes_on().await;
+    assert_eq!(cluster.node(victim).await.state, "down");
+
+    // Nobody starts it.
+    disk.free();
+    cluster.wait_until_up(victim).await;
     cluster.kill(bystander).await;
     load.goes_on().await;
 }
@@ -224,7 +230,8 @@ async fn fail_syncs(options: &[&str]) {
         let [leader, follower, bystander] = roles(&cluster).await;
         let victim = if is_the_leader { leader } else { follower };
         let _failing = BadSyncs::on(&cluster, victim, "fail").await;
-        is_not_acknowledged(&cluster, victim, bystander).await;
+        is_not_acknowledged(&cluster, bystander).await;
+        wait_until_stopped(&cluster, victim).await;
         load.goes_on().await;
         cluster.up().await;
     }
