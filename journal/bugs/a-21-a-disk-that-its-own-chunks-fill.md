@@ -8,5 +8,5 @@
 
 **Test.** `audit.a_delta_node_whose_own_chunks_filled_its_disk_comes_back_once_they_are_folded`.
 
-**Cost.** If its disk stays full, it rebuilds again and again, at most every ten seconds. Each rebuild can meet A-22, which is open: restoring a checkpoint onto a full disk does not stop at the budget.
-If every replica of a tablet is in this state, no checkpoint overtakes them, and one of the disks must be given room.
+**Cost.** If its disk stays full, it rebuilds again and again, at most every ten seconds.
+What this left open became [A-22](a-22-restore-onto-a-full-disk.md) and [F-41](f-41-every-replica-has-a-small-disk.md).

@@ -9,5 +9,5 @@ go first, as soon as another snapshot is asked for. The snapshot that was read l
 
 **Test.** The case `reading_old_snapshots_does_not_kill_the_delta_nodes`.
 
-**Cost.** Readers of several large old snapshots wait for each other, and their tablets may be restored again and again. One snapshot can
-still take as much memory as its tablets did when it was current.
+**Cost.** Readers of several large old snapshots wait for each other, and their tablets may be restored again and again. One snapshot could
+still pass the bound, until [F-40](f-40-one-old-snapshot-passes-the-memory.md).

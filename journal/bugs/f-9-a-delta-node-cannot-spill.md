@@ -12,4 +12,4 @@ then refused. Writers do not wait for a node that is catching up. So a quarter p
 `a_node_that_catches_up_with_no_room_to_spill_is_down_until_it_has_room`.
 
 **Cost.** While one replica cannot spill but is up, a transaction that does not fit in its memory gets `53000`. Restoring from a checkpoint
-does not stop at the budget.
+did not stop at the budget, until [A-22](a-22-restore-onto-a-full-disk.md).

@@ -12,7 +12,7 @@ pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 silt_core::settings! {
     pub struct DeltaSettings {
         /// How much the delta may hold, in memory and on disk together. Writers are slowed as it fills, and then
-        /// refused. `--delta-budget` sets it too.
+        /// refused. `--delta-budget` sets it too. A node whose disk is too small for it takes less.
         pub budget_bytes: u64 = 8 * GIB,
         /// Memory for the part of the delta that cannot spill: keys, their index and tombstones. It is a
         /// second budget, for which writers are slowed and refused in the same way.
@@ -40,5 +40,19 @@ silt_core::settings! {
         pub pack_bytes: u64 = 32 * MIB,
         /// How long a read waits for its tablet to apply the log up to the read's LSN.
         pub read_timeout: Duration = Duration::from_secs(60),
+    }
+}
+
+impl DeltaSettings {
+    /// These settings, with a budget that the node can hold if its disk takes this much. Writers go by the budget while the
+    /// node is away, and what no replica can hold could never be folded.
+    #[must_use]
+    pub fn within_disk(mut self, disk_bytes: u64) -> Self {
+        let most_bytes = disk_bytes.saturating_add(self.chunk_memory_bytes).saturating_add(self.unspillable_bytes);
+        if self.budget_bytes > most_bytes {
+            tracing::warn!(most_bytes, "this node's disk is too small for delta.budget_bytes, so its budget is less");
+            self.budget_bytes = most_bytes;
+        }
+        self
     }
 }

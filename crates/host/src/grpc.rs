@@ -10,9 +10,11 @@ use std::time::Duration;
 use async_trait::async_trait;
 use axum::extract::{Path, State};
 use bytes::{Buf, BufMut, Bytes};
+use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use silt_core::{Error, Result};
 use tokio::net::TcpListener;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio_rustls::TlsAcceptor;
 use tonic::Status;
 use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
@@ -153,7 +155,37 @@ async fn answer(
         let (routes, method) = (routes.clone(), method.clone());
         async move { Ok(tonic::Response::new(routes.answer(&method, request.into_inner()).await)) }
     });
-    tonic::server::Grpc::new(Opaque).max_decoding_message_size(MAX_MESSAGE_BYTES).unary(service, request).await
+    let mut server = tonic::server::Grpc::new(Opaque).max_decoding_message_size(MAX_MESSAGE_BYTES);
+    let kept = Arc::<Permits>::default();
+    let response = KEPT.scope(kept.clone(), server.unary(service, request)).await;
+    if kept.lock().is_empty() {
+        return response;
+    }
+    let attach = move |bytes| Bytes::from_owner(Unsent { bytes, _permits: kept.clone() });
+    response.map(|body| tonic::body::Body::new(body.map_frame(move |frame| frame.map_data(&attach))))
+}
+
+type Permits = Mutex<Vec<OwnedSemaphorePermit>>;
+
+tokio::task_local! {
+    static KEPT: Arc<Permits>;
+}
+
+/// Keeps the permit until the reply to the request that this task is answering has been written to its socket, or given up.
+/// On any other network it is dropped at once.
+pub fn keep_until_sent(permit: OwnedSemaphorePermit) {
+    KEPT.try_with(|kept| kept.lock().push(permit)).ok();
+}
+
+struct Unsent {
+    bytes: Bytes,
+    _permits: Arc<Permits>,
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
 }
 
 /// The codec that passes bytes through.

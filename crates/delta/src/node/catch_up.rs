@@ -21,7 +21,6 @@ use tokio::time::{Instant, timeout_at};
 
 use super::damage::Damage;
 use super::dispatcher::{Dispatcher, DispatcherScope};
-use super::health::DeltaHealth;
 use super::rest::until_rebuild_can_succeed;
 use super::tail::{Relay, rebuild_all, rebuild_some, truncated};
 use super::{DeltaState, LogFeed, Served};
@@ -94,8 +93,7 @@ async fn follow(node: &Arc<DeltaState>, log: &impl LogFeed) -> Result<Infallible
             while node.has_stalled_at_its_budget() {
                 // The node's own chunks may be what fills its disk, and it cannot read on to the folds that would free them.
                 // A later checkpoint is without them.
-                let is_overtaken = log.catalog().checkpoint.as_ref().is_some_and(|last| last.lsn > dispatcher.through);
-                if is_overtaken && node.health() == DeltaHealth::DiskFailed {
+                if node.is_down_and_overtaken(log, dispatcher.through) {
                     return Ok(Feed::Truncated);
                 }
                 node.pause().await;
@@ -230,6 +228,7 @@ pub async fn run_to(
 
 /// Takes one reply of the log, but nothing past `target`.
 async fn read_on(node: &DeltaState, log: &impl LogFeed, dispatcher: &mut Dispatcher, target: Lsn) -> Result<()> {
+    node.until_room(log, dispatcher.purpose, dispatcher.through).await?;
     match node.read_log(log, dispatcher.through).await? {
         Feed::Records { records, through, .. } => dispatcher.advance(records, through.min(target)).await,
         Feed::Truncated => return Err(truncated(dispatcher.through)),

@@ -11,12 +11,12 @@ use silt_core::{HashRange, JobId, Lsn, Result, TableId, TabletId, UnixMillis};
 use silt_log::{Record, StagingId, Step};
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::DeltaState;
 use super::indexes::Download;
 use super::mailbox::{Event, Mailbox, Purpose, QueuedEvent, Wakeup};
 use super::restore::restore;
 use super::staged::StagedBatch;
 use super::workers::Workers;
+use super::{DeltaState, LogFeed};
 use crate::tablet::{BatchContext, DeltaTablet};
 
 /// Which tablets a dispatcher holds.
@@ -47,7 +47,7 @@ impl DispatcherScope {
 pub struct Dispatcher {
     node: Arc<DeltaState>,
     scope: DispatcherScope,
-    purpose: Purpose,
+    pub purpose: Purpose,
     pub catalog: Catalog,
     pub through: Lsn,
     /// The mailboxes of the tablets that are in its catalog.
@@ -100,12 +100,15 @@ impl Dispatcher {
     /// Starts from a checkpoint, or without one from the log's beginning.
     pub async fn start(
         node: &Arc<DeltaState>,
+        log: &impl LogFeed,
         scope: DispatcherScope,
         purpose: Purpose,
         checkpoint: Option<&Checkpoint>,
     ) -> Result<Self> {
         let (catalog, mailboxes) = match checkpoint {
-            Some(checkpoint) => restore(node, checkpoint, purpose, |tablet| scope.holds(node, tablet)).await?,
+            Some(checkpoint) => {
+                restore(node, log, checkpoint, purpose, true, |tablet| scope.holds(node, tablet)).await?
+            }
             None => (node.genesis.clone(), BTreeMap::new()),
         };
         let mut dispatcher = Self {

@@ -9,7 +9,7 @@
 //! | its disk refuses chunks, and they are well past the budget of what cannot spill | `down` | the same |
 //! | one call to its disk has not returned | `down` | the same |
 //!
-//! In either state readers ask it last, and its budgets bind writers only if no node is up. Only a node that is down loses
+//! In either state readers ask it last, and its budgets bind writers only if it has a tablet with no replica up. Only a node that is down loses
 //! its tablets, since any other node would have to wait for the same store.
 //!
 //! This runs on the async threads, and takes no lock that is held across a call to the disk, because a hung disk takes
@@ -19,10 +19,11 @@ use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
-use silt_core::Lsn;
+use silt_core::{Error, Lsn, Result};
 use tokio::time::sleep;
 
-use super::{DeltaState, DeltaStatus, LogFeed};
+use super::{DeltaState, DeltaStatus, LogFeed, Purpose};
+use crate::DeltaSettings;
 
 const STALL_TIME: Duration = Duration::from_secs(10);
 /// Time is counted in checks, so that a pause of the whole process is not taken for a stall.
@@ -151,8 +152,37 @@ impl DeltaState {
         sleep(READ_PATIENCE).await;
     }
 
+    /// Whether a rebuild must take in no more for now. A restore can fill the memory between two rounds of upkeep, so this
+    /// also asks the chunks themselves.
+    pub(super) fn lacks_room(&self) -> bool {
+        let DeltaSettings { chunk_memory_bytes, unspillable_bytes, .. } = self.settings;
+        let excess_bytes = (self.resident_chunks.size_bytes().max(0) as u64).saturating_sub(chunk_memory_bytes);
+        excess_bytes / 3 > unspillable_bytes / 2 || self.is_out_of_memory()
+    }
+
+    /// Holds up a rebuild that has got as far as `from`. The node's own chunks may be what fills its disk, so
+    /// one that is down gives up as soon as there is a later checkpoint, which may be without them.
+    ///
+    /// An old snapshot fails instead, because the memory that it held meanwhile would stop the writers.
+    pub(super) async fn until_room(&self, log: &impl LogFeed, purpose: Purpose, from: Lsn) -> Result<()> {
+        while self.lacks_room() {
+            if purpose == Purpose::Rehydrated && self.is_out_of_memory() {
+                return Err(Error::retry(format!("{} has no room on its disk for an old snapshot", self.name)));
+            } else if self.is_down_and_overtaken(log, from) {
+                return Err(Error::retry("there is no room to spill, and a later checkpoint may need less"));
+            }
+            self.pause().await;
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_down_and_overtaken(&self, log: &impl LogFeed, through: Lsn) -> bool {
+        self.health() == DeltaHealth::DiskFailed
+            && log.catalog().checkpoint.as_ref().is_some_and(|last| last.lsn > through)
+    }
+
     /// Writers stop short of this while they wait for the node, so it is one that is catching up.
-    fn is_out_of_memory(&self) -> bool {
+    pub(super) fn is_out_of_memory(&self) -> bool {
         let DeltaStatus { cannot_spill, report, .. } = &*self.status.lock();
         *cannot_spill && report.unspillable_bytes / 5 > report.unspillable_budget_bytes / 4
     }

@@ -19,6 +19,7 @@ mod mailbox;
 mod pack_writer;
 mod progress;
 mod rehydrations;
+mod replies;
 mod rest;
 mod restore;
 mod serve;
@@ -49,6 +50,7 @@ use self::indexes::Indexes;
 use self::mailbox::{DirtySet, Mailbox, Purpose};
 use self::progress::ReadProgress;
 use self::rehydrations::Rehydrations;
+use self::replies::ReplyMemory;
 use self::spill::{ResidentChunks, Scratch};
 use self::staged::StagedBatches;
 use self::watched_disk::DiskCalls;
@@ -170,6 +172,11 @@ impl DeltaNode {
         self.0.settings.job_memory_bytes
     }
 
+    /// What the delta took at the last upkeep, in memory and on disk.
+    pub fn used_bytes(&self) -> u64 {
+        self.0.status.lock().report.used_bytes
+    }
+
     /// Every tablet that it holds had applied this much at the last upkeep.
     pub fn applied(&self) -> Lsn {
         self.0.status.lock().report.applied
@@ -189,6 +196,7 @@ pub(crate) struct DeltaState {
     resident_chunks: Arc<ResidentChunks>,
     staging: StagedBatches,
     rehydrations: Rehydrations,
+    replies: ReplyMemory,
     workers: Arc<Workers>,
     served: watch::Sender<Served>,
     /// The highest LSN that anyone has waited for.
@@ -265,6 +273,7 @@ impl DeltaState {
             staging: StagedBatches::new(scratch.clone(), settings.staged_memory_bytes),
             workers: Arc::new(Workers::new(settings.queue_bytes)),
             rehydrations: Rehydrations::default(),
+            replies: ReplyMemory::new(&settings),
             served: watch::Sender::new(Served::NOTHING),
             awaited: watch::Sender::new(Lsn::ZERO),
             dirty: Arc::default(),

@@ -5,9 +5,9 @@
 //! for any tablet. Before the pin is saved, the copy is made from the last checkpoint and the log instead, which is
 //! needed only if every replica has been lost.
 //!
-//! Rehydrated tablets are a cache with a bound of its own, so an old snapshot never causes backpressure on writers. Their
-//! keys get the memory that the live tablets' keys leave free. They are filled one at a time, and only the snapshot that was
-//! read last may pass the bound.
+//! Rehydrated tablets are a cache with a bound of its own, so an old snapshot never causes backpressure on writers. They
+//! keep no keys, which could not spill. Their tombstones get the memory that the live tablets' keys leave free. They are filled
+//! one at a time, and only the snapshot that was read last may pass the bound.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -127,11 +127,11 @@ impl Rehydration {
     async fn rehydrate(&self, node: &Arc<DeltaState>, log: &impl LogFeed) -> Result<Rehydrated> {
         let (at, is_wanted) = (self.at, |tablet: &catalog::Tablet| self.tablets.contains(&tablet.id));
         let mailboxes = match &self.from {
-            Some(saved) if saved.lsn == at => restore(node, saved, Purpose::Rehydrated, is_wanted).await?.1,
+            Some(saved) if saved.lsn == at => restore(node, log, saved, Purpose::Rehydrated, false, is_wanted).await?.1,
             earlier => {
                 let scope =
                     DispatcherScope::around(log.catalog_at(at).await?.tablets.values().filter(|it| is_wanted(it)));
-                run_to(node, log, Dispatcher::start(node, scope, Purpose::Rehydrated, earlier.as_ref()).await?, at)
+                run_to(node, log, Dispatcher::start(node, log, scope, Purpose::Rehydrated, earlier.as_ref()).await?, at)
                     .await?
                     .mailboxes
             }
@@ -142,6 +142,7 @@ impl Rehydration {
             mailbox.reach(at).await?;
             let (_dropped, usage) = mailbox.update(|tablet| {
                 let dropped = tablet.release(at);
+                tablet.forget_keys();
                 Ok((dropped, tablet.usage()))
             })?;
             size_bytes += usage.delta_bytes;

@@ -1,11 +1,11 @@
 //! Restores tablets from a checkpoint, as they were at its LSN. Replaying the log then brings them up to date (I3).
 //!
 //! Spans are read some tens of megabytes at a time, into tablets that the node's upkeep can already spill. So a delta
-//! far bigger than memory can be restored.
+//! far bigger than memory can be restored. While the disk refuses them, the restore waits.
 //!
 //! A tablet that needs a missing or damaged object fails alone: its mailbox has the error.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -16,7 +16,7 @@ use silt_core::catalog::{self, Catalog, Checkpoint, File};
 use silt_core::{ErrorKind, Extent, PartId, Result, TabletId};
 use silt_part::DeleteBitmap;
 
-use super::{DeltaState, Mailbox, Purpose};
+use super::{DeltaState, LogFeed, Mailbox, Purpose};
 use crate::checkpoint::spans::PackSpan;
 use crate::checkpoint::{Manifest, pack};
 use crate::tablet::image::Stream;
@@ -33,11 +33,14 @@ struct StreamToLoad {
     spans: Vec<PackSpan>,
 }
 
-/// The catalog at the checkpoint LSN, and those of its tablets that `holds` picks.
+/// The catalog at the checkpoint LSN, and those of its tablets that `holds` picks. Only those that are to apply the log
+/// need their keys.
 pub async fn restore(
     node: &Arc<DeltaState>,
+    log: &impl LogFeed,
     checkpoint: &Checkpoint,
     purpose: Purpose,
+    needs_keys: bool,
     holds: impl Fn(&catalog::Tablet) -> bool,
 ) -> Result<(Catalog, BTreeMap<TabletId, Arc<Mailbox>>)> {
     let store = node.read_progress.counting(&node.store);
@@ -63,7 +66,10 @@ pub async fn restore(
             continue;
         }
         let file = |id| opened.remove(&id).and_then(Result::ok).expect("every file was opened");
-        let tablet = DeltaTablet::restore(&state.catalog, state.lsn, entry, &stored.header, file);
+        let mut tablet = DeltaTablet::restore(&state.catalog, state.lsn, entry, &stored.header, file);
+        if !needs_keys {
+            tablet.forget_keys();
+        }
         let mailbox = node.new_mailbox(entry, Some(tablet), purpose);
         for ((stream, items), spans) in stored.header.streams.iter().zip(stored.spans) {
             wanted.push(StreamToLoad { mailbox: mailbox.clone(), stream: *stream, first_item: items.start, spans });
@@ -72,7 +78,9 @@ pub async fn restore(
     }
 
     // No stream depends on another, so they may come back in any order.
-    let loads = batches(wanted, node.settings.pack_bytes).into_iter().map(|batch| load(node, batch)).collect_vec();
+    let until_room = || node.until_room(log, purpose, checkpoint.lsn);
+    let loads =
+        batches(wanted, node.settings.pack_bytes).into_iter().map(|batch| load(node, batch, until_room)).collect_vec();
     stream::iter(loads).buffer_unordered(READS_AT_ONCE).try_collect::<()>().await?;
 
     rebuilt.extend(mailboxes.iter().map(|(mailbox, _)| (mailbox.id, mailbox.clone())));
@@ -127,31 +135,45 @@ fn batches(wanted: Vec<StreamToLoad>, batch_bytes: u64) -> Vec<Vec<StreamToLoad>
     batches
 }
 
-async fn load(node: &DeltaState, batch: Vec<StreamToLoad>) -> Result<()> {
+/// A few megabytes of a pack can be hundreds in memory, so there must be room before each stream.
+async fn load<F: Future<Output = Result<()>>>(
+    node: &Arc<DeltaState>,
+    batch: Vec<StreamToLoad>,
+    until_room: impl Fn() -> F,
+) -> Result<()> {
     let extents: Vec<Extent> = batch.iter().flat_map(|wanted| &wanted.spans).map(|span| span.extent.clone()).collect();
-    let found = read_each(node, &extents).await?;
-    let memory = node.resident_chunks.clone();
-    let restoring = node.host.cores.foreground(move || {
-        let mut found = found.into_iter();
-        batch.into_iter().try_for_each(|StreamToLoad { mailbox, stream, first_item, spans }| {
-            let skip = spans.first().map_or(0, |span| first_item.saturating_sub(span.items.start));
-            // All of the stream's bytes are taken, even if one span fails, or the next stream would get the rest.
-            let bytes = found.by_ref().take(spans.len()).collect_vec();
-            let items = spans.iter().zip(bytes).map(|(span, bytes)| pack::decode(&bytes?, stream, span));
-            match items.collect::<Result<_>>() {
-                Ok(_) if mailbox.has_failed() => {}
-                Ok(items) => mailbox.update(|tablet| {
-                    let noted_bytes = tablet.spillable_bytes();
-                    tablet.restore_stream(stream, skip as usize, items)?;
-                    tablet.stay_within(&*memory, noted_bytes);
-                    Ok(())
-                })?,
-                Err(error) => mailbox.fail(error),
+    let mut found = read_each(node, &extents).await?.into_iter();
+    let with_bytes = |wanted: StreamToLoad| (found.by_ref().take(wanted.spans.len()).collect_vec(), wanted);
+    let mut left = VecDeque::from_iter(batch.into_iter().map(with_bytes));
+    while !left.is_empty() {
+        until_room().await?;
+        let shared = node.clone();
+        let load_some = move || -> Result<_> {
+            while let Some((bytes, wanted)) = left.pop_front_if(|_| !shared.lacks_room()) {
+                load_stream(&shared, wanted, bytes)?;
             }
+            Ok(left)
+        };
+        left = node.host.cores.foreground(load_some).await?;
+    }
+    Ok(())
+}
+
+fn load_stream(node: &DeltaState, wanted: StreamToLoad, bytes: Vec<Result<Bytes>>) -> Result<()> {
+    let StreamToLoad { mailbox, stream, first_item, spans } = wanted;
+    let skip = spans.first().map_or(0, |span| first_item.saturating_sub(span.items.start));
+    let items = spans.iter().zip(bytes).map(|(span, bytes)| pack::decode(&bytes?, stream, span));
+    match items.collect::<Result<_>>() {
+        Ok(_) if mailbox.has_failed() => {}
+        Ok(items) => mailbox.update(|tablet| {
+            let noted_bytes = tablet.spillable_bytes();
+            tablet.restore_stream(stream, skip as usize, items)?;
+            tablet.stay_within(&*node.resident_chunks, noted_bytes);
             Ok(())
-        })
-    });
-    restoring.await
+        })?,
+        Err(error) => mailbox.fail(error),
+    }
+    Ok(())
 }
 
 /// The bytes of each extent, or the error if its own object is missing or short.

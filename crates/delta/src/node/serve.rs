@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use silt_core::{JobId, Lsn, Result, TabletId};
+use silt_host::grpc::keep_until_sent;
 use silt_host::rpc::Routes;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
 use super::pack_writer;
@@ -36,6 +38,8 @@ pub fn add_routes(node: &Arc<DeltaState>, routes: &mut Routes) {
 trait ReadRequest: TabletRequest {
     /// Whether a query may ask it of a pinned snapshot.
     const MAY_REHYDRATE: bool = false;
+    /// Whether its answers can be megabytes, for each of many readers.
+    const HAS_ROWS: bool = false;
 
     fn read(&self, mailbox: &Mailbox, at: Lsn) -> Result<Self::Answer>;
 }
@@ -49,38 +53,47 @@ async fn answer<Q: ReadRequest>(
     metrics::histogram!("silt_delta_read_wait_seconds", "method" => Q::METHOD).record(asked.elapsed());
     let mailboxes = mailboxes?;
     let reached = Instant::now();
-    let (mut answers, questions) = read_all(&node, at, mailboxes, questions).await;
+    let (mut answers, questions, room) = read_all(&node, at, mailboxes, questions).await;
     metrics::histogram!("silt_delta_answer_seconds", "method" => Q::METHOD).record(reached.elapsed());
 
     // The live tablets refuse a snapshot that is too old. If it is pinned, rehydrated ones can answer instead.
     let refused = answers.iter_mut().zip(questions).filter(|(answer, _)| Q::MAY_REHYDRATE && answer.is_err());
     let (refusals, questions): (Vec<_>, Vec<_>) = refused.unzip();
     let tablets = Vec::from_iter(questions.iter().map(|(tablet, _)| *tablet));
+    let mut room = room.filter(|_| tablets.is_empty());
     if !tablets.is_empty()
         && let Some(mailboxes) = node.rehydrate(at, may_replay, &tablets).await
     {
-        let (rehydrated, _) = read_all(&node, at, mailboxes, questions).await;
+        let rehydrated;
+        (rehydrated, _, room) = read_all(&node, at, mailboxes, questions).await;
         refusals.into_iter().zip(rehydrated).for_each(|(refusal, answer)| *refusal = answer);
+    }
+    if let Some(room) = room {
+        keep_until_sent(room);
     }
     Ok(answers)
 }
 
-/// It hands the questions back.
+/// It hands the questions back, with the room that any rows have been given.
 async fn read_all<Q: ReadRequest>(
     node: &DeltaState,
     at: Lsn,
     mailboxes: Vec<Result<Arc<Mailbox>>>,
     questions: Vec<(TabletId, Q)>,
-) -> (Vec<Result<Q::Answer>>, Vec<(TabletId, Q)>) {
+) -> (Vec<Result<Q::Answer>>, Vec<(TabletId, Q)>, Option<OwnedSemaphorePermit>) {
+    // The thread has the turn, because it goes on even if the request is dropped.
+    let turn = if Q::HAS_ROWS { Some(node.replies.turn_to_build().await) } else { None };
     let answering = node.host.cores.foreground(move || {
         let answers = Vec::from_iter(
             mailboxes.into_iter().zip(&questions).map(|(mailbox, (_, asked))| asked.read(&*mailbox?, at)),
         );
         let sent_bytes = postcard::experimental::serialized_size(&answers).unwrap_or(0);
         metrics::counter!("silt_delta_sent_bytes_total", "method" => Q::METHOD).increment(sent_bytes as u64);
-        (answers, questions)
+        (answers, questions, sent_bytes, turn)
     });
-    answering.await
+    let (answers, questions, sent_bytes, turn) = answering.await;
+    let room = if turn.is_some() { Some(node.replies.room_to_send(sent_bytes).await) } else { None };
+    (answers, questions, room)
 }
 
 async fn reached(node: Arc<DeltaState>, ask: Ask<HasApplied>) -> Result<Vec<Result<()>>> {
@@ -138,6 +151,7 @@ impl ReadRequest for Describe {
 
 impl ReadRequest for Want {
     const MAY_REHYDRATE: bool = true;
+    const HAS_ROWS: bool = true;
 
     fn read(&self, mailbox: &Mailbox, at: Lsn) -> Result<Self::Answer> {
         mailbox.check_disk(mailbox.read(|tablet| tablet.fetch(at, self))?.load())

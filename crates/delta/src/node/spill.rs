@@ -10,7 +10,7 @@ use silt_core::{Error, Result};
 use silt_host::{Disk, Host};
 use silt_part::Vector;
 
-use crate::tablet::{ChunkMemory, PageFile, SpilledColumns};
+use crate::tablet::{ChunkMemory, PageFile, SpilledColumns, VECTOR_OVERHEAD_BYTES};
 
 const PREFIX: &str = "spill-";
 const OFFSET_BYTES: usize = 8;
@@ -30,7 +30,7 @@ struct VectorBytes;
 
 impl Weighter<(u64, usize), Vector> for VectorBytes {
     fn weight(&self, _: &(u64, usize), vector: &Vector) -> u64 {
-        vector.size_bytes() as u64
+        vector.size_bytes() as u64 + VECTOR_OVERHEAD_BYTES
     }
 }
 

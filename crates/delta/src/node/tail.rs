@@ -22,12 +22,13 @@ use silt_core::envelope::Format;
 use silt_core::{Error, Lsn, Result};
 use silt_log::{Feed, Record};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::dispatcher::{Dispatcher, DispatcherScope};
 use super::progress::change_bytes;
 use super::spill::SpillFile;
 use super::{DeltaState, LogFeed, Purpose};
+use crate::settings::UPKEEP_INTERVAL;
 
 pub(crate) const FORMAT: Format = Format { name: "the log's tail", magic: *b"STAL" };
 /// The most files in a copy of the tail. Each is at most a few megabytes.
@@ -77,8 +78,11 @@ pub async fn rebuild_all(node: &Arc<DeltaState>, log: &impl LogFeed) -> Result<D
     let (keep, mut kept) = mpsc::channel(MAX_FILES);
     let rebuild = async {
         let scope = DispatcherScope::Placed;
-        let mut dispatcher = Dispatcher::start(node, scope, Purpose::Following, checkpoint.as_ref()).await?;
-        while let Ok(file) = kept.try_recv() {
+        let starting = Dispatcher::start(node, log, scope, Purpose::Following, checkpoint.as_ref());
+        let mut dispatcher = making_room(node, [&mut kept], starting).await?;
+        while has_room(node).await
+            && let Ok(file) = kept.try_recv()
+        {
             replay(node, &mut dispatcher, file).await?;
             node.served.send_modify(|served| served.horizon = dispatcher.horizon());
         }
@@ -107,16 +111,20 @@ pub async fn rebuild_some(
     let (keep_old, mut old) = mpsc::channel(MAX_FILES);
     let (keep_new, mut new) = mpsc::channel(MAX_FILES);
     let rebuild = async {
-        let mut dispatcher = Dispatcher::start(node, scope, Purpose::Following, checkpoint.as_ref()).await?;
+        let starting = Dispatcher::start(node, log, scope, Purpose::Following, checkpoint.as_ref());
+        let mut dispatcher = making_room(node, [&mut old, &mut new], starting).await?;
         let damage: Option<Vec<_>> = dispatcher.mailboxes.values().map(|mailbox| mailbox.damage_in_store()).collect();
         if let Some(error) = damage.and_then(|mut errors| errors.pop()).filter(|_| is_retry) {
             return Err(error);
         }
-        while let Some(file) = old.recv().await {
+        while has_room(node).await
+            && let Some(file) = old.recv().await
+        {
             replay(node, &mut dispatcher, file).await?;
         }
         // If the disk failed, there is a gap before the relayed pages.
         while dispatcher.through >= began_at
+            && has_room(node).await
             && let Ok(file) = new.try_recv()
         {
             replay(node, &mut dispatcher, file).await?;
@@ -138,6 +146,38 @@ pub async fn rebuild_some(
         dispatcher = rebuild => dispatcher,
         Err(error) = try_join(copy_old, copy_new.map(Ok)) => Err(error),
     }
+}
+
+/// Runs a restore. If that runs out of room, the copies of the tail give it theirs, and the entries are read from the log again.
+async fn making_room<T, const N: usize>(
+    node: &DeltaState,
+    copies: [&mut mpsc::Receiver<SpillFile>; N],
+    restore: impl Future<Output = T>,
+) -> T {
+    let give_way = async {
+        while !node.is_out_of_memory() {
+            sleep(UPKEEP_INTERVAL).await;
+        }
+        for files in copies {
+            // The channel is replaced, and not only emptied, so that no later file can follow the gap.
+            let discarded = std::mem::replace(files, mpsc::channel(1).1);
+            node.host.cores.foreground(move || drop(discarded)).await;
+        }
+        std::future::pending().await
+    };
+    tokio::select! {
+        biased;
+        restored = restore => restored,
+        never = give_way => never,
+    }
+}
+
+/// Waits for chunks to spill. If the disk refuses them, the rest of the copy is better given up, which makes room.
+async fn has_room(node: &DeltaState) -> bool {
+    while node.lacks_room() && !node.is_out_of_memory() {
+        sleep(UPKEEP_INTERVAL).await;
+    }
+    !node.is_out_of_memory()
 }
 
 fn last_checkpoint(log: &impl LogFeed) -> (Option<Checkpoint>, Lsn) {

@@ -20,6 +20,9 @@ use super::versioned::{Lifetime, VersionedCount};
 /// What a value counts for in an open chunk, besides any text.
 const VALUE_BYTES: usize = 8;
 
+/// What the buffers of a vector take besides their contents. In a run of a few rows, that is most of its memory.
+pub const VECTOR_OVERHEAD_BYTES: u64 = 256;
+
 pub type ColumnTypes = Arc<[(ColumnId, ColumnType)]>;
 
 #[derive(Clone)]
@@ -154,7 +157,7 @@ impl Chunk {
 
     /// The memory of the runs that have not spilled.
     pub fn spillable_bytes(&self) -> u64 {
-        self.runs.iter().filter(|run| matches!(run.columns, Columns::InMemory(_))).map(|run| run.size_bytes).sum()
+        self.spillable().map(|(_, size_bytes, _)| size_bytes).sum()
     }
 
     /// The memory that it keeps when its columns have spilled, apart from its keys and tombstones.
@@ -278,10 +281,12 @@ impl Chunk {
         }
     }
 
-    /// The number, size and columns of each run that has not spilled.
+    /// The number, memory and columns of each run that has not spilled.
     pub fn spillable(&self) -> impl Iterator<Item = (usize, u64, &Arc<[Vector]>)> {
         self.runs.iter().enumerate().filter_map(|(number, run)| match &run.columns {
-            Columns::InMemory(vectors) => Some((number, run.size_bytes, vectors)),
+            Columns::InMemory(vectors) => {
+                Some((number, run.size_bytes + VECTOR_OVERHEAD_BYTES * vectors.len() as u64, vectors))
+            }
             Columns::Spilled(_) => None,
         })
     }

@@ -21,7 +21,7 @@ use super::DeltaTablet;
 use super::chunk::{Chunk, ColumnTypes, Slice};
 use super::files::BaseFile;
 use super::key_map::RowPointer;
-use super::keys::{self, Markers};
+use super::keys::{self, KeyList, Markers};
 use super::rewrite::JobStart;
 use super::tombstones::Tombstones;
 use crate::Marker;
@@ -239,13 +239,16 @@ impl DeltaTablet {
             let (open, schema) =
                 (self.split_ranges.iter().any(|&(_, open)| open == Some(id.serial)), self.schema.clone());
             self.chunk_mut(id.serial).refill(vectors, open, &schema);
+            if !self.has_keys {
+                self.chunk_mut(id.serial).keys = KeyList::default();
+            }
         }
         Ok(())
     }
 
     /// Builds the key map, and checks that the tablet is now what the header said.
     pub fn finish_restoring(&mut self, header: &ImageHeader) -> Result<()> {
-        for (&serial, chunk) in &self.chunks {
+        for (&serial, chunk) in self.chunks.iter().filter(|_| self.has_keys) {
             for position in (0..chunk.rows.now()).map(Position).filter(|&row| !chunk.tombstones.contains(row)) {
                 self.keys.update(KeyHash::of(chunk.keys.get(position)), None, Some(RowPointer::new(serial, position)));
             }

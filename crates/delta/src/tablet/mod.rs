@@ -39,13 +39,13 @@ use silt_core::{FileId, HashRange, JobId, Lsn, Result, Schema, TabletId, UnixMil
 use silt_part::VectorBuilder;
 
 use self::chunk::{Chunk, ColumnTypes};
-pub use self::chunk::{Slice, SpilledColumns};
+pub use self::chunk::{Slice, SpilledColumns, VECTOR_OVERHEAD_BYTES};
 pub use self::copies::Copies;
 pub use self::dead::{NewPageFile, PageFile};
 use self::files::BaseFile;
 use self::image::TabletImage;
 use self::key_map::KeyMap;
-use self::keys::Markers;
+use self::keys::{KeyList, Markers};
 pub use self::lookahead::{BatchContext, Write};
 pub use self::read::Found;
 use self::rewrite::OpenJob;
@@ -71,6 +71,8 @@ pub struct DeltaTablet {
     /// The builders of the last chunk that filled. The next chunk reuses their memory, which saves page faults.
     spare: Vec<VectorBuilder>,
     keys: KeyMap,
+    /// False once it has [forgotten](Self::forget_keys) them.
+    has_keys: bool,
     markers: Markers,
     files: BTreeMap<FileId, BaseFile>,
     jobs: BTreeMap<JobId, OpenJob>,
@@ -116,6 +118,7 @@ impl DeltaTablet {
             next_serial: 0,
             spare: Vec::new(),
             keys: KeyMap::default(),
+            has_keys: true,
             markers: Markers::default(),
             files: BTreeMap::new(),
             jobs: BTreeMap::new(),
@@ -132,6 +135,14 @@ impl DeltaTablet {
         }
         self.schema = schema;
         self.column_types = column_types;
+    }
+
+    /// Frees the keys of its chunks, which cannot spill, for a tablet that will never be written again. A look-up then
+    /// searches the chunks' columns.
+    pub fn forget_keys(&mut self) {
+        self.has_keys = false;
+        self.keys = KeyMap::default();
+        self.chunks.values_mut().for_each(|chunk| chunk.keys = KeyList::default());
     }
 
     /// Ends its life here: it was dropped, truncated, split or placed elsewhere. Older snapshots are still served.

@@ -109,7 +109,7 @@ impl DeltaTablet {
                     *location = Some((PartId::Chunk(chunk.id), position));
                 }
             };
-            if chunk.life.is_alive() {
+            if chunk.life.is_alive() && self.has_keys {
                 let died_since = chunk.tombstones.since(at).iter().filter(|position| position.0 < rows);
                 died_since.for_each(|&position| visit(position, chunk.keys.get(position)));
             } else {

@@ -61,6 +61,7 @@ impl DeltaTablet {
     /// Applies, in log order, those changes of the batches whose keys belong to this tablet.
     pub fn write(&mut self, writes: &[Write<'_>], memory: &dyn ChunkMemory) -> Result<()> {
         assert!(writes.is_sorted_by_key(|write| write.lsn), "batches are applied in log order");
+        assert!(self.has_keys, "a tablet that has forgotten its keys is only read");
         let changes = self.select_changes(writes)?;
         let Some(first) = changes.first().map(|own| writes[own.write]) else { return Ok(()) };
         self.unfolded_since.get_or_insert(first.at);

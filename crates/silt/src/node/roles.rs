@@ -21,7 +21,7 @@ use silt_delta::{DeltaClient, DeltaNode};
 use silt_fold::Scheduler;
 use silt_fold::load::TableLoader;
 use silt_host::memory::{Governor, QueryNodeMemory};
-use silt_host::{Host, grpc};
+use silt_host::{Host, disk, grpc};
 use silt_log::{LogClient, LogNode, Maintenance, Report};
 use silt_query::Engine;
 use silt_scan::reader::TableReader;
@@ -98,7 +98,8 @@ impl RunningNode {
     async fn delta(&self, rpc: TcpListener) -> Result<()> {
         Governor::start(self.memory.bytes(), allocator::purge, None)?;
         let (log, mut routes) = (self.connect().await, self.host.rpc.routes());
-        let (store, settings) = (self.store.clone(), self.settings.delta.clone());
+        let disk_bytes = disk::spill_capacity_bytes(&self.folder.join("disk")).unwrap_or(u64::MAX);
+        let (store, settings) = (self.store.clone(), self.settings.delta.clone().within_disk(disk_bytes));
         let (node, running) =
             DeltaNode::start(&self.host, store, log.clone(), self.member.clone(), settings, &mut routes);
         silt_fold::serve_jobs(&self.fold_context(log.clone()), node.clone(), &mut routes);
