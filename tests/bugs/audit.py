@@ -381,6 +381,32 @@ def a_delta_node_whose_own_chunks_filled_its_disk_comes_back_once_they_are_folde
 
 
 @case
+def replicas_that_all_have_small_disks_come_back_from_what_was_written_while_they_were_away():
+    """F-41. Both are paused, and the writer goes on until it is refused. Nobody gives either disk more room."""
+    with Cluster(queries=1, settings=["fold.checkpoint_interval=2s"]) as cluster:
+        ip, nodes = cluster.of("query")[0].ip, cluster.of("delta")
+        for node in nodes:
+            give_small_disk(node, "100m")
+        until(lambda: all(node.is_up() for node in nodes))
+        session, rows = Session(ip), 0
+        session.run("CREATE TABLE t (k INT PRIMARY KEY, pad TEXT); CHECKPOINT")
+        time.sleep(3)
+        for node in nodes:
+            node.signal(signal.SIGSTOP)
+        time.sleep(7)
+        insert = "INSERT INTO t SELECT k, repeat(md5(k::text), 32) FROM generate_series({}, {}) k"
+        while rows < 800_000 and (got := attempt(session, insert.format(rows, rows + 9999))) == []:
+            rows += 10_000
+        assert rows and got in ([], "53000")
+        for node in nodes:
+            node.signal(signal.SIGCONT)
+        has_folded = happens(lambda: attempt(Session(ip), "CHECKPOINT") == [], 120)
+        assert has_folded, f"two minutes after {rows // 1000} MB, the nodes were {[node.status()['state'] for node in nodes]}"
+        found = attempt(session, "SELECT count(*) FROM t")
+        assert found == [[str(rows)]], f"{rows} rows were acknowledged, and the count is {found}"
+
+
+@case
 def a_delta_node_that_restores_onto_a_full_disk_stays_within_its_memory():
     """A-22. The checkpoint holds more than the node's memory."""
     with Cluster(queries=1, settings=["fold.checkpoint_interval=2s"]) as cluster:
@@ -392,6 +418,9 @@ def a_delta_node_that_restores_onto_a_full_disk_stays_within_its_memory():
         give_small_disk(node, "10m")
         peak_mib = lambda: int(re.search(r"VmHWM:\s*(\d+)", open(f"/proc/{node.process.pid}/status").read())[1]) >> 10
         assert not happens(lambda: not node.is_running() or peak_mib() > MEMORY_MIB, 30), f"it passed its {MEMORY_MIB} MiB"
+        sh("mount", "-o", "remount,size=2g", node.dir)
+        assert happens(node.is_up, 120), "two minutes after its disk was given room, the node was not up"
+        assert peak_mib() <= MEMORY_MIB, f"once it had room, it took {peak_mib()} MiB"
 
 
 @case

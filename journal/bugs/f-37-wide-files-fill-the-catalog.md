@@ -1,0 +1,12 @@
+# F-37: Thousands of files of very wide tables take a delta node past its memory (open)
+
+**How it showed.** Tables of 1,500 columns and 1,024 tablets had four rows in each tablet. In a `CHECKPOINT`, delta nodes of 1 GiB reached 1,045 to 1,165 MiB after some 800 files, and the
+log's leader 860 MiB. Near the limit they folded three tablets a second.
+
+**Cause.** Probably the catalog, which no budget covers. It has about 100 bytes for each column of each file, and a delta node holds it twice: its client's, and its dispatcher's. That is by
+reading and arithmetic, and no profile was taken.
+
+**Tried.** Counting the true memory of small vectors ([O-33](o-33-wide-chunks-after-alter.md)) was not enough. Bounds cannot be left out for some columns, because that list also says which
+columns a file has. A limit on one table's tablets times columns would only take more tables to pass. It needs a compact form of the list, shared between a process's catalogs, and a budget.
+
+**Test.** `delta.wide_tables_of_many_tablets_fold_within_the_memory`, which is expected to fail.

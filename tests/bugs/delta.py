@@ -1,0 +1,141 @@
+"""The memory and disks of delta nodes (F). Each node has 1 GiB."""
+
+import concurrent.futures
+import signal
+import time
+
+from harness import Cluster, case, happens, outcome, until
+from overload import RETRYABLE, metric, peak_mib
+
+SMALL = ("--delta-memory", "1GiB")
+
+
+def patiently(connection, statement, seconds=120):
+    """The outcome of a statement that is sent again for as long as it is told to be."""
+    deadline = time.monotonic() + seconds
+    while (got := outcome(connection, statement)) in RETRYABLE and time.monotonic() < deadline:
+        time.sleep(0.5)
+    return got
+
+
+def assert_within_memory(cluster, when):
+    peaks = {node["name"]: node["pid"] and peak_mib(node) for node in cluster.nodes("delta")}
+    print(when, peaks)
+    assert all(peak and peak <= 1024 for peak in peaks.values()), f"{when}, delta nodes of 1 GiB had had these MiB: {peaks}"
+
+
+@case
+def wide_tables_of_many_tablets_fold_within_the_memory():
+    """F-37. Three tables of 1,500 columns and 1,024 tablets have a few rows in each tablet."""
+    with Cluster("--query-nodes", 1, *SMALL) as cluster:
+        connection = cluster.connect()
+        columns = ", ".join(f"c{number} INT" for number in range(1500))
+        for table in "abc":
+            connection.execute(f"CREATE TABLE {table} (k INT PRIMARY KEY, {columns}) WITH (tablets = 1024)")
+            patiently(connection, f"INSERT INTO {table} (k) SELECT generate_series(1, 4000)", 30)
+        nodes = cluster.nodes("delta")
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            folding = pool.submit(outcome, connection, "CHECKPOINT")
+            happens(lambda: folding.done() or max(map(peak_mib, nodes)) > 1024, 120)
+            connection.cancel()
+        assert_within_memory(cluster, "in the CHECKPOINT")
+
+
+@case
+def files_with_a_few_huge_arrays_among_nulls_are_rewritten_within_the_memory():
+    """F-38. The second checkpoint reads back the files that the first has written."""
+    with Cluster("--query-nodes", 1, "--query-memory", "4GiB", *SMALL) as cluster:
+        connection = cluster.connect()
+        connection.execute("ALTER SYSTEM SET folding = off")
+        for table in "abc":
+            connection.execute(f"CREATE TABLE {table} (k INT PRIMARY KEY, items TEXT[]) WITH (tablets = 1)")
+            connection.execute(f"INSERT INTO {table} (k) SELECT generate_series(100, 60099)")
+            connection.execute(f"INSERT INTO {table} VALUES (0, string_to_array(repeat('x', 1000000), NULL, 'x'))")
+            connection.execute(f"INSERT INTO {table} SELECT n, items FROM {table}, generate_series(1, 21) n WHERE k = 0")
+        for key in (-1, -2):
+            for table in "abc":
+                connection.execute(f"INSERT INTO {table} (k) VALUES ({key})")
+            assert patiently(connection, "CHECKPOINT") == "CHECKPOINT"
+        assert_within_memory(cluster, "after the rewrite")
+        found = outcome(connection, "SELECT count(*), count(items) FROM a"), outcome(connection, "SELECT cardinality(items) FROM a WHERE k = 7")
+        assert found == ([(60_024, 22)], [(1_000_000,)]), f"the table has {found}"
+
+
+@case
+def many_query_nodes_that_read_the_delta_at_once_keep_delta_nodes_within_their_memory():
+    """F-39. Each of eight cold query nodes scans 600 MB of unfolded rows by itself. They are paused now and then, so replies gather."""
+    with Cluster("--query-nodes", 8, "--query-memory", "8GiB", *SMALL) as cluster:
+        connection = cluster.connect()
+        connection.execute("ALTER SYSTEM SET folding = off")
+        connection.execute("CREATE TABLE t (k INT PRIMARY KEY, pad TEXT) WITH (tablets = 8)")
+        for first in range(0, 600_000, 20_000):
+            patiently(connection, f"INSERT INTO t SELECT k, repeat(md5(k::text), 32) FROM generate_series({first}, {first + 19_999}) k")
+        assert_within_memory(cluster, "before the scans")
+        readers = [cluster.connect(number) for number in range(8)]
+        for reader in readers:
+            reader.execute("SET silt.distribute = never")
+        with concurrent.futures.ThreadPoolExecutor(8) as pool:
+            nodes = cluster.nodes("query")
+            sums = pool.map(lambda reader: patiently(reader, "SELECT sum(octet_length(pad)) FROM t"), readers)
+            for _ in range(3):
+                time.sleep(0.15)
+                for node in nodes:
+                    cluster.signal(node, signal.SIGSTOP)
+                time.sleep(3)
+                for node in nodes:
+                    cluster.signal(node, signal.SIGCONT)
+            sums = list(sums)
+        assert_within_memory(cluster, "after the scans")
+        assert sums == [[(600_000 * 1024,)]] * 8, f"the scans gave {sums}"
+
+
+@case
+def one_old_snapshot_beside_a_full_delta_keeps_delta_nodes_within_their_memory():
+    """F-40. A snapshot has a delta that is nearly full of keys. Its table, which all the nodes shared, is dropped, and another fills the delta
+    again before the snapshot is read."""
+    with Cluster("--query-nodes", 1, "--delta-nodes", 8, *SMALL, "--set", "fold.checkpoint_interval=2s") as cluster:
+        writer, reader = cluster.connect(), cluster.connect()
+        writer.execute("ALTER SYSTEM SET folding = off")
+        writer.execute("CREATE TABLE other AS SELECT 1 AS k")
+
+        def fill(table):
+            writer.execute(f"CREATE TABLE {table} (k BIGINT PRIMARY KEY) WITH (tablets = 32)")
+            rows = 0
+            while max(metric(node, "silt_delta_unspillable_bytes") for node in cluster.nodes("delta")) < 200 << 20:
+                keys = f"SELECT generate_series({rows}, {rows + 499_999})"
+                assert patiently(writer, f"INSERT INTO {table} {keys}") == "INSERT 0 500000"
+                rows += 500_000
+            return rows
+
+        rows = fill("t")
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT * FROM other")
+        writer.execute("DROP TABLE t")
+        until(lambda: max(metric(node, "silt_delta_unspillable_bytes") for node in cluster.nodes("delta")) < 20 << 20)
+        fill("u")
+        assert_within_memory(cluster, "before")
+        for _ in cluster.nodes("delta"):
+            found = [outcome(reader, f"SELECT count(*) FROM t {where}") for where in ("", "WHERE k = 7", "WHERE k = -7")]
+            assert found == [[(rows,)], [(1,)], [(0,)]], f"of {rows} rows, the snapshot gave {found}"
+        assert_within_memory(cluster, "after the snapshot was read")
+
+
+@case
+def wide_chunks_that_are_begun_while_the_delta_nodes_pause_stay_within_their_memory():
+    """O-33. Each ALTER ends the open chunks of 48 tablets of 1,500 columns, and nothing is folded. The writer may be refused."""
+    with Cluster("--query-nodes", 1, *SMALL, "--set", "fold.checkpoint_interval=5s") as cluster:
+        connection, nodes, rows = cluster.connect(), cluster.nodes("delta"), 0
+        columns = ", ".join(f"c{number} INT" for number in range(1500))
+        connection.execute("ALTER SYSTEM SET folding = off")
+        connection.execute(f"CREATE TABLE t (k INT PRIMARY KEY, {columns}) WITH (tablets = 48)")
+        for node in nodes:
+            cluster.signal(node, signal.SIGSTOP)
+        for n in range(99):
+            connection.execute(f"ALTER TABLE t ADD d{n} INT")
+            if outcome(connection, f"INSERT INTO t (k) SELECT {rows} + generate_series(1, 200)") == "53000":
+                break
+            rows += 200
+        for node in nodes:
+            cluster.signal(node, signal.SIGCONT)
+        assert rows >= 2000 and patiently(connection, "SELECT count(*) FROM t") == [(rows,)]
+        happens(lambda: max(map(peak_mib, nodes)) > 1024, 15)
+        assert_within_memory(cluster, f"after {rows // 200} commits")
