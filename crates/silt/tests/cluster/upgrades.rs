@@ -141,6 +141,11 @@ async fn an_old_jsonb_key_gets_no_second_row() {
     }
     let count = "SELECT count(*), count(DISTINCT k) FROM documents_folded";
     assert_eq!(rows_with_retry(&client, count).await, ["5|5"]);
+
+    // A transaction's own changes replace the stored rows of their keys.
+    let changes = "BEGIN; INSERT INTO documents_folded VALUES ('2'); DELETE FROM documents_folded WHERE k = '30'";
+    client.batch_execute(changes).await.unwrap();
+    assert_eq!(rows_with_retry(&client, count).await, ["4|4"]);
 }
 
 /// Changes the envelope that a file of a log node starts with, and mends its checksum.
