@@ -15,7 +15,6 @@ use datafusion::physical_expr_common::datum::apply;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
-use super::formula::NUMERIC_FORMULA;
 use super::{Call, Function, LazyUdf, Nulls};
 use crate::error::from_datafusion;
 use crate::types::convert::plain;
@@ -117,8 +116,8 @@ fn unrounded(dividend: i256, divisor: i256, what: &str) -> Result<i128> {
 pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
     let exact = [&CHECKED_ADD, &CHECKED_SUB, &CHECKED_MUL, &NUMERIC_DIV, &NUMERIC_MUL, &NUMERIC_REM];
     let others = [&FLOAT_ADD, &FLOAT_SUB, &FLOAT_MUL, &FLOAT_DIV, &FLOAT_REM, &FLOAT_NULLIF, &ONE_NAN];
-    let of_decimals = [&NUMERIC_FORMULA, &UNROUNDED_DIV, &UNROUNDED_MUL];
-    exact.into_iter().chain(of_decimals).chain(others).map(|function| Arc::clone(function)).collect()
+    let of_keys = [&UNROUNDED_DIV, &UNROUNDED_MUL];
+    exact.into_iter().chain(of_keys).chain(others).map(|function| Arc::clone(function)).collect()
 }
 
 type ArithmeticKernel = fn(&dyn Datum, &dyn Datum) -> Result<ArrayRef, ArrowError>;

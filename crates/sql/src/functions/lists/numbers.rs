@@ -6,6 +6,7 @@ use datafusion::functions::math;
 
 use super::List;
 use crate::functions::arithmetic;
+use crate::functions::formula::NUMERIC_FORMULA;
 use crate::functions::numbers::decimals::{self, COMMON_SCALE, LIKE_ARGUMENT, ROUNDED, Rounding, WHOLE};
 use crate::functions::numbers::{floats, integers, powers};
 use crate::functions::overloads::Returns;
@@ -56,9 +57,10 @@ fn arithmetic(list: &mut List) {
     list.internal(
         "checked_add checked_sub checked_mul numeric_div numeric_mul numeric_rem float_nullif one_nan
          checked_float_add checked_float_sub checked_float_mul checked_float_div checked_float_rem
-         numeric_formula unrounded_div unrounded_mul",
+         unrounded_div unrounded_mul",
     )
     .scalars(arithmetic::all());
+    list.internal("numeric_formula").scalars([NUMERIC_FORMULA.clone()]);
 
     let abs = list.postgres("abs").delegate(&[Numeric], LIKE_ARGUMENT, math::abs());
     for ty in [Int2, Int4, Int8, Float4, Float8] {
