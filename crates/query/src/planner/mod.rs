@@ -60,7 +60,7 @@ pub use self::tree::writes::Overriding;
 use self::typing::nominal::Nominal;
 pub(crate) use self::typing::operands::Operators;
 pub use self::typing::text_types::TypedRows;
-use self::typing::{limits, operands, quotients, rounding, strict, text_types};
+use self::typing::{instants, limits, operands, quotients, rounding, strict, text_types};
 use self::workarounds::correlated::Unnester;
 use self::workarounds::{beside_sets, correlated, draws, frames, ordering, structure};
 use crate::request::ResultColumn;
@@ -154,8 +154,7 @@ fn analyse(plan: LogicalPlan, relations: &Relations<'_>) -> Result<(LogicalPlan,
     let plan = operands::align_all(plan, unnester).map_err(from_datafusion)?;
     let plan = frames::resolve_offsets(plan, &relations.settings.time_zone).map_err(from_datafusion)?;
     let plan = coerce(plan, state, unnester).map_err(from_datafusion)?;
-    plan.apply_with_subqueries(|node| node.apply_expressions(|root| relations.note_instants(root)))
-        .map_err(from_datafusion)?;
+    instants::note(&plan, &mut relations.instants.borrow_mut()).map_err(from_datafusion)?;
     let has_more_places = |ty: &DataType| matches!(ty, DataType::Decimal128(_, scale) if *scale > QUOTIENT_SCALE);
     let adds_places = plan.schema().fields().iter().any(|field| has_more_places(field.data_type()))
         && quotients::adds_places(&plan).map_err(from_datafusion)?;

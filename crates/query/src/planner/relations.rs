@@ -12,7 +12,7 @@ use datafusion::arrow::datatypes::{DataType, SchemaRef};
 use datafusion::catalog::view::ViewTable;
 use datafusion::catalog::{TableFunctionArgs, TableProvider};
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result as DataFusionResult, ScalarValue, TableReference};
 use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::provider_as_source;
@@ -28,14 +28,13 @@ use datafusion::sql::sqlparser::ast::{self, Visitor};
 use silt_core::catalog::{Catalog, Relation};
 use silt_core::error::SqlState;
 use silt_core::names::{SYSTEM_SCHEMAS, WrittenName, no_such_relation};
-use silt_core::{ColumnType, Error, RelationName, Result};
+use silt_core::{Error, RelationName, Result};
 use silt_scan::leaf::SiltTable;
 use silt_scan::reader::TableReader;
 use silt_sql::TimeZone;
 use silt_sql::error::{from_datafusion, to_datafusion};
 use silt_sql::functions::lists::{Kind, LISTS};
 use silt_sql::stored_dates::check_stored_dates;
-use silt_sql::types::{BaseType, PgType};
 use silt_sql::walk::{walk, walk_expressions};
 
 use super::checks::{allow, growth, listed};
@@ -47,6 +46,7 @@ use super::dialect::{
 use super::tree::columns::{MergedType, NameLookup};
 use super::tree::parse::parse_stored;
 use super::tree::syntax::{last_name, name_of};
+use super::typing::instants;
 use super::typing::operands::TypeNames;
 use super::typing::sides::settle_item;
 use super::workarounds::dependencies::FromItems;
@@ -286,19 +286,6 @@ impl<'a> Relations<'a> {
         Ok(plan)
     }
 
-    /// Notes the literals in an expression that are read as a `TIMESTAMPTZ`. Its operands must have been given their types.
-    pub(super) fn note_instants(&self, root: &Expr) -> DataFusionResult<TreeNodeRecursion> {
-        root.apply(|expr| {
-            if let Expr::Cast(cast) = expr
-                && PgType::of(cast.field.data_type()).base == BaseType::Column(ColumnType::TimestampTz)
-                && let Some(text) = cast.expr.as_literal().and_then(|literal| literal.try_as_str().flatten())
-            {
-                self.instants.borrow_mut().insert(text.to_owned());
-            }
-            Ok(TreeNodeRecursion::Continue)
-        })
-    }
-
     /// The argument of a table function, as the literal that it must be.
     fn constant(&self, argument: Expr) -> DataFusionResult<Expr> {
         let context = SimplifyContext::builder().with_config_options(Arc::clone(self.state.config_options())).build();
@@ -312,7 +299,7 @@ impl<'a> Relations<'a> {
             _ => argument,
         };
         let argument = simplifier.coerce(argument, &nothing)?;
-        self.note_instants(&argument)?;
+        instants::note_in(&argument, &[], &mut self.instants.borrow_mut())?;
         let argument = super::typing::strict::apply_to(argument, &nothing, &self.settings.time_zone)?;
         // DataFusion's table functions know only the null that has no type.
         let argument = simplifier.simplify(argument)?;

@@ -2,6 +2,7 @@
 
 pub(crate) mod calls;
 mod formulas;
+pub(crate) mod instants;
 mod keys;
 pub(crate) mod limits;
 pub(crate) mod nominal;

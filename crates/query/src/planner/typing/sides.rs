@@ -104,7 +104,7 @@ fn known_types(sides: &[Arc<LogicalPlan>], index: usize) -> Vec<DataType> {
     typed.map(|side| side.schema().field(index).data_type().clone()).collect()
 }
 
-fn literal_in(side: &LogicalPlan, index: usize) -> Option<&str> {
+pub(super) fn literal_in(side: &LogicalPlan, index: usize) -> Option<&str> {
     match side {
         LogicalPlan::Projection(projection) => quoted(unaliased(&projection.expr[index])),
         // The planning of `INTERSECT` and `EXCEPT` adds these.
