@@ -474,6 +474,18 @@ def a_char_keeps_its_padding_in_a_row_and_in_a_choice_by_order():
 
 
 @sql_case
+def some_rare_forms_of_strings_and_arrays_have_the_answers_of_postgresql():
+    """K-59."""
+    answers_alike(
+        """SELECT '5'::"char"::int""",
+        "SELECT 'a'::char(2) IN ('a '::text, 'b')",
+        "SELECT ARRAY[NULL::int[]] = ARRAY['{}'::int[]]",
+        "SELECT to_char(12, '999.MI')",
+        r"SELECT ('a' || chr(769)) ~ 'a\M'",
+    )
+
+
+@sql_case
 def a_char_is_padded_for_patterns_and_keeps_its_type_in_the_catalog():
     """K-43. `pg_dump` takes a column's type from `format_type`."""
     agree(

@@ -79,7 +79,7 @@ fn from_source(source: usize, span: Range<usize>) -> impl Iterator<Item = (usize
 }
 
 fn comparator(left: &dyn Array, right: &dyn Array) -> Result<DynComparator> {
-    let keys = |values: &dyn Array| super::intervals::keys(&values.slice(0, values.len()));
+    let keys = |values: &dyn Array| super::array_order::comparable(&values.slice(0, values.len()));
     make_comparator(&keys(left)?, &keys(right)?, SortOptions { descending: false, nulls_first: false })
         .map_err(|error| from_arrow(&error))
 }

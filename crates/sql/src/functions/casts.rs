@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, AsArray, Int32Array, StringViewArray};
+use datafusion::arrow::array::{ArrayRef, AsArray, Int32Array, ListArray, StringViewArray};
 use datafusion::arrow::compute::is_not_null;
 use datafusion::arrow::compute::kernels::zip::zip;
 use datafusion::arrow::datatypes::{DataType, Decimal128Type, Float64Type};
@@ -94,10 +94,16 @@ pub static TO_JSON: LazyUdf = LazyUdf::new(|| to_json("json", ColumnType::Json))
 pub static TO_JSONB: LazyUdf = LazyUdf::new(|| to_json("jsonb", ColumnType::Jsonb));
 
 fn to_json(name: &'static str, ty: ColumnType) -> Arc<ScalarUDF> {
-    let returns =
-        |types: &[&DataType]| matches!(types, [ty] if ty.is_string() || ty.is_null()).then_some(DataType::Utf8View);
+    let returns = |types: &[&DataType]| match types {
+        [texts @ DataType::List(item)] if *item.data_type() == DataType::Utf8View => Some((*texts).clone()),
+        [ty] if ty.is_string() || ty.is_null() => Some(DataType::Utf8View),
+        _ => None,
+    };
     Function::udf(name, Nulls::IfFirstArgumentIs, returns, move |call| {
-        convert(&call.array(0)?, ty.into(), &call.zone()?)
+        let (values, zone) = (call.array(0)?, call.zone()?);
+        let Some(arrays) = values.as_list_opt::<i32>() else { return convert(&values, ty.into(), &zone) };
+        let (field, offsets, items, nulls) = arrays.clone().into_parts();
+        Ok(Arc::new(ListArray::new(field, offsets, convert(&items, ty.into(), &zone)?, nulls)))
     })
 }
 

@@ -6,6 +6,7 @@
 
 pub mod aggregates;
 pub mod arithmetic;
+pub mod array_order;
 pub mod arrays;
 pub mod bitmaps;
 pub mod casts;

@@ -149,6 +149,7 @@ impl AlterPlanner<'_> {
             DropNotNull => Alteration::DropNotNull { name },
             SetDataType { data_type, using, .. } if using.as_ref().is_none_or(|it| is_just(it, &name, data_type)) => {
                 let to = declared_type(data_type)?;
+                refuse(self.retyped.iter().any(|(earlier, _)| *earlier == name), "changing a column's type twice")?;
                 // The values may have trailing spaces, or be too long, so each has to be converted.
                 if matches!(to.item(), ColumnType::Char { .. })
                     && is_text(column.ty.item())

@@ -502,6 +502,10 @@ fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<Expr>> {
             let is_padded = Expr::value(Value::Boolean(matches!(column_type(item), Ok(ColumnType::Char { .. }))));
             Some(call("cut_elements", [cast(take(expr), data_type("text[]")?), number(max_chars), is_padded]))
         }
+        DataType::Array(_) if let Some(json @ (ColumnType::Json | ColumnType::Jsonb)) = item_type(ty) => {
+            let name = if json == ColumnType::Json { "json" } else { "jsonb" };
+            Some(call(name, [cast(take(expr), data_type("text[]")?)]))
+        }
         _ if let Some(alias) = alias => Some(call(alias, [take(expr)])),
         DataType::Custom(name, _) if last_name(name) == "oid" => Some(call("as_oid", [take(expr)])),
         DataType::Custom(name, _) if last_name(name) == "char" && string_in(expr).is_none_or(|text| text.len() > 1) => {
@@ -540,7 +544,15 @@ fn uncast_varchars(array: &Expr) -> Option<&Expr> {
 fn quantified(left: &mut Expr, op: &BinaryOperator, array: &Expr, is_all: bool) -> Result<Option<Expr>> {
     let is_in = *op == if is_all { BinaryOperator::NotEq } else { BinaryOperator::Eq };
     let list = match uncast_varchars(array).unwrap_or(array) {
-        Expr::Array(array) if !array.elem.iter().any(|element| matches!(element, Expr::Array(_))) => array.elem.clone(),
+        Expr::Array(array) if !array.elem.iter().any(|element| matches!(element, Expr::Array(_))) => {
+            // An array of nothing but quoted literals is one of texts, whose spaces count even beside a `CHAR(n)`.
+            let is_of_texts = array.elem.iter().all(|item| literal(item).is_some());
+            let typed = |item: &Expr| match string_in(item) {
+                Some(text) if is_of_texts && text.ends_with(' ') => cast(item.clone(), DataType::Text),
+                _ => item.clone(),
+            };
+            array.elem.iter().map(typed).collect()
+        }
         Expr::Cast { expr, data_type: DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item_type, _)), .. }
             if let Some(text) = string_in(expr) =>
         {

@@ -50,7 +50,7 @@ pub(crate) fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Statement> {
 
 fn parse_from(origin: Origin, tokens: Vec<TokenWithSpan>) -> Result<Statement> {
     let tokens = without_only(with_plain_quantified_operators(with_tables_as_selects(with_names_after_dots(tokens))));
-    let mut tokens = create_table::respell(with_stars_as_fields(without_casts_of_offsets(tokens)));
+    let mut tokens = create_table::respell(with_stars_as_fields(without_casts_of_offsets(with_plain_trims(tokens))));
     if writes::has_exclusion(&tokens) {
         return Err(Error::unsupported("an EXCLUDE constraint is not supported"));
     }
@@ -92,7 +92,6 @@ fn with_names_after_dots(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
 /// The query `TABLE t` is `SELECT * FROM t`. The parser would drop the quotes of its name, and the token after it.
 fn with_tables_as_selects(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     use Keyword::*;
-    let keyword = |token: &TokenWithSpan| if let Token::Word(word) = &token.token { Some(word.keyword) } else { None };
     let solid = || tokens.iter().enumerate().filter(|(_, token)| !matches!(token.token, Token::Whitespace(_)));
     let verb = solid().next().and_then(|(_, token)| keyword(token));
     let places = solid().tuple_windows().filter_map(|((_, before), (at, table), (_, name))| {
@@ -114,6 +113,46 @@ fn with_tables_as_selects(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     let select = || [Token::make_keyword("SELECT"), Token::Mul, Token::make_keyword("FROM")].map(TokenWithSpan::wrap);
     let respell = |(at, token)| if places.binary_search(&at).is_ok() { select().to_vec() } else { vec![token] };
     tokens.into_iter().enumerate().flat_map(respell).collect()
+}
+
+/// The parser cannot read `TRIM(BOTH FROM x)`, which is how PostgreSQL dumps a view's `trim(x)`, and it forgets the side in
+/// `TRIM(LEADING x, 'y')`. So both become plain calls.
+fn with_plain_trims(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    for at in 0..tokens.len() {
+        if keyword(&tokens[at]) != Some(Keyword::TRIM) {
+            continue;
+        }
+        let mut solid =
+            (at + 1..tokens.len()).filter(|&at| !matches!(tokens[at].token, Token::Whitespace(_))).peekable();
+        if solid.next_if(|&at| tokens[at].token == Token::LParen).is_none() {
+            continue;
+        }
+        let mut take =
+            |words: &[Keyword]| solid.next_if(|&at| keyword(&tokens[at]).is_some_and(|it| words.contains(&it)));
+        let (side, from) = (take(&[Keyword::BOTH, Keyword::LEADING, Keyword::TRAILING]), take(&[Keyword::FROM]));
+        let mut depth = 0;
+        let end_of_first = solid.map(|at| &tokens[at].token).find(|token| {
+            depth += i32::from(matches!(token, Token::LParen | Token::LBracket));
+            depth -= i32::from(matches!(token, Token::RParen | Token::RBracket));
+            depth < 0 || (depth == 0 && **token == Token::Comma)
+        });
+        if from.is_some() || (side.is_some() && end_of_first == Some(&Token::Comma)) {
+            let name = match side.and_then(|at| keyword(&tokens[at])) {
+                Some(Keyword::LEADING) => "ltrim",
+                Some(Keyword::TRAILING) => "rtrim",
+                _ => "btrim",
+            };
+            tokens[at].token = Token::make_word(name, None);
+            for at in side.into_iter().chain(from) {
+                tokens[at].token = Token::Whitespace(Whitespace::Space);
+            }
+        }
+    }
+    tokens
+}
+
+fn keyword(token: &TokenWithSpan) -> Option<Keyword> {
+    if let Token::Word(word) = &token.token { Some(word.keyword) } else { None }
 }
 
 /// The parser reads a quoted offset of a window frame as an interval, and then stumbles over the cast in

@@ -8,6 +8,7 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err};
 use datafusion::functions_aggregate::expr_fn::first_value;
 use datafusion::logical_expr::{Aggregate, Distinct, Expr, ExprSchemable, LogicalPlan, Projection, lit};
+use silt_sql::functions::array_order::{ARRAY_KEY, has_floats};
 use silt_sql::functions::intervals::{INTERVAL_KEY, has_interval};
 use silt_sql::functions::json::order::{JSONB_KEY, JSONB_ROW_KEY};
 
@@ -55,10 +56,21 @@ pub(super) fn keys_of_rows(rows: Arc<LogicalPlan>) -> Result<Arc<LogicalPlan>> {
 pub(super) fn sort_by_keys(expr: &mut Expr, first: Option<Nominal>, schema: &DFSchema) -> bool {
     let Expr::ScalarFunction(call) = expr else { return false };
     let has_intervals = |array: &Expr| matches!(array.get_type(schema), Ok(DataType::List(item)) if matches!(item.data_type(), DataType::Interval(_)));
+    let by_keys = |arguments: Vec<Expr>, distinct| {
+        let defaults = ["ASC", "NULLS FIRST", distinct].into_iter().skip(arguments.len() - 1).map(lit);
+        listed_call("sort_by_keys", arguments.into_iter().chain(defaults).collect())
+    };
     match (call.func.name(), &mut call.args[..]) {
         ("array_sort", [array, ..]) if first == Some(Nominal::Jsonb) || has_intervals(array) => {
-            let defaults = ["ASC", "NULLS FIRST", "ALL"].into_iter().skip(call.args.len() - 1).map(lit);
-            *expr = listed_call("sort_by_keys", std::mem::take(&mut call.args).into_iter().chain(defaults).collect());
+            *expr = by_keys(std::mem::take(&mut call.args), "ALL");
+        }
+        // Floats sort well enough, but the two zeros would both be kept.
+        ("named_cast", [Expr::ScalarFunction(sort), marker])
+            if sort.name() == "array_sort"
+                && *marker == lit("DISTINCT")
+                && sort.args[0].get_type(schema).is_ok_and(|ty| has_floats(&ty)) =>
+        {
+            *expr = by_keys(std::mem::take(&mut sort.args), "DISTINCT");
         }
         ("named_cast", [Expr::ScalarFunction(sort), marker])
             if sort.name() == "sort_by_keys" && *marker == lit("DISTINCT") =>
@@ -90,10 +102,15 @@ pub(super) fn group_by_nominal_keys(node: LogicalPlan, types: &[Option<Nominal>]
     Ok(grouped.unwrap_or(node))
 }
 
-/// The same node, grouped by the lengths of intervals. Returns `None` unless it groups by some.
+/// The same node, grouped by the keys of intervals and of arrays of floats. Returns `None` unless it groups by some.
 pub(super) fn group_by_lengths(node: &LogicalPlan) -> Result<Option<LogicalPlan>> {
-    let use_length = |_, value: &mut Expr| *value = INTERVAL_KEY.call(vec![std::mem::take(value).unalias()]);
-    group_by_keys(node, "interval", |_, ty| has_interval(ty), use_length)
+    let use_key = |index, value: &mut Expr| {
+        let key = if has_floats(node.schema().field(index).data_type()) { &ARRAY_KEY } else { &INTERVAL_KEY };
+        *value = key.call(vec![std::mem::take(value).unalias()]);
+    };
+    let is_of_floats = node.schema().fields().iter().all(|field| !has_interval(field.data_type()));
+    let kind = if is_of_floats { "float array" } else { "interval" };
+    group_by_keys(node, kind, |_, ty| has_interval(ty) || has_floats(ty), use_key)
 }
 
 /// Each group shows the value of one of its rows, as in PostgreSQL. The two functions take the index of a column.

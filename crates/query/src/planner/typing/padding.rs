@@ -170,6 +170,7 @@ fn role_of(expr: &Expr, index: usize, operands: &[StringOperand], is_printed: bo
         Expr::BinaryExpr(binary) if COMPARISONS.contains(&binary.op) => return Compared,
         Expr::InList(_) | Expr::Between(_) => return Compared,
         Expr::Cast(cast) if operands[0].is_array && cast.field.data_type().is_string() => return Printed,
+        Expr::Cast(cast) if *cast.field.data_type() == DataType::Binary => return Printed,
         Expr::Case(case) => {
             let Some(index) = index.checked_sub(case.expr.is_some().into()) else { return Compared };
             let is_result = index % 2 == 1 || index == 2 * case.when_then_expr.len();

@@ -19,12 +19,14 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue, not_impl_err, plan_err};
 use datafusion::functions_aggregate::expr_fn::{count, first_value, max};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
+use datafusion::logical_expr::type_coercion::binary::comparison_coercion;
 use datafusion::logical_expr::utils::{conjunction, merge_schema, split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
     BinaryExpr, Expr, ExprSchemable, FetchType, Filter, LogicalPlan, LogicalPlanBuilder, Operator, SkipType, Subquery,
     binary_expr, cast, lit, not, when,
 };
 
+use silt_sql::functions::array_order::ARRAY_KEY;
 use silt_sql::functions::limits::ONLY_ROW;
 
 const ITEM: &str = "__item";
@@ -74,14 +76,18 @@ pub(crate) fn recast(expr: Expr, schema: &DFSchema, is_in_filter: bool) -> Resul
     }
 }
 
-/// Makes `IN` and `ANY` compare intervals by their whole lengths.
+/// Makes `IN` and `ANY` compare intervals by their whole lengths, and arrays by their keys.
 pub(crate) fn by_length(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     if let Expr::InSubquery(InSubquery { expr: needle, subquery, .. })
     | Expr::SetComparison(SetComparison { expr: needle, subquery, .. }) = &mut expr
-        && matches!(needle.get_type(schema), Ok(DataType::Interval(_) | DataType::Duration(_)))
+        && let Ok(ty @ (DataType::Interval(_) | DataType::Duration(_) | DataType::List(_))) = needle.get_type(schema)
         && let [item] = &subquery.subquery.schema().columns()[..]
     {
-        let length = |interval| cast(interval, DataType::Duration(TimeUnit::Microsecond));
+        let common = comparison_coercion(&ty, subquery.subquery.schema().field(0).data_type()).unwrap_or(ty);
+        let length = |value| match common {
+            DataType::List(_) => ARRAY_KEY.call(vec![cast(value, common.clone())]),
+            _ => cast(value, DataType::Duration(TimeUnit::Microsecond)),
+        };
         let (rows, item) = match &*subquery.subquery {
             LogicalPlan::Projection(projection) => (&projection.input, projection.expr[0].clone().unalias()),
             _ => (&subquery.subquery, Expr::Column(item.clone())),

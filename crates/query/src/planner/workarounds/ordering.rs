@@ -1,7 +1,7 @@
 //! Orders that DataFusion would forget, or take from how a value is stored.
 //!
 //! `array_agg(a) FROM (SELECT a … ORDER BY b)` becomes `array_agg(a ORDER BY b)`, and likewise `row_number() OVER ()`.
-//! Intervals are ordered by their whole length, not field by field, and -0 is the same as 0.
+//! Intervals are ordered by their whole length, not field by field, and -0 is the same as 0. Arrays have keys of their own.
 //!
 //! The tests of sorts in subqueries, of intervals and of the two zeros in `random_finds.slt` show when this can go.
 
@@ -17,6 +17,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use itertools::Itertools;
+use silt_sql::functions::array_order::{ARRAY_KEY, GREATEST_ARRAY, LEAST_ARRAY, NULLIF_ARRAY};
 use silt_sql::functions::extremes::{FLOAT_MAX, FLOAT_MIN};
 use silt_sql::functions::intervals::{INTERVAL_KEY, has_interval};
 
@@ -101,6 +102,7 @@ fn with_sort_keys(plan: &LogicalPlan) -> Result<Option<(LogicalPlan, Vec<SortExp
 /// What to compare in place of `value`.
 fn key(value: Expr, schema: &DFSchema) -> Result<Expr> {
     Ok(match value.get_type(schema)? {
+        DataType::List(_) => ARRAY_KEY.call(vec![value]),
         ty if has_interval(&ty) => INTERVAL_KEY.call(vec![value]),
         // -0 + 0 is 0.
         ty if ty.is_floating() => value + lit(ScalarValue::new_zero(&ty)?),
@@ -114,7 +116,10 @@ pub(crate) fn by_keys<'a>(values: impl IntoIterator<Item = &'a mut Expr>, schema
 
 /// As [`by_keys`], for where DataFusion already takes the two zeros of a float for equal.
 pub(crate) fn by_lengths<'a>(values: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) -> Result<()> {
-    by_keys(values.into_iter().filter(|value| value.get_type(schema).is_ok_and(|ty| has_interval(&ty))), schema)
+    by_keys(
+        values.into_iter().filter(|value| value.get_type(schema).is_ok_and(|ty| ty.is_list() || has_interval(&ty))),
+        schema,
+    )
 }
 
 /// Changes the expressions that compare values without using an operator, and those that compare arrays or rows.
@@ -125,6 +130,7 @@ pub(crate) fn compare_by_keys(mut expr: Expr, schema: &DFSchema) -> Result<Expr>
         Expr::BinaryExpr(binary) if binary.op.supports_propagation() => {
             by_lengths([&mut *binary.left, &mut *binary.right], schema)?;
         }
+        Expr::Between(range) => by_lengths([&mut *range.expr, &mut *range.low, &mut *range.high], schema)?,
         Expr::InList(within) => by_keys([&mut *within.expr].into_iter().chain(&mut within.list), schema)?,
         Expr::Case(Case { expr: Some(subject), when_then_expr, .. }) => {
             by_keys(
@@ -137,6 +143,12 @@ pub(crate) fn compare_by_keys(mut expr: Expr, schema: &DFSchema) -> Result<Expr>
         {
             return choose_interval(call, schema);
         }
+        Expr::ScalarFunction(call) if matches!(first_type(&call.args), Some(DataType::List(_))) => match call.name() {
+            "greatest" => call.func = Arc::clone(&GREATEST_ARRAY),
+            "least" => call.func = Arc::clone(&LEAST_ARRAY),
+            "nullif" => call.func = Arc::clone(&NULLIF_ARRAY),
+            _ => {}
+        },
         Expr::AggregateFunction(call) => {
             let params = &mut call.params;
             if ["min", "max"].contains(&call.func.name()) {

@@ -11,8 +11,7 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
 use crate::error::from_arrow;
-use crate::functions::intervals;
-use crate::functions::records::with_one_zero;
+use crate::functions::array_order::comparable;
 use crate::functions::{Call, Function, LazyUdf, Nulls};
 use crate::types::convert::plain;
 
@@ -126,7 +125,7 @@ fn discrete_percentile(call: &Call) -> Result<ArrayRef> {
 /// `mode_of(sorted array without nulls)`: the item of the first of the longest runs.
 fn mode(call: &Call) -> Result<ArrayRef> {
     pick_from_each(call, |_, items| {
-        let runs = partition(&[with_one_zero(intervals::keys(&items)?)?]).map_err(|error| from_arrow(&error))?.ranges();
+        let runs = partition(&[comparable(&items)?]).map_err(|error| from_arrow(&error))?.ranges();
         Ok(runs.into_iter().rev().max_by_key(|run| run.len()).map(|run| run.start))
     })
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, BinaryArray, ListArray, StructArray, UInt32Array};
 use datafusion::arrow::buffer::OffsetBuffer;
 use datafusion::arrow::compute::take;
-use datafusion::arrow::datatypes::{DataType, Decimal128Type, Field, FieldRef, Fields, IntervalMonthDayNanoType};
+use datafusion::arrow::datatypes::{DataType, Decimal128Type, Field, FieldRef, Fields};
 use itertools::Itertools;
 use silt_core::Result;
 
@@ -17,9 +17,8 @@ use super::document::{Level, as_text};
 use super::without_zeros;
 use crate::error::from_arrow;
 use crate::functions::rowwise::Row;
-use crate::functions::{Call, Function, LazyUdf, Nulls};
+use crate::functions::{Call, Function, LazyUdf, Nulls, array_order};
 use crate::types::convert::plain;
-use crate::types::interval::Interval;
 
 /// `jsonb_key(value)`: the key of a value, or the keys of an array's elements.
 pub static JSONB_KEY: LazyUdf = LazyUdf::new(|| {
@@ -82,11 +81,6 @@ fn keys(values: &ArrayRef) -> Result<ArrayRef> {
         let field = Arc::new(Field::new_list_field(keys.data_type().clone(), true));
         return Ok(Arc::new(ListArray::new(field, arrays.offsets().clone(), keys, arrays.nulls().cloned())));
     }
-    if let Some(intervals) = values.as_primitive_opt::<IntervalMonthDayNanoType>() {
-        // Arrays of intervals are sorted in the same way as those of `JSONB`.
-        let key = |interval| (Interval::from(interval).length_micros() ^ i128::MIN).to_be_bytes();
-        return Ok(Arc::new(intervals.iter().map(|interval| interval.map(key)).collect::<BinaryArray>()));
-    }
     let texts = plain(values, &DataType::Utf8View)?;
     let keys = texts.as_string_view().iter().map(|json| json.map(key).transpose());
     Ok(Arc::new(keys.collect::<Result<BinaryArray>>()?))
@@ -148,7 +142,12 @@ pub(crate) fn null_if_equal<'a>(row: Row<'a>) -> Result<Option<&'a str>> {
 pub(crate) fn sort(call: &Call) -> Result<ArrayRef> {
     let (arrays, mut picked, mut lengths) = (call.array(0)?, Vec::new(), Vec::new());
     let arrays = arrays.as_list::<i32>();
-    let keys = keys(arrays.values())?;
+    // Arrays of intervals and of floats are sorted in the same way as those of `JSONB`.
+    let keys = match arrays.value_type() {
+        ty if ty.is_string() => keys(arrays.values())?,
+        DataType::List(item) if item.data_type().is_string() => Arc::new(array_order::keys(&keys(arrays.values())?)?),
+        _ => Arc::new(array_order::keys(arrays.values())?),
+    };
     let keys = Vec::from_iter(keys.as_binary::<i32>());
     let says = |argument, word: &str| -> Result<bool> {
         let words = call.array(argument)?;

@@ -9,11 +9,11 @@ use itertools::Itertools;
 
 use super::List;
 use crate::functions::arrays::{self, by_dimensions, by_length};
-use crate::functions::json;
 use crate::functions::overloads::{Argument, Returns};
 use crate::functions::rowwise::TEXT_ARRAY;
 use crate::functions::signature::Type::*;
 use crate::functions::text::int;
+use crate::functions::{array_order, json};
 
 type Test = fn(Ordering) -> bool;
 
@@ -67,6 +67,7 @@ fn operators(list: &mut List) {
         let (_, holds) = COMPARISONS.into_iter().find(|(known, _)| *known == name).expect("the planner names one");
         arrays::compare_with_any(call, holds)
     });
+    list.internal("array_key greatest_array least_array nullif_array").scalars(array_order::all());
     list.internal("rectangular").scalars([Arc::clone(&arrays::RECTANGULAR)]);
 }
 

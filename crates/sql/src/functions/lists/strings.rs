@@ -142,7 +142,9 @@ fn wildcards(list: &mut List) {
             let [text, pattern] = <[Expr; 2]>::try_from(operands).expect("it has two parameters");
             let pattern =
                 call_kernel("like_escape", &[Text, Text], vec![pattern, lit(ScalarValue::new_utf8view("\\"))]);
-            Expr::Like(Like::new(is_negated, text.into(), pattern.into(), None, ignores_case))
+            // Arrow would fold cases, which differs from lowering them for such letters as `İ` and `ς`.
+            let cased = |text| if ignores_case { call_kernel("lower", &[Text], vec![text]) } else { text };
+            Expr::Like(Like::new(is_negated, cased(text).into(), cased(pattern).into(), None, false))
         };
         let entry = list.operator(name).inline(&[Text, Text], Bool, like);
         if !ignores_case {

@@ -4,6 +4,7 @@
 //! So no part of a pattern is passed on as it was written. Back references and lookaround are refused, because no
 //! finite automaton matches them.
 
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 
 use itertools::Itertools;
@@ -11,7 +12,7 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
 use super::matcher::{PatternForm, PatternNode, Preference, Regex, too_complex};
-use crate::functions::text::invalid_argument;
+use crate::functions::text::{invalid_argument, lower_letter, upper_letter};
 
 /// These bound the stack and the memory that a pattern can take.
 const MAX_NESTING: usize = 40;
@@ -21,7 +22,9 @@ const MAX_SOURCE_BYTES: usize = 1 << 20;
 /// PostgreSQL's limit on `{m,n}`.
 const MAX_REPETITIONS: u32 = 255;
 
-const WORD: &str = r"\p{Alphabetic}0-9_";
+/// In `C.UTF-8`, the digits of other scripts are letters.
+const LETTER: &str = r"\p{Alphabetic}[\p{Nd}--0-9]";
+const WORD: &str = r"\p{Alphabetic}\p{Nd}_";
 const SPACE: &str = r"\s&&[^\x{85}\x{a0}\x{2007}\x{202f}]";
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -63,7 +66,7 @@ pub(super) fn parse(pattern: &str, flags: Flags) -> Result<Regex> {
     let mut parser = PatternParser { rest: pattern, flags, group_count: 0, quantifier_count: 0, source_bytes: 0 };
     parser.read_options()?;
     let root = if parser.flags.is_literal {
-        plain(parser.cased(&parser.rest.chars().map(literal).join("")))
+        plain(parser.rest.chars().map(|letter| parser.cased(letter)).join(""))
     } else {
         let root = parser.alternatives(0)?;
         parser.rest.is_empty().then_some(root).ok_or_else(|| invalid("parentheses () not balanced"))?
@@ -127,8 +130,23 @@ impl PatternParser<'_> {
         }
     }
 
-    fn cased(&self, source: &str) -> String {
-        if self.flags.ignores_case { format!("(?i:{source})") } else { source.to_owned() }
+    /// Where case is ignored, a letter stands for its lower and its upper case. `(?i)` would take `ſ` for an `s` too.
+    fn cased(&self, letter: char) -> String {
+        let (lower, upper) = (lower_letter(letter), upper_letter(letter));
+        if self.flags.ignores_case && lower != upper {
+            format!("[{}{}]", literal(lower), literal(upper))
+        } else {
+            literal(letter)
+        }
+    }
+
+    fn range(&self, letters: RangeInclusive<char>) -> String {
+        // No later character has a case.
+        let with_case = *letters.start()..=*letters.end().min(&'\u{1ffff}');
+        let cases =
+            with_case.take_while(|_| self.flags.ignores_case).flat_map(|it| [lower_letter(it), upper_letter(it)]);
+        let others = cases.filter(|other| !letters.contains(other)).map(literal).join("");
+        format!("{}-{}{others}", literal(*letters.start()), literal(*letters.end()))
     }
 
     /// A pattern may begin with `***=`, which makes the rest literal, or with options such as `(?i)`.
@@ -248,11 +266,11 @@ impl PatternParser<'_> {
             '.' => plain(if self.flags.stops_at_newline { "." } else { "(?s:.)" }),
             '(' => self.parentheses(nesting)?,
             '\\' => match self.escape()? {
-                Escape::Letter(letter) => plain(self.cased(&literal(letter))),
+                Escape::Letter(letter) => plain(self.cased(letter)),
                 Escape::Class(class) => plain(class),
                 Escape::Constraint(source) => return Ok(plain(source)),
             },
-            letter => plain(self.cased(&literal(letter))),
+            letter => plain(self.cased(letter)),
         };
         self.skip_comments();
         if self.starts_quantifier() { self.quantified(atom) } else { Ok(atom) }
@@ -370,12 +388,13 @@ impl PatternParser<'_> {
             let is_range = !self.rest.starts_with("-]") && self.skip("-");
             let last = is_range.then(|| self.bracket_member()).transpose()?;
             members.push_str(&match (first, last) {
-                (Escape::Letter(letter), None) => literal(letter),
+                (Escape::Letter(letter), None) => self.cased(letter),
                 (Escape::Class(class), None) => class,
                 (Escape::Letter(first), Some(Escape::Letter(last)))
                     if first <= last && (!self.rest.starts_with('-') || self.rest.starts_with("-]")) =>
                 {
-                    format!("{}-{}", literal(first), literal(last))
+                    crate::cancel::check()?;
+                    self.range(first..=last)
                 }
                 _ => return Err(invalid("invalid character range")),
             });
@@ -385,7 +404,7 @@ impl PatternParser<'_> {
             true => "^",
             false => "",
         };
-        Ok(self.cased(&format!("[{negation}{members}]")))
+        Ok(format!("[{negation}{members}]"))
     }
 
     fn bracket_member(&mut self) -> Result<Escape> {
@@ -397,16 +416,17 @@ impl PatternParser<'_> {
             let name;
             (name, self.rest) = self.rest.split_once(":]").ok_or_else(unbalanced)?;
             let members = match name {
-                "alpha" => r"\p{Alphabetic}",
-                "alnum" => r"\p{Alphabetic}0-9",
-                "lower" => r"\p{Lowercase}",
-                "upper" => r"\p{Uppercase}",
+                "alpha" => LETTER,
+                "lower" | "upper" if self.flags.ignores_case => LETTER,
+                "alnum" => r"\p{Alphabetic}\p{Nd}",
+                "lower" => r"\p{Lowercase}ǅǈǋǲ",
+                "upper" => r"\p{Uppercase}\p{Lt}",
                 "word" => WORD,
                 "space" => SPACE,
                 "cntrl" => r"\p{Cc}",
                 "print" => r"^\p{Cc}",
-                "graph" => r"^\p{Cc}\s",
-                "punct" => r"^\p{Cc}\s\p{Alphabetic}0-9",
+                "graph" => r"^\p{Cc}[\s--\x{a0}\x{2007}\x{202f}]",
+                "punct" => r"^\p{Cc}[\s--\x{a0}\x{2007}\x{202f}]\p{Alphabetic}\p{Nd}",
                 "digit" => "0-9",
                 "xdigit" => "0-9a-fA-F",
                 "blank" => r" \t",

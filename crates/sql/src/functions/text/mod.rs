@@ -195,12 +195,19 @@ pub(super) fn lower(text: &str) -> Result<String> {
 }
 
 /// PostgreSQL maps one character to one, so `ß` does not become `SS`.
-fn upper_letter(letter: char) -> char {
+pub(super) fn upper_letter(letter: char) -> char {
     let mut mapped = letter.to_uppercase();
-    if mapped.len() == 1 { mapped.next().unwrap_or(letter) } else { letter }
+    let shifted = |by| char::from_u32(u32::from(letter) + by).unwrap_or(letter);
+    match letter {
+        // Only these have both a capital of several letters and one of a single letter.
+        'ᾀ'..='ᾇ' | 'ᾐ'..='ᾗ' | 'ᾠ'..='ᾧ' => shifted(8),
+        'ᾳ' | 'ῃ' | 'ῳ' => shifted(9),
+        _ if mapped.len() == 1 => mapped.next().unwrap_or(letter),
+        _ => letter,
+    }
 }
 
-fn lower_letter(letter: char) -> char {
+pub(super) fn lower_letter(letter: char) -> char {
     letter.to_lowercase().next().unwrap_or(letter)
 }
 

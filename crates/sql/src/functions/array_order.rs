@@ -1,0 +1,88 @@
+//! The order of arrays, in which a null element is the greatest, -0 is 0, and intervals go by their lengths.
+//!
+//! Arrow puts null elements wherever it is asked to put null arrays, and compares floats by their bits. So wherever it would
+//! compare two arrays it is given their keys, which are bytes that sort as the arrays should.
+
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BooleanArray, ListArray};
+use datafusion::arrow::compute::{SortOptions, interleave, nullif};
+use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::row::{RowConverter, SortField};
+use datafusion::logical_expr::ScalarUDF;
+use itertools::Itertools;
+use silt_core::Result;
+
+use super::limits::check_size;
+use super::records::with_one_zero;
+use super::{Call, Function, LazyUdf, Nulls, intervals};
+use crate::error::from_arrow;
+
+/// `array_key(array)`. Two keys can be compared if the elements of both arrays have one type.
+pub static ARRAY_KEY: LazyUdf = LazyUdf::new(|| {
+    let returns = |types: &[&DataType]| (types.len() == 1).then_some(DataType::Binary);
+    Function::udf("array_key", Nulls::IfFirstArgumentIs, returns, |call| Ok(Arc::new(keys(&call.array(0)?)?)))
+});
+
+pub static GREATEST_ARRAY: LazyUdf =
+    LazyUdf::new(|| Function::udf("greatest_array", Nulls::Whenever, first, |call| extreme(call, Ordering::Greater)));
+pub static LEAST_ARRAY: LazyUdf =
+    LazyUdf::new(|| Function::udf("least_array", Nulls::Whenever, first, |call| extreme(call, Ordering::Less)));
+
+pub static NULLIF_ARRAY: LazyUdf = LazyUdf::new(|| {
+    Function::udf("nullif_array", Nulls::Whenever, first, |call| {
+        let (arrays, others) = (call.array(0)?, call.array_as(1, call.result_type())?);
+        let are_equal: BooleanArray = keys(&arrays)?.iter().zip(&keys(&others)?).map(|(a, b)| Some(a == b)).collect();
+        nullif(&arrays, &are_equal).map_err(|error| from_arrow(&error))
+    })
+});
+
+pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
+    [&ARRAY_KEY, &GREATEST_ARRAY, &LEAST_ARRAY, &NULLIF_ARRAY].map(|function| Arc::clone(function)).into()
+}
+
+/// Whether this is an array that may equal another without having its bytes, because it holds floats.
+pub fn has_floats(ty: &DataType) -> bool {
+    matches!(ty, DataType::List(item) if item.data_type().is_floating() || has_floats(item.data_type()))
+}
+
+/// Values, of any type, in a form in which Arrow takes the equal ones for equal.
+pub(super) fn comparable(values: &ArrayRef) -> Result<ArrayRef> {
+    match values.as_list_opt::<i32>().filter(|_| has_floats(values.data_type())) {
+        Some(arrays) => {
+            let (field, offsets, items, nulls) = arrays.clone().into_parts();
+            Ok(Arc::new(ListArray::new(field, offsets, comparable(&items)?, nulls)))
+        }
+        None => with_one_zero(intervals::keys(values)?),
+    }
+}
+
+pub(super) fn keys(arrays: &ArrayRef) -> Result<BinaryArray> {
+    let values = comparable(arrays)?;
+    let order = SortField::new_with_options(values.data_type().clone(), SortOptions::new(false, false));
+    let rows = RowConverter::new(vec![order]).and_then(|converter| converter.convert_columns(&[values]));
+    let rows = rows.map_err(|error| from_arrow(&error))?;
+    check_size(rows.iter().map(|row| row.data().len()).sum())?;
+    let nulls = arrays.logical_nulls();
+    let is_valid = |index| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(index));
+    Ok(rows.iter().enumerate().map(|(index, row)| is_valid(index).then(|| row.data())).collect())
+}
+
+fn first(types: &[&DataType]) -> Option<DataType> {
+    types.first().copied().cloned()
+}
+
+/// In each row, the first of the arguments that no other is beyond. Nulls are left out.
+fn extreme(call: &Call, beyond: Ordering) -> Result<ArrayRef> {
+    let arrays = (0..call.argument_count()).map(|argument| call.array_as(argument, call.result_type()));
+    let arrays: Vec<_> = arrays.try_collect()?;
+    let keys: Vec<_> = arrays.iter().map(keys).try_collect()?;
+    let pick = |row| {
+        let present = (0..keys.len()).filter(|&argument| keys[argument].is_valid(row));
+        let is_beyond = |next: usize, best: usize| keys[next].value(row).cmp(keys[best].value(row)) == beyond;
+        (present.reduce(|best, next| if is_beyond(next, best) { next } else { best }).unwrap_or(0), row)
+    };
+    let picks = (0..call.rows()).map(pick).collect_vec();
+    interleave(&arrays.iter().map(|it| &**it).collect_vec(), &picks).map_err(|error| from_arrow(&error))
+}
