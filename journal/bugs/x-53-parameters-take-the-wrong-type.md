@@ -9,7 +9,8 @@
 **Fix.** An array of texts after `= ANY` or `<> ALL` is bound like a quoted literal, and a `bpchar` loses its padding when it is bound. A parameter with no type of its own is cast where its
 place allows only one. While a statement is described, constants stand in the places where no placeholder can be planned, and if that fails, the operands of `||` are tried as text.
 
-**Still open (X-55).** A `bpchar` parameter is text once it is trimmed, so the trailing spaces of a `VARCHAR` beside it still count. Before, it matched such a value if its own spaces were the same.
+**X-55.** Trimmed, such a parameter was a text, so the trailing spaces of a `VARCHAR` beside it counted. It now keeps the type [`BPCHAR`](d-37-char-has-one-set-of-rules.md) instead, as does an array of them.
+So it no longer takes the type of a date or a number beside it, which PostgreSQL refuses too.
 
 **Tests.** `parameters::` in the cluster tests.
 

@@ -6,7 +6,6 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use bytes::Bytes;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_log::CommitDelay;
@@ -26,12 +25,6 @@ use crate::wire::{Bind, Formats, NamedObject, violation};
 
 /// The type `unknown`, which a client may give for a parameter whose type it leaves open.
 const UNKNOWN_OID: u32 = 705;
-/// The type `bpchar`. It is read as text, in which its trailing spaces would count.
-const BPCHAR_OID: u32 = 1042;
-
-fn unpadded(text: Bytes) -> Bytes {
-    text.slice(..text.iter().rposition(|&byte| byte != b' ').map_or(0, |last| last + 1))
-}
 
 impl Session {
     pub(super) async fn parse(&mut self, name: String, sql: &str, type_oids: Vec<u32>) -> Result<()> {
@@ -77,7 +70,7 @@ impl Session {
         let parameters = bind.parameters.into_iter().enumerate().map(|(index, bytes)| Parameter {
             ty: prepared.parameter_type(index),
             binary: bind.parameter_formats.is_binary(index),
-            bytes: if prepared.declared_oids.get(index) == Some(&BPCHAR_OID) { bytes.map(unpadded) } else { bytes },
+            bytes,
         });
         let parameters = parameters.collect();
         prepared.was_bound.store(true, Relaxed);

@@ -174,13 +174,17 @@ fn named_type(name: &ast::DataType, relations: &Relations<'_>) -> Option<PgType>
 /// Drivers declare a parameter as text even if it is meant as a date or a UUID. So a text parameter takes its type from its
 /// context, as a quoted literal does.
 pub(super) fn is_text(ty: PgType) -> bool {
-    matches!(ty.as_column(), Some(ColumnType::Text | ColumnType::Varchar { .. } | ColumnType::Char { .. }))
+    matches!(ty.as_column(), Some(ColumnType::Text | ColumnType::Varchar { .. }))
 }
 
 fn typed(value: Expr, ty: Option<PgType>) -> Result<Expr> {
     Ok(match ty.filter(|&ty| !is_text(ty)) {
         // Drivers send a small number as the smallest type that holds it, which few of DataFusion's functions take.
         Some(ty) if ty == ColumnType::SmallInt.into() => cast(value, ast::DataType::Int(None)),
+        // Its name in the standard would mean a length of 1.
+        Some(ty) if ty.base == BaseType::Column(ColumnType::BPCHAR) => {
+            cast(value, data_type(&ty.stored().to_string())?)
+        }
         Some(ty) => cast(value, data_type(&ty.to_string())?),
         None => value,
     })

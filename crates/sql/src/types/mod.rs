@@ -130,10 +130,10 @@ impl PgType {
     }
 
     pub fn from_oid(oid: u32) -> Option<Self> {
-        // "char", name and bpchar, and their arrays, are text by other names.
+        // "char" and name, and their arrays, are text by other names.
         let oid = match oid {
-            18 | 19 | 1042 => 25,
-            1002 | 1003 | 1014 => 1009,
+            18 | 19 => 25,
+            1002 | 1003 => 1009,
             _ => oid,
         };
         let entry = ENTRIES.iter().find(|entry| entry.oid == oid || entry.array_oid == oid)?;

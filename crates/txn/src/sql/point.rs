@@ -60,7 +60,11 @@ fn required_value(filter: &Expr, alias: &str, column: &Column, bindings: &Bindin
 
 /// Whether the column is compared with it as it is. As floats, say, several keys could equal one value.
 fn is_exact(expr: &Expr, ty: ColumnType, bindings: &Bindings) -> bool {
-    let is_alike = |other| other == ty || (is_integer(other) && is_integer(ty)) || (is_text(other) && is_text(ty));
+    let is_alike = |other| match other {
+        // It equals each `VARCHAR` that differs from it only in trailing spaces.
+        ColumnType::BPCHAR => matches!(ty, ColumnType::Char { .. }),
+        _ => other == ty || (is_integer(other) && is_integer(ty)) || (is_text(other) && is_text(ty)),
+    };
     let is_plain = is_integer(ty) || is_text(ty) || matches!(ty, ColumnType::Uuid | ColumnType::Date);
     let Expr::Value(value) = expr else { return false };
     is_plain

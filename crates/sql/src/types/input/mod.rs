@@ -90,7 +90,7 @@ pub fn binary<'a>(ty: ColumnType, input: &'a [u8], scratch: &'a mut Vec<u8>) -> 
         }
         Array(item) => {
             let (oid, items) = binary_items(input)?;
-            let is_text = |ty: PgType| matches!(ty.stored(), Text | Varchar { .. });
+            let is_text = |ty: PgType| matches!(ty.stored(), Text | Varchar { .. } | Char { .. });
             let wanted = PgType::from(ColumnType::from(item));
             if !PgType::from_oid(oid).is_some_and(|sent| sent.oid() == wanted.oid() || is_text(sent) && is_text(wanted))
             {
