@@ -17,4 +17,4 @@ floats in just that way, so nothing can tell the two apart. Only a type with a s
 
 A later attempt narrowed what that rounding can do, and not the rounding itself: it [cannot choose a row](k-40-cast-makes-two-keys-one.md), and a cast that is compared with a constant sees all its digits.
 Two narrower rules were rejected on what they would refuse. One that demands 12 digits after rounding refuses PostgreSQL's `1 / 7000000` and the float `5.551115123125783e-17`, which is `0.1 + 0.2 - 0.3`.
-One that refuses what rounds to a short number, as `1.00000000000000000001` does, refuses PostgreSQL's `2.0 / 3 * 1.5` and the float `0.30000000000000004`. Either fails a dump on one row in thousands.
+One that refuses what rounds to a short number, as `1.00000000000000000001` does, refuses PostgreSQL's `2.0 / 3 * 1.5` and the float `0.30000000000000004`. One such row fails a whole dump.
