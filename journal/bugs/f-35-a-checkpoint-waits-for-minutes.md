@@ -16,6 +16,7 @@ a tablet's jobs have failed is its last choice. A `CHECKPOINT` that is blocked n
 
 **Test.** In `tests/simulation/sick_nodes.rs`: `the_budget_holds_for_a_tablet_whose_replicas_are_away_while_other_nodes_serve`,
 `tablets_whose_replicas_lag_keep_no_others_from_folding_and_a_checkpoint_names_them` and `a_checkpoint_with_no_node_to_fold_says_so`.
+The seed was run again with the same kills, but with budgets of 200 MB and an unoptimized build. It recovered in 5 s, and was stopped before its last checks.
 
 **Cost.** While both replicas of any tablet are away, the writes to all tables count against their budgets, as they always did with two delta nodes. A `CHECKPOINT` that is folding
 still waits for as long as that takes, up to half an hour.

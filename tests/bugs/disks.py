@@ -579,3 +579,20 @@ def every_folder_that_silt_up_makes_is_synced_into_its_parent():
         trace = open(f"{top}/trace").read()
         unsynced = [folder for folder in ("", "/a", "/a/b", "/a/b/c") if f"<{top}{folder}>" not in trace]
         assert not unsynced or "syncfs" in trace, f"never synced: {['TOP' + folder for folder in unsynced]}"
+
+
+@case
+def a_cluster_whose_only_disk_has_filled_comes_back_by_itself():
+    """F-36. Another file takes all the room, so every log node stops. It is then removed, and nobody starts anything."""
+    with tempfile.TemporaryDirectory(prefix="silt-") as top, small_disk(f"{top}/disk", "200m") as disk:
+        with cluster(folder=f"{disk}/cluster") as c:
+            connection = c.connect()
+            run(connection, "CREATE TABLE t (k INT PRIMARY KEY, v TEXT)", "INSERT INTO t VALUES (-1, 'acknowledged')")
+            fill(disk)
+            assert outcome(connection, "INSERT INTO t SELECT g, md5(g::text) FROM generate_series(1, 50000) g") != "INSERT 0 50000"
+            assert happens(lambda: any(node["state"] == "down" for node in c.nodes("log")), 30)
+            os.remove(f"{disk}/filler")
+            states = lambda: {node["name"]: node["state"] for node in c.nodes()}
+            assert happens(lambda: set(states().values()) == {"up"}, 60), f"a minute after there was room: {states()}"
+            has_row = lambda: outcome(connection, "SELECT v FROM t WHERE k = -1") == [("acknowledged",)]
+            assert happens(has_row, 60), "the row that was acknowledged cannot be read"
