@@ -10,7 +10,9 @@ trimmed, and is padded where it is printed. A `BPCHAR`, which is what several le
 `JSONB` is. `VARCHAR` follows the same rules. Clients and the catalogs are told `character`. `ALTER … TYPE CHAR(n)` writes the table again, with the
 new alteration `RetypeColumn` of data version 13.
 
-**Test.** `padding.slt`, and the cases of these ids.
+The first form of that let an open transaction commit a value with trailing spaces afterwards. The change now counts as a migration, so that commit fails with `40001`.
+
+**Test.** `padding.slt`, `write_ddl.slt`, and the cases of these ids.
 
 **Cost.** Clients now get padded values of the type `bpchar`, and `varchar` for some results that were `text`. `LIKE` on a `CHAR(n)` pads each value, and
 prunes no blocks. Neither does a comparison with a `BPCHAR` column. The `ALTER` must fit in one transaction, and is refused with a `version_column`.

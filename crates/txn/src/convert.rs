@@ -35,6 +35,8 @@ pub(crate) fn takes_same_writes(before: &Table, after: &Table) -> bool {
             let rounds_alike = old.ty == new.ty || (old.ty.is_held_like(new.ty) && old.ty != ColumnType::Real);
             (&old.name, old.second_digits) == (&new.name, new.second_digits)
                 && rounds_alike
+                // A column that has become a `CHAR(n)` would have trimmed the value, or refused it.
+                && old.ty.widens_to(new.ty)
                 && (old.default == new.default || is_renumbered)
         }
         None => match &new.default {
