@@ -162,7 +162,7 @@ impl From<std::io::Error> for Error {
 
 /// PostgreSQL's five-character error code.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SqlState([u8; 5]);
+pub struct SqlState(pub [u8; 5]);
 
 macro_rules! sql_states {
     ($($name:ident = $code:literal,)*) => {
@@ -240,6 +240,7 @@ sql_states! {
     DUPLICATE_SCHEMA = b"42P06",
     DUPLICATE_TABLE = b"42P07",
     AMBIGUOUS_TABLE = b"42P09",
+    DUPLICATE_ALIAS = b"42712",
     INVALID_COLUMN_REFERENCE = b"42P10",
     GENERATED_ALWAYS = b"428C9",
     SEQUENCE_EXHAUSTED = b"2200H",

@@ -23,6 +23,7 @@ mod request;
 mod rights;
 mod runtime;
 mod settings;
+mod statement;
 mod system;
 mod windows;
 
@@ -38,6 +39,7 @@ pub use self::settings::{
     Distribute, EngineSettings, Exactness, PlanCacheMode, QuerySettings, SettingChange, SettingChanges, WriteDemands,
     ZoneUse,
 };
+pub use self::statement::StatementValues;
 pub use self::system::FetchSettings;
 
 pub use silt_core::names::DATABASE;

@@ -18,7 +18,7 @@ use datafusion::common::{Result, Statistics, internal_datafusion_err, project_sc
 use datafusion::datasource::source_as_provider;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::{SendableRecordBatchStream, SpillFile, TaskContext};
-use datafusion::logical_expr::{Expr, LogicalPlan, TableType};
+use datafusion::logical_expr::{Expr, LogicalPlan, SubqueryAlias, TableType};
 use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
 use datafusion::physical_plan::coop::cooperative;
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
@@ -33,6 +33,19 @@ use tokio::sync::mpsc;
 use crate::Plan;
 
 const MAX_BYTES_IN_MEMORY: usize = 16 << 20;
+
+/// Until it is replaced, each copy of such a query is under a mark.
+/// That is an alias in one of these schemas. A client's aliases have no schema, so none can pass for a mark.
+pub(crate) const MARKS: &str = "WITH";
+/// The other queries of the statement may read these too. They go by the names that they were written with.
+pub(crate) const STATEMENT_MARKS: &str = "WITH of the statement";
+
+pub(crate) fn as_marked(node: &LogicalPlan) -> Option<&SubqueryAlias> {
+    match node {
+        LogicalPlan::SubqueryAlias(copy) if matches!(copy.alias.schema(), Some(MARKS | STATEMENT_MARKS)) => Some(copy),
+        _ => None,
+    }
+}
 
 #[derive(Debug)]
 pub(crate) struct Materialized {
@@ -70,6 +83,10 @@ impl Materialized {
             Ok(TreeNodeRecursion::Continue)
         })?;
         Ok(found)
+    }
+
+    pub fn has_columns_of(&self, other: &Self) -> bool {
+        self.schema == other.schema
     }
 
     pub fn has_rows(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::str::FromStr;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -14,6 +14,8 @@ use silt_core::{Error, Result};
 use silt_scan::fused::Reuse;
 use silt_scan::warming::WarmingSettings;
 use silt_sql::types::TimeZone;
+
+use crate::statement::StatementValues;
 
 silt_core::settings! {
     pub struct EngineSettings {
@@ -103,6 +105,9 @@ pub struct QuerySettings {
     /// What `now()` gives: when the query's transaction began. Only planning reads it.
     #[serde(skip)]
     pub now_micros: Option<i64>,
+    /// What the query shares with the others of its write statement, which owns it. Only planning reads it.
+    #[serde(skip)]
+    pub statement: Weak<StatementValues>,
     /// Where `set_config` notes its changes, if the query may call it.
     #[serde(skip)]
     pub changes: Option<Arc<SettingChanges>>,
@@ -242,6 +247,7 @@ impl Default for QuerySettings {
             defaults: &[],
             list_table_options: true,
             now_micros: None,
+            statement: Weak::new(),
             changes: None,
             write_demands: None,
         }

@@ -223,6 +223,7 @@ impl Workspace {
             parameters: parameters.to_vec(),
             settings: settings.with_role(self.role),
             now_micros: settings.now_micros.unwrap_or(self.began_micros),
+            statement: Arc::default(),
         }
     }
 
@@ -420,6 +421,7 @@ impl Workspace {
         let _memory = std::mem::replace(&mut self.overlay_memory, statements_memory);
         // The client is shown none of the rows, and so needs no right to read them.
         let bindings = Bindings {
+            statement: Arc::default(),
             parameters: vec![],
             settings: Arc::<QuerySettings>::default().with_role(RoleId::ADMIN),
             now_micros: self.began_micros,

@@ -2,6 +2,7 @@
 //!
 //! They read the same tables at the same snapshot, so the answer is the same. But the optimiser can then prune by the
 //! value, and no worker needs another's result: datafusion-distributed does not carry one (its #471).
+//! If one fails for its data, and only some rows need its value, the error takes its place, and is raised if a row does need it.
 //! The `WITH` queries that are [`Materialized`] are run before those, since subqueries may read them.
 
 use std::collections::HashMap;
@@ -15,7 +16,7 @@ use futures::future::{BoxFuture, FutureExt};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use silt_core::Result;
 use silt_sql::error::from_datafusion;
-use silt_sql::functions::limits::more_than_one_row;
+use silt_sql::functions::limits::{RAISE_ERROR, more_than_one_row};
 use tokio::sync::mpsc;
 
 use crate::materialized::Materialized;
@@ -64,7 +65,9 @@ pub(super) fn evaluate(plan: LogicalPlan, runner: &impl SubqueryRunner) -> BoxFu
         }
         let evaluations: Vec<_> = queries
             .iter()
-            .map(|(&address, query)| value_of(query, runner).map(move |value| Ok((address, value?))))
+            .map(|(&address, found)| {
+                value_of(&found.query, runner).map(move |value| Ok((address, found.replacement(value)?)))
+            })
             .collect();
         let values: Result<HashMap<_, _>> = stream::iter(evaluations).buffer_unordered(MAX_AT_ONCE).try_collect().await;
         substitute(plan, &values?).map_err(from_datafusion)
@@ -72,31 +75,73 @@ pub(super) fn evaluate(plan: LogicalPlan, runner: &impl SubqueryRunner) -> BoxFu
     .boxed()
 }
 
+struct Independent {
+    query: Subquery,
+    /// Whether each place that has it is computed only for some rows.
+    is_guarded: bool,
+}
+
+impl Independent {
+    fn replacement(&self, value: Result<ScalarValue>) -> Result<Expr> {
+        match value {
+            // These classes are for more than one row, and for a bad value.
+            Err(error) if self.is_guarded && matches!(error.sql_state().0, [b'2', b'1' | b'2', ..]) => {
+                let (null, code) = (null_of(&self.query.subquery)?, error.sql_state().0.to_vec());
+                Ok(RAISE_ERROR.call(vec![lit(null), lit(code), lit(error.message)]))
+            }
+            value => value.map(lit),
+        }
+    }
+}
+
 /// Finds the outermost uncorrelated subqueries. Those inside them are found when they are run.
-fn independent(plan: &LogicalPlan) -> datafusion::common::Result<HashMap<usize, Subquery>> {
+fn independent(plan: &LogicalPlan) -> datafusion::common::Result<HashMap<usize, Independent>> {
     let mut queries = HashMap::new();
     plan.apply_with_subqueries(|node| {
         if matches!(node, LogicalPlan::Subquery(query) if queries.contains_key(&address(query))) {
             return Ok(TreeNodeRecursion::Jump);
         }
-        node.apply_expressions(|root| {
-            root.apply(|expr| {
-                if let Expr::ScalarSubquery(query) = expr
-                    && query.outer_ref_columns.is_empty()
-                {
-                    queries.insert(address(query), query.clone());
-                }
-                Ok(TreeNodeRecursion::Continue)
-            })
-        })
+        each_with_guard(node, &mut |expr, is_guarded| {
+            if let Expr::ScalarSubquery(query) = expr
+                && query.outer_ref_columns.is_empty()
+            {
+                let first = || Independent { query: query.clone(), is_guarded };
+                queries.entry(address(query)).or_insert_with(first).is_guarded &= is_guarded;
+            }
+        });
+        Ok(TreeNodeRecursion::Continue)
     })?;
     Ok(queries)
+}
+
+/// Shows every part of a node's own expressions to `look`, and says whether an earlier operand can keep rows from it.
+fn each_with_guard(node: &LogicalPlan, look: &mut dyn FnMut(&Expr, bool)) {
+    fn visit(
+        expr: &Expr,
+        is_guarded: bool,
+        look: &mut dyn FnMut(&Expr, bool),
+    ) -> datafusion::common::Result<TreeNodeRecursion> {
+        look(expr, is_guarded);
+        let guards = match expr {
+            Expr::BinaryExpr(both) => both.op.is_logic_operator(),
+            // This form only says that a subquery may be null.
+            Expr::Case(case) if case.expr.is_none() && *case.when_then_expr[0].0 == lit(true) => false,
+            other => other.short_circuits() || matches!(other, Expr::HigherOrderFunction(_)),
+        };
+        let mut is_first = true;
+        expr.apply_children(|operand| visit(operand, is_guarded | (guards & !std::mem::take(&mut is_first)), look))
+    }
+    node.apply_expressions(|root| visit(root, false, look)).expect("the walk cannot fail");
+}
+
+fn null_of(query: &LogicalPlan) -> Result<ScalarValue> {
+    ScalarValue::try_new_null(query.schema().field(0).data_type()).map_err(from_datafusion)
 }
 
 fn value_of<'a>(query: &Subquery, runner: &'a impl SubqueryRunner) -> BoxFuture<'a, Result<ScalarValue>> {
     let plan = LogicalPlan::clone(&query.subquery);
     async move {
-        let null = ScalarValue::try_new_null(plan.schema().field(0).data_type()).map_err(from_datafusion)?;
+        let null = null_of(&plan)?;
         let (sender, mut batches) = mpsc::channel(1);
         let only_row = async {
             let Some(batch): Option<RecordBatch> = batches.recv().await else {
@@ -113,10 +158,10 @@ fn value_of<'a>(query: &Subquery, runner: &'a impl SubqueryRunner) -> BoxFuture<
     .boxed()
 }
 
-fn substitute(plan: LogicalPlan, values: &HashMap<usize, ScalarValue>) -> datafusion::common::Result<LogicalPlan> {
+fn substitute(plan: LogicalPlan, values: &HashMap<usize, Expr>) -> datafusion::common::Result<LogicalPlan> {
     let substituted = plan.transform_down_with_subqueries(|node| {
         each_expr(node, |expr| match &expr {
-            Expr::ScalarSubquery(query) if let Some(value) = values.get(&address(query)) => Ok(lit(value.clone())),
+            Expr::ScalarSubquery(query) if let Some(value) = values.get(&address(query)) => Ok(value.clone()),
             _ => Ok(expr),
         })
     })?;

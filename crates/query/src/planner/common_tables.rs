@@ -4,125 +4,57 @@
 //! query is not repeatable: a limit may break its ties in another way, and a sum of floats may round otherwise. Such a
 //! query is [`Materialized`]. Any other is still copied, so that filters reach its scans.
 //!
-//! The copies are alike only in the first plan, so they are [marked](mark) there. They then go through the other passes,
-//! which give them their final types, and only then are they [replaced](materialize).
+//! The copies are [marked](mark) in the first plan. They then go through the other passes, which give them their final types,
+//! and only then are they [replaced](materialize).
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::ControlFlow;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{Result, TableReference, not_impl_err};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, SubqueryAlias};
-use datafusion::sql::sqlparser::ast::{Query, TableAlias, TableFactor, Visitor};
-use itertools::Itertools;
-use silt_sql::walk::{walk, walk_relations};
 
 use super::decorrelation::{is_correlated, is_repeatable_step, reads_work_table};
-use super::tree::syntax::{last_name, name_of};
-use crate::materialized::Materialized;
+use super::dialect::with_names::Declarations;
+use super::workarounds::draws::has_volatile_expression;
+use super::workarounds::ordering;
+use crate::materialized::{MARKS, Materialized, STATEMENT_MARKS, as_marked};
+use crate::statement::StatementValues;
 
-/// A mark is an alias in this schema. A client's aliases have no schema, so none can pass for a mark.
-const MARKS: &str = "WITH";
-
-/// The names of all the `WITH` queries in a query.
-#[derive(Default)]
-pub(super) struct DeclaredNames {
-    /// For each, the relations that are read by every query of that name, be it in `WITH` or in `FROM`.
-    sources: BTreeMap<String, Vec<BTreeSet<String>>>,
-}
-
-impl DeclaredNames {
-    pub fn is_empty(&self) -> bool {
-        self.sources.is_empty()
-    }
-
-    /// Equal plans are copies of one query, unless two read the same relations. Then those are copies that share their input.
-    fn are_copies(&self, a: &SubqueryAlias, b: &SubqueryAlias) -> bool {
-        a == b && (share_a_node(&a.input, &b.input) || self.sources[a.alias.table()].iter().all_unique())
-    }
-
-    fn note(&mut self, alias: &TableAlias, query: &Query) {
-        let mut read = BTreeSet::new();
-        let _ = walk_relations(query, |name| {
-            read.insert(last_name(name));
-            ControlFlow::<()>::Continue(())
-        });
-        self.sources.entry(name_of(&alias.name)).or_default().push(read);
-    }
-}
-
-/// Settling the types of a union builds its top nodes again. What lies under another name may be shared by different queries.
-fn share_a_node(a: &LogicalPlan, b: &LogicalPlan) -> bool {
-    std::ptr::eq(a, b)
-        || !matches!(a, LogicalPlan::SubqueryAlias(_))
-            && a.inputs().into_iter().zip(b.inputs()).any(|(a, b)| share_a_node(a, b))
-}
-
-impl Visitor for DeclaredNames {
-    type Break = ();
-
-    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
-        query.with.iter().flat_map(|with| &with.cte_tables).for_each(|table| self.note(&table.alias, &table.query));
-        ControlFlow::Continue(())
-    }
-}
-
-/// Adds the subqueries that have the name of a `WITH` query, which may be declared after them.
-struct NamesakeFinder(DeclaredNames);
-
-impl Visitor for NamesakeFinder {
-    type Break = ();
-
-    fn pre_visit_table_factor(&mut self, item: &TableFactor) -> ControlFlow<()> {
-        if let TableFactor::Derived { subquery, alias: Some(alias), .. } = item
-            && self.0.sources.contains_key(&name_of(&alias.name))
-        {
-            self.0.note(alias, subquery);
-        }
-        ControlFlow::Continue(())
-    }
-}
-
-pub(super) fn names_in(query: &Query) -> DeclaredNames {
-    let mut finder = NamesakeFinder(DeclaredNames::default());
-    let _ = walk(query, &mut finder.0);
-    if !finder.0.is_empty() {
-        let _ = walk(query, &mut finder);
-    }
-    finder.0
-}
-
-/// Marks each copy of the `WITH` queries that are to be computed once. `marks` counts them for the whole statement.
-pub(super) fn mark(plan: LogicalPlan, names: &DeclaredNames, marks: &Cell<usize>) -> Result<LogicalPlan> {
-    if names.is_empty() {
+/// Marks each copy of the `WITH` queries that are to be computed once. `numbers` counts the marks for the whole query.
+/// `is_shared` says whether the outermost `WITH` also stands before other queries.
+pub(super) fn mark(
+    plan: LogicalPlan,
+    declared: &Declarations,
+    is_shared: bool,
+    numbers: &Cell<usize>,
+) -> Result<LogicalPlan> {
+    if declared.is_empty() {
         return Ok(plan);
     }
-    let mut reads = Vec::new();
-    count_reads(&plan, names, false, &mut reads)?;
-    let mut shared = Vec::new();
-    for Reads { table, is_read_again } in reads {
-        if !is_read_again || reads_work_table(&table.input) || is_repeatable(&table.input)? {
+    let mut reads = BTreeMap::new();
+    count_reads(&plan, declared, false, &mut reads)?;
+    let mut marks = BTreeMap::new();
+    for (alias, Reads { query, is_read_again }) in reads {
+        let declaration = &declared[alias.table()];
+        let (name, is_shared) = (&*declaration.written_name, is_shared && declaration.is_outermost);
+        if !(is_read_again || is_shared) || reads_work_table(&query) || is_repeatable(&query)? {
             continue;
         }
-        if is_correlated(&table.input) {
+        if is_correlated(&query) {
             return not_impl_err!(
-                "\"{}\" refers to an outer query and need not give the same rows twice, so it can be read only once",
-                table.alias
+                "\"{name}\" refers to an outer query and need not give the same rows twice, so it can be read only once"
             );
         }
-        marks.update(|count| count + 1);
-        shared.push((table, TableReference::partial(MARKS, marks.get().to_string())));
+        marks.insert(alias, if is_shared { TableReference::partial(STATEMENT_MARKS, name) } else { new_mark(numbers) });
     }
-    if shared.is_empty() {
+    if marks.is_empty() {
         return Ok(plan);
     }
     let marked = plan.transform_down_with_subqueries(|node| match node {
-        LogicalPlan::SubqueryAlias(copy)
-            if let Some((_, mark)) = shared.iter().find(|(table, _)| names.are_copies(table, &copy)) =>
-        {
+        LogicalPlan::SubqueryAlias(copy) if let Some(mark) = marks.get(&copy.alias) => {
             Ok(Transformed::yes(aliased(aliased(Arc::unwrap_or_clone(copy.input), mark.clone())?, copy.alias)?))
         }
         other => Ok(Transformed::no(other)),
@@ -130,26 +62,65 @@ pub(super) fn mark(plan: LogicalPlan, names: &DeclaredNames, marks: &Cell<usize>
     Ok(marked.data)
 }
 
+fn new_mark(numbers: &Cell<usize>) -> TableReference {
+    numbers.update(|count| count + 1);
+    TableReference::partial(MARKS, numbers.get().to_string())
+}
+
+/// A view is planned once, but each reading of it draws its own random values. So if it has any, this gives it new marks.
+pub(super) fn for_another_reading(view: &LogicalPlan, numbers: &Cell<usize>) -> Result<Option<LogicalPlan>> {
+    let mut marks = BTreeMap::new();
+    let mut is_volatile = false;
+    view.apply_with_subqueries(|node| {
+        marks.extend(as_marked(node).map(|copy| (copy.alias.clone(), new_mark(numbers))));
+        is_volatile |= has_volatile_expression(node);
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    if marks.is_empty() || !is_volatile {
+        return Ok(None);
+    }
+    let marked = view.clone().transform_down_with_subqueries(|node| match node {
+        LogicalPlan::SubqueryAlias(copy) if let Some(mark) = marks.get(&copy.alias) => {
+            aliased(Arc::unwrap_or_clone(copy.input), mark.clone()).map(Transformed::yes)
+        }
+        other => Ok(Transformed::no(other)),
+    })?;
+    Ok(Some(marked.data))
+}
+
+/// A later query of the statement may depend on the order of a copy, so the rows are always kept with their sort keys.
+pub(super) fn keep_order(node: LogicalPlan) -> Result<LogicalPlan> {
+    match as_marked(&node).filter(|copy| copy.alias.schema() == Some(STATEMENT_MARKS)) {
+        Some(_) => ordering::with_unread_sort_keys(node),
+        None => Ok(node),
+    }
+}
+
 struct Reads {
-    table: SubqueryAlias,
+    query: Arc<LogicalPlan>,
     is_read_again: bool,
 }
 
 /// `repeats` says whether the plan is in a recursion, which runs it again in each round.
-fn count_reads(plan: &LogicalPlan, names: &DeclaredNames, repeats: bool, reads: &mut Vec<Reads>) -> Result<()> {
+fn count_reads(
+    plan: &LogicalPlan,
+    declared: &Declarations,
+    repeats: bool,
+    reads: &mut BTreeMap<TableReference, Reads>,
+) -> Result<()> {
     plan.apply_with_subqueries(|node| {
         match node {
             LogicalPlan::RecursiveQuery(recursion) => {
-                count_reads(&recursion.static_term, names, repeats, reads)?;
-                count_reads(&recursion.recursive_term, names, true, reads)?;
+                count_reads(&recursion.static_term, declared, repeats, reads)?;
+                count_reads(&recursion.recursive_term, declared, true, reads)?;
             }
-            LogicalPlan::SubqueryAlias(table) if names.sources.contains_key(table.alias.table()) => {
+            LogicalPlan::SubqueryAlias(table) if declared.contains_key(table.alias.table()) => {
                 // Its inside is counted once. If that is not repeatable then neither is this, which is then run once.
-                if let Some(earlier) = reads.iter_mut().find(|earlier| names.are_copies(&earlier.table, table)) {
+                if let Some(earlier) = reads.get_mut(&table.alias) {
                     earlier.is_read_again = true;
                 } else {
-                    reads.push(Reads { table: table.clone(), is_read_again: repeats });
-                    count_reads(&table.input, names, false, reads)?;
+                    reads.insert(table.alias.clone(), Reads { query: table.input.clone(), is_read_again: repeats });
+                    count_reads(&table.input, declared, false, reads)?;
                 }
             }
             _ => return Ok(TreeNodeRecursion::Continue),
@@ -170,6 +141,7 @@ fn is_repeatable(plan: &LogicalPlan) -> Result<bool> {
 /// taken out of it.
 pub(super) fn materialize(
     plan: LogicalPlan,
+    statement: &StatementValues,
     finish: &dyn Fn(LogicalPlan) -> Result<LogicalPlan>,
 ) -> Result<LogicalPlan> {
     // A reader that depends on the order of its copy has given it more columns, with the sort's keys.
@@ -186,12 +158,13 @@ pub(super) fn materialize(
     if widest.is_empty() {
         return finish(plan);
     }
-    Replacer { widest, made: BTreeMap::new(), finish }.replace(plan)
+    Replacer { widest, made: BTreeMap::new(), statement, finish }.replace(plan)
 }
 
 struct Replacer<'a> {
     widest: BTreeMap<TableReference, Arc<LogicalPlan>>,
     made: BTreeMap<TableReference, Arc<Materialized>>,
+    statement: &'a StatementValues,
     finish: &'a dyn Fn(LogicalPlan) -> Result<LogicalPlan>,
 }
 
@@ -211,16 +184,13 @@ impl Replacer<'_> {
     fn table(&mut self, mark: &TableReference) -> Result<Arc<Materialized>> {
         if !self.made.contains_key(mark) {
             let query = self.replace(LogicalPlan::clone(&self.widest[mark]))?;
-            self.made.insert(mark.clone(), Arc::new(Materialized::new(query)));
+            let mut table = Arc::new(Materialized::new(query));
+            if mark.schema() == Some(STATEMENT_MARKS) {
+                table = self.statement.common_table(mark.table(), table)?;
+            }
+            self.made.insert(mark.clone(), table);
         }
         Ok(self.made[mark].clone())
-    }
-}
-
-fn as_marked(node: &LogicalPlan) -> Option<&SubqueryAlias> {
-    match node {
-        LogicalPlan::SubqueryAlias(copy) if copy.alias.schema() == Some(MARKS) => Some(copy),
-        _ => None,
     }
 }
 

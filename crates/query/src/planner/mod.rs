@@ -62,7 +62,7 @@ pub(crate) use self::typing::operands::Operators;
 pub use self::typing::text_types::TypedRows;
 use self::typing::{instants, limits, operands, quotients, rounding, strict, text_types};
 use self::workarounds::correlated::Unnester;
-use self::workarounds::{beside_sets, correlated, draws, frames, ordering, structure};
+use self::workarounds::{beside_sets, correlated, draws, frames, ordering, short_circuits, structure};
 use crate::request::ResultColumn;
 
 /// What a statement wants of its query.
@@ -136,21 +136,36 @@ pub(crate) fn stoppable<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
 }
 
 pub(crate) fn optimise(plan: LogicalPlan, state: &SessionState) -> datafusion::common::Result<LogicalPlan> {
-    stoppable(|| Ok(state.optimizer().optimize(plan, state, |_, _| {}))).map_err(to_datafusion)?
+    stoppable(|| Ok(state.optimizer().optimize(plan, state, |_, _| {}).and_then(short_circuits::apply)))
+        .map_err(to_datafusion)?
 }
 
 /// Runs the passes over the plan, and works out the result's columns.
 fn analyse(plan: LogicalPlan, relations: &Relations<'_>) -> Result<(LogicalPlan, Vec<ResultColumn>)> {
-    let state: &SessionState = relations.state;
     allow::check(&plan)?;
-    growth::check(&plan).map_err(from_datafusion)?;
     let plan = prepare_nodes(plan).map_err(from_datafusion)?;
     if let Some(changes) = &relations.settings.changes {
         changes.note_zone_use(zone_use::of(&plan).map_err(from_datafusion)?);
     }
     let oid_names = || relations.get_function_meta("oid_name").expect("it is listed");
     let (plan, text_types) = text_types::resolve(plan, &oid_names).map_err(from_datafusion)?;
-    let unnester = if decorrelation::simple::are_all_simple(&plan) { Unnester::DataFusion } else { Unnester::Silt };
+    let finish = |plan, unnester| finish(plan, &text_types, unnester, relations);
+    if !decorrelation::simple::are_all_simple(&plan) {
+        return finish(plan, Unnester::Silt);
+    }
+    // Silt's way computes a subquery only for the rows that need it, but there are a few that only DataFusion can unnest.
+    let guarded = decorrelation::simple::has_risks(&plan).then(|| finish(plan.clone(), Unnester::Silt));
+    guarded.and_then(Result::ok).map_or_else(|| finish(plan, Unnester::DataFusion), Ok)
+}
+
+/// Runs the passes that depend on who unnests the subqueries.
+fn finish(
+    plan: LogicalPlan,
+    text_types: &[Option<Nominal>],
+    unnester: Unnester,
+    relations: &Relations<'_>,
+) -> Result<(LogicalPlan, Vec<ResultColumn>)> {
+    let state: &SessionState = relations.state;
     let plan = operands::align_all(plan, unnester).map_err(from_datafusion)?;
     let plan = frames::resolve_offsets(plan, &relations.settings.time_zone).map_err(from_datafusion)?;
     let plan = coerce(plan, state, unnester).map_err(from_datafusion)?;
@@ -175,11 +190,12 @@ fn analyse(plan: LogicalPlan, relations: &Relations<'_>) -> Result<(LogicalPlan,
         None => plan,
     };
     let plan = strict::apply(plan, &relations.settings.time_zone).map_err(from_datafusion)?;
+    growth::check(&plan).map_err(from_datafusion)?;
     let decorrelate = |plan| match unnester {
         Unnester::DataFusion => Ok(plan),
         Unnester::Silt => decorrelation::apply(plan, state),
     };
-    Ok((common_tables::materialize(plan, &decorrelate).map_err(from_datafusion)?, columns))
+    Ok((common_tables::materialize(plan, &relations.statement, &decorrelate).map_err(from_datafusion)?, columns))
 }
 
 /// Runs DataFusion's analyser, which casts operands to common types. Its checks refuse the subqueries that DataFusion
@@ -197,6 +213,7 @@ fn coerce(plan: LogicalPlan, state: &SessionState, unnester: Unnester) -> datafu
 fn prepare_nodes(plan: LogicalPlan) -> datafusion::common::Result<LogicalPlan> {
     let prepared = plan.transform_down_with_subqueries(|node| {
         structure::check(&node)?;
+        let node = common_tables::keep_order(node)?;
         let node = draws::draw_below(beside_sets::lift_volatile_items(quoted_cells::restore(node)?)?)?;
         ordering::inherit(limits::resolve_counts(node)?).map(Transformed::yes)
     })?;

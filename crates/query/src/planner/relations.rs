@@ -42,6 +42,7 @@ use super::decorrelation::MarksLateral;
 use super::dialect::spellings::SessionInputs;
 use super::dialect::{
     catalog_calls, key_groups, named_windows, namesakes, outer_names, result_names, rows, spellings, times, whole_rows,
+    with_names,
 };
 use super::tree::columns::{MergedType, NameLookup};
 use super::tree::parse::parse_stored;
@@ -56,6 +57,7 @@ use super::{common_tables, query_of};
 use crate::request::QueryScope;
 use crate::rights::RelationRead;
 use crate::settings::QuerySettings;
+use crate::statement::StatementValues;
 use crate::system::{self, Introspection, SystemRelation};
 
 const MAX_VIEW_DEPTH: usize = 64;
@@ -94,6 +96,7 @@ pub(crate) struct Relations<'a> {
     pub(super) settings: &'a Arc<QuerySettings>,
     /// It is absent if the query names no relation, since such a query takes no snapshot.
     scope: Option<&'a QueryScope>,
+    pub(super) statement: Arc<StatementValues>,
     session: SessionInputs<'a>,
     found: RefCell<HashMap<RelationName, Arc<dyn TableProvider>>>,
     /// The views that are being planned, outermost first.
@@ -101,8 +104,8 @@ pub(crate) struct Relations<'a> {
     named: RefCell<Named>,
     /// Whether the query names the column `tableoid`, which the catalogs have only then.
     names_table_oid: Cell<bool>,
-    /// How many `WITH` queries have been marked to be computed once.
-    marks: Cell<usize>,
+    /// How many names and marks have been given to `WITH` queries.
+    numbers: Cell<usize>,
     /// The quoted literals that have been read as a `TIMESTAMPTZ`.
     pub(crate) instants: RefCell<HashSet<String>>,
 }
@@ -114,17 +117,19 @@ impl<'a> Relations<'a> {
         settings: &'a Arc<QuerySettings>,
         scope: Option<&'a QueryScope>,
     ) -> Self {
+        let statement = settings.statement.upgrade().unwrap_or_default();
         Self {
             sources,
             state,
             settings,
             scope,
-            session: SessionInputs::new(settings),
+            session: SessionInputs::new(settings, Arc::clone(&statement)),
+            statement,
             found: RefCell::default(),
             open_views: RefCell::default(),
             named: RefCell::default(),
             names_table_oid: Cell::new(false),
-            marks: Cell::new(0),
+            numbers: Cell::new(0),
             instants: RefCell::default(),
         }
     }
@@ -144,6 +149,7 @@ impl<'a> Relations<'a> {
 
     /// DataFusion's first plan of a query or a view.
     pub(super) fn plan(&self, mut query: Box<ast::Query>) -> Result<LogicalPlan> {
+        let declared = with_names::make_unique(&mut query, &self.numbers)?;
         allow::check_size(&query)?;
         let schema_of = |written: &WrittenName| Some(self.user_name(written, self.scope?).ok()??.schema().to_owned());
         namesakes::tell_apart(&mut query, &schema_of)?;
@@ -156,7 +162,6 @@ impl<'a> Relations<'a> {
         ignored::check(&query, is_view, self)?;
         lookalike_calls::tell_apart(&mut query, self);
         result_names::resolve(&mut query, is_view, self)?;
-        let names = common_tables::names_in(&query);
         let may_merge = using::may_merge(&mut query);
         let finish = |mut query: Box<ast::Query>, merged_type| {
             using::spell_out(&mut query, merged_type, self)?;
@@ -175,7 +180,7 @@ impl<'a> Relations<'a> {
             let plan =
                 SqlToRel::new(self).sql_statement_to_plan(ast::Statement::Query(query)).map_err(from_datafusion)?;
             // The copies of nested `WITH` queries can make a huge plan of a short text, and what follows walks them all.
-            if !names.is_empty() {
+            if !declared.is_empty() {
                 allow::check(&plan)?;
             }
             Ok::<_, Error>(plan)
@@ -183,9 +188,14 @@ impl<'a> Relations<'a> {
         let copy = may_merge.then(|| query.clone());
         let mut plan = finish(query, MergedType::OfOneSide)?;
         if let Some(query) = copy.filter(|_| using::joins_unlike_namesakes(&plan)) {
-            plan = finish(query, MergedType::Common)?;
+            match finish(query, MergedType::Common) {
+                // PostgreSQL refuses `SELECT a.k … GROUP BY k` if `k` needs a cast, but a stored view may have it.
+                Err(error) if error.sql_state().0.starts_with(b"42") => {}
+                widened => plan = widened?,
+            }
         }
-        common_tables::mark(plan, &names, &self.marks).map_err(from_datafusion)
+        let is_shared = !is_view && self.statement.keeps_common_tables();
+        common_tables::mark(plan, &declared, is_shared, &self.numbers).map_err(from_datafusion)
     }
 
     /// Returns what a name means. If that is a table or view of the catalog, its full name is returned too.
@@ -408,7 +418,8 @@ impl ContextProvider for Relations<'_> {
             }
             named.reads.insert(RelationRead { name, through });
         }
-        Ok(provider_as_source(table))
+        let redrawn = table.get_logical_plan().map(|view| common_tables::for_another_reading(&view, &self.numbers));
+        Ok(provider_as_source(redrawn.transpose()?.flatten().map_or(table, view_of)))
     }
 
     fn get_table_function_source(&self, name: &str, arguments: Vec<Expr>) -> DataFusionResult<Arc<dyn TableSource>> {

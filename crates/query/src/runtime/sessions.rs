@@ -8,6 +8,7 @@ use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder,
 use datafusion::logical_expr::planner::ExprPlanner;
 use datafusion::prelude::SessionConfig;
 use silt_scan::fused::KeepLayouts;
+use silt_sql::functions::lazy::LazyOperator;
 use silt_sql::functions::lists::{LISTS, Registered};
 use silt_sql::types::DateOrder;
 
@@ -47,6 +48,7 @@ fn builder(threads: usize, runtime: Arc<RuntimeEnv>) -> SessionStateBuilder {
 fn build(threads: usize, runtime: Arc<RuntimeEnv>) -> SessionState {
     let builder = builder(threads, runtime)
         .with_scalar_functions(SessionStateDefaults::default_scalar_functions())
+        .with_higher_order_functions(LazyOperator::ALL.map(LazyOperator::function).into())
         .with_window_functions(SessionStateDefaults::default_window_functions())
         .with_table_function_list(SessionStateDefaults::default_table_functions());
     let mut state = with_aggregates(builder);

@@ -11,7 +11,7 @@ use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DataFusionError, JoinSide, JoinType, Result};
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
-use datafusion::physical_expr::expressions::{CastExpr, Column, LambdaExpr};
+use datafusion::physical_expr::expressions::{CastExpr, Column, LambdaVariable};
 use datafusion::physical_expr::split_conjunction;
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::filter::FilterExec;
@@ -112,7 +112,7 @@ impl Chain {
         let mut nodes = 0;
         let is_unfit = |node: &Expr| {
             nodes += 1;
-            Ok(nodes > MAX_EXPRESSION_NODES || node.is_volatile_node() || node.is::<LambdaExpr>())
+            Ok(nodes > MAX_EXPRESSION_NODES || node.is_volatile_node() || node.is::<LambdaVariable>())
         };
         (!resolved.exists(is_unfit).ok()?).then_some(resolved)
     }

@@ -41,21 +41,23 @@ fn nested(form: &str, depth: usize, innermost: &str) -> String {
 }
 
 #[tokio::test]
-async fn an_expression_that_doubles_at_each_level_is_refused() {
+async fn an_expression_that_would_double_at_each_level_is_answered_or_refused() {
     let cluster = Cluster::with(&["--query-nodes=1", "--query-memory=1GiB"]).await;
     let client = cluster.client(0).await;
-    let forms = [
+    let query =
+        |form, depth| format!("SELECT {} FROM generate_series(1, 1) a", nested(form, depth, "nullif(a, 2)::int"));
+    for form in [
         "coalesce(@, 1)",
+        "coalesce(@, 1 / (a - 1))::int",
         "((@) BETWEEN 0 AND 1)::int",
-        "ifnull(@, 1)",
         "((@) IN (1, 2))::int",
         "CASE WHEN @ = 1 THEN 1 WHEN a = 2 THEN 1 ELSE 0 END",
-    ];
-    for form in forms {
-        let query = |depth| format!("SELECT {} FROM generate_series(1, 1) a", nested(form, depth, "nullif(a, 2)::int"));
-        assert_eq!(error_code(&client, &query(40)).await, "54001", "{form}");
-        assert_eq!(rows(&client, &query(5)).await, ["1"], "{form}");
+        "CASE WHEN @ > 0 THEN nullif(a, 2) END",
+    ] {
+        assert_eq!(rows(&client, &query(form, 40)).await, ["1"], "{form}");
     }
+    assert_eq!(error_code(&client, &query("ifnull(@, 1)", 40)).await, "54001");
+    assert_eq!(rows(&client, &query("ifnull(@, 1)", 5)).await, ["1"]);
     for form in ["SELECT a + a AS a FROM (@) t", "SELECT a + a AS a FROM (@) t GROUP BY 1"] {
         let doubled = nested(form, 40, "SELECT a FROM generate_series(0::bigint, 1) a");
         assert_eq!(

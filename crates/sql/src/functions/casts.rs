@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, AsArray, Int32Array, ListArray, StringViewArray};
-use datafusion::arrow::compute::is_not_null;
-use datafusion::arrow::compute::kernels::zip::zip;
+use datafusion::arrow::compute::and_kleene;
 use datafusion::arrow::datatypes::{DataType, Decimal128Type, Float64Type};
-use datafusion::logical_expr::ScalarUDF;
+use datafusion::logical_expr::{Operator, ScalarUDF};
+use datafusion::physical_expr_common::datum::apply_cmp;
 use silt_core::{ColumnType, Error, Result};
 
 use super::arithmetic::QUOTIENT_SCALE;
 use super::{Call, Function, LazyUdf, Nulls};
+use crate::error::from_datafusion;
 use crate::types::convert::{array_items, output_text, plain};
 use crate::types::declared::PLAIN_SCALE;
 use crate::types::{PgType, TimeZone, convert, input};
@@ -34,12 +35,18 @@ pub static TYPED_CASE: LazyUdf = LazyUdf::new(|| {
     Function::udf("typed_case", Nulls::IfFirstArgumentIs, returns, cast_to_result)
 });
 
-/// `coalesce` of two values of one type, each of which is computed exactly once.
-pub static EAGER_COALESCE: LazyUdf = LazyUdf::new(|| {
-    let returns = |types: &[&DataType]| (types.len() == 2).then(|| types[0].clone());
-    Function::udf("eager_coalesce", Nulls::IfAllArgumentsAre, returns, |call| {
-        let (first, second) = (call.array(0)?, call.array_as(1, call.result_type())?);
-        is_not_null(&first).and_then(|has_first| zip(&has_first, &first, &second)).map_err(Error::internal)
+/// `is_between(value, low, high)` is `BETWEEN`, with its value computed exactly once.
+pub static IS_BETWEEN: LazyUdf = LazyUdf::new(|| {
+    let returns = |types: &[&DataType]| (types.len() == 3).then_some(DataType::Boolean);
+    Function::udf("is_between", Nulls::IfAnyArgumentIs, returns, |call| {
+        let value = call.array(0)?;
+        let compare = |op, end| {
+            let end = call.array_as(end, value.data_type())?;
+            let holds = apply_cmp(op, &Arc::clone(&value).into(), &end.into());
+            holds.and_then(|holds| holds.into_array(call.rows)).map_err(from_datafusion)
+        };
+        let (is_above, is_below) = (compare(Operator::GtEq, 1)?, compare(Operator::LtEq, 2)?);
+        Ok(Arc::new(and_kleene(is_above.as_boolean(), is_below.as_boolean()).map_err(Error::internal)?))
     })
 });
 
@@ -113,7 +120,7 @@ pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
         Arc::clone(&PG_CAST),
         Arc::clone(&NAMED_CAST),
         Arc::clone(&TYPED_CASE),
-        Arc::clone(&EAGER_COALESCE),
+        Arc::clone(&IS_BETWEEN),
         Arc::clone(&TO_JSON),
         Arc::clone(&TO_JSONB),
         Arc::clone(&TO_NUMERIC),

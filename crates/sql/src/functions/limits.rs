@@ -89,8 +89,21 @@ pub static ONLY_ROW: LazyUdf = LazyUdf::new(|| {
     })
 });
 
+/// `raise_error(NULL::type, code, message)` stands for a value that could not be computed, and fails if any row needs it.
+pub static RAISE_ERROR: LazyUdf = LazyUdf::new(|| {
+    let returns = |types: &[&DataType]| (types.len() == 3).then(|| types[0].clone());
+    Function::volatile("raise_error", Nulls::Whenever, returns, |call| {
+        if call.arguments.number_rows == 0 {
+            return call.array(0);
+        }
+        let (code, message) = (call.array_as(1, &DataType::Binary)?, call.array_as(2, &DataType::Utf8)?);
+        let code = code.as_binary::<i32>().value(0).try_into().map_err(Error::internal)?;
+        Err(Error::invalid(SqlState(code), message.as_string::<i32>().value(0)))
+    })
+});
+
 pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
-    vec![Arc::clone(&WITHIN_MEMORY), Arc::clone(&ROOM_TO_REPEAT), Arc::clone(&JOIN_TEXTS), Arc::clone(&ONLY_ROW)]
+    [&WITHIN_MEMORY, &ROOM_TO_REPEAT, &JOIN_TEXTS, &ONLY_ROW, &RAISE_ERROR].map(|it| Arc::clone(it)).into()
 }
 
 pub fn more_than_one_row() -> Error {

@@ -15,6 +15,7 @@ mod float_sum;
 pub mod formula;
 pub mod intervals;
 pub mod json;
+pub mod lazy;
 pub mod limits;
 pub mod lists;
 mod numbers;

@@ -7,8 +7,9 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    self, Expr, JoinConstraint, JoinOperator, OrderByKind, SelectItem, SelectItemQualifiedWildcardKind, SetExpr,
-    TableFactor, TableWithJoins, Visitor, VisitorMut,
+    self, AccessExpr, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, JoinConstraint, JoinOperator,
+    OrderByKind, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, TableFactor, TableWithJoins, Visitor,
+    VisitorMut,
 };
 use silt_sql::walk::{walk, walk_mut};
 
@@ -125,6 +126,10 @@ impl UseFinder<'_> {
         columns
     }
 
+    fn note_all(&mut self, table: &str) {
+        self.uses.add_all(self.scopes.iter().flat_map(|scope| &scope.columns).filter(|column| column.table == table));
+    }
+
     fn note(&mut self, table: Option<String>, name: String) {
         let is_meant = |it: &&VisibleColumn| it.name == name && table.as_ref().is_none_or(|table| it.table == *table);
         for scope in self.scopes.iter().rev() {
@@ -148,9 +153,7 @@ impl Visitor for UseFinder<'_> {
             match item {
                 SelectItem::Wildcard(_) => self.uses.add_all(self.scopes.last().into_iter().flat_map(|it| &it.columns)),
                 SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), _) => {
-                    let table = syntax::parts(name).pop().unwrap_or_default();
-                    let columns = self.scopes.iter().flat_map(|scope| &scope.columns);
-                    self.uses.add_all(columns.filter(|column| column.table == table));
+                    self.note_all(&syntax::parts(name).pop().unwrap_or_default());
                 }
                 _ => {}
             }
@@ -192,6 +195,33 @@ impl Visitor for UseFinder<'_> {
             Expr::Identifier(name) => self.note(None, syntax::name(name)),
             Expr::CompoundIdentifier(path) if let [.., table, name] = &path[..] => {
                 self.note(Some(syntax::name(table)), syntax::name(name));
+            }
+            // A whole row follows its table, but `(t).a` is a column, and `ROW(t.*)` a list of them.
+            Expr::CompoundFieldAccess { root, access_chain }
+                if let [AccessExpr::Dot(Expr::Identifier(name)), ..] = &access_chain[..] =>
+            {
+                let row = if let Expr::Nested(row) = &**root { row } else { root };
+                match &**row {
+                    Expr::Identifier(table) if name.value == "*" => self.note_all(&syntax::name(table)),
+                    Expr::Identifier(table) => self.note(Some(syntax::name(table)), syntax::name(name)),
+                    _ => {}
+                }
+            }
+            Expr::Function(Function { name, args: FunctionArguments::List(list), .. })
+                if syntax::parts(name) == ["row"] =>
+            {
+                for field in &list.args {
+                    if let FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(table)) = field {
+                        self.note_all(&syntax::parts(table).pop().unwrap_or_default());
+                    }
+                }
+            }
+            Expr::Tuple(fields) => {
+                for field in fields {
+                    if let Expr::QualifiedWildcard(table, _) = field {
+                        self.note_all(&syntax::parts(table).pop().unwrap_or_default());
+                    }
+                }
             }
             _ => {}
         }

@@ -8,10 +8,10 @@ mod merge;
 mod on_conflict;
 mod parameters;
 mod point;
-mod recomputed;
 mod request;
 mod returning;
 mod sequence_calls;
+mod shared_with;
 mod target;
 mod update;
 
@@ -21,7 +21,7 @@ use datafusion::sql::sqlparser::ast::{self, SetExpr, Statement};
 use silt_core::Result;
 use silt_core::access::Privileges;
 use silt_log::sequence_gone;
-use silt_query::{ParsePermit, Query, QuerySettings, ResultColumn};
+use silt_query::{ParsePermit, Query, QuerySettings, ResultColumn, StatementValues};
 use silt_sql::types::{Parameter, PgType};
 
 use self::cache::ParseCache;
@@ -284,6 +284,9 @@ impl SqlWriter {
 
 async fn perform(workspace: &mut Workspace, statement: &Statement, bindings: &Bindings) -> Result<Done> {
     let (with, statement) = split_with(statement);
+    let sharing = shared_with::may_read_again(with, statement)
+        .then(|| Bindings { statement: Arc::new(StatementValues::with_common_tables()), ..bindings.clone() });
+    let bindings = sharing.as_ref().unwrap_or(bindings);
     if Returning::is_in(statement)
         && let Some(returning) = Returning::read(&*workspace.fresh_catalog().await?, statement, with, bindings)?
     {

@@ -19,7 +19,6 @@ use silt_core::{ColumnId, Error, Result, Schema};
 use silt_scan::reader::ReadSnapshot;
 use silt_sql::walk::walk_relations;
 
-use super::recomputed::{breaks_ties, is_random, refuse_varying};
 use super::request::UpdateRequest;
 use super::update::{PreparedUpdate, prepare, update_rows};
 use crate::buffer::KeySet;
@@ -88,9 +87,6 @@ impl<'a> OnConflict<'a> {
         let filter = conditions.reduce(|left, right| both(left, BinaryOperator::And, right));
         // The update is planned for each batch of rows, and a `WITH` that is only for the source can be very long.
         let mut computed = assignments.iter().map(|&(_, value)| value).chain(&update.selection);
-        for expr in computed.clone() {
-            refuse_varying(with, expr, |query| is_random(query) || breaks_ties(query))?;
-        }
         let with = with.filter(|_| computed.any(|expr| walk_relations(expr, |_| ControlFlow::Break(())).is_break()));
         let (table, others) = (table.clone(), vec![syntax::from(PROPOSED, "excluded")]);
         Ok(Self::Update(Box::new(UpdateRequest {

@@ -16,7 +16,6 @@ use silt_core::{Error, Result};
 use silt_host::Reservation;
 use silt_query::{QueryScope, ResultColumn};
 
-use super::recomputed;
 use crate::buffer;
 use crate::overlay::RowsByKey;
 use crate::overlay::{self, Substitute};
@@ -81,7 +80,6 @@ impl Returning {
             let refusal = syntax::unsupported("returning the columns of FROM or USING");
             return Err(refusal.with_hint("Put the target's name before the *."));
         }
-        recomputed::refuse_varying(with, items, recomputed::is_random)?;
         let table = bindings.table(catalog, name)?;
         let alias = alias.map_or_else(|| table.name.name().to_owned(), syntax::name);
         let mut query = syntax::select(Vec::new(), vec![syntax::from(WRITTEN, &alias)], None);

@@ -8,7 +8,7 @@ use silt_core::catalog::{Catalog, SearchPath, Table, refuse_system_schema};
 use silt_core::error::SqlState;
 use silt_core::names::{WrittenName, no_such_relation};
 use silt_core::{ColumnType, Datum, Error, RelationName, Result, Value};
-use silt_query::{Query, QueryScope, QuerySettings, WriteDemands};
+use silt_query::{Query, QueryScope, QuerySettings, StatementValues, WriteDemands};
 use silt_sql::types::{Parameter, TimeZone, declared, input};
 use silt_sql::walk::{Tree, walk_expressions};
 
@@ -21,13 +21,17 @@ pub(crate) struct Bindings {
     pub settings: Arc<QuerySettings>,
     /// When the transaction began.
     pub now_micros: i64,
+    pub statement: Arc<StatementValues>,
 }
 
 impl Bindings {
     pub fn query(&self, query: ast::Query, scope: &QueryScope) -> Query {
         let parameters = self.parameters.clone();
-        let settings =
-            Arc::new(QuerySettings { now_micros: Some(self.now_micros), ..QuerySettings::clone(&self.settings) });
+        let settings = Arc::new(QuerySettings {
+            now_micros: Some(self.now_micros),
+            statement: Arc::downgrade(&self.statement),
+            ..QuerySettings::clone(&self.settings)
+        });
         Query { sql: Statement::Query(Box::new(query)).into(), parameters, settings, scope: Some(scope.clone()) }
     }
 

@@ -1,7 +1,8 @@
 //! How large an expression becomes once the optimiser has written out its operands.
 //!
 //! The simplifier turns `coalesce(a, b)` into a `CASE` that has `a` twice, so forty nested calls would have it a trillion
-//! times. It does that in one step which nothing can stop, so the size is worked out first, in linear time.
+//! times. It does that in one step which nothing can stop, so the size is worked out first, in linear time. The usual kinds of
+//! nesting are then [hidden from it](crate::planner::workarounds::copies), and the rest are refused.
 
 use std::cell::LazyCell;
 use std::ops::ControlFlow;
@@ -10,7 +11,7 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{BinaryExpr, Case, Expr, ExprSchemable, LogicalPlan, Operator};
+use datafusion::logical_expr::{Case, Expr, ExprSchemable, LogicalPlan};
 use datafusion::sql::sqlparser::ast;
 use silt_sql::error::to_datafusion;
 use silt_sql::walk::walk;
@@ -23,6 +24,8 @@ const MAX_GROWTH: u64 = 8;
 const SPARE_NODES: u64 = 100_000;
 /// A long literal counts as one node for each this many bytes.
 const NODE_BYTES: u64 = 100;
+/// An operand is not copied again once copies have added more nodes to it than this.
+const MAX_ADDED_NODES: u64 = 50;
 /// A condition is not moved if that would add more nodes to it than this.
 const MAX_MOVED_NODES: u64 = 500;
 
@@ -40,7 +43,11 @@ pub(crate) fn check(plan: &LogicalPlan) -> Result<()> {
     check_sizes(before, after)
 }
 
-/// The same for an expression that is simplified on its own.
+pub(crate) fn has_grown(operand: &Expr, schema: &DFSchema) -> bool {
+    size(operand, &|expr, position| copies(expr, position, &|| schema), &|_| 1) > plain_size(operand) + MAX_ADDED_NODES
+}
+
+/// As [`check`], for an expression that is simplified on its own.
 pub(crate) fn check_expression(root: &Expr) -> Result<()> {
     let schema = DFSchema::empty();
     check_sizes(plain_size(root), size(root, &|expr, position| copies(expr, position, &|| &schema), &|_| 1))
@@ -126,15 +133,11 @@ fn copies<'a>(expr: &Expr, position: usize, schema: &dyn Fn() -> &'a DFSchema) -
         Expr::Between(_) | Expr::Like(_) if position == 0 => 2,
         Expr::SetComparison(_) => 2,
         // This is not copied, but the physical plan works out its type twice, which costs as much time.
+        Expr::Cast(cast) if matches!(*cast.expr, Expr::ScalarFunction(_)) => 1,
         Expr::Cast(cast) if matches!(cast.expr.get_type(schema()), Ok(DataType::Boolean)) => 2,
         // A boolean `CASE` becomes an `OR`, each of whose terms denies the conditions before it.
-        Expr::Case(case) if is_condition(case) && may_be_boolean(case) => 3,
-        // A `CASE` of literals that is compared with a literal becomes a boolean one.
-        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq | Operator::NotEq, .. })
-            if position == 0 && matches!(&**left, Expr::Case(case) if gives_literals(case)) =>
-        {
-            3
-        }
+        // So does a `CASE` of literals, if it is compared with a literal.
+        Expr::Case(case) if is_condition(case) && (gives_literals(case) || may_be_boolean(case)) => 3,
         Expr::ScalarFunction(call) => match call.name() {
             "coalesce" | "nvl" if position + 1 < call.args.len() => 2,
             // A comparison with one of these becomes a range of its argument.

@@ -31,8 +31,8 @@ use datafusion::functions_aggregate::expr_fn::{count, first_value};
 use datafusion::logical_expr::expr::{Case, SetQuantifier};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
-    Distinct, Expr, ExprSchemable, FetchType, Filter, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator,
-    binary_expr, lit, not, when,
+    BinaryExpr, Distinct, Expr, ExprSchemable, FetchType, Filter, Join, JoinType, LogicalPlan, LogicalPlanBuilder,
+    Operator, binary_expr, lit, not, when,
 };
 use silt_sql::error::to_datafusion;
 use silt_sql::functions::limits::ONLY_ROW;
@@ -162,6 +162,24 @@ impl Decorrelator<'_> {
         }
         let expr = match expr {
             Expr::Case(case) => return self.attach_in_case(case, rows, guard).map(Expr::Case),
+            Expr::BinaryExpr(BinaryExpr { left, op, right })
+                if op.is_logic_operator() && has_risky_subquery(&right, rows) =>
+            {
+                let left = self.attach(*left, rows, guard)?;
+                let is_open = binary_expr(left.clone(), Operator::IsDistinctFrom, lit(op == Operator::Or));
+                let right = self.attach(*right, rows, narrowed(guard, is_open)?.as_ref())?;
+                return Ok(binary_expr(left, op, right));
+            }
+            Expr::ScalarFunction(mut call)
+                if call.name() == "coalesce" && call.args[1..].iter().any(|it| has_risky_subquery(it, rows)) =>
+            {
+                let mut guard = guard.cloned();
+                for operand in &mut call.args {
+                    *operand = self.attach(std::mem::take(operand), rows, guard.as_ref())?;
+                    guard = narrowed(guard.as_ref(), operand.clone().is_null())?;
+                }
+                return Ok(Expr::ScalarFunction(call));
+            }
             expr => expr.map_children(|operand| self.attach(operand, rows, guard).map(Transformed::yes))?.data,
         };
         let negate = |negated, test| if negated { not(test) } else { test };
@@ -198,12 +216,7 @@ impl Decorrelator<'_> {
             if branches.is_empty() {
                 return Ok(guard.cloned());
             }
-            let test = Expr::Case(Case::new(subject.clone(), branches, Some(lit(otherwise).into())));
-            match guard {
-                _ if test.is_volatile() => Ok(guard.cloned()),
-                Some(guard) => when(guard.clone(), test).otherwise(lit(false)).map(Some),
-                None => Ok(Some(test)),
-            }
+            narrowed(guard, Expr::Case(Case::new(subject.clone(), branches, Some(lit(otherwise).into()))))
         };
         for (condition, result) in &mut case.when_then_expr {
             **condition = self.attach(std::mem::take(condition), rows, reaches(passed.clone(), true)?.as_ref())?;
@@ -283,6 +296,19 @@ impl Decorrelator<'_> {
         *rows = joined(rows.clone(), self.rewrite(results)?, JoinType::Left, domain.matches_outer_row())?;
         Ok(())
     }
+}
+
+/// A guard for those of the guarded rows that pass a test. A volatile test would pass other rows when it is computed again.
+fn narrowed(guard: Option<&Expr>, test: Expr) -> Result<Option<Expr>> {
+    match guard {
+        _ if test.is_volatile() => Ok(guard.cloned()),
+        Some(guard) => when(guard.clone(), test).otherwise(lit(false)).map(Some),
+        None => Ok(Some(test)),
+    }
+}
+
+fn has_risky_subquery(root: &Expr, rows: &LogicalPlan) -> bool {
+    root.exists(|expr| Ok(references::is_risky(expr, rows.schema()))).expect("the search cannot fail")
 }
 
 /// An equivalent of a join whose condition has subqueries, with that condition in a filter.

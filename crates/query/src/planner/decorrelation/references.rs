@@ -10,9 +10,12 @@ use std::sync::Arc;
 use datafusion::arrow::datatypes::FieldRef;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result, Spans};
+use datafusion::logical_expr::expr::{InSubquery, SetComparison};
 use datafusion::logical_expr::planner::{PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning};
-use datafusion::logical_expr::{Expr, Join, LogicalPlan, Projection, Subquery};
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Join, LogicalPlan, Operator, Projection, Subquery};
 use datafusion::sql::sqlparser::ast::TableFactor;
+use silt_sql::functions::arithmetic::{FLOAT_DIV, FLOAT_REM, NUMERIC_DIV, NUMERIC_REM};
 
 use crate::planner::rewrite::each_expr;
 use crate::planner::workarounds::draws::has_volatile_expression;
@@ -59,6 +62,41 @@ pub(super) fn draws_for_each_row(subquery: &LogicalPlan) -> bool {
         Ok(if draws { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
     });
     found.is_ok_and(|walk| walk == TreeNodeRecursion::Stop) && is_correlated(subquery)
+}
+
+/// Whether an expression is a subquery that computes something for each outer row which queries are wont to keep some rows from.
+pub(super) fn is_risky(expr: &Expr, outer: &DFSchema) -> bool {
+    let Some(query) = subquery_in(expr).map(|query| &query.subquery) else { return false };
+    let found = query.apply_with_subqueries(|node| {
+        let schema = merge_schema(&node.inputs());
+        let is_found = node.expressions().iter().any(|root| divides_or_parses(root, &schema)) && is_correlated(node);
+        Ok(if is_found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+    });
+    (found.is_ok_and(|walk| walk == TreeNodeRecursion::Stop) && is_correlated(query))
+        || matches!(expr, Expr::InSubquery(InSubquery { expr: needle, .. }) | Expr::SetComparison(SetComparison { expr: needle, .. })
+            if divides_or_parses(needle, outer))
+}
+
+fn divides_or_parses(root: &Expr, schema: &DFSchema) -> bool {
+    const PARSERS: [&str; 7] = ["pg_cast", "numeric", "json", "jsonb", "to_date", "to_timestamp", "to_number"];
+    let varies = |value: &Expr| value.any_column_refs() || value.contains_outer();
+    let is_text = |value: &Expr| varies(value) && value.get_type(schema).is_ok_and(|ty| ty.is_string());
+    let is_one = |expr: &Expr| match expr {
+        Expr::BinaryExpr(BinaryExpr { op: Operator::Divide | Operator::Modulo, right, .. }) => varies(right),
+        Expr::Cast(cast) => is_text(&cast.expr) && !cast.field.data_type().is_string(),
+        Expr::ScalarFunction(call)
+            if [&NUMERIC_DIV, &NUMERIC_REM, &FLOAT_DIV, &FLOAT_REM].iter().any(|it| ***it == call.func) =>
+        {
+            varies(&call.args[1])
+        }
+        // An overload is named for its signature.
+        Expr::ScalarFunction(call) => {
+            call.name().split('(').next().is_some_and(|name| PARSERS.contains(&name))
+                && call.args.first().is_some_and(is_text)
+        }
+        _ => false,
+    };
+    root.exists(|expr| Ok(is_one(expr))).expect("the search cannot fail")
 }
 
 fn is_of_left_side(join: &Join, column: &Column, reference: &Reference) -> bool {

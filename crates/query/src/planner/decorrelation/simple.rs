@@ -10,13 +10,14 @@
 //! DataFusion accepts many more, and answers some of them wrongly. [`crate::planner::workarounds::correlated`] recasts
 //! the ones above as it needs them.
 
-use datafusion::common::tree_node::TreeNode;
-use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::utils::{merge_schema, split_conjunction};
 use datafusion::logical_expr::{BinaryExpr, Expr, FetchType, LogicalPlan, Operator};
 use itertools::Itertools;
 
 use super::references::{
-    draws_for_each_row, each_subexpression, free_references, is_correlated, provides, subqueries_of, subquery_in,
+    draws_for_each_row, each_subexpression, free_references, is_correlated, is_risky, provides, subqueries_of,
+    subquery_in,
 };
 
 /// Whether all the subqueries of a plan are simple.
@@ -24,6 +25,16 @@ pub(crate) fn are_all_simple(plan: &LogicalPlan) -> bool {
     !matches!(plan, LogicalPlan::Subquery(_))
         && plan.inputs().into_iter().all(are_all_simple)
         && subqueries_of(plan).iter().all(|expr| is_simple(expr, plan))
+}
+
+/// Whether DataFusion could meet an error that the query keeps away. It computes a subquery for every key that its tables have,
+/// and the outer side of its conditions for every outer row, whatever `CASE` it is in.
+pub(crate) fn has_risks(plan: &LogicalPlan) -> bool {
+    let found = plan.apply_with_subqueries(|node| {
+        let is_found = subqueries_of(node).iter().any(|expr| is_risky(expr, &merge_schema(&node.inputs())));
+        Ok(if is_found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+    });
+    found.is_ok_and(|walk| walk == TreeNodeRecursion::Stop)
 }
 
 fn is_simple(expr: &Expr, node: &LogicalPlan) -> bool {

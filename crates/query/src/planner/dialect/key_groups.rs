@@ -3,7 +3,6 @@
 //! Such a column has one value in each group, so adding it to the `GROUP BY` changes no group. Only the columns that are
 //! used outside an aggregate are added, since each one makes the grouping slower.
 
-use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
@@ -20,14 +19,18 @@ use crate::planner::tree::syntax::{last_name, literal, name_of, quoted};
 /// subquery keeps the table's key.
 pub const AS_ALTERED: &str = "as altered";
 
+/// The table, if this is such a subquery.
+pub(super) fn altered_table(select: &Select) -> Option<&TableFactor> {
+    let [TableWithJoins { relation, joins }] = &select.from[..] else { return None };
+    (joins.is_empty() && label(relation)? == AS_ALTERED).then_some(relation)
+}
+
 pub(crate) fn spell_out(query: &mut Query, relations: &dyn NameLookup) {
-    let _ = walk_mut(query, &mut KeyGrouper { relations, common_tables: HashSet::new() });
+    let _ = walk_mut(query, &mut KeyGrouper { relations });
 }
 
 struct KeyGrouper<'a> {
     relations: &'a dyn NameLookup,
-    /// The names of all `WITH` queries so far. They hide tables, and have no keys.
-    common_tables: HashSet<String>,
 }
 
 impl VisitorMut for KeyGrouper<'_> {
@@ -35,8 +38,6 @@ impl VisitorMut for KeyGrouper<'_> {
 
     /// `ORDER BY` lies outside its `SELECT` in the tree.
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
-        self.common_tables
-            .extend(query.with.iter().flat_map(|with| &with.cte_tables).map(|it| name_of(&it.alias.name)));
         if let (SetExpr::Select(select), Some(order)) = (&mut *query.body, &query.order_by) {
             self.add_dependent_columns(select, Some(order));
         }
@@ -81,17 +82,11 @@ impl KeyGrouper<'_> {
                 None
             }
             TableFactor::Table { name, args: None, .. } => {
-                if name.0.len() == 1 && self.common_tables.contains(&last_name(name)) {
-                    return None;
-                }
                 self.relations.key_names(name).zip(self.relations.column_names(name))
             }
             TableFactor::Derived { subquery, .. } => {
                 let select = subquery.body.as_select()?;
-                let [TableWithJoins { relation, joins }] = &select.from[..] else { return None };
-                if !joins.is_empty() || label(relation)? != AS_ALTERED {
-                    return None;
-                }
+                let relation = altered_table(select)?;
                 let shown_as = |column: &String| {
                     select.projection.iter().find_map(|item| match item {
                         SelectItem::ExprWithAlias { expr, alias } if Mention::of(expr)?.means(AS_ALTERED, column) => {

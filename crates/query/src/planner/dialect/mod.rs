@@ -17,3 +17,4 @@ pub(crate) mod set_returning;
 pub(crate) mod spellings;
 pub(crate) mod times;
 pub(crate) mod whole_rows;
+pub(crate) mod with_names;

@@ -22,6 +22,7 @@ use silt_core::names::WrittenName;
 use silt_core::{Error, Result};
 use silt_sql::walk::{walk, walk_mut};
 
+use crate::planner::tree::scopes::Scopes;
 use crate::planner::tree::syntax::{flow, name_of, outcome, quoted};
 
 /// The target of an `UPDATE` has an alias in the query that finds its rows, so it no longer has a schema there. That query
@@ -48,14 +49,7 @@ pub(crate) fn give_aliases(
     if contested.is_empty() {
         return Ok(());
     }
-    let mut aliasing = Aliasing {
-        contested,
-        schema_of,
-        scopes: Vec::new(),
-        hidden_scopes: Vec::new(),
-        queries: Vec::new(),
-        aliases: 0,
-    };
+    let mut aliasing = Aliasing { contested, schema_of, scopes: Scopes::new(), queries: Vec::new(), aliases: 0 };
     outcome(walk_mut(query, &mut aliasing))
 }
 
@@ -109,6 +103,7 @@ impl Visitor for NameCensus {
 }
 
 /// A `FROM` item whose name is contested.
+#[derive(Clone)]
 struct Namesake {
     written: WrittenName,
     /// The schema that it is in, if it is a table that had no alias.
@@ -120,9 +115,7 @@ struct Aliasing<'a> {
     contested: BTreeSet<String>,
     schema_of: &'a dyn Fn(&WrittenName) -> Option<String>,
     /// The namesakes of each enclosing `SELECT`, outermost first.
-    scopes: Vec<Vec<Namesake>>,
-    /// Those of each `FROM` clause from which a subquery in that clause is being visited.
-    hidden_scopes: Vec<Vec<Namesake>>,
+    scopes: Scopes<Vec<Namesake>>,
     /// For each enclosing query, whether it is a single `SELECT`, whose tables its `ORDER BY` can then see.
     queries: Vec<bool>,
     aliases: usize,
@@ -270,16 +263,12 @@ impl VisitorMut for Aliasing<'_> {
     }
 
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
-        if matches!(factor, TableFactor::Derived { lateral: false, .. }) {
-            self.hidden_scopes.extend(self.scopes.pop());
-        }
+        self.scopes.enter_item(factor, Vec::clone);
         ControlFlow::Continue(())
     }
 
     fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
-        if matches!(factor, TableFactor::Derived { lateral: false, .. }) {
-            self.scopes.extend(self.hidden_scopes.pop());
-        }
+        self.scopes.leave_item(factor);
         ControlFlow::Continue(())
     }
 

@@ -13,7 +13,8 @@ use crate::planner::tree::syntax::{call, literal, null, string_in, take};
 
 pub(crate) fn hide(values: &mut ast::Values) {
     // DataFusion does find the type of a text and a number.
-    let has_other_type = |cell: &ast::Expr| matches!(literal(cell), None | Some(Value::Boolean(_)));
+    let has_other_type =
+        |cell: &ast::Expr| matches!(literal(cell), None | Some(Value::Boolean(_))) && !is_null_or_quoted(cell);
     for column in 0..values.rows.first().map_or(0, |row| row.len()) {
         if values.rows.iter().filter_map(|row| row.get(column)).any(has_other_type) {
             let cells = values.rows.iter_mut().filter_map(|row| row.get_mut(column));
@@ -21,6 +22,17 @@ pub(crate) fn hide(values: &mut ast::Values) {
                 *cell = call("named_cast", [null(), take(cell), null()]);
             }
         }
+    }
+}
+
+/// Whether it can only give a null or a quoted literal, and so is a text.
+fn is_null_or_quoted(cell: &ast::Expr) -> bool {
+    match cell {
+        ast::Expr::Nested(inner) => is_null_or_quoted(inner),
+        ast::Expr::Case { conditions, else_result, .. } => {
+            conditions.iter().map(|when| &when.result).chain(else_result.as_deref()).all(is_null_or_quoted)
+        }
+        _ => literal(cell) == Some(&Value::Null) || string_in(cell).is_some(),
     }
 }
 

@@ -11,7 +11,7 @@ use silt_core::{Error, Result};
 use silt_sql::walk::walk_relations;
 
 use crate::planner::tree::parse::too_complex;
-use crate::planner::tree::syntax::{MAX_COPIED_BYTES, has_volatile_call, last_name, name_of, select_of};
+use crate::planner::tree::syntax::{MAX_COPIED_BYTES, last_name, name_of, select_of};
 
 pub(super) fn respell(with: &mut With) -> Result<()> {
     if !with.recursive {
@@ -49,12 +49,10 @@ fn in_order_of_use(tables: Vec<Cte>) -> Result<Vec<Cte>> {
     Ok(ordered)
 }
 
+/// The copies keep their names, so a query that both terms read is still computed once if that could show.
 fn give_with_to_each_term(query: &mut Query) -> Result<()> {
     let SetExpr::SetOperation { left, right, .. } = &mut *query.body else { return Ok(()) };
     let Some(with) = query.with.take() else { return Ok(()) };
-    if with.cte_tables.iter().any(|table| has_volatile_call(&table.query)) {
-        return Err(Error::unsupported("a WITH query inside one of a WITH RECURSIVE cannot have random values"));
-    }
     // Nested copies would double at each level.
     let text = with.to_string();
     if text.len() > MAX_COPIED_BYTES || text.matches("WITH RECURSIVE").count() > 2 {

@@ -1,9 +1,10 @@
 //! PostgreSQL's spellings that DataFusion lacks, or reads with another meaning, respelled in the syntax tree.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::Cell;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
-use chrono::{DateTime, Utc};
+use chrono::DateTime;
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, CharacterLength, DataType, ExactNumberInfo, Expr, LimitClause, Select, SelectItem, SetExpr,
     SetOperator, SetQuantifier, TableFactor, UnaryOperator, Value, VisitorMut,
@@ -28,6 +29,7 @@ use crate::planner::tree::syntax::{
     string_in, take,
 };
 use crate::settings::QuerySettings;
+use crate::statement::StatementValues;
 use crate::system::OID_ALIASES;
 
 /// This many digits tell any two floats apart.
@@ -40,14 +42,13 @@ pub(crate) fn respell(query: &mut ast::Query, session: &SessionInputs<'_>) -> Re
 /// What a query may ask of its session and the clock. Having been asked, its plan is of no use to another.
 pub(crate) struct SessionInputs<'a> {
     settings: &'a QuerySettings,
-    /// The text of a `TIMESTAMPTZ`.
-    now: OnceCell<DateTime<Utc>>,
+    statement: Arc<StatementValues>,
     pub was_asked: Cell<bool>,
 }
 
 impl<'a> SessionInputs<'a> {
-    pub fn new(settings: &'a QuerySettings) -> Self {
-        Self { settings, now: OnceCell::new(), was_asked: Cell::new(false) }
+    pub fn new(settings: &'a QuerySettings, statement: Arc<StatementValues>) -> Self {
+        Self { settings, statement, was_asked: Cell::new(false) }
     }
 
     fn settings(&self) -> &QuerySettings {
@@ -60,7 +61,7 @@ impl<'a> SessionInputs<'a> {
         self.was_asked.set(true);
         let of_transaction = self.settings.now_micros.and_then(DateTime::from_timestamp_micros);
         let of_transaction = of_transaction.filter(|_| !["clock_timestamp", "statement_timestamp"].contains(&function));
-        of_transaction.unwrap_or_else(|| *self.now.get_or_init(Utc::now)).format("%F %T%.6f+00").to_string()
+        of_transaction.unwrap_or_else(|| self.statement.now()).format("%F %T%.6f+00").to_string()
     }
 }
 

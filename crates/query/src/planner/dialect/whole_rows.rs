@@ -11,6 +11,8 @@
 //! `count(b.*)` only asks whether the row is there, so it reads a constant instead. Inside a row, `ROW(b.*, 1)`
 //! stands for the list of `b`'s columns. A row value does not know the names of its fields, so a function that makes
 //! JSON of one reads a column that has the row as JSON already. The row of a function of one column is that column.
+//!
+//! A view sees a table that has been altered through a subquery of its old columns. The whole row still has the present ones.
 
 use std::collections::HashSet;
 use std::ops::ControlFlow;
@@ -25,9 +27,11 @@ use itertools::Itertools;
 use silt_core::{Error, HIDDEN_KEY, Result};
 use silt_sql::walk::{walk, walk_mut};
 
+use super::key_groups::altered_table;
 use super::rows;
-use crate::planner::tree::columns::{NameLookup, Visible, VisibleColumns, label};
+use crate::planner::tree::columns::{NameLookup, Visible, VisibleColumns, columns_before, label};
 use crate::planner::tree::names;
+use crate::planner::tree::scopes::Scopes;
 use crate::planner::tree::syntax::{
     arguments, call, flow, last_name, name_of, outcome, quoted, select_from, string, string_in, take,
 };
@@ -42,14 +46,7 @@ pub(crate) fn spell_out(query: &mut Query, relations: &dyn NameLookup) -> Result
     if !survey.has_wildcard && survey.tables.is_disjoint(&survey.bare_names) {
         return Ok(());
     }
-    outcome(walk_mut(
-        query,
-        &mut WholeRowRewriter {
-            columns: VisibleColumns::new(relations),
-            scopes: Vec::new(),
-            hidden_scopes: Vec::new(),
-        },
-    ))
+    outcome(walk_mut(query, &mut WholeRowRewriter { columns: VisibleColumns::new(relations), scopes: Scopes::new() }))
 }
 
 /// What shows that a query may use a whole row. Most do not, and are spared the listing of their columns.
@@ -81,8 +78,7 @@ impl Visitor for Survey {
 struct WholeRowRewriter<'a> {
     columns: VisibleColumns<'a>,
     /// The columns of each enclosing `SELECT`, innermost last, or `None` where they cannot be listed.
-    scopes: Vec<Option<Vec<Visible>>>,
-    hidden_scopes: Vec<Option<Vec<Visible>>>,
+    scopes: Scopes<Option<Vec<Visible>>>,
 }
 
 impl VisitorMut for WholeRowRewriter<'_> {
@@ -107,18 +103,13 @@ impl VisitorMut for WholeRowRewriter<'_> {
         ControlFlow::Continue(())
     }
 
-    /// A subquery in `FROM` does not see the columns of that same clause, among which are its own.
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
-        if matches!(factor, TableFactor::Derived { lateral: false, .. }) {
-            self.hidden_scopes.extend(self.scopes.pop());
-        }
+        self.scopes.enter_item(factor, |columns| columns.as_ref().map(|columns| columns_before(factor, columns)));
         ControlFlow::Continue(())
     }
 
     fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
-        if matches!(factor, TableFactor::Derived { lateral: false, .. }) {
-            self.scopes.extend(self.hidden_scopes.pop());
-        }
+        self.scopes.leave_item(factor);
         ControlFlow::Continue(())
     }
 
@@ -166,7 +157,7 @@ impl WholeRowRewriter<'_> {
 
         if !references.used.is_empty() {
             list_wildcards(&mut select.projection, own);
-            select.from.iter_mut().try_for_each(|joins| add_rows(joins, &references))?;
+            select.from.iter_mut().try_for_each(|joins| add_rows(joins, &references, &mut self.columns))?;
         }
         Ok(())
     }
@@ -366,26 +357,28 @@ fn list_wildcards(items: &mut Vec<SelectItem>, columns: &[Visible]) {
 }
 
 /// Wraps each table whose whole row is used in a subquery that adds the extra columns.
-fn add_rows(joins: &mut TableWithJoins, references: &References<'_>) -> Result<()> {
+fn add_rows(joins: &mut TableWithJoins, references: &References<'_>, lister: &mut VisibleColumns<'_>) -> Result<()> {
     for factor in std::iter::once(&mut joins.relation).chain(joins.joins.iter_mut().map(|join| &mut join.relation)) {
         if let TableFactor::NestedJoin { table_with_joins, .. } = factor {
-            add_rows(table_with_joins, references)?;
+            add_rows(table_with_joins, references, lister)?;
         }
         let Some(table) = label(factor).filter(|table| references.used.contains(table)) else { continue };
-        let columns = references.columns_of(&table)?;
-        let mut added =
-            vec![(Expr::Tuple(columns.clone()), ROW_COLUMN), (Expr::value(Value::Boolean(true)), PRESENCE_COLUMN)];
-        if references.uses_json {
-            // PostgreSQL would name the fields as the table does, and not as the alias does.
-            if matches!(factor, TableFactor::Table { alias: Some(alias), .. } if !alias.columns.is_empty()) {
-                return Err(Error::unsupported(format!(
-                    "to make JSON of \"{table}\", rename its columns in a subquery"
-                )));
-            }
-            let fields = references.fields_of(&table).map(|column| (column.name.clone(), column.expr.clone()));
-            added.push((json_of_row(fields.collect()), JSON_COLUMN));
+        if let TableFactor::Derived { subquery, .. } = factor
+            && let SetExpr::Select(select) = &mut *subquery.body
+            && altered_table(select).is_some()
+        {
+            let fields = lister.of_from(&mut select.from)?;
+            select.projection.extend(row_columns(fields.iter(), references.uses_json));
+            continue;
         }
-        let added = added.into_iter().map(|(expr, name)| SelectItem::ExprWithAlias { expr, alias: quoted(name) });
+        let columns = references.columns_of(&table)?;
+        // PostgreSQL would name the fields as the table does, and not as the alias does.
+        if references.uses_json
+            && matches!(factor, TableFactor::Table { alias: Some(alias), .. } if !alias.columns.is_empty())
+        {
+            return Err(Error::unsupported(format!("to make JSON of \"{table}\", rename its columns in a subquery")));
+        }
+        let added = row_columns(references.fields_of(&table), references.uses_json);
         let columns = columns.into_iter().chain(references.hidden_key_of(&table));
         let mut inner = factor.clone();
         let lateral =
@@ -398,4 +391,14 @@ fn add_rows(joins: &mut TableWithJoins, references: &References<'_>) -> Result<(
         };
     }
     Ok(())
+}
+
+/// The extra columns of a table that has these fields.
+fn row_columns<'a>(fields: impl Iterator<Item = &'a Visible> + Clone, with_json: bool) -> Vec<SelectItem> {
+    let row = Expr::Tuple(fields.clone().map(|field| field.expr.clone()).collect());
+    let mut added = vec![(row, ROW_COLUMN), (Expr::value(Value::Boolean(true)), PRESENCE_COLUMN)];
+    if with_json {
+        added.push((json_of_row(fields.map(|field| (field.name.clone(), field.expr.clone())).collect()), JSON_COLUMN));
+    }
+    added.into_iter().map(|(expr, name)| SelectItem::ExprWithAlias { expr, alias: quoted(name) }).collect()
 }

@@ -229,6 +229,12 @@ pub(crate) fn label(factor: &TableFactor) -> Option<String> {
     }
 }
 
+/// Those of a `FROM` clause's columns that come before this item of it.
+pub(crate) fn columns_before(item: &TableFactor, columns: &[Visible]) -> Vec<Visible> {
+    let own = label(item);
+    columns.iter().take_while(|column| own.is_none() || column.table != own).cloned().collect()
+}
+
 /// An alias may rename the first few columns.
 fn renamed<'a>(names: Vec<String>, aliases: impl Iterator<Item = &'a Ident>) -> Vec<String> {
     let mut renamed: Vec<_> = aliases.map(name_of).collect();

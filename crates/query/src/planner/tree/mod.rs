@@ -6,5 +6,6 @@ pub(crate) mod grammar;
 mod lexical;
 pub(crate) mod names;
 pub(crate) mod parse;
+pub(crate) mod scopes;
 pub(crate) mod syntax;
 pub(crate) mod writes;

@@ -50,6 +50,7 @@ pub(crate) fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Statement> {
 
 fn parse_from(origin: Origin, tokens: Vec<TokenWithSpan>) -> Result<Statement> {
     let tokens = without_only(with_plain_quantified_operators(with_tables_as_selects(with_names_after_dots(tokens))));
+    let tokens = with_joins_in_parentheses(tokens);
     let mut tokens = create_table::respell(with_stars_as_fields(without_casts_of_offsets(with_plain_trims(tokens))));
     if writes::has_exclusion(&tokens) {
         return Err(Error::unsupported("an EXCLUDE constraint is not supported"));
@@ -210,6 +211,49 @@ fn without_only(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
         tokens[at].token = Token::Whitespace(Whitespace::Space);
     }
     tokens
+}
+
+/// The parser cannot read `a JOIN b JOIN c ON … ON …`, in which each condition belongs to the nearest join that has none yet.
+/// So it becomes `a JOIN (b JOIN c ON …) ON …`.
+fn with_joins_in_parentheses(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    use Keyword::{CROSS, FULL, INNER, JOIN, LEFT, NATURAL, ON, OUTER, RIGHT, SELECT, USING};
+    // For each open bracket: the places of its joins that lack their condition, and that of its last join of any kind.
+    let mut levels = vec![(Vec::new(), 0)];
+    let (mut insertions, mut needs_condition, mut follows_dot) = (Vec::new(), true, false);
+    for (at, token) in tokens.iter().enumerate().filter(|(_, token)| !matches!(token.token, Token::Whitespace(_))) {
+        let is_nested = levels.len() > 1;
+        let (waiting, last) = levels.last_mut().expect("the outermost level is never closed");
+        let keyword = if let (Token::Word(word), false) = (&token.token, follows_dot) {
+            word.keyword
+        } else {
+            Keyword::NoKeyword
+        };
+        match (&token.token, keyword) {
+            (Token::LParen, _) => levels.push(Default::default()),
+            (Token::RParen, _) if is_nested => drop(levels.pop()),
+            (_, SELECT) => waiting.clear(),
+            (_, JOIN) => {
+                waiting.extend(needs_condition.then_some(at));
+                *last = at;
+            }
+            (_, ON | USING) if let Some(join) = waiting.pop().filter(|join| join != last) => {
+                insertions.extend([(join + 1, Token::LParen), (at, Token::RParen)]);
+            }
+            _ => {}
+        }
+        needs_condition = match keyword {
+            CROSS | NATURAL => false,
+            INNER | LEFT | RIGHT | FULL | OUTER => needs_condition,
+            _ => true,
+        };
+        follows_dot = token.token == Token::Period;
+    }
+    if insertions.is_empty() {
+        return tokens;
+    }
+    let added = insertions.into_iter().map(|(at, token)| (at, TokenWithSpan::new(token, tokens[at].span)));
+    let added = added.sorted_by_key(|(at, _)| *at);
+    added.merge_by(tokens.into_iter().enumerate(), |a, b| a.0 <= b.0).map(|(_, token)| token).collect()
 }
 
 /// The parser cannot read the star of `(f(x)).*`. So it becomes a field of that name.

@@ -9,7 +9,7 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use silt_core::{Error, Result};
-use silt_sql::walk::{Tree, walk_expressions};
+use silt_sql::walk::walk_expressions;
 
 /// The longest operand that a rewrite may repeat. Without a bound, nested rewrites would double the query at each level.
 pub(crate) const MAX_COPIED_BYTES: usize = 16 << 10;
@@ -170,11 +170,7 @@ pub(crate) fn arguments(function: &mut ast::Function) -> impl Iterator<Item = &m
 
 /// Whether it calls a function that gives another value each time, so that no rewrite may copy it.
 pub(crate) fn is_volatile(expr: &Expr) -> bool {
-    has_volatile_call(expr)
-}
-
-pub(crate) fn has_volatile_call(tree: &impl Tree) -> bool {
-    let found = walk_expressions(tree, |expr| match expr {
+    let found = walk_expressions(expr, |expr| match expr {
         Expr::Function(call) if ["random", "gen_random_uuid", "uuid"].contains(&&*last_name(&call.name)) => {
             ControlFlow::Break(())
         }

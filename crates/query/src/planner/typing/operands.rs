@@ -36,7 +36,7 @@ use crate::planner::dialect::collectors;
 use crate::planner::rewrite;
 use crate::planner::tree::syntax::{EXTREME_MARK, LIST_MARK, MERGED_MARK, NEGATED_MARK, is_mark, last_name};
 use crate::planner::workarounds::correlated::Unnester;
-use crate::planner::workarounds::{case_types, correlated, grouping, scalar_nulls, structure, using};
+use crate::planner::workarounds::{case_types, copies, correlated, grouping, scalar_nulls, structure, using};
 
 /// Past this, the exact scale of a product leaves too few of 38 digits before the point.
 const MAX_PRODUCT_SCALE: i8 = 20;
@@ -278,6 +278,7 @@ fn adjust_marked(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     if let Some(case) = nullif_of_unlike_types(&expr, schema)? {
         return Ok(case);
     }
+    copies::hide_nested_conditions(&mut expr);
     align_list(&mut expr, schema)?;
     case_types::declare_type(expr, schema)
 }

@@ -25,14 +25,15 @@ use silt_sql::types::{TimeZone, convert, input};
 use super::{formulas, rounding};
 use crate::planner::rewrite;
 use crate::planner::workarounds::filters::may_fail;
-use crate::planner::workarounds::{draws, ordering};
+use crate::planner::workarounds::{copies, ordering, short_circuits};
 
 pub(crate) fn apply(plan: LogicalPlan, zone: &TimeZone) -> Result<LogicalPlan> {
     let strict = plan.transform_up_with_subqueries(|node| {
         let schema = merge_schema(&node.inputs());
         node.apply_expressions(|root| root.apply(check_quoted_number))?;
         let mut strict = rewrite::each_expr(node, |expr| {
-            replace(ordering::compare_by_keys(expr, &schema)?, &schema, zone).map(draws::hide_from_simplifier)
+            let expr = replace(ordering::compare_by_keys(expr, &schema)?, &schema, zone)?;
+            Ok(copies::hide_from_simplifier(short_circuits::keep_guards_first(expr, &schema), &schema))
         })?;
         match &mut strict.data {
             LogicalPlan::Sort(sort) => ordering::by_keys(sort.expr.iter_mut().map(|key| &mut key.expr), &schema)?,

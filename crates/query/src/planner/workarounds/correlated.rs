@@ -29,6 +29,8 @@ use datafusion::logical_expr::{
 use silt_sql::functions::array_order::ARRAY_KEY;
 use silt_sql::functions::limits::ONLY_ROW;
 
+use crate::materialized::as_marked;
+
 const ITEM: &str = "__item";
 
 /// Who turns the subqueries of a query into joins.
@@ -183,13 +185,7 @@ fn scalar(query: Subquery) -> Result<Expr> {
                 })?;
                 return Ok(item.data);
             }
-            rows if rows
-                .clone()
-                .transform_up(super::dependencies::forget)?
-                .data
-                .max_rows()
-                .is_none_or(|rows| rows > 1) =>
-            {
+            rows if may_have_several_rows(rows)? => {
                 let value = aggregate(rows.clone(), max(projection.expr[0].clone().unalias()), &query)?;
                 return Ok(ONLY_ROW.call(vec![value, aggregate(rows.clone(), count(lit(1)), &query)?]));
             }
@@ -198,6 +194,12 @@ fn scalar(query: Subquery) -> Result<Expr> {
         _ => {}
     }
     Ok(Expr::ScalarSubquery(query))
+}
+
+/// A `WITH` query that is computed once becomes a scan, whose number of rows DataFusion will not know.
+fn may_have_several_rows(rows: &LogicalPlan) -> Result<bool> {
+    let most = rows.clone().transform_up(super::dependencies::forget)?.data.max_rows();
+    Ok(most.is_none_or(|most| most > 1) || rows.exists(|node| Ok(as_marked(node).is_some()))?)
 }
 
 /// DataFusion moves the columns that are matched with the outer row up beside the subquery's own, and there goes by

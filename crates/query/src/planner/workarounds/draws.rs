@@ -2,7 +2,6 @@
 //!
 //! | written | would become | so it is |
 //! |---|---|---|
-//! | `coalesce(a, b)` | a `CASE`, with a copy of `a` | a function that computes both once |
 //! | `a IN (SELECT …)` | a join, which computes `a` for each pair of rows | drawn in a projection below |
 //! | `greatest` and its like, of intervals | a `CASE`, with a copy of each | drawn in a projection below |
 //!
@@ -13,25 +12,11 @@ use std::sync::Arc;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result, not_impl_err};
-use datafusion::logical_expr::expr::{InSubquery, ScalarFunction, SetComparison};
+use datafusion::logical_expr::expr::{InSubquery, SetComparison};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder};
-use silt_sql::functions::casts::EAGER_COALESCE;
 
 use crate::planner::rewrite::each_expr;
-
-/// An equivalent whose volatile parts the simplifier does not copy. Its operands must have their final types.
-pub(crate) fn hide_from_simplifier(mut expr: Expr) -> Expr {
-    if let Expr::ScalarFunction(ScalarFunction { func, args }) = &mut expr
-        && func.name() == "coalesce"
-    {
-        while let Some(index) = args.split_last().and_then(|(_, copied)| copied.iter().rposition(Expr::is_volatile)) {
-            let rest = func.call(args.split_off(index + 1));
-            args[index] = EAGER_COALESCE.call(vec![std::mem::take(&mut args[index]), rest]);
-        }
-    }
-    expr
-}
 
 /// Moves the volatile calls that would be copied to a projection below the node.
 pub(crate) fn draw_below(node: LogicalPlan) -> Result<LogicalPlan> {

@@ -187,8 +187,13 @@ pub(crate) fn may_fail(value: &Expr, schema: &DFSchema) -> bool {
                 (from, to) => !(from.is_numeric() && *to == DataType::Float64),
             },
             Expr::ScalarFunction(call) => call.func != *ONE_NAN,
+            Expr::ScalarSubquery(_) => true,
             _ => false,
         })
     };
-    (value.any_column_refs() || value.contains_outer()) && value.exists(is_risky).unwrap_or(true)
+    let varies = |expr: &Expr| {
+        Ok(matches!(expr, Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarSubquery(_))
+            || expr.is_volatile_node())
+    };
+    value.exists(varies).unwrap_or(true) && value.exists(is_risky).unwrap_or(true)
 }

@@ -10,14 +10,14 @@
 //! | [`correlated`], [`correlated_casts`] | `subqueries.slt` |
 //! | [`dependencies`] | `dependencies.slt` |
 //! | [`distinct_texts`] | `tests/cluster/memory_limit.rs` |
-//! | [`draws`] | `draws.slt` |
+//! | [`draws`], [`copies`] | `draws.slt` |
 //! | [`filters`] | `filters.slt`, `random_finds.slt` |
 //! | [`frames`] | `windows.slt` |
 //! | [`grouping`] | `grouping.slt` |
 //! | [`lookalike_calls`] | `grammar.slt` |
 //! | [`optimiser`], [`ordering`], [`physical`] | `random_finds.slt` |
 //! | [`options`] | `traps.slt`, `random_finds.slt` |
-//! | [`projections`], [`conjuncts`] | `guards.slt` |
+//! | [`projections`], [`conjuncts`], [`short_circuits`] | `guards.slt` |
 //! | [`requirements`], [`limits`] | `limits.slt`, `orderings.slt` |
 //! | [`scalar_nulls`] | `correlated.slt` |
 //! | [`series`] | `lookalikes.slt` |
@@ -29,6 +29,7 @@
 pub(crate) mod beside_sets;
 pub(crate) mod case_types;
 mod conjuncts;
+pub(crate) mod copies;
 pub(crate) mod correlated;
 mod correlated_casts;
 pub(crate) mod dependencies;
@@ -48,6 +49,7 @@ mod projections;
 mod requirements;
 pub(crate) mod scalar_nulls;
 pub(crate) mod series;
+pub(crate) mod short_circuits;
 pub(crate) mod structure;
 mod union_nulls;
 pub(crate) mod using;

@@ -23,6 +23,7 @@ use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, lit, when};
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 use itertools::Itertools;
+use silt_sql::functions::casts::NAMED_CAST;
 
 use super::correlated_casts::ComputeCorrelatedCasts;
 use super::dependencies::ForgetDependencies;
@@ -214,6 +215,10 @@ fn simplify(rule: &Rule, node: LogicalPlan, config: &dyn OptimizerConfig) -> Res
     }
     let screened = each_expr(node, |expr| match expr {
         Expr::InList(_) => Ok(expr.alias(SCREEN)),
+        // This hides a list just as well, and each alias inside a call doubles the work of finding its type.
+        Expr::ScalarFunction(ref call) if call.func == *NAMED_CAST => {
+            Ok(expr.map_children(|operand| Ok(Transformed::yes(unscreened(operand))))?.data)
+        }
         // It makes a list of `a = 1 OR a = 2`, and so of `NOT (a <> 1 AND a <> 2)`.
         _ => {
             let outer = operator_of(&expr);
@@ -230,10 +235,14 @@ fn simplify(rule: &Rule, node: LogicalPlan, config: &dyn OptimizerConfig) -> Res
             }
         }
     })?;
-    each_expr(rule.rewrite(screened.data, config)?.data, |expr| match expr {
-        Expr::Alias(alias) if alias.name == SCREEN => Ok(*alias.expr),
-        _ => Ok(expr),
-    })
+    each_expr(rule.rewrite(screened.data, config)?.data, |expr| Ok(unscreened(expr)))
+}
+
+fn unscreened(expr: Expr) -> Expr {
+    match expr {
+        Expr::Alias(alias) if alias.name == SCREEN => *alias.expr,
+        _ => expr,
+    }
 }
 
 fn operator_of(expr: &Expr) -> Option<Operator> {

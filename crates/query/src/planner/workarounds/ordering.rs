@@ -55,6 +55,17 @@ pub(crate) fn inherit(node: LogicalPlan) -> Result<LogicalPlan> {
     Ok(node)
 }
 
+/// The same rows, with a projection above that drops their sort keys, if they are sorted and have none yet.
+pub(crate) fn with_unread_sort_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
+    if plan.schema().has_column_with_unqualified_name(&key_name(0)) {
+        return Ok(plan);
+    }
+    match with_sort_keys(&plan)? {
+        Some((wider, _)) => LogicalPlanBuilder::from(wider).project(plan.schema().columns())?.build(),
+        None => Ok(plan),
+    }
+}
+
 fn ordered(node: &LogicalPlan, input: LogicalPlan, order: &[SortExpr]) -> Result<LogicalPlan> {
     let column = |index| input.schema().qualified_field_with_unqualified_name(&key_name(index)).map(Expr::from);
     let keys = order.iter().enumerate().map(|(index, key)| Ok(key.with_expr(column(index)?)));

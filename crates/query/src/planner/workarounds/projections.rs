@@ -9,7 +9,7 @@ use std::sync::Arc;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::config::ConfigOptions;
-use datafusion::physical_expr::expressions::{CaseExpr, Column};
+use datafusion::physical_expr::expressions::{CaseExpr, Column, LambdaExpr};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::projection_pushdown::ProjectionPushdown;
 use datafusion::physical_plan::empty::EmptyExec;
@@ -45,7 +45,7 @@ fn compute_before_pairing(plan: Plan, options: &ConfigOptions) -> Result<Transfo
     let Some(condition) = plan.downcast_ref().and_then(NestedLoopJoinExec::filter) else {
         return Ok(Transformed::no(plan));
     };
-    if condition.expression().exists(|expr| Ok(expr.is::<CaseExpr>()))? {
+    if condition.expression().exists(|expr| Ok(expr.is::<CaseExpr>() || expr.is::<LambdaExpr>()))? {
         return Ok(Transformed::no(plan));
     }
     // The rule would go on into the join's inputs, so it is shown empty ones.

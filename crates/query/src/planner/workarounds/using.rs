@@ -27,20 +27,23 @@ use itertools::Itertools;
 use silt_core::{Error, Result};
 use silt_sql::walk::walk_mut;
 
-use crate::planner::tree::columns::{MergedType, NameLookup, Visible, VisibleColumns, merging};
+use crate::planner::tree::columns::{MergedType, NameLookup, Visible, VisibleColumns, columns_before, merging};
+use crate::planner::tree::scopes::Scopes;
 use crate::planner::tree::syntax::{flow, literal, name_of, number, outcome, quoted};
 
 pub(crate) fn may_merge(query: &mut Query) -> bool {
     walk_mut(query, &mut FindsUsing).is_break()
 }
 
-/// Of two types that can be compared, the wider is their common type. Two integers, or two decimals, count as alike, since
-/// either gives the same answers.
+/// Of two types that can be compared, the wider is their common type. Two decimals count as alike, since either gives the
+/// same answers.
 pub(crate) fn width(ty: &DataType) -> u8 {
     match ty {
-        DataType::Decimal128(..) | DataType::Timestamp(_, None) => 1,
-        DataType::Float32 | DataType::Timestamp(_, Some(_)) => 2,
-        DataType::Float64 => 3,
+        DataType::Int32 => 1,
+        DataType::Int64 => 2,
+        DataType::Decimal128(..) | DataType::Timestamp(_, None) => 3,
+        DataType::Float32 | DataType::Timestamp(_, Some(_)) => 4,
+        DataType::Float64 => 5,
         _ => 0,
     }
 }
@@ -71,7 +74,7 @@ pub(crate) fn spell_out(query: &mut Query, merged_type: MergedType, relations: &
     }
     let mut columns = VisibleColumns::new(relations);
     columns.merged_type = merged_type;
-    let mut rewriter = UsingRewriter { columns, scopes: Vec::new(), hidden_scopes: Vec::new(), orders: Vec::new() };
+    let mut rewriter = UsingRewriter { columns, scopes: Scopes::new(), orders: Vec::new() };
     outcome(walk_mut(query, &mut rewriter))
 }
 
@@ -95,9 +98,7 @@ impl VisitorMut for FindsUsing {
 struct UsingRewriter<'a> {
     columns: VisibleColumns<'a>,
     /// The columns of each enclosing `SELECT`, innermost last.
-    scopes: Vec<Vec<Visible>>,
-    /// The columns of each `FROM` clause from which a subquery in that clause is being visited.
-    hidden_scopes: Vec<Vec<Visible>>,
+    scopes: Scopes<Vec<Visible>>,
     /// The `ORDER BY` of each enclosing query. It lies outside its `SELECT` in the tree, where its names would be taken for
     /// those of an outer query. So it is spelled out first, and kept here until its query has been visited.
     orders: Vec<Option<OrderBy>>,
@@ -118,27 +119,29 @@ impl VisitorMut for UsingRewriter<'_> {
         ControlFlow::Continue(())
     }
 
-    /// A subquery in `FROM` does not see the columns of that same clause.
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
-        if matches!(factor, TableFactor::Derived { lateral: false, .. }) {
-            self.hidden_scopes.extend(self.scopes.pop());
-        }
+        self.scopes.enter_item(factor, |columns| columns_before(factor, columns));
         ControlFlow::Continue(())
     }
 
     fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
-        if matches!(factor, TableFactor::Derived { lateral: false, .. }) {
-            self.scopes.extend(self.hidden_scopes.pop());
-        }
+        self.scopes.leave_item(factor);
         ControlFlow::Continue(())
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
         flow(self.columns.of_from(&mut select.from).map(|columns| {
             if columns.iter().any(|column| column.is_merged) {
-                spell_items(&mut select.projection, &columns);
+                spell_wildcards(&mut select.projection, &columns);
             }
             self.scopes.push(columns);
+            for item in &mut select.projection {
+                if let SelectItem::UnnamedExpr(Expr::Identifier(ident)) = item
+                    && let Some(merged) = self.merged_in_scope(&name_of(ident))
+                {
+                    *item = named(merged, &name_of(ident));
+                }
+            }
             self.spell_aliases(select);
         }))
     }
@@ -217,19 +220,17 @@ fn merged(columns: &[Visible], name: &str) -> Option<Expr> {
     named.next().filter(|column| column.is_merged && named.next().is_none()).map(|column| column.expr.clone())
 }
 
-fn spell_items(items: &mut Vec<SelectItem>, columns: &[Visible]) {
-    let item = |expr: Expr, name: &str| match expr {
-        Expr::Nested(_) => SelectItem::ExprWithAlias { expr, alias: quoted(name) },
-        _ => SelectItem::UnnamedExpr(expr),
-    };
+fn named(column: Expr, name: &str) -> SelectItem {
+    match column {
+        Expr::Nested(_) => SelectItem::ExprWithAlias { expr: column, alias: quoted(name) },
+        _ => SelectItem::UnnamedExpr(column),
+    }
+}
+
+fn spell_wildcards(items: &mut Vec<SelectItem>, columns: &[Visible]) {
     for old in std::mem::take(items) {
-        match &old {
-            SelectItem::Wildcard(_) => {
-                items.extend(columns.iter().map(|column| item(column.expr.clone(), &column.name)))
-            }
-            SelectItem::UnnamedExpr(Expr::Identifier(ident)) if let Some(expr) = merged(columns, &name_of(ident)) => {
-                items.push(item(expr, &name_of(ident)));
-            }
+        match old {
+            SelectItem::Wildcard(_) => items.extend(columns.iter().map(|it| named(it.expr.clone(), &it.name))),
             _ => items.push(old),
         }
     }

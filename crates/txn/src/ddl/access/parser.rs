@@ -325,7 +325,7 @@ mod tests {
         ];
         let catalog = Catalog::new(Epoch(1));
         let settings = std::sync::Arc::<silt_query::QuerySettings>::default().with_role(RoleId::ADMIN);
-        let bindings = Bindings { parameters: Vec::new(), settings, now_micros: 0 };
+        let bindings = Bindings { parameters: Vec::new(), settings, now_micros: 0, statement: Default::default() };
         silt_fuzz::fuzz(&examples.map(Vec::from), |input| {
             drop(Tokens::of(&String::from_utf8_lossy(input)).and_then(|tokens| parse(tokens, &catalog, &bindings)));
         });
