@@ -9,3 +9,5 @@
 **Test.** `two_spellings.slt`.
 
 **Cost.** That refusal. The inner query can be moved beside the recursive one.
+
+**Later.** [K-32](w-49-with-query-has-no-identity.md) computes such a query once, and the refusal has gone.

@@ -12,6 +12,6 @@ once, inside their `SELECT`.
 
 **Test.** `write_under_views.slt`.
 
-**Still open.** W-51: a rewritten view sees its table through a subquery of the old columns, and so does a whole row in it. No fix was attempted.
+**Later.** [W-51](w-51-whole-row-keeps-old-columns.md) was found with these.
 
 **Cost.** None.

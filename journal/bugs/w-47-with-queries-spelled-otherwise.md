@@ -9,7 +9,6 @@ the two differed only in quotes or case.
 
 **Test.** `computed_once.slt`.
 
-**Still open.** W-49: a view is planned once for each query, so all its readings share the `WITH` query that it computes once. Planning it for each reading would
-take exponential time in nested views. That was reasoned, and not built. A view is also taken for a `WITH` query that has its name and its text.
+**Later.** [W-49](w-49-with-query-has-no-identity.md) replaced this fix.
 
 **Cost.** None.

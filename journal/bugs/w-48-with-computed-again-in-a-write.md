@@ -11,3 +11,5 @@ store 0, and `RETURNING v = (SELECT v FROM x)` was false.
 
 **Cost.** Those refusals, with `0A000`. The test is of the text, so it does not look into views. `RETURNING` may still read a query with a limit, since that is the
 only way to return the columns of such a query, and is right if its order has no ties.
+
+**Later.** [K-32](w-49-with-query-has-no-identity.md) computes such a query once, and the refusal has gone.

@@ -13,7 +13,7 @@ thought of is stopped too. Three places grow in a single step, and are measured 
 - A filter that would grow by more than 500 nodes below a projection. It stays above, and the query is answered.
 - The copies of a `MERGE`'s conditions, which are reserved in `txn.working_bytes`.
 
-**Tests.** `stopping::tests`, `fatal_statements::an_expression_that_doubles_at_each_level_is_refused`, and the four cases of X-7.
+**Tests.** `stopping::tests`, `fatal_statements::an_expression_that_would_double_at_each_level_is_answered_or_refused`, and the four cases of X-7.
 
-**Cost.** About fifteen levels of such nesting are refused. The list of operands that the simplifier copies is kept by hand, and must be
+**Cost.** About fifteen levels of such nesting were refused, until [the usual kinds were made to work](q-52-deep-nesting-is-refused.md). The list of operands that the simplifier copies is kept by hand, and must be
 read again when DataFusion is upgraded.

@@ -306,6 +306,15 @@ def a_case_guards_its_subqueries():
 
 
 @sql_case
+def a_case_guards_its_rarer_subqueries():
+    """Q-53."""
+    answers_alike(
+        "SELECT CASE WHEN id < 0 THEN id IN (SELECT 1 / (x - 3) FROM t) END FROM t",
+        "SELECT CASE WHEN id = 1 THEN (SELECT max(x) FROM t AS o WHERE o.id = t.id * 2147483647) END FROM t ORDER BY id",
+    )
+
+
+@sql_case
 def a_key_may_be_spelled_otherwise_than_its_item():
     """Q-21."""
     answers_alike(
