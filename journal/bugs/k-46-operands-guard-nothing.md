@@ -12,4 +12,4 @@ cannot fail go first. What both sides of an `OR` begin with is put in front befo
 **Test.** `guards.slt`, and the case of K-46.
 
 **Cost.** The rows that are still open are copied for each operand that may fail, which is any with a call or integer arithmetic. DataFusion's work doubles with each lambda inside
-another, so below eight levels the operators stay plain and guard nothing. Workers need new functions, which are part of protocol version 13.
+another, so deeper than eight levels the operators stay plain and guard nothing. Workers need new functions, which are part of protocol version 13.

@@ -196,15 +196,10 @@ impl Visitor for UseFinder<'_> {
             Expr::CompoundIdentifier(path) if let [.., table, name] = &path[..] => {
                 self.note(Some(syntax::name(table)), syntax::name(name));
             }
-            // A whole row follows its table, but `(t).a` is a column, and `ROW(t.*)` a list of them.
-            Expr::CompoundFieldAccess { root, access_chain }
-                if let [AccessExpr::Dot(Expr::Identifier(name)), ..] = &access_chain[..] =>
-            {
-                let row = if let Expr::Nested(row) = &**root { row } else { root };
-                match &**row {
-                    Expr::Identifier(table) if name.value == "*" => self.note_all(&syntax::name(table)),
-                    Expr::Identifier(table) => self.note(Some(syntax::name(table)), syntax::name(name)),
-                    _ => {}
+            // A whole row follows its table, but `(t).*` and `ROW(t.*)` are lists of the columns that it had.
+            Expr::CompoundFieldAccess { root, access_chain } if matches!(&access_chain[..], [AccessExpr::Dot(Expr::Identifier(name))] if name.value == "*") => {
+                if let Expr::Identifier(table) = if let Expr::Nested(row) = &**root { &**row } else { &**root } {
+                    self.note_all(&syntax::name(table));
                 }
             }
             Expr::Function(Function { name, args: FunctionArguments::List(list), .. })

@@ -13,7 +13,7 @@ use silt_sql::functions::lazy::LazyOperator;
 use super::filters::may_fail;
 use crate::planner::rewrite::each_root;
 
-/// Each lambda inside another doubles DataFusion's work, so below this many the operators stay plain.
+/// Each lambda inside another doubles DataFusion's work, so deeper than this the operators stay plain.
 const MAX_LAMBDA_DEPTH: usize = 8;
 
 pub(crate) fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
