@@ -6,7 +6,7 @@ infinity in a struct became null. `silt load` printed bytes by the file's type a
 **Cause.** The library's default Arrow types lose these values, and local files had a conversion of their own.
 
 **Fix.** `parquet_types.rs` chooses the types, for buckets and local files alike. `INT96` is read in microseconds, an interval as its twelve bytes,
-and a wide decimal as its digits. A `TIME` is rounded and checked. `page_checksums.rs` verifies the pages that have checksums. The `parquet` crate's `crc`
+and a wide decimal as its digits. A `TIME` is rounded and checked. `pages.rs` verifies the pages that have checksums. The `parquet` crate's `crc`
 feature could replace it, at the price of one rebuild of DataFusion.
 
 **Test.** `exact_values::parquet_is_loaded_with_the_values_that_it_holds`.

@@ -13,4 +13,4 @@ very well compressed, is read once beforehand to find its longest value. That is
 
 **Cost.** Such columns are decoded twice, and the first page of any other column of strings is decompressed twice. The table of types must be read again when the library is upgraded.
 
-**What is left.** The library decompresses a whole page at once, however large it is, and a footer can understate a column's size or leave out an encoding (X-39).
+**What is left.** The library decompresses a whole page at once, however large it is, and a footer can understate a column's size or leave out an encoding ([X-39](x-39-parquet-pages.md), since fixed).

@@ -11,6 +11,7 @@ use silt_fold::load::{ShuffleObject, TableLoader};
 use silt_log::{LoadCommand, LoadPhase, OpenLoad, Snapshot};
 use silt_store::{ExternalObject, ExternalStore};
 
+use super::pages::too_large;
 use super::read::{LoadStatement, ReadSections};
 use super::section::Section;
 use super::{access, lines, row_groups, uploads};
@@ -144,7 +145,7 @@ async fn divide_parquet(
     let describe = |object: &ExternalObject, footer: &ArrowReaderMetadata| {
         let (sections, rows) = row_groups::divide(object, footer, loader.settings.task_input_bytes)?;
         if let Some(bytes) = sections.iter().map(Section::size_bytes).find(|&it| it > loader.settings.memory_bytes) {
-            return Err(row_groups::too_large("a row group", bytes));
+            return Err(too_large("a row group", bytes));
         }
         Ok(ParquetInput { sections, rows, generated: generated_in(footer)? })
     };

@@ -13,7 +13,7 @@
 //! | `load` | The statement, on its coordinator. |
 //! | `read` | The task that decodes some sections. |
 //! | `lines`, `row_groups` | How text objects and Parquet objects are divided into sections, and how Parquet is decoded. |
-//! | `parquet_types`, `page_checksums` | What keeps a Parquet file's values from being read as others. |
+//! | `parquet_types`, `pages` | What keeps a Parquet file's values from being read as others, and its pages from filling the memory. |
 //! | `gzip` | Compressed text. |
 //! | `export`, `uploads` | `COPY … TO`: how its objects are encoded, and how they are named, stored and cleaned up. |
 //! | `access` | Who may use which location. |
@@ -23,7 +23,7 @@ mod export;
 mod gzip;
 mod lines;
 mod load;
-mod page_checksums;
+mod pages;
 mod parquet_types;
 mod read;
 mod row_groups;
@@ -37,7 +37,7 @@ use silt_host::rpc::Routes;
 
 pub use self::export::Export;
 pub(crate) use self::load::load;
-pub use self::page_checksums::check_page_checksums;
+pub use self::pages::check_page_checksums;
 pub use self::parquet_types::{exact_footer, parquet_values};
 use crate::resources::Resources;
 

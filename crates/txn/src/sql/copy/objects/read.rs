@@ -15,11 +15,12 @@ use silt_host::rpc::{Lane, Request};
 use silt_log::CommitDelay;
 use silt_query::QuerySettings;
 use silt_store::ExternalStore;
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::access;
 use super::gzip::{Gunzip, is_gzip};
 use super::lines::{TEXT_MEMORY_BYTES, read_text};
-use super::row_groups::{self, DECODING_MEMORY_BYTES, ParquetDecoder};
+use super::row_groups::{self, CheckedSection, DECODING_MEMORY_BYTES, ParquetDecoder};
 use super::section::Section;
 use crate::TxnSettings;
 use crate::defaults::refill;
@@ -84,20 +85,38 @@ struct SectionReader<'a> {
     bindings: Bindings,
     settings: TxnSettings,
     shuffle: ShuffleWriter,
+    memory: Option<OwnedSemaphorePermit>,
+    /// What the task reserves apart from decoding, and what it has reserved for that.
+    other_bytes: u64,
+    decoding_bytes: u64,
 }
 
 pub(super) async fn read_sections(resources: Arc<Resources>, task: ReadSections) -> Result<Vec<ShuffleObject>> {
     let statement = Arc::new(CopyStatement::parse(&task.statement.sql)?);
     let location = statement.location.as_ref().ok_or_else(|| Error::internal("a load has no location"))?;
     let (loader, store) = access::open(&resources, location)?;
-    let _memory = loader.reserve(task.memory_bytes()).await?;
+    let memory = Some(loader.reserve(task.memory_bytes()).await?);
+    let decoding_bytes = DECODING_MEMORY_BYTES;
+    let other_bytes = task.memory_bytes().saturating_sub(decoding_bytes);
     let LoadStatement { table, role, settings, now_micros, .. } = task.statement;
     let mut workspace = Workspace::new(resources.clone(), role, CommitDelay::Off);
     let mut bindings = workspace.begin_statement(&[], &settings);
     bindings.now_micros = now_micros;
     let settings = TxnSettings { batch_bytes: BATCH_BYTES, ..resources.settings.clone() };
     let shuffle = ShuffleWriter::new(loader, task.target, &table.schema);
-    let mut reader = SectionReader { loader, store, statement, table, workspace, bindings, settings, shuffle };
+    let mut reader = SectionReader {
+        loader,
+        store,
+        statement,
+        table,
+        workspace,
+        bindings,
+        settings,
+        shuffle,
+        memory,
+        other_bytes,
+        decoding_bytes,
+    };
     for section in &task.sections {
         match reader.statement.options.format {
             CopyFormat::Parquet => reader.read_row_groups(section).await?,
@@ -125,21 +144,33 @@ impl RowDecoder for ParquetDecoder {
 }
 
 impl SectionReader<'_> {
-    async fn read_row_groups(&mut self, section: &Section) -> Result<()> {
+    async fn fetch_row_groups(&mut self, section: &Section) -> Result<CheckedSection> {
         let (store, object) = (&self.store, &section.object);
         let (footer, bytes) = futures::try_join!(
             row_groups::read_footer(self.loader, store, object),
             store.read(object, section.bytes.clone())
         )?;
-        let decoder = {
-            let (section, table, listed) = (section.clone(), self.table.clone(), self.statement.columns.clone());
-            let (zone, settings) = (self.bindings.zone().clone(), self.settings.clone());
-            self.loader.context.host.cores.background(move || {
-                row_groups::check_section(&footer, &section, &bytes)?;
-                ParquetDecoder::new(footer, (&section, bytes), (&table, &listed), &zone, &settings)
-            })
-        };
-        let mut decoder = decoder.await.map_err(|error| error.context(store.url_of(&object.key)))?;
+        let (section, table, listed) = (section.clone(), self.table.clone(), self.statement.columns.clone());
+        let max_bytes = self.loader.settings.memory_bytes;
+        let check = move || CheckedSection::new(footer, (section, bytes), (&table, &listed), max_bytes);
+        self.loader.context.host.cores.background(check).await.map_err(|error| error.context(store.url_of(&object.key)))
+    }
+
+    async fn read_row_groups(&mut self, section: &Section) -> Result<()> {
+        let mut checked = self.fetch_row_groups(section).await?;
+        if checked.decoding_bytes() > self.decoding_bytes {
+            // The next section is likely to need about as much.
+            self.decoding_bytes = checked.decoding_bytes() / 8 * 9;
+            // Tasks that waited for more while they held some could wait for each other.
+            drop(checked);
+            self.memory = None;
+            self.memory = Some(self.loader.reserve(self.other_bytes + self.decoding_bytes).await?);
+            checked = self.fetch_row_groups(section).await?;
+        }
+        let (table, zone, settings) = (self.table.clone(), self.bindings.zone().clone(), self.settings.clone());
+        let decoder =
+            self.loader.context.host.cores.background(move || ParquetDecoder::new(checked, &table, &zone, &settings));
+        let mut decoder = decoder.await.map_err(|error| error.context(self.store.url_of(&section.object.key)))?;
         decoder.writer().rows_ended = section.rows_before;
         let mut decoder = self.decode(section, decoder, ParquetDecoder::load).await?;
         self.shuffle.write(decoder.writer().take_batch()).await

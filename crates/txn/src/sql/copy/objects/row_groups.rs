@@ -2,6 +2,9 @@
 //!
 //! A file's columns are matched with the table's by name, and its values are converted by SQL's assignment casts. The
 //! library panics on some malformed files, so every call into it is contained.
+//!
+//! What decoding will take is worked out from the [pages](super::pages), and reserved. But a page's own contents can ask for more, as
+//! one array of a billion nulls does. So the decoder also has a memory account, as a query has.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,7 +16,7 @@ use parquet::DecodeResult;
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::ArrowReaderMetadata;
 use parquet::arrow::push_decoder::{ParquetPushDecoder, ParquetPushDecoderBuilder};
-use parquet::basic::{Encoding, Type as PhysicalType};
+use parquet::basic::Type as PhysicalType;
 use parquet::column::page::{Page, PageReader};
 use parquet::column::reader::ColumnReaderImpl;
 use parquet::data_type::ByteArrayType;
@@ -24,10 +27,11 @@ use silt_core::catalog::Table;
 use silt_core::error::{SqlState, contain_panics};
 use silt_core::{ColumnType, Datum, Error, ErrorKind, Result};
 use silt_fold::load::TableLoader;
+use silt_host::memory::MemoryAccount;
 use silt_sql::types::TimeZone;
 use silt_store::{ExternalObject, ExternalStore};
 
-use super::page_checksums::check_page_checksums;
+use super::pages::{PageSizes, check_page_checksums, too_large};
 use super::parquet_types::{exact_footer, parquet_values};
 use super::section::Section;
 use super::thrift::check_footer;
@@ -43,12 +47,16 @@ const FOOTER_FRACTION: u64 = 16;
 const BATCH_BYTES: u64 = 2 << 20;
 const MAX_BATCH_ROWS: u64 = 8192;
 /// A column that is this large, and compressed this well, may have long strings among so many short ones that their average hides them.
-const DENSE_BYTES: i64 = 64 << 20;
-const DENSE_RATIO: i64 = 8;
+const DENSE_BYTES: u64 = 64 << 20;
+const DENSE_RATIO: u64 = 8;
 /// The strings of such a column are measured this many rows at a time.
 const ROWS_MEASURED: usize = 4;
-/// What decoding takes beside the section itself: a batch in two forms, and a page and a dictionary of each column.
+/// What decoding takes beside the section and its pages: a batch in two forms.
+const BATCHES_MEMORY_BYTES: u64 = 2 * BATCH_BYTES;
+/// What decoding takes beside the section, unless its pages are unusually large or many.
 pub(super) const DECODING_MEMORY_BYTES: u64 = 16 << 20;
+/// What a decoder may allocate beyond the memory for loads, however little that is.
+const SPARE_MEMORY_BYTES: u64 = 64 << 20;
 
 /// Runs the library on bytes from outside. Whatever goes wrong is the fault of those bytes.
 fn decoding<T>(decode: impl FnOnce() -> Result<T>) -> Result<T> {
@@ -94,11 +102,6 @@ fn parse_footer(footer: &[u8]) -> Result<ArrowReaderMetadata> {
     })
 }
 
-pub(super) fn too_large(what: &str, size_bytes: u64) -> Error {
-    let message = format!("{what} has {size_bytes} bytes, which is too large for this node's memory");
-    Error::invalid(SqlState::OUT_OF_MEMORY, message)
-}
-
 /// Divides an object into sections of at most `max_bytes`, or else of one row group. Also returns its number of rows.
 pub(super) fn divide(
     object: &ExternalObject,
@@ -136,37 +139,110 @@ fn bytes_of(group: &RowGroupMetaData) -> Option<Range<u64>> {
     ranges.reduce(|all, next| all.start.min(next.start)..all.end.max(next.end))
 }
 
-/// `bytes` are the section's.
-pub(super) fn check_section(footer: &ArrowReaderMetadata, section: &Section, bytes: &Bytes) -> Result<()> {
-    decoding(|| {
-        let groups =
-            &footer.metadata().row_groups()[section.row_groups.start as usize..section.row_groups.end as usize];
-        let within = |offset: u64| (offset - section.bytes.start) as usize;
-        check_page_checksums(groups, |range| Ok(bytes.slice(within(range.start)..within(range.end))))
-    })
+/// A section that has been fetched, and whose pages have been looked at.
+pub(super) struct CheckedSection {
+    footer: ArrowReaderMetadata,
+    section: Section,
+    bytes: Bytes,
+    /// The file's columns that are to be read, and their names in the table.
+    roots: Vec<usize>,
+    names: Vec<String>,
+    /// For each row group, the leaves under those columns.
+    groups: Vec<Vec<(usize, PageSizes)>>,
+    max_memory_bytes: u64,
 }
 
-/// How wide a decoded row of the columns under `roots` may be. A dictionary or a shared prefix is stored once, and may be in every row.
-fn row_bytes(group: &RowGroupMetaData, roots: &[usize], section: &Section, bytes: &Bytes) -> u64 {
-    let rows = group.num_rows().max(1);
-    let is_read = |leaf: usize| roots.contains(&group.schema_descr().get_column_root_idx(leaf));
-    let columns = group.columns().iter().enumerate().filter(|&(leaf, _)| is_read(leaf));
-    let repeated = columns.map(|(_, column)| {
-        let values_in_a_row = (column.num_values() / rows).max(1) as u64;
-        longest_word_bytes(column, section, bytes).unwrap_or(0).saturating_mul(values_in_a_row)
-    });
-    repeated.fold((group.total_byte_size() / rows).max(1) as u64, u64::saturating_add)
+impl CheckedSection {
+    /// `listed` are the columns that the statement names, if any. `bytes` are the section's.
+    pub fn new(
+        footer: ArrowReaderMetadata,
+        (section, bytes): (Section, Bytes),
+        (table, listed): (&Table, &[String]),
+        max_memory_bytes: u64,
+    ) -> Result<Self> {
+        let (roots, names) = match_columns(&footer, table, listed)?;
+        let max_memory_bytes = max_memory_bytes.max(DECODING_MEMORY_BYTES);
+        let groups = decoding(|| {
+            let within = |offset: u64| (offset - section.bytes.start) as usize;
+            let groups = groups_of(&footer, &section);
+            check_page_checksums(groups, |range| Ok(bytes.slice(within(range.start)..within(range.end))))?;
+            let is_read = |leaf: usize| roots.contains(&footer.parquet_schema().get_column_root_idx(leaf));
+            let measure = |(leaf, column): (usize, &ColumnChunkMetaData)| {
+                let (start, size_bytes) = column.byte_range();
+                let pages = &bytes[within(start)..][..size_bytes as usize];
+                Ok((leaf, PageSizes::of(column, pages, max_memory_bytes)?))
+            };
+            let leaves = |group: &RowGroupMetaData| {
+                group.columns().iter().enumerate().filter(|&(leaf, _)| is_read(leaf)).map(measure).collect()
+            };
+            groups.iter().map(leaves).collect()
+        })?;
+        let checked = Self { footer, section, bytes, roots, names, groups, max_memory_bytes };
+        match checked.pages_bytes() {
+            bytes if bytes > max_memory_bytes => Err(too_large("a set of one page of each column", bytes)),
+            _ => Ok(checked),
+        }
+    }
+
+    /// What decoding will take beside the section itself.
+    pub fn decoding_bytes(&self) -> u64 {
+        // A column's next page is decompressed while it still holds the last.
+        let largest_bytes = self.groups.iter().flatten().map(|(_, pages)| pages.largest_bytes).max().unwrap_or(0);
+        self.pages_bytes() + largest_bytes + BATCHES_MEMORY_BYTES
+    }
+
+    /// The decoder holds the dictionary and one page of each column.
+    fn pages_bytes(&self) -> u64 {
+        let held_bytes = |(_, pages): &(usize, PageSizes)| pages.dictionary_bytes + pages.largest_bytes;
+        self.groups.iter().map(|leaves| leaves.iter().map(held_bytes).sum()).max().unwrap_or(0)
+    }
+
+    /// How wide a decoded row may be. A dictionary or a shared prefix is stored once, and may be in every row.
+    fn row_bytes(&self) -> u64 {
+        let of_group = |(group, leaves): (&RowGroupMetaData, &Vec<(usize, PageSizes)>)| {
+            let rows = group.num_rows().max(1) as u64;
+            let of_leaf = |(leaf, pages): &(usize, PageSizes)| {
+                let word_bytes = longest_word_bytes(group.column(*leaf), pages, &self.section, &self.bytes);
+                let repeated_bytes =
+                    word_bytes.unwrap_or(size_of::<u64>() as u64).saturating_mul((pages.values / rows).max(1));
+                repeated_bytes.saturating_add(pages.total_bytes / rows)
+            };
+            leaves.iter().map(of_leaf).fold(0, u64::saturating_add)
+        };
+        groups_of(&self.footer, &self.section).iter().zip(&self.groups).map(of_group).fold(1, u64::max)
+    }
+}
+
+fn groups_of<'a>(footer: &'a ArrowReaderMetadata, section: &Section) -> &'a [RowGroupMetaData] {
+    &footer.metadata().row_groups()[section.row_groups.start as usize..section.row_groups.end as usize]
+}
+
+/// As [`decoding`], on a decoder's account. That may also fail because others have filled the node, which a load outlasts.
+fn decoding_on<T>(account: &MemoryAccount, decode: impl FnOnce() -> Result<T>) -> Result<T> {
+    let decoded = account.charge(|| decoding(decode));
+    match account.check() {
+        Err(error) if error.sql_state() == SqlState::OUT_OF_MEMORY => Err(error),
+        _ => decoded,
+    }
 }
 
 /// The longest string in a column, if it may be far longer than what is stored of it. What is malformed is left for the decoder to refuse.
-fn longest_word_bytes(column: &ColumnChunkMetaData, section: &Section, bytes: &Bytes) -> Option<u64> {
+fn longest_word_bytes(
+    column: &ColumnChunkMetaData,
+    sizes: &PageSizes,
+    section: &Section,
+    bytes: &Bytes,
+) -> Option<u64> {
     match column.column_type() {
         PhysicalType::BYTE_ARRAY => {}
         PhysicalType::FIXED_LEN_BYTE_ARRAY => return column.column_descr().type_length().try_into().ok(),
         _ => return None,
     }
-    let is_dense = column.uncompressed_size() > column.compressed_size().saturating_mul(DENSE_RATIO).max(DENSE_BYTES);
-    let needs_reading = is_dense || column.encodings().any(|encoding| encoding == Encoding::DELTA_BYTE_ARRAY);
+    let is_dense = sizes.total_bytes > column.byte_range().1.saturating_mul(DENSE_RATIO).max(DENSE_BYTES);
+    let needs_reading = is_dense || sizes.shares_prefixes;
+    if !needs_reading && sizes.dictionary_bytes == 0 {
+        return None;
+    }
     let start = (column.byte_range().0 - section.bytes.start) as i64;
     let within =
         column.clone().into_builder().set_dictionary_page_offset(None).set_data_page_offset(start).build().ok()?;
@@ -195,6 +271,7 @@ fn longest_word_bytes(column: &ColumnChunkMetaData, section: &Section, bytes: &B
 /// Turns the row groups of one section into changes. It does no I/O.
 pub(super) struct ParquetDecoder {
     decoder: ParquetPushDecoder,
+    account: MemoryAccount,
     pub row: CopyRow,
     /// The batch that is being written, and those of its rows that are still to come.
     columns: Vec<OutputColumn>,
@@ -202,28 +279,21 @@ pub(super) struct ParquetDecoder {
 }
 
 impl ParquetDecoder {
-    /// `listed` are the columns that the statement names, if any. `bytes` are the section's.
-    pub fn new(
-        footer: ArrowReaderMetadata,
-        (section, bytes): (&Section, Bytes),
-        (table, listed): (&Arc<Table>, &[String]),
-        zone: &TimeZone,
-        settings: &TxnSettings,
-    ) -> Result<Self> {
-        let (roots, names) = match_columns(&footer, table, listed)?;
-        let row = CopyRow::new(table, &names, zone, settings)?;
-        decoding(|| {
-            let numbers = section.row_groups.start as usize..section.row_groups.end as usize;
-            let groups = &footer.metadata().row_groups()[numbers.clone()];
-            let widest = groups.iter().map(|group| row_bytes(group, &roots, section, &bytes)).max().unwrap_or(1);
+    pub fn new(checked: CheckedSection, table: &Arc<Table>, zone: &TimeZone, settings: &TxnSettings) -> Result<Self> {
+        let row = CopyRow::new(table, &checked.names, zone, settings)?;
+        let account = MemoryAccount::new(checked.max_memory_bytes + SPARE_MEMORY_BYTES);
+        let decoder = decoding_on(&account, || {
+            let batch_rows = (BATCH_BYTES / checked.row_bytes()).clamp(1, MAX_BATCH_ROWS);
+            let CheckedSection { footer, section, bytes, roots, .. } = checked;
             let builder = ParquetPushDecoderBuilder::new_with_metadata(footer);
             let projection = ProjectionMask::roots(builder.parquet_schema(), roots);
-            let builder = builder.with_projection(projection).with_row_groups(numbers.collect());
-            let builder = builder.with_batch_size((BATCH_BYTES / widest).clamp(1, MAX_BATCH_ROWS) as usize);
-            let mut decoder = builder.build().map_err(Error::corrupt)?;
-            decoder.push_range(section.bytes.clone(), bytes).map_err(Error::corrupt)?;
-            Ok(Self { decoder, row, columns: Vec::new(), rows: 0..0 })
-        })
+            let numbers = section.row_groups.map(|number| number as usize).collect();
+            let builder = builder.with_projection(projection).with_row_groups(numbers);
+            let mut decoder = builder.with_batch_size(batch_rows as usize).build().map_err(Error::corrupt)?;
+            decoder.push_range(section.bytes, bytes).map_err(Error::corrupt)?;
+            Ok(decoder)
+        })?;
+        Ok(Self { decoder, account, row, columns: Vec::new(), rows: 0..0 })
     }
 
     /// Decodes the remaining rows. Returns false if it had to stop because the writer needs a refill.
@@ -231,7 +301,7 @@ impl ParquetDecoder {
         while !self.row.writer.needs_refill() {
             match self.rows.next() {
                 Some(row) => self.write_row(row)?,
-                None if decoding(|| self.next_batch())? => {}
+                None if decoding_on(&self.account.clone(), || self.next_batch())? => {}
                 None => return Ok(true),
             }
         }
@@ -251,6 +321,7 @@ impl ParquetDecoder {
 
     /// Returns false at the end.
     fn next_batch(&mut self) -> Result<bool> {
+        self.columns.clear();
         let batch = match self.decoder.try_decode().map_err(Error::corrupt)? {
             DecodeResult::Data(batch) => batch,
             DecodeResult::Finished => return Ok(false),
@@ -314,6 +385,8 @@ fn output_for(field: &Field, values: &ArrayRef, to: ColumnType, zone: &TimeZone)
 mod tests {
     use datafusion::arrow::array::{Int64Array, StringArray};
     use parquet::arrow::ArrowWriter;
+    use parquet::basic::Compression;
+    use parquet::file::properties::WriterProperties;
     use silt_core::{Schema, TableId};
 
     use super::*;
@@ -328,13 +401,44 @@ mod tests {
         let mut rows = 0;
         for section in divide(&object, &footer, 1)?.0 {
             let part = Bytes::copy_from_slice(&bytes[section.bytes.start as usize..section.bytes.end as usize]);
-            check_section(&footer, &section, &part)?;
+            let checked = CheckedSection::new(footer.clone(), (section, part), (&table, &[]), 0)?;
             let (zone, settings) = (TimeZone::utc(), TxnSettings::default());
-            let mut decoder = ParquetDecoder::new(footer.clone(), (&section, part), (&table, &[]), &zone, &settings)?;
+            let mut decoder = ParquetDecoder::new(checked, &table, &zone, &settings)?;
             decoder.load()?;
             rows += decoder.row.writer.rows_ended;
         }
         Ok(rows)
+    }
+
+    /// A file with one page of names, which has this many megabytes once it is decompressed.
+    fn one_page(megabytes: usize, compression: Compression) -> Vec<u8> {
+        let ids: ArrayRef = Arc::new(Int64Array::from_iter_values(0..megabytes as i64 * 4));
+        let names: ArrayRef = Arc::new(StringArray::from(vec!["x".repeat(250_000); ids.len()]));
+        let batch = RecordBatch::try_from_iter([("id", ids), ("name", names)]).unwrap();
+        let properties = WriterProperties::builder().set_compression(compression).set_dictionary_enabled(false);
+        let properties = properties.set_data_page_size_limit(1 << 30).build();
+        let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), Some(properties)).unwrap();
+        writer.write(&batch).unwrap();
+        writer.into_inner().unwrap()
+    }
+
+    #[test]
+    fn a_page_that_is_too_large_for_the_memory_is_refused() {
+        let file = one_page(20, Compression::ZSTD(<_>::default()));
+        assert_eq!(load(&file).unwrap_err().sql_state(), SqlState::OUT_OF_MEMORY);
+    }
+
+    #[test]
+    fn a_page_that_understates_its_size_is_refused_before_the_library_decompresses_it() {
+        for compression in [Compression::GZIP(<_>::default()), Compression::BROTLI(<_>::default())] {
+            let mut file = one_page(3, compression);
+            assert!(load(&file).is_ok());
+            let footer = parse_footer(&file[file.len() - footer_bytes(&file, u64::MAX).unwrap() as usize..]).unwrap();
+            // The header begins with the kind of page, and then has the size in four bytes.
+            let size_end = footer.metadata().row_group(0).column(1).data_page_offset() as usize + 6;
+            file[size_end] = 1;
+            assert!(load(&file).unwrap_err().message.ends_with("is larger than it says"));
+        }
     }
 
     #[test]
