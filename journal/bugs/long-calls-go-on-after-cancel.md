@@ -11,5 +11,5 @@ a regular expression, over arrays in `@>` and `&&`, over the levels of JSON, and
 
 **Cost.** A trim with a list of characters, and `levenshtein`, no longer use DataFusion's kernels. That has not been timed.
 
-**Still open.** One `LIKE`, and one search for a regular expression, are single calls into libraries, and take as long as the text times the pattern. Logical planning
+**What it left,** which has since been [fixed](x-6-searches-and-planning.md). One `LIKE`, and one search for a regular expression, are single calls into libraries, and take as long as the text times the pattern. Logical planning
 now [stops](x-7-planning-without-bound.md), but physical planning does not, and takes exponential time over some nested casts. A call that nobody has cancelled still keeps its thread until it ends.

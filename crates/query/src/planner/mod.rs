@@ -140,6 +140,16 @@ pub(crate) fn optimise(plan: LogicalPlan, state: &SessionState) -> datafusion::c
         .map_err(to_datafusion)?
 }
 
+/// DataFusion's physical planner is async, but it yields only for a scan. So each of its stints is [stoppable].
+pub(crate) async fn physical_plan(plan: &LogicalPlan, state: &SessionState) -> datafusion::common::Result<crate::Plan> {
+    let mut planning = state.query_planner().create_physical_plan(plan, state);
+    std::future::poll_fn(|context| match stoppable(|| Ok(planning.as_mut().poll(context))) {
+        Ok(polled) => polled,
+        Err(error) => std::task::Poll::Ready(Err(to_datafusion(error))),
+    })
+    .await
+}
+
 /// Runs the passes over the plan, and works out the result's columns.
 fn analyse(plan: LogicalPlan, relations: &Relations<'_>) -> Result<(LogicalPlan, Vec<ResultColumn>)> {
     allow::check(&plan)?;

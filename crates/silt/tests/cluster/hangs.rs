@@ -209,6 +209,8 @@ async fn one_long_call_of_a_function_stops_on_every_node_when_it_is_cancelled() 
         "levenshtein(repeat('a', 3000000 + N), repeat('b', 3000000))",
         "string_to_array(repeat('a', 900000 + N) || 'b', NULL) @> string_to_array(repeat('b', 900000), NULL)",
         "('[' || repeat('0,', 300000 + N) || '1]')::jsonb @> ('[' || repeat('1,', 300000) || '1]')::jsonb",
+        "repeat('a', 20000000 + N) ILIKE '%' || repeat('a_', 30000) || 'b'",
+        "repeat('a', 20000000 + N) ~ (repeat('.*a.', 400) || 'a.{250}[bc]')",
     ] {
         // The first is computed while the query is planned, and the second by its tasks.
         for n in ["0", "k::int"] {
@@ -220,6 +222,13 @@ async fn one_long_call_of_a_function_stops_on_every_node_when_it_is_cancelled() 
         }
     }
 
+    for aggregate in ["stddev", "sum"] {
+        let frame = format!("{aggregate}(g::float8) OVER (ORDER BY g ROWS BETWEEN 1 FOLLOWING AND 900000 FOLLOWING)");
+        let sql = format!("SELECT max(x) FROM (SELECT {frame} x FROM generate_series(1, 1000000) g) t");
+        assert_eq!(error_code(&client, &sql).await, "57014", "{sql}");
+        until_idle(&cluster, "query-1").await;
+    }
+
     // These need not be stopped, since they are linear.
     rows(&client, "RESET statement_timeout").await;
     let (text, letters) = ("repeat('a', 2000000) || 'z'", "repeat('b', 2000000) || 'aa'");
@@ -228,6 +237,20 @@ async fn one_long_call_of_a_function_stops_on_every_node_when_it_is_cancelled() 
     let trimmed = format!("btrim({text}, {letters}), ltrim(({text})::bytea, ({letters})::bytea)");
     let sql = format!("SELECT {translated}, {trimmed}, levenshtein('kitten', 'sitting'), levenshtein('', 'é')");
     assert_eq!(rows(&client, &sql).await, [r"t|z|\x7a|3|1"]);
+    let keys = "string_to_array(repeat('b,', 300000), ',')";
+    let sql = format!(
+        r#"SELECT ('[' || repeat('"b",', 300000) || '1]')::jsonb - {keys}, '{{"a": 1, "b": 2}}'::jsonb - {keys}"#
+    );
+    assert_eq!(rows(&client, &sql).await, [r#"[1]|{"a": 1}"#]);
+}
+
+#[tokio::test]
+async fn casts_that_nest_once_their_projections_are_merged_are_planned() {
+    let (_cluster, client) = with_table(&["--query-nodes=1"], 2).await;
+    rows(&client, "SET statement_timeout = '2min'").await;
+    let level = |below| format!("SELECT ((x > 1) IS NOT TRUE)::int x FROM ({below}) t");
+    let sql = (0..40).fold("SELECT g x FROM generate_series(1, 2) g".to_owned(), |below, _| level(below));
+    assert_eq!(rows(&client, &sql).await, ["1", "1"]);
 }
 
 /// The node has memory to spare, but the cursors' joins hold its whole budget for operators.

@@ -9,6 +9,16 @@ use datafusion::common::{Result, ScalarValue, internal_err};
 use datafusion::logical_expr::Accumulator;
 
 use super::float_sum::checked_add;
+use crate::cancel;
+use crate::error::to_datafusion;
+
+/// A frame of fewer rows is too quick to be worth asking whether its query has been cancelled.
+const LONG_FRAME_ROWS: usize = 256;
+
+/// Call it before going through a frame. One call into a window does that for each row of a partition.
+pub(super) fn check_if_long(frame_rows: usize) -> Result<()> {
+    if frame_rows < LONG_FRAME_ROWS { Ok(()) } else { cancel::check().map_err(to_datafusion) }
+}
 
 #[derive(Debug)]
 pub(super) struct FloatFrame {
@@ -32,6 +42,7 @@ impl Accumulator for FloatFrame {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
+        check_if_long(self.values.len())?;
         let divisor = if self.averages { self.values.len() as f64 } else { 1.0 };
         let sum = self.values.iter().copied().try_fold(-0.0, checked_add)?;
         Ok((!self.values.is_empty()).then_some(sum / divisor).into())

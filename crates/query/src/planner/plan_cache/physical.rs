@@ -85,7 +85,7 @@ impl BoundPlan {
             Some(ScalarUDF::from(Unknown { index, name: format!("${}", index + 1), ty, signature }).call(Vec::new()))
         };
         let plan = rewrite(self.generic.plan.clone(), table, unknown)?;
-        let layout = state.query_planner().create_physical_plan(&plan, state).await?;
+        let layout = crate::planner::physical_plan(&plan, state).await?;
         copy(&layout, &scans.iter().map(|scan| as_scan(scan).without_rows()).collect_vec(), None)
     }
 }

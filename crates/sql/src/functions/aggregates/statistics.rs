@@ -20,6 +20,7 @@ use datafusion::logical_expr::{
 use super::moments::{ENCODED_BYTES, Moments};
 use crate::functions::arithmetic::exact_scale;
 use crate::functions::float_sum::overflow;
+use crate::functions::sliding::check_if_long;
 
 /// The result for a set of at least one point.
 type StatisticFormula = fn(&Moments) -> Option<f64>;
@@ -325,6 +326,7 @@ impl Accumulator for MovingFrame {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
+        check_if_long(self.points.len())?;
         self.finisher.result(self.points.iter().copied().collect())
     }
 

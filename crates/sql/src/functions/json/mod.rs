@@ -8,6 +8,8 @@ mod document;
 pub(super) mod members;
 pub mod order;
 
+use std::collections::HashSet;
+
 use datafusion::arrow::array::{ArrayRef, AsArray};
 use datafusion::arrow::datatypes::DataType;
 use silt_core::error::SqlState;
@@ -179,8 +181,11 @@ pub(super) fn has_keys(json: &str, keys: TextArray, needs_all: bool) -> Result<b
 pub(super) fn without_keys(json: &str, keys: TextArray) -> Result<String> {
     let mut level = Level::read(json)?;
     match &mut level {
-        Level::Object(members) => members.retain(|name, _| !keys.contains(&Some(name))),
-        Level::Array(elements) => elements.retain(|element| keys.iter().flatten().all(|key| string(key) != *element)),
+        Level::Object(members) => keys.into_iter().flatten().for_each(|key| _ = members.remove(key)),
+        Level::Array(elements) => {
+            let unwanted: HashSet<_> = keys.into_iter().flatten().map(string).collect();
+            elements.retain(|element| !unwanted.contains(*element));
+        }
         Level::Scalar(_) => return Err(invalid_argument("cannot delete from a scalar")),
     }
     Ok(level.to_string())

@@ -7,7 +7,7 @@ use datafusion::logical_expr::{Expr, Like, lit};
 use super::{LISTS, List, ListEntry};
 use crate::functions::rowwise::{Row, TEXT_ARRAY, TEXT_ARRAYS};
 use crate::functions::signature::Type::{self, *};
-use crate::functions::text::{self, encodings, format, int};
+use crate::functions::text::{self, encodings, format, int, like};
 use crate::functions::{Call, regex};
 
 pub(super) fn list(list: &mut List) {
@@ -130,27 +130,41 @@ fn encoding(list: &mut List) {
     list.postgres("sha512").delegate(&[Bytea], Bytea, crypto::sha512());
 }
 
-/// These end up as DataFusion's `LIKE`, which its optimiser understands.
+/// With a plain pattern these end up as DataFusion's `LIKE`, which its optimiser understands.
 fn wildcards(list: &mut List) {
     list.postgres("like_escape").kernel(&[Text, Text], Text, |call| call.map2(text::like_escape));
     list.internal("bytes_as_characters")
         .kernel(&[Bytea], Text, |call| call.map1(|bytes| Ok(text::bytes_as_characters(bytes))));
+    list.internal("matches_like").kernel(&[Text, Text], Bool, like::like);
     for (name, is_negated, ignores_case) in
         [("~~", false, false), ("!~~", true, false), ("~~*", false, true), ("!~~*", true, true)]
     {
         let like = move |operands: Vec<Expr>| {
             let [text, pattern] = <[Expr; 2]>::try_from(operands).expect("it has two parameters");
+            let is_plain = literal_text(&pattern).is_some_and(like::is_plain);
             let pattern =
                 call_kernel("like_escape", &[Text, Text], vec![pattern, lit(ScalarValue::new_utf8view("\\"))]);
             // Arrow would fold cases, which differs from lowering them for such letters as `İ` and `ς`.
             let cased = |text| if ignores_case { call_kernel("lower", &[Text], vec![text]) } else { text };
-            Expr::Like(Like::new(is_negated, cased(text).into(), cased(pattern).into(), None, false))
+            let (text, pattern) = (cased(text), cased(pattern));
+            if is_plain {
+                return Expr::Like(Like::new(is_negated, text.into(), pattern.into(), None, false));
+            }
+            let matches = call_kernel("matches_like", &[Text, Text], vec![text, pattern]);
+            if is_negated { !matches } else { matches }
         };
         let entry = list.operator(name).inline(&[Text, Text], Bool, like);
         if !ignores_case {
             let as_text = |bytes| call_kernel("bytes_as_characters", &[Bytea], vec![bytes]);
             entry.inline(&[Bytea, Bytea], Bool, move |operands| like(operands.into_iter().map(as_text).collect()));
         }
+    }
+}
+
+fn literal_text(expr: &Expr) -> Option<&str> {
+    match expr {
+        Expr::Cast(cast) if cast.field.data_type().is_string() => literal_text(&cast.expr),
+        _ => expr.as_literal()?.try_as_str()?,
     }
 }
 

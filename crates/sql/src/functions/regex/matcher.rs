@@ -16,10 +16,10 @@ use std::cell::OnceCell;
 use std::ops::Range;
 use std::rc::Rc;
 
-use regex_automata::{Anchored, Input, MatchKind, meta};
-use silt_core::error::SqlState;
+use regex_automata::MatchKind;
 use silt_core::{Error, Result};
 
+use super::automaton::{Automaton, too_complex};
 use crate::cancel;
 
 /// A search of less text than this is too quick to be worth asking first whether its query has been cancelled.
@@ -38,7 +38,7 @@ pub(super) struct PatternNode {
     /// `None` if it has no quantifier or alternative.
     pub preference: Option<Preference>,
     pub form: PatternForm,
-    automaton: OnceCell<meta::Regex>,
+    automaton: OnceCell<Automaton>,
 }
 
 pub(super) enum PatternForm {
@@ -61,19 +61,19 @@ pub(super) struct Regex {
     root: Rc<PatternNode>,
     group_count: usize,
     /// Finds where the earliest match starts, which is the same under Perl's rules.
-    searcher: meta::Regex,
+    searcher: Automaton,
 }
 
 impl Regex {
     pub(super) fn new(root: Rc<PatternNode>, group_count: usize) -> Result<Self> {
-        Ok(Self { searcher: compile(&root.source, MatchKind::LeftmostFirst)?, root, group_count })
+        Ok(Self { searcher: Automaton::new(&root.source, MatchKind::LeftmostFirst)?, root, group_count })
     }
 
     pub(super) fn group_count(&self) -> usize {
         self.group_count
     }
 
-    pub(super) fn is_match(&self, text: &str) -> bool {
+    pub(super) fn is_match(&self, text: &str) -> Result<bool> {
         self.searcher.is_match(text)
     }
 
@@ -81,8 +81,8 @@ impl Regex {
     pub(super) fn matches(&self, text: &str, start: usize) -> impl Iterator<Item = Result<Range<usize>>> {
         let mut next_start = Some(start);
         std::iter::from_fn(move || {
-            let some_match = self.searcher.find(Input::new(text).range(next_start.take()?..))?.range();
-            let found = self.preferred(text, some_match);
+            let some_match = self.searcher.earliest(text, next_start.take()?).transpose()?;
+            let found = some_match.and_then(|span| self.preferred(text, span));
             if let Ok(span) = &found {
                 let step = if span.is_empty() { text[span.end..].chars().next().map(char::len_utf8) } else { Some(0) };
                 next_start = step.map(|step| span.end + step);
@@ -122,14 +122,6 @@ fn check_if_long(text: &str) -> Result<()> {
     if text.len() < LONG_TEXT_BYTES { Ok(()) } else { cancel::check() }
 }
 
-fn compile(source: &str, kind: MatchKind) -> Result<meta::Regex> {
-    meta::Regex::builder().configure(meta::Config::new().match_kind(kind)).build(source).map_err(|_| too_complex())
-}
-
-pub(super) fn too_complex() -> Error {
-    Error::invalid(SqlState::INVALID_REGEX, "the regular expression is too complex")
-}
-
 impl PatternNode {
     pub(super) fn new(source: String, preference: Option<Preference>, form: PatternForm) -> Rc<Self> {
         Rc::new(Self { source, preference, form, automaton: OnceCell::new() })
@@ -145,11 +137,11 @@ impl PatternNode {
         let automaton = match self.automaton.get() {
             Some(automaton) => automaton,
             None => {
-                let compiled = compile(&self.source, MatchKind::All)?;
+                let compiled = Automaton::new(&self.source, MatchKind::All)?;
                 self.automaton.get_or_init(|| compiled)
             }
         };
-        Ok(automaton.search_half(&Input::new(text).range(within).anchored(Anchored::Yes)).map(|end| end.offset()))
+        automaton.longest(text, within)
     }
 
     fn matches_all_of(&self, text: &str, span: Range<usize>) -> Result<bool> {

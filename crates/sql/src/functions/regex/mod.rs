@@ -1,7 +1,8 @@
 //! Regular expressions: `~`, `SIMILAR TO`, `substring(… FROM pattern)` and the `regexp_` functions.
 //!
-//! [`syntax`] reads a pattern, and [`matcher`] finds the match that PostgreSQL would find.
+//! [`syntax`] reads a pattern, and [`matcher`] finds the match that PostgreSQL would find, by asking an [`automaton`].
 
+mod automaton;
 mod matcher;
 mod syntax;
 
@@ -76,12 +77,12 @@ fn nth_group(row: Row, flags_argument: usize) -> Result<Option<Range<usize>>> {
 }
 
 pub(super) fn is_match(row: Row) -> Result<bool> {
-    Ok(without_global(row, 2)?.is_match(row.text(0)))
+    without_global(row, 2)?.is_match(row.text(0))
 }
 
 /// For the operators, whose flags are part of their names.
 pub(super) fn is_match_with(row: Row, flags: &str) -> Result<bool> {
-    Ok(compiled(row.text(1), Flags::default().with(flags)?)?.is_match(row.text(0)))
+    compiled(row.text(1), Flags::default().with(flags)?)?.is_match(row.text(0))
 }
 
 pub(super) fn count(row: Row) -> Result<i32> {

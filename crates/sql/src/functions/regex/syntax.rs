@@ -11,7 +11,8 @@ use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
-use super::matcher::{PatternForm, PatternNode, Preference, Regex, too_complex};
+use super::automaton::too_complex;
+use super::matcher::{PatternForm, PatternNode, Preference, Regex};
 use crate::functions::text::{invalid_argument, lower_letter, upper_letter};
 
 /// These bound the stack and the memory that a pattern can take.

@@ -4,6 +4,7 @@
 
 pub(super) mod encodings;
 pub(super) mod format;
+pub(super) mod like;
 
 use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
