@@ -21,7 +21,7 @@ use super::prepared::{Described, Prepared};
 use super::statement::Statement;
 use super::words::{StatementWords, split};
 use super::{Session, resend};
-use crate::wire::{Bind, Formats, NamedObject, violation};
+use crate::wire::{Bind, Formats, NamedObject, ProtocolStep, violation};
 
 /// The type `unknown`, which a client may give for a parameter whose type it leaves open.
 const UNKNOWN_OID: u32 = 705;
@@ -140,7 +140,8 @@ impl Session {
         });
         let parameters = Vec::from_iter(parameters);
         let columns_bytes: usize = columns.iter().flatten().map(|column| size_of_val(column) + column.name.len()).sum();
-        let memory = self.memory_to_keep(prepared.is_named, size_of_val(&parameters[..]) + columns_bytes).await?;
+        let bytes = size_of_val(&parameters[..]) + columns_bytes;
+        let memory = self.memory_to_keep(prepared.is_named, ProtocolStep::Describe, bytes).await?;
         let described = Described { parameters, columns, memory };
         Ok(prepared.described.get_or_init(|| described))
     }

@@ -16,7 +16,7 @@ use super::Session;
 use super::cursor::ResultCursor;
 use super::prepared::Prepared;
 use super::statement::Statement;
-use crate::wire::{Formats, HeldMemory};
+use crate::wire::{Formats, HeldMemory, ProtocolStep};
 
 /// The limit is low because each portal may keep a query running.
 const MAX_PORTALS: usize = 64;
@@ -72,7 +72,7 @@ impl Session {
         let size_of_parameter =
             |parameter: &Parameter| size_of_val(parameter) + parameter.bytes.as_ref().map_or(0, Bytes::len);
         let bytes = size_of::<Portal>() + name.len() + portal.parameters.iter().map(size_of_parameter).sum::<usize>();
-        portal._memory = self.memory_to_keep(!name.is_empty(), bytes).await?;
+        portal._memory = self.memory_to_keep(!name.is_empty(), ProtocolStep::Run, bytes).await?;
         if !name.is_empty() {
             // A parameter is a slice of the connection's buffer, and would keep all of that.
             let values = portal.parameters.iter_mut().filter_map(|parameter| parameter.bytes.as_mut());

@@ -14,7 +14,7 @@ use silt_sql::PgType;
 use super::Session;
 use super::diagnosis::with_position;
 use super::statement::Statement;
-use crate::wire::HeldMemory;
+use crate::wire::{HeldMemory, ProtocolStep};
 
 const MAX_STATEMENTS: usize = 10_000;
 
@@ -86,7 +86,7 @@ impl Session {
             return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "the session has too many prepared statements"));
         }
         let bytes = size_of::<Prepared>() + name.len() + text_bytes + size_of_val(&prepared.declared_oids[..]);
-        let memory = self.memory_to_keep(is_named, bytes).await?;
+        let memory = self.memory_to_keep(is_named, ProtocolStep::Parse, bytes).await?;
         self.statements.insert(name, Arc::new(Prepared { is_named, memory, ..prepared }));
         Ok(())
     }
@@ -101,8 +101,17 @@ impl Session {
     }
 
     /// Pays for a statement or a portal, or for a part of one.
-    pub(super) async fn memory_to_keep(&mut self, is_named: bool, bytes: usize) -> Result<HeldMemory> {
-        if is_named { self.client.budgets.for_lasting(bytes) } else { self.client.budgets.for_passing(bytes).await }
+    pub(super) async fn memory_to_keep(
+        &mut self,
+        is_named: bool,
+        step: ProtocolStep,
+        bytes: usize,
+    ) -> Result<HeldMemory> {
+        if is_named {
+            self.client.budgets.for_lasting(bytes)
+        } else {
+            self.client.budgets.for_passing(step, bytes).await
+        }
     }
 
     pub(super) fn statement_named(&self, name: &str) -> Result<Arc<Prepared>> {

@@ -2,6 +2,9 @@
 //!
 //! No role can take a budget from the others. One may hold two thirds of it, and never more than seven eighths of what the
 //! others have left. A role's requests wait in a queue of its own, so a small one never waits behind another role's large one.
+//!
+//! A session holds its statement while it waits for room to describe it, and both while it waits to bind it. So each [`ProtocolStep`] has
+//! a queue of its own, and the earlier ones leave room for the later.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
@@ -22,6 +25,26 @@ use crate::PostgresSettings;
 pub(crate) const FREE_BYTES: usize = 64 << 10;
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
+/// What a session wants memory for, in the order of the extended protocol.
+#[derive(Clone, Copy)]
+pub(crate) enum ProtocolStep {
+    Parse,
+    Describe,
+    /// Binding and running a statement, and whatever has no earlier step.
+    Run,
+}
+
+impl ProtocolStep {
+    /// Sessions at this step take no more once they hold this many quarters of what their role may.
+    fn quarters(self) -> u64 {
+        match self {
+            Self::Parse => 2,
+            Self::Describe => 1,
+            Self::Run => 4,
+        }
+    }
+}
+
 /// One session's view of the budgets.
 #[derive(Clone)]
 pub(crate) struct SessionBudgets {
@@ -41,6 +64,7 @@ pub(crate) struct SessionBudgets {
 pub(crate) struct HeldMemory {
     _of_all: Option<Reservation>,
     of_role: Option<Reservation>,
+    _of_step: Option<Reservation>,
 }
 
 impl HeldMemory {
@@ -76,12 +100,12 @@ impl SessionBudgets {
     }
 
     /// A message that needs more than a whole share waits until it is its role's only one.
-    pub(super) async fn for_message(&self, bytes: usize) -> Result<HeldMemory> {
-        self.messages.wait_for((bytes as u64).min(self.messages.share_bytes())).await
+    pub(super) async fn for_message(&self, step: ProtocolStep, bytes: usize) -> Result<HeldMemory> {
+        self.messages.wait_for(step, (bytes as u64).min(self.messages.share_bytes())).await
     }
 
-    pub async fn for_passing(&self, bytes: usize) -> Result<HeldMemory> {
-        self.passing.take_if_long(bytes).await
+    pub async fn for_passing(&self, step: ProtocolStep, bytes: usize) -> Result<HeldMemory> {
+        self.passing.take_if_long(step, bytes).await
     }
 
     /// Whether sessions that are between statements should give back what they hold of that.
@@ -90,7 +114,7 @@ impl SessionBudgets {
     }
 
     pub(super) async fn for_row(&self, bytes: usize) -> Result<HeldMemory> {
-        self.rows.take_if_long(bytes).await
+        self.rows.take_if_long(ProtocolStep::Run, bytes).await
     }
 
     /// Fails if [`Self::for_row`] could never succeed.
@@ -102,10 +126,10 @@ impl SessionBudgets {
     pub fn for_lasting(&self, bytes: usize) -> Result<HeldMemory> {
         let own = self.allowance.reserve(0);
         if own.try_grow(bytes as u64) {
-            return Ok(HeldMemory { _of_all: Some(own), of_role: None });
+            return Ok(HeldMemory { _of_all: Some(own), ..HeldMemory::default() });
         }
         self.lasting.check_size(bytes as u64)?;
-        self.lasting.try_take(bytes as u64).ok_or_else(|| {
+        self.lasting.try_take(ProtocolStep::Run, bytes as u64).ok_or_else(|| {
             Error::over_budget(
                 "prepared statements, cursors and savepoints fill this role's share of the node's memory",
             )
@@ -124,6 +148,12 @@ struct RoleBudget {
 
 #[derive(Default)]
 struct RoleShare {
+    held: ByteBudget,
+    steps: [StepShare; 3],
+}
+
+#[derive(Default)]
+struct StepShare {
     held: ByteBudget,
     queue: tokio::sync::Mutex<()>,
 }
@@ -151,34 +181,41 @@ impl RoleBudget {
         Ok(())
     }
 
-    fn try_take(&self, bytes: u64) -> Option<HeldMemory> {
+    fn try_take(&self, step: ProtocolStep, bytes: u64) -> Option<HeldMemory> {
         let _alone = self.shares.lock();
         let own_bytes = self.own.held.used_bytes();
         let left_by_others = (self.all.limit_bytes() + own_bytes).saturating_sub(self.all.used_bytes());
-        (own_bytes + bytes <= self.share_bytes().min(left_by_others / 8 * 7))
-            .then(|| HeldMemory { _of_all: Some(self.all.reserve(bytes)), of_role: Some(self.own.held.reserve(bytes)) })
+        let max_bytes = self.share_bytes().min(left_by_others / 8 * 7);
+        let of_step = &self.own.steps[step as usize].held;
+        (own_bytes + bytes <= max_bytes && of_step.used_bytes() * 4 <= max_bytes * step.quarters()).then(|| {
+            HeldMemory {
+                _of_all: Some(self.all.reserve(bytes)),
+                of_role: Some(self.own.held.reserve(bytes)),
+                _of_step: Some(of_step.reserve(bytes)),
+            }
+        })
     }
 
-    async fn take_if_long(&self, bytes: usize) -> Result<HeldMemory> {
+    async fn take_if_long(&self, step: ProtocolStep, bytes: usize) -> Result<HeldMemory> {
         if bytes <= FREE_BYTES {
             return Ok(HeldMemory::default());
         }
         self.check_size(bytes as u64)?;
-        Box::pin(self.wait_for(bytes as u64)).await
+        Box::pin(self.wait_for(step, bytes as u64)).await
     }
 
     /// The time runs only at the head of the queue, so a long queue that keeps moving fails nobody.
-    async fn wait_for(&self, bytes: u64) -> Result<HeldMemory> {
+    async fn wait_for(&self, step: ProtocolStep, bytes: u64) -> Result<HeldMemory> {
         let taken = async {
             loop {
-                match self.try_take(bytes) {
+                match self.try_take(step, bytes) {
                     Some(held) => return held,
                     None => sleep(POLL_INTERVAL).await,
                 }
             }
         };
         let in_turn = async {
-            let _turn = self.own.queue.lock().await;
+            let _turn = self.own.steps[step as usize].queue.lock().await;
             timeout(self.max_wait, taken).await
         };
         let waited = waiting_for(|| "memory for a message".to_owned(), in_turn).await;

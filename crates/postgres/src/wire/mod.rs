@@ -20,7 +20,7 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-pub(crate) use self::budgets::{FREE_BYTES, HeldMemory, SessionBudgets};
+pub(crate) use self::budgets::{FREE_BYTES, HeldMemory, ProtocolStep, SessionBudgets};
 pub use self::encryption::ClientTls;
 use self::encryption::Socket;
 pub(crate) use self::reply::{ReplyBuffer, Severity};
@@ -198,7 +198,8 @@ impl Client {
             Some((_, deadline)) => *deadline,
             None => {
                 self.flush().await?;
-                let room = self.budgets.for_message(MESSAGE_COPIES * bytes).await?;
+                let step = if self.input.first() == Some(&b'P') { ProtocolStep::Parse } else { ProtocolStep::Run };
+                let room = self.budgets.for_message(step, MESSAGE_COPIES * bytes).await?;
                 // The buffer would otherwise grow by doubling.
                 self.input.reserve(HEADER_BYTES + bytes + BUFFER_BYTES);
                 let allowed = SEND_TIME + Duration::from_secs((bytes / MIN_BYTES_PER_SECOND) as u64);

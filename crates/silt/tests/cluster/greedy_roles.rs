@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use crate::harness::{Cluster, PATIENCE, connect, error_code, eventually, rows};
@@ -105,6 +106,25 @@ async fn the_idle_sessions_of_a_pool_leave_room_for_long_statements() {
         }
         pool.push(wire);
     }
+}
+
+/// Ten of the statements would leave no room for any of their portals, and ten of their messages none for a `Bind`.
+#[tokio::test]
+async fn long_statements_that_come_at_once_do_not_wait_for_each_other() {
+    let settings =
+        "--set=postgres.session_bytes=9000000,postgres.message_buffer_bytes=6000000,postgres.memory_timeout=1h";
+    let cluster = Cluster::with(&["--query-nodes=1", settings]).await;
+    let long = "a".repeat(199_000);
+    let sql = format!("SELECT length($1::text || '{long}')");
+    let run = async |mut wire: Wire| {
+        assert_eq!(wire.talk(&[parse("", &sql), sync()]).await, "1 Z(I)");
+        // The others come meanwhile.
+        sleep(Duration::from_millis(500)).await;
+        let replies = wire.talk(&[bind("", "", &[&long]), execute("", 0), sync()]).await;
+        assert!(replies.contains("398000"), "{replies}");
+    };
+    let wires = join_all((0..40).map(|_| Wire::connect(cluster.port))).await;
+    timeout(PATIENCE, join_all(wires.into_iter().map(run))).await.unwrap();
 }
 
 #[tokio::test]
