@@ -45,7 +45,10 @@ The first two tests use only what the old code had too, and were run on it uncha
 A fourth test keeps the checker honest: it must find the hang in a bare `Shared`. Clippy now refuses `.shared()`.
 
 **What this does not show.** That this race caused seed 8901 is still likely and unproved, because that run left no stacks.
-DataFusion's own joins still share their build side through a `Shared`, among the partitions of one query.
+DataFusion's own joins still share their build side through a `Shared`, among the partitions of one query. By reading, they cannot lose a wake-up,
+because step 3 cannot happen. A partition that waits for the build side has returned no row, so no limit has ended it and no consumer is holding it back. Each
+operator above it waits for it alone, in a task of its own, and polls it again when it is woken. `InterleaveExec` would not, but only a rule that is turned off
+makes one. Such a partition is dropped only with its whole attempt. If that reading is wrong, the query fails with `40001` after `engine.stall_timeout`.
 
 ## Saying what a statement waits for
 

@@ -11,3 +11,6 @@ its inputs and gives the disk back, so that sorts and aggregates below still spi
 **The test.** `a_nested_loop_join_that_is_short_of_memory_fails_and_repeats_no_row`.
 
 **The cost.** Such a join fails if its smaller side does not fit in memory. An inner one used to spill, and could be right.
+
+**Why an inner join may not spill either.** To spill, DataFusion executes the join's left input a second time. An exchange, or a stage on another node, cannot
+be read twice, so the join could lose rows. Such joins now fail as hash joins do.

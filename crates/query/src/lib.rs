@@ -8,7 +8,7 @@
 //! | `distributed` | Runs a plan on several nodes, and runs it again if one of them is lost. |
 //! | `runtime` | The node's threads, memory budget and DataFusion sessions. |
 //! | `planner` | Gives a query PostgreSQL's meaning. The workarounds for DataFusion's bugs are here. |
-//! | `system`, `joins`, `windows` | The system tables, key filters and build sides for joins, and windows that count their memory. |
+//! | `system`, `joins`, `sorts`, `windows` | The system tables, key filters and build sides for joins, and sorts and windows that count their memory. |
 //! | `activity`, `rights` | The list of running queries, and the check that a role may read what its query reads. |
 //! | `request`, `settings` | What a caller hands to the engine. |
 
@@ -23,6 +23,7 @@ mod request;
 mod rights;
 mod runtime;
 mod settings;
+mod sorts;
 mod statement;
 mod system;
 mod windows;

@@ -49,6 +49,12 @@ silt_core::settings! {
     }
 }
 
+impl EngineSettings {
+    pub(crate) fn thread_count(&self) -> std::io::Result<usize> {
+        Ok(if self.threads > 0 { self.threads } else { std::thread::available_parallelism()?.get() })
+    }
+}
+
 /// The part of a session that its queries can see.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct QuerySettings {
@@ -88,6 +94,8 @@ pub struct QuerySettings {
     pub worst_join_sides: bool,
     #[serde(skip)]
     pub plan_cache_mode: PlanCacheMode,
+    /// The most rows in a batch. The engine lowers it for a query whose rows are wide.
+    pub batch_rows: usize,
     /// The number that the client knows its connection by.
     pub connection: i32,
     /// Every setting as `SHOW` shows it, by its name in lower case. Only planning reads them, so workers get none.
@@ -241,6 +249,7 @@ impl Default for QuerySettings {
             rewrites: true,
             worst_join_sides: false,
             plan_cache_mode: PlanCacheMode::Auto,
+            batch_rows: silt_sql::batch_rows::MAX_BATCH_ROWS,
             connection: 0,
             variables: Arc::default(),
             transaction_variables: Vec::new(),

@@ -5,6 +5,7 @@
 //!
 //! Nothing here knows of tables, snapshots or other nodes.
 
+pub mod batch_rows;
 pub mod cancel;
 pub mod error;
 pub mod functions;

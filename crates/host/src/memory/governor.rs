@@ -43,6 +43,8 @@ const THREAD_PURGE_INTERVAL: Duration = Duration::from_millis(20);
 const MIN_LIMIT_FOR_HUGE_PAGES: u64 = 4 * GIB;
 /// How long a failed query has to free its memory before another is failed.
 const VICTIM_GRACE: Duration = Duration::from_millis(200);
+/// How long the threads have to give back freed memory before a query is failed for it. It is less than [`MAX_HUGE_STALL`].
+const PURGE_GRACE: Duration = Duration::from_millis(400);
 /// How long new work waits for a full node before it is refused. It is less than a task's lease.
 const MAX_ADMISSION_WAIT: Duration = Duration::from_secs(3);
 /// The cache keeps at least one part in this many of its size, because no scan can run without one.
@@ -123,7 +125,7 @@ impl Governor {
             // Evicting may start a write to the disk cache.
             let _entered = runtime.enter();
             UNCHECKED_BYTES.set(None);
-            Control { governor: GOVERNOR.wait(), cache, victim: None }.run()
+            Control { governor: GOVERNOR.wait(), cache, victim: None, failing_since: None }.run()
         };
         let governor = Self {
             marks: Watermarks::below(limit_bytes),
@@ -237,6 +239,8 @@ struct Control {
     cache: Option<(u64, Box<dyn ElasticCache>)>,
     /// The query that was failed last, and when.
     victim: Option<(MemoryAccount, Instant)>,
+    /// Since when the usage has been past the fail mark, with the cache spent.
+    failing_since: Option<Instant>,
 }
 
 impl Control {
@@ -265,6 +269,7 @@ impl Control {
     /// Takes as many steps as the usage calls for. Returns whether the node is too full for new work.
     fn make_room(&mut self, wanted_bytes: u64) -> bool {
         let marks = self.governor.marks;
+        let failing_since = self.failing_since.take();
         if self.governor.usage.bytes() + wanted_bytes <= marks.reclaim {
             return false;
         }
@@ -281,7 +286,13 @@ impl Control {
         }
         let is_cache_spent = cache_bytes <= floor_bytes;
         if is_cache_spent && usage_bytes > marks.fail {
-            self.fail_largest_query();
+            // What the cache has just let go of may still be with the threads that allocated it.
+            let may_pass = usage_bytes - wanted_bytes <= marks.stall
+                && self.governor.usage.live_bytes() + wanted_bytes <= marks.reclaim;
+            let since = *self.failing_since.insert(failing_since.unwrap_or_else(Instant::now));
+            if !may_pass || since.elapsed() > PURGE_GRACE {
+                self.fail_largest_query();
+            }
         }
         is_cache_spent && usage_bytes > marks.reclaim
     }

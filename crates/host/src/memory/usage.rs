@@ -39,6 +39,11 @@ impl UsageGauge {
         (resident_pages * self.page_bytes).max(file_pages * self.page_bytes + allocated_bytes())
     }
 
+    /// What it would be if every thread gave back the freed memory that it keeps.
+    pub fn live_bytes(&self) -> u64 {
+        self.pages().unwrap_or_default().1 * self.page_bytes + allocated_bytes()
+    }
+
     /// How many pages are resident, and how many of those belong to files such as the binary.
     fn pages(&self) -> Option<(u64, u64)> {
         let mut text = [0; 128];

@@ -29,6 +29,7 @@ use parking_lot::Mutex;
 use silt_core::catalog::Member;
 use silt_core::{Error, NodeName, Result};
 use silt_host::stall::waiting_for;
+use silt_sql::batch_rows::bytes_of_rows;
 use tokio::sync::{SetOnce, mpsc};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -38,7 +39,7 @@ use super::hedging::{self, AfterFailure, Race, Racer, WorkerCondition};
 use super::lease::{AttemptId, LeaseUpdate, TaskId};
 use super::task_root::decode_error;
 use super::worker_set::WorkerSet;
-use crate::runtime::{QueryId, QueryProgress, execute_counted};
+use crate::runtime::{DeliveryGate, QueryId, QueryProgress, execute_counted};
 use crate::settings::{Hedge, QuerySettings};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
@@ -47,6 +48,8 @@ const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(1250);
 const HEARTBEAT_TIMEOUT_AFTER_RELEASE: Duration = Duration::from_secs(4);
 /// A result of up to this many rows is buffered until it is complete, so that its query can always be run again.
 const BUFFERED_ROWS: usize = 4096;
+/// Or this many bytes, if the rows are wide.
+const BUFFERED_BYTES: usize = 32 << 20;
 /// A hedge repeats all that an attempt has done, so a worker's silence must last for one part in this many of that.
 const PARTS_PER_SILENCE: u32 = 4;
 /// A node that is merely busy answers a probe sooner than this, because its network's threads go before its scans.
@@ -256,7 +259,11 @@ impl Attempt {
 
 impl EnteredAttempt {
     /// Runs the plan and sends its rows. The caller chooses the threads for this, and hands it to [`Self::supervise`].
-    pub fn send_rows(&self, to: mpsc::Sender<RecordBatch>) -> impl Future<Output = Result<()>> + Send + use<> {
+    pub fn send_rows(
+        &self,
+        to: mpsc::Sender<RecordBatch>,
+        delivery: DeliveryGate,
+    ) -> impl Future<Output = Result<()>> + Send + use<> {
         let plan = self.attempt.plan.clone();
         let context = self.attempt.context.clone();
         let state = self.attempt.state.clone();
@@ -266,20 +273,21 @@ impl EnteredAttempt {
             let mut stream =
                 execute_counted(&context, || execute_stream(plan, context.clone())).map_err(decode_error)?;
             let mut buffered = Vec::new();
-            let mut row_count = 0;
+            let (mut row_count, mut bytes) = (0, 0);
             loop {
                 let batch = stream.try_next().await.map_err(decode_error)?;
                 let is_over = batch.is_none();
                 if let Some(batch) = batch.filter(|batch| batch.num_rows() > 0) {
                     row_count += batch.num_rows();
+                    bytes += bytes_of_rows(&batch);
                     buffered.push(batch);
                 }
-                if is_over || row_count > BUFFERED_ROWS {
+                if is_over || row_count > BUFFERED_ROWS || bytes > BUFFERED_BYTES {
                     if state.settings.hedge == Hedge::Always && !result.is(racer) {
                         hedging::random_handicap(&state.distribution.0.host.random).await;
                     }
                     // This races with the other attempt, and with `classify`. Whichever comes first decides.
-                    if !result.claim(racer) {
+                    if !result.claim(racer) || !delivery.try_begin() {
                         return Ok(());
                     }
                     for batch in buffered.drain(..) {

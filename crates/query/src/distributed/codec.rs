@@ -27,6 +27,7 @@ use silt_sql::error::to_datafusion;
 use super::assignment::Assignment;
 use super::task_root::TaskRootExec;
 use super::top_groups::{HeadsExec, Ranking};
+use crate::sorts::ExternalSortExec;
 use crate::windows::CountedWindowExec;
 
 #[derive(Debug)]
@@ -64,6 +65,8 @@ pub(super) enum Operator {
     Heads(Ranking),
     /// Its order, if it claims one, is encoded as a sort of no rows.
     KnownOrder(Option<Vec<u8>>),
+    /// It is encoded as the same sort of no rows.
+    ExternalSort(Vec<u8>),
 }
 
 impl PhysicalExtensionCodec for Codec {
@@ -94,6 +97,9 @@ impl PhysicalExtensionCodec for Codec {
             let sort = known.order().map(|order| SortExec::new(order.clone(), Arc::new(EmptyExec::new(node.schema()))));
             let encoded = sort.map(|sort| physical_plan_to_bytes_with_extension_codec(Arc::new(sort), self));
             Operator::KnownOrder(encoded.transpose()?.map(Vec::from))
+        } else if let Some(sort) = node.downcast_ref::<ExternalSortExec>() {
+            let sort = sort.describe(Arc::new(EmptyExec::new(node.schema())));
+            Operator::ExternalSort(physical_plan_to_bytes_with_extension_codec(Arc::new(sort), self)?.into())
         } else {
             return not_impl_err!("{} cannot be sent to another node", node.name());
         };
@@ -123,6 +129,12 @@ impl PhysicalExtensionCodec for Codec {
             (Ok(Operator::KnownOrder(Some(sort))), [input]) => {
                 let sort = physical_plan_from_bytes_with_extension_codec(&sort, context, self)?;
                 Ok(KnownOrderExec::over(input.clone(), sort.downcast_ref().map(SortExec::expr).cloned()))
+            }
+            (Ok(Operator::ExternalSort(sort)), [input])
+                if let Some(sort) =
+                    physical_plan_from_bytes_with_extension_codec(&sort, context, self)?.downcast_ref() =>
+            {
+                Ok(ExternalSortExec::like(sort, input.clone()))
             }
             _ => Err(to_datafusion(Error::corrupt("a plan holds an operator that this node does not know"))),
         }

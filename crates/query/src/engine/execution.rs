@@ -1,11 +1,13 @@
 //! Takes a logical plan to rows: it optimises the plan, chooses where it runs, runs it, and runs it again if a worker
-//! lags or is lost.
+//! lags or is lost, or if its rows are too wide for its [batches](silt_sql::batch_rows).
 //!
 //! A query's subqueries and key filters are queries in their own right. They go through the same [`Execution`], so they
 //! share its settings and its memory pool.
 
+use std::future::pending;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use datafusion::arrow::array::{ArrayRef, RecordBatch, StringViewArray};
 use datafusion::common::DataFusionError;
@@ -22,7 +24,7 @@ use silt_core::{Error, Result};
 use silt_scan::leaf::Estimate;
 use silt_sql::error::from_datafusion;
 use tokio::sync::mpsc;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::{Engine, subqueries};
 use crate::distributed::{self, Attempt, AttemptOutcome, Distribution, FailedAttempt, ResultRace};
@@ -30,12 +32,15 @@ use crate::explain::{self, Timings};
 use crate::joins::{self, KeyScanner};
 use crate::planner::ExplainOptions;
 use crate::planner::plan_cache::BoundPlan;
-use crate::runtime::{CpuAccount, QueryId, QueryProgress, execute_counted, sessions};
+use crate::runtime::{CpuAccount, DeliveryGate, QueryId, QueryProgress, batch_row_limit, execute_counted, sessions};
 use crate::settings::{Distribute, QuerySettings};
-use crate::windows;
+use crate::{sorts, windows};
 
 /// A query is attempted at most this many times, each without the workers that the earlier attempts lost.
 const MAX_ATTEMPTS: usize = 6;
+/// How long a query that starts again waits for its last run's tasks to give back their memory, and how often it looks.
+const MAX_RELEASE_WAIT: Duration = Duration::from_secs(3);
+const RELEASE_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 
 /// A physical plan, and where it runs.
 enum PlacedPlan {
@@ -51,7 +56,7 @@ pub(super) struct Execution {
     context: Arc<TaskContext>,
     cpu: CpuAccount,
     /// A query gets an id only when it is first distributed.
-    id: OnceLock<QueryId>,
+    id: Arc<OnceLock<QueryId>>,
 }
 
 impl Execution {
@@ -59,7 +64,16 @@ impl Execution {
         let context = sessions::context(state.config().clone(), engine.0.memory.for_query());
         let settings = state.config().get_extension().expect("a query's session has its settings");
         let cpu = CpuAccount::of(&context).expect("a query's session has its account");
-        Self { engine, settings, state, context, cpu, id: OnceLock::new() }
+        Self { engine, settings, state, context, cpu, id: Arc::default() }
+    }
+
+    /// The same query, with shorter batches.
+    fn with_batch_rows(&self, batch_rows: usize) -> Self {
+        let settings = Arc::new(QuerySettings { batch_rows, ..QuerySettings::clone(&self.settings) });
+        let mut state = self.state.clone();
+        sessions::set_settings(state.config_mut(), &settings);
+        let context = sessions::context(state.config().clone(), self.context.runtime_env());
+        Self { engine: self.engine.clone(), settings, state, context, cpu: self.cpu.clone(), id: self.id.clone() }
     }
 
     pub(super) fn context(&self) -> &TaskContext {
@@ -222,12 +236,13 @@ impl Execution {
             Some(bound) => bound.operators(plan, state).await?,
             None => None,
         };
-        let mut physical = match cached {
+        let physical = match cached {
             Some(physical) => physical,
-            None => state.query_planner().create_physical_plan(plan, state).await?,
+            None => crate::planner::physical_plan(plan, state).await?,
         };
+        let mut physical = sorts::bound_memory(physical, self.settings.batch_rows)?;
         if self.settings.fuse {
-            physical = silt_scan::fused::fuse(physical, estimate.groups)?;
+            physical = silt_scan::fused::fuse(physical, estimate.groups, self.settings.batch_rows)?;
         }
         windows::count_memory(silt_scan::join_output::wrap_joins(physical)?)
     }
@@ -241,16 +256,52 @@ impl Execution {
         batches: mpsc::Sender<RecordBatch>,
         with_metrics: bool,
     ) -> Result<Arc<dyn ExecutionPlan>> {
+        let (limit, pool) = (batch_row_limit(&self.context), self.context.memory_pool());
+        loop {
+            let (rows, reserved_bytes, delivery) = (limit.rows(), pool.reserved(), DeliveryGate::default());
+            let shortened = (rows < self.settings.batch_rows).then(|| Box::new(self.with_batch_rows(rows)));
+            // The cached operators have the usual batches.
+            let (execution, bound) = shortened.as_deref().map_or((self, bound), |shortened| (shortened, None));
+            let too_wide = async {
+                limit.until_below(rows).await;
+                if !delivery.try_abandon() {
+                    pending().await
+                }
+            };
+            tokio::select! {
+                biased;
+                outcome = execution.attempt_until_done(plan, bound, (batches.clone(), &delivery), with_metrics) => {
+                    if outcome.is_ok() || limit.rows() == rows || !delivery.try_abandon() {
+                        return outcome;
+                    }
+                }
+                () = too_wide => {}
+            }
+            metrics::counter!("silt_query_wide_restarts_total").increment(1);
+            let deadline = Instant::now() + MAX_RELEASE_WAIT;
+            while pool.reserved() > reserved_bytes && Instant::now() < deadline {
+                sleep(RELEASE_CHECK_INTERVAL).await;
+            }
+        }
+    }
+
+    async fn attempt_until_done(
+        &self,
+        plan: &LogicalPlan,
+        bound: Option<&BoundPlan>,
+        (batches, delivery): (mpsc::Sender<RecordBatch>, &DeliveryGate),
+        with_metrics: bool,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
         let mut mode = self.settings.distribute;
         let mut attempts = 0;
         loop {
             let attempt = match self.place(plan, bound, mode, with_metrics).await? {
-                PlacedPlan::Local(physical) => return self.stream_locally(physical, batches).await,
+                PlacedPlan::Local(physical) => return self.stream_locally(physical, batches, delivery.clone()).await,
                 PlacedPlan::Distributed(attempt) => attempt,
             };
             let place_again = || Box::pin(self.place(plan, bound, mode, with_metrics));
             attempts += 1;
-            match self.run_hedged(attempt, place_again, &batches).await {
+            match self.run_hedged(attempt, place_again, &batches, delivery).await {
                 Ok(physical) => return Ok(physical),
                 Err(FailedAttempt::LostWorker(_)) if attempts < MAX_ATTEMPTS => {}
                 Err(FailedAttempt::Transient(_)) if attempts == 1 => {}
@@ -272,12 +323,13 @@ impl Execution {
         primary: Attempt,
         place_again: impl FnOnce() -> F,
         batches: &mpsc::Sender<RecordBatch>,
+        delivery: &DeliveryGate,
     ) -> Result<Arc<dyn ExecutionPlan>, FailedAttempt> {
         let threads = &self.engine.0.threads;
         let result = ResultRace::default();
         let late = primary.until_late(&result);
         let primary = primary.enter(&result).expect("the result is new");
-        let work = self.watched(batches, primary.send_rows(batches.clone()));
+        let work = self.watched(batches, primary.send_rows(batches.clone(), delivery.clone()));
         let primary = pin!(primary.supervise(threads.run_large(&self.cpu, batches, work)));
 
         let hedge = pin!(async {
@@ -287,7 +339,7 @@ impl Execution {
                 return Ok(AttemptOutcome::Yielded);
             };
             metrics::counter!("silt_query_hedged_attempts_total").increment(1);
-            let work = self.watched(batches, hedge.send_rows(batches.clone()));
+            let work = self.watched(batches, hedge.send_rows(batches.clone(), delivery.clone()));
             hedge.supervise(threads.run_admitted(work)).await
         });
 
@@ -330,6 +382,7 @@ impl Execution {
         &self,
         physical: Arc<dyn ExecutionPlan>,
         batches: mpsc::Sender<RecordBatch>,
+        delivery: DeliveryGate,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         let running = Arc::clone(&physical);
         let context = Arc::clone(&self.context);
@@ -338,7 +391,7 @@ impl Execution {
             let mut stream =
                 execute_counted(&context, || execute_stream(running, context.clone())).map_err(from_datafusion)?;
             while let Some(batch) = stream.try_next().await.map_err(from_datafusion)? {
-                if batch.num_rows() > 0 && batches.send(batch).await.is_err() {
+                if batch.num_rows() > 0 && (!delivery.try_begin() || batches.send(batch).await.is_err()) {
                     break;
                 }
             }

@@ -33,6 +33,7 @@ use silt_host::memory::MemoryAccount;
 use silt_host::stall::note_progress;
 use silt_host::{ByteBudget, Reservation};
 use silt_scan::fused::{LayoutCache, SummaryCache};
+use silt_sql::batch_rows::BatchRowLimit;
 use silt_sql::error::{CROWDED_OUT, from_datafusion, to_datafusion};
 use silt_sql::{cancel, scratch};
 
@@ -63,6 +64,8 @@ pub(crate) struct QueryMemory {
     node: ByteBudget,
     shortage: BudgetShortage,
     account_limit_bytes: u64,
+    /// The most partitions that a query has on this node.
+    partitions: usize,
     /// The pools of the distributed queries that have work on this node.
     pools: Arc<Mutex<HashMap<QueryId, Weak<dyn MemoryPool>>>>,
     /// What the queries' environments share: the spill folder.
@@ -75,8 +78,9 @@ pub(crate) struct QueryMemory {
 
 impl QueryMemory {
     pub(crate) fn new(settings: &EngineSettings, spill_folder: Option<&Path>) -> Result<Self> {
+        let folder = SpillFolder::open(spill_folder, settings.spill_bytes, settings.stall_timeout)?;
         let disk = DiskManagerBuilder::default()
-            .with_temp_file_factory(Arc::new(SpillFolder::open(spill_folder, settings.spill_bytes)?))
+            .with_temp_file_factory(Arc::new(folder))
             .with_max_spill_merge_fan_in(MAX_FILES_MERGED);
         // The default registry can read any local file.
         let stores = DefaultObjectStoreRegistry::new();
@@ -93,6 +97,7 @@ impl QueryMemory {
             node,
             shortage: BudgetShortage::default(),
             account_limit_bytes,
+            partitions: settings.thread_count()?,
             pools: Arc::default(),
             shared: shared.build().map_err(from_datafusion)?,
             summary_cache,
@@ -147,6 +152,7 @@ impl QueryMemory {
                 self.shortage.clone(),
             )),
             account,
+            batch_rows: Arc::new(BatchRowLimit::new(self.node.limit_bytes() as usize / 2, self.partitions)),
             cpu: OnceLock::new(),
             reservation,
             understated_bytes: 0.into(),
@@ -166,6 +172,14 @@ impl QueryProgress {
     }
 }
 
+/// That of the query that `context` belongs to, on this node.
+pub(crate) fn batch_row_limit(context: &TaskContext) -> Arc<BatchRowLimit> {
+    match context.memory_pool().downcast_ref::<QueryPool>() {
+        Some(pool) => pool.batch_rows.clone(),
+        None => Arc::new(BatchRowLimit::new(usize::MAX, 1)),
+    }
+}
+
 /// Starts a stream of a query's batches. What it allocates, and the time that it takes, are charged to the query that
 /// `context` belongs to. It ends with an error if that query's memory account fails.
 pub(crate) fn execute_counted(
@@ -173,15 +187,16 @@ pub(crate) fn execute_counted(
     start: impl FnOnce() -> DataFusionResult<SendableRecordBatchStream>,
 ) -> DataFusionResult<SendableRecordBatchStream> {
     let pool = context.memory_pool();
+    let start = || scratch::counted_in(pool, batch_row_limit(context), start);
     let (Some(QueryPool { account, cpu: first_cpu, progress, .. }), Some(cpu)) =
         (pool.downcast_ref(), CpuAccount::of(context))
     else {
-        return scratch::counted_in(pool, start);
+        return start();
     };
     first_cpu.get_or_init(|| cpu.clone());
     progress.count_time_of(&cpu);
     let waits = progress.waits.clone();
-    let batches = waits.enter(|| cpu.charge(|| account.charge(|| scratch::counted_in(pool, start))))?;
+    let batches = waits.enter(|| cpu.charge(|| account.charge(start)))?;
     let schema = batches.schema();
     let scope = cancel::Scope::current();
     let counted = stream::unfold(Some((batches, account.clone())), move |running| {
@@ -206,6 +221,7 @@ pub(crate) fn execute_counted(
 struct QueryPool {
     account: MemoryAccount,
     progress: Arc<QueryProgress>,
+    batch_rows: Arc<BatchRowLimit>,
     /// The account of the first of its tasks to start here.
     cpu: OnceLock<CpuAccount>,
     /// The query's bytes in the node's budget.
@@ -251,8 +267,8 @@ impl QueryPool {
         let node_limit = self.node_limit_bytes() / 8 * eighths;
 
         // Operators that can spill are made to do so well below the limit, the largest first. That leaves room for the
-        // operators that cannot spill, and for merging what was spilled. A sort starts earlier still, because it must
-        // merge in memory before it can spill, which more than doubles what it holds.
+        // operators that cannot spill, and for merging what was spilled. A sort starts earlier still, because what it
+        // has not spilled stays held while the windows and joins above it do their work.
         let is_sort = reservation.consumer().name().starts_with("ExternalSorter");
         let soft_limit = self.limit_bytes() / if is_sort { 4 } else { 2 };
         let is_under_pressure = query_bytes > soft_limit || node_bytes > node_limit / 4 * 3;

@@ -5,6 +5,8 @@
 mod admission;
 mod collecting;
 mod decaying_rate;
+mod delivery;
+mod disk_calls;
 mod fairness;
 mod memory;
 mod parsing;
@@ -14,8 +16,9 @@ pub(crate) mod sessions;
 mod spill;
 mod threads;
 
+pub(crate) use self::delivery::DeliveryGate;
 pub(crate) use self::fairness::CpuAccount;
-pub(crate) use self::memory::{QueryId, QueryMemory, execute_counted};
+pub(crate) use self::memory::{QueryId, QueryMemory, batch_row_limit, execute_counted};
 pub(crate) use self::parsing::ParseBudget;
 pub use self::parsing::ParsePermit;
 pub(crate) use self::progress::{ProgressReport, QueryProgress};

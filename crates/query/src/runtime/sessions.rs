@@ -27,8 +27,6 @@ fn builder(threads: usize, runtime: Arc<RuntimeEnv>) -> SessionStateBuilder {
     let mut config = SessionConfig::new().with_target_partitions(threads).with_create_default_catalog_and_schema(false);
     let options = config.options_mut();
     workarounds::options::turn_off_faulty_rules(options);
-    // Each partition of a sort sets this much aside before it reads a row, however few there are.
-    options.execution.sort_spill_reservation_bytes = 1 << 20;
     options.sql_parser.parse_float_as_decimal = true;
     // A column then knows where it was written, which gives an error its position.
     options.sql_parser.collect_spans = true;
@@ -82,6 +80,13 @@ fn with_aggregates(builder: SessionStateBuilder) -> SessionState {
 pub(crate) fn context(config: SessionConfig, memory: Arc<RuntimeEnv>) -> Arc<TaskContext> {
     let (scalar, higher_order, aggregate, window) = Default::default();
     Arc::new(TaskContext::new(None, String::new(), config, scalar, higher_order, aggregate, window, memory))
+}
+
+pub(crate) fn set_settings(config: &mut SessionConfig, settings: &Arc<QuerySettings>) {
+    config.set_extension(Arc::clone(settings));
+    if config.batch_size() != settings.batch_rows {
+        *config = config.clone().with_batch_size(settings.batch_rows.max(1));
+    }
 }
 
 /// Makes the sessions of queries, and of the tasks that run their parts. Cheap to clone.
@@ -156,7 +161,7 @@ impl Sessions {
     }
 
     fn configure(&self, config: &mut SessionConfig, settings: &Arc<QuerySettings>) {
-        config.set_extension(Arc::clone(settings));
+        set_settings(config, settings);
         config.set_extension(Arc::new(self.ledger.open_account(settings.connection, settings.role)));
         config.set_extension(Arc::new(settings.reuse_aggregates));
         config.set_extension(Arc::new(KeepLayouts(settings.keep_layouts)));

@@ -2,6 +2,8 @@
 //!
 //! A file is written in blocks, whose lengths and checksums stay in memory. So a reader also notices a file that has been
 //! cut short or replaced. A block ends at each flush, because an exchange reads its file while that is still being written.
+//!
+//! A call to a disk that hangs cannot be interrupted. So no thread that runs queries makes one: see [`DiskCalls`].
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -10,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
 use datafusion::common::Result as DataFusionResult;
@@ -20,25 +23,29 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_host::disk::check_headroom;
 use silt_host::{ByteBudget, Reservation};
-use silt_sql::error::{from_join, to_datafusion};
+use silt_sql::error::to_datafusion;
 use xxhash_rust::xxh3::xxh3_64;
+
+use super::disk_calls::DiskCalls;
 
 const BLOCK_BYTES: usize = 128 << 10;
 
 pub(super) struct SpillFolder {
     path: PathBuf,
     budget: ByteBudget,
+    calls: DiskCalls,
 }
 
 impl SpillFolder {
     /// Without a folder of its own, it uses the system's temporary one.
-    pub fn open(folder: Option<&Path>, limit_bytes: u64) -> Result<Self> {
+    pub fn open(folder: Option<&Path>, limit_bytes: u64, stall_timeout: Duration) -> Result<Self> {
         if let Some(folder) = folder {
             // A crash leaves its files behind.
             std::fs::remove_dir_all(folder).ok();
             std::fs::create_dir_all(folder)?;
         }
-        Ok(Self { path: folder.map_or_else(std::env::temp_dir, Path::to_owned), budget: ByteBudget::new(limit_bytes) })
+        let path = folder.map_or_else(std::env::temp_dir, Path::to_owned);
+        Ok(Self { path, budget: ByteBudget::new(limit_bytes), calls: DiskCalls::new(stall_timeout) })
     }
 }
 
@@ -46,9 +53,9 @@ impl TempFileFactory for SpillFolder {
     fn create_temp_file(&self, _: &str) -> DataFusionResult<Arc<dyn SpillFile>> {
         static NEXT_SERIAL: AtomicU64 = AtomicU64::new(0);
         let path = self.path.join(format!("silt-spill-{}-{}", std::process::id(), NEXT_SERIAL.fetch_add(1, Relaxed)));
-        let file = File::options().read(true).write(true).create_new(true).mode(0o600).open(&path);
-        let file = file.map_err(|error| to_datafusion(Error::of_spill(error)))?;
-        let contents = Contents { path, file, blocks: Mutex::default(), space: self.budget.reserve(0) };
+        let file = Some(Arc::new(self.calls.wait_for(|| OpenFile::create(path)).map_err(to_datafusion)?));
+        let contents =
+            Contents { file, calls: self.calls.clone(), blocks: Mutex::default(), space: self.budget.reserve(0) };
         Ok(Arc::new(CheckedFile(Arc::new(contents))))
     }
 }
@@ -56,8 +63,9 @@ impl TempFileFactory for SpillFolder {
 struct CheckedFile(Arc<Contents>);
 
 struct Contents {
-    path: PathBuf,
-    file: File,
+    /// It is taken only when this is dropped.
+    file: Option<Arc<OpenFile>>,
+    calls: DiskCalls,
     blocks: Mutex<Vec<Block>>,
     space: Reservation,
 }
@@ -70,15 +78,45 @@ struct Block {
 }
 
 impl Contents {
-    fn append(&self, bytes: &[u8]) -> Result<()> {
+    fn file(&self) -> Arc<OpenFile> {
+        self.file.clone().expect("it has not been dropped")
+    }
+
+    fn append(&self, bytes: Vec<u8>) -> Result<()> {
         let offset = self.blocks.lock().last().map_or(0, |last| last.offset + last.len as u64);
         if !self.space.try_grow(bytes.len() as u64) {
             return Err(Error::invalid(SqlState::DISK_FULL, "this node's queries have used up engine.spill_bytes"));
         }
-        check_headroom(&self.file, bytes.len() as u64).map_err(Error::of_spill)?;
-        self.file.write_all_at(bytes, offset).map_err(Error::of_spill)?;
-        self.blocks.lock().push(Block { offset, len: bytes.len(), checksum: xxh3_64(bytes) });
+        let block = Block { offset, len: bytes.len(), checksum: xxh3_64(&bytes) };
+        let file = self.file();
+        self.calls.wait_for(move || file.write(&bytes, offset).map_err(Error::of_spill))?;
+        self.blocks.lock().push(block);
         Ok(())
+    }
+}
+
+impl Drop for Contents {
+    fn drop(&mut self) {
+        let file = self.file.take();
+        self.calls.start(move || drop(file));
+    }
+}
+
+/// Its methods wait for the disk, and so does dropping it.
+struct OpenFile {
+    path: PathBuf,
+    file: File,
+}
+
+impl OpenFile {
+    fn create(path: PathBuf) -> Result<Self> {
+        let file = File::options().read(true).write(true).create_new(true).mode(0o600).open(&path);
+        Ok(Self { path, file: file.map_err(Error::of_spill)? })
+    }
+
+    fn write(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        check_headroom(&self.file, bytes.len() as u64)?;
+        self.file.write_all_at(bytes, offset)
     }
 
     fn read(&self, block: Block) -> Result<Bytes> {
@@ -91,7 +129,7 @@ impl Contents {
     }
 }
 
-impl Drop for Contents {
+impl Drop for OpenFile {
     fn drop(&mut self) {
         if let Err(error) = std::fs::remove_file(&self.path) {
             tracing::warn!(%error, path = %self.path.display(), "cannot remove a spill file");
@@ -110,8 +148,8 @@ impl SpillFile for CheckedFile {
             let (block, contents) = (contents.blocks.lock().get(index).copied(), contents.clone());
             async move {
                 let Some(block) = block else { return Ok(None) };
-                let read = tokio::task::spawn_blocking(move || contents.read(block));
-                Ok(Some((read.await.map_err(|error| from_join(&error))??, index + 1)))
+                let file = contents.file();
+                Ok(Some((contents.calls.run(move || file.read(block)).await?, index + 1)))
             }
         });
         Ok(Box::pin(blocks.map_err(to_datafusion)))
@@ -130,7 +168,8 @@ struct BlockWriter {
 impl BlockWriter {
     fn end_block(&mut self) -> Result<()> {
         if !self.block.is_empty() {
-            self.contents.append(&self.block)?;
+            // The block stays if it fails, so that no later one can take its place.
+            self.contents.append(self.block.clone())?;
             self.block.clear();
         }
         Ok(())

@@ -58,7 +58,7 @@ impl Threads {
     pub(crate) fn start(settings: &EngineSettings, cores: &Cores) -> Result<Self> {
         // It fails only if another engine in this process has set the same tracer.
         set_join_set_tracer(&Inherit).ok();
-        let count = if settings.threads > 0 { settings.threads } else { std::thread::available_parallelism()?.get() };
+        let count = settings.thread_count()?;
         let small = ThreadPool::start("small-query", count, cores, || {})?;
         let large = ThreadPool::start("large-query", count, cores, || ThreadPriority::Scan.adopt())?;
         let demoted = ThreadPool::start("demoted-query", count, cores, || {

@@ -4,12 +4,14 @@
 //! copy of it on input that is counted on the way in:
 //!
 //! - `BoundedWindowAggExec` returns each row once its frame is complete. A row is counted until it has been returned,
-//!   but its strings until its window partition ends, because the operator's buffer keeps them alive until then.
+//!   but its strings until its window partition ends, because the operator's buffer keeps them alive until then. If the rows are wide,
+//!   it is therefore given [`copied_texts`].
 //! - `WindowAggExec` reads all of its input before it returns anything. The input is sorted by `PARTITION BY`, so it is
 //!   divided into groups of whole window partitions, and the operator is run on one group at a time.
 //!
 //! An aggregate such as `array_agg` can return far more than it reads, so its [`results`] are counted as well.
 
+mod copied_texts;
 mod results;
 
 use std::collections::VecDeque;
@@ -18,6 +20,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, AsArray, RecordBatch};
+use datafusion::arrow::compute::concat_batches;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::utils::evaluate_partition_ranges;
@@ -35,7 +38,9 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 
 use silt_scan::fused::read_once_in_order;
+use silt_sql::batch_rows::MAX_BATCH_ROWS;
 
+use self::copied_texts::{copy_texts, with_types};
 use crate::Plan;
 
 type WindowOutput = BoxStream<'static, Result<RecordBatch>>;
@@ -110,6 +115,15 @@ impl WindowRunner {
         evaluate_partition_ranges(batch.num_rows(), &keys)
     }
 
+    /// Whether a window partition ends between two batches. Those of wide rows are so short that all may end there.
+    fn ends_between(&self, before: Option<&RecordBatch>, after: &RecordBatch) -> Result<bool> {
+        let Some(before) = before.filter(|before| before.num_rows() > 0 && after.num_rows() > 0) else {
+            return Ok(false);
+        };
+        let neighbours = [before.slice(before.num_rows() - 1, 1), after.slice(0, 1)];
+        Ok(self.partitions_of(&concat_batches(&self.input_schema, &neighbours)?)?.len() > 1)
+    }
+
     /// Counts a batch that the operator is about to take, and returns its bytes apart from strings. The operator
     /// concatenates its input, which makes a second copy, and it keeps a scalar for each row while it works on a call.
     fn admit(&self, batch: &RecordBatch) -> Result<usize> {
@@ -130,11 +144,15 @@ impl WindowRunner {
         let unreturned = Arc::new(Mutex::new(Unreturned::default()));
         let admitted = input.map({
             let (window, unreturned) = (window.clone(), unreturned.clone());
+            let mut before = None;
             move |batch| {
                 let batch = batch?;
-                if window.string_memory.size() > 0 && window.partitions_of(&batch)?.len() > 1 {
+                if window.string_memory.size() > 0
+                    && (window.partitions_of(&batch)?.len() > 1 || window.ends_between(before.as_ref(), &batch)?)
+                {
                     window.string_memory.free();
                 }
+                before = Some(batch.clone());
                 let bytes = window.admit(&batch)?;
                 unreturned.lock().add(batch.num_rows(), bytes);
                 Ok(batch)
@@ -214,6 +232,9 @@ impl PartitionBatches {
                 complete.push(batch.slice(0, last.start));
                 self.carried = Some(batch.slice(last.start, last.len()));
                 break;
+            } else if window.ends_between(complete.last(), &batch)? {
+                self.carried = Some(batch);
+                break;
             }
             complete.push(batch);
         }
@@ -247,9 +268,13 @@ impl ExecutionPlan for CountedWindowExec {
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         let output = if let Some(bounded) = self.window.downcast_ref::<BoundedWindowAggExec>() {
-            let input = bounded.input().execute(partition, context.clone())?;
-            let order = bounded.input_order_mode.clone();
-            WindowRunner::new(bounded.window_expr(), &order, input.schema(), context)?.run_bounded(input, order)?
+            let mut input = bounded.input().execute(partition, context.clone())?;
+            if context.session_config().batch_size() < MAX_BATCH_ROWS {
+                input = copy_texts(input, bounded.window_expr());
+            }
+            let (order, schema) = (bounded.input_order_mode.clone(), self.schema());
+            let runner = WindowRunner::new(bounded.window_expr(), &order, input.schema(), context)?;
+            runner.run_bounded(input, order)?.map(move |batch| with_types(batch?, &schema)).boxed()
         } else if let Some(whole) = self.window.downcast_ref::<WindowAggExec>() {
             let input = whole.input().execute(partition, context.clone())?;
             WindowRunner::new(whole.window_expr(), &InputOrderMode::Sorted, input.schema(), context)?

@@ -62,6 +62,8 @@ use datafusion::physical_plan::{
 };
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
+use silt_sql::batch_rows::MAX_BATCH_ROWS;
+use silt_sql::scratch::note_batch;
 
 use self::chain::{Chain, RunningChain};
 use self::formula::{Frame, FrameFormula};
@@ -84,13 +86,15 @@ type Expr = Arc<dyn PhysicalExpr>;
 
 /// A hash table of fewer groups stays in the processor's cache, and is left alone.
 const MERGED_GROUPS: u64 = 1 << 14;
+/// A query whose batches are this short has rows of half a kilobyte or more.
+const WIDE_BATCH_ROWS: usize = 1024;
 
 /// Puts a [`FusedExec`] above each sequence of operators that it can replace. `groups` is the most groups that any
-/// aggregate is expected to make.
-pub fn fuse(plan: Plan, groups: u64) -> Result<Plan> {
+/// aggregate is expected to make, and `batch_rows` the most rows in the query's batches.
+pub fn fuse(plan: Plan, groups: u64, batch_rows: usize) -> Result<Plan> {
     let fuse = |plan: Plan| {
         let has_too_many_groups = plan.is::<AggregateExec>() && groups > MAX_GROUPS as u64;
-        if has_too_many_groups || Fusion::of(&plan).is_none() {
+        if has_too_many_groups || may_have_wide_groups(&plan, batch_rows) || Fusion::of(&plan).is_none() {
             return Ok(Transformed::no(plan));
         }
         let fused = match plan.downcast_ref::<AggregateExec>() {
@@ -104,6 +108,13 @@ pub fn fuse(plan: Plan, groups: u64) -> Result<Plan> {
         _ => Ok(Transformed::no(plan)),
     };
     plan.transform_down(fuse)?.data.transform_up(merge).data()
+}
+
+/// A fused aggregate takes in a whole block before it counts its memory, and a block of wide rows has tens of megabytes.
+fn may_have_wide_groups(plan: &Plan, batch_rows: usize) -> bool {
+    batch_rows <= WIDE_BATCH_ROWS
+        && plan.downcast_ref::<AggregateExec>().is_some_and(|aggregate| !aggregate.group_expr().is_empty())
+        && plan.schema().fields().iter().any(|field| !field.data_type().is_primitive())
 }
 
 /// The operator, if it is a final aggregate that can be [merged in arrays](merge).
@@ -263,6 +274,7 @@ impl ExecutionPlan for FusedExec {
         let schema = self.schema();
         let metrics = BaselineMetrics::new(&self.metrics, partition);
         let time = metrics.elapsed_compute().clone();
+        let batch_rows = context.session_config().batch_size();
         let batches = match output {
             FusedOutput::Rows(outputs) => {
                 let frames = running.blocks(partition).map_ok(|block| stream::iter(block.frames())).try_flatten();
@@ -278,6 +290,7 @@ impl ExecutionPlan for FusedExec {
                 states.map_ok(|states| stream::iter(states.into_batches())).try_flatten().boxed()
             }
         };
+        let batches = batches.map_ok(move |batch| stream::iter(shortened(batch, batch_rows))).try_flatten();
         Ok(Box::pin(RecordBatchStreamAdapter::new(schema, batches.map_ok(move |batch| batch.record_output(&metrics)))))
     }
 
@@ -292,6 +305,14 @@ impl ExecutionPlan for FusedExec {
     fn statistics_from_inputs(&self, inputs: &[Arc<Statistics>], _: &StatisticsArgs) -> Result<Arc<Statistics>> {
         Ok(inputs[0].clone())
     }
+}
+
+/// Divides a batch if its query has found its rows to be wide.
+fn shortened(batch: RecordBatch, batch_rows: usize) -> impl Iterator<Item = Result<RecordBatch>> {
+    note_batch(&batch);
+    let rows = batch.num_rows();
+    let step = if batch_rows < MAX_BATCH_ROWS { batch_rows } else { rows.max(1) };
+    (0..rows).step_by(step).map(move |start| Ok(batch.slice(start, step.min(rows - start))))
 }
 
 fn widened(

@@ -30,6 +30,7 @@ use datafusion::prelude::SessionConfig;
 use futures::StreamExt;
 
 pub(crate) use self::condition::JoinCondition;
+pub use self::string_buffers::compact_strings;
 use crate::yielding::{TIME_SLICE, yield_periodically};
 
 /// The rows in a batch of a join that carries arrays or records.
@@ -95,12 +96,16 @@ impl ExecutionPlan for JoinOutputExec {
         let is_nested = self.schema().fields().iter().any(|field| field.data_type().is_nested());
         let config = context.session_config();
         let context = match is_nested {
-            true => changed(&context, config.clone().with_batch_size(NESTED_BATCH_ROWS), context.runtime_env()),
+            true => changed(
+                &context,
+                config.clone().with_batch_size(config.batch_size().min(NESTED_BATCH_ROWS)),
+                context.runtime_env(),
+            ),
             false => context,
         };
         let context = with_spilling(context, !self.input.is::<NestedLoopJoinExec>())?;
         let steps = condition::in_steps(&*self.input, self.input.execute(partition, context)?, TIME_SLICE);
-        let tidy = if is_join(&*self.input) { string_buffers::prune } else { string_buffers::compact };
+        let tidy = if is_join(&*self.input) { string_buffers::prune } else { compact_strings };
         let batches = yield_periodically(steps).filter_map(ready).map(move |batch| tidy(batch?));
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }

@@ -33,20 +33,32 @@ pub fn prune(batch: RecordBatch) -> Result<RecordBatch> {
     }
 }
 
-/// The same rows, with their strings copied out of buffers that are mostly other rows'. A nested-loop join counts all the
-/// buffers of each batch that it keeps, so it would count those of a block once for each of the block's batches.
-pub fn compact(batch: RecordBatch) -> Result<RecordBatch> {
-    fn compacted<T: ByteViewType>(array: &GenericByteViewArray<T>) -> ArrayRef {
+/// The same rows, with their strings copied out of buffers that are mostly other rows'. An operator that keeps batches counts
+/// all the buffers of each, so it would count those of a block once for each of the block's batches.
+pub fn compact_strings(batch: RecordBatch) -> Result<RecordBatch> {
+    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+    prune(RecordBatch::try_new_with_options(batch.schema(), batch.columns().iter().map(compacted).collect(), &options)?)
+}
+
+fn compacted(column: &ArrayRef) -> ArrayRef {
+    fn compacted_views<T: ByteViewType>(array: &GenericByteViewArray<T>) -> ArrayRef {
         let held_bytes: usize = array.data_buffers().iter().map(|buffer| buffer.capacity()).sum();
         Arc::new(if array.total_buffer_bytes_used() < held_bytes / 2 { array.gc() } else { array.clone() })
     }
-    let columns = batch.columns().iter().map(|column| match column.data_type() {
-        DataType::Utf8View => compacted(column.as_string_view()),
-        DataType::BinaryView => compacted(column.as_binary_view()),
+    match column.data_type() {
+        DataType::Utf8View => compacted_views(column.as_string_view()),
+        DataType::BinaryView => compacted_views(column.as_binary_view()),
+        DataType::List(item) => {
+            let lists = column.as_list::<i32>();
+            let items = compacted(lists.values());
+            Arc::new(ListArray::new(item.clone(), lists.offsets().clone(), items, lists.nulls().cloned()))
+        }
+        DataType::Struct(fields) if !fields.is_empty() => {
+            let columns = column.as_struct().columns().iter().map(compacted).collect();
+            Arc::new(StructArray::new(fields.clone(), columns, column.nulls().cloned()))
+        }
         _ => column.clone(),
-    });
-    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-    prune(RecordBatch::try_new_with_options(batch.schema(), columns.collect(), &options)?)
+    }
 }
 
 /// Like the functions below, it returns `None` if there is nothing to prune.

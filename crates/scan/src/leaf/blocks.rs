@@ -21,6 +21,8 @@ use crate::reader::{BlockId, Footer, LiveMask, Part, ReadContext, TombstonePrefi
 
 /// How much of the tablets' last chunks a scan fetches before it has planned its blocks.
 const NEWEST_CHUNKS_BYTES: u64 = 128 << 20;
+/// The blocks that a scan's partitions are working on may take this many times the node's budget for reading ahead.
+const BLOCKS_IN_HAND_FACTOR: u64 = 3;
 
 /// Some columns of one block at one snapshot, still in their narrow codes. For a look-up by key it has only the rows
 /// that were found, and `id.rows` is their number.
@@ -110,7 +112,11 @@ pub(super) async fn plan_blocks(
             counters.parts_pruned.add(1);
         }
     }
-    Ok(divide(planned, spec.partitions))
+    Ok(divide(
+        planned,
+        spec.partitions,
+        BLOCKS_IN_HAND_FACTOR * context.read_ahead_reservation().budget().limit_bytes(),
+    ))
 }
 
 /// Prefetches each tablet's last chunk, which has probably grown since it was cached. Doing that while the tombstones
@@ -181,14 +187,16 @@ fn guess_size(spec: &ScanSpec, id: &BlockId) -> u64 {
 }
 
 /// Gives each partition about the same number of rows. Adjacent blocks stay together, so that their reads can be
-/// coalesced.
-fn divide(planned: Vec<PlannedBlock>, partitions: usize) -> BlocksByPartition {
+/// coalesced. A partition holds its block whatever the budget says, so some get none if a block each would pass `max_bytes`.
+fn divide(planned: Vec<PlannedBlock>, partitions: usize, max_bytes: u64) -> BlocksByPartition {
     let total = rows_of(&planned);
     let mut by_partition = vec![Vec::new(); partitions];
+    let largest_bytes = planned.iter().map(|block| block.size_bytes).fold(1, u64::max);
+    let busy = (max_bytes / largest_bytes).max(1).min(partitions as u64);
     let mut rows_before = 0;
     for block in planned {
         let rows = u64::from(block.id.rows);
-        by_partition[((rows_before + rows / 2) * partitions as u64 / total) as usize].push(block);
+        by_partition[((rows_before + rows / 2) * busy / total) as usize].push(block);
         rows_before += rows;
     }
     by_partition.into()

@@ -24,6 +24,7 @@ use silt_core::{Class, Column, Error, NodeName, Result};
 use silt_host::Flight;
 use silt_part::arrow_type;
 use silt_sql::error::to_datafusion;
+use silt_sql::scratch::note_batch;
 
 use super::blocks::{self, BlocksByPartition, PlannedBlock, ScanBlock};
 use super::counters::ScanCounters;
@@ -246,7 +247,7 @@ impl ExecutionPlan for ScanExec {
             let baseline = baseline.clone();
             stream::iter(std::iter::from_fn(move || {
                 let _timer = baseline.elapsed_compute().timer();
-                Some(batches.next()?.map(|batch| batch.record_output(&baseline)))
+                Some(batches.next()?.inspect(note_batch).map(|batch| batch.record_output(&baseline)))
             }))
         });
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches.try_flatten().map_err(to_datafusion))))

@@ -14,8 +14,9 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use silt_core::{Error, Result};
 use silt_host::Reservation;
+use silt_sql::scratch::note_rows;
 
-use super::blocks::{PlannedBlock, ScanBlock};
+use super::blocks::{PlannedBlock, ScanBlock, rows_of};
 use super::spec::ScanSpec;
 use crate::reader::{BLOCKS_AT_ONCE, BlockId, BlockRows, ReadContext};
 
@@ -54,6 +55,7 @@ pub(super) fn read(
     if spec.is_lookup() {
         return read_picked(spec, context, planned);
     }
+    note_rows(rows_of(&planned) as usize, planned.iter().map(|block| block.size_bytes as usize).sum());
     let largest_batch = planned.iter().map(|block| block.size_bytes).fold(BATCH_BYTES, u64::max);
     let max_batches = (READ_AHEAD_BYTES / largest_batch / spec.partitions as u64).max(MIN_WINDOW_BATCHES) as usize;
     let window =

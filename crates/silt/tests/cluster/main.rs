@@ -65,5 +65,6 @@ mod tpch;
 mod truthful_errors;
 mod upgrades;
 mod versions;
+mod wide_rows;
 mod workers;
 mod writes;

@@ -22,6 +22,7 @@ const BATCH_ROWS: usize = 8192;
 
 /// Fails before a function builds more than [`MAX_BATCH_BYTES`], or more than fits in its query's memory.
 pub(super) fn check_size(bytes: usize) -> silt_core::Result<()> {
+    scratch::note_asked(bytes);
     if bytes > MAX_BATCH_BYTES {
         return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "the requested length is too large"));
     }

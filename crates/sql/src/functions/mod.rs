@@ -224,7 +224,9 @@ impl ScalarUDFImpl for Function {
     fn invoke_with_args(&self, arguments: ScalarFunctionArgs) -> DataFusionResult<ColumnarValue> {
         let is_constant = arguments.args.iter().all(|argument| matches!(argument, ColumnarValue::Scalar(_)));
         let rows = if is_constant { 1 } else { arguments.number_rows };
-        let result = (self.body)(&Call::new(arguments, rows)).map_err(to_datafusion)?;
+        let result = (self.body)(&Call::new(arguments, rows));
+        crate::scratch::note_results(rows, result.as_ref().ok());
+        let result = result.map_err(to_datafusion)?;
         Ok(if is_constant { ScalarValue::try_from_array(&result, 0)?.into() } else { result.into() })
     }
 }

@@ -28,8 +28,8 @@ use silt_scan::fused::{Merged, may_merge_in_arrays, merge_in_arrays, read_once, 
 use crate::Plan;
 use crate::settings::QuerySettings;
 
-/// One thread merges this many partial groups in a millisecond or two.
-const FEW_ROWS: usize = 1 << 16;
+/// One thread merges this many batches of partial groups in a millisecond or two.
+const FEW_BATCHES: usize = 8;
 
 #[derive(Debug)]
 pub struct MergeExec {
@@ -52,9 +52,10 @@ async fn merge(plan: Plan, context: Arc<TaskContext>) -> Result<SendableRecordBa
     let aggregate: &AggregateExec = plan.downcast_ref().expect("it stands only above an aggregate");
     let mut input = aggregate.input().execute(0, context.clone())?.fuse();
     let schema = aggregate.input().schema();
+    let few_rows = FEW_BATCHES * context.session_config().batch_size();
     let mut first = Vec::new();
     let mut rows = 0;
-    while rows <= FEW_ROWS
+    while rows <= few_rows
         && let Some(batch) = input.try_next().await?
     {
         rows += batch.num_rows();
@@ -63,7 +64,7 @@ async fn merge(plan: Plan, context: Arc<TaskContext>) -> Result<SendableRecordBa
     let mut states: SendableRecordBatchStream =
         Box::pin(RecordBatchStreamAdapter::new(schema, stream::iter(first).chain(input)));
     let may_fuse = context.session_config().get_extension::<QuerySettings>().is_some_and(|settings| settings.fuse);
-    if rows > FEW_ROWS && may_fuse && may_merge_in_arrays(aggregate) {
+    if rows > few_rows && may_fuse && may_merge_in_arrays(aggregate) {
         states = match merge_in_arrays(aggregate, states, &context, &Time::new()).await? {
             Merged::Whole(groups, memory) => return Ok(stream_of(groups, memory)),
             Merged::Unfinished(states) => states,
@@ -71,7 +72,7 @@ async fn merge(plan: Plan, context: Arc<TaskContext>) -> Result<SendableRecordBa
     }
     let all = read_once(states)?;
     let threads = context.session_config().target_partitions();
-    if rows <= FEW_ROWS || threads == 1 {
+    if rows <= few_rows || threads == 1 {
         let keep = ReplaceChildrenOptions::new(ChildrenPropertiesMode::Keep);
         return plan.replace_children(vec![all], keep)?.execute(0, context);
     }

@@ -68,6 +68,7 @@ use super::top_groups::{HeadsExec, Ranking, ThresholdExec};
 use super::worker_set::WorkerSet;
 use crate::Plan;
 use crate::explain::{ShownOperator, WorkerReport};
+use crate::sorts::ExternalSortExec;
 
 /// Puts a [`GatherExec`] in place of each scan that is spread, together with the operators above it that can run on the
 /// same node. Returns `None` if the rows of some scan have to be shuffled between workers.
@@ -166,6 +167,8 @@ fn divided_scan<'a>(plan: &'a Plan, workers: &WorkerSet) -> Option<&'a Arc<ScanS
     } else if let Some(aggregate) = plan.downcast_ref::<AggregateExec>() {
         *aggregate.mode() == AggregateMode::Partial
     } else if let Some(sort) = plan.downcast_ref::<SortExec>() {
+        sort.preserve_partitioning()
+    } else if let Some(sort) = plan.downcast_ref::<ExternalSortExec>() {
         sort.preserve_partitioning()
     } else {
         plan.is::<FusedExec>()
