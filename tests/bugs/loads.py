@@ -3,6 +3,7 @@
 import contextlib
 import datetime
 import decimal
+import itertools
 import tempfile
 import time
 
@@ -268,6 +269,33 @@ def one_huge_parquet_page_does_not_kill_a_query_node():
         options = dict(use_dictionary=False, data_page_size=2**31 - 1, compression="zstd", write_statistics=False)
         bucket.put("in/a", parquet({"id": ids, "v": values}, **options))
         outcome(c, "COPY t FROM 's3://data/in' (FORMAT parquet)")
+
+
+@case
+def one_huge_parquet_array_does_not_kill_a_query_node():
+    """Every page is small, and no header lies. But one row has 150 million nulls, in a few bytes."""
+    with Bucket() as bucket, within_memory(*ALLOW) as (_, c):
+        c.execute("CREATE TABLE t (id INT PRIMARY KEY, v SMALLINT[])")
+        values = pa.ListArray.from_arrays([0, 150_000_000], pa.nulls(150_000_000, pa.int8()))
+        bucket.put("in/a", parquet({"id": [1], "v": values}))
+        outcome(c, "COPY t FROM 's3://data/in' (FORMAT parquet)")
+
+
+@case
+def parquet_pages_of_every_codec_and_of_a_hundred_megabytes_are_loaded():
+    """The control. DuckDB's pages can be that large."""
+    with Bucket() as bucket, within_memory(*ALLOW) as (_, c):
+        c.execute("CREATE TABLE t (id INT PRIMARY KEY, v TEXT)")
+        forms = list(itertools.product(["none", "snappy", "gzip", "brotli", "lz4", "zstd"], ["1.0", "2.0"], [True, False]))
+        for number, (codec, version, has_dictionary) in enumerate(forms):
+            columns = {"id": range(number * 5000, number * 5000 + 5000), "v": [None, *map(str, range(4999))]}
+            options = dict(compression=codec, data_page_version=version, use_dictionary=has_dictionary, data_page_size=4096)
+            bucket.put(f"in/{number}", parquet(columns, write_page_checksum=True, row_group_size=3000, **options))
+        for number in range(1, 5):
+            columns = {"id": range(-1000 * number, -1000 * number + 1000), "v": ["x" * 100_000] * 1000}
+            bucket.put(f"in/large-{number}", parquet(columns, use_dictionary=False, data_page_size=2**30, compression="zstd"))
+        found = outcome(c, "COPY t FROM 's3://data/in' (FORMAT parquet)")
+        assert found == f"COPY {len(forms) * 5000 + 4000}", found
 
 
 # D-14
