@@ -6,7 +6,7 @@
 //!
 //! ```text
 //! rows of     100 B    1 kB   10 kB   100 kB
-//! in a batch  8,192     576      57        8      on a node of 1 GiB
+//! in a batch  8,192     576      57        5      on a node of 1 GiB
 //! ```
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -16,7 +16,7 @@ use datafusion::arrow::datatypes::DataType;
 use tokio::sync::watch;
 
 pub const MAX_BATCH_ROWS: usize = 8192;
-const MIN_BATCH_ROWS: usize = 8;
+const MIN_BATCH_ROWS: usize = 2;
 /// A batch should take no more than this fraction of its partition's share of the query's memory, unless it is small anyway.
 const BATCHES_IN_A_SHARE: usize = 32;
 const SMALL_BATCH_BYTES: usize = 512 << 10;

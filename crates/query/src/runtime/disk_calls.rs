@@ -22,14 +22,14 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Cheap to clone.
 #[derive(Clone)]
-pub(super) struct DiskCalls {
+pub(super) struct SpillCalls {
     max_wait: Duration,
     /// When each call that has not returned was made, in that order.
     pending: Arc<Mutex<BTreeMap<u64, Instant>>>,
 }
 
 /// Keeps a call among the pending ones until it is dropped.
-struct PendingCall(DiskCalls, u64);
+struct PendingCall(SpillCalls, u64);
 
 impl Drop for PendingCall {
     fn drop(&mut self) {
@@ -37,7 +37,7 @@ impl Drop for PendingCall {
     }
 }
 
-impl DiskCalls {
+impl SpillCalls {
     /// A `stall_timeout` of zero means that queries have none.
     pub fn new(stall_timeout: Duration) -> Self {
         let max_wait = if stall_timeout.is_zero() { MAX_WAIT } else { stall_timeout.min(MAX_WAIT) };
@@ -114,7 +114,7 @@ mod tests {
 
     #[tokio::test]
     async fn writes_fail_while_a_call_hangs_and_work_again_once_it_returns() {
-        let calls = DiskCalls::new(Duration::from_millis(200));
+        let calls = SpillCalls::new(Duration::from_millis(200));
         let (mend, call) = hung_call();
         assert!(calls.wait_for(call).unwrap_err().is_retry());
         assert!(calls.wait_for(|| Ok(())).unwrap_err().is_retry());
@@ -127,7 +127,7 @@ mod tests {
     #[tokio::test]
     async fn a_cancelled_query_stops_waiting() {
         let (_mend, call) = hung_call();
-        let error = cancel::Scope::default().or_when(|| true).enter(|| DiskCalls::new(Duration::ZERO).wait_for(call));
+        let error = cancel::Scope::default().or_when(|| true).enter(|| SpillCalls::new(Duration::ZERO).wait_for(call));
         assert!(error.unwrap_err().message.contains("was stopped"));
     }
 }

@@ -3,7 +3,7 @@
 //! A file is written in blocks, whose lengths and checksums stay in memory. So a reader also notices a file that has been
 //! cut short or replaced. A block ends at each flush, because an exchange reads its file while that is still being written.
 //!
-//! A call to a disk that hangs cannot be interrupted. So no thread that runs queries makes one: see [`DiskCalls`].
+//! A call to a disk that hangs cannot be interrupted. So no thread that runs queries makes one: see [`SpillCalls`].
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -26,14 +26,14 @@ use silt_host::{ByteBudget, Reservation};
 use silt_sql::error::to_datafusion;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::disk_calls::DiskCalls;
+use super::disk_calls::SpillCalls;
 
 const BLOCK_BYTES: usize = 128 << 10;
 
 pub(super) struct SpillFolder {
     path: PathBuf,
     budget: ByteBudget,
-    calls: DiskCalls,
+    calls: SpillCalls,
 }
 
 impl SpillFolder {
@@ -45,7 +45,7 @@ impl SpillFolder {
             std::fs::create_dir_all(folder)?;
         }
         let path = folder.map_or_else(std::env::temp_dir, Path::to_owned);
-        Ok(Self { path, budget: ByteBudget::new(limit_bytes), calls: DiskCalls::new(stall_timeout) })
+        Ok(Self { path, budget: ByteBudget::new(limit_bytes), calls: SpillCalls::new(stall_timeout) })
     }
 }
 
@@ -65,7 +65,7 @@ struct CheckedFile(Arc<Contents>);
 struct Contents {
     /// It is taken only when this is dropped.
     file: Option<Arc<OpenFile>>,
-    calls: DiskCalls,
+    calls: SpillCalls,
     blocks: Mutex<Vec<Block>>,
     space: Reservation,
 }

@@ -83,7 +83,6 @@ async fn every_operator_stays_within_the_limit_or_fails() {
     let too_large = [
         format!("SELECT max(i + j) FROM {numbers} JOIN generate_series(1, 100000000) t(j) ON i = j"),
         format!("SELECT max(i + j) FROM {numbers}, generate_series(1, 100000000) t(j)"),
-        format!("SELECT max(t) FROM (SELECT t FROM {texts} ORDER BY t LIMIT 50000000) q"),
         format!("SELECT array_agg(t) FROM {texts}"),
         format!("SELECT string_agg(t, ',') FROM {texts}"),
         format!("SELECT array_agg(t) FROM {texts} GROUP BY i % 10"),
@@ -96,13 +95,20 @@ async fn every_operator_stays_within_the_limit_or_fails() {
         window("string_agg(i::text, ',') OVER (ORDER BY i)", "generate_series(1, 100000) s(i)"),
         "SELECT max(a[n]) FROM (SELECT a, unnest(a) n FROM (SELECT array_agg(i) a FROM generate_series(1, 20000) s(i)) p) q"
             .to_owned(),
-        "SELECT max(md5(repeat(i::text, 4000))) FROM generate_series(100000, 400000) s(i)".to_owned(),
+        "SELECT max(md5(repeat(i::text, 10000000))) FROM generate_series(100000, 100001) s(i)".to_owned(),
         "WITH RECURSIVE r (t) AS (SELECT 'a text of over 12 bytes' UNION ALL SELECT t FROM r, dim) SELECT max(t) FROM r"
             .to_owned(),
     ];
     for sql in too_large {
         assert_eq!(within_memory(&cluster, &client, &sql).await, "53200", "{sql}");
     }
+
+    // A long limit spills, and wide results come in short batches.
+    let texts = "(SELECT (i || repeat('x', 200))::text AS t FROM generate_series(1000000, 1999999) s(i)) texts";
+    let limited = format!("SELECT left(max(t), 8) FROM (SELECT t FROM {texts} ORDER BY t LIMIT 900000) q");
+    assert_eq!(within_memory(&cluster, &client, &limited).await, "1899999x");
+    let wide = "SELECT sum(length(repeat(i::text, 4000))) FROM generate_series(100000, 149999) s(i)";
+    assert_eq!(within_memory(&cluster, &client, wide).await, "1200000000");
 
     // A window holds only a few of its partitions at a time. These cross the edges of batches.
     let sums = "SELECT i / 3 AS part, sum(i) OVER (PARTITION BY i / 3) AS total FROM generate_series(0, 2999999) s(i)";

@@ -155,14 +155,13 @@ async fn memory_that_nothing_reserves_fails_its_query_and_not_the_node() {
     let numbers = "generate_series(1, 8000) t(j)";
     let too_large = [
         format!("SELECT max(a[j]) FROM {array}, {numbers}"),
-        format!(
-            "SELECT max(length(j || t)) FROM {numbers}, (SELECT repeat(max(i)::text, 150000) t FROM generate_series(1, 2) s(i)) p"
-        ),
         "WITH RECURSIVE r (t) AS (SELECT 'ab' UNION ALL SELECT t || t FROM r) SELECT max(length(t)) FROM r".to_owned(),
     ];
     let queries = async {
         let joined = format!("SELECT max(a[j]) FROM {array} JOIN {numbers} ON k = j / 10000");
         assert_eq!(rows(&client, &joined).await, ["8000"]);
+        let long = "(SELECT repeat(max(i)::text, 150000) t FROM generate_series(1, 2) s(i)) p";
+        assert_eq!(rows(&client, &format!("SELECT max(length(j || t)) FROM {numbers}, {long}")).await, ["150004"]);
         for sql in &too_large {
             let error = try_rows_alone(&client, sql).await.expect_err(sql);
             assert_eq!(error.code().map(|state| state.code()), Some("53200"), "{sql}");
