@@ -25,4 +25,4 @@ only after a failure comes too late for a query whose memory account has failed.
 **Cost.** Protocol version 13, for the operator and for the rows in a task's batches. A sort holds and spills its keys as well as its rows, and has not been timed against
 DataFusion's. A query of wide rows repeats its work up to the point at which it met them, and all its operators then have short batches.
 
-**Limits that stay.** Only the coordinator's own scans and functions are heard. A join's build side, and the texts that a window's call computes with, must still fit in memory.
+**Limits that stay.** Only the coordinator's own scans and functions are heard, and a join that repeats one long value can fail before they are. A join's build side, and the texts that a window's call computes with, must still fit in memory.
