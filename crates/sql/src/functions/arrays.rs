@@ -15,7 +15,9 @@ use datafusion::arrow::array::{
 };
 use datafusion::arrow::buffer::{NullBuffer, OffsetBuffer};
 use datafusion::arrow::compute::{SortOptions, interleave, take};
-use datafusion::arrow::datatypes::{DataType, Field, Int32Type};
+use datafusion::arrow::datatypes::{
+    DataType, Field, Int32Type, IntervalMonthDayNanoType, Time64NanosecondType, TimestampMicrosecondType,
+};
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
@@ -23,7 +25,9 @@ use silt_core::{Error, Result};
 use super::text::int;
 use super::{Call, Function, LazyUdf, Nulls};
 use crate::error::from_arrow;
+use crate::types::calendar::{check_timestamp, round_micros, round_timestamp};
 use crate::types::convert::{output_text, plain};
+use crate::types::interval::Interval;
 
 /// The positions of one row's elements among the list's values. A null array has none.
 fn span(arrays: &ListArray, row: usize) -> Range<usize> {
@@ -372,4 +376,30 @@ pub(super) fn cut_elements(call: &Call) -> Result<ArrayRef> {
     });
     let cut: ArrayRef = Arc::new(cut.collect::<StringViewArray>());
     gather(call, &[&cut], |row| arrays.is_valid(row).then(|| from_source(0, span(arrays, row))))
+}
+
+/// The arrays of the first argument, with other elements. `change` sees only the elements that some row has.
+fn map_elements(call: &Call, change: impl FnOnce(&ArrayRef) -> Result<ArrayRef>) -> Result<ArrayRef> {
+    let arrays = one_dimension(call, 0)?;
+    let used = gather(call, &[arrays.values()], |row| arrays.is_valid(row).then(|| from_source(0, span(arrays, row))))?;
+    let (_, offsets, elements, nulls) = used.as_list::<i32>().clone().into_parts();
+    Ok(Arc::new(assemble(offsets, change(&elements)?, nulls)))
+}
+
+/// The cast of an array of times, timestamps or intervals to one with so many decimal places of a second.
+pub(super) fn round_elements(call: &Call) -> Result<ArrayRef> {
+    let places = call.array(1)?.as_primitive::<Int32Type>().iter().flatten().next().unwrap_or(0) as u32;
+    map_elements(call, |times| {
+        Ok(if let Some(stamps) = times.as_primitive_opt::<TimestampMicrosecondType>() {
+            let round = |micros| check_timestamp(round_timestamp(micros, places));
+            Arc::new(stamps.try_unary::<_, TimestampMicrosecondType, _>(round)?.with_timezone_opt(stamps.timezone()))
+        } else if let Some(times) = times.as_primitive_opt::<Time64NanosecondType>() {
+            Arc::new(times.unary::<_, Time64NanosecondType>(|nanos| round_micros(nanos / 1000, places) * 1000))
+        } else if let Some(intervals) = times.as_primitive_opt::<IntervalMonthDayNanoType>() {
+            let round = |interval| Interval::from(interval).rounded(places).map(Into::into);
+            Arc::new(intervals.try_unary::<_, IntervalMonthDayNanoType, _>(round)?)
+        } else {
+            return Err(Error::unsupported("only times and intervals can be rounded"));
+        })
+    })
 }

@@ -1,13 +1,15 @@
 //! The syntax of patterns, subscripts and the aggregates that collect values, respelled as calls of listed functions.
 
 use datafusion::sql::sqlparser::ast::{
-    self, AccessExpr, BinaryOperator, Expr, FunctionArg, FunctionArgExpr, Ident, SelectItem, Subscript, UnaryOperator,
+    self, AccessExpr, BinaryOperator, DataType, Expr, FunctionArg, FunctionArgExpr, Ident, SelectItem, Subscript,
+    UnaryOperator, Value,
 };
 use silt_core::{Error, Result};
 
 use super::set_returning;
 use crate::planner::tree::syntax::{
-    arguments, binary, call, cast, derived, last_name, number, quoted, select_from, select_of, string, take,
+    ELEMENT_MARK, arguments, binary, call, cast, derived, last_name, literal, mark_as, number, quoted, select_from,
+    select_of, string, string_in, take,
 };
 
 /// Changes `expr` in place, or returns what to put there.
@@ -35,6 +37,32 @@ pub(crate) fn respell(expr: &mut Expr) -> Result<Option<Expr>> {
         Expr::CompoundFieldAccess { root, access_chain } => Some(accessed(root, access_chain)?),
         _ => None,
     })
+}
+
+/// `ARRAY[a, b]::t[]` casts each element by itself, so the elements are never brought to a common type first.
+pub(crate) fn cast_each_element(expr: &mut Expr) {
+    let Expr::Cast { expr: value, data_type: DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)), .. } =
+        expr
+    else {
+        return;
+    };
+    let mut value = &mut **value;
+    while let Expr::Nested(inner) = value {
+        value = inner;
+    }
+    let Expr::Array(ast::Array { elem: elements, .. }) = value else { return };
+    let is_integer =
+        |element: &Expr| matches!(literal(element), Some(Value::Number(digits, _)) if digits.parse::<i64>().is_ok());
+    let share_a_type =
+        elements.len() < 2 || elements.iter().all(is_integer) || elements.iter().all(|it| string_in(it).is_some());
+    let has_dimensions = matches!(**item, DataType::Array(_)) || elements.iter().any(|it| matches!(it, Expr::Array(_)));
+    if share_a_type || has_dimensions || matches!(**item, DataType::Custom(..)) {
+        return;
+    }
+    for element in elements {
+        let checked = if literal(element).is_some() { take(element) } else { mark_as(element, ELEMENT_MARK) };
+        *element = cast(checked, (**item).clone());
+    }
 }
 
 fn with_backslashes(pattern: &mut Expr, escape: Option<ast::ValueWithSpan>) -> Expr {

@@ -113,6 +113,10 @@ impl VisitorMut for Dialect<'_> {
             Some(FoldedConstant::Truth(truth)) => *expr = cast(Expr::value(Value::Boolean(truth)), DataType::Boolean),
             None => {}
         }
+        if let Expr::Cast { data_type, .. } = expr {
+            flow(drop_schema(data_type))?;
+        }
+        containers::cast_each_element(expr);
         // A cast that gives the digits to keep may round a number that has more than any `NUMERIC`.
         if let Expr::Cast { expr: value, data_type, .. } = expr
             && matches!(column_type(data_type), Ok(ColumnType::Numeric { .. } | ColumnType::Real | ColumnType::Double))
@@ -446,7 +450,17 @@ fn numeric(text: &str) -> Result<Expr> {
 /// Every type is in `pg_catalog` or `information_schema`, and the parser knows them only by their bare names.
 fn drop_schema(ty: &mut DataType) -> Result<()> {
     match ty {
-        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) => drop_schema(item)?,
+        // The size is no part of an array's type.
+        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, size)) => {
+            *size = None;
+            drop_schema(item)?;
+        }
+        DataType::Custom(name, modifiers)
+            if !modifiers.is_empty() && (name.0.len() > 1 || last_name(name) == "bpchar") =>
+        {
+            let name = last_name(name);
+            *ty = data_type(&format!("{}({})", if name == "bpchar" { "char" } else { &name }, modifiers.join(",")))?;
+        }
         // Without its quotes, `"char"` would be `char(1)`.
         DataType::Custom(name, _) if name.0.len() > 1 && last_name(name) != "char" => {
             *ty = data_type(&last_name(name))?
@@ -507,6 +521,7 @@ fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<Expr>> {
             let name = if json == ColumnType::Json { "json" } else { "jsonb" };
             Some(call(name, [cast(take(expr), data_type("text[]")?)]))
         }
+        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) => times::respell_array_cast(expr, item)?,
         _ if let Some(alias) = alias => Some(call(alias, [take(expr)])),
         DataType::Custom(name, _) if last_name(name) == "oid" => Some(call("as_oid", [take(expr)])),
         DataType::Custom(name, _) if last_name(name) == "char" && string_in(expr).is_none_or(|text| text.len() > 1) => {

@@ -9,14 +9,15 @@ use datafusion::common::{DFSchema, Result as DataFusionResult, ScalarValue, Tabl
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{self as logical, ExprSchemable, LogicalPlanBuilder, col};
 use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, DataType, DateTimeField, ExactNumberInfo, Expr, FunctionArg, FunctionArgExpr,
-    FunctionArguments, IntervalFields, TimezoneInfo, Value,
+    self, ArrayElemTypeDef, BinaryOperator, DataType, DateTimeField, ExactNumberInfo, Expr, FunctionArg,
+    FunctionArgExpr, FunctionArguments, IntervalFields, TimezoneInfo, Value,
 };
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_sql::functions::lists::{Kind, LISTS};
 use silt_sql::functions::time::fields::is_whole_field;
 use silt_sql::types::TimeZone;
+use silt_sql::types::declared::second_digits;
 use silt_sql::types::input::time::{Qualifier, interval};
 use silt_sql::types::interval::Interval;
 use silt_sql::types::unit::Unit;
@@ -43,6 +44,22 @@ pub(crate) fn respell_cast(value: &mut Expr, ty: &DataType) -> Result<Option<Exp
         }
         _ => return Ok(None),
     }))
+}
+
+/// A cast to an array of `item`, if that type rounds.
+pub(crate) fn respell_array_cast(array: &mut Expr, item: &DataType) -> Result<Option<Expr>> {
+    let whole = match *item {
+        DataType::Timestamp(_, zone) => DataType::Timestamp(None, zone),
+        DataType::Time(_, zone) => DataType::Time(None, zone),
+        DataType::Interval { fields: None | Some(IntervalFields::DayToSecond), .. } => {
+            DataType::Interval { fields: None, precision: None }
+        }
+        DataType::Interval { .. } => return Err(Error::unsupported(format!("an array of {item} is not supported"))),
+        _ => return Ok(None),
+    };
+    let whole = DataType::Array(ArrayElemTypeDef::SquareBracket(whole.into(), None));
+    let places = second_digits(item).filter(|&places| places < 6);
+    Ok(places.map(|places| call("round_elements", [cast(take(array), whole), number(places)])))
 }
 
 fn rounded(time: Expr, places: u64) -> Expr {

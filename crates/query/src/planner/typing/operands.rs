@@ -34,7 +34,9 @@ use super::{calls, keys, sides};
 use crate::planner::checks::listed;
 use crate::planner::dialect::collectors;
 use crate::planner::rewrite;
-use crate::planner::tree::syntax::{EXTREME_MARK, LIST_MARK, MERGED_MARK, NEGATED_MARK, is_mark, last_name};
+use crate::planner::tree::syntax::{
+    ELEMENT_MARK, EXTREME_MARK, LIST_MARK, MERGED_MARK, NEGATED_MARK, is_mark, last_name,
+};
 use crate::planner::workarounds::correlated::Unnester;
 use crate::planner::workarounds::{case_types, copies, correlated, grouping, scalar_nulls, structure, using};
 
@@ -71,6 +73,12 @@ impl ExprPlanner for Operators {
         }
         if matches!(&op, Custom(mark) if mark == MERGED_MARK) {
             return merged_column(left, schema).map(PlannerResult::Planned);
+        }
+        if matches!(&op, Custom(mark) if mark == ELEMENT_MARK) {
+            if matches!(left.get_type(schema), Ok(DataType::List(_))) {
+                return not_impl_err!("an array of several dimensions cannot be cast");
+            }
+            return Ok(PlannerResult::Planned(left));
         }
         if is_mark(&op) {
             return adjust_marked(left, schema).map(PlannerResult::Planned);

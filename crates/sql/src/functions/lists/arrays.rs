@@ -57,6 +57,7 @@ fn operators(list: &mut List) {
         .kernel(&[Jsonb, Any, More], Jsonb, json::subscript);
     list.internal("or_empty_array").kernel(&[Array], Array, arrays::or_empty);
     list.internal("cut_elements").kernel(&[TextArray, Int4, Bool], TEXT_ARRAY, arrays::cut_elements);
+    list.internal("round_elements").kernel(&[Array, Int4], Array, arrays::round_elements);
     list.internal("ordinals").scalars([Arc::clone(&arrays::ORDINALS)]);
     list.internal("array_part").kernel(&[Array, Int4, Int4], Array, arrays::slice);
     let flat = Returns::computed(Array, |arguments| DataType::new_list(innermost(arguments), true));
