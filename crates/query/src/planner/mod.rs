@@ -153,6 +153,8 @@ pub(crate) async fn physical_plan(plan: &LogicalPlan, state: &SessionState) -> d
 /// Runs the passes over the plan, and works out the result's columns.
 fn analyse(plan: LogicalPlan, relations: &Relations<'_>) -> Result<(LogicalPlan, Vec<ResultColumn>)> {
     allow::check(&plan)?;
+    // A call that inherits the order of a sort must find all its keys, so this comes first.
+    let plan = plan.transform_up_with_subqueries(beside_sets::keep_order_of_sets).map_err(from_datafusion)?.data;
     let plan = prepare_nodes(plan).map_err(from_datafusion)?;
     if let Some(changes) = &relations.settings.changes {
         changes.note_zone_use(zone_use::of(&plan).map_err(from_datafusion)?);

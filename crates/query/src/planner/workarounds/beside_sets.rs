@@ -1,13 +1,36 @@
-//! Computes a volatile item of a select list for each row of the sets beside it.
+//! What stands beside a set in a select list. PostgreSQL expands the sets last, and DataFusion first.
 //!
-//! DataFusion computes every item that returns no set below the `Unnest`, so in
-//! `SELECT gen_random_uuid(), unnest(tags)` all of one row's tags would have the same UUID.
+//! - DataFusion computes every item that returns no set below the `Unnest`, so in
+//!   `SELECT gen_random_uuid(), unnest(tags)` all of one row's tags would have the same UUID.
+//! - It sorts above the `Unnest`, so `SELECT id, unnest(tags) … ORDER BY id` would shuffle each row's tags.
 
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{DFSchema, Result};
-use datafusion::logical_expr::{Expr, LogicalPlan, Projection, Unnest};
+use datafusion::common::{Column, DFSchema, Result};
+use datafusion::functions_window::expr_fn::row_number;
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Projection, Unnest, col};
+
+const POSITION: &str = "__position_in_sets";
+
+/// If the node sorts the rows of a select list's sets by other values only, breaks its ties by the order that they had.
+pub(crate) fn keep_order_of_sets(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let LogicalPlan::Sort(sort) = &node else { return Ok(Transformed::no(node)) };
+    let LogicalPlan::Projection(items) = &*sort.input else { return Ok(Transformed::no(node)) };
+    let LogicalPlan::Unnest(sets) = &*items.input else { return Ok(Transformed::no(node)) };
+    let is_element =
+        |column: &Column| sets.schema.index_of_column(column).is_ok_and(|at| is_set(sets, sets.dependency_indices[at]));
+    let has_element = |column: &Column| {
+        items.schema.index_of_column(column).is_ok_and(|at| items.expr[at].column_refs().into_iter().any(is_element))
+    };
+    if sort.expr.iter().flat_map(|key| key.expr.column_refs()).any(has_element) {
+        return Ok(Transformed::no(node));
+    }
+    let keys = sort.expr.iter().cloned().chain([col(POSITION).sort(true, false)]);
+    let numbered = LogicalPlanBuilder::from(sort.input.clone()).window([row_number().alias(POSITION)])?;
+    let sorted = numbered.sort_with_limit(keys, sort.fetch)?;
+    sorted.project(items.schema.columns().into_iter().map(Expr::Column))?.build().map(Transformed::yes)
+}
 
 /// If the node is the last `Unnest` of a select list that has a volatile item, moves the plain items above it.
 pub(crate) fn lift_volatile_items(node: LogicalPlan) -> Result<LogicalPlan> {

@@ -5,7 +5,7 @@
 //!
 //! | workaround | tests |
 //! |---|---|
-//! | [`beside_sets`] | `computed_once.slt` |
+//! | [`beside_sets`] | `computed_once.slt`, `sorted_sets.slt` |
 //! | [`case_types`], [`ignored`] | `structure.slt` |
 //! | [`correlated`], [`correlated_casts`] | `subqueries.slt` |
 //! | [`dependencies`] | `dependencies.slt` |
