@@ -41,8 +41,8 @@ use super::checks::{allow, growth, listed};
 use super::decorrelation::MarksLateral;
 use super::dialect::spellings::SessionInputs;
 use super::dialect::{
-    catalog_calls, key_groups, named_windows, namesakes, outer_names, result_names, rows, spellings, times, whole_rows,
-    with_names,
+    catalog_calls, key_groups, named_windows, namesakes, outer_names, result_names, rows, short_aliases, spellings,
+    times, whole_rows, with_names,
 };
 use super::tree::columns::{MergedType, NameLookup};
 use super::tree::parse::parse_stored;
@@ -161,6 +161,7 @@ impl<'a> Relations<'a> {
         let is_view = !self.open_views.borrow().is_empty();
         ignored::check(&query, is_view, self)?;
         lookalike_calls::tell_apart(&mut query, self);
+        short_aliases::complete(&mut query, self);
         result_names::resolve(&mut query, is_view, self)?;
         let may_merge = using::may_merge(&mut query);
         let finish = |mut query: Box<ast::Query>, merged_type| {

@@ -14,6 +14,7 @@ pub(crate) mod result_names;
 pub(crate) mod row_in;
 pub(crate) mod rows;
 pub(crate) mod set_returning;
+pub(crate) mod short_aliases;
 pub(crate) mod spellings;
 pub(crate) mod times;
 pub(crate) mod whole_rows;

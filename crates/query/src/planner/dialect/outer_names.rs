@@ -7,11 +7,13 @@
 //! - It lets a `LATERAL` subquery see the tables beside each subquery that encloses it, and those as near as the outer query's.
 //!
 //! So in those places a name is written with its table, and a table that shares its name with another gets an alias.
+//!
+//! DataFusion also reads `t.x` as a field of a column `t`, if that is nearer than the table `t`. Such a table gets an alias too.
 
 use std::collections::{BTreeSet, HashSet};
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr, OrderBy, Query, Select, TableFactor, VisitorMut};
+use datafusion::sql::sqlparser::ast::{AccessExpr, Expr, GroupByExpr, OrderBy, Query, Select, TableFactor, VisitorMut};
 use itertools::Itertools;
 use silt_sql::walk::walk_mut;
 
@@ -23,9 +25,17 @@ use crate::planner::tree::syntax::name_of;
 pub(crate) fn qualify(query: &mut Query, relations: &dyn NameLookup) -> BTreeSet<String> {
     let mut survey = NestingSurvey::default();
     let _ = walk_mut(query, &mut survey);
-    if !survey.is_at_risk {
-        return BTreeSet::new();
+    let mut contested =
+        if survey.is_at_risk { qualify_at_risk(query, survey.tables, relations) } else { BTreeSet::new() };
+    if survey.has_subquery {
+        let mut finder =
+            HiddenTableFinder { columns: VisibleColumns::new(relations), scopes: Vec::new(), found: &mut contested };
+        let _ = walk_mut(query, &mut finder);
     }
+    contested
+}
+
+fn qualify_at_risk(query: &mut Query, tables: Vec<String>, relations: &dyn NameLookup) -> BTreeSet<String> {
     let mut qualifier = OuterNameQualifier {
         columns: VisibleColumns::new(relations),
         scopes: Vec::new(),
@@ -33,7 +43,7 @@ pub(crate) fn qualify(query: &mut Query, relations: &dyn NameLookup) -> BTreeSet
         tables: BTreeSet::new(),
     };
     let _ = walk_mut(query, &mut qualifier);
-    survey.tables.into_iter().duplicates().filter(|table| qualifier.tables.contains(table)).collect()
+    tables.into_iter().duplicates().filter(|table| qualifier.tables.contains(table)).collect()
 }
 
 /// Most queries have neither place, and are spared the listing of their columns.
@@ -41,6 +51,7 @@ pub(crate) fn qualify(query: &mut Query, relations: &dyn NameLookup) -> BTreeSet
 struct NestingSurvey {
     depth: usize,
     tables: Vec<String>,
+    has_subquery: bool,
     is_at_risk: bool,
 }
 
@@ -48,6 +59,7 @@ impl VisitorMut for NestingSurvey {
     type Break = ();
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        self.has_subquery |= self.depth > 0;
         self.is_at_risk |= self.depth > 0 && query.with.is_some();
         self.depth += 1;
         ControlFlow::Continue(())
@@ -202,6 +214,55 @@ impl VisitorMut for OuterNameQualifier<'_> {
             if matches!(expr, Expr::Identifier(_)) && !may_be_result {
                 *expr = column.expr;
             }
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+/// Finds the tables that a subquery names, and that a nearer column of the same name would hide.
+struct HiddenTableFinder<'a> {
+    columns: VisibleColumns<'a>,
+    /// The columns of the `FROM` clause of each enclosing query, innermost last. They outlast a `SELECT`, for `ORDER BY` to use.
+    scopes: Vec<Vec<Visible>>,
+    found: &'a mut BTreeSet<String>,
+}
+
+impl VisitorMut for HiddenTableFinder<'_> {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        self.columns.enter(query).ok();
+        self.scopes.push(Vec::new());
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
+        self.scopes.pop();
+        self.columns.leave();
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+        let columns = self.columns.of_from(&mut select.from.clone()).unwrap_or_default();
+        *self.scopes.last_mut().expect("a SELECT is in a query") = columns;
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        let name = match &*expr {
+            Expr::CompoundIdentifier(path) if let [.., table, _] = &path[..] => name_of(table),
+            Expr::CompoundFieldAccess { root, access_chain }
+                if let (Expr::Identifier(table), Some(AccessExpr::Dot(_))) = (&**root, access_chain.first()) =>
+            {
+                name_of(table)
+            }
+            _ => return ControlFlow::Continue(()),
+        };
+        let has_table = |scope: &Vec<Visible>| scope.iter().any(|column| column.table.as_ref() == Some(&name));
+        if let Some(level) = self.scopes.iter().rposition(has_table)
+            && self.scopes[level + 1..].iter().flatten().any(|column| column.name == name)
+        {
+            self.found.insert(name);
         }
         ControlFlow::Continue(())
     }

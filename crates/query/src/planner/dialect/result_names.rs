@@ -20,8 +20,8 @@ use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Distinct, Expr, GroupByExpr, Ident, OrderBy, OrderByKind, Query, Select, SelectItem,
-    SelectItemQualifiedWildcardKind, SetExpr, Visitor, VisitorMut,
+    Distinct, Expr, GroupByExpr, Ident, OrderBy, OrderByExpr, OrderByKind, OrderByOptions, Query, Select, SelectItem,
+    SelectItemQualifiedWildcardKind, SetExpr, Value, Visitor, VisitorMut,
 };
 use itertools::Itertools;
 use silt_core::error::SqlState;
@@ -75,14 +75,20 @@ impl ResultNameResolver<'_> {
         let needs_names = self.is_view || !self.scopes.is_empty();
         if let SetExpr::Select(select) = &mut *query.body {
             let order = match &mut query.order_by {
-                Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) => &mut keys[..],
-                _ => &mut [],
+                Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) => keys,
+                _ => &mut Vec::new(),
             };
+            let columns = own[0].as_deref().unwrap_or_default();
+            align_distinct_on(select, order, columns);
+            if !needs_names {
+                tell_from_wildcards(select, order, columns);
+            }
+            let added = self.list_keys_beside_sets(select, order, columns);
             let order = order.iter_mut().map(|key| &mut key.expr).collect();
             let hidden = self.resolve_select(select, order, own[0].as_deref())?;
-            if needs_names && !hidden.is_empty() {
+            if added > 0 || needs_names && !hidden.is_empty() {
                 let (names, with) = (self.restored_names(select, &hidden)?, query.with.take());
-                *query = Query { with, ..renamed(query.clone(), names)? };
+                *query = Query { with, ..renamed(query.clone(), names, added)? };
             }
             return Ok(());
         }
@@ -93,10 +99,33 @@ impl ResultNameResolver<'_> {
                 let names = self.restored_names(select, &hidden)?;
                 let mut alone = select_of(vec![star()])?;
                 *alone.body = body.clone();
-                *body = *renamed(*alone, names)?.body;
+                *body = *renamed(*alone, names, 0)?.body;
             }
         }
         Ok(())
+    }
+
+    /// Beside a set, DataFusion can sort only by what is selected. So a key that reads another column becomes a last item.
+    /// Returns how many have.
+    fn list_keys_beside_sets(&mut self, select: &mut Select, order: &mut [OrderByExpr], own: &[Visible]) -> usize {
+        if order.is_empty() || select.distinct.is_some() || !values_of(&select.projection).any(returns_set) {
+            return 0;
+        }
+        let Ok(results) = self.columns.of_select(select) else { return 0 };
+        let is_past_the_end = |key: &OrderByExpr| matches!(literal(&key.expr), Some(Value::Number(at, _)) if at.parse().is_ok_and(|at: usize| at > results.len()));
+        if order.iter().any(is_past_the_end) {
+            return 0;
+        }
+        let is_unselected = |name: &String| !results.contains(name) && own.iter().any(|column| column.name == *name);
+        let selected = select.projection.len();
+        for key in order.iter_mut().map(|key| &mut key.expr) {
+            if !returns_set(key) && names_in([&*key].into_iter()).iter().any(is_unselected) {
+                let alias = quoted(names::repeated("sort key", select.projection.len()));
+                let expr = std::mem::replace(key, Expr::Identifier(alias.clone()));
+                select.projection.push(SelectItem::ExprWithAlias { expr, alias });
+            }
+        }
+        select.projection.len() - selected
     }
 
     /// Returns the new names of the result columns that it has hidden.
@@ -182,6 +211,53 @@ impl ResultNameResolver<'_> {
     }
 }
 
+/// The keys of `DISTINCT ON` may be in any order, and `ORDER BY` may stop short of them. DataFusion wants it to begin with them all.
+fn align_distinct_on(select: &mut Select, order: &mut Vec<OrderByExpr>, own: &[Visible]) {
+    let Some(Distinct::On(keys)) = &mut select.distinct else { return };
+    let sorted = Vec::from_iter(order.iter().map(|key| with_tables(&key.expr, own)));
+    let place = |key: &Expr| {
+        let key = with_tables(key, own);
+        sorted.iter().position(|other| *other == key)
+    };
+    let places = Vec::from_iter(keys.iter().map(place));
+    // A key that is spelled in two ways has no place here, and is left to DataFusion to match.
+    let leading = keys.len().min(order.len());
+    if leading > 0 && (0..leading).all(|wanted| places.contains(&Some(wanted))) && !keys.iter().any(is_volatile) {
+        keys.sort_by_cached_key(|key| place(key).unwrap_or(usize::MAX));
+        order.extend(keys[leading..].iter().map(|key| OrderByExpr {
+            expr: key.clone(),
+            options: OrderByOptions::default(),
+            with_fill: None,
+        }));
+    }
+}
+
+/// Gives a suffix to each item that has the name of a column of a `*`. If a key uses that name, it stays ambiguous.
+fn tell_from_wildcards(select: &mut Select, order: &[OrderByExpr], own: &[Visible]) {
+    let mut listed = HashSet::new();
+    for item in &select.projection {
+        let table = match item {
+            SelectItem::Wildcard(_) => None,
+            SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), _) => {
+                Some(last_name(table))
+            }
+            _ => continue,
+        };
+        listed.extend(own.iter().filter(|column| table.is_none() || column.table == table).map(|column| &column.name));
+    }
+    let distinct_keys = if let Some(Distinct::On(keys)) = &select.distinct { &keys[..] } else { &[] };
+    for name in order.iter().map(|key| &key.expr).chain(distinct_keys).filter_map(bare_name) {
+        listed.remove(&name);
+    }
+    for (index, item) in select.projection.iter_mut().enumerate() {
+        if let SelectItem::ExprWithAlias { alias, .. } = item
+            && listed.contains(&name_of(alias))
+        {
+            *alias = quoted(names::repeated(&name_of(alias), index));
+        }
+    }
+}
+
 /// The alias of the item that computes this key. A number is a position, and no such key.
 fn alias_of(key: &Expr, items: &[SelectItem], own: &[Visible]) -> Option<Ident> {
     let key = literal(key).is_none().then(|| with_tables(key, own))?;
@@ -191,10 +267,14 @@ fn alias_of(key: &Expr, items: &[SelectItem], own: &[Visible]) -> Option<Ident> 
     })
 }
 
-/// Writes each of a query's own columns in one way. In a subquery a name may mean another, so then nothing is changed.
+/// Writes each of a query's own columns in one way, and drops parentheses. In a subquery a name may mean another, so then nothing is changed.
 fn with_tables(written: &Expr, own: &[Visible]) -> Expr {
     let mut spelled = written.clone();
     let walked = walk_expressions_mut(&mut spelled, |expr| {
+        if let Expr::Nested(inner) = expr {
+            *expr = take(inner);
+            return ControlFlow::Continue(());
+        }
         let (table, name) = match &*expr {
             Expr::Identifier(name) => (None, name_of(name)),
             Expr::CompoundIdentifier(path) if let [table, name] = &path[..] => (Some(name_of(table)), name_of(name)),
@@ -327,8 +407,10 @@ fn star() -> SelectItem {
     SelectItem::Wildcard(Default::default())
 }
 
-/// The same rows in the same order, under these names.
-fn renamed(query: Query, names: Vec<String>) -> Result<Query> {
-    select_from(vec![star()], derived(query.into(), "renamed results", names.into_iter().map(quoted)))
-        .map(|query| *query)
+/// The same rows in the same order, under these names, and without the last `dropped` columns.
+fn renamed(query: Query, names: Vec<String>, dropped: usize) -> Result<Query> {
+    let kept =
+        names[..names.len() - dropped].iter().map(|name| SelectItem::UnnamedExpr(Expr::Identifier(quoted(name))));
+    let items = if dropped == 0 { vec![star()] } else { kept.collect() };
+    select_from(items, derived(query.into(), "renamed results", names.into_iter().map(quoted))).map(|query| *query)
 }

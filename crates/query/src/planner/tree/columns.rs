@@ -67,6 +67,11 @@ impl<'a> VisibleColumns<'a> {
         self.common_tables.pop();
     }
 
+    /// The columns of each `WITH` query that the last [`Self::enter`] brought into scope.
+    pub fn of_innermost_with(&self) -> impl Iterator<Item = &[String]> {
+        self.common_tables.last().into_iter().flatten().map(|(_, names)| &names[..])
+    }
+
     fn of_query(&mut self, query: &Query) -> Result<Vec<String>> {
         let level = self.common_tables.len();
         let entered = self.enter(query);
@@ -145,7 +150,7 @@ impl<'a> VisibleColumns<'a> {
         Ok(left)
     }
 
-    fn of_factor(&mut self, factor: &mut TableFactor) -> Result<Vec<Visible>> {
+    pub fn of_factor(&mut self, factor: &mut TableFactor) -> Result<Vec<Visible>> {
         let label = label(factor);
         let is_scalar = match &*factor {
             TableFactor::Derived { subquery, .. } => subquery.body.as_select().is_some_and(|select| {

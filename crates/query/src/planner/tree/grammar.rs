@@ -113,6 +113,32 @@ fn prefix_operation(parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
     }))
 }
 
+/// The parser takes `IN ((SELECT …), …)` for one subquery, and stumbles over the comma.
+fn list_after_in(parser: &mut Parser, left: &Expr) -> Option<Result<Expr, ParserError>> {
+    let is_keyword = |token: &Token, keyword| matches!(token, Token::Word(word) if word.keyword == keyword);
+    let is_list = {
+        let tokens = (parser.index()..).map(|at| &parser.token_at(at).token).take_while(|token| **token != Token::EOF);
+        let mut tokens = tokens.filter(|token| !matches!(token, Token::Whitespace(_))).peekable();
+        tokens.next_if(|token| is_keyword(token, Keyword::NOT));
+        let mut depth = 1;
+        is_keyword(tokens.next()?, Keyword::IN)
+            && [tokens.next()?, tokens.next()?] == [&Token::LParen; 2]
+            && tokens.any(|token| {
+                depth += i32::from(*token == Token::LParen) - i32::from(*token == Token::RParen);
+                depth == 0
+            })
+            && *tokens.next()? == Token::Comma
+    };
+    is_list.then(|| {
+        let negated = parser.parse_keyword(Keyword::NOT);
+        parser.expect_keyword_is(Keyword::IN)?;
+        parser.expect_token(&Token::LParen)?;
+        let list = parser.parse_comma_separated(Parser::parse_expr)?;
+        parser.expect_token(&Token::RParen)?;
+        Ok(Expr::InList { expr: left.clone().into(), list, negated })
+    })
+}
+
 /// The test that `ISNULL` or `NOTNULL` stands for. The parser would take either for an alias.
 pub(super) fn null_test(token: &Token) -> Option<fn(Box<Expr>) -> Expr> {
     match token {
@@ -181,6 +207,9 @@ impl Dialect for Grammar {
             parser.advance_token();
             return Some(Ok(test(left.clone().into())));
         }
+        if let Some(list) = list_after_in(parser, left) {
+            return Some(list);
+        }
         let is_distinct = parser.parse_keywords(&[IS, DISTINCT, FROM]);
         (is_distinct || parser.parse_keywords(&[IS, NOT, DISTINCT, FROM])).then(|| {
             let test = if is_distinct { Expr::IsDistinctFrom } else { Expr::IsNotDistinctFrom };
@@ -198,6 +227,11 @@ impl Dialect for Grammar {
         use Keyword::{CLUSTER, FORMAT, GLOBAL, SAMPLE, SETTINGS, SORT, START, TOP};
         matches!(word, CLUSTER | FORMAT | GLOBAL | SAMPLE | SETTINGS | SORT | START | TOP)
             || POSTGRES.is_table_factor_alias(is_explicit, word, parser)
+    }
+
+    /// The parser would take the `ON` of `INSERT … SELECT 1 ON CONFLICT` for an alias.
+    fn is_select_item_alias(&self, is_explicit: bool, word: &Keyword, parser: &mut Parser) -> bool {
+        (is_explicit || *word != Keyword::ON) && POSTGRES.is_select_item_alias(is_explicit, word, parser)
     }
 
     as_postgres! {
