@@ -9,7 +9,7 @@
 | `SELECT *, a[1]`, `SELECT *, id + 1 AS id` | It cannot have both `t.id` and `id` in a result. | The item gets a suffix. In a subquery this is still refused, since the name would then mean the first column without an error. |
 | `SELECT DISTINCT a + b … ORDER BY (a + b)` | The keys were compared with their parentheses. | They are compared without. |
 | `DISTINCT ON (b, a) … ORDER BY a, b`, or `ORDER BY a` | It wants the same keys in the same order. | They are put in that order, and the missing ones are added. |
-| `INSERT … SELECT 1 ON CONFLICT …` | The parser took `ON` for an alias. | It no longer does. |
+| `SELECT id AS k, name … GROUP BY k` | A primary key that is grouped by its alias was not recognised. | The alias is followed. |
 | `x IN ((SELECT …), …)` | The parser took the list for one subquery. | A comma after the first parentheses makes it a list. |
 
 **The test.** `hidden_names.slt`.

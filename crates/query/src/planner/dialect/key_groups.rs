@@ -56,7 +56,8 @@ impl KeyGrouper<'_> {
         if keys.is_empty() || matches!(keys[..], [Expr::GroupingSets(_)]) {
             return;
         }
-        let grouped = Vec::from_iter(keys.iter().filter_map(|key| grouped_column(key, &select.projection)));
+        let columns_of = |key| [grouped_column(key, &select.projection), aliased_column(key, &select.projection)];
+        let grouped = Vec::from_iter(keys.iter().flat_map(columns_of).flatten());
         let mut added = Vec::new();
         for factor in select.from.iter().flat_map(factors_of) {
             let Some((table, (key, columns))) = label(factor).zip(self.key_and_columns(factor)) else { continue };
@@ -164,6 +165,15 @@ fn grouped_column(key: &Expr, items: &[SelectItem]) -> Option<Mention> {
         SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Mention::of(expr),
         _ => None,
     }
+}
+
+/// The column that has this key for its alias. If the key means a table's column instead, that item is not grouped and is refused.
+fn aliased_column(key: &Expr, items: &[SelectItem]) -> Option<Mention> {
+    let Expr::Identifier(name) = key else { return None };
+    items.iter().find_map(|item| match item {
+        SelectItem::ExprWithAlias { expr, alias } if name_of(alias) == name_of(name) => Mention::of(expr),
+        _ => None,
+    })
 }
 
 /// Finds the columns that are not inside one of the query's own aggregates.

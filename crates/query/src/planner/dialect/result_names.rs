@@ -21,7 +21,7 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     Distinct, Expr, GroupByExpr, Ident, OrderBy, OrderByExpr, OrderByKind, OrderByOptions, Query, Select, SelectItem,
-    SelectItemQualifiedWildcardKind, SetExpr, Value, Visitor, VisitorMut,
+    SelectItemQualifiedWildcardKind, SetExpr, UnaryOperator, Value, Visitor, VisitorMut,
 };
 use itertools::Itertools;
 use silt_core::error::SqlState;
@@ -369,8 +369,18 @@ fn result_named(name: &str, items: &[SelectItem], own: &[Visible]) -> Option<Exp
         }
         _ if names::of_item(item).as_deref() != Some(name) => None,
         SelectItem::UnnamedExpr(column) => Some(column.clone()),
+        // DataFusion drops the alias of `t.x AS x`.
+        SelectItem::ExprWithAlias { expr, .. } if is_column_named(expr, name) => Some(expr.clone()),
         _ => Some(Expr::Identifier(quoted(name))),
     })
+}
+
+fn is_column_named(expr: &Expr, name: &str) -> bool {
+    match expr {
+        Expr::Nested(inner) | Expr::UnaryOp { op: UnaryOperator::Plus, expr: inner } => is_column_named(inner, name),
+        Expr::CompoundIdentifier(path) => path.last().is_some_and(|last| name_of(last) == name),
+        _ => false,
+    }
 }
 
 /// Looks at the names of one query's own expressions, and not at those of their subqueries.

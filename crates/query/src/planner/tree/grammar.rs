@@ -229,11 +229,6 @@ impl Dialect for Grammar {
             || POSTGRES.is_table_factor_alias(is_explicit, word, parser)
     }
 
-    /// The parser would take the `ON` of `INSERT … SELECT 1 ON CONFLICT` for an alias.
-    fn is_select_item_alias(&self, is_explicit: bool, word: &Keyword, parser: &mut Parser) -> bool {
-        (is_explicit || *word != Keyword::ON) && POSTGRES.is_select_item_alias(is_explicit, word, parser)
-    }
-
     as_postgres! {
         dialect() -> TypeId;
         identifier_quote_style(name: &str) -> Option<char>;
