@@ -56,17 +56,18 @@ impl KeyGrouper<'_> {
         if keys.is_empty() || matches!(keys[..], [Expr::GroupingSets(_)]) {
             return;
         }
-        let columns_of = |key| [grouped_column(key, &select.projection), aliased_column(key, &select.projection)];
-        let grouped = Vec::from_iter(keys.iter().flat_map(columns_of).flatten());
+        let grouped = Vec::from_iter(keys.iter().filter_map(|key| grouped_column(key, &select.projection)));
+        let aliased = Vec::from_iter(keys.iter().filter_map(|key| aliased_column(key, &select.projection)));
         let mut added = Vec::new();
         for factor in select.from.iter().flat_map(factors_of) {
             let Some((table, (key, columns))) = label(factor).zip(self.key_and_columns(factor)) else { continue };
             let is_among = |mentions: &[Mention], column: &str| mentions.iter().any(|it| it.means(&table, column));
-            if !key.iter().all(|column| is_among(&grouped, column)) {
+            if !key.iter().all(|column| is_among(&grouped, column) || is_among(&aliased, column)) {
                 continue;
             }
             let used = self.used_columns(select, order);
-            let wanted = columns.into_iter().filter(|column| is_among(&used, column) && !is_among(&grouped, column));
+            let others = columns.into_iter().filter(|column| !key.contains(column));
+            let wanted = others.filter(|column| is_among(&used, column) && !is_among(&grouped, column));
             added.extend(wanted.map(|column| Expr::CompoundIdentifier(vec![quoted(&table), quoted(column)])));
         }
         if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
