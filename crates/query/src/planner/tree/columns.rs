@@ -40,7 +40,7 @@ pub(crate) enum MergedType {
 }
 
 /// The `WITH` queries that one query declares.
-struct WithScope {
+struct DeclaredTables {
     /// The name and the columns of each.
     tables: Vec<(String, Vec<String>)>,
     /// Where each is in memory, by which it is recognised when a walk enters it. Those of a `WITH RECURSIVE` are not noted.
@@ -53,7 +53,7 @@ pub(crate) struct VisibleColumns<'a> {
     pub merged_type: MergedType,
     relations: &'a dyn NameLookup,
     /// One for each enclosing query, innermost last.
-    common_tables: Vec<WithScope>,
+    common_tables: Vec<DeclaredTables>,
     columns_listed: usize,
 }
 
@@ -71,7 +71,7 @@ impl<'a> VisibleColumns<'a> {
         }
         let in_order = query.with.iter().filter(|with| !with.recursive).flat_map(|with| &with.cte_tables);
         let addresses = in_order.map(|table| address(&table.query)).collect();
-        self.common_tables.push(WithScope { tables: Vec::new(), addresses, visible: None });
+        self.common_tables.push(DeclaredTables { tables: Vec::new(), addresses, visible: None });
         for table in query.with.iter().flat_map(|with| &with.cte_tables) {
             let names = renamed(self.of_query(&table.query)?, table.alias.columns.iter().map(|column| &column.name));
             self.common_tables[level].tables.push((name_of(&table.alias.name), names));
