@@ -7,7 +7,7 @@
 **The cause.** The passes that list a `FROM` clause's columns brought all of a `WITH` into scope before they visited its queries. So a table that
 had the name of that query, or of a later one, was given that query's columns.
 
-**The fix.** While a walk is inside a `WITH` query, only those before it are in scope (`tree/columns.rs`).
+**The fix.** Each `WITH` query first gets a name that nothing else has (`dialect/with_names.rs`). Tracking which of them a walk is inside also worked, and was dropped for this.
 
 **The test.** `hidden_names.slt`.
 

@@ -61,9 +61,16 @@ fn is_simple(expr: &Expr, node: &LogicalPlan) -> bool {
     };
     match expr {
         Expr::InSubquery(within) if has_subquery(&within.expr) => false,
+        Expr::InSubquery(within) if !references.is_empty() && has_namesake(&within.expr, query) => false,
         Expr::SetComparison(set) => references.is_empty() && is_condition && !has_subquery(&set.expr),
         _ => references.is_empty() || has_simple_shape(expr, query, is_condition && !is_scalar),
     }
+}
+
+/// Whether the subquery has a column with the table and the name of one in the value before `IN`. DataFusion would test that one.
+fn has_namesake(value: &Expr, query: &LogicalPlan) -> bool {
+    let columns = value.column_refs();
+    query.exists(|node| Ok(columns.iter().any(|column| node.schema().has_column(column)))).unwrap_or(true)
 }
 
 /// A reference to a column of such a union has its first side's type, and DataFusion never corrects it.

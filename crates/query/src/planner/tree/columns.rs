@@ -39,21 +39,11 @@ pub(crate) enum MergedType {
     Common,
 }
 
-/// The `WITH` queries that one query declares.
-struct DeclaredTables {
-    /// The name and the columns of each.
-    tables: Vec<(String, Vec<String>)>,
-    /// Where each is in memory, by which it is recognised when a walk enters it. Those of a `WITH RECURSIVE` are not noted.
-    addresses: Vec<usize>,
-    /// How many are in scope, while a walk is inside one of them. It sees only those before it.
-    visible: Option<usize>,
-}
-
 pub(crate) struct VisibleColumns<'a> {
     pub merged_type: MergedType,
     relations: &'a dyn NameLookup,
-    /// One for each enclosing query, innermost last.
-    common_tables: Vec<DeclaredTables>,
+    /// The names and columns of each enclosing `WITH`, innermost last.
+    common_tables: Vec<Vec<(String, Vec<String>)>>,
     columns_listed: usize,
 }
 
@@ -65,33 +55,25 @@ impl<'a> VisibleColumns<'a> {
     /// Brings the `WITH` queries of this query into scope, until [`Self::leave`].
     pub fn enter(&mut self, query: &Query) -> Result<()> {
         let level = self.common_tables.len();
-        let address = |query: &Query| std::ptr::from_ref(query).addr();
-        if let Some(outer) = self.common_tables.last_mut() {
-            outer.visible = outer.addresses.iter().position(|&table| table == address(query));
-        }
-        let in_order = query.with.iter().filter(|with| !with.recursive).flat_map(|with| &with.cte_tables);
-        let addresses = in_order.map(|table| address(&table.query)).collect();
-        self.common_tables.push(DeclaredTables { tables: Vec::new(), addresses, visible: None });
+        self.common_tables.push(Vec::new());
         for table in query.with.iter().flat_map(|with| &with.cte_tables) {
             let names = renamed(self.of_query(&table.query)?, table.alias.columns.iter().map(|column| &column.name));
-            self.common_tables[level].tables.push((name_of(&table.alias.name), names));
+            self.common_tables[level].push((name_of(&table.alias.name), names));
         }
         Ok(())
     }
 
     pub fn leave(&mut self) {
         self.common_tables.pop();
-        if let Some(outer) = self.common_tables.last_mut() {
-            outer.visible = None;
-        }
     }
 
     /// The columns of each `WITH` query that the last [`Self::enter`] brought into scope.
     pub fn of_innermost_with(&self) -> impl Iterator<Item = &[String]> {
-        self.common_tables.last().into_iter().flat_map(|scope| &scope.tables).map(|(_, names)| &names[..])
+        self.common_tables.last().into_iter().flatten().map(|(_, names)| &names[..])
     }
 
     fn of_query(&mut self, query: &Query) -> Result<Vec<String>> {
+        let level = self.common_tables.len();
         let entered = self.enter(query);
         let mut body = &*query.body;
         while let SetExpr::SetOperation { left, .. } = body {
@@ -105,7 +87,7 @@ impl<'a> VisibleColumns<'a> {
             }
             _ => Ok(Vec::new()),
         });
-        self.leave();
+        self.common_tables.truncate(level);
         names
     }
 
@@ -179,11 +161,7 @@ impl<'a> VisibleColumns<'a> {
         let (names, alias) = match factor {
             TableFactor::NestedJoin { table_with_joins, alias: None } => return self.of_joins(table_with_joins),
             TableFactor::Table { name, args: None, alias, .. } => {
-                let in_scope = self
-                    .common_tables
-                    .iter()
-                    .flat_map(|scope| scope.tables.iter().take(scope.visible.unwrap_or(usize::MAX)));
-                let mut common = in_scope.rev().filter(|_| name.0.len() == 1);
+                let mut common = self.common_tables.iter().flatten().rev().filter(|_| name.0.len() == 1);
                 let common = common.find(|(table, _)| *table == last_name(name)).map(|(_, names)| names.clone());
                 // A table that does not exist is reported when it is planned.
                 (common.or_else(|| self.relations.column_names(name)).unwrap_or_default(), alias)
