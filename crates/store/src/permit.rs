@@ -4,40 +4,44 @@ use std::sync::Arc;
 
 use silt_host::watch;
 
-type PermitCondition = Arc<dyn Fn() -> bool + Send + Sync>;
-
 /// Clones share it.
 #[derive(Clone, Default)]
 pub struct WritePermit {
-    holds_while: Arc<watch::Sender<Option<PermitCondition>>>,
+    grant: Arc<watch::Sender<Option<WriteGrant>>>,
     is_wanted: Arc<watch::Sender<bool>>,
+}
+
+#[derive(Clone)]
+struct WriteGrant {
+    last_mark: u64,
+    current_mark: Arc<dyn Fn() -> u64 + Send + Sync>,
 }
 
 impl WritePermit {
     /// Grants it for good.
     pub fn grant(&self) {
-        self.grant_while(|| true);
+        self.grant_through(0, || 0);
     }
 
-    /// Grants it for as long as `condition` holds, which is asked before each write. After that it is wanted again.
-    pub fn grant_while(&self, condition: impl Fn() -> bool + Send + Sync + 'static) {
+    /// Grants it to each write that begins before `current_mark` has passed `last_mark`. A later one wants it again.
+    pub fn grant_through(&self, last_mark: u64, current_mark: impl Fn() -> u64 + Send + Sync + 'static) {
         self.is_wanted.send_replace(false);
-        self.holds_while.send_replace(Some(Arc::new(condition)));
-    }
-
-    pub fn is_granted(&self) -> bool {
-        let condition = self.holds_while.borrow().clone();
-        condition.is_some_and(|holds| holds())
+        self.grant.send_replace(Some(WriteGrant { last_mark, current_mark: Arc::new(current_mark) }));
     }
 
     /// Whether it has been granted, even if it has lapsed since.
     pub fn was_granted(&self) -> bool {
-        self.holds_while.borrow().is_some()
+        self.grant.borrow().is_some()
     }
 
     pub async fn granted(&self) {
-        let mut grants = self.holds_while.subscribe();
-        while !self.is_granted() {
+        // A write keeps its mark while it waits. Over a slow link, every grant may have lapsed by the time it is made.
+        let (mut grants, mut mark) = (self.grant.subscribe(), None);
+        loop {
+            let grant = grants.borrow_and_update().clone();
+            if grant.is_some_and(|grant| *mark.get_or_insert_with(&*grant.current_mark) <= grant.last_mark) {
+                return;
+            }
             self.is_wanted.send_if_modified(|is_wanted| !std::mem::replace(is_wanted, true));
             grants.changed().await.ok();
         }

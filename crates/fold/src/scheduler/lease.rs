@@ -43,7 +43,7 @@ pub(super) async fn run(context: &Context, mark_at_start: u64, permit: &WritePer
     loop {
         let next_at = Instant::now() + context.settings.lease_interval;
         let round = async {
-            if permit.is_granted() {
+            if permit.was_granted() {
                 return renew(context, Lsn::ZERO).await;
             }
             let lsn = acquire(context, mark_at_start).await?;

@@ -110,7 +110,7 @@ impl StoreCheck {
         };
         loop {
             let follower = log.clone();
-            self.permit.grant_while(move || follower.latest().catalog.line.number <= good_through);
+            self.permit.grant_through(good_through, move || follower.latest().catalog.line.number);
             self.permit.wanted().await;
             good_through = self.check_before_later_write(log).await?;
         }
