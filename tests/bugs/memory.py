@@ -3,6 +3,7 @@
 import contextlib
 import resource
 import socket
+import ssl
 import struct
 import subprocess
 import tempfile
@@ -10,7 +11,7 @@ import threading
 import time
 
 import psycopg
-from harness import SILT, case, happens
+from harness import SILT, TooSlow, case, happens
 from security import Guarded, message, resident_mib, send, within
 
 # X-7
@@ -174,6 +175,31 @@ def unfinished_handshakes_stay_within_memory():
         cluster.assert_unharmed(1)
         grown = resident_mib(cluster.pid, "VmHWM") - before
         assert grown < 200, f"strangers took {grown} MiB"
+
+
+@case
+def a_flood_of_strangers_does_not_cut_a_nodes_handshake_short():
+    """L-75. They all come from one other address, between the node's connection and its `ClientHello`."""
+    certs = tempfile.mkdtemp()
+    subprocess.run([SILT, "certs", "--dir", certs], check=True, capture_output=True)
+    node = ssl.create_default_context(cafile=f"{certs}/node/ca.crt")
+    node.verify_flags = ssl.VERIFY_DEFAULT
+    node.load_cert_chain(f"{certs}/node/node.crt", f"{certs}/node/node.key")
+    with Guarded("--certs", f"{certs}/node") as cluster, contextlib.ExitStack() as open_sockets:
+        host, port = cluster.nodes("query")[0]["rpc"].split(":")
+        connect = lambda source: open_sockets.enter_context(socket.create_connection((host, int(port)), 30, (source, 0)))
+        began, ours, strangers = time.monotonic(), connect("127.0.0.1"), []
+        while len(strangers) < 600:
+            strangers.append(connect("127.0.0.2"))
+            time.sleep(0.001)
+        assert strangers[0].recv(1) == b""
+        try:
+            is_admitted = node.wrap_socket(ours, server_hostname="node.silt.internal").recv(1) != b""
+        except OSError:
+            is_admitted = False
+        if not is_admitted and time.monotonic() > began + 4.5:
+            raise TooSlow("the flood took as long as a handshake may")
+        assert is_admitted, "the node's connection was closed"
 
 
 @case

@@ -1,10 +1,12 @@
 //! Admitting other nodes over TLS.
 //!
-//! Anyone can reach the port, so the connections that have proved nothing yet are few, and the oldest gives way to a new one.
+//! Anyone can reach the port, so the connections that have proved nothing yet are few. The address that has the most
+//! gives up its oldest for a new one, so a flood from elsewhere does not cut a node's handshake short.
 //! The authority may have signed other certificates too, so a caller's must also have the name that marks a node's.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -49,7 +51,7 @@ pub(crate) fn admitted(
     listener: TcpListener,
     acceptor: TlsAcceptor,
 ) -> impl Stream<Item = Result<TlsStream<TcpStream>, Infallible>> {
-    let handshakes = Handshakes { listener, acceptor, tasks: JoinSet::new(), unfinished: VecDeque::new() };
+    let handshakes = Handshakes { listener, acceptor, tasks: JoinSet::new(), unfinished: Vec::new() };
     stream::unfold(handshakes, async |mut handshakes| Some((Ok(handshakes.next_node().await), handshakes)))
 }
 
@@ -58,7 +60,7 @@ struct Handshakes {
     acceptor: TlsAcceptor,
     tasks: JoinSet<Option<TlsStream<TcpStream>>>,
     /// Oldest first.
-    unfinished: VecDeque<AbortHandle>,
+    unfinished: Vec<(IpAddr, AbortHandle)>,
 }
 
 impl Handshakes {
@@ -69,21 +71,28 @@ impl Handshakes {
                 Some(ended) = self.tasks.join_next() => if let Ok(Some(connection)) = ended {
                     return connection;
                 },
-                (socket, _) = Listener::accept(&mut self.listener) => self.begin(socket),
+                (socket, caller) = Listener::accept(&mut self.listener) => self.begin(socket, caller.ip()),
             }
         }
     }
 
-    fn begin(&mut self, socket: TcpStream) {
-        self.unfinished.retain(|task| !task.is_finished());
-        if self.unfinished.len() == MAX_HANDSHAKES
-            && let Some(oldest) = self.unfinished.pop_front()
-        {
-            oldest.abort();
+    fn begin(&mut self, socket: TcpStream, caller: IpAddr) {
+        self.unfinished.retain(|(_, task)| !task.is_finished());
+        if self.unfinished.len() == MAX_HANDSHAKES {
+            self.make_room();
         }
         socket.set_nodelay(true).ok();
         let handshake = timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(socket));
-        self.unfinished.push_back(self.tasks.spawn(async { handshake.await.ok()?.ok().filter(is_from_a_node) }));
+        self.unfinished.push((caller, self.tasks.spawn(async { handshake.await.ok()?.ok().filter(is_from_a_node) })));
+    }
+
+    fn make_room(&mut self) {
+        let mut counts = BTreeMap::<IpAddr, usize>::new();
+        self.unfinished.iter().for_each(|(caller, _)| *counts.entry(*caller).or_default() += 1);
+        let most = counts.values().max();
+        if let Some(oldest) = self.unfinished.iter().position(|(caller, _)| counts.get(caller) == most) {
+            self.unfinished.remove(oldest).1.abort();
+        }
     }
 }
 
