@@ -23,6 +23,7 @@ pub(crate) struct Budgets {
     memory: ByteBudget,
     disk: ByteBudget,
     working: ByteBudget,
+    counting: ByteBudget,
 }
 
 impl Budgets {
@@ -31,12 +32,18 @@ impl Budgets {
             memory: ByteBudget::new(settings.buffer_bytes),
             disk: ByteBudget::new(settings.spill_bytes),
             working: ByteBudget::new(settings.working_bytes),
+            counting: ByteBudget::new(settings.working_bytes / 3),
         }
     }
 
     /// An empty reservation, for what cannot spill.
     pub fn working_memory(&self) -> Reservation {
         self.working.reserve(0)
+    }
+
+    /// An empty reservation, for [versions](crate::versions) that only make a count exact. No write must fail for those.
+    pub fn counting_memory(&self) -> Reservation {
+        self.counting.reserve(0)
     }
 }
 

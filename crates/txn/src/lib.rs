@@ -96,6 +96,7 @@ impl TransactionManager {
             engine,
             host,
             sequences: NodeSequences::new(),
+            overdue_tables: Default::default(),
             budgets: Budgets::new(&settings),
             settings,
             objects: Default::default(),

@@ -10,6 +10,7 @@ use silt_store::ExternalStores;
 use crate::TxnSettings;
 use crate::buffer::Budgets;
 use crate::sequences::NodeSequences;
+use crate::versions::OverdueTables;
 
 pub(crate) struct Resources {
     pub engine: Engine,
@@ -17,6 +18,7 @@ pub(crate) struct Resources {
     pub settings: TxnSettings,
     pub budgets: Budgets,
     pub sequences: NodeSequences,
+    pub overdue_tables: OverdueTables,
     /// Without it, `COPY` can use no object storage.
     pub objects: OnceLock<ObjectAccess>,
 }

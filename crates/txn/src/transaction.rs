@@ -13,6 +13,7 @@ use silt_core::catalog::Catalog;
 use silt_core::{Error, RelationName, Result, Value};
 use silt_log::{Alteration, CommitDelay, Ddl, SourcePosition};
 use silt_query::{QueryScope, QuerySettings};
+use tokio::time::Instant;
 
 use crate::commit::{CommitEnding, OptimisticCommit};
 use crate::ddl;
@@ -58,6 +59,12 @@ impl Transaction {
     /// Makes all its statements read the rows that there were at the first, as under `REPEATABLE READ`.
     pub fn with_repeatable_reads(mut self, is_on: bool) -> Self {
         self.workspace.set_repeatable_reads(is_on);
+        self
+    }
+
+    /// Tells it when its next statement times out, so that it gives up in time on what it can do without.
+    pub fn with_deadline(mut self, deadline: Option<Instant>) -> Self {
+        self.workspace.counter.deadline = deadline;
         self
     }
 

@@ -2,28 +2,36 @@
 //!
 //! The delta's key indexes say which version each key has, and the transaction adds those of its own changes. The answer
 //! decides only the count. Every change is still sent, nothing joins the read set, and a write that cannot learn the
-//! versions goes on without them, and says so. So counting never makes a write conflict or fail.
+//! versions goes on without them, and says so. So counting never makes a write conflict or fail: it has memory of its
+//! own, and waits for at most half of the time that its statement has left.
 //!
 //! A key's version only rises, so a change that is left out of the count is also ignored at the commit. One that is counted
 //! may yet lose to a higher version that commits first, and then stands as if that had overwritten it.
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use hashbrown::HashMap;
+use parking_lot::Mutex;
 use silt_core::catalog::{Catalog, MemberState, Table};
 use silt_core::change::Batch;
 use silt_core::{Error, KeyHash, NodeName, Result, TableId};
 use silt_host::Reservation;
-use tokio::time::timeout;
+use silt_scan::reader::TableReader;
+use tokio::time::{Instant, timeout, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::overlay::Overlay;
 use crate::resources::Resources;
 use crate::table_write::{KeySelection, TableWrite, keys_of};
+use crate::write_set::WriteSet;
 
 /// How long the delta has to answer for one batch.
 const VERSIONS_TIMEOUT: Duration = Duration::from_secs(2);
 /// What a key costs in [`OwnVersions::highest`], with the room that the map needs to grow.
 const ENTRY_BYTES: u64 = 48;
+/// About how many keys are asked about again, to find out when a table's delta nodes answer in time.
+const SAMPLED_KEYS: usize = 64;
 
 /// What a client is told of a blind write.
 pub(crate) struct WriteCount {
@@ -38,30 +46,52 @@ pub(crate) struct WriteCounter {
     tables: HashMap<TableId, OwnVersions>,
     /// Why a count has failed. The transaction's later statements then do not wait as well.
     failure: Option<Error>,
+    /// When the statement times out.
+    pub deadline: Option<Instant>,
 }
+
+/// The tables whose versions a node has lately not learned in time. A task waits for each, so that its writers need not.
+#[derive(Default)]
+pub(crate) struct OverdueTables(Mutex<HashMap<TableId, AbortOnDropHandle<()>>>);
 
 /// The versions that a transaction has given to the keys of one table.
 struct OwnVersions {
     highest: HashMap<KeyHash, i64>,
     /// How many of the transaction's batches for the table these come from.
     batches: usize,
+    /// The changes to `highest` since the first savepoint, in order.
+    raises: Vec<VersionRaise>,
     memory: Reservation,
 }
 
+struct VersionRaise {
+    batch: usize,
+    key: KeyHash,
+    previous: Option<i64>,
+}
+
 impl WriteCounter {
-    /// Call it when steps are rolled back, or a table may have been emptied.
+    /// Call it when a table may have been emptied, or that may have been undone.
     pub fn forget_versions(&mut self) {
         self.tables.clear();
     }
 
+    /// Forgets the batches that have been rolled back, and so are no longer among the `remaining`.
+    pub fn roll_back_to(&mut self, remaining: Overlay<'_>) {
+        self.tables.retain(|&table, own| {
+            own.roll_back_to(remaining.own_writes(table).writes.iter().map(|write| write.batches.len()).sum());
+            own.batches > 0
+        });
+    }
+
     /// Counts a write that is about to become the next step.
-    pub async fn count(&mut self, resources: &Resources, overlay: Overlay<'_>, write: &TableWrite) -> WriteCount {
+    pub async fn count(&mut self, resources: &Resources, writes: &WriteSet, write: &TableWrite) -> WriteCount {
         let mut rows = write.len() as u64;
         if write.table.schema.version_column.is_none() || rows == 0 {
             return WriteCount { rows, notice: None };
         }
         if self.failure.is_none() {
-            self.failure = Box::pin(self.subtract_ignored(resources, overlay, write, &mut rows)).await.err();
+            self.failure = Box::pin(self.subtract_ignored(resources, writes, write, &mut rows)).await.err();
         }
         let notice = self.failure.as_ref().map(|failure| {
             self.tables.clear();
@@ -73,22 +103,25 @@ impl WriteCounter {
     async fn subtract_ignored(
         &mut self,
         resources: &Resources,
-        overlay: Overlay<'_>,
+        writes: &WriteSet,
         write: &TableWrite,
         rows: &mut u64,
     ) -> Result<()> {
         let (table, cores) = (write.table.id, &resources.host.cores);
+        let halfway = self.deadline.map(|deadline| deadline - deadline.saturating_duration_since(Instant::now()) / 2);
         // It is put back only at the end, since the statement may be cancelled.
         let mut own = self.tables.remove(&table).unwrap_or_else(|| OwnVersions {
             highest: HashMap::new(),
             batches: 0,
-            memory: resources.budgets.working_memory(),
+            raises: Vec::new(),
+            memory: resources.budgets.counting_memory(),
         });
+        let (overlay, is_undoable) = (Overlay::new(resources, writes), writes.has_saved_steps());
         let earlier = overlay.own_writes(table);
         let mut known = own.batches;
         for write in earlier.writes {
             for buffered in write.batches.iter().skip(known) {
-                own.add(&write.load(buffered, &KeySelection::All, cores).await?, &[])?;
+                own.add(&write.load(buffered, &KeySelection::All, cores).await?, &[], is_undoable)?;
             }
             known = known.saturating_sub(write.batches.len());
         }
@@ -96,10 +129,10 @@ impl WriteCounter {
             let batch = write.load(buffered, &KeySelection::All, cores).await?;
             let mut stored = Vec::new();
             if earlier.keeps_stored {
-                let answer = timeout(VERSIONS_TIMEOUT, stored_versions(resources, &batch)).await;
-                stored = answer.map_err(|_| Error::retry("the delta nodes did not answer in time"))??;
+                let deadline = halfway.into_iter().fold(Instant::now() + VERSIONS_TIMEOUT, Instant::min);
+                stored = versions_in_time(resources, &batch, deadline).await?;
             }
-            *rows -= own.add(&batch, &stored)?;
+            *rows -= own.add(&batch, &stored, is_undoable)?;
         }
         self.tables.insert(table, own);
         Ok(())
@@ -108,36 +141,73 @@ impl WriteCounter {
 
 impl OwnVersions {
     /// Returns how many of the changes are outranked, by earlier ones or by the `stored` versions of their keys.
-    fn add(&mut self, batch: &Batch, stored: &[Option<i64>]) -> Result<u64> {
-        let budget = self.memory.budget();
-        let wanted_bytes =
-            ((self.highest.len() + batch.len()) as u64 * ENTRY_BYTES).saturating_sub(self.memory.bytes());
-        // The other half is left to the writes themselves.
-        if budget.used_bytes() + wanted_bytes > budget.limit_bytes() / 2 {
+    fn add(&mut self, batch: &Batch, stored: &[Option<i64>], is_undoable: bool) -> Result<u64> {
+        let entries = self.highest.len() + self.raises.len() + batch.len() * (1 + usize::from(is_undoable));
+        if !self.memory.try_grow((entries as u64 * ENTRY_BYTES).saturating_sub(self.memory.bytes())) {
             return Err(Error::retry("there is too little memory for the versions of so many keys"));
         }
-        self.memory.grow(wanted_bytes);
         let mut outranked = 0;
         for (index, change) in batch.iter().enumerate() {
-            let (hash, change) = change?;
+            let (key, change) = change?;
             let Some(version) = change.version else { continue };
-            let highest = self.highest.entry(hash).or_insert(version);
-            *highest = version.max(*highest);
-            outranked += u64::from(version < *highest || Some(version) < stored.get(index).copied().flatten());
+            let previous = self.highest.get(&key).copied();
+            outranked += u64::from(Some(version) < previous.max(stored.get(index).copied().flatten()));
+            if Some(version) > previous {
+                self.highest.insert(key, version);
+                self.raises.extend(is_undoable.then_some(VersionRaise { batch: self.batches, key, previous }));
+            }
         }
         self.batches += 1;
         Ok(outranked)
     }
+
+    fn roll_back_to(&mut self, batches: usize) {
+        self.batches = self.batches.min(batches);
+        while let Some(VersionRaise { key, previous, .. }) = self.raises.pop_if(|raise| raise.batch >= batches) {
+            match previous {
+                Some(version) => self.highest.insert(key, version),
+                None => self.highest.remove(&key),
+            };
+        }
+    }
+}
+
+impl OverdueTables {
+    fn contains(&self, table: TableId) -> bool {
+        let mut tasks = self.0.lock();
+        tasks.retain(|_, task| !task.is_finished());
+        tasks.contains_key(&table)
+    }
+
+    /// The table stays overdue until a question about some of these keys is answered, or refused, in time.
+    fn insert(&self, reader: TableReader, table: TableId, keys: &[Bytes]) {
+        let sample = keys.iter().step_by(1 + keys.len() / SAMPLED_KEYS).map(|key| Bytes::copy_from_slice(key));
+        let sample = Vec::from_iter(sample);
+        let ask =
+            async move { while timeout(VERSIONS_TIMEOUT, stored_versions(&reader, table, &sample)).await.is_err() {} };
+        self.0.lock().insert(table, AbortOnDropHandle::new(tokio::spawn(ask)));
+    }
+}
+
+async fn versions_in_time(resources: &Resources, batch: &Batch, deadline: Instant) -> Result<Vec<Option<i64>>> {
+    let (reader, overdue) = (resources.engine.reader(), &resources.overdue_tables);
+    if !overdue.contains(batch.table) {
+        let keys = keys_of(batch)?;
+        match timeout_at(deadline, stored_versions(reader, batch.table, &keys)).await {
+            Ok(versions) => return versions,
+            Err(_) => overdue.insert(reader.clone(), batch.table, &keys),
+        }
+    }
+    Err(Error::retry("the delta nodes did not answer in time"))
 }
 
 /// Each batch takes a new snapshot, because a `COPY` may have begun too long ago for its own to be read.
-async fn stored_versions(resources: &Resources, batch: &Batch) -> Result<Vec<Option<i64>>> {
-    let reader = resources.engine.reader();
+async fn stored_versions(reader: &TableReader, table: TableId, keys: &[Bytes]) -> Result<Vec<Option<i64>>> {
     let snapshot = reader.snapshot().await?;
-    if !has_replicas_up(snapshot.catalog(), snapshot.table(batch.table)?) {
+    if !has_replicas_up(snapshot.catalog(), snapshot.table(table)?) {
         return Err(Error::retry("a tablet has no delta node that is up"));
     }
-    reader.last_versions(&snapshot, batch.table, &keys_of(batch)?).await
+    reader.last_versions(&snapshot, table, keys).await
 }
 
 fn has_replicas_up(catalog: &Catalog, table: &Table) -> bool {

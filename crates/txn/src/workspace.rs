@@ -48,7 +48,7 @@ pub(crate) struct Workspace {
     /// The session's temporary schema, if a step has created it. That step may since have been rolled back.
     new_temporary_schema: Option<Arc<TemporarySchema>>,
     writes: WriteSet,
-    counter: WriteCounter,
+    pub counter: WriteCounter,
     /// Absent until the first statement, and after a rollback.
     view: Option<CatalogView>,
     /// Whether all its statements read the rows of one snapshot. Names and privileges are still those of each statement's.
@@ -202,8 +202,11 @@ impl Workspace {
     }
 
     pub fn roll_back_to(&mut self, savepoint: Savepoint) {
+        if self.writes.has_ddl_since(savepoint) {
+            self.counter.forget_versions();
+        }
         self.writes.roll_back_to(savepoint);
-        self.counter.forget_versions();
+        self.counter.roll_back_to(Overlay::new(&self.resources, &self.writes));
         self.view = None;
         self.redo = None;
     }
@@ -439,7 +442,7 @@ impl Workspace {
 
     /// Makes a blind write the next step, and counts the changes that no higher version outranks.
     pub async fn push_and_count(&mut self, write: TableWrite) -> WriteCount {
-        let count = self.counter.count(&self.resources, Overlay::new(&self.resources, &self.writes), &write).await;
+        let count = self.counter.count(&self.resources, &self.writes, &write).await;
         self.writes.push(write);
         count
     }

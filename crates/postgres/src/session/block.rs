@@ -219,7 +219,7 @@ impl Session {
         if self.block.writes.as_ref().is_some_and(|writes| writes.role() != self.role()) {
             return Err(Error::unsupported("a transaction cannot write as more than one role"));
         }
-        Ok(self.block.writes.take().unwrap_or_else(|| self.begin_writes()))
+        Ok(self.block.writes.take().unwrap_or_else(|| self.begin_writes()).with_deadline(self.client.deadline()))
     }
 
     /// Chooses whether the commit may wait for others to join its group. That delay would slow down a client that writes

@@ -72,8 +72,13 @@ async fn an_upsert_that_a_higher_version_outranks_is_not_counted() {
         ("INSERT INTO t VALUES (8, 8)", 0),
         ("ROLLBACK TO s", 0),
         ("INSERT INTO t VALUES (7, 4), (8, 8)", 1),
+        ("INSERT INTO t VALUES (7, 9), (9, 9)", 2),
+        ("ROLLBACK TO s", 0),
+        ("INSERT INTO t VALUES (7, 4), (7, 6), (8, 5), (9, 1)", 3),
         ("TRUNCATE t", 0),
         ("INSERT INTO t VALUES (1, 1), (8, 1)", 2),
+        ("ROLLBACK TO s", 0),
+        ("INSERT INTO t VALUES (1, 1), (7, 4), (8, 3), (8, 4)", 1),
         ("ROLLBACK", 0),
     ] {
         assert_eq!(count(&client, sql).await, expected, "{sql}");
@@ -95,4 +100,15 @@ async fn an_upsert_that_cannot_learn_its_keys_versions_still_commits() {
     }
     told.unwrap();
     assert_eq!(rows_with_retry(&client, "SELECT * FROM t ORDER BY id").await, ["1|5", "2|3"]);
+}
+
+#[tokio::test]
+async fn counting_takes_no_memory_from_other_writes() {
+    let cluster = Cluster::with(&["--set", "txn.working_bytes=4MiB"]).await;
+    let (client, other) = (cluster.client(0).await, cluster.client(0).await);
+    rows(&client, "CREATE TABLE t (id INT PRIMARY KEY, v INT) WITH (version_column = 'v')").await;
+    rows(&client, "CREATE TABLE plain (id INT PRIMARY KEY)").await;
+    rows(&client, "BEGIN; INSERT INTO t SELECT generate_series(1, 25000), 5").await;
+    assert_eq!(count(&other, "INSERT INTO plain SELECT generate_series(1, 400000)").await, 400_000);
+    assert_eq!(count(&client, "INSERT INTO t VALUES (1, 4)").await, 0);
 }
