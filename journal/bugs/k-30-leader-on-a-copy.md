@@ -8,7 +8,7 @@ was whole, and the cluster did not start again. In L-50 a delta node had a mirro
 **Fix.** There are two rules, for every role.
 
 1. Before its first write a node puts a *probe* under a random name, and asks the log nodes and delta nodes to look for it. If one that has passed this test answers, it decides. So all
-   writers have one store. If none does, as after a restart of everything, the greater number of those that answer decides. A node that is outvoted stops.
+   writers have one store. If none does, as after a restart of everything, [those that answer decide](l-71-a-vote-among-the-first.md). A node that is outvoted stops.
 2. A node writes, and swaps a job in, only while it has seen one of the log's last two marks in its store. Each new leader makes two marks before it has anyone write. That shuts out a
    writer that was away while the others agreed on another store.
 
@@ -20,6 +20,6 @@ was whole, and the cluster did not start again. In L-50 a delta node had a mirro
 store. When no writer answers, it waits up to five seconds for those that are silent. A node that is writing lists `line/` about every four seconds, and a change of leader makes one more mark. The
 leader on a copy leaves a probe there for a few seconds, which cannot be avoided.
 
-**What is left.** If most nodes are given a copy, and no node that has written to the original answers within five seconds, the copy becomes the store. That is how a cluster is moved. If that copy
-was made while the cluster ran, it may lack the objects of its last seconds. Those are then still in the original, in which nothing is deleted. A node whose endpoint comes to lead to another store while it runs is stopped
+**What is left.** If no node that has the original answers within five seconds, a copy that is whole becomes the store. That is how a cluster is moved. One that lacks objects
+does so only if every log node and delta node is given it, since it then cannot be told from a damaged store. The objects are still in the original, in which nothing is deleted. A node whose endpoint comes to lead to another store while it runs is stopped
 only two marks later, and not at all if that happens to every node. [A folder that is unmounted](l-58-unmounted-folder.md) is noticed at once.

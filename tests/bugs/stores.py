@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import socket
 import subprocess
 import threading
 import time
@@ -78,12 +79,12 @@ def cluster_that_has_folded():
     return cluster
 
 
-def restart_on_a_copy(cluster, nodes):
+def restart_on_a_copy(cluster, nodes, leave_out=()):
     for node in nodes:
         node.kill()
     cluster.s3.create_bucket(Bucket="copy")
     while not any(name.startswith("line/") for name in cluster.objects("copy")):
-        for name in cluster.objects():
+        for name in sorted(set(cluster.objects()) - set(leave_out)):
             with contextlib.suppress(cluster.s3.exceptions.NoSuchKey):
                 cluster.s3.put_object(Bucket="copy", Key=name, Body=cluster.s3.get_object(Bucket="silt", Key=name)["Body"].read())
     for node in nodes:
@@ -159,6 +160,97 @@ def delta_nodes_that_slept_through_a_move_to_a_copy_fold_nothing_into_the_origin
             node.signal(signal.SIGCONT)
         write_and_fold(cluster)
         check_whole(cluster, "s3://copy")
+
+
+def written_to_the_copy(cluster, copied):
+    return [name for name in cluster.objects("copy") if name not in copied and "probe" not in name]
+
+
+@case
+def two_nodes_on_a_copy_do_not_take_over_while_others_are_slow_to_start():
+    """L-71. Of the three that are back after a power cut, they are the greater number. Of all five, they are not."""
+    with cluster_that_has_folded() as cluster:
+        sound, *strays = cluster.of("log")
+        for node in cluster.nodes:
+            node.kill()
+        restart_on_a_copy(cluster, strays)
+        copied = cluster.objects("copy")
+        sound.start()
+        until(cluster.leader, what="a leader")
+        written = lambda: written_to_the_copy(cluster, copied)
+        for node in cluster.of("delta"):
+            is_harmed = happens(lambda: written() or not sound.is_running(), 25)
+            assert not is_harmed, f"{written()} were put in the copy" if written() else f"{sound} has stopped"
+            node.start()
+        until(lambda: not all(node.is_running() for node in strays) or set(cluster.objects()) - set(copied), what="a verdict")
+        assert not written(), f"{written()} were put in the copy"
+        for node in strays:
+            node.kill()
+            node.store = "s3://silt"
+        for node in cluster.nodes:
+            node.start()
+        write_and_fold(cluster)
+        check_whole(cluster, "s3://silt")
+
+
+@case
+def a_copy_that_lacks_a_late_fold_does_not_become_the_store():
+    """L-76. It was made beside the running cluster, with `line/` last. The delta nodes, which have the original, are silent."""
+    with cluster_that_has_folded() as cluster:
+        before = cluster.objects()
+        write_and_fold(cluster)
+        for node in cluster.of("delta"):
+            node.signal(signal.SIGSTOP)
+        for node in cluster.of("log"):
+            node.kill()
+        late = [name for name in cluster.objects() if name not in before and not name.startswith("line/")]
+        restart_on_a_copy(cluster, cluster.of("log"), leave_out=late)
+        copied = cluster.objects("copy")
+        until(cluster.leader, what="a leader")
+        assert not happens(lambda: written_to_the_copy(cluster, copied), 30), "the copy has become the store"
+        check_whole(cluster, "s3://silt")
+
+
+def delay_replies(address, seconds):
+    """Serves a proxy on the bridge's own address, and returns that. `seconds` is asked for each reply."""
+
+    def relay(source, sink, delay):
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 20):
+                time.sleep(delay())
+                sink.sendall(data)
+            sink.shutdown(socket.SHUT_WR)
+
+    def serve(listener):
+        while True:
+            caller, store = listener.accept()[0], socket.create_connection((address, 9000))
+            for arguments in [(caller, store, lambda: 0), (store, caller, seconds)]:
+                threading.Thread(target=relay, args=arguments, daemon=True).start()
+
+    threading.Thread(target=serve, args=[socket.create_server(("10.77.0.1", 9000))], daemon=True).start()
+    return "10.77.0.1"
+
+
+@case
+def a_delta_node_whose_link_to_the_store_is_slow_still_folds():
+    """L-70. The leader makes several marks while each reply to that node is on its way."""
+    with network.Cluster(deltas=1, queries=1, settings=["fold.lease_interval=200ms"]) as cluster:
+        [delta], address, delay = cluster.of("delta"), cluster.store.ip, 0
+        delta.kill()
+        cluster.store.machine.ip = delay_replies(address, lambda: delay)
+        delta.start()
+        cluster.store.machine.ip = address
+        until(lambda: attempt(cluster, "CREATE TABLE IF NOT EXISTS t (k INT PRIMARY KEY); INSERT INTO t VALUES (0)") == [])
+        until(lambda: attempt(cluster, "CHECKPOINT") == [])
+        delay = 2
+
+        def keep_writing():
+            while attempt(cluster, "INSERT INTO t VALUES (1)") != "broken":
+                time.sleep(0.05)
+
+        threading.Thread(target=keep_writing, daemon=True).start()
+        time.sleep(3)
+        assert happens(lambda: attempt(cluster, "CHECKPOINT") == [], 100), "nothing was folded in 100 seconds"
 
 
 def manifests(cluster):
@@ -266,3 +358,37 @@ def a_cancelled_upload_leaves_no_parts_in_the_store():
         is_cancelled.set()
         unfinished = lambda: [upload["Key"] for upload in store.s3.list_multipart_uploads(Bucket="silt").get("Uploads", [])]
         assert happens(lambda: not unfinished(), 15), f"these uploads are still open: {unfinished()}"
+
+
+# The count of an upsert, on a query node that cannot reach the delta nodes.
+
+
+@contextlib.contextmanager
+def writer_cut_off_from_the_delta():
+    """Gives the cluster and a session."""
+    with network.Cluster(queries=1) as cluster:
+        session = network.Session(cluster.of("query")[0].ip)
+        session.run("CREATE TABLE t (k INT PRIMARY KEY, v INT) WITH (version_column = 'v'); INSERT INTO t VALUES (1, 5)")
+        cluster.set_rules("cut", network.both_ways(cluster.of("query"), cluster.of("delta")))
+        yield cluster, session
+
+
+@case
+def an_upsert_does_not_time_out_for_the_sake_of_its_count():
+    """L-72."""
+    with writer_cut_off_from_the_delta() as (cluster, _):
+        found = attempt(cluster, "SET statement_timeout = '1900ms'; INSERT INTO t VALUES (2, 5)")
+        assert found == [], f"the upsert gave {found}"
+
+
+@case
+def upserts_do_not_each_wait_for_delta_nodes_that_are_silent():
+    """L-72. Their counts are exact again once those answer."""
+    with writer_cut_off_from_the_delta() as (cluster, session):
+        began = time.monotonic()
+        for k in range(2, 32):
+            session.run(f"INSERT INTO t VALUES ({k}, 5)")
+        assert time.monotonic() < began + 30, f"30 upserts took {time.monotonic() - began:.0f} seconds"
+        cluster.set_rules("cut", [])
+        is_exact = lambda: session.run("INSERT INTO t VALUES (1, 4)") == [] and session.tags == ["INSERT 0 0"]
+        assert happens(is_exact, 60), "an outranked upsert is still counted"

@@ -7,9 +7,12 @@
 //! |---|---|
 //! | a writer finds the probe | The store is shared, since all writers have one store. |
 //! | a writer does not | It is not. |
-//! | only nodes that have not written | The cluster has just started, and the greater number wins. A tie decides nothing. |
+//! | only nodes that have not written | The cluster has just started. If they disagree, it takes most of all those nodes to decide, absent ones included. |
+//!
+//! Those that are outvoted or absent may have the original, of which this store is a copy that came too early for some objects.
+//! So unless all agree, the store must also hold every object that the log refers to.
 
-use std::cmp::Ordering;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -18,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Catalog, MemberState, Role};
 use silt_core::object::Publisher;
 use silt_core::{Epoch, Error, Lsn, NodeName, ObjectName, Result};
+use silt_delta::checkpoint::Manifest;
 use silt_host::Host;
 use silt_host::rpc::Request;
 use silt_store::Store;
@@ -82,24 +86,64 @@ pub async fn check_shared(host: &Host, me: &NodeName, store: &Store, catalog: &C
         verdict = Err(Error::retry("the probe was collected before the other nodes had looked for it"));
     }
     store.delete(&[name]).await.ok();
-    verdict
+    if verdict? == ProbeAgreement::OfSome
+        && let Err(error) = check_whole(store, catalog).await
+    {
+        return Err(
+            undecided(format!("this store may be a copy, and some nodes have not vouched for it: {error}")).await
+        );
+    }
+    Ok(())
 }
 
-async fn poll(host: &Host, me: &NodeName, request: &LookForProbe, catalog: &Catalog, allowed: Duration) -> Result<()> {
-    let witnesses = catalog.members_with(Role::Log).chain(catalog.members_with(Role::Delta));
-    let mut answers: FuturesUnordered<_> = witnesses
+#[derive(PartialEq)]
+enum ProbeAgreement {
+    /// A writer has found the probe, or every node has.
+    Certain,
+    OfSome,
+}
+
+async fn check_whole(store: &Store, catalog: &Catalog) -> Result<()> {
+    let files = catalog.tablets.values().flat_map(|tablet| tablet.files.values());
+    let mut needed = BTreeSet::from_iter(files.flat_map(|file| file.objects()).cloned());
+    if let Some(checkpoint) = &catalog.checkpoint {
+        needed.extend(Manifest::read(store, checkpoint).await?.objects());
+    }
+    for listed in store.list(&ObjectName::epoch_prefix(catalog.epoch)).await? {
+        needed.remove(&listed.name);
+    }
+    needed.first().map_or(Ok(()), |name| Err(Error::corrupt(format!("{name} is missing"))))
+}
+
+/// Only an operator, or a node that is away, can settle it. So the next try can wait.
+async fn undecided(why: String) -> Error {
+    tracing::warn!("{why}. Start every log node and delta node, and give all the same --store");
+    sleep(PATIENCE).await;
+    Error::retry(why)
+}
+
+async fn poll(
+    host: &Host,
+    me: &NodeName,
+    request: &LookForProbe,
+    catalog: &Catalog,
+    allowed: Duration,
+) -> Result<ProbeAgreement> {
+    let witnesses = || catalog.members_with(Role::Log).chain(catalog.members_with(Role::Delta));
+    let voters = 1 + witnesses().filter(|member| member.name != *me).count();
+    let mut answers: FuturesUnordered<_> = witnesses()
         .filter(|member| member.name != *me && member.state != MemberState::Down)
         .map(|member| async move { (&member.name, host.rpc.call(&member.rpc, request, allowed).await) })
         .collect();
     let deadline = Instant::now() + PATIENCE;
     let (mut sharers, mut strangers) = (vec![me], Vec::new());
     loop {
-        let next = match count(&sharers, &strangers) {
+        let next = match count(&sharers, &strangers, voters) {
             Some(_) => timeout_at(deadline, answers.next()).await.ok().flatten(),
             None => answers.next().await,
         };
         match next {
-            Some((_, Ok(ProbeSighting { is_found: true, is_writer: true }))) => return Ok(()),
+            Some((_, Ok(ProbeSighting { is_found: true, is_writer: true }))) => return Ok(ProbeAgreement::Certain),
             Some((name, Ok(ProbeSighting { is_found: false, is_writer: true }))) => return Err(not_shared(&[name])),
             Some((name, Ok(ProbeSighting { is_found: true, .. }))) => sharers.push(name),
             Some((name, Ok(ProbeSighting { is_found: false, .. }))) => strangers.push(name),
@@ -107,16 +151,21 @@ async fn poll(host: &Host, me: &NodeName, request: &LookForProbe, catalog: &Cata
             None => break,
         }
     }
-    count(&sharers, &strangers).unwrap_or_else(|| Err(Error::retry("too few nodes have looked for this node's probe")))
+    if let Some(verdict) = count(&sharers, &strangers, voters) {
+        return verdict;
+    }
+    if !strangers.is_empty() {
+        return Err(undecided(format!("this node's probe is not seen by {}", itertools::join(strangers, ", "))).await);
+    }
+    Err(Error::retry("too few nodes have looked for this node's probe"))
 }
 
 /// The verdict of nodes that are not writers, if they have one. This node is among the `sharers`, and cannot decide alone.
-fn count(sharers: &[&NodeName], strangers: &[&NodeName]) -> Option<Result<()>> {
-    match sharers.len().cmp(&strangers.len()) {
-        Ordering::Greater if sharers.len() > 1 => Some(Ok(())),
-        Ordering::Less => Some(Err(not_shared(strangers))),
-        _ => None,
+fn count(sharers: &[&NodeName], strangers: &[&NodeName], voters: usize) -> Option<Result<ProbeAgreement>> {
+    if sharers.len() > 1 && (strangers.is_empty() || 2 * sharers.len() > voters) {
+        return Some(Ok(if sharers.len() == voters { ProbeAgreement::Certain } else { ProbeAgreement::OfSome }));
     }
+    (2 * strangers.len() > voters).then(|| Err(not_shared(strangers)))
 }
 
 fn not_shared(strangers: &[&NodeName]) -> Error {
