@@ -435,3 +435,43 @@ def a_snapshot_outlasts_a_drop_and_the_revocation_of_something_else():
         ask(ip, "REVOKE SELECT ON other FROM bob; DROP TABLE t")
         got = attempt(ann, "SELECT * FROM t")
         assert got == [["1"]], f"ann's snapshot gave {got}"
+
+
+def cluster_of_many_tables(*settings):
+    cluster = Cluster(queries=1, settings=["fold.scheduler_interval=50ms", *settings])
+    session = Session(cluster.of("query")[0].ip)
+    session.run("".join(f"CREATE TABLE t{n} (k INT PRIMARY KEY);" for n in range(100)))
+    session.run("CHECKPOINT")
+    time.sleep(3)
+    return cluster, session
+
+
+@case
+def the_leader_outlives_the_drop_of_tables_that_were_just_written():
+    """A-35. With no fault. The scheduler must notice each tablet that is gone."""
+    cluster, session = cluster_of_many_tables("fold.fold_interval=1s")
+    with cluster:
+        for n in range(40, 100):
+            for sql in [f"INSERT INTO t{n} VALUES (1)", f"INSERT INTO t{n} VALUES (2)", f"DROP TABLE t{n}"]:
+                attempt(session, sql)
+                time.sleep(0.07)
+            stopped = [node for node in cluster.nodes if not node.is_running()]
+            assert not stopped, f"{stopped} exited after {n - 39} tables had been dropped"
+
+
+@case
+def every_table_that_is_written_is_folded_in_time():
+    """A-35. With no fault. Each write comes in a round of its own, and the scheduler must notice it."""
+    cluster, session = cluster_of_many_tables("fold.fold_interval=1s", "fold.min_fold_bytes=1", "fold.small_tablet_bytes=1")
+    with cluster:
+        session.run("".join(f"INSERT INTO t{n} VALUES (0);" for n in range(100)))
+        session.run("CHECKPOINT")
+        time.sleep(5)
+        for n in range(100):
+            session.run(f"INSERT INTO t{n} SELECT generate_series(1, 1000)")
+            time.sleep(0.15)
+        folded = "SELECT table_name FROM silt.files GROUP BY 1 HAVING sum(rows) > 1"
+        unfolded = lambda: sorted({f"t{n}" for n in range(100)} - {name for [name] in session.run(folded)})
+        happens(lambda: not unfolded(), 45)
+        assert len(unfolded()) < 100
+        assert not unfolded(), f"45 s after their last writes, {unfolded()} were not folded"

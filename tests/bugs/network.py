@@ -62,7 +62,7 @@ class Session:
 
     def exchange(self, request, copy_data=b"", dawdle_s=0):
         """Returns the rows, or raises the first error. An error that a broken connection follows keeps its own code."""
-        rows, failure, self.tags = [], None, []
+        rows, failure, self.tags, self.notices = [], None, [], []
         try:
             self.socket.sendall(request)
             while True:
@@ -76,6 +76,8 @@ class Session:
                             time.sleep(dawdle_s)
                     case b"C":
                         self.tags.append(body[:-1].decode())
+                    case b"N":
+                        self.notices.append(body.decode())
                     case b"K":
                         self.key = body
                     case b"G":
