@@ -23,11 +23,14 @@ import re
 import signal
 import subprocess
 import sys
+import threading
 import time
 from collections import Counter
 from pathlib import Path
 from time import monotonic as now
 
+import cuts  # noqa: F401 (It puts tests/bugs on the path.)
+import network
 from cuts.clients import Workload
 from cuts.nemesis import Nemesis
 from cuts.recovery import check_at_rest, recover, sabotage
@@ -65,19 +68,25 @@ def run(options):
     most_queries, shape = rng.choice([6, 8, 12]), {name: rng.random() < 0.5 for name in ["calm_store", "in_memory", "skewed"]}
     shape |= {"deltas": rng.choice([2, 3, 3, 4]), "queries": rng.randint(5, min(8, most_queries))}
     if options.faults:
-        shape |= {"in_memory": "full_disk" in options.faults, "skewed": "clock" in options.faults}
+        shape |= {"in_memory": any(name.startswith("full_") for name in options.faults), "skewed": "clock" in options.faults}
     print(f"seed {options.seed}: {shape}, up to {most_queries} query nodes; {' '.join(settings + options.set)}")
+    network.SILT = options.upgrade_from or network.SILT
     cluster = Cluster(settings=ALWAYS + settings + options.set, **shape)
     spares = [cluster.node("query", f"query-{i + 1}") for i in range(shape["queries"], most_queries)]
     ips = [node.ip for node in cluster.of("query") + spares]
-    nemesis, workload = Nemesis(cluster, rng, spares), Workload(cluster, ips, options.seed, options.floods, options.keepers)
+    nemesis, workload = Nemesis(cluster, rng, spares), Workload(cluster, ips, options.seed, options.floods, options.keepers, options.sorters)
     python, recorder = [sys.executable, "-B"], None
     if not options.no_recorder:
         # It cannot be told to stop, so the faults end early enough for its last reads to come after them.
         line = [*python, HERE / "record.py", cluster.dir / "record", *(f"{ip}:5432" for ip in ips), "--seed", options.seed]
-        line += ["--seconds", options.seconds + 50, "--pause", options.pause, "--snapshot-seconds", rng.choice([3, 3, 60])]
+        line += ["--seconds", options.seconds + 50 + 20 * bool(options.upgrade_from), "--pause", options.pause, "--snapshot-seconds", rng.choice([3, 3, 60])]
         recorder = subprocess.Popen(list(map(str, line)))
+    threading.Thread(target=cluster.watch_names, args=(workload.over,), daemon=True).start()
     time.sleep(8)
+    if options.upgrade_from:
+        time.sleep(17)
+        nemesis.round(["upgrade"], 1, 1)
+        workload.upgraded = now()
 
     names = options.faults or [name for name in Nemesis.USUAL if {"clock": cluster.skewed, "full_disk": cluster.in_memory}.get(name, True)]
     deadline, is_well = now() + options.seconds, True
@@ -125,6 +134,7 @@ def run(options):
         print(*re.findall(r"^in all.*|^BROKEN.*\n.*\n.*", (cluster.dir / "check.txt").read_text(), re.M), sep="\n")
     writes = Counter(op.code if op.outcome == "refused" else op.outcome for op in workload.writes)
     print(f"faults: {sum(nemesis.dealt.values())} {dict(nemesis.dealt)}")
+    print(f"names seen in the store: {len(cluster.versions)}; the most memory: {max((node.peak_mib, node.name) for node in cluster.nodes)}")
     print("acknowledged:", dict(Counter(op.kind for op in workload.ops if op.outcome == "ok")))
     print(f"own operations: {len(workload.ops)}, the slowest {max(op.end - op.start for op in workload.ops):.0f} s; writes: {dict(writes)}")
     print(f"seed {options.seed}: tests/audit {verdict}; own checks {dict(Counter(promise for promise, _ in cluster.violations)) or 'passed'}; see {cluster.dir}")
@@ -144,6 +154,8 @@ def main():
     parser.add_argument("--no-recorder", action="store_true", help="run only the clients of this file")
     parser.add_argument("--floods", type=int, default=0, help="how many clients write as much as they can")
     parser.add_argument("--keepers", type=int, default=0, help="how many clients keep snapshots open, which holds back garbage collection")
+    parser.add_argument("--sorters", type=int, default=0, help="how many clients sort more than a query's memory holds")
+    parser.add_argument("--upgrade-from", metavar="BINARY", help="an older build, which runs for the first 25 s")
     parser.add_argument("--sabotage", action="store_true")
     options = parser.parse_args()
     isolate()

@@ -26,13 +26,14 @@ TABLES = f"""
     CREATE TABLE secret (k INT PRIMARY KEY, n INT);
     CREATE TABLE quiet (k INT PRIMARY KEY) WITH (tablets = 2);
     CREATE TABLE flood (k INT PRIMARY KEY, id BIGINT, pad TEXT);
+    CREATE TABLE ranks (k BIGINT PRIMARY KEY, version INT) WITH (version_column = 'version', tablets = 2);
     INSERT INTO slots SELECT k, '' FROM generate_series(0, 999) k;
     INSERT INTO wide SELECT k, {WIDE_ROWS} + 1 - k, 0, md5(k::text) || md5((-k)::text) || md5((k * 3)::text) FROM generate_series(1, {WIDE_ROWS}) k;
     INSERT INTO secret VALUES (1, 0);
     CREATE USER guest; GRANT USAGE ON SCHEMA own TO guest"""
 UNKNOWN = {"40003", "broken", "hung"}
 RETRYABLE = {"40001", "40003", "53000", "57P01", "broken"}
-ASKED_FOR = {("57014", "raced"), ("42501", "trespass"), ("53200", "stream")} | migrations.ASKED_FOR
+ASKED_FOR = {("57014", "raced"), ("42501", "trespass"), ("53200", "stream"), ("53200", "sort")} | migrations.ASKED_FOR
 
 
 class Client:
@@ -90,7 +91,7 @@ class Client:
 
 
 class Workload:
-    def __init__(self, cluster, ips, seed, floods, keepers):
+    def __init__(self, cluster, ips, seed, floods, keepers, sorters):
         self.cluster, self.seed, self.ops, self.writes, self.over = cluster, seed, [], [], threading.Event()
         self.ips, self.ids, self.generation = ips, itertools.count(1), 1
         ask(ips[0], TABLES)
@@ -105,7 +106,10 @@ class Workload:
         actors += [(self.flood, ips, "silt", 0)] * floods + [(self.gauge, ips, "silt", 1)] * bool(floods)
         actors += [(self.census, ips, "silt", 0.3)] + [(self.settle, ips, "silt", 4)] * (not floods)
         actors += [(self.idle, ips, "silt", 1)] * 6 + [(actor, ips, user, pause_s) for actor, user, pause_s in migrations.ACTORS]
-        actors += [(self.keep, ips, "silt", 2)] * keepers
+        actors += [(self.keep, ips, "silt", 2)] * keepers + [(self.sort, ips, "silt", 2)] * sorters
+        actors += [(self.outrank, ips, "silt", 0.2), (self.report, ips, "guest", 1)]
+        # An older build has bugs of its own, so two checks apply only from the upgrade on.
+        self.ranked, self.upgraded = [], 0
         self.threads = [threading.Thread(target=self.act, args=(i, *actor), daemon=True) for i, actor in enumerate(actors)]
         for thread in self.threads:
             thread.start()
@@ -273,17 +277,57 @@ class Workload:
             session.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT n FROM secret; SAVEPOINT s")
             op.taken = now()
             self.over.wait(client.rng.uniform(5, 60))
-            for attempt in itertools.count():
-                try:
-                    [[rows, keys, low, high]] = session.run("SELECT count(*), count(DISTINCT k), min(n), max(n) FROM wide")
-                    break
-                except Failed as failure:
-                    if failure.code not in ("40001", "53000") or "too old" in failure.message or attempt > 60:
-                        raise
-                    time.sleep(1)
-                    session.run("ROLLBACK TO s")
+            [[rows, keys, low, high]] = self.in_snapshot(session, "SELECT count(*), count(DISTINCT k), min(n), max(n) FROM wide")
             op.found = [int(rows), int(keys), sorted({int(low), int(high)})]
             session.run("COMMIT")
+
+    def report(self, client):
+        """An ordinary role reads a table that was dropped after its snapshot, while other rights of that role come and go."""
+        session, table = client.session, f"own.dropped_{next(self.ids)}"
+        with client.operation("report", taken=None) as op:
+            ask(session.ip, f"CREATE TABLE {table} AS SELECT k FROM generate_series(1, 100) k; GRANT SELECT ON {table} TO guest")
+            session.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT count(*) FROM pg_class; SAVEPOINT s")
+            op.taken = now()
+            with contextlib.suppress(Failed):
+                ask(session.ip, f"DROP TABLE {table}")
+            self.over.wait(client.rng.uniform(0, 2))
+            op.rows = self.in_snapshot(session, f"SELECT sum(k) FROM {table}")
+            session.run("COMMIT")
+
+    @staticmethod
+    def in_snapshot(session, sql):
+        for attempt in itertools.count():
+            try:
+                return session.run(sql)
+            except Failed as failure:
+                if failure.code not in ("40001", "53000") or "too old" in failure.message or attempt > 60:
+                    raise
+                time.sleep(1)
+                session.run("ROLLBACK TO s")
+
+    def sort(self, client):
+        """Its keys come to 230 MB, so it has to spill."""
+        with client.operation("sort") as op:
+            client.session.run(f"SET silt.distribute = {client.rng.choice(['never', 'always', 'shuffle'])}")
+            rows = client.session.run("SELECT k, n, pad FROM wide ORDER BY repeat(pad, 40)")
+            op.found = [len(rows), len({row[0] for row in rows}), sorted({int(row[1]) for row in rows})]
+            op.is_sorted = all(a[2] <= b[2] for a, b in itertools.pairwise(rows))
+
+    def outrank(self, client):
+        """Ten new keys are written or deleted at version 5. An earlier ten then get one more change each, and only those from 5 up count."""
+        rng, session, first = client.rng, client.session, next(self.ids) * 10
+        with client.operation("rank"):
+            session.run("COPY ranks (k, version, _deleted) FROM STDIN", copy_data="".join(f"{first + i}\t5\t{i % 3 == 0}\n" for i in range(10)).encode())
+            self.ranked.append(first)
+        if session.is_open and len(self.ranked) > 20:
+            first = self.ranked.pop(rng.randrange(len(self.ranked)))
+            changes = [(first + i, rng.randint(3, 7)) for i in range(10)]
+            with client.operation("outrank", due=sum(version >= 5 for _, version in changes)) as op:
+                if rng.random() < 0.5:
+                    session.run(f"INSERT INTO ranks VALUES {', '.join(map(str, changes))}")
+                else:
+                    session.run("COPY ranks FROM STDIN", copy_data="".join(f"{k}\t{version}\n" for k, version in changes).encode())
+                op.count, op.notices = int(session.tags[0].split()[-1]), session.notices
 
     def flood(self, client):
         """Rewrites one part of a table with 10 MB of rows, as fast as the cluster lets it."""
@@ -333,9 +377,15 @@ class Workload:
             [[low, high]] = session.run("SELECT min(n), max(n) FROM own.wide")
         ops["stream"].append(Op(outcome="ok", start=now(), end=now(), found=[WIDE_ROWS, WIDE_ROWS, sorted({int(low), int(high)})]))
 
-        ops["stream"] += [Op(**vars(op) | {"end": op.taken}) for op in ops["keep"]]
+        ops["stream"] += [Op(**vars(op) | {"end": op.taken}) for op in ops["keep"]] + ops["sort"]
+        yield from (("P2", f"rows are out of order: {op}") for op in history.ok(ops["sort"]) if not op.is_sorted)
+        yield from (("P17", f"a dropped table has changed: {op}") for op in history.ok(ops["report"]) if op.rows != [["5050"]])
+        miscounted = [op for op in history.ok(ops["outrank"]) if op.count != op.due and op.start > self.upgraded]
+        if announced := [op for op in miscounted if op.notices and op.count > op.due]:
+            self.cluster.say(f"the known issue K-23: {len(announced)} counts were too high, each with a notice")
+        yield from (("P33", f"a wrong count: {op}") for op in miscounted if op not in announced)
         if not any(op.code == "53000" and "budget" in op.message for op in self.ops):
-            yield from (("P18", f"a snapshot was lost: {op}") for op in ops["keep"] if op.taken and op.code == "40001")
+            yield from (("P18", f"a snapshot was lost: {op}") for op in ops["keep"] + ops["report"] if op.taken and op.code == "40001" and op.start > self.upgraded)
 
         peeks = defaultdict(list)
         for op in ops["peek"]:

@@ -11,10 +11,12 @@ import subprocess
 import threading
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from time import monotonic as now
 from types import SimpleNamespace as Op
 
-from harness import happens
+import network
+from harness import SILT, happens
 from network import Failed, ask, both_ways, one_way, sh
 
 
@@ -52,7 +54,7 @@ class Nemesis:
     MEMBERS = "rescale rescale_deltas move swap_addresses"
     USUAL = f"{NETWORK} {NETWORK} {NODES} {MEMBERS}".split()
     # Dealt only when `--faults` names them.
-    UNUSUAL = ["twin", "trade_addresses"]
+    UNUSUAL = ["twin", "trade_addresses", "store_copy", "full_log_disk", "replicas_away"]
 
     def __init__(self, cluster, rng, spare_queries):
         self.cluster, self.rng, self.spare_queries = cluster, rng, spare_queries
@@ -194,8 +196,8 @@ class Nemesis:
                 held[0].start() if how == "killed" else held[0].signal(signal.SIGCONT)
                 happens(lambda: socket.socket().connect_ex((held[0].ip, 9000)) == 0, 10)
 
-    def pause(self):
-        with self.holding(self.group()) as nodes:
+    def pause(self, nodes=None):
+        with self.holding(nodes or self.group()) as nodes:
             for node in nodes:
                 node.signal(signal.SIGSTOP)
             yield nodes
@@ -291,19 +293,19 @@ class Nemesis:
                 node.machine.switch_on()
                 node.start()
 
-    def full_disk(self):
-        with self.holding([self.victim()] * self.cluster.in_memory) as nodes, self.excusing("53100"):
+    def full_log_disk(self):
+        yield from self.full_disk(self.rng.choice([[self.victim(("log",))]] * 2 + [self.cluster.of("log")]))
+
+    def full_disk(self, nodes=None):
+        """Nobody restarts the node. It must come back by itself once there is room."""
+        with self.holding((nodes or [self.victim()]) * self.cluster.in_memory) as nodes, self.excusing("53100"):
             for node in nodes:
-                node.may_exit = node.role == "log"
                 subprocess.run(["mount", "-o", f"remount,size={shutil.disk_usage(node.dir).used + 2**21}", node.dir], capture_output=True)
                 subprocess.run(["dd", "if=/dev/zero", f"of={node.dir}/ballast", "bs=4k", "count=2000"], capture_output=True)
             yield nodes
             for node in nodes:
                 sh("mount", "-o", "remount,size=3g", node.dir)
                 (node.dir / "ballast").unlink(missing_ok=True)
-                if node.role == "log":
-                    node.kill()
-                    node.start()
 
     def clock(self):
         nodes = self.group() * self.cluster.skewed
@@ -328,6 +330,62 @@ class Nemesis:
                 node.kill()
                 node.store = "s3://silt"
                 node.start()
+
+    def store_copy(self):
+        """A node is restarted on a fresh copy of the store. A log node is then helped to lead. It may stop, and nothing may be lost."""
+        cluster, s3, bucket = self.cluster, self.cluster.s3, f"copy-{self.dealt['store_copy']}"
+        with self.holding([self.victim()]) as nodes, self.holding([cluster.store]) as store:
+            if not (nodes and store):
+                return (yield None)
+            [node], has_led = nodes, False
+
+            def copy(name):
+                with contextlib.suppress(s3.exceptions.NoSuchKey):
+                    s3.put_object(Bucket=bucket, Key=name, Body=s3.get_object(Bucket="silt", Key=name)["Body"].read())
+
+            s3.create_bucket(Bucket=bucket)
+            with ThreadPoolExecutor(10) as pool:
+                list(pool.map(copy, copied := set(cluster.objects())))
+                node.kill()
+                list(pool.map(copy, set(cluster.objects()) - copied))
+            node.store = f"s3://{bucket}"
+            node.start()
+            node.may_exit = True
+            happens(lambda: node.is_up() or not node.is_running(), 10)
+            for _ in range(4 * (node.role == "log" and node.is_up())):
+                if has_led or not node.is_running():
+                    break
+                with self.holding([it for it in [cluster.leader()] if it]) as leaders:
+                    for leader in leaders:
+                        leader.signal(signal.SIGSTOP)
+                    has_led = happens(lambda: node.status()["leader"], 3)
+                    for leader in leaders:
+                        leader.signal(signal.SIGCONT)
+                time.sleep(1)
+            yield f"{node}{', which has led' * has_led}{', and has stopped' * (not node.is_running())}"
+            node.kill()
+            node.store = "s3://silt"
+            node.start()
+            for name in cluster.objects(bucket):
+                s3.delete_object(Bucket=bucket, Key=name)
+
+    def replicas_away(self):
+        """Both replicas of a tablet that is being flooded are killed or paused."""
+        names = []
+        with contextlib.suppress(Failed, IndexError):
+            sql = "SELECT string_agg(node, ' ') FROM silt.tablets WHERE table_name = 'flood' GROUP BY tablet"
+            names = ask(self.cluster.of("query")[0].ip, sql)[0][0].split()
+        nodes = [node for node in self.cluster.of("delta") if node.name in names]
+        yield from self.rng.choice([self.restart, self.pause])(nodes or self.cluster.of("delta"))
+
+    def upgrade(self):
+        """Every node is killed, with no `CHECKPOINT`, and is started with the build that `SILT` names."""
+        for node in self.cluster.nodes:
+            node.kill()
+        network.SILT = SILT
+        for node in self.cluster.nodes:
+            node.start()
+        yield self.cluster.nodes
 
     def overload(self):
         """Forty clients send one node costly queries, until the round ends."""

@@ -34,6 +34,9 @@ def recover(cluster, nemesis, workload):
     mended, ip = now(), cluster.of("query")[0].ip
 
     def nodes_that_are_not_up():
+        # `eventually` has just recorded any that exited unasked. They start again, so that the run can find more.
+        for node in cluster.nodes:
+            node.may_exit and node.start()
         return {node: state for node in cluster.nodes if (state := node.status()["state"]) != "up"}
 
     def nodes_that_the_catalog_does_not_have_up():

@@ -8,6 +8,7 @@ from pathlib import Path
 from time import monotonic as now
 
 import network
+from botocore.exceptions import BotoCoreError, ClientError
 from network import sh
 
 
@@ -66,6 +67,16 @@ class Cluster(network.Cluster):
         self.violations.append((promise, kind := re.sub(r"[\d.]+", "N", what)[:120]))
         if self.violations.count((promise, kind)) <= 2:
             self.say("VIOLATION", promise, what[:1500])
+
+    def watch_names(self, over):
+        """No name in the store may come to stand for other bytes."""
+        self.versions = {}
+        while not over.wait(1):
+            with contextlib.suppress(BotoCoreError, ClientError):
+                for page in self.s3.get_paginator("list_objects_v2").paginate(Bucket="silt"):
+                    for entry in page.get("Contents", []):
+                        if self.versions.setdefault(entry["Key"], entry["ETag"]) != entry["ETag"]:
+                            self.violate("P8", f"{entry['Key']} has been written twice")
 
     def watch(self):
         for node in self.everyone:

@@ -5,6 +5,7 @@ import random
 import re
 import shutil
 import signal
+import subprocess
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -136,3 +137,29 @@ def a_delta_node_keeps_to_its_memory_and_to_its_rows_through_a_rebuild(cluster):
     peaks += [peak_mib(node) for node in cluster.nodes("delta") + cluster.nodes("log")]
     print(f"        {rows} rows; peaks of {peaks} MiB")
     assert max(peaks) <= 1024, peaks
+
+
+@probe("--set", "log.budget_bytes=64MiB,log.segment_bytes=4MiB,log.retention_bytes=4MiB,fold.checkpoint_interval=2s")
+def the_logs_budget_holds_and_its_disk_is_freed(cluster):
+    db, rows = cluster.connect(), 0
+    db.execute("CREATE TABLE t (k BIGINT PRIMARY KEY, x TEXT)")
+    more = lambda count: f"INSERT INTO t SELECT k, md5(k::text) || md5((-k)::text) FROM generate_series({rows + 1}, {rows + count}) k"
+    used_mib = lambda: max(int(subprocess.run(["du", "-sm", node["dir"]], capture_output=True).stdout.split()[0]) for node in cluster.nodes("log"))
+    cluster.store_faults(outage=True)
+    for _ in range(2):
+        while not (got := answer(db, more(20_000))).startswith("!"):
+            rows += 20_000
+            assert rows < 5e6, "many times the budget was accepted"
+        expect(got, "!53000")
+        assert "log" in got and 32 < used_mib() < 64 + 16, (got, used_mib())
+        expect(patiently(db, "SELECT count(*) FROM t"), f"[({rows},)]")
+        # The next leader must hold writers to the same budget.
+        cluster.kill(leader := next(node for node in cluster.nodes("log") if node["leader"]))
+        cluster.silt("start", leader["name"])
+        cluster.settle()
+    cluster.store_faults()
+    expect(patiently(db, more(20_000)), "INSERT 0 20000")
+    rows += 20_000
+    until(lambda: used_mib() < 24)
+    expect(answer(db, more(4_000_000)), "!54000")
+    expect(answer(db, "SELECT count(*) FROM t"), f"[({rows},)]")

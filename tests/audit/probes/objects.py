@@ -1,14 +1,20 @@
 """Probes of what is kept in the store: how many objects, what a cancelled export leaves, and a load whose input changes."""
 
+import contextlib
 import json
+import socket
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPConnection
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import boto3
 
+from client import connect
 from cluster import create_bucket, http, until
 
-from .common import answer, expect, fill, probe
+from .common import added_query_node, answer, expect, fill, probe
 
 
 def store_of(cluster):
@@ -74,3 +80,57 @@ def a_load_reads_one_version_of_an_object(cluster):
         expect(load.result(), "!55000" if failed else "COPY 200000")
         expect(answer(db, f"SELECT count(*), count(DISTINCT version) FROM t{n}"), "[(0, 0)]" if failed else "[(200000, 1)]")
     assert any(outcomes), "no object changed during its load"
+
+
+class Redirector(BaseHTTPRequestHandler):
+    """Stands before the store, and answers each request for the bucket `audit` with a redirect to `/elsewhere`."""
+
+    def log_message(self, *_):
+        pass
+
+    def do_GET(self):
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.server.paths.append(self.path)
+        if self.path.startswith("/audit"):
+            status, headers, data = self.server.status, [("Location", f"http://{self.headers['Host']}/elsewhere"), ("Content-Length", "0")], b""
+        else:
+            with contextlib.closing(HTTPConnection(self.server.store)) as store:
+                store.request(self.command, self.path, body, self.headers)
+                reply = store.getresponse()
+                status, headers, data = reply.status, reply.getheaders(), reply.read()
+        self.send_response_only(status)
+        for name, value in headers:
+            if name.lower() != "transfer-encoding":
+                self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(data)
+
+    do_HEAD = do_PUT = do_POST = do_DELETE = do_GET
+
+
+@probe()
+def no_redirect_is_followed(cluster):
+    with ThreadingHTTPServer(("127.0.0.1", 0), Redirector) as proxy:
+        proxy.store, proxy.paths = cluster.status()["emulator"]["url"].removeprefix("http://"), []
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        with added_query_node(cluster, "--allow-location", "s3://audit", AWS_ENDPOINT_URL=f"http://127.0.0.1:{proxy.server_port}") as (_, port):
+            until(lambda: not socket.socket().connect_ex(("127.0.0.1", port)))
+            db = connect(f"127.0.0.1:{port}")
+            db.execute("CREATE TABLE t AS SELECT 1 AS k")
+            for proxy.status in (301, 302, 307, 308):
+                for way in ("FROM", "TO"):
+                    expect(answer(db, f"COPY t {way} 's3://audit/a/' (FORMAT parquet)"), "!58030")
+        proxy.shutdown()
+        assert any(path.startswith("/audit") for path in proxy.paths) and not any("elsewhere" in path for path in proxy.paths)
+
+
+@probe()
+def a_node_whose_key_or_bucket_is_refused_stops_and_says_why(cluster):
+    for options, environment, reason in [
+        ([], {"AWS_ACCESS_KEY_ID": "stranger"}, "AWS_ACCESS_KEY_ID"),
+        ([], {"AWS_SECRET_ACCESS_KEY": "swordfish"}, "AWS_SECRET_ACCESS_KEY"),
+        (["--store", "s3://missing"], {}, "bucket"),
+    ]:
+        with added_query_node(cluster, *options, **environment) as (process, _):
+            said = process.communicate(timeout=30)[1]
+            assert process.returncode and reason in said.splitlines()[-1] and "swordfish" not in said, said

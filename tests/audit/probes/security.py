@@ -14,7 +14,7 @@ import psycopg
 
 from cluster import create_bucket, http, until
 
-from .common import answer, expect, fill, probe
+from .common import added_query_node, answer, expect, fill, probe
 
 ENDLESS = "SELECT count(*) FROM t a, t b, t c WHERE a.k + b.k + c.k < a.k * b.k % 7"
 # Each statement, and all that it needs. Without any one of those it must be refused.
@@ -173,3 +173,26 @@ def nodes_accept_only_their_own_authority(cluster):
 
         for node in cluster.nodes():
             assert [speaks_http2(node, it) for it in ("ours", "theirs", "none", None)] == [True, False, False, False], node
+
+
+@probe()
+def a_remote_client_needs_tls(cluster):
+    """It needs an address beyond loopback, and does nothing on a machine that has none."""
+    if not (addresses := subprocess.check_output(["hostname", "-I"], text=True).split()):
+        return print("        this machine has only loopback")
+    with tempfile.TemporaryDirectory() as folder:
+        subprocess.run([cluster.binary, "certs", "--dir", folder], check=True, capture_output=True)
+        cluster.connect().execute("CREATE USER ann PASSWORD 'swordfish'; CREATE USER bare")
+        cluster.silt("down")
+        cluster.silt("up", "--certs", f"{folder}/node")
+        port = int(cluster.nodes("query")[0]["sql"].split(":")[1]) + 990
+        with added_query_node(cluster, "--certs", f"{folder}/node", "--sql-listen", f"0.0.0.0:{port}"):
+
+            def gets_in(host, user, sslmode):
+                with contextlib.suppress(psycopg.OperationalError):
+                    return not psycopg.connect(host=host, port=port, dbname="silt", user=user, password="swordfish", sslmode=sslmode).close()
+                return False
+
+            until(lambda: gets_in("127.0.0.1", "ann", "disable"))
+            admitted = [(user, mode) for user in ("ann", "bare", "silt") for mode in ("disable", "require") if gets_in(addresses[0], user, mode)]
+            assert admitted == [("ann", "require")], admitted
