@@ -7,8 +7,8 @@ use datafusion::common::{DFSchema, NullEquality, Result, ScalarValue, TableRefer
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::type_coercion::binary::type_union_coercion;
 use datafusion::logical_expr::{
-    Between, BinaryExpr, Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Operator, SortExpr, Values,
-    binary_expr, cast, lit,
+    Between, BinaryExpr, Distinct, Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Operator, SortExpr,
+    Values, binary_expr, cast, lit,
 };
 use itertools::Itertools;
 use silt_sql::error::to_datafusion;
@@ -20,6 +20,9 @@ use silt_sql::types::input::Decimal;
 pub(crate) fn check(node: &LogicalPlan) -> Result<()> {
     match node {
         LogicalPlan::Sort(sort) => check_row_keys(&sort.expr, sort.input.schema()),
+        LogicalPlan::Distinct(Distinct::On(on)) => {
+            check_row_keys(on.sort_expr.as_deref().unwrap_or(&[]), on.input.schema())
+        }
         _ => Ok(()),
     }
 }
@@ -144,6 +147,11 @@ pub(crate) fn repair(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         |value: &Expr| matches!(value.get_type(schema), Ok(DataType::Interval(_) | DataType::Duration(_)));
     let adds_intervals = |name: &str, values: &[Expr]| ["sum", "avg"].contains(&name) && values.iter().any(is_interval);
     let picks_by_order = |name: &str| ["min", "max", "least", "greatest"].contains(&name);
+    match &expr {
+        Expr::AggregateFunction(call) => check_row_keys(&call.params.order_by, schema)?,
+        Expr::WindowFunction(call) => check_row_keys(&call.params.order_by, schema)?,
+        _ => {}
+    }
     match expr {
         Expr::IsNull(row) if is_row(&row) => Ok(RECORD_IS_NULL.call(vec![*row])),
         Expr::IsNotNull(row) if is_row(&row) => Ok(RECORD_IS_NOT_NULL.call(vec![*row])),
