@@ -155,6 +155,10 @@ async fn memory_that_nothing_reserves_fails_its_query_and_not_the_node() {
     let numbers = "generate_series(1, 8000) t(j)";
     let too_large = [
         format!("SELECT max(a[j]) FROM {array}, {numbers}"),
+        // The numbers are one batch, so it cannot learn that its rows are wide, and start again, before the call has failed it.
+        format!(
+            "SELECT max(length(j || (SELECT repeat(max(i)::text, 150000) FROM generate_series(1, 2) s(i)))) FROM {numbers}"
+        ),
         "WITH RECURSIVE r (t) AS (SELECT 'ab' UNION ALL SELECT t || t FROM r) SELECT max(length(t)) FROM r".to_owned(),
     ];
     let queries = async {
@@ -169,13 +173,7 @@ async fn memory_that_nothing_reserves_fails_its_query_and_not_the_node() {
                 async || (cluster.metric("query-1", "silt_memory_overflow_bytes").await == 0.0).then_some(());
             eventually("the query's memory to be freed", has_ended).await;
         }
-        // It is answered if it learns how wide its rows are before its first batch has failed it.
-        let long = "(SELECT repeat(max(i)::text, 150000) t FROM generate_series(1, 2) s(i)) p";
-        match try_rows_alone(&client, &format!("SELECT max(length(j || t)) FROM {numbers}, {long}")).await {
-            Ok(found) => assert_eq!(found, ["150004"]),
-            Err(error) => assert_eq!(error.code().map(|state| state.code()), Some("53200"), "{error:?}"),
-        }
-        assert_eq!(rows_with_retry(&client, "SELECT 1").await, ["1"]);
+        assert_eq!(rows(&client, "SELECT 1").await, ["1"]);
     };
     within_limits(&cluster, queries).await;
 }
