@@ -41,7 +41,7 @@ impl Budgets {
         self.working.reserve(0)
     }
 
-    /// An empty reservation, for [versions](crate::versions) that only make a count exact. No write must fail for those.
+    /// An empty reservation, for versions that only make a count exact. No write must fail for those.
     pub fn counting_memory(&self) -> Reservation {
         self.counting.reserve(0)
     }

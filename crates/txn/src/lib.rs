@@ -28,6 +28,7 @@ mod partial_update;
 mod resources;
 mod sequences;
 mod sql;
+mod stored_versions;
 mod table_write;
 mod table_writer;
 mod transaction;
@@ -96,7 +97,7 @@ impl TransactionManager {
             engine,
             host,
             sequences: NodeSequences::new(),
-            overdue_tables: Default::default(),
+            stored_versions: Default::default(),
             budgets: Budgets::new(&settings),
             settings,
             objects: Default::default(),

@@ -10,7 +10,7 @@ use silt_store::ExternalStores;
 use crate::TxnSettings;
 use crate::buffer::Budgets;
 use crate::sequences::NodeSequences;
-use crate::versions::OverdueTables;
+use crate::stored_versions::StoredVersions;
 
 pub(crate) struct Resources {
     pub engine: Engine,
@@ -18,7 +18,7 @@ pub(crate) struct Resources {
     pub settings: TxnSettings,
     pub budgets: Budgets,
     pub sequences: NodeSequences,
-    pub overdue_tables: OverdueTables,
+    pub stored_versions: StoredVersions,
     /// Without it, `COPY` can use no object storage.
     pub objects: OnceLock<ObjectAccess>,
 }

@@ -8,30 +8,19 @@
 //! A key's version only rises, so a change that is left out of the count is also ignored at the commit. One that is counted
 //! may yet lose to a higher version that commits first, and then stands as if that had overwritten it.
 
-use std::time::Duration;
-
-use bytes::Bytes;
 use hashbrown::HashMap;
-use parking_lot::Mutex;
-use silt_core::catalog::{Catalog, MemberState, Table};
 use silt_core::change::Batch;
-use silt_core::{Error, KeyHash, NodeName, Result, TableId};
+use silt_core::{Error, KeyHash, Result, TableId};
 use silt_host::Reservation;
-use silt_scan::reader::TableReader;
-use tokio::time::{Instant, timeout, timeout_at};
-use tokio_util::task::AbortOnDropHandle;
+use tokio::time::Instant;
 
 use crate::overlay::Overlay;
 use crate::resources::Resources;
 use crate::table_write::{KeySelection, TableWrite, keys_of};
 use crate::write_set::WriteSet;
 
-/// How long the delta has to answer for one batch.
-const VERSIONS_TIMEOUT: Duration = Duration::from_secs(2);
 /// What a key costs in [`OwnVersions::highest`], with the room that the map needs to grow.
 const ENTRY_BYTES: u64 = 48;
-/// About how many keys are asked about again, to find out when a table's delta nodes answer in time.
-const SAMPLED_KEYS: usize = 64;
 
 /// What a client is told of a blind write.
 pub(crate) struct WriteCount {
@@ -49,10 +38,6 @@ pub(crate) struct WriteCounter {
     /// When the statement times out.
     pub deadline: Option<Instant>,
 }
-
-/// The tables whose versions a node has lately not learned in time. A task waits for each, so that its writers need not.
-#[derive(Default)]
-pub(crate) struct OverdueTables(Mutex<HashMap<TableId, AbortOnDropHandle<()>>>);
 
 /// The versions that a transaction has given to the keys of one table.
 struct OwnVersions {
@@ -129,8 +114,8 @@ impl WriteCounter {
             let batch = write.load(buffered, &KeySelection::All, cores).await?;
             let mut stored = Vec::new();
             if earlier.keeps_stored {
-                let deadline = halfway.into_iter().fold(Instant::now() + VERSIONS_TIMEOUT, Instant::min);
-                stored = versions_in_time(resources, &batch, deadline).await?;
+                stored =
+                    resources.stored_versions.of(resources.engine.reader(), table, &keys_of(&batch)?, halfway).await?;
             }
             *rows -= own.add(&batch, &stored, is_undoable)?;
         }
@@ -170,47 +155,4 @@ impl OwnVersions {
             };
         }
     }
-}
-
-impl OverdueTables {
-    fn contains(&self, table: TableId) -> bool {
-        let mut tasks = self.0.lock();
-        tasks.retain(|_, task| !task.is_finished());
-        tasks.contains_key(&table)
-    }
-
-    /// The table stays overdue until a question about some of these keys is answered, or refused, in time.
-    fn insert(&self, reader: TableReader, table: TableId, keys: &[Bytes]) {
-        let sample = keys.iter().step_by(1 + keys.len() / SAMPLED_KEYS).map(|key| Bytes::copy_from_slice(key));
-        let sample = Vec::from_iter(sample);
-        let ask =
-            async move { while timeout(VERSIONS_TIMEOUT, stored_versions(&reader, table, &sample)).await.is_err() {} };
-        self.0.lock().insert(table, AbortOnDropHandle::new(tokio::spawn(ask)));
-    }
-}
-
-async fn versions_in_time(resources: &Resources, batch: &Batch, deadline: Instant) -> Result<Vec<Option<i64>>> {
-    let (reader, overdue) = (resources.engine.reader(), &resources.overdue_tables);
-    if !overdue.contains(batch.table) {
-        let keys = keys_of(batch)?;
-        match timeout_at(deadline, stored_versions(reader, batch.table, &keys)).await {
-            Ok(versions) => return versions,
-            Err(_) => overdue.insert(reader.clone(), batch.table, &keys),
-        }
-    }
-    Err(Error::retry("the delta nodes did not answer in time"))
-}
-
-/// Each batch takes a new snapshot, because a `COPY` may have begun too long ago for its own to be read.
-async fn stored_versions(reader: &TableReader, table: TableId, keys: &[Bytes]) -> Result<Vec<Option<i64>>> {
-    let snapshot = reader.snapshot().await?;
-    if !has_replicas_up(snapshot.catalog(), snapshot.table(table)?) {
-        return Err(Error::retry("a tablet has no delta node that is up"));
-    }
-    reader.last_versions(&snapshot, table, keys).await
-}
-
-fn has_replicas_up(catalog: &Catalog, table: &Table) -> bool {
-    let may_answer = |name: &NodeName| catalog.members.get(name).is_some_and(|node| node.state != MemberState::Down);
-    catalog.tablets_of(table).all(|tablet| tablet.replicas.iter().any(may_answer))
 }
