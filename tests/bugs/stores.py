@@ -211,38 +211,95 @@ def a_copy_that_lacks_a_late_fold_does_not_become_the_store():
         check_whole(cluster, "s3://silt")
 
 
-def delay_replies(address, seconds):
-    """Serves a proxy on the bridge's own address, and returns that. `seconds` is asked for each reply."""
+def restart_the_store(cluster, folder):
+    cluster.store.kill()
+    cluster.store.dir = folder
+    cluster.store.start()
 
-    def relay(source, sink, delay):
+
+@case
+def a_store_that_restarts_without_its_disk_for_a_while_loses_no_row():
+    """L-77. It has an empty bucket of the same name meanwhile."""
+    with cluster_that_has_folded() as cluster:
+        disk = cluster.store.dir
+        restart_the_store(cluster, disk.with_name("empty"))
+        until(lambda: attempt(cluster, "INSERT INTO t SELECT generate_series(2, 1000)") == [])
+        attempt(cluster, "CHECKPOINT", 15)
+        time.sleep(8)
+        restart_the_store(cluster, disk)
+        check_whole(cluster, "s3://silt")
+
+
+class StoreProxy:
+    """Stands between some nodes and the store, on the bridge's own address. Its `target` and `delay` may be changed."""
+
+    def __init__(self, cluster, *nodes):
+        self.target, self.delay = cluster.store.ip, 0
+        threading.Thread(target=self.serve, args=[socket.create_server(("10.77.0.1", 9000))], daemon=True).start()
+        cluster.store.machine.ip = "10.77.0.1"
+        for node in nodes:
+            node.kill()
+            node.start()
+        cluster.store.machine.ip = self.target
+
+    def serve(self, listener):
+        while True:
+            caller, target = listener.accept()[0], self.target
+            store = socket.create_connection((target, 9000))
+            for arguments in [(caller, store, target, False), (store, caller, target, True)]:
+                threading.Thread(target=self.relay, args=arguments, daemon=True).start()
+
+    def relay(self, source, sink, target, is_reply):
         with contextlib.suppress(OSError):
-            while data := source.recv(1 << 20):
-                time.sleep(delay())
+            while (data := source.recv(1 << 20)) and target == self.target:
+                time.sleep(self.delay * is_reply)
                 sink.sendall(data)
             sink.shutdown(socket.SHUT_WR)
 
-    def serve(listener):
-        while True:
-            caller, store = listener.accept()[0], socket.create_connection((address, 9000))
-            for arguments in [(caller, store, lambda: 0), (store, caller, seconds)]:
-                threading.Thread(target=relay, args=arguments, daemon=True).start()
 
-    threading.Thread(target=serve, args=[socket.create_server(("10.77.0.1", 9000))], daemon=True).start()
-    return "10.77.0.1"
+def running_copy_of_the_store(cluster):
+    copy = cluster.node("store", "copy")
+    subprocess.run(["cp", "-a", f"{cluster.store.dir}/.", copy.dir])
+    copy.start()
+    until(lambda: socket.socket().connect_ex((copy.ip, 9000)) == 0, what="the copy")
+    return copy
+
+
+@case
+def a_node_whose_endpoint_comes_to_lead_to_a_fresh_copy_takes_no_rows_with_it():
+    """L-78. It has written before, and the log makes few marks."""
+    with network.Cluster(deltas=1, queries=1, settings=["fold.lease_interval=1h"]) as cluster:
+        proxy = StoreProxy(cluster, *cluster.of("delta"))
+        until(lambda: attempt(cluster, "CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)") == [])
+        until(lambda: attempt(cluster, "CHECKPOINT") == [])
+        proxy.target = running_copy_of_the_store(cluster).ip
+        until(lambda: attempt(cluster, "INSERT INTO t SELECT generate_series(2, 1000)") == [])
+        attempt(cluster, "CHECKPOINT", 15)
+        total = attempt(cluster, "SELECT sum(id) FROM t", 15)
+        assert total != "XX001", "the rows were folded into the copy"
+
+
+@case
+def a_leader_whose_endpoint_comes_to_lead_to_a_fresh_copy_takes_no_checkpoint_with_it():
+    """L-78."""
+    with network.Cluster(queries=1, settings=["fold.checkpoint_interval=2s"]) as cluster:
+        proxy = StoreProxy(cluster, *cluster.of("log"))
+        until(lambda: attempt(cluster, "CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)") == [])
+        until(lambda: attempt(cluster, "CHECKPOINT") == [])
+        time.sleep(8)
+        proxy.target = running_copy_of_the_store(cluster).ip
+        write_and_fold(cluster)
+        check_whole(cluster, "s3://silt")
 
 
 @case
 def a_delta_node_whose_link_to_the_store_is_slow_still_folds():
     """L-70. The leader makes several marks while each reply to that node is on its way."""
     with network.Cluster(deltas=1, queries=1, settings=["fold.lease_interval=200ms"]) as cluster:
-        [delta], address, delay = cluster.of("delta"), cluster.store.ip, 0
-        delta.kill()
-        cluster.store.machine.ip = delay_replies(address, lambda: delay)
-        delta.start()
-        cluster.store.machine.ip = address
+        proxy = StoreProxy(cluster, *cluster.of("delta"))
         until(lambda: attempt(cluster, "CREATE TABLE IF NOT EXISTS t (k INT PRIMARY KEY); INSERT INTO t VALUES (0)") == [])
         until(lambda: attempt(cluster, "CHECKPOINT") == [])
-        delay = 2
+        proxy.delay = 2
 
         def keep_writing():
             while attempt(cluster, "INSERT INTO t VALUES (1)") != "broken":

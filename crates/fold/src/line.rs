@@ -86,6 +86,16 @@ impl Line {
         Ok(line)
     }
 
+    /// Fails as if the store were away, unless it still holds the cluster. One that restarts without its disk is empty for a
+    /// while, so whoever has put objects asks this before the log comes to rely on them.
+    pub(crate) async fn check_present(context: &Context) -> Result<()> {
+        let (store, epoch) = (&context.store, context.log.latest().catalog.epoch);
+        if silt_log::epoch_of(store).await? == Some(epoch) || !Self::list(store, epoch).await?.is_empty() {
+            return Ok(());
+        }
+        Err(Error::retry("the object store no longer holds this cluster; has it lost its disk?"))
+    }
+
     /// The number of the head, which takes only a listing.
     pub async fn last_number(store: &Store, epoch: Epoch) -> Result<Option<u64>> {
         Ok(Self::list(store, epoch).await?.last().map(|&(number, _)| number))
@@ -150,6 +160,9 @@ impl Line {
         store.until_writable().await?;
         for _ in 0..MAX_ROUNDS {
             let (line, mut ours) = Self::compare(context).await?;
+            if line.is_empty() {
+                Self::check_present(context).await?;
+            }
             if line.place().0 == ours.number {
                 if ours.number > 0 && ours.lsn >= lsn {
                     return Ok((line, ours));

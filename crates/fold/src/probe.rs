@@ -27,10 +27,12 @@ use silt_host::rpc::Request;
 use silt_store::Store;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use crate::Context;
 use crate::line::{is_mismatch, mismatch};
 
 /// How long a node that may be a writer is waited for, before the others decide without it.
 const PATIENCE: Duration = Duration::from_secs(5);
+const LEADER_WAIT: Duration = Duration::from_secs(2);
 /// A shared folder may be slow to show a new file on other machines, and that must not stop a node.
 const SECOND_LOOK_AFTER: Duration = Duration::from_secs(3);
 
@@ -94,6 +96,22 @@ pub async fn check_shared(host: &Host, me: &NodeName, store: &Store, catalog: &C
         );
     }
     Ok(())
+}
+
+/// Fails if the log's leader has another store than this writer, whose endpoint may have come to lead elsewhere. A leader
+/// that cannot say holds nothing up for long.
+pub(crate) async fn check_with_leader(Context { host, log, store, .. }: &Context) -> Result<()> {
+    let catalog = log.latest().catalog;
+    let Some(leader) = log.leader().and_then(|name| catalog.members.get(&name)) else { return Ok(()) };
+    let name = put(host, store, catalog.epoch).await?;
+    let sighting = host.rpc.call(&leader.rpc, &LookForProbe(name.clone()), LEADER_WAIT).await;
+    store.delete(&[name]).await.ok();
+    match sighting {
+        Ok(ProbeSighting { is_found: false, is_writer: true }) => {
+            Err(Error::retry(not_shared(&[&leader.name]).message))
+        }
+        _ => Ok(()),
+    }
 }
 
 #[derive(PartialEq)]

@@ -16,6 +16,7 @@ use super::duplicates::{self, RemoveDuplicates};
 use super::shuffle::ShuffleObject;
 use super::tasks::TableLoader;
 use super::write::{self, WriteFiles};
+use crate::line::Line;
 use crate::plan::split;
 use crate::rewrite::OutputShape;
 
@@ -94,6 +95,7 @@ impl TableLoader {
         let rewritten = self.run_phase(open, LoadPhase::RemovingDuplicates, &removals, |_| Ok(())).await?;
         files.extend(rewritten.into_iter().flat_map(number));
 
+        Line::check_present(&self.context).await?;
         for files in files.chunks(FILES_PER_ANNOUNCEMENT) {
             self.context.log.advance_load(LoadCommand::Announce { load, files: files.to_vec() }).await?;
         }

@@ -24,6 +24,7 @@ use silt_log::Maintenance;
 use self::input::JobReader;
 use self::memory::JobMemory;
 use crate::Context;
+use crate::line::Line;
 use crate::rewrite::{OutputShape, Rewrite, SortedRun};
 
 /// Answered once the job is swapped in.
@@ -95,6 +96,7 @@ async fn run((context, jobs, memory): (Context, Jobs, Arc<JobMemory>), request: 
         let _memory = memory.reserve(needed_bytes).await;
         Arc::new(write_output(&context, &catalog, job, request).await?)
     };
+    Line::check_present(&context).await?;
     log.propose(Maintenance::AnnounceOutput { job: job.id, output: output.clone() }).await?;
 
     handover::wait(&context, job, &output).await?;

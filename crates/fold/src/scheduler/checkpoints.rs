@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{Housekeeping, backoff, escalating_timeout, note_failure};
 use crate::Context;
+use crate::line::Line;
 
 /// Once the log has used this fraction of its budget, a checkpoint is taken at once.
 const URGENT_LOG_RATIO: f64 = 0.25;
@@ -76,6 +77,7 @@ async fn checkpoint_if_due(
             return Ok(false);
         }
     };
+    Line::check_present(context).await?;
     metrics::histogram!("silt_checkpoint_seconds").record(started.elapsed());
     if !is_urgent {
         // A snapshot from just before the checkpoint LSN may be about to be pinned.
