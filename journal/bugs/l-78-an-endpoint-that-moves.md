@@ -6,7 +6,7 @@
 
 **Fixed in part.** Those who need a job's output fetch it before the swap. If one of them cannot, the runner now has the leader look for a probe, and the job fails if that is not found.
 
-**Still open.** A leader whose endpoint moves puts its marks and manifests in the copy, and until two marks are made a delta node can put a checkpoint's packs there. Nothing is deleted in the original, but neither store is then whole.
+**Still open.** A leader whose endpoint moves puts its marks and manifests in the copy, and until two marks are made a delta node can put a checkpoint's packs there, or a fold that no other node fetches. Nothing is deleted in the original, but neither store is then whole.
 A probe before every mark and every pack would catch one node that moves, at about six more requests each. It was not tried. If all the log nodes and delta nodes move together, no node can tell.
 
 **Tests.** The cases of L-78. That of the log nodes is expected to fail.

@@ -267,16 +267,17 @@ def running_copy_of_the_store(cluster):
 
 @case
 def a_node_whose_endpoint_comes_to_lead_to_a_fresh_copy_takes_no_rows_with_it():
-    """L-78. It has written before, and the log makes few marks."""
-    with network.Cluster(deltas=1, queries=1, settings=["fold.lease_interval=1h"]) as cluster:
-        proxy = StoreProxy(cluster, *cluster.of("delta"))
-        until(lambda: attempt(cluster, "CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)") == [])
+    """L-78. It has written before, and the log makes few marks. Of so many tables, each delta node folds some."""
+    with network.Cluster(queries=1, settings=["fold.lease_interval=1h"]) as cluster:
+        proxy = StoreProxy(cluster, cluster.of("delta")[0])
+        on_each = lambda statement: "; ".join(statement.format(f"t{number}") for number in range(12))
+        until(lambda: attempt(cluster, "SELECT count(*) FROM silt.nodes WHERE role = 'delta' AND state = 'up'") == [["2"]])
+        until(lambda: attempt(cluster, on_each("CREATE TABLE IF NOT EXISTS {0} (id INT PRIMARY KEY); INSERT INTO {0} VALUES (1)")) == [])
         until(lambda: attempt(cluster, "CHECKPOINT") == [])
         proxy.target = running_copy_of_the_store(cluster).ip
-        until(lambda: attempt(cluster, "INSERT INTO t SELECT generate_series(2, 1000)") == [])
+        until(lambda: attempt(cluster, on_each("INSERT INTO {} SELECT generate_series(2, 1000)")) == [])
         attempt(cluster, "CHECKPOINT", 15)
-        total = attempt(cluster, "SELECT sum(id) FROM t", 15)
-        assert total != "XX001", "the rows were folded into the copy"
+        assert attempt(cluster, on_each("SELECT sum(id) FROM {}"), 15) != "XX001", "rows were folded into the copy"
 
 
 @case
