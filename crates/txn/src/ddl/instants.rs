@@ -14,7 +14,7 @@ use itertools::Itertools;
 use silt_core::{ColumnType, Result};
 use silt_sql::types::convert::array_items;
 use silt_sql::types::{self, PgType, TimeZone};
-use silt_sql::walk::walk_mut;
+use silt_sql::walk::{walk_expressions, walk_mut};
 
 use crate::values::literal::Bindings;
 use crate::workspace::Workspace;
@@ -45,13 +45,13 @@ pub(super) async fn add_offsets(workspace: &mut Workspace, query: &mut ast::Quer
     Ok(())
 }
 
-/// The query with spaces after its local times, and those times' new texts. Equal ones with parents of one kind may `share` their spaces.
+/// The query with spaces after its local times, and those times' new texts. Equal ones in equal places may `share` their spaces.
 fn mark(query: &ast::Query, zone: &TimeZone, share: bool) -> (ast::Query, Vec<String>) {
-    let (mut marked, mut texts, mut parents) = (query.clone(), Vec::new(), HashMap::<_, Vec<_>>::new());
-    for_each_local_time(&mut marked, zone, |LocalTime { text, parent, .. }| {
-        let parents = parents.entry(text.clone()).or_default();
-        let earlier = parents.iter().position(|other| share && *other == parent).unwrap_or(parents.len());
-        parents.push(parent);
+    let (mut marked, mut texts, mut places) = (query.clone(), Vec::new(), HashMap::<_, Vec<_>>::new());
+    for_each_local_time(&mut marked, zone, |LocalTime { text, place, .. }| {
+        let places = places.entry(text.clone()).or_default();
+        let earlier = places.iter().position(|other| share && *other == place).unwrap_or(places.len());
+        places.push(place);
         texts.push(text + &" ".repeat(earlier + 1));
         texts.last().cloned()
     });
@@ -67,8 +67,43 @@ async fn instants_in(workspace: &mut Workspace, query: ast::Query, bindings: &Bi
 struct LocalTime {
     text: String,
     with_offset: String,
+    place: OperandPlace,
+}
+
+/// Where a literal stands, in so far as that is the same however the expression around it is spelled.
+#[derive(Clone, Default, PartialEq)]
+struct OperandPlace {
     /// The kind of expression that it is an operand of.
-    parent: String,
+    kind: String,
+    /// The first columns that this expression names.
+    columns: Vec<String>,
+    /// How many literals it has before this one.
+    position: usize,
+}
+
+impl OperandPlace {
+    /// This bounds the work for a long chain of operators.
+    const MAX_COLUMNS: usize = 8;
+
+    fn first_in(expr: &Expr) -> Self {
+        let kind = match expr {
+            Expr::BinaryOp { op, .. } => op.to_string(),
+            Expr::Function(function) => function.name.to_string().to_lowercase(),
+            Expr::Cast { data_type, .. } | Expr::TypedString(TypedString { data_type, .. }) => data_type.to_string(),
+            other => format!("{:?}", std::mem::discriminant(other)),
+        };
+        let mut columns = Vec::new();
+        let _ = walk_expressions(expr, |part| {
+            let name = match part {
+                Expr::Identifier(name) => Some(name),
+                Expr::CompoundIdentifier(names) => names.last(),
+                _ => None,
+            };
+            columns.extend(name.map(|name| name.value.to_lowercase()));
+            if columns.len() < Self::MAX_COLUMNS { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        });
+        Self { kind, columns, position: 0 }
+    }
 }
 
 /// Replaces each such literal for which `change` gives a text.
@@ -79,7 +114,7 @@ fn for_each_local_time(query: &mut ast::Query, zone: &TimeZone, change: impl FnM
 struct LocalTimes<'a, F> {
     zone: &'a TimeZone,
     change: F,
-    parents: Vec<String>,
+    parents: Vec<OperandPlace>,
 }
 
 impl<F: FnMut(LocalTime) -> Option<String>> VisitorMut for LocalTimes<'_, F> {
@@ -88,20 +123,20 @@ impl<F: FnMut(LocalTime) -> Option<String>> VisitorMut for LocalTimes<'_, F> {
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
         self.parents.push(match &*expr {
             Expr::Value(_) => self.parents.last().cloned().unwrap_or_default(),
-            Expr::BinaryOp { op, .. } => op.to_string(),
-            Expr::Function(function) => function.name.to_string().to_lowercase(),
-            Expr::Cast { data_type, .. } | Expr::TypedString(TypedString { data_type, .. }) => data_type.to_string(),
-            other => format!("{:?}", std::mem::discriminant(other)),
+            other => OperandPlace::first_in(other),
         });
         ControlFlow::Continue(())
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
-        let parent = self.parents.pop().unwrap_or_default();
+        let place = self.parents.pop().unwrap_or_default();
+        if let (Expr::Value(_), Some(parent)) = (&*expr, self.parents.last_mut()) {
+            parent.position += 1;
+        }
         if let Expr::Value(literal) | Expr::TypedString(TypedString { value: literal, .. }) = expr
             && let Some(text) = literal.value.clone().into_string()
             && let Some(with_offset) = with_offset(&text, self.zone)
-            && let Some(changed) = (self.change)(LocalTime { text, with_offset, parent })
+            && let Some(changed) = (self.change)(LocalTime { text, with_offset, place })
         {
             literal.value = ast::Value::SingleQuotedString(changed);
         }
