@@ -7,11 +7,11 @@ use datafusion::sql::sqlparser::ast::{
     SelectItem, SetExpr, TableFactor, UnaryOperator, Value, VisitorMut, WindowFrameBound, WindowFrameUnits, WindowSpec,
     WindowType,
 };
-use silt_sql::walk::{walk_expressions, walk_expressions_mut, walk_mut};
+use silt_sql::walk::{walk_expressions, walk_expressions_mut, walk_mut, walk_relations};
 
-use super::tree::syntax::{arguments, cast, last_name, literal, null, string, take};
+use super::tree::syntax::{arguments, cast, last_name, literal, name_of, null, string, take};
 
-/// Casts each parameter that `is_open` to the one type that its place allows: that of a condition, or of a count.
+/// Casts each parameter that `is_open` to the one type that its place allows: that of a condition, a count or a factor.
 pub(super) fn cast_open(query: &mut ast::Query, is_open: impl Fn(&Expr) -> bool) {
     let _ = walk_mut(query, &mut TypedPlaces(&is_open));
 }
@@ -31,6 +31,16 @@ pub(super) fn cast_joined(query: &mut ast::Query, is_open: impl Fn(&Expr) -> boo
     has_cast
 }
 
+/// The positions at which a function takes only integers.
+fn integer_arguments(function: &str) -> &'static [usize] {
+    match function {
+        "ntile" => &[0],
+        "lag" | "lead" | "nth_value" | "left" | "right" | "repeat" | "lpad" | "rpad" | "round" | "trunc" => &[1],
+        "split_part" => &[2],
+        _ => &[],
+    }
+}
+
 struct TypedPlaces<'a>(&'a dyn Fn(&Expr) -> bool);
 
 impl TypedPlaces<'_> {
@@ -47,17 +57,15 @@ impl TypedPlaces<'_> {
     }
 
     /// One integer among its arguments makes it a series of integers.
-    fn type_series(&self, arguments: &mut [FunctionArg]) {
-        let mut values = Vec::from_iter(arguments.iter_mut().filter_map(|argument| match argument {
-            FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Some(value),
-            _ => None,
-        }));
+    fn type_series(&self, mut values: Vec<&mut Expr>) {
         let integer = |value: &&mut Expr| match literal(value)? {
             Value::Number(digits, _) => digits.parse::<i64>().ok(),
             _ => None,
         };
         if let Some(largest) = values.iter().filter_map(integer).max() {
-            let ty = if i32::try_from(largest).is_ok() { DataType::Int(None) } else { DataType::BigInt(None) };
+            // An argument that is computed may be a `BIGINT`.
+            let is_small = i32::try_from(largest).is_ok() && values.iter().all(|value| literal(value).is_some());
+            let ty = if is_small { DataType::Int(None) } else { DataType::BigInt(None) };
             values.iter_mut().for_each(|value| self.require(value, ty.clone()));
         }
     }
@@ -91,7 +99,11 @@ impl VisitorMut for TypedPlaces<'_> {
         | TableFactor::Function { name, args, .. } = factor
             && last_name(name) == "generate_series"
         {
-            self.type_series(args);
+            let values = args.iter_mut().filter_map(|argument| match argument {
+                FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Some(value),
+                _ => None,
+            });
+            self.type_series(values.collect());
         }
         ControlFlow::Continue(())
     }
@@ -107,9 +119,27 @@ impl VisitorMut for TypedPlaces<'_> {
             | Expr::IsNotTrue(expr)
             | Expr::IsFalse(expr)
             | Expr::IsNotFalse(expr) => self.require(expr, DataType::Boolean),
+            Expr::BinaryOp { left, op: BinaryOperator::Multiply, right } => match (&mut **left, &mut **right) {
+                (Expr::Interval(_), factor) | (factor, Expr::Interval(_)) => {
+                    self.require(factor, DataType::DoublePrecision)
+                }
+                _ => {}
+            },
+            Expr::Case { operand: None, conditions, .. } => {
+                conditions.iter_mut().for_each(|branch| self.require(&mut branch.condition, DataType::Boolean));
+            }
             Expr::Function(function) => {
-                if last_name(&function.name) == "ntile" {
-                    arguments(function).for_each(|buckets| self.require(buckets, DataType::Int(None)));
+                let name = last_name(&function.name);
+                if name == "generate_series" {
+                    self.type_series(arguments(function).collect());
+                }
+                for (_, count) in
+                    arguments(function).enumerate().filter(|(at, _)| integer_arguments(&name).contains(at))
+                {
+                    self.require(count, DataType::Int(None));
+                }
+                if let Some(condition) = &mut function.filter {
+                    self.require(condition, DataType::Boolean);
                 }
                 if let Some(WindowType::WindowSpec(window)) = &mut function.over {
                     self.type_offsets(window);
@@ -140,19 +170,19 @@ impl UnplannablePlaces {
         }
     }
 
-    fn fill_side(side: &mut SetExpr) {
+    fn fill_side(side: &mut SetExpr, constant: &Expr) {
         match side {
             SetExpr::SetOperation { left, right, .. } => {
-                Self::fill_side(left);
-                Self::fill_side(right);
+                Self::fill_side(left, constant);
+                Self::fill_side(right, constant);
             }
-            SetExpr::Query(query) => Self::fill_side(&mut query.body),
+            SetExpr::Query(query) => Self::fill_side(&mut query.body, constant),
             SetExpr::Select(select) => {
                 for item in &mut select.projection {
                     if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item
                         && matches!(literal(expr), Some(Value::Placeholder(_)))
                     {
-                        *expr = null();
+                        *expr = constant.clone();
                     }
                 }
             }
@@ -165,8 +195,21 @@ impl VisitorMut for UnplannablePlaces {
     type Break = ();
 
     fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<()> {
+        // The first term of a recursive query alone gives its columns their types.
+        for cte in query.with.iter_mut().filter(|with| with.recursive).flat_map(|with| &mut with.cte_tables) {
+            let name = name_of(&cte.alias.name);
+            let find_name = |table: &ast::ObjectName| match last_name(table) == name {
+                true => ControlFlow::Break(()),
+                false => ControlFlow::Continue(()),
+            };
+            if walk_relations(&cte.query, find_name).is_break()
+                && let SetExpr::SetOperation { left, .. } = &mut *cte.query.body
+            {
+                Self::fill_side(left, &cast(null(), DataType::Text));
+            }
+        }
         if matches!(*query.body, SetExpr::SetOperation { .. }) {
-            Self::fill_side(&mut query.body);
+            Self::fill_side(&mut query.body, &null());
         }
         ControlFlow::Continue(())
     }

@@ -1,22 +1,23 @@
 //! Putting values in place of `$n`, and finding the types of those that the client left open.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 
 use datafusion::arrow::datatypes::DataType as ArrowType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{self as logical, LogicalPlan};
 use datafusion::sql::planner::{PlannerContext, SqlToRel};
+use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr, Value};
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result};
 use silt_sql::error::from_datafusion;
 use silt_sql::types::{BaseType, Parameter, PgType, TimeZone};
-use silt_sql::walk::walk_expressions_mut;
+use silt_sql::walk::{walk_expressions, walk_expressions_mut};
 
 use super::parameter_places::{cast_joined, cast_open, fill_unplannable};
 use super::relations::Relations;
-use super::tree::syntax::{cast, data_type, flow, last_name, literal, null, outcome, string, take};
+use super::tree::syntax::{arguments, cast, data_type, flow, last_name, literal, null, number, outcome, string, take};
 use crate::request::ResultColumn;
 
 /// The protocol counts parameters in 16 bits.
@@ -26,6 +27,7 @@ pub(super) fn bind(query: &mut ast::Query, parameters: &[Parameter], zone: &Time
     let value = |parameter: &Parameter| Ok(parameter.text(zone)?.map_or_else(null, string));
     if !parameters.is_empty() {
         let type_of = |index: usize| parameters.get(index)?.ty;
+        bind_places(query, |index| parameters.get(index)?.text(zone).ok()??.parse().ok());
         cast_open(query, |expr| is_open(expr, type_of));
         bind_lists_of_texts(query, type_of, |index| value(&parameters[index]))?;
     }
@@ -34,6 +36,20 @@ pub(super) fn bind(query: &mut ast::Query, parameters: &[Parameter], zone: &Time
         *expr = typed(value(parameter)?, parameter.ty)?;
         Ok(())
     })
+}
+
+/// The places of `round(x, $1)` are the scale of its result, which is planned only from a plain number.
+fn bind_places(query: &mut ast::Query, value: impl Fn(usize) -> Option<u8>) {
+    let _ = walk_expressions_mut(query, |expr| {
+        if let Expr::Function(function) = expr
+            && ["round", "trunc"].contains(&&*last_name(&function.name))
+            && let Some(argument) = arguments(function).nth(1)
+            && let Some(places) = index_of(argument).and_then(&value)
+        {
+            *argument = number(places);
+        }
+        ControlFlow::<()>::Continue(())
+    });
 }
 
 /// Whether it is a parameter that takes its type from its place.
@@ -68,6 +84,12 @@ pub(crate) fn describe(
     let is_open = |expr: &Expr| is_open(expr, |index| declared.get(index)?.ty);
     cast_open(&mut query, is_open);
     describe_as_written(query.clone(), declared, relations).or_else(|error| {
+        // In `name = $1 OR id = $1::int`, the cast is of a text.
+        if let Some(declared) = with_cast_texts(&query, declared)
+            && let Ok(description) = describe_as_written(query.clone(), &declared, relations)
+        {
+            return Ok(description);
+        }
         // DataFusion gives both operands of `||` one type. That suits an array, but a number or a time is joined to text.
         if cast_joined(&mut query, is_open) {
             describe_as_written(query, declared, relations).or(Err(error))
@@ -75,6 +97,27 @@ pub(crate) fn describe(
             Err(error)
         }
     })
+}
+
+/// The parameters with the type text for each open one that is cast, but not where it is first named. `None` if there is none.
+fn with_cast_texts(query: &ast::Query, declared: &[Parameter]) -> Option<Vec<Parameter>> {
+    let (mut parameters, mut is_first_cast, mut has_changed) = (declared.to_vec(), HashMap::new(), false);
+    let _ = walk_expressions(query, |expr| {
+        let (index, is_cast) = match expr {
+            Expr::Cast { expr, .. } => (index_of(expr), true),
+            _ => (index_of(expr), false),
+        };
+        if let Some(index) = index
+            && !*is_first_cast.entry(index).or_insert(is_cast)
+            && is_cast
+        {
+            parameters.resize(parameters.len().max(index + 1), Parameter::unbound(None));
+            parameters[index].ty.get_or_insert(PgType::TEXT);
+            has_changed = true;
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    has_changed.then_some(parameters)
 }
 
 fn describe_as_written(
@@ -116,6 +159,11 @@ fn infer(mut query: Box<ast::Query>, types: &mut Vec<Option<PgType>>, relations:
                 arrays.insert(index);
                 *expr = Expr::InList { expr: take(left).into(), list: vec![take(right)], negated: false };
             }
+            Expr::Function(function) => {
+                if let Some(case) = as_choice(function) {
+                    *expr = case;
+                }
+            }
             _ => {}
         }
         ControlFlow::Continue(())
@@ -151,6 +199,26 @@ fn infer(mut query: Box<ast::Query>, types: &mut Vec<Option<PgType>>, relations:
     })
     .map_err(from_datafusion)?;
     Ok(())
+}
+
+/// `coalesce($1, x)` and its like as `CASE WHEN x IN ($1) THEN x END`, from which the parameter gets the type of `x`.
+fn as_choice(function: &mut ast::Function) -> Option<Expr> {
+    ["coalesce", "greatest", "least", "nullif"].contains(&&*last_name(&function.name)).then_some(())?;
+    let (parameters, others): (Vec<_>, Vec<_>) = arguments(function).partition(|it| index_of(it).is_some());
+    let [other] = &others[..] else { return None };
+    let find_parameter = |part: &Expr| index_of(part).map_or(ControlFlow::Continue(()), ControlFlow::Break);
+    if parameters.is_empty() || walk_expressions(&**other, find_parameter).is_break() {
+        return None;
+    }
+    let (other, list) = (Expr::clone(other), parameters.into_iter().map(take).collect());
+    let condition = Expr::InList { expr: other.clone().into(), list, negated: false };
+    Some(Expr::Case {
+        case_token: AttachedToken::empty(),
+        end_token: AttachedToken::empty(),
+        operand: None,
+        conditions: vec![ast::CaseWhen { condition, result: other }],
+        else_result: None,
+    })
 }
 
 fn named_type(name: &ast::DataType, relations: &Relations<'_>) -> Option<PgType> {

@@ -42,3 +42,19 @@ async fn a_parameter_takes_the_type_that_its_place_allows() {
     assert_eq!(ids(&client, "SELECT id, $1 || id FROM t ORDER BY id", &"x").await, [1, 2]);
     assert_eq!(ids(&client, "SELECT count(*)::int FROM (SELECT w FROM t UNION SELECT $1) u", &"x").await, [3]);
 }
+
+#[tokio::test]
+async fn a_parameter_takes_its_type_from_a_function_or_its_first_use() {
+    let (_cluster, client) = start().await;
+    assert_eq!(ids(&client, "SELECT id FROM t WHERE CASE WHEN $1 THEN id = 1 END", &true).await, [1]);
+    assert_eq!(ids(&client, "SELECT (count(*) FILTER (WHERE $1))::int FROM t", &true).await, [2]);
+    assert_eq!(ids(&client, "SELECT id FROM t WHERE id = coalesce($1, id)", &2).await, [2]);
+    assert_eq!(ids(&client, "SELECT id FROM t WHERE left(w, $1) = 'a '", &2).await, [2]);
+    assert_eq!(ids(&client, "SELECT extract(day FROM $1 * interval '1 day')::int", &3.0).await, [3]);
+    assert_eq!(ids(&client, "SELECT id FROM t WHERE w = $1 OR id = $1::int", &"2").await, [2]);
+    assert_eq!(ids(&client, "SELECT length(round(1.256, $1)::text)", &1).await, [3]);
+    let series = "SELECT count(*)::int FROM generate_series(5000000000 + 0, $1, 1)";
+    assert_eq!(ids(&client, series, &5_000_000_001_i64).await, [2]);
+    let recursive = "WITH RECURSIVE r(n) AS (SELECT $1 UNION ALL SELECT n || 'x' FROM r WHERE length(n) < 2)";
+    assert_eq!(ids(&client, &format!("{recursive} SELECT length(n) FROM r ORDER BY 1"), &"a").await, [1, 2]);
+}

@@ -84,6 +84,10 @@ fn spell_array(base: BaseType, mut bytes: &[u8], zone: &TimeZone) -> Result<Stri
     let short = |_: TryGetError| malformed();
     let header_bytes = match bytes.try_get_i32().map_err(short)? {
         0 => 8,
+        // The lower bound follows the flag, the type and the length.
+        1 if bytes.get(12..16).is_some_and(|bound| bound != 1_i32.to_be_bytes()) => {
+            return Err(Error::unsupported("an array with a lower bound other than 1 is not supported"));
+        }
         1 => 16,
         _ => return Err(Error::unsupported("arrays of several dimensions are not supported")),
     };
