@@ -10,7 +10,7 @@ quotient that reaches a key, and a cast that reaches a condition which chooses r
 
 **Test.** `plain_numeric.slt`.
 
-**Cost.** Those refusals, with `22003`, and only if a row has such a number. A key cannot be an inexact quotient unless the query rounds it.
+**Cost.** Those refusals, with `22003`, and only if a row has such a number. A key cannot be an inexact quotient unless the query rounds it. At first they also hit everyday writes, which is [D-70](d-70-floats-of-a-feed-refused.md).
 
 **Rejected.** Refusing every cast that rounds would fail `sum((j ->> 'price')::numeric)` on the first `0.30000000000000004`, and undo D-35. Refusing it in every comparison would fail
 `WHEN MATCHED AND t.v <> s.v`, which is right only because both sides are rounded alike.

@@ -131,6 +131,8 @@ pub struct WriteDemands {
     pub outputs: Vec<Exactness>,
     /// Whether the query's conditions choose rows to change or to delete.
     pub chooses_rows: bool,
+    /// The names of the key columns of the table that is written, and what each asks of a value.
+    pub keys: Vec<(String, Exactness)>,
 }
 
 /// How exact a value must be. Each level includes those before it.
@@ -140,7 +142,11 @@ pub enum Exactness {
     Approximate,
     /// The comparisons that it comes from must be right.
     Condition,
-    /// No cast of an exact number may round it.
+    /// No cast may round it onto a constant that it is compared with.
+    Bounds,
+    /// No cast may round it at all, unless it is spelled as a float is.
+    LongNumbers,
+    /// Nor if it is spelled so.
     Casts,
     /// Nor may a quotient, a product or the cast of a float.
     Arithmetic,

@@ -55,21 +55,43 @@ pub static TO_NUMERIC: LazyUdf =
     LazyUdf::new(|| Function::udf("numeric", Nulls::IfFirstArgumentIs, any_numeric, cast_to_result));
 
 /// `unrounded(value)` is its argument, and fails if a cast to a plain `NUMERIC`, or to an array of them, would round it.
+///
+/// `unrounded(value, only_floats, constants…)` lets a number be rounded, unless that takes it onto one of the constants or its negative.
+/// With `only_floats`, it must also be spelled as a float is.
 pub static UNROUNDED: LazyUdf = LazyUdf::new(|| {
     let returns = |types: &[&DataType]| types.first().copied().cloned();
     Function::udf("unrounded", Nulls::IfFirstArgumentIs, returns, |call| {
         let values = call.array(0)?;
-        check_unrounded(&values).map(|()| values)
+        let constant =
+            |index: usize, ty: &DataType| plain(&call.arguments.args[index].to_array(1).map_err(from_datafusion)?, ty);
+        if call.argument_count() == 1 {
+            return check_unrounded(&values, &|_| false).map(|()| values);
+        }
+        let only_floats = constant(1, &DataType::Boolean)?.as_boolean().true_count() > 0;
+        let mut bounds = Vec::new();
+        for index in 2..call.argument_count() {
+            bounds.extend(constant(index, &DataType::Float64)?.as_primitive::<Float64Type>().iter().take(1).flatten());
+        }
+        let may_round = |digits: &str| {
+            let Ok(number) = digits.trim_ascii().parse::<f64>() else { return false };
+            // This allows for the last place of a plain `NUMERIC`, and for the errors of both floats.
+            let margin = f64::EPSILON * (0.5 + 2.0 * number.abs());
+            bounds.iter().all(|bound| (bound.abs() - number.abs()).abs() > margin)
+                && (!only_floats || input::is_printed_float(digits.as_bytes()))
+        };
+        check_unrounded(&values, &may_round).map(|()| values)
     })
 });
 
-fn check_unrounded(values: &ArrayRef) -> Result<()> {
-    let check = |digits: &str| match input::is_rounded_at(digits.as_bytes(), PLAIN_SCALE) {
+fn check_unrounded(values: &ArrayRef, may_round: &dyn Fn(&str) -> bool) -> Result<()> {
+    let check = |digits: &str| match input::is_rounded_at(digits.as_bytes(), PLAIN_SCALE) && !may_round(digits) {
         true => Err(input::too_many_places(format_args!("{digits:.64}, which decides the row that is written,"))),
         false => Ok(()),
     };
     match values.data_type() {
-        DataType::List(_) => values.as_list::<i32>().iter().flatten().try_for_each(|items| check_unrounded(&items)),
+        DataType::List(_) => {
+            values.as_list::<i32>().iter().flatten().try_for_each(|items| check_unrounded(&items, may_round))
+        }
         ty if ty.is_floating() => {
             let places = if *ty == DataType::Float64 { f64::DIGITS } else { f32::DIGITS } as usize - 1;
             let floats = plain(values, &DataType::Float64)?;

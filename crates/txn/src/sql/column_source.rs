@@ -29,7 +29,7 @@ pub(super) fn demands<'a>(
             outputs[output] = assign::exactness(schema, &schema.columns[column]);
         }
     }
-    WriteDemands { outputs, chooses_rows: true }
+    WriteDemands { outputs, chooses_rows: true, keys: assign::key_demands(schema) }
 }
 
 impl ColumnSource {

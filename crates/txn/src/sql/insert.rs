@@ -89,7 +89,7 @@ impl<'a> InsertTarget<'a> {
     /// The bindings for a query whose outputs go to these columns.
     fn bindings_for<'c>(&self, columns: impl Iterator<Item = &'c Column>, bindings: &Bindings) -> Bindings {
         let outputs = columns.map(|column| assign::exactness(&self.table.schema, column)).collect();
-        bindings.demanding(WriteDemands { outputs, chooses_rows: false })
+        bindings.demanding(WriteDemands { outputs, chooses_rows: false, keys: assign::key_demands(&self.table.schema) })
     }
 
     fn schema_columns(&self) -> impl Iterator<Item = &Column> {

@@ -171,6 +171,12 @@ pub(crate) fn exactness(schema: &Schema, column: &Column) -> Exactness {
     }
 }
 
+/// The name and the [`exactness`] of each column of the key.
+pub(crate) fn key_demands(schema: &Schema) -> Vec<(String, Exactness)> {
+    let columns = schema.key.iter().filter_map(|&id| schema.column(id));
+    columns.map(|column| (column.name.to_string(), exactness(schema, column))).collect()
+}
+
 /// Refuses the digits of a value of a [plain key](is_plain_key), if it cannot hold them all.
 pub(crate) fn check_key_digits(digits: &[u8]) -> Result<()> {
     match input::is_rounded_at(digits, PLAIN_SCALE) {

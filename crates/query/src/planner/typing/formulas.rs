@@ -2,9 +2,9 @@
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::{Expr, ExprSchemable, Operator, lit};
+use datafusion::logical_expr::{Expr, ExprSchemable, Operator, binary_expr, cast, lit};
 use silt_sql::functions::arithmetic::{NUMERIC_DIV, NUMERIC_MUL, exact_scale};
-use silt_sql::functions::casts::TO_NUMERIC;
+use silt_sql::functions::casts::{PG_CAST, TO_NUMERIC};
 use silt_sql::functions::formula::{NUMERIC_FORMULA, OPERAND};
 
 use super::targets::quoted;
@@ -27,6 +27,34 @@ pub(super) fn of(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
     formula.add(steps, schema)?;
     let ty = lit(ScalarValue::new_zero(&expr.get_type(schema)?)?);
     Ok(Some(NUMERIC_FORMULA.call([vec![lit(formula.steps.join(" ")), ty], formula.operands].concat())))
+}
+
+/// `a / b > 0` as `(a / b)::float8 > 0`, so that a tiny quotient is not taken for zero.
+pub(super) fn compare_with_zero(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    use Operator::*;
+    let Expr::BinaryExpr(it) = expr else { return Ok(None) };
+    let (value, op) = match it.op.swap() {
+        _ if !matches!(it.op, Eq | NotEq | Lt | LtEq | Gt | GtEq) => return Ok(None),
+        _ if is_zero(&it.right) => (&it.left, it.op),
+        Some(swapped) if is_zero(&it.left) => (&it.right, swapped),
+        _ => return Ok(None),
+    };
+    if !is_rounded(value) {
+        return Ok(None);
+    }
+    let float = of(&cast(Expr::clone(value), DataType::Float64), schema)?;
+    Ok(float.map(|float| binary_expr(float, op, lit(0.0))))
+}
+
+fn is_zero(expr: &Expr) -> bool {
+    match expr {
+        Expr::Cast(cast) => is_zero(&cast.expr),
+        Expr::ScalarFunction(call) if call.func == *TO_NUMERIC || call.func == *PG_CAST => is_zero(&call.args[0]),
+        Expr::Literal(value, _) => {
+            value.data_type().is_numeric() && ScalarValue::new_zero(&value.data_type()).is_ok_and(|zero| zero == *value)
+        }
+        _ => false,
+    }
 }
 
 fn operation(expr: &Expr) -> Option<(char, [&Expr; 2])> {

@@ -4,9 +4,11 @@
 //! would become one. Nor can the condition of a `DELETE`. So each output of a write's query is traced down the plan, and a cast or a
 //! division that must be [exact](Exactness) fails where it would have rounded.
 //!
-//! A cast that is compared with a constant needs no such refusal, because its text can be [compared](compare_text) instead.
+//! A cast that is compared at once with a constant needs no such refusal, because its text can be [compared](compare_text) instead.
+//! One that is compared with it later fails only if it is rounded onto that constant. Feeds are full of numbers such as
+//! `0.30000000000000004`, so those are refused beside another column only if that is a key. Any other has been rounded alike.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
@@ -21,20 +23,23 @@ use crate::planner::rewrite;
 use crate::settings::{Exactness, WriteDemands};
 
 pub(crate) fn apply(plan: LogicalPlan, demands: &WriteDemands) -> Result<LogicalPlan> {
-    let mut trace = DemandTrace { chooses_rows: demands.chooses_rows, exact: HashSet::new(), outer: HashMap::new() };
+    let mut trace = DemandTrace { demands, exact: HashMap::new(), bounds: Vec::new(), outer: HashMap::new() };
     trace.node(&plan, &demands.outputs)?;
     if trace.exact.is_empty() {
         return Ok(plan);
     }
     // Equal expressions change together, so that the readers of a `WITH` query still have equal plans.
     let change = |expr| {
-        Ok(if trace.exact.contains(&expr) { Transformed::yes(without_rounding(expr)) } else { Transformed::no(expr) })
+        Ok(match trace.exact.get(&expr) {
+            Some(&demand) => Transformed::yes(without_rounding(expr, demand, &trace.bounds)),
+            None => Transformed::no(expr),
+        })
     };
     let each_node = |node| rewrite::each_root(node, |root| Ok(root.transform_down(change)?.data));
     Ok(plan.transform_up_with_subqueries(each_node)?.data)
 }
 
-fn without_rounding(mut expr: Expr) -> Expr {
+fn without_rounding(mut expr: Expr, demand: Exactness, bounds: &[Expr]) -> Expr {
     let value = match &mut expr {
         Expr::ScalarFunction(call) if call.func == *NUMERIC_DIV => return UNROUNDED_DIV.call(call.args.split_off(0)),
         Expr::ScalarFunction(call) if call.func == *NUMERIC_MUL => return UNROUNDED_MUL.call(call.args.split_off(0)),
@@ -42,7 +47,12 @@ fn without_rounding(mut expr: Expr) -> Expr {
         Expr::Cast(cast) => &mut *cast.expr,
         _ => return expr,
     };
-    *value = UNROUNDED.call(vec![std::mem::take(value)]);
+    let mut arguments = vec![std::mem::take(value)];
+    if demand < Exactness::Casts {
+        arguments.push(lit(demand == Exactness::LongNumbers));
+        arguments.extend_from_slice(bounds);
+    }
+    *value = UNROUNDED.call(arguments);
     expr
 }
 
@@ -104,21 +114,24 @@ fn ask(demands: &mut ColumnDemands, column: Column, demand: Exactness) {
     *known = demand.max(*known);
 }
 
-struct DemandTrace {
-    chooses_rows: bool,
+struct DemandTrace<'a> {
+    demands: &'a WriteDemands,
     /// The casts and operations that must not round.
-    exact: HashSet<Expr>,
+    exact: HashMap<Expr, Exactness>,
+    /// The constants that decimals are compared with.
+    bounds: Vec<Expr>,
     /// What subqueries ask of the columns outside them.
     outer: ColumnDemands,
 }
 
-impl DemandTrace {
+impl DemandTrace<'_> {
     fn node(&mut self, plan: &LogicalPlan, outputs: &[Exactness]) -> Result<()> {
         silt_host::memory::stop_point();
         let output = |index: usize| outputs.get(index).copied().unwrap_or_default();
         let (inputs, columns) = (plan.inputs(), plan.schema().columns());
         let schema = merge_schema(&inputs);
         let mut asked = ColumnDemands::new();
+        let keys = &self.demands.keys;
         let mut trace = |expr: &Expr, demand| self.expr(expr, demand, &schema, &mut asked);
         // These give its last columns, and the others pass through it.
         let computed: Vec<&Expr> = match plan {
@@ -145,18 +158,18 @@ impl DemandTrace {
                 cells.try_for_each(|(index, cell)| trace(cell, output(index)))?;
             }
             LogicalPlan::Aggregate(it) => {
-                let keys = grouping_set_to_exprlist(&it.group_expr)?;
-                keys.iter().enumerate().try_for_each(|(index, key)| trace(key, output(index)))?;
+                let groups = grouping_set_to_exprlist(&it.group_expr)?;
+                groups.iter().enumerate().try_for_each(|(index, key)| trace(key, output(index)))?;
             }
             LogicalPlan::Distinct(Distinct::On(it)) => {
-                it.on_expr.iter().try_for_each(|key| trace(key, Exactness::Casts))?
+                it.on_expr.iter().try_for_each(|key| trace(key, Exactness::LongNumbers))?
             }
             LogicalPlan::Filter(it) => trace(&it.predicate, Exactness::Condition)?,
             LogicalPlan::Join(it) => {
-                it.on
-                    .iter()
-                    .flat_map(|(left, right)| [left, right])
-                    .try_for_each(|key| trace(key, Exactness::Casts))?;
+                for (left, right) in &it.on {
+                    trace(left, demand_beside(right, keys))?;
+                    trace(right, demand_beside(left, keys))?;
+                }
                 it.filter.iter().try_for_each(|filter| trace(filter, Exactness::Condition))?;
             }
             _ => {}
@@ -184,7 +197,20 @@ impl DemandTrace {
     }
 
     fn expr(&mut self, expr: &Expr, demand: Exactness, schema: &DFSchema, asked: &mut ColumnDemands) -> Result<()> {
-        let demand = self.demand_below(expr, demand, schema);
+        let mut demand = self.demand_below(expr, demand, schema);
+        if demand >= Exactness::Bounds && is_comparison(expr, schema) {
+            let most = if is_ordering(expr) { Exactness::Casts } else { Exactness::Arithmetic };
+            for operand in operands(expr) {
+                if !is_constant(operand) {
+                    let beside = demand_beside(operand, &self.demands.keys).min(most);
+                    demand = if beside >= Exactness::Casts { demand.max(beside) } else { demand };
+                } else if !operand.is_volatile()
+                    && operand.get_type(schema).is_ok_and(|ty| ty.is_decimal() || ty.is_floating())
+                {
+                    self.bounds.push(operand.clone());
+                }
+            }
+        }
         let mut subquery = |query: &Subquery, demand| self.node(&query.subquery, &[demand]);
         match expr {
             Expr::Column(column) => ask(asked, column.clone(), demand),
@@ -193,14 +219,19 @@ impl DemandTrace {
             Expr::SetComparison(it) => subquery(&it.subquery, demand)?,
             Expr::Exists(it) => subquery(&it.subquery, Exactness::Approximate)?,
             Expr::OuterReferenceColumn(_, column) => ask(&mut self.outer, column.clone(), demand),
-            _ if demand >= Exactness::Casts && least_to_refuse(expr, schema).is_some_and(|least| demand >= least) => {
-                self.exact.insert(expr.clone());
+            _ if demand >= Exactness::Bounds && least_to_refuse(expr, schema).is_some_and(|least| demand >= least) => {
+                let known = self.exact.entry(expr.clone()).or_default();
+                *known = demand.max(*known);
             }
             _ => {}
         }
         let traced = expr.apply_children(|child| {
-            let is_compared = demand >= Exactness::Condition && is_matched(child, expr);
-            self.expr(child, if is_compared { demand.max(Exactness::Casts) } else { demand }, schema, asked)?;
+            let demand = match demand {
+                _ if demand >= Exactness::Condition && is_matched(child, expr) => demand.max(Exactness::LongNumbers),
+                _ if is_sorted(child, expr) => demand.min(Exactness::LongNumbers),
+                _ => demand,
+            };
+            self.expr(child, demand, schema, asked)?;
             Ok(TreeNodeRecursion::Continue)
         });
         traced.map(drop)
@@ -208,7 +239,13 @@ impl DemandTrace {
 
     /// What an expression asks of its operands.
     fn demand_below(&self, expr: &Expr, demand: Exactness, schema: &DFSchema) -> Exactness {
-        let compared = |is_exact: bool| if is_exact { Exactness::Casts } else { Exactness::Condition };
+        let chooses_rows = self.demands.chooses_rows;
+        let has_one_variable = || operands(expr).into_iter().filter(|operand| !is_constant(operand)).count() < 2;
+        let compared = |is_exact: bool| match is_exact {
+            true if has_one_variable() => Exactness::Bounds,
+            true => Exactness::LongNumbers,
+            false => Exactness::Condition,
+        };
         let is_short = |ty: &DataType| ty.is_integer() || decimal_scale(ty).is_some_and(|scale| scale < QUOTIENT_SCALE);
         let is_rounding = |name: &str| ["round", "trunc", "floor", "ceil"].iter().any(|it| name.starts_with(it));
         match expr {
@@ -216,17 +253,26 @@ impl DemandTrace {
             _ if compare_text(expr, schema).is_some() => Exactness::Condition,
             // A row that equals another is skipped or replaced, even by an `INSERT`.
             Expr::BinaryExpr(it) if matches!(it.op, Operator::Eq | Operator::IsNotDistinctFrom) => {
-                compared(self.chooses_rows || !is_constant(&it.left) && !is_constant(&it.right))
+                compared(chooses_rows || !has_one_variable())
             }
-            Expr::InSubquery(_) | Expr::SetComparison(_) => Exactness::Casts,
-            Expr::BinaryExpr(it) if is_range(it.op) => compared(self.chooses_rows),
-            Expr::Between(_) | Expr::InList(_) => compared(self.chooses_rows),
+            Expr::InSubquery(_) | Expr::SetComparison(_) => Exactness::LongNumbers,
+            Expr::BinaryExpr(it) if is_range(it.op) => compared(chooses_rows),
+            Expr::Between(_) | Expr::InList(_) => compared(chooses_rows),
             // A test for a change must round a value as its column did.
             Expr::BinaryExpr(it) if matches!(it.op, Operator::NotEq | Operator::IsDistinctFrom) => {
-                demand.min(Exactness::Casts)
+                let has_key =
+                    || operands(expr).iter().any(|it| demand_beside(it, &self.demands.keys) >= Exactness::Casts);
+                compared(demand > Exactness::Condition || chooses_rows && (has_one_variable() || has_key()))
             }
-            Expr::Not(_) | Expr::IsFalse(_) | Expr::IsNotTrue(_) => compared(self.chooses_rows),
-            Expr::ScalarFunction(_) if self.chooses_rows && is_test(expr, schema) => demand.max(Exactness::Casts),
+            Expr::Not(_) | Expr::IsFalse(_) | Expr::IsNotTrue(_) => compared(chooses_rows),
+            Expr::ScalarFunction(_) if chooses_rows && is_test(expr, schema) => demand.max(Exactness::LongNumbers),
+            // Arithmetic may take a number onto a constant from anywhere.
+            Expr::BinaryExpr(it) if demand == Exactness::Bounds && it.op.is_numerical_operators() => {
+                Exactness::LongNumbers
+            }
+            Expr::ScalarFunction(call) if ["to_char", "width_bucket"].iter().any(|it| call.name().starts_with(it)) => {
+                demand.min(Exactness::LongNumbers)
+            }
             Expr::IsNull(_) | Expr::IsNotNull(_) => Exactness::Condition,
             // The query itself has asked for fewer places, or for a total.
             Expr::Cast(cast) if is_short(cast.field.data_type()) => Exactness::Condition,
@@ -251,6 +297,51 @@ impl DemandTrace {
     }
 }
 
+/// What is asked of a value that must equal this operand. A key has never been rounded, so it asks for more than other columns.
+fn demand_beside(operand: &Expr, keys: &[(String, Exactness)]) -> Exactness {
+    match operand {
+        Expr::Cast(cast) => demand_beside(&cast.expr, keys),
+        Expr::Column(column) | Expr::OuterReferenceColumn(_, column)
+            if let Some((_, demand)) = keys.iter().find(|(name, _)| *name == column.name) =>
+        {
+            Exactness::Casts.max(*demand)
+        }
+        _ => Exactness::LongNumbers,
+    }
+}
+
+fn operands(expr: &Expr) -> Vec<&Expr> {
+    match expr {
+        Expr::BinaryExpr(it) => vec![&it.left, &it.right],
+        Expr::Between(it) => vec![&it.expr, &it.low, &it.high],
+        Expr::InList(it) => std::iter::once(&*it.expr).chain(&it.list).collect(),
+        Expr::InSubquery(it) => vec![&it.expr],
+        Expr::SetComparison(it) => vec![&it.expr],
+        Expr::ScalarFunction(call) => call.args.iter().collect(),
+        _ => Vec::new(),
+    }
+}
+
+fn is_comparison(expr: &Expr, schema: &DFSchema) -> bool {
+    match expr {
+        Expr::BinaryExpr(it) => {
+            use Operator::*;
+            is_range(it.op) || matches!(it.op, Eq | NotEq | IsDistinctFrom | IsNotDistinctFrom)
+        }
+        Expr::ScalarFunction(_) => is_test(expr, schema),
+        _ => true,
+    }
+}
+
+/// Whether it may ask which of its operands is the greater.
+fn is_ordering(expr: &Expr) -> bool {
+    match expr {
+        Expr::BinaryExpr(it) => is_range(it.op),
+        Expr::SetComparison(it) => is_range(it.op),
+        _ => matches!(expr, Expr::Between(_) | Expr::ScalarFunction(_)),
+    }
+}
+
 /// Whether an expression looks for values that equal this operand, as `CASE x WHEN y` and `PARTITION BY` do.
 fn is_matched(operand: &Expr, expr: &Expr) -> bool {
     let is_operand = |other: &Expr| std::ptr::eq(other, operand);
@@ -261,6 +352,16 @@ fn is_matched(operand: &Expr, expr: &Expr) -> bool {
         Expr::WindowFunction(call) => call.params.partition_by.iter().any(is_operand),
         _ => false,
     }
+}
+
+/// Whether an expression only orders its rows by this operand.
+fn is_sorted(operand: &Expr, expr: &Expr) -> bool {
+    let order = match expr {
+        Expr::WindowFunction(call) => &call.params.order_by,
+        Expr::AggregateFunction(call) if call.func.name().ends_with("_agg") => &call.params.order_by,
+        _ => return false,
+    };
+    order.iter().any(|sort| std::ptr::eq(&sort.expr, operand))
 }
 
 /// Whether it is a function that compares values, such as `nullif` or a search of an array.
@@ -286,8 +387,8 @@ fn least_to_refuse(expr: &Expr, schema: &DFSchema) -> Option<Exactness> {
     match item {
         _ if item.is_floating() => Some(Exactness::Arithmetic),
         DataType::Decimal128(_, scale) if *scale > QUOTIENT_SCALE && matches!(expr, Expr::Cast(_)) => {
-            Some(Exactness::Casts)
+            Some(Exactness::Bounds)
         }
-        _ => item.is_string().then_some(Exactness::Casts),
+        _ => item.is_string().then_some(Exactness::Bounds),
     }
 }

@@ -119,6 +119,9 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
     if let Some(exact) = formulas::of(&expr, schema)?.or_else(|| rounding::compare_text(&expr, schema)) {
         return Ok(exact);
     }
+    if let Some(exact) = formulas::compare_with_zero(&expr, schema)? {
+        return Ok(exact);
+    }
     Ok(match expr {
         Expr::BinaryExpr(BinaryExpr { left, op: op @ (Plus | Minus | Multiply | Divide | Modulo), right }) => {
             let (a, b) = (type_of(&left, schema)?, type_of(&right, schema)?);

@@ -161,6 +161,11 @@ pub fn is_rounded_at(input: &[u8], scale: u8) -> bool {
     Spelling::read(input).is_some_and(|spelling| spelling.is_rounded_at(scale))
 }
 
+/// Whether it is a number that is spelled as a program prints a float.
+pub fn is_printed_float(input: &[u8]) -> bool {
+    Spelling::read(input).is_some_and(|spelling| spelling.is_of_float(input.iter().any(u8::is_ascii_alphabetic)))
+}
+
 /// The unscaled value of a number, whatever digits it loses.
 pub fn rounded_decimal(input: &[u8], precision: u8, scale: u8) -> Result<i128> {
     let ty = ColumnType::Numeric { precision, scale };
