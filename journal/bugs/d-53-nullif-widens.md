@@ -10,4 +10,4 @@
 
 **Cost.** The first argument is computed twice.
 
-**What is left.** A volatile first argument is still widened, and so is an integer, whose value does not change.
+**What is left.** A volatile first argument is still widened (D-76), and so is an integer, whose value does not change.

@@ -1,6 +1,7 @@
 """Valid queries that fail, differences from PostgreSQL that change an answer, and faults that stop work for a while."""
 
 import contextlib
+import struct
 import tarfile
 import time
 from pathlib import Path
@@ -149,6 +150,64 @@ def an_exact_number_that_looks_like_a_float_is_kept_or_refused():
     for number in "0.012345678901234567", "1.00000000000000000001":
         found = outcome(db, f"INSERT INTO d23 VALUES ({number}) RETURNING n::text")
         assert is_refusal(found) or found == [(number,)], f"{number} was stored as {found}"
+
+
+@sql_case
+def rounding_does_not_choose_the_rows_of_a_write():
+    """D-23, K-20. Each number is rounded onto the one that it is compared with, where no key and no constant shows it."""
+    silt, postgres = both(
+        "CREATE TABLE t (id INT PRIMARY KEY, s TEXT, v NUMERIC, wei BIGINT)",
+        "INSERT INTO t VALUES (1, '0.30000000000000004', 0.3, 1000000000000000001)",
+    )
+    for condition in "s::numeric = v", "s::numeric * 10 <= 3", "wei / 1e18 <= 1":
+        update = f"UPDATE t SET v = v WHERE {condition} RETURNING id"
+        if not is_refusal(outcome(silt, update)):
+            agree(silt, postgres, update)
+
+
+@sql_case
+def a_binary_array_does_not_lose_its_lower_bound():
+    """D-73."""
+    array = struct.pack("!7i", 1, 0, 23, 1, 0, 4, 7)
+    found = servers()[0].connect().pgconn.exec_params(b"SELECT ($1)[0]", [array], [1007], [1])
+    assert found.error_message or found.get_value(0, 0) == b"7", "its first item has moved"
+
+
+@sql_case
+def a_parameter_of_a_type_that_silt_lacks_is_compared_as_that_type():
+    """D-74. They are declared as `inet`."""
+    found = servers()[0].connect().pgconn.exec_params(b"SELECT $1 < $2", [b"9.0.0.1", b"10.0.0.1"], [869, 869])
+    assert found.error_message or found.get_value(0, 0) == b"t", "they were compared as text"
+
+
+@sql_case
+def a_parameter_is_described_with_the_type_of_its_place():
+    """D-75."""
+
+    def described(db, query):
+        db.pgconn.prepare(b"", query.encode())
+        description = db.pgconn.describe_prepared(b"")
+        return [description.param_type(index) for index in range(description.nparams)]
+
+    silt, postgres = both(*NUMBERS)
+    queries = "SELECT id FROM t UNION SELECT $1", "SELECT $1 = ANY(ARRAY[id]) FROM t", "SELECT substr(s, $1) FROM t"
+    wrong = [query for query in queries if described(silt, query) != described(postgres, query)]
+    assert not wrong, f"other types were inferred in {wrong}"
+
+
+@sql_case
+def nullif_does_not_widen_a_volatile_argument():
+    """D-76."""
+    answers_alike("SELECT nullif((0.1 + 0 * random())::real, 2::float8)::text")
+
+
+@case
+def an_old_view_reads_a_local_time_in_one_zone():
+    """D-77. Data version 12 made the view, as `SELECT extract(epoch FROM TIMESTAMPTZ '2020-01-01')::bigint` in UTC."""
+    with upgraded(Path(__file__).with_name("old-view.tar.gz")) as db:
+        db.execute("SET TIME ZONE 'Asia/Tokyo'")
+        found = db.execute("SELECT * FROM new_year").fetchall()
+        assert found == [(1577836800,)], f"it gave {found}"
 
 
 @sql_case
@@ -432,11 +491,11 @@ def a_cast_to_numeric_does_not_make_two_keys_one():
 
 
 @contextlib.contextmanager
-def upgraded():
-    """A connection to the cluster that data version 11 left. `tests/formats/fixtures/make` says what is in it."""
+def upgraded(fixture=Path(__file__).parents[1] / "formats/fixtures/data-version-11.tar.gz"):
+    """A connection to a cluster that an older build left. `tests/formats/fixtures/make` says what is in the usual one."""
     cluster = Cluster(*SMALL)
     cluster.options[:2] = "--port", 18000  # A cluster cannot change its port.
-    with tarfile.open(Path(__file__).parents[1] / "formats/fixtures/data-version-11.tar.gz") as archive:
+    with tarfile.open(fixture) as archive:
         archive.extractall(cluster.dir)
     with cluster:
         yield cluster.connect()
