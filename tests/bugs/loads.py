@@ -298,6 +298,33 @@ def parquet_pages_of_every_codec_and_of_a_hundred_megabytes_are_loaded():
         assert found == f"COPY {len(forms) * 5000 + 4000}", found
 
 
+# O-63
+
+
+def load_of_large_pages(column_count, rows, rows_in_page):
+    """How it ends on a node of 1 GiB. Each text has 100 kB."""
+    names, texts = [f"c{number}" for number in range(column_count)], pa.chunked_array([pa.array(["x" * 100_000] * 100)] * (rows // 100))
+    options = dict(use_dictionary=False, data_page_size=rows_in_page * 100_000, compression="zstd", write_statistics=False)
+    with Bucket() as bucket, within_memory(*ALLOW) as (_, c):
+        c.execute(f"CREATE TABLE t (id INT PRIMARY KEY, {' TEXT, '.join(names)} TEXT)")
+        bucket.put("in/a", parquet({"id": range(rows), **dict.fromkeys(names, texts)}, **options))
+        return outcome(c, "COPY t FROM 's3://data/in' (FORMAT parquet)")
+
+
+@case
+def four_columns_with_pages_of_a_hundred_megabytes_are_loaded():
+    """DuckDB writes such pages for texts of 800 bytes."""
+    found = load_of_large_pages(4, 1000, 1000)
+    assert found == "COPY 1000", found
+
+
+@case
+def the_largest_pages_that_are_allowed_do_not_kill_a_query_node():
+    """Two columns each have two pages of 290 MB."""
+    found = load_of_large_pages(2, 5800, 2900)
+    assert found in ("COPY 5800", "53200"), found
+
+
 # D-14
 
 

@@ -55,7 +55,10 @@ const ROWS_MEASURED: usize = 4;
 const BATCHES_MEMORY_BYTES: u64 = 2 * BATCH_BYTES;
 /// What decoding takes beside the section, unless its pages are unusually large or many.
 pub(super) const DECODING_MEMORY_BYTES: u64 = 16 << 20;
-/// What a decoder may allocate beyond the memory for loads, however little that is.
+/// The pages in hand may take this many times the memory for loads, since DuckDB writes pages of 100 MB. Their task then runs alone,
+/// and the cache gives way to it.
+const PAGES_FACTOR: u64 = 2;
+/// What a decoder may allocate beyond the memory for loads, or beyond what its pages need.
 const SPARE_MEMORY_BYTES: u64 = 64 << 20;
 
 /// Runs the library on bytes from outside. Whatever goes wrong is the fault of those bytes.
@@ -179,7 +182,9 @@ impl CheckedSection {
         })?;
         let checked = Self { footer, section, bytes, roots, names, groups, max_memory_bytes };
         match checked.pages_bytes() {
-            bytes if bytes > max_memory_bytes => Err(too_large("a set of one page of each column", bytes)),
+            bytes if bytes > PAGES_FACTOR * max_memory_bytes => {
+                Err(too_large("a set of one page of each column", bytes))
+            }
             _ => Ok(checked),
         }
     }
@@ -281,7 +286,7 @@ pub(super) struct ParquetDecoder {
 impl ParquetDecoder {
     pub fn new(checked: CheckedSection, table: &Arc<Table>, zone: &TimeZone, settings: &TxnSettings) -> Result<Self> {
         let row = CopyRow::new(table, &checked.names, zone, settings)?;
-        let account = MemoryAccount::new(checked.max_memory_bytes + SPARE_MEMORY_BYTES);
+        let account = MemoryAccount::new(checked.max_memory_bytes.max(checked.decoding_bytes()) + SPARE_MEMORY_BYTES);
         let decoder = decoding_on(&account, || {
             let batch_rows = (BATCH_BYTES / checked.row_bytes()).clamp(1, MAX_BATCH_ROWS);
             let CheckedSection { footer, section, bytes, roots, .. } = checked;
