@@ -151,7 +151,7 @@ class Node:
         self.cluster, self.role, self.name, self.machine = cluster, role, name, machine
         self.dir = Path(tempfile.mkdtemp(prefix=f"{name}.", dir=cluster.dir / "disks"))
         self.clock = self.dir.with_name(self.dir.name + ".clock")
-        self.process, self.store = None, "s3://silt"
+        self.process, self.store, self.endpoint = None, "s3://silt", None
         self.set_clock(0)
 
     def __repr__(self):
@@ -176,7 +176,7 @@ class Node:
         if self.role == "store":
             line = ["emulator", "--dir", self.dir, "--listen", f"{self.ip}:9000", *["--calm"] * cluster.calm_store]
         else:
-            environment["AWS_ENDPOINT_URL"] = f"http://{cluster.store.ip}:9000"
+            environment["AWS_ENDPOINT_URL"] = f"http://{(self.endpoint or cluster.store).ip}:9000"
             line = ["node", "--role", self.role, "--name", self.name, "--data-dir", self.dir / "data", "--insecure"]
             line += ["--join", ",".join(f"{node.ip}:5500" for node in cluster.of("log")), "--store", self.store]
             line += ["--listen", "0.0.0.0:5500", "--advertise", self.ip, "--memory", f"{MEMORY_MIB}MiB"]

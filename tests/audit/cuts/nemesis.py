@@ -11,7 +11,6 @@ import subprocess
 import threading
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
 from time import monotonic as now
 from types import SimpleNamespace as Op
 
@@ -333,22 +332,16 @@ class Nemesis:
 
     def store_copy(self):
         """A node is restarted on a fresh copy of the store. A log node is then helped to lead. It may stop, and nothing may be lost."""
-        cluster, s3, bucket = self.cluster, self.cluster.s3, f"copy-{self.dealt['store_copy']}"
-        with self.holding([self.victim()]) as nodes, self.holding([cluster.store]) as store:
-            if not (nodes and store):
+        cluster = self.cluster
+        with self.holding([self.victim()]) as nodes:
+            if not nodes:
                 return (yield None)
-            [node], has_led = nodes, False
-
-            def copy(name):
-                with contextlib.suppress(s3.exceptions.NoSuchKey):
-                    s3.put_object(Bucket=bucket, Key=name, Body=s3.get_object(Bucket="silt", Key=name)["Body"].read())
-
-            s3.create_bucket(Bucket=bucket)
-            with ThreadPoolExecutor(10) as pool:
-                list(pool.map(copy, copied := set(cluster.objects())))
-                node.kill()
-                list(pool.map(copy, set(cluster.objects()) - copied))
-            node.store = f"s3://{bucket}"
+            [node], has_led, copy = nodes, False, cluster.node("store", f"copy-{self.dealt['store_copy']}")
+            node.kill()
+            subprocess.run(["cp", "-al", cluster.store.dir / "silt", cluster.store.dir / "audit", copy.dir], capture_output=True)
+            copy.start()
+            happens(lambda: socket.socket().connect_ex((copy.ip, 9000)) == 0, 10)
+            node.endpoint = copy
             node.start()
             node.may_exit = True
             happens(lambda: node.is_up() or not node.is_running(), 10)
@@ -364,10 +357,10 @@ class Nemesis:
                 time.sleep(1)
             yield f"{node}{', which has led' * has_led}{', and has stopped' * (not node.is_running())}"
             node.kill()
-            node.store = "s3://silt"
+            node.endpoint = None
             node.start()
-            for name in cluster.objects(bucket):
-                s3.delete_object(Bucket=bucket, Key=name)
+            copy.kill()
+            shutil.rmtree(copy.dir)
 
     def replicas_away(self):
         """Both replicas of a tablet that is being flooded are killed or paused."""

@@ -160,6 +160,6 @@ def the_logs_budget_holds_and_its_disk_is_freed(cluster):
     cluster.store_faults()
     expect(patiently(db, more(20_000)), "INSERT 0 20000")
     rows += 20_000
-    until(lambda: used_mib() < 24)
+    until(lambda: used_mib() < 24, 180)  # Its spare files are kept for a minute or more.
     expect(answer(db, more(4_000_000)), "!54000")
     expect(answer(db, "SELECT count(*) FROM t"), f"[({rows},)]")
