@@ -5,6 +5,7 @@ import re
 import signal
 import threading
 import time
+from collections import Counter
 
 from harness import case, happens, until
 from network import MEMORY_MIB, Cluster, Failed, Session, ask, both_ways, one_way, sh
@@ -475,3 +476,28 @@ def every_table_that_is_written_is_folded_in_time():
         happens(lambda: not unfolded(), 45)
         assert len(unfolded()) < 100
         assert not unfolded(), f"45 s after their last writes, {unfolded()} were not folded"
+
+
+@case
+def a_query_in_stages_is_right_after_two_query_nodes_have_traded_addresses():
+    """A-37. For a moment the catalog has one of them at the address from which the other coordinates."""
+    with Cluster(queries=3) as cluster:
+        (first, *traders), found = cluster.of("query"), Counter()
+        ask(first.ip, "CREATE TABLE t AS SELECT k, k % 6 AS b FROM generate_series(1, 6000) k; CREATE TABLE u AS SELECT b FROM generate_series(0, 5) b")
+        sql = "SET silt.distribute = shuffle; SELECT b, count(*) FROM t JOIN u USING (b) GROUP BY b ORDER BY b"
+        right = [[str(b), "1000"] for b in range(6)]
+        for _ in range(8):
+            for node in traders:
+                node.kill()
+            traders[0].machine, traders[1].machine = traders[1].machine, traders[0].machine
+            for node in traders:
+                node.start()
+            deadline = time.monotonic() + 4
+            while time.monotonic() < deadline:
+                for node in cluster.of("query"):
+                    try:
+                        found["right" if ask(node.ip, sql) == right else "wrong"] += 1
+                    except Failed as failure:
+                        found[failure.code] += 1
+        assert found["right"]
+        assert set(found) <= {"right", "broken", "40001", "53000", "57P01"}, f"the outcomes were {dict(found)}"
