@@ -31,6 +31,10 @@ pub(crate) fn apply(plan: LogicalPlan, demands: &WriteDemands) -> Result<Logical
     // Equal expressions change together, so that the readers of a `WITH` query still have equal plans.
     let change = |expr| {
         Ok(match trace.exact.get(&expr) {
+            // A constant may be among the bounds, and must not be given itself as one without end.
+            Some(&demand) if is_constant(&expr) => {
+                Transformed::yes(without_rounding(expr, demand.max(Exactness::Casts), &[]))
+            }
             Some(&demand) => Transformed::yes(without_rounding(expr, demand, &trace.bounds)),
             None => Transformed::no(expr),
         })
