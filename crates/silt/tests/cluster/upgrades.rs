@@ -46,7 +46,13 @@ fn expected(cluster: &Cluster) -> Contents {
 
 async fn assert_contents(client: &Client, expected: &Contents) {
     for (relation, expected) in expected {
-        let mut found = rows_with_retry(client, &format!("SELECT * FROM {relation}")).await;
+        // The build of version 12 sent a `CHAR(n)` without its padding, as a cast to text does.
+        let columns = format!(
+            "SELECT quote_ident(attname) || CASE WHEN atttypid = 'bpchar'::regtype THEN '::text' ELSE '' END \
+             FROM pg_attribute WHERE attrelid = '{relation}'::regclass AND attnum > 0 ORDER BY attnum"
+        );
+        let columns = rows_with_retry(client, &columns).await.join(", ");
+        let mut found = rows_with_retry(client, &format!("SELECT {columns} FROM {relation}")).await;
         found.sort();
         assert_eq!(found.len(), expected.len(), "{relation}");
         found.iter().zip(expected).for_each(|(found, expected)| assert_eq!(found, expected, "{relation}"));
@@ -81,7 +87,7 @@ async fn write(client: &Client, expected: &mut Contents) {
 }
 
 /// Uses the sequences, defaults and long keys that `catalog` made under this suffix, and leaves the rows as they were.
-async fn use_catalog(client: &Client, suffix: &str) {
+async fn use_catalog(client: &Client, suffix: &str, key_length: usize) {
     let run = async |sql: &str| rows_with_retry(client, &sql.replace('$', suffix)).await;
     run("INSERT INTO orders_$ (amount) VALUES (99)").await;
     let defaults = "SELECT id > 3, ticket > 102, note, due > now() FROM orders_$ WHERE amount = 99";
@@ -91,9 +97,18 @@ async fn use_catalog(client: &Client, suffix: &str) {
     run("UPDATE long_$ SET n = n + 10").await;
     run("INSERT INTO long_$ (k, n) VALUES ('new', 0)").await;
     let lengths = "SELECT n, length(k), length(body) FROM long_$ ORDER BY n";
-    assert_eq!(run(lengths).await, ["0|3|200000", "11|20001|0", "12|20001|0", "13|5|200000"]);
+    let long = |n| format!("{n}|{key_length}|0");
+    assert_eq!(run(lengths).await, ["0|3|200000", &long(11), &long(12), "13|5|200000"]);
     run("DELETE FROM long_$ WHERE n = 0").await;
     run("UPDATE long_$ SET n = n - 10").await;
+}
+
+/// Writes that must find the padded keys and the source that `since_12` made, and so change nothing.
+async fn use_padded_keys(client: &Client, suffix: &str) {
+    let run = async |sql: &str| rows_with_retry(client, &sql.replace('$', suffix)).await;
+    run("INSERT INTO padded_$ VALUES ('US  ', 'c ', 'z', 3)").await;
+    run("INSERT INTO padded_$ (code) VALUES ('FR ') ON CONFLICT DO NOTHING").await;
+    run("SET LOCAL silt.source = 'migrations_$'; SET LOCAL silt.sequence = 70; DELETE FROM swapped_$").await;
 }
 
 #[tokio::test]
@@ -107,12 +122,20 @@ async fn older_data_is_read_written_and_folded() {
         assert!(std::fs::read_to_string(cluster.dir.join("cluster.json")).unwrap().contains("data_version"));
         let client = cluster.client(0).await;
         assert_contents(&client, &expected).await;
-        assert_eq!(rows_with_retry(&client, "SELECT name, sequence FROM silt.sources").await, ["feed|3"]);
+        let mut sources = vec!["feed|3"];
+        let is_since_12 = expected.contains_key("padded_tail");
+        if is_since_12 {
+            sources.extend(["migrations_folded|70", "migrations_tail|70"]);
+        }
+        assert_eq!(rows_with_retry(&client, "SELECT name, sequence FROM silt.sources ORDER BY 1").await, sources);
 
         write(&client, &mut expected).await;
         // The archive of version 1 is older than roles and sequences.
         for suffix in expected.keys().filter_map(|relation| relation.strip_prefix("orders_")) {
-            use_catalog(&client, suffix).await;
+            use_catalog(&client, suffix, if is_since_12 { 8001 } else { 20001 }).await;
+            if is_since_12 {
+                use_padded_keys(&client, suffix).await;
+            }
         }
         assert_contents(&client, &expected).await;
         rows_with_retry(&client, "ALTER SYSTEM SET folding = on").await;
