@@ -131,6 +131,21 @@ async fn the_autoscaler_follows_the_queue_and_restarts_nothing() {
 }
 
 #[tokio::test]
+async fn the_autoscaler_keeps_the_last_node_that_serves() {
+    let cluster = Cluster::with(&["--query-nodes=4", "--set=autoscale.scale_down_after=1s"]).await;
+    // It may shrink only once the node is dead. `silt up` would start that again, so the bound is lowered by hand.
+    cluster.silt(&["up", "--autoscale=4..4"]).await;
+    cluster.kill("query-1").await;
+    let (path, new_path) = (cluster.dir.join("cluster.json"), cluster.dir.join("new.json"));
+    std::fs::write(&new_path, std::fs::read_to_string(&path).unwrap().replace("\"min\": 4", "\"min\": 1")).unwrap();
+    std::fs::rename(new_path, path).unwrap();
+
+    eventually("two nodes to go", async || (running(&cluster, "query").await == ["query-2"]).then_some(())).await;
+    sleep(Duration::from_secs(8)).await;
+    assert_eq!(rows(&cluster.client(1).await, "SELECT count(*) FROM silt.tables").await, ["0"]);
+}
+
+#[tokio::test]
 async fn delta_nodes_are_added_lost_and_retired() {
     let cluster = cluster_with(&["--set=fold.lost_after=5s"]).await;
     let client = cluster.client(0).await;

@@ -14,7 +14,8 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use self::policy::Policy;
-use super::plan::ClusterSpec;
+use super::daemon::Daemon;
+use super::plan::{AutoscaleRange, ClusterSpec};
 use super::{ClusterDir, readiness, scale};
 use crate::node::{self, Vitals};
 use crate::settings::Settings;
@@ -60,10 +61,15 @@ impl Autoscaler {
     async fn look(&self, policy: &mut Policy, now: Duration, stop: &CancellationToken) -> Result<()> {
         let mut plan = ClusterSpec::load(&self.cluster.dir)?;
         let Some(bounds) = plan.autoscale else { return Ok(()) };
-        let answers = join_all(plan.nodes(Role::Query).iter().map(|node| node.metric(SIGNAL))).await;
+        let nodes = plan.nodes(Role::Query);
+        let answers = join_all(nodes.iter().map(|node| node.metric(SIGNAL))).await;
         let answers = Vec::from_iter(answers.into_iter().flatten());
         let waiting = (!answers.is_empty()).then(|| answers.iter().sum::<f64>() / answers.len() as f64);
-        let wanted = policy.wanted(now, plan.query_nodes, waiting, bounds);
+        // Nodes go from the top, and those below may have been killed. One that serves must stay, or nobody would answer.
+        let states = join_all(nodes.iter().map(Daemon::look)).await;
+        let first_up = (1..).zip(states).find(|(_, seen)| seen.state == MemberState::Up);
+        let min = bounds.clamp(first_up.map_or(plan.query_nodes, |(number, _)| number));
+        let wanted = policy.wanted(now, plan.query_nodes, waiting, AutoscaleRange { min, ..bounds });
         if wanted == plan.query_nodes {
             return Ok(());
         }
