@@ -148,7 +148,7 @@ async fn live(seed: u64, settings: ClusterSettings, has_faults: bool) -> Cluster
     cluster
 }
 
-async fn fault(cluster: &mut Cluster, random: &mut StdRng) {
+pub async fn fault(cluster: &mut Cluster, random: &mut StdRng) {
     let (leader, network) = (cluster.leader().await, cluster.machines.world.network.clone());
     let victim = *["delta-1", "delta-2", &leader].choose(random).unwrap();
     match random.random_range(0..6) {

@@ -5,6 +5,7 @@
 //! - [`histories`] run one random history under many settings and faults.
 //! - [`keys`] numbers rows, merges them and changes their key, on a lossy network while log nodes crash.
 //! - [`line`] and [`damaged_objects`] have a bucket that is another log's, or that has lost an object.
+//! - [`bucket_alone`] reads the tables from copies of the bucket, with no log.
 //! - [`cut_off`] has a delta node that cannot reach the store.
 //! - [`scheduling`] checks what a cluster does when it is left to itself.
 //! - [`random_faults`] runs many clients at once under every fault that we know of.
@@ -15,6 +16,7 @@
 //! - [`stalls`] are statements that are stuck, and must say why.
 //! - [`typed_writes`] are transactions without SQL text, as a feed makes them.
 
+mod bucket_alone;
 mod cut_off;
 mod damaged_objects;
 mod harness;

@@ -34,12 +34,14 @@ impl FaultModel {
     pub const LATEST: Duration = Duration::from_secs(12);
 }
 
-type Objects = Arc<ThrottledStore<InMemory>>;
+type Objects = Arc<ThrottledStore<Arc<InMemory>>>;
 
 /// Clones share one bucket.
 #[derive(Clone, Debug)]
 pub struct Bucket {
     objects: Objects,
+    /// The same, with no latency.
+    memory: Arc<InMemory>,
     /// The test's own, which no crash or pause touches.
     runtime: Handle,
     fault_model: Arc<Mutex<(Option<FaultModel>, StdRng)>>,
@@ -49,12 +51,19 @@ pub struct Bucket {
 
 impl Bucket {
     pub fn new(seed: u64) -> Self {
+        let memory = Arc::new(InMemory::new());
         Self {
-            objects: Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default())),
+            objects: Arc::new(ThrottledStore::new(memory.clone(), ThrottleConfig::default())),
+            memory,
             runtime: Handle::current(),
             fault_model: Arc::new(Mutex::new((None, StdRng::seed_from_u64(seed)))),
             is_cut_off: Arc::default(),
         }
+    }
+
+    /// A copy of every object, all at this instant.
+    pub fn contents(&self) -> InMemory {
+        self.memory.fork()
     }
 
     pub fn set_latency(&self, latency: Duration) {

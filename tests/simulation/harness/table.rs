@@ -17,7 +17,7 @@ pub struct Table {
     pub id: TableId,
     name: String,
     pub model: Model,
-    sequence: u64,
+    pub sequence: u64,
 }
 
 /// A pinned snapshot, and what the table holds in it.
