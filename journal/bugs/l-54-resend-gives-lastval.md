@@ -10,4 +10,4 @@
 
 **Cost.** One more request to the log for such a transaction, if it is numbered.
 
-**What is left.** Any other query in a resend sees the resend's own writes, as it would in a transaction that is then rolled back.
+Other queries in a resend are [W-60](w-60-resend-sees-its-changes-twice.md).

@@ -9,10 +9,11 @@ use std::sync::atomic::AtomicBool;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::sql::sqlparser::ast::Statement;
 use silt_core::access::{Login, RoleId, stored_source_name};
-use silt_core::catalog::Catalog;
+use silt_core::catalog::{Catalog, Relation};
 use silt_core::{Error, RelationName, Result, Value};
 use silt_log::{Alteration, CommitDelay, Ddl, SourcePosition};
 use silt_query::{QueryScope, QuerySettings};
+use silt_scan::leaf::SiltTable;
 use tokio::time::Instant;
 
 use crate::commit::{CommitEnding, OptimisticCommit};
@@ -166,6 +167,20 @@ impl Transaction {
             )?;
         }
         self.workspace.scope_of(query).await
+    }
+
+    /// The same for a transaction whose number has been committed, so that its writes will be dropped. The query sees them only
+    /// in the tables that nobody else could read: temporary ones, and those that the transaction has made.
+    pub async fn scope_of_resend(&mut self, query: &Statement, settings: &QuerySettings) -> Result<QueryScope> {
+        let mut scope = self.scope(query, settings).await?;
+        for (name, rows) in scope.substitutes.iter_mut().filter(|(name, _)| !name.is_temporary()) {
+            if let Some(Relation::Table(id)) = scope.catalog.names.get(name)
+                && scope.snapshot.catalog().tables.contains_key(id)
+            {
+                *rows = SiltTable::provider(self.workspace.resources().engine.reader(), &scope.snapshot, *id)?;
+            }
+        }
+        Ok(scope)
     }
 
     /// True while a commit may succeed. Whoever interrupts it then must not report that nothing was written.

@@ -252,7 +252,15 @@ impl Session {
                     }
                     Sql::Parsed(statement) | Sql::Within(statement, _) => &**statement,
                 };
-                self.client.watch(writes.scope(statement, &self.variables.query)).await.map(Some)
+                let scope = self.client.watch(writes.scope(statement, &self.variables.query)).await?;
+                let has_lasting_writes = scope.substitutes.iter().any(|(name, _)| !name.is_temporary());
+                if has_lasting_writes
+                    && self.hides_own_writes().await?
+                    && let Some(writes) = &mut self.block.writes
+                {
+                    return self.client.watch(writes.scope_of_resend(statement, &self.variables.query)).await.map(Some);
+                }
+                Ok(Some(scope))
             }
             None if is_repeatable && self.block.pinned.is_none() => {
                 let (snapshot, durable_pin) = self.client.watch(self.server.engine.reader().durable_snapshot()).await?;

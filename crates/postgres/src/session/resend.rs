@@ -13,6 +13,9 @@
 //! The log is also asked before a `RETURNING`, because a resend would return rows that it does not write, with generated
 //! keys that no row has. So a resend returns none, and a transaction that has returned some is never acknowledged as one.
 //! A `SELECT` of `currval` or `lastval` after a write gives the same keys, and counts as a `RETURNING`.
+//!
+//! It is asked before a query of a table that the block has written, too. A resend would otherwise see its changes twice, once
+//! from each sending, which is a state that the database never has. So it reads such a table as it is committed.
 
 use silt_core::error::SqlState;
 use silt_core::{Error, ErrorKind, Result};
@@ -25,7 +28,7 @@ use super::words::StatementWords;
 
 const RETURNING: &str = "returning";
 
-/// What a block's `RETURNING` clauses have done so far.
+/// What a block has shown of its own writes so far.
 #[derive(Default)]
 pub(super) struct ReturningState {
     /// The position that the log was last asked about, and whether it had been committed.
@@ -36,12 +39,22 @@ pub(super) struct ReturningState {
 impl Session {
     /// Call this before a write. Says whether it has a `RETURNING` that must give no rows, because the block is a resend.
     pub(super) async fn hides_returned_rows(&mut self, sql: &str) -> Result<bool> {
-        let source = self.source().ok().flatten();
         let has_written = self.block.writes.as_ref().is_some_and(|writes| !writes.is_empty());
         if !(has_returning(sql) || has_written && reads_generated_key(sql)) {
             return Ok(false);
         }
-        let is_resend = match (source, &self.block.returning.asked) {
+        self.is_resend_before_rows().await
+    }
+
+    /// Call this before a query that would see the block's writes. Says whether it must not, because the block is a resend.
+    pub(super) async fn hides_own_writes(&mut self) -> Result<bool> {
+        // Until it has a number it is a transaction like any other, which may yet be rolled back.
+        if matches!(self.source(), Ok(Some(_))) { self.is_resend_before_rows().await } else { Ok(false) }
+    }
+
+    /// Whether the block is a resend. If it is not known to be, this notes that the client is shown its writes.
+    async fn is_resend_before_rows(&mut self) -> Result<bool> {
+        let is_resend = match (self.source().ok().flatten(), &self.block.returning.asked) {
             (None, _) => false,
             (Some(source), Some((asked, is_resend))) if source == *asked => *is_resend,
             (Some(source), _) => {

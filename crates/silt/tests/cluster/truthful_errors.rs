@@ -105,3 +105,24 @@ async fn a_resend_is_never_acknowledged_with_rows_that_it_did_not_write() {
         assert_eq!(rows(&client, &sending).await, [""; 0]);
     }
 }
+
+#[tokio::test]
+async fn a_query_in_a_resend_does_not_see_its_changes_twice() {
+    let (cluster, client, mut wire) = start("CREATE TABLE t (id SERIAL PRIMARY KEY, n INT)").await;
+    rows(&client, "CREATE VIEW totals AS SELECT count(*), sum(n), max(id) FROM t").await;
+    let begin = |sequence| format!("BEGIN; SET LOCAL silt.source = 's'; SET LOCAL silt.sequence = {sequence}");
+    let changes = "CREATE TEMPORARY TABLE arrived (n INT); INSERT INTO arrived VALUES (10); \
+                   INSERT INTO t (n) SELECT n FROM arrived; UPDATE t SET n = n + 1";
+    let queries = "SELECT * FROM totals; SELECT t.n, arrived.n FROM t, arrived";
+    for _ in 0..2 {
+        let sending = format!("{}; {changes}; {queries}; COMMIT", begin(1));
+        assert_eq!(rows(&cluster.client(0).await, &sending).await, ["1|11|1", "11|10"]);
+    }
+
+    // The first sending commits while the second is open, and with another key than the second has seen.
+    let sending = format!("{}; INSERT INTO t (n) VALUES (0); SELECT max(id) FROM t", begin(2));
+    assert!(wire.ask(&sending).await.ends_with("Z(T)"));
+    let stored = rows(&client, &format!("{sending}; COMMIT")).await;
+    assert_eq!(wire.ask("COMMIT").await, "E(40003) Z(I)");
+    assert_eq!(rows(&client, &format!("{sending}; COMMIT")).await, stored);
+}
