@@ -17,6 +17,10 @@ The first form of that let an open transaction commit a value with trailing spac
 **Cost.** Clients now get padded values of the type `bpchar`, and `varchar` for some results that were `text`. `LIKE` on a `CHAR(n)` pads each value, and
 prunes no blocks. Neither does a comparison with a `BPCHAR` column. The `ALTER` must fit in one transaction, and is refused with a `version_column`.
 
-**What is left** is K-55. A value that had to be trimmed to be ranked is shown without its padding: that of `min`, `max`, `greatest`, `least`, `nullif`, `array_replace` or a
-grouping set over several lengths, and that of a `BPCHAR` column. So is a field of a row that is not printed by the expression that makes it. Padding every row was considered and not
-tried: rows are compared by their bytes, so it would turn a missing space into a missing row.
+**K-55, in part.** An independent review mended the common forms. `greatest`, `least` and `nullif` of a `BPCHAR` have functions of their own, in
+[`bpchar.rs`](../../crates/sql/src/functions/bpchar.rs). `min` and `max` are given each value with a zero byte before its padding, which sorts as the value does, and the byte is taken out
+wherever their result is read. Rows are compared by their bytes, so their fields stay trimmed, but a row's type now has their lengths, and it is padded where it is printed. So `md5(t::text)` is PostgreSQL's.
+
+**What is left** of K-55. `mode`, `percentile_disc`, `array_agg(DISTINCT …)`, `array_replace` and grouping sets show a `BPCHAR` trimmed. The zero byte does not serve them: they test for equality,
+and it would part `'a'` from `'a '`. Each needs a value beside its key. A [key column](k-75-bpchar-column-lost-its-spaces.md) is trimmed for the same reason. A row loses its lengths in `coalesce`, in an array, and
+if it has `JSONB`, whose rules need the types of rows to be equal.

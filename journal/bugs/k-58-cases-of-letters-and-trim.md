@@ -12,5 +12,8 @@ before they are parsed.
 
 **Cost.** `ILIKE` copies each text.
 
-**What is left** is K-59, which was found in the same comparison, and not attempted for lack of time. A `"char"` that is cast to a number is read as a digit. `IN` with a constant `TEXT` among its items does not
-take it for a `CHAR(n)`. An array of null arrays is not the empty array. `to_char` prints what follows a point that has no places, which PostgreSQL drops. A combining mark is part of a word for `\m` and `\M`.
+**K-59, in part.** It was found in the same comparison, and three of its five forms are fixed, with tests in `rare_forms.slt` and `padding.slt`. A cast to `"char"`, or such a column of a catalog, that is cast to `INT` gives its
+byte. Several constants in an `IN` list take the type of its subject, even if they are cast to `TEXT`. A number template ends at a point that has no places, though PostgreSQL thereby drops a sign that was to follow.
+
+**What is left** of K-59. An array of null arrays prints as the empty array, but does not equal it, since it has another number of dimensions in Arrow. A combining mark is part of a word for `\m` and `\M`: the
+library's word boundaries have a fixed class, and it has no look-around from which to make others. A `"char"` that comes out of a subquery, unless from a catalog, is still cast as a text is.

@@ -532,18 +532,22 @@ def an_old_char_column_can_be_altered_to_char():
 
 @sql_case
 def a_char_keeps_its_padding_in_a_row_and_in_a_choice_by_order():
-    """K-55."""
+    """K-55. The first three are fixed."""
     agree(
         *both("CREATE TABLE t (c CHAR(3), d CHAR(5))", "INSERT INTO t VALUES ('US', 'DE')"),
         "SELECT t::text FROM t",
         "SELECT greatest(c, d) FROM t",
         "SELECT max(coalesce(c, d)) FROM t",
+        "SELECT coalesce(c, d) FROM t GROUP BY ROLLUP (1) ORDER BY 1",
+        "SELECT array_agg(DISTINCT coalesce(c, d)) FROM t",
+        "SELECT mode() WITHIN GROUP (ORDER BY coalesce(c, d)) FROM t",
+        "SELECT r::text FROM (SELECT c, '1'::jsonb FROM t) r",
     )
 
 
 @sql_case
 def some_rare_forms_of_strings_and_arrays_have_the_answers_of_postgresql():
-    """K-59."""
+    """K-59. The third and the last are still wrong."""
     answers_alike(
         """SELECT '5'::"char"::int""",
         "SELECT 'a'::char(2) IN ('a '::text, 'b')",

@@ -75,7 +75,7 @@ item_types! {
 }
 
 impl ColumnType {
-    /// A `CHAR` of any length.
+    /// A `CHAR` of any length. Since its type cannot say what the padding of a value is, it is stored with it, except in a key.
     pub const BPCHAR: Self = Self::Char { max_chars: u32::MAX };
 
     pub fn class(self) -> Class {
@@ -102,6 +102,7 @@ impl ColumnType {
     pub fn widens_to(self, wider: Self) -> bool {
         use ColumnType::*;
         match (self, wider) {
+            (Self::BPCHAR, _) | (_, Self::BPCHAR) => self == wider,
             (SmallInt, Int | BigInt | Real | Double) | (Int, BigInt | Double) | (Real, Double) => true,
             (Varchar { .. } | Char { .. } | Text, Text | Varchar { max_chars: None }) => true,
             (Varchar { max_chars: Some(from) }, Varchar { max_chars: Some(to) }) => from <= to,

@@ -25,21 +25,26 @@ pub static ARRAY_KEY: LazyUdf = LazyUdf::new(|| {
     Function::udf("array_key", Nulls::IfFirstArgumentIs, returns, |call| Ok(Arc::new(keys(&call.array(0)?)?)))
 });
 
-pub static GREATEST_ARRAY: LazyUdf =
-    LazyUdf::new(|| Function::udf("greatest_array", Nulls::Whenever, first, |call| extreme(call, Ordering::Greater)));
-pub static LEAST_ARRAY: LazyUdf =
-    LazyUdf::new(|| Function::udf("least_array", Nulls::Whenever, first, |call| extreme(call, Ordering::Less)));
-
-pub static NULLIF_ARRAY: LazyUdf = LazyUdf::new(|| {
-    Function::udf("nullif_array", Nulls::Whenever, first, |call| {
-        let (arrays, others) = (call.array(0)?, call.array_as(1, call.result_type())?);
-        let are_equal: BooleanArray = keys(&arrays)?.iter().zip(&keys(&others)?).map(|(a, b)| Some(a == b)).collect();
-        nullif(&arrays, &are_equal).map_err(|error| from_arrow(&error))
-    })
+/// `array_with_one_zero(array)`, for the places that group arrays and cannot show a value beside its key.
+pub static WITH_ONE_ZERO: LazyUdf = LazyUdf::new(|| {
+    Function::udf("array_with_one_zero", Nulls::IfFirstArgumentIs, first, |call| comparable(&call.array(0)?))
 });
 
+pub static GREATEST_ARRAY: LazyUdf = LazyUdf::new(|| {
+    Function::udf("greatest_array", Nulls::Whenever, first, |call| extreme(call, Ordering::Greater, keys))
+});
+pub static LEAST_ARRAY: LazyUdf =
+    LazyUdf::new(|| Function::udf("least_array", Nulls::Whenever, first, |call| extreme(call, Ordering::Less, keys)));
+pub static NULLIF_ARRAY: LazyUdf =
+    LazyUdf::new(|| Function::udf("nullif_array", Nulls::Whenever, first, |call| unless_equal(call, keys)));
+
+/// Makes the bytes by which values are compared.
+pub(super) type KeyMaker = fn(&ArrayRef) -> Result<BinaryArray>;
+
 pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
-    [&ARRAY_KEY, &GREATEST_ARRAY, &LEAST_ARRAY, &NULLIF_ARRAY].map(|function| Arc::clone(function)).into()
+    [&ARRAY_KEY, &WITH_ONE_ZERO, &GREATEST_ARRAY, &LEAST_ARRAY, &NULLIF_ARRAY]
+        .map(|function| Arc::clone(function))
+        .into()
 }
 
 /// Whether this is an array that may equal another without having its bytes, because it holds floats.
@@ -73,8 +78,15 @@ fn first(types: &[&DataType]) -> Option<DataType> {
     types.first().copied().cloned()
 }
 
+/// The first argument, or null where the second has the same key.
+pub(super) fn unless_equal(call: &Call, keys: KeyMaker) -> Result<ArrayRef> {
+    let (values, others) = (call.array_as(0, call.result_type())?, call.array_as(1, call.result_type())?);
+    let are_equal: BooleanArray = keys(&values)?.iter().zip(&keys(&others)?).map(|(a, b)| Some(a == b)).collect();
+    nullif(&values, &are_equal).map_err(|error| from_arrow(&error))
+}
+
 /// In each row, the first of the arguments that no other is beyond. Nulls are left out.
-fn extreme(call: &Call, beyond: Ordering) -> Result<ArrayRef> {
+pub(super) fn extreme(call: &Call, beyond: Ordering, keys: KeyMaker) -> Result<ArrayRef> {
     let arrays = (0..call.argument_count()).map(|argument| call.array_as(argument, call.result_type()));
     let arrays: Vec<_> = arrays.try_collect()?;
     let keys: Vec<_> = arrays.iter().map(keys).try_collect()?;

@@ -9,6 +9,7 @@ pub mod arithmetic;
 pub mod array_order;
 pub mod arrays;
 pub mod bitmaps;
+pub mod bpchar;
 pub mod casts;
 pub mod extremes;
 mod float_sum;

@@ -49,10 +49,6 @@ fn spell(base: BaseType, mut bytes: &[u8], zone: &TimeZone) -> Result<String> {
             let input::Decimal { unscaled, scale } = input::Decimal::from_binary(bytes)?;
             (ColumnType::Numeric { precision: 38, scale }, Datum::Decimal(unscaled))
         }
-        // It keeps its padding until it is compared or stored.
-        (BaseType::Column(ColumnType::BPCHAR), _) => {
-            (ColumnType::Text, input::binary(ColumnType::Text, bytes, &mut scratch)?)
-        }
         (BaseType::Column(ty), _) => (ty, input::binary(ty, bytes, &mut scratch)?),
         (BaseType::Oid, 4) => return Ok(bytes.get_u32().to_string()),
         (BaseType::Time, 8) => {

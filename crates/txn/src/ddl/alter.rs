@@ -132,7 +132,12 @@ impl AlterPlanner<'_> {
             return Ok(());
         }
         let table = self.altered().await?;
-        let column = &table.schema.columns[syntax::column(&table, &name)?];
+        let mut column = table.schema.columns[syntax::column(&table, &name)?].clone();
+        // The table gets such a type only when it is rewritten, but a new default has to fit it already.
+        if let Some((_, ty)) = self.retyped.iter().find(|(retyped, _)| *retyped == name) {
+            column.ty = *ty;
+        }
+        let column = &column;
         let is_identity = column.sequence().is_some_and(|sequence| sequence.kind != SequenceKind::Serial);
         let alteration = match operation {
             SetDefault { .. } | DropDefault | DropNotNull if is_identity => {
@@ -151,8 +156,9 @@ impl AlterPlanner<'_> {
                 let to = declared_type(data_type)?;
                 refuse(self.retyped.iter().any(|(earlier, _)| *earlier == name), "changing a column's type twice")?;
                 // The values may have trailing spaces, or be too long, so each has to be converted.
-                if matches!(to.item(), ColumnType::Char { .. })
+                if (matches!(to.item(), ColumnType::Char { .. }) || column.ty.item() == ColumnType::BPCHAR)
                     && is_text(column.ty.item())
+                    && is_text(to.item())
                     && (to == to.item()) == (column.ty == column.ty.item())
                     && !column.ty.widens_to(to)
                 {

@@ -1,5 +1,5 @@
 //! Writing a table's rows again under another key: to add or drop a primary key, to number the rows in a new column, or to
-//! make a column a `CHAR(n)`.
+//! change the padding of a column.
 //!
 //! The key decides which tablet has a row, so it cannot change in place. One transaction reads every row, empties the table,
 //! changes the key and writes the rows back. The whole table is in its read set, so no write that commits meanwhile is lost. A
@@ -75,7 +75,7 @@ pub(super) async fn rekey(workspace: &mut Workspace, rekeying: Rekeying, binding
                 if column.ty == table.schema.columns[index].ty {
                     writer.set(index, output.values.get(row));
                 } else {
-                    writer.set_from(index, output.ty, output.values.get(row))?;
+                    writer.set_from(index, column.ty, output.values.get(row))?;
                 }
             }
             writer.upsert()?;

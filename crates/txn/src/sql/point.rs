@@ -6,6 +6,7 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr};
 use silt_core::{Column, ColumnType, KeyHash, Value, key};
+use silt_sql::types::input::unpadded;
 use silt_sql::walk::walk_relations;
 
 use super::request::UpdateRequest;
@@ -50,7 +51,14 @@ fn required_value(filter: &Expr, alias: &str, column: &Column, bindings: &Bindin
             Expr::BinaryOp { left, op: BinaryOperator::Eq, right }
                 if is_column(left) && is_exact(right, column.ty, bindings) =>
             {
-                return bindings.literal(right, column.ty).ok()?.filter(|value| *value != Value::Null);
+                return match bindings.literal(right, column.ty).ok()?? {
+                    Value::Null => None,
+                    // In a key, it has no padding.
+                    Value::Bytes(text) if column.ty == ColumnType::BPCHAR => {
+                        Some(Value::Bytes(unpadded(&text).to_vec().into()))
+                    }
+                    value => Some(value),
+                };
             }
             _ => {}
         }

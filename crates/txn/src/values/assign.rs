@@ -12,7 +12,6 @@ use silt_core::{Class, Column, ColumnType, Datum, Error, Result, Schema, Value};
 use silt_part::Vector;
 use silt_part::vector::composite::{decode_items, push_item};
 use silt_query::{Exactness, ResultColumn};
-use silt_sql::functions::padded;
 use silt_sql::types::declared::{PLAIN_NUMERIC, PLAIN_SCALE};
 use silt_sql::types::{self, PgType, TimeZone, input};
 
@@ -64,7 +63,16 @@ pub(crate) fn value<'a>(
             micros @ 0..=DAY_MICROS => Datum::Int(micros * 1000),
             _ => return Err(Error::invalid(SqlState::DATETIME_OVERFLOW, "the time is not within a day")),
         },
-        (Datum::Int(_) | Datum::Bytes(_), ..) if from == to && to != Text && !matches!(to, Array(_)) => datum,
+        (Datum::Int(_) | Datum::Bytes(_), ..) if from == to && !matches!(to, Text | Char { .. } | Array(_)) => datum,
+        // Only a `BPCHAR` keeps the padding of a `CHAR` that is assigned to it.
+        (Datum::Bytes(_), ColumnType::BPCHAR, ColumnType::BPCHAR) => datum,
+        (Datum::Bytes(text), ColumnType::BPCHAR, _) => input::text(to, input::unpadded(text), zone, scratch)?,
+        (Datum::Bytes(text), Char { max_chars }, ColumnType::BPCHAR) => {
+            let spaces = (max_chars as usize).saturating_sub(String::from_utf8_lossy(text).chars().count());
+            scratch.clear();
+            scratch.extend(text.iter().chain(std::iter::repeat_n(&b' ', spaces)));
+            Datum::Bytes(scratch)
+        }
         (Datum::Bytes(text), Text | Varchar { .. } | Char { .. }, _)
         | (Datum::Bytes(text), Json | Jsonb, Json | Jsonb) => input::text(to, text, zone, scratch)?,
         (Datum::Float(_), _, Numeric { precision, scale }) => {
@@ -220,9 +228,11 @@ impl OutputColumn {
 /// The [outputs] of a query that has these columns.
 pub(crate) fn results(batch: &RecordBatch, columns: &[ResultColumn], zone: &TimeZone) -> Result<Vec<OutputColumn>> {
     let described = |(array, column): (&ArrayRef, &ResultColumn)| {
-        // No type keeps the padding of a `BPCHAR` that is assigned to it.
-        let array = if column.ty.stored().item() == ColumnType::BPCHAR { &padded(array, 0)? } else { array };
-        Ok(OutputColumn { is_computed: column.is_computed, ..output(array, zone)? })
+        let (output, declared) = (output(array, zone)?, column.ty.stored());
+        // Arrow's type does not say that a text is a `CHAR`.
+        let is_char = matches!(declared.item(), ColumnType::Char { .. })
+            && (declared == declared.item()) == (output.ty == output.ty.item());
+        Ok(OutputColumn { ty: if is_char { declared } else { output.ty }, is_computed: column.is_computed, ..output })
     };
     batch.columns().iter().zip(columns).map(described).collect()
 }

@@ -37,6 +37,8 @@ pub(crate) struct RowWriter {
     generated_keys: Option<KeySelection>,
     /// The columns that round seconds, each with its decimal places.
     rounded: Vec<(usize, u8)>,
+    /// The `BPCHAR`s of the key. They lose their padding, since two values that are equal must be one key.
+    trimmed: Vec<usize>,
 
     current: PartialRow,
     /// The values of constant defaults are set once, and their bytes stay at the front.
@@ -152,10 +154,12 @@ impl RowWriter {
             false
         });
         current.max_bytes = current.bytes.len() + 2 * settings.max_row_bytes;
+        let key = Vec::from_iter(schema.key.iter().filter_map(|&id| schema.index_of(id)));
         Self {
             table: table.clone(),
             zone: zone.clone(),
-            key: schema.key.iter().filter_map(|&id| schema.index_of(id)).collect(),
+            trimmed: key.iter().copied().filter(|&index| schema.columns[index].ty == ColumnType::BPCHAR).collect(),
+            key,
             version: schema.version_column.and_then(|id| schema.index_of(id)),
             left_out_identity: (schema.key.iter().chain(&schema.version_column))
                 .filter_map(|&id| schema.index_of(id))
@@ -315,6 +319,11 @@ impl RowWriter {
             let rounded = round_seconds(self.table.schema.columns[column].ty, self.current.get(column), digits);
             let rounded = rounded.map_err(|error| self.at(Some(column), error))?;
             self.current.set(column, rounded.as_datum());
+        }
+        for &column in &self.trimmed {
+            if let RowValue::Bytes { start, end } = &mut self.current.values[column] {
+                *end = *start + input::unpadded(&self.current.bytes[*start..*end]).len();
+            }
         }
         Ok(())
     }

@@ -189,6 +189,7 @@ impl Dialect<'_> {
                 Some(mark(expr))
             }
             Expr::InList { list, .. } => {
+                untype_padded_texts(list);
                 if let Some(item) = list.iter_mut().find(|item| may_be_rounded(item)) {
                     *item = call("named_cast", [take(item), string(LIST_MARK)]);
                 }
@@ -383,6 +384,19 @@ fn respell_query(query: &mut ast::Query) -> Result<()> {
     Ok(())
 }
 
+/// Where an `IN` list has several constants, they take the type of its subject, even those that are cast to `TEXT`. That shows
+/// only if the subject is a `CHAR(n)`, and the constant ends in a space.
+fn untype_padded_texts(list: &mut [Expr]) {
+    fn uncast(item: &Expr) -> &Expr {
+        if let Expr::Cast { expr, data_type: DataType::Text, .. } = item { expr } else { item }
+    }
+    if list.iter().filter(|item| literal(uncast(item)).is_some()).count() > 1 {
+        for item in list.iter_mut().filter(|item| string_in(uncast(item)).is_some_and(|text| text.ends_with(' '))) {
+            *item = uncast(item).clone();
+        }
+    }
+}
+
 /// Whether it may be a number that a `REAL` cannot hold.
 fn may_be_rounded(item: &Expr) -> bool {
     match literal(item) {
@@ -527,6 +541,9 @@ fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<Expr>> {
         DataType::Custom(name, _) if last_name(name) == "char" && string_in(expr).is_none_or(|text| text.len() > 1) => {
             Some(cast(call("one_byte", [take(expr)]), ty.clone()))
         }
+        _ if column_type(ty).is_ok_and(|ty| ty == ColumnType::Int) && is_one_byte(expr) => {
+            Some(call("byte_code", [take(expr)]))
+        }
         DataType::Timestamp(..) | DataType::Time(..) | DataType::Interval { .. } => times::respell_cast(expr, ty)?,
         DataType::JSON => Some(call("json", [take(expr)])),
         DataType::JSONB => Some(call("jsonb", [take(expr)])),
@@ -542,6 +559,18 @@ fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<Expr>> {
         }
         _ => None,
     })
+}
+
+/// Whether this is what a cast to `"char"` has been respelled as.
+fn is_one_byte(expr: &mut Expr) -> bool {
+    match expr {
+        Expr::Nested(inner) => is_one_byte(inner),
+        Expr::Function(call) if last_name(&call.name) == "named_cast" => {
+            arguments(call).next().is_some_and(is_one_byte)
+        }
+        Expr::Cast { data_type: DataType::Custom(name, _), .. } => last_name(name) == "char",
+        _ => false,
+    }
 }
 
 /// The cast inside the call that `'{a,b}'::varchar[]` has been respelled as. Drivers send arrays of strings in this form.

@@ -5,10 +5,12 @@
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue, not_impl_err};
 use datafusion::functions_aggregate::expr_fn::first_value;
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Aggregate, Distinct, Expr, ExprSchemable, LogicalPlan, Projection, lit};
-use silt_sql::functions::array_order::{ARRAY_KEY, has_floats};
+use silt_sql::functions::array_order::{ARRAY_KEY, WITH_ONE_ZERO, has_floats};
 use silt_sql::functions::intervals::{INTERVAL_KEY, has_interval};
 use silt_sql::functions::json::order::{JSONB_KEY, JSONB_ROW_KEY};
 
@@ -109,8 +111,60 @@ pub(super) fn group_by_lengths(node: &LogicalPlan) -> Result<Option<LogicalPlan>
         *value = key.call(vec![std::mem::take(value).unalias()]);
     };
     let is_of_floats = node.schema().fields().iter().all(|field| !has_interval(field.data_type()));
-    let kind = if is_of_floats { "float array" } else { "interval" };
-    group_by_keys(node, kind, |_, ty| has_interval(ty) || has_floats(ty), use_key)
+    let has_float_arrays = node.schema().fields().iter().any(|field| has_floats(field.data_type()));
+    // These cannot show a value beside its key. So an array shows 0 for -0, as a lone float does in any group.
+    match node {
+        LogicalPlan::Aggregate(totals)
+            if has_float_arrays && let [sets @ Expr::GroupingSet(_)] = &totals.group_expr[..] =>
+        {
+            let names = NamePreserver::new(node);
+            let of_keys = |parent: Expr| {
+                parent.map_children(|key| {
+                    Ok(Transformed::yes(names.save(&key).restore(with_one_zero(key, totals.input.schema()))))
+                })
+            };
+            // The arguments of `grouping` must still be keys.
+            let of_total = |total: &Expr| {
+                let changed = total.clone().transform_up(|part| match &part {
+                    Expr::AggregateFunction(call) if call.func.name() == "grouping" => of_keys(part),
+                    _ => Ok(Transformed::no(part)),
+                });
+                Ok(names.save(total).restore(changed?.data))
+            };
+            let calls = totals.aggr_expr.iter().map(of_total).collect::<Result<_>>()?;
+            let totals = Aggregate::try_new(Arc::clone(&totals.input), vec![of_keys(sets.clone())?.data], calls)?;
+            let grouped = LogicalPlan::Aggregate(totals);
+            // This refuses any intervals among the keys.
+            group_by_keys(&grouped, "interval", |_, ty| has_interval(ty), use_key)?;
+            return Ok(Some(grouped));
+        }
+        LogicalPlan::RecursiveQuery(query) if query.is_distinct && has_float_arrays && is_of_floats => {
+            let mut query = query.clone();
+            for term in [&mut query.static_term, &mut query.recursive_term] {
+                let item = |column: Column| {
+                    with_one_zero(column.clone().into(), term.schema()).alias_qualified(column.relation, column.name)
+                };
+                let items = term.schema().columns().into_iter().map(item).collect();
+                *term = Arc::new(LogicalPlan::Projection(Projection::try_new(items, Arc::clone(term))?));
+            }
+            return Ok(Some(LogicalPlan::RecursiveQuery(query)));
+        }
+        _ => {}
+    }
+    group_by_keys(
+        node,
+        if is_of_floats { "float array" } else { "interval" },
+        |_, ty| has_interval(ty) || has_floats(ty),
+        use_key,
+    )
+}
+
+fn with_one_zero(value: Expr, schema: &DFSchema) -> Expr {
+    if value.get_type(schema).is_ok_and(|ty| has_floats(&ty)) {
+        WITH_ONE_ZERO.call(vec![value.unalias()])
+    } else {
+        value
+    }
 }
 
 /// Each group shows the value of one of its rows, as in PostgreSQL. The two functions take the index of a column.
@@ -141,8 +195,7 @@ fn group_by_keys(
     for (index, key) in keys.iter_mut().enumerate().filter(|(index, _)| has_key(*index)) {
         let (name, (table, field)) = (format!("__{kind} value {index}"), schema.qualified_field(index));
         totals.push(first_value(key.clone().unalias(), Vec::new()).alias(&name));
-        columns[index] = Expr::Column(datafusion::common::Column::new_unqualified(name))
-            .alias_qualified(table.cloned(), field.name());
+        columns[index] = Expr::Column(Column::new_unqualified(name)).alias_qualified(table.cloned(), field.name());
         use_key(index, key);
         *key = std::mem::take(key).alias(format!("__{kind} key {index}"));
     }

@@ -15,6 +15,13 @@ pub(crate) enum Nominal {
     Char {
         max_chars: Option<u32>,
     },
+    /// A `BPCHAR` in the form in which `min` and `max` can compare it. It is a `BPCHAR` again wherever its column is read.
+    RankedChar,
+    /// A row value that has no `JSONB`, and whose fields of `CHAR(n)` are trimmed until it is printed. `layout` is the number
+    /// under which the walk has noted their lengths.
+    RowWithChars {
+        layout: usize,
+    },
     Json,
     Jsonb,
     /// A row value. It has a bit for each field, which is set for those of `JSONB`.
@@ -52,7 +59,8 @@ impl Nominal {
             Self::Jsonb => BaseType::Column(ColumnType::Jsonb),
             Self::System(SystemType::Oid) => BaseType::Oid,
             Self::System(SystemType::Char) => BaseType::Char,
-            Self::System(_) | Self::Numeric { .. } | Self::RowWithJsonb { .. } => return None,
+            Self::System(_) | Self::Numeric { .. } | Self::RankedChar => return None,
+            Self::RowWithJsonb { .. } | Self::RowWithChars { .. } => return None,
         })
     }
 

@@ -17,6 +17,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, DFSchemaRef, NullEquality, Result, ScalarValue};
 use datafusion::logical_expr::Operator::{self, *};
 use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, LogicalPlan, Projection, Subquery, cast, lit};
+use silt_sql::functions::bpchar;
 use silt_sql::types::PgType;
 
 use super::nominal::Nominal;
@@ -109,11 +110,20 @@ pub(super) fn apply(
     let (meets_char, common) = (compared.iter().any(|it| is_char(it.ty)), common_type(&results));
     let has_arrays = compared.iter().chain(&results).any(|it| it.is_array);
 
+    let is_nullif_of_chars = name == "nullif" && meets_char && !compared.iter().any(|it| it.is_text());
+    // Where its type cannot say what the padding of the result is, a function that ignores the padding takes over.
+    let keeps_padding = !has_arrays
+        && match &*name {
+            "greatest" | "least" | "min" | "max" => common == Some(BPCHAR),
+            _ => is_nullif_of_chars && !matches!(types[0], Some(Nominal::Char { max_chars: Some(_) })),
+        };
+
     let mut index = 0;
     let respaced = std::mem::take(expr).map_children(|mut value| {
         let (operand, role) = (operands[index], roles[index]);
         let respacing = match role {
             OperandRole::Printed => operand.converted_to(Some(BPCHAR)),
+            OperandRole::Compared | OperandRole::Ranked if keeps_padding => operand.converted_to(Some(BPCHAR)),
             OperandRole::Compared if meets_char && !operand.is_text() => operand.trimmed(),
             OperandRole::Ranked if is_char(common) => operand.trimmed(),
             OperandRole::Chosen => operand.converted_to(common),
@@ -126,15 +136,25 @@ pub(super) fn apply(
         if respacing != Respacing::None {
             respacing.apply(&mut value, operand.is_array || (operand.is_untyped && !is_element && has_arrays));
         }
+        if keeps_padding && index == 0 && ["min", "max"].contains(&&*name) {
+            value = bpchar::RANKED.call(vec![value]);
+        }
         index += 1;
         Ok(Transformed::yes(value))
     });
     *expr = respaced?.data;
+    if keeps_padding {
+        let Expr::ScalarFunction(call) = expr else { return Ok(Some(Nominal::RankedChar)) };
+        call.func = Arc::clone(match &*name {
+            "greatest" => &bpchar::GREATEST,
+            "least" => &bpchar::LEAST,
+            _ => &bpchar::NULLIF,
+        });
+        return Ok(Some(BPCHAR));
+    }
 
     Ok(match &*name {
-        "nullif" if meets_char && !compared.iter().any(|it| it.is_text()) => {
-            types[0].filter(|&ty| is_char(Some(ty))).or(Some(BPCHAR))
-        }
+        _ if is_nullif_of_chars => types[0].filter(|&ty| is_char(Some(ty))).or(Some(BPCHAR)),
         "array_position" | "array_positions" => None,
         "array_remove" if is_char(types[0]) => types[0],
         // These take a `VARCHAR` as a text.
@@ -151,6 +171,34 @@ pub(super) fn prints_rows(expr: &Expr, is_printed: bool) -> bool {
         (Expr::Cast(cast), _) => cast.field.data_type().is_string(),
         (_, "record" | "named_cast") => is_printed,
         (_, name) => PRINTERS.contains(&name) || ["concat_ws", "format"].contains(&name),
+    }
+}
+
+/// For each kind of [row](Nominal::RowWithChars), the length of each field, which is 0 unless it is a `CHAR(n)`.
+#[derive(Default)]
+pub(super) struct RowLayouts(Vec<Vec<i32>>);
+
+impl RowLayouts {
+    /// The type of a row whose fields have these types, if some are to be padded.
+    pub(super) fn type_of(&mut self, fields: &[Option<Nominal>]) -> Option<Nominal> {
+        let length = |field: &Option<Nominal>| match field {
+            Some(Nominal::Char { max_chars: Some(length) }) => *length as i32,
+            _ => 0,
+        };
+        fields.iter().any(|field| length(field) > 0).then(|| {
+            let lengths = Vec::from_iter(fields.iter().map(length));
+            let layout = self.0.iter().position(|known| *known == lengths).unwrap_or_else(|| {
+                self.0.push(lengths);
+                self.0.len() - 1
+            });
+            Nominal::RowWithChars { layout }
+        })
+    }
+
+    /// A value as it is printed.
+    pub(super) fn padded(&self, value: Expr, ty: Option<Nominal>) -> Expr {
+        let Some(Nominal::RowWithChars { layout }) = ty else { return value };
+        bpchar::PADDED_FIELDS.call(std::iter::once(value).chain(self.0[layout].iter().copied().map(lit)).collect())
     }
 }
 

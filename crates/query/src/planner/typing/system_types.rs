@@ -64,6 +64,10 @@ pub(super) fn apply(
         Expr::Cast(cast) => match cast.field.data_type() {
             DataType::List(item) if is_zero_based && !item.data_type().is_string() => Some(ZeroBased),
             DataType::List(item) if is_zero_based || !item.data_type().is_string() => None,
+            DataType::Int32 if first == Some(Char) => {
+                *cast.expr = listed_call("byte_code", vec![std::mem::take(&mut cast.expr)]);
+                None
+            }
             to if to.is_string() || to.is_nested() => {
                 print(&mut cast.expr, first);
                 None

@@ -36,6 +36,7 @@ use silt_core::{ColumnType, Error};
 
 use silt_scan::leaf::SiltTable;
 use silt_sql::error::to_datafusion;
+use silt_sql::functions::bpchar::UNRANKED;
 use silt_sql::functions::casts::{NAMED_CAST, TO_JSON, TO_JSONB};
 use silt_sql::functions::json::build::EMBEDDED;
 use silt_sql::functions::lists::{Kind, LISTS};
@@ -46,7 +47,7 @@ use silt_sql::types::{TimeZone, convert};
 
 use super::keys::{group_by_nominal_keys, keys_of_rows, sort_by_keys, use_any_key, use_key};
 use super::nominal::Nominal;
-use super::padding::{self, BPCHAR};
+use super::padding::{self, BPCHAR, RowLayouts};
 use super::system_types::{self, OidNames, listed_call};
 use crate::planner::tree::syntax::data_type;
 use crate::system::SystemType;
@@ -84,13 +85,19 @@ pub(crate) type TextType = Option<Nominal>;
 
 /// Returns the plan with its JSON operations settled, and the types of its columns.
 pub(crate) fn resolve(plan: LogicalPlan, oid_names: OidNames<'_>) -> Result<(LogicalPlan, Vec<TextType>)> {
-    let (plan, types) = Resolver { scopes: Vec::new(), work_tables: HashMap::new(), oid_names }.plan(plan)?;
-    let system_types = Vec::from_iter(types.iter().map(|ty| ty.and_then(Nominal::system)));
-    if !system_types.iter().flatten().any(|&ty| system_types::has_own_text(ty)) {
+    let mut resolver =
+        Resolver { scopes: Vec::new(), work_tables: HashMap::new(), row_layouts: RowLayouts::default(), oid_names };
+    let (plan, types) = resolver.plan(plan)?;
+    let has_own_text = |ty: &Nominal| {
+        matches!(ty, Nominal::RowWithChars { .. }) || ty.system().is_some_and(system_types::has_own_text)
+    };
+    if !types.iter().flatten().any(has_own_text) {
         return Ok((plan, types));
     }
-    let shown = plan.schema().columns().into_iter().zip(system_types).map(|(column, ty)| {
-        system_types::as_text(column.clone().into(), ty, oid_names).alias_qualified(column.relation, column.name)
+    let shown = plan.schema().columns().into_iter().zip(&types).map(|(column, &ty)| {
+        let value = resolver.row_layouts.padded(column.clone().into(), ty);
+        system_types::as_text(value, ty.and_then(Nominal::system), oid_names)
+            .alias_qualified(column.relation, column.name)
     });
     let shown = Vec::from_iter(shown);
     Ok((LogicalPlanBuilder::from(plan).project(shown)?.build()?, types))
@@ -102,6 +109,7 @@ struct Resolver<'a> {
     scopes: Vec<(DFSchemaRef, Vec<TextType>)>,
     /// Of each recursive query, by its name.
     work_tables: HashMap<String, Vec<TextType>>,
+    row_layouts: RowLayouts,
 }
 
 impl Resolver<'_> {
@@ -236,7 +244,7 @@ impl Resolver<'_> {
         let resolved = expr.map_children(|operand| {
             let (operand, ty) = self.expr(operand, prints_rows, schema)?;
             types.push(ty);
-            Ok(Transformed::yes(operand))
+            Ok(Transformed::yes(if prints_rows { self.row_layouts.padded(operand, ty) } else { operand }))
         });
         let mut expr = resolved?.data;
         if let Some(ty) = SystemType::unmark(&mut expr) {
@@ -262,7 +270,9 @@ impl Resolver<'_> {
             Expr::ScalarFunction(call) if call.func == *TO_JSON => Some(Nominal::Json),
             Expr::ScalarFunction(call) if call.func == *TO_JSONB => Some(Nominal::Jsonb),
             Expr::ScalarFunction(call) if Overloads::of(&call.func).is_some() => by_signature(call, &types, schema)?,
-            Expr::ScalarFunction(call) if call.name() == "record" => Nominal::of_row(&types),
+            Expr::ScalarFunction(call) if call.name() == "record" => {
+                Nominal::of_row(&types).or_else(|| self.row_layouts.type_of(&types))
+            }
             _ if types.iter().any(|&ty| is_json(ty)) => over_json(&mut expr, &types, schema)?,
             Expr::AggregateFunction(_) | Expr::WindowFunction(_) if types.iter().any(|&ty| is_row(ty)) => {
                 over_json(&mut expr, &types, schema)?
@@ -277,6 +287,9 @@ impl Resolver<'_> {
             Expr::ScalarFunction(call) if call.func == *NAMED_CAST => declared_by_cast(&call.args),
             _ => None,
         };
+        if ty == Some(Nominal::RankedChar) && matches!(expr, Expr::Column(_) | Expr::OuterReferenceColumn(..)) {
+            return Ok((UNRANKED.call(vec![expr]), Some(BPCHAR)));
+        }
         Ok((expr, ty.or(string)))
     }
 

@@ -68,7 +68,7 @@ fn operators(list: &mut List) {
         let (_, holds) = COMPARISONS.into_iter().find(|(known, _)| *known == name).expect("the planner names one");
         arrays::compare_with_any(call, holds)
     });
-    list.internal("array_key greatest_array least_array nullif_array").scalars(array_order::all());
+    list.internal("array_key array_with_one_zero greatest_array least_array nullif_array").scalars(array_order::all());
     list.internal("rectangular").scalars([Arc::clone(&arrays::RECTANGULAR)]);
 }
 

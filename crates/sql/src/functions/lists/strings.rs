@@ -8,7 +8,7 @@ use super::{LISTS, List, ListEntry};
 use crate::functions::rowwise::{Row, TEXT_ARRAY, TEXT_ARRAYS};
 use crate::functions::signature::Type::{self, *};
 use crate::functions::text::{self, encodings, format, int, like};
-use crate::functions::{Call, regex};
+use crate::functions::{Call, bpchar, regex};
 
 pub(super) fn list(list: &mut List) {
     list.type_names(&["text", "varchar", "character varying", "char", "character", "bpchar", "name", "bytea", "uuid"]);
@@ -39,9 +39,12 @@ pub(super) fn list(list: &mut List) {
         Array,
         text::pad_to_constant,
     );
+    list.internal("greatest_bpchar least_bpchar nullif_bpchar ranked_bpchar unranked_bpchar padded_fields")
+        .scalars(bpchar::all());
     list.internal("one_byte")
         .kernel(&[Text], Text, |call| call.map1(text::first_byte))
         .kernel(&[Int4], Text, |call| call.map1(text::byte_numbered));
+    list.internal("byte_code").kernel(&[Text], Int4, |call| call.map1(text::byte_code));
     list.refused("digest find_in_set instr substr_index substring_index");
 }
 

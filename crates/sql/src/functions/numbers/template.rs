@@ -229,17 +229,20 @@ fn positional(number: Printed, template: &NumberTemplate) -> String {
         (false, false) => (pad, ""),
     };
     let first_shown = slots.iter().position(|slot| *slot != ' ');
+    // PostgreSQL's text ends at a point that has no places, even if the sign was to follow.
+    let ends_at_point = template.has(Point) && !slots.contains(&'.');
 
     let (mut text, mut slot, mut follows_digit) = (String::new(), 0, false);
     for pattern in &template.patterns {
         match *pattern {
+            Point if ends_at_point => break,
             Nine | Zero | Point => {
                 text += if first_shown == Some(slot) { before } else { "" };
                 let shown = slots.get(slot).copied();
                 text.extend(shown.filter(|&it| it != ' ' || !pad.is_empty()));
                 follows_digit = shown.is_some_and(|it| it != ' ' && it != '.');
                 slot += 1;
-                text += if slot == slots.len() { after } else { "" };
+                text += if slot == slots.len() && !ends_at_point { after } else { "" };
             }
             Separator => text += if follows_digit { "," } else { pad },
             Minus => text += if is_negative { "-" } else { pad },

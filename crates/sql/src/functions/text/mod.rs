@@ -325,10 +325,15 @@ pub(super) fn pad_to_constant(call: &Call) -> Result<ArrayRef> {
 
 /// A cast of a text to `"char"`, which keeps its first byte. One beyond ASCII is written in octal, and may be given so.
 pub(super) fn first_byte(text: &str) -> Result<String> {
+    Ok(spelled_byte(byte_code(text)? as u8))
+}
+
+/// A cast of a `"char"` to a number.
+pub(super) fn byte_code(text: &str) -> Result<i32> {
     let octal =
         text.strip_prefix('\\').filter(|digits| digits.len() == 3 && digits.bytes().all(|it| it.is_ascii_digit()));
     let octal = octal.and_then(|digits| u16::from_str_radix(digits, 8).ok());
-    Ok(spelled_byte(octal.map_or(text.bytes().next().unwrap_or(0), |code| code as u8)))
+    Ok((octal.map_or(text.bytes().next().unwrap_or(0), |code| code as u8) as i8).into())
 }
 
 /// A cast of a number to `"char"`.

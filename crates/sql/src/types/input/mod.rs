@@ -31,7 +31,7 @@ pub fn text<'a>(ty: ColumnType, input: &'a [u8], zone: &TimeZone, scratch: &'a m
     use ColumnType::*;
     Ok(match ty {
         SmallInt | Int | BigInt => Datum::Int(number::int(ty, input)?),
-        Text | Varchar { max_chars: None } => Datum::Bytes(utf8(input).map(|()| input)?),
+        Text | Varchar { max_chars: None } | ColumnType::BPCHAR => Datum::Bytes(utf8(input).map(|()| input)?),
         Varchar { max_chars: Some(max_chars) } => Datum::Bytes(varchar(input, max_chars)?),
         Char { max_chars } => Datum::Bytes(unpadded(varchar(input, max_chars)?)),
         Boolean => Datum::Int(boolean(input).ok_or_else(|| not_a(ty, input))?.into()),
@@ -71,7 +71,7 @@ pub fn binary<'a>(ty: ColumnType, input: &'a [u8], scratch: &'a mut Vec<u8>) -> 
             let micros = i64::from_be_bytes(exactly(ty, input)?);
             Datum::Int(check_timestamp(micros.saturating_add(POSTGRES_EPOCH_DAYS * DAY_MICROS))?)
         }
-        Text | Varchar { max_chars: None } => Datum::Bytes(utf8(input).map(|()| input)?),
+        Text | Varchar { max_chars: None } | ColumnType::BPCHAR => Datum::Bytes(utf8(input).map(|()| input)?),
         Varchar { max_chars: Some(max_chars) } => Datum::Bytes(varchar(input, max_chars)?),
         Char { max_chars } => Datum::Bytes(unpadded(varchar(input, max_chars)?)),
         Bytea => Datum::Bytes(input),
@@ -162,7 +162,7 @@ fn varchar(input: &[u8], max_chars: u32) -> Result<&[u8]> {
     Err(Error::invalid(SqlState::STRING_TOO_LONG, format!("{} is too long for a VARCHAR({max_chars})", quoted(input))))
 }
 
-fn unpadded(text: &[u8]) -> &[u8] {
+pub fn unpadded(text: &[u8]) -> &[u8] {
     &text[..text.iter().rposition(|&byte| byte != b' ').map_or(0, |last| last + 1)]
 }
 
