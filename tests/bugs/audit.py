@@ -501,3 +501,27 @@ def a_query_in_stages_is_right_after_two_query_nodes_have_traded_addresses():
                         found[failure.code] += 1
         assert found["right"]
         assert set(found) <= {"right", "broken", "40001", "53000", "57P01"}, f"the outcomes were {dict(found)}"
+
+
+@case
+def a_delta_node_that_is_given_a_tablet_comes_up_while_a_flood_goes_on():
+    """A-36. With no fault. Some small tables are dropped, so that others are moved. The nodes have little memory for chunks."""
+    settings = ["fold.balance_interval=500ms", "fold.checkpoint_interval=10s", "delta.budget_bytes=1GiB"]
+    settings += ["delta.chunk_memory_bytes=4MiB", "delta.staged_memory_bytes=1MiB"]
+    with Cluster(deltas=4, queries=1, settings=settings) as cluster:
+        ip, over = cluster.of("query")[0].ip, threading.Event()
+        ask(ip, "CREATE TABLE t (k INT PRIMARY KEY, pad TEXT) WITH (tablets = 4);" + "".join(f"CREATE TABLE c{n} (k INT);" for n in range(40)))
+
+        def flood(session=Session(ip)):
+            while not over.is_set():
+                attempt(session, "INSERT INTO t SELECT k, repeat(md5(k::text), 6) FROM generate_series(1, 50000) k")
+
+        threading.Thread(target=flood, daemon=True).start()
+        time.sleep(8)
+        dropped = ask(ip, "SELECT DISTINCT table_name FROM silt.tablets WHERE node = 'delta-4' AND table_name <> 't'")
+        ask(ip, f"DROP TABLE {', '.join(name for [name] in dropped)}")
+        starting = lambda: [node for node in cluster.of("delta") if not node.is_up()]
+        until(starting, what="a move")
+        is_up = happens(lambda: not starting(), 60)
+        over.set()
+        assert is_up, f"a minute after they were given an empty tablet, {starting()} were not up"
