@@ -9,7 +9,7 @@ function for `BETWEEN`, or `CASE true WHEN …`. The check of X-7 runs after tha
 
 **Test.** `fatal_statements::an_expression_that_would_double_at_each_level_is_answered_or_refused`.
 
-**Not mended.** DataFusion takes exponential time to find the type of calls and the results of `CASE`s that are nested in each other by turns, as in
+**Not mended.** [Q-75](q-75-calls-and-cases-by-turns.md): DataFusion takes exponential time to find the type of calls and the results of `CASE`s that are nested in each other by turns, as in
 `coalesce(CASE WHEN … THEN coalesce(CASE …`: four seconds for fourteen pairs.
 
 **Cost.** A scan cannot prune by those forms.

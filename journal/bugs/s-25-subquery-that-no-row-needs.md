@@ -11,7 +11,6 @@ If Silt cannot unnest it, DataFusion still does.
 
 **Test.** `guards.slt`, and the case of S-25.
 
-**Still open.** Q-53: a correlated subquery that fails in another way, such as an overflow, and an uncorrelated one after `IN`. Sending every subquery with a call or a sum to Silt's
-unnesting would read the outer rows twice, and hold them in memory if they are not repeatable, so that was not done.
+**What remained** is [Q-53](q-53-rarer-subqueries-unguarded.md), and the fix caused [Q-70](q-70-guards-double-the-plan.md).
 
-**Cost.** Those same costs, for a correlated subquery that divides or parses. A deferred error loses its hint.
+**Cost.** A correlated subquery that divides or parses reads the outer rows twice, or keeps them if they are not repeatable. A deferred error loses its hint.

@@ -374,6 +374,24 @@ def a_case_guards_its_rarer_subqueries():
 
 
 @sql_case
+def a_long_case_guards_its_subqueries():
+    """Q-53."""
+    branches = " ".join(f"WHEN id = -{n} THEN id IN (SELECT {n} / (x - 3) FROM t)" for n in range(1, 6))
+    answers_alike(f"SELECT CASE {branches} END FROM t")
+
+
+@sql_case
+def calls_and_cases_may_nest_by_turns():
+    """Q-75. PostgreSQL answers at once."""
+    silt, postgres = both(*NUMBERS)
+    silt.execute("SET statement_timeout = '10s'")
+    value = "x"
+    for n in range(24):
+        value = f"coalesce(CASE WHEN id <> {n + 3} THEN {value} END, {n})"
+    agree(silt, postgres, f"SELECT {value} FROM t ORDER BY id")
+
+
+@sql_case
 def a_key_may_be_spelled_otherwise_than_its_item():
     """Q-21."""
     answers_alike(

@@ -57,6 +57,7 @@ pub(super) struct Execution {
     cpu: CpuAccount,
     /// A query gets an id only when it is first distributed.
     id: Arc<OnceLock<QueryId>>,
+    subquery_values: Arc<subqueries::SubqueryValues>,
 }
 
 impl Execution {
@@ -64,7 +65,7 @@ impl Execution {
         let context = sessions::context(state.config().clone(), engine.0.memory.for_query());
         let settings = state.config().get_extension().expect("a query's session has its settings");
         let cpu = CpuAccount::of(&context).expect("a query's session has its account");
-        Self { engine, settings, state, context, cpu, id: Arc::default() }
+        Self { engine, settings, state, context, cpu, id: Arc::default(), subquery_values: Arc::default() }
     }
 
     /// The same query, with shorter batches.
@@ -73,7 +74,15 @@ impl Execution {
         let mut state = self.state.clone();
         sessions::set_settings(state.config_mut(), &settings);
         let context = sessions::context(state.config().clone(), self.context.runtime_env());
-        Self { engine: self.engine.clone(), settings, state, context, cpu: self.cpu.clone(), id: self.id.clone() }
+        Self {
+            engine: self.engine.clone(),
+            settings,
+            state,
+            context,
+            cpu: self.cpu.clone(),
+            id: self.id.clone(),
+            subquery_values: self.subquery_values.clone(),
+        }
     }
 
     pub(super) fn context(&self) -> &TaskContext {
@@ -146,7 +155,7 @@ impl Execution {
     async fn optimise(&self, plan: LogicalPlan, timings: &mut Timings) -> Result<LogicalPlan> {
         let began = Instant::now();
         subqueries::materialize(&plan, self, &self.context).await?;
-        let plan = subqueries::evaluate(plan, self).await?;
+        let plan = subqueries::evaluate(plan, self, &self.subquery_values).await?;
         let evaluated = Instant::now();
         let plan = crate::planner::optimise(plan, &self.state).map_err(from_optimiser)?;
         let optimising = evaluated.elapsed();

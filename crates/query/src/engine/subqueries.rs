@@ -6,6 +6,7 @@
 //! The `WITH` queries that are [`Materialized`] are run before those, since subqueries may read them.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use datafusion::arrow::array::RecordBatch;
 use datafusion::common::ScalarValue;
@@ -14,10 +15,11 @@ use datafusion::execution::TaskContext;
 use datafusion::logical_expr::{Expr, LogicalPlan, Subquery, lit};
 use futures::future::{BoxFuture, FutureExt};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use silt_core::Result;
 use silt_sql::error::from_datafusion;
 use silt_sql::functions::limits::{RAISE_ERROR, more_than_one_row};
-use tokio::sync::mpsc;
+use tokio::sync::{OnceCell, mpsc};
 
 use crate::materialized::Materialized;
 use crate::planner::rewrite::each_expr;
@@ -54,10 +56,33 @@ pub(super) fn materialize<'a>(
 
 /// Subqueries are told apart by address: two with the same text may differ, as `(SELECT random())` does.
 fn address(query: &Subquery) -> usize {
-    std::sync::Arc::as_ptr(&query.subquery).addr()
+    Arc::as_ptr(&query.subquery).addr()
 }
 
-pub(super) fn evaluate(plan: LogicalPlan, runner: &impl SubqueryRunner) -> BoxFuture<'_, Result<LogicalPlan>> {
+/// The values of one query's subqueries. Copies of one may be in several plans that are run apart, and they must all agree.
+/// Whoever computes a value is always polled, since a plan waits for all its subqueries together.
+#[derive(Default)]
+pub(super) struct SubqueryValues(Mutex<HashMap<usize, Arc<KnownValue>>>);
+
+struct KnownValue {
+    /// While this is held, no other subquery can have its address.
+    query: Subquery,
+    value: OnceCell<ScalarValue>,
+}
+
+impl SubqueryValues {
+    async fn of(&self, query: &Subquery, runner: &impl SubqueryRunner) -> Result<ScalarValue> {
+        let unknown = || Arc::new(KnownValue { query: query.clone(), value: OnceCell::new() });
+        let known = Arc::clone(self.0.lock().entry(address(query)).or_insert_with(unknown));
+        known.value.get_or_try_init(|| value_of(&known.query, runner)).await.cloned()
+    }
+}
+
+pub(super) fn evaluate<'a>(
+    plan: LogicalPlan,
+    runner: &'a impl SubqueryRunner,
+    known: &'a SubqueryValues,
+) -> BoxFuture<'a, Result<LogicalPlan>> {
     async move {
         let queries = independent(&plan).map_err(from_datafusion)?;
         if queries.is_empty() {
@@ -66,7 +91,7 @@ pub(super) fn evaluate(plan: LogicalPlan, runner: &impl SubqueryRunner) -> BoxFu
         let evaluations: Vec<_> = queries
             .iter()
             .map(|(&address, found)| {
-                value_of(&found.query, runner).map(move |value| Ok((address, found.replacement(value)?)))
+                known.of(&found.query, runner).map(move |value| Ok((address, found.replacement(value)?)))
             })
             .collect();
         let values: Result<HashMap<_, _>> = stream::iter(evaluations).buffer_unordered(MAX_AT_ONCE).try_collect().await;

@@ -205,7 +205,7 @@ fn finish(
     growth::check(&plan).map_err(from_datafusion)?;
     let decorrelate = |plan| match unnester {
         Unnester::DataFusion => Ok(plan),
-        Unnester::Silt => decorrelation::apply(plan, state),
+        Unnester::Silt => decorrelation::apply(plan),
     };
     Ok((common_tables::materialize(plan, &relations.statement, &decorrelate).map_err(from_datafusion)?, columns))
 }

@@ -187,14 +187,19 @@ impl<'a> Relations<'a> {
             Ok::<_, Error>(plan)
         };
         let copy = may_merge.then(|| query.clone());
-        let mut plan = finish(query, MergedType::OfOneSide)?;
-        if let Some(query) = copy.filter(|_| using::joins_unlike_namesakes(&plan)) {
-            match finish(query, MergedType::Common) {
-                // PostgreSQL refuses `SELECT a.k … GROUP BY k` if `k` needs a cast, but a stored view may have it.
-                Err(error) if error.sql_state().0.starts_with(b"42") => {}
-                widened => plan = widened?,
+        let mut plan = finish(query, MergedType::OfOneSide);
+        let is_misspelled = |error: &Error| error.sql_state().0.starts_with(b"42");
+        if let Some(query) = copy.filter(|_| plan.as_ref().map_or_else(is_misspelled, using::joins_unlike_namesakes)) {
+            // The first is PostgreSQL's way. A stored view may group by a column that only a later one allows.
+            for merged_type in [MergedType::OfWiderSide, MergedType::Common] {
+                let widened = finish(query.clone(), merged_type);
+                if !widened.as_ref().is_err_and(is_misspelled) {
+                    plan = widened;
+                    break;
+                }
             }
         }
+        let plan = plan?;
         let is_shared = !is_view && self.statement.keeps_common_tables();
         common_tables::mark(plan, &declared, is_shared, &self.numbers).map_err(from_datafusion)
     }

@@ -2,18 +2,17 @@
 //!
 //! The outer rows are read twice, once for the domain and once to be joined to the results. The invariant is that the
 //! domain has every value that the second reading finds. So rows that might differ from one reading to the next, as
-//! those below a `LIMIT` may, are computed once and kept in memory.
+//! those below a `LIMIT` may, are computed once and [kept](Materialized).
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::{DataType, Field};
-use datafusion::common::{Column, DFSchema, NullEquality, Result, UnnestOptions, not_impl_err};
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
+use datafusion::common::{Column, DFSchema, NullEquality, Result, not_impl_err};
 use datafusion::datasource::cte_worktable::CteWorkTable;
-use datafusion::datasource::source_as_provider;
-use datafusion::execution::{FunctionRegistry, SessionState};
-use datafusion::functions::core::expr_fn::{get_field, r#struct};
+use datafusion::datasource::{provider_as_source, source_as_provider};
+use datafusion::functions_aggregate::expr_fn::count;
 use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
@@ -25,7 +24,11 @@ use silt_core::error::SqlState;
 use silt_sql::error::to_datafusion;
 
 use super::references::{draws_for_each_row, each_subexpression, free_references, scalar_subquery};
+use crate::materialized::Materialized;
 use crate::system::shows_the_present;
+
+/// Outer rows that hold more domains than this are computed once, rather than copied for another.
+const MAX_COPIED_DOMAINS: usize = 4;
 
 /// Makes names for the columns that this pass adds. No two are alike, so no query can hide one with its own.
 #[derive(Default)]
@@ -49,13 +52,12 @@ pub(super) struct Domain {
 }
 
 impl Domain {
-    /// The distinct values of the outer rows for which `guard` is true. It may replace `outer` with a copy in memory.
+    /// The distinct values of the outer rows for which `guard` is true. It may replace `outer` with rows that are computed once.
     pub fn of_distinct_values(
         outer: &mut LogicalPlan,
         subquery: &LogicalPlan,
         guard: Option<&Expr>,
         names: &FreshNames,
-        state: &SessionState,
     ) -> Result<Self> {
         let OuterColumns { mut sources, mut aliases, renamed } = bind(outer.schema(), subquery, true, names)?;
         // Outer rows with equal values must not share a draw, so each is given a number of its own.
@@ -70,8 +72,11 @@ impl Domain {
         if reads_work_table(origin(outer, &needed)) {
             return not_impl_err!("this subquery cannot refer to the rows of the recursive query that it is in");
         }
-        if !is_repeatable(origin(outer, &needed)) {
-            *outer = in_memory(outer.clone(), names, state)?;
+        // A guard may read the results of earlier subqueries, each of which has a copy of all those before it.
+        let (copied, unguarded) =
+            (origin(outer, &needed), origin(outer, &Vec::from_iter(sources.iter().flat_map(Expr::column_refs))));
+        if !is_repeatable(copied) || (!std::ptr::eq(copied, unguarded) && count_domains(copied) > MAX_COPIED_DOMAINS) {
+            *outer = materialized(outer.clone(), names)?;
         }
         let mut rows = LogicalPlanBuilder::from(origin(outer, &needed).clone());
         if let Some(guard) = guard {
@@ -113,6 +118,13 @@ impl Domain {
             binary_expr(value, op, column(field.name()))
         })
     }
+}
+
+/// A test that the engine settles before it optimises the query.
+pub(super) fn has_rows(uncorrelated: LogicalPlan, names: &FreshNames) -> Result<Expr> {
+    let first = LogicalPlanBuilder::from(uncorrelated).limit(0, Some(1))?;
+    let counted = first.aggregate(Vec::<Expr>::new(), [count(lit(1)).alias(names.fresh("count"))])?;
+    Ok(scalar_subquery(counted.build()?).gt(lit(0_i64)))
 }
 
 /// For each column that a subquery refers to: its value in the outer row, and its name in the domain.
@@ -212,18 +224,20 @@ pub(crate) fn is_repeatable_step(plan: &LogicalPlan) -> bool {
     is_sure
 }
 
-/// The same rows, read from an array that a scalar subquery collects.
-fn in_memory(rows: LogicalPlan, names: &FreshNames, state: &SessionState) -> Result<LogicalPlan> {
-    let (name, columns) = (names.fresh("rows"), rows.schema().columns());
-    let collected = state.udaf("array_agg")?.call(vec![r#struct(columns_of(rows.schema()))]).alias(&name);
-    let array = scalar_subquery(LogicalPlanBuilder::from(rows).aggregate(Vec::<Expr>::new(), [collected])?.build()?);
-    let each = LogicalPlanBuilder::empty(true)
-        .project([array.alias(&name)])?
-        .unnest_column_with_options(Column::new_unqualified(&name), UnnestOptions::new().with_preserve_nulls(false))?;
-    let field = |(index, own): (usize, Column)| {
-        get_field(column(&name), format!("c{index}")).alias_qualified(own.relation, own.name)
-    };
-    projected(each.build()?, columns.into_iter().enumerate().map(field))
+fn count_domains(plan: &LogicalPlan) -> usize {
+    let is_outer = |field: &FieldRef| field.name().starts_with("__outer ");
+    let is_one = matches!(plan, LogicalPlan::Distinct(_)) && plan.schema().fields().iter().any(is_outer);
+    usize::from(is_one) + plan.inputs().into_iter().map(count_domains).sum::<usize>()
+}
+
+/// The same rows, computed once before the rest of the query.
+fn materialized(rows: LogicalPlan, names: &FreshNames) -> Result<LogicalPlan> {
+    let schema = Arc::clone(rows.schema());
+    let renamed = projected(rows, columns_of(&schema).into_iter().map(|own| own.alias(names.fresh("kept"))))?;
+    let table = provider_as_source(Arc::new(Materialized::new(renamed)));
+    let scan = LogicalPlanBuilder::scan(names.fresh("rows"), table, None)?.build()?;
+    let columns = scan.schema().columns();
+    relabelled(scan, columns, &schema, Vec::new())
 }
 
 /// Adds a column that numbers the rows of each partition from 1.

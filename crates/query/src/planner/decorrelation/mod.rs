@@ -26,7 +26,6 @@ use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, ScalarValue, not_impl_err};
-use datafusion::execution::SessionState;
 use datafusion::functions_aggregate::expr_fn::{count, first_value};
 use datafusion::logical_expr::expr::{Case, SetQuantifier};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
@@ -37,23 +36,22 @@ use datafusion::logical_expr::{
 use silt_sql::error::to_datafusion;
 use silt_sql::functions::limits::ONLY_ROW;
 
-use self::domain::{Domain, FreshNames, column, columns_of, filtered, joined, projected, relabelled};
+use self::domain::{Domain, FreshNames, column, columns_of, filtered, has_rows, joined, projected, relabelled};
 pub(super) use self::domain::{is_repeatable_step, reads_work_table};
 pub(super) use self::references::{MarksLateral, is_correlated};
 use self::references::{as_lateral, as_outer, subquery_in};
 use super::checks::allow;
 use super::rewrite::each_root;
 
-pub(super) fn apply(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
-    Decorrelator { names: FreshNames::default(), state }.rewrite(plan)
+pub(super) fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
+    Decorrelator { names: FreshNames::default() }.rewrite(plan)
 }
 
-struct Decorrelator<'a> {
+struct Decorrelator {
     names: FreshNames,
-    state: &'a SessionState,
 }
 
-impl Decorrelator<'_> {
+impl Decorrelator {
     /// A plan that has nothing to unnest is returned untouched, so its scalar subqueries keep their addresses.
     fn rewrite(&mut self, node: LogicalPlan) -> Result<LogicalPlan> {
         if !has_work(&node) {
@@ -135,7 +133,7 @@ impl Decorrelator<'_> {
             let rows = projected(push::through(inner, &domain, &self.names)?, [restored, own_columns].concat())?;
             join.filter.into_iter().try_fold(rows, filtered)?
         } else {
-            let domain = Domain::of_distinct_values(&mut outer, &inner, None, &self.names, self.state)?;
+            let domain = Domain::of_distinct_values(&mut outer, &inner, None, &self.names)?;
             let results = push::through(inner, &domain, &self.names)?;
             let rows = joined(outer, results, join.join_type, domain.matches_outer_row().chain(join.filter))?;
             projected(rows, columns_of(&join.schema))?
@@ -171,7 +169,8 @@ impl Decorrelator<'_> {
                 return Ok(binary_expr(left, op, right));
             }
             Expr::ScalarFunction(mut call)
-                if call.name() == "coalesce" && call.args[1..].iter().any(|it| has_risky_subquery(it, rows)) =>
+                if call.name() == "coalesce"
+                    && call.args[1..].iter().any(|it| references::has_fallible_subquery(it, rows.schema())) =>
             {
                 let mut guard = guard.cloned();
                 for operand in &mut call.args {
@@ -243,13 +242,11 @@ impl Decorrelator<'_> {
     }
 
     fn exists(&mut self, query: LogicalPlan, rows: &mut LogicalPlan, guard: Option<&Expr>) -> Result<Expr> {
-        let row_count = self.names.fresh("count");
-        let totals = vec![count(lit(1)).alias(&row_count)];
         if !is_correlated(&query) {
-            let counted = LogicalPlanBuilder::from(query).limit(0, Some(1))?.aggregate(Vec::<Expr>::new(), totals)?;
-            return Ok(references::scalar_subquery(counted.build()?).gt(lit(0_i64)));
+            return has_rows(query, &self.names);
         }
-        self.join_results(query, totals, rows, guard)?;
+        let row_count = self.names.fresh("count");
+        self.join_results(query, vec![count(lit(1)).alias(&row_count)], rows, guard)?;
         Ok(column(&row_count).is_not_null())
     }
 
@@ -288,12 +285,18 @@ impl Decorrelator<'_> {
         rows: &mut LogicalPlan,
         guard: Option<&Expr>,
     ) -> Result<()> {
-        let domain = Domain::of_distinct_values(rows, &query, guard, &self.names, self.state)?;
+        let domain = Domain::of_distinct_values(rows, &query, guard, &self.names)?;
+        // What does not depend on the outer row would be computed even for an empty domain.
+        let may_fail_unasked = guard.is_some() && references::may_fail_in(&query, |node| !is_correlated(node));
         let mut results = push::through(query, &domain, &self.names)?;
         if !totals.is_empty() {
             results = LogicalPlanBuilder::from(results).aggregate(domain.columns(), totals)?.build()?;
         }
-        *rows = joined(rows.clone(), self.rewrite(results)?, JoinType::Left, domain.matches_outer_row())?;
+        results = self.rewrite(results)?;
+        if may_fail_unasked {
+            results = filtered(results, has_rows(domain.rows.clone(), &self.names)?)?;
+        }
+        *rows = joined(rows.clone(), results, JoinType::Left, domain.matches_outer_row())?;
         Ok(())
     }
 }

@@ -19,6 +19,7 @@ use silt_sql::functions::arithmetic::{FLOAT_DIV, FLOAT_REM, NUMERIC_DIV, NUMERIC
 
 use crate::planner::rewrite::each_expr;
 use crate::planner::workarounds::draws::has_volatile_expression;
+use crate::planner::workarounds::filters::may_fail;
 
 pub(super) struct Reference {
     /// The column's type when the subquery was planned.
@@ -75,6 +76,25 @@ pub(super) fn is_risky(expr: &Expr, outer: &DFSchema) -> bool {
     (found.is_ok_and(|walk| walk == TreeNodeRecursion::Stop) && is_correlated(query))
         || matches!(expr, Expr::InSubquery(InSubquery { expr: needle, .. }) | Expr::SetComparison(SetComparison { expr: needle, .. })
             if divides_or_parses(needle, outer))
+}
+
+/// Whether an expression has a subquery that could fail in any way. The engine itself guards an uncorrelated scalar one.
+pub(super) fn has_fallible_subquery(root: &Expr, outer: &DFSchema) -> bool {
+    let is_one = |expr: &Expr| match expr {
+        Expr::ScalarSubquery(query) => is_correlated(&query.subquery) && may_fail_in(&query.subquery, |_| true),
+        _ => subquery_in(expr).is_some_and(|query| may_fail(expr, outer) || may_fail_in(&query.subquery, |_| true)),
+    };
+    root.exists(|expr| Ok(is_one(expr))).expect("the search cannot fail")
+}
+
+/// Whether one of the chosen nodes of a plan, or of its subqueries, could fail for some row.
+pub(super) fn may_fail_in(plan: &LogicalPlan, is_chosen: impl Fn(&LogicalPlan) -> bool) -> bool {
+    let found = plan.apply_with_subqueries(|node| {
+        let schema = merge_schema(&node.inputs());
+        let is_found = node.expressions().iter().any(|root| may_fail(root, &schema)) && is_chosen(node);
+        Ok(if is_found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+    });
+    found.is_ok_and(|walk| walk == TreeNodeRecursion::Stop)
 }
 
 fn divides_or_parses(root: &Expr, schema: &DFSchema) -> bool {

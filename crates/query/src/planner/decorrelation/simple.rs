@@ -16,9 +16,12 @@ use datafusion::logical_expr::{BinaryExpr, Expr, FetchType, LogicalPlan, Operato
 use itertools::Itertools;
 
 use super::references::{
-    draws_for_each_row, each_subexpression, free_references, is_correlated, is_risky, provides, subqueries_of,
-    subquery_in,
+    draws_for_each_row, each_subexpression, free_references, has_fallible_subquery, is_correlated, is_risky, provides,
+    subqueries_of, subquery_in,
 };
+
+/// Each guard tests all the operands before it again, so a longer chain of subqueries is guarded only if one divides or parses.
+const MAX_GUARDED_OPERANDS: usize = 4;
 
 /// Whether all the subqueries of a plan are simple.
 pub(crate) fn are_all_simple(plan: &LogicalPlan) -> bool {
@@ -31,10 +34,32 @@ pub(crate) fn are_all_simple(plan: &LogicalPlan) -> bool {
 /// and the outer side of its conditions for every outer row, whatever `CASE` it is in.
 pub(crate) fn has_risks(plan: &LogicalPlan) -> bool {
     let found = plan.apply_with_subqueries(|node| {
-        let is_found = subqueries_of(node).iter().any(|expr| is_risky(expr, &merge_schema(&node.inputs())));
+        let subqueries = subqueries_of(node);
+        if subqueries.is_empty() {
+            return Ok(TreeNodeRecursion::Continue);
+        }
+        let schema = merge_schema(&node.inputs());
+        let mut is_found = subqueries.iter().any(|expr| is_risky(expr, &schema));
+        each_subexpression(node, |expr| {
+            let guarded = Vec::from_iter(guarded_operands(expr).into_iter().filter(|operand| has_subquery(operand)));
+            is_found |=
+                guarded.len() <= MAX_GUARDED_OPERANDS && guarded.iter().any(|it| has_fallible_subquery(it, &schema));
+        });
         Ok(if is_found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
     });
     found.is_ok_and(|walk| walk == TreeNodeRecursion::Stop)
+}
+
+/// The operands of a `CASE` or a `coalesce` that only some rows reach.
+fn guarded_operands(expr: &Expr) -> Vec<&Expr> {
+    match expr {
+        Expr::Case(case) => {
+            let branches = case.when_then_expr.iter().flat_map(|(when, then)| [when, then]);
+            branches.skip(1).chain(&case.else_expr).map(|operand| &**operand).collect()
+        }
+        Expr::ScalarFunction(call) if call.name() == "coalesce" => call.args.iter().skip(1).collect(),
+        _ => Vec::new(),
+    }
 }
 
 fn is_simple(expr: &Expr, node: &LogicalPlan) -> bool {

@@ -11,7 +11,7 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
 use super::names;
-use super::syntax::{MERGED_MARK, binary, call, last_name, mark, mark_as, name_of, quoted};
+use super::syntax::{MERGED_MARK, WIDER_MARK, binary, call, last_name, mark, mark_as, name_of, quoted};
 
 /// The most columns that are listed for one query. In nested subqueries, each `*` can double their number.
 const MAX_COLUMNS_LISTED: usize = 200_000;
@@ -36,7 +36,10 @@ pub(crate) struct Visible {
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum MergedType {
     OfOneSide,
+    /// The kept side's column, with a cast if it needs one.
     Common,
+    /// The same, but an inner join takes the other side's column if that needs no cast, as PostgreSQL does.
+    OfWiderSide,
 }
 
 pub(crate) struct VisibleColumns<'a> {
@@ -197,15 +200,20 @@ pub(crate) fn merging(operator: &mut JoinOperator, ty: MergedType) -> Option<(&m
     fn widened(kept: Expr, other: Expr) -> Expr {
         mark_as(&mut call("coalesce", [kept, other]), MERGED_MARK)
     }
+    fn wider(left: Expr, right: Expr) -> Expr {
+        mark_as(&mut call("coalesce", [left, right]), WIDER_MARK)
+    }
+    let is_inner = matches!(operator, Join(_) | Inner(_));
     let (constraint, merge): (_, MergeKeys) = match operator {
         FullOuter(constraint) => (constraint, either),
         Join(constraint) | Inner(constraint) | Left(constraint) | LeftOuter(constraint) => match ty {
             MergedType::OfOneSide => (constraint, |left, _| left),
-            MergedType::Common => (constraint, widened),
+            MergedType::OfWiderSide if is_inner => (constraint, wider),
+            MergedType::Common | MergedType::OfWiderSide => (constraint, widened),
         },
         Right(constraint) | RightOuter(constraint) => match ty {
             MergedType::OfOneSide => (constraint, |_, right| right),
-            MergedType::Common => (constraint, |left, right| widened(right, left)),
+            MergedType::Common | MergedType::OfWiderSide => (constraint, |left, right| widened(right, left)),
         },
         _ => return None,
     };

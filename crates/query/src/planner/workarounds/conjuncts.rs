@@ -12,16 +12,15 @@ use datafusion::physical_expr::expressions::{
 };
 use datafusion::physical_expr::{PhysicalExpr, conjunction, split_conjunction};
 use datafusion::physical_plan::filter::{FilterExec, FilterExecBuilder};
-use silt_scan::leaf::ScanExec;
 
 use crate::Plan;
 
 /// Each step is an operator, and a plan must not grow as deep as a condition is long.
 const MAX_STEPS: usize = 16;
 
-/// Turns a filter into several, one above the other. One just above a scan is fused, which tests its conditions in turn.
+/// Turns a filter into several, one above the other. Even one just above a scan, since a plan may not stay fused.
 pub(super) fn test_in_turn(plan: Plan) -> Result<Transformed<Plan>> {
-    let Some(filter) = plan.downcast_ref::<FilterExec>().filter(|filter| !filter.input().is::<ScanExec>()) else {
+    let Some(filter) = plan.downcast_ref::<FilterExec>() else {
         return Ok(Transformed::no(plan));
     };
     let conditions = split_conjunction(filter.predicate());

@@ -3,6 +3,8 @@
 //! [`apply`] is the optimiser's last step, so pushdown has seen the plain operators, and a scan keeps them to prune by. The
 //! conditions of a filter stay apart, since they are [tested in turn](super::conjuncts). `guards.slt` shows when this can go.
 
+use std::collections::BTreeSet;
+
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::utils::{conjunction, merge_schema, split_binary_owned, split_conjunction};
@@ -49,16 +51,18 @@ pub(crate) fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
 }
 
 /// The simplifier would make `(x OR y) AND g` of `(g AND x) OR (g AND y)`, and `x AND (g OR h)` of `(g AND x) OR (h AND x)`. So before
-/// it runs, what both sides begin with is put in front, and nothing else that may fail is left for it to take out.
+/// it runs, what both sides begin with is put in front, and nothing else that may fail is left for it to take out. A join's
+/// key is taken out all the same, as in PostgreSQL, since the join would otherwise try every pair of rows.
 pub(crate) fn keep_guards_first(expr: Expr, schema: &DFSchema) -> Expr {
     let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) = &expr else { return expr };
     let (ours, theirs) = (split_conjunction(left), split_conjunction(right));
     let is_shared = |it: &Expr| theirs.contains(&it) && !it.is_volatile();
-    if !ours.iter().any(|it| is_shared(it) && may_fail(it, schema)) {
+    let must_stay = |it: &Expr| may_fail(it, schema) && !equates_two_tables(it);
+    if !ours.iter().any(|it| is_shared(it) && must_stay(it)) {
         return expr;
     }
     let start = ours.iter().zip(&theirs).take_while(|(a, b)| a == b && is_shared(a)).count();
-    let harmless = ours[start..].iter().filter(|it| is_shared(it) && !may_fail(it, schema));
+    let harmless = ours[start..].iter().filter(|it| is_shared(it) && !must_stay(it));
     let front = Vec::from_iter(ours[..start].iter().chain(harmless).copied());
     let rest = |side: &[&Expr]| conjunction(side.iter().filter(|it| !front.contains(it)).map(|&it| it.clone()));
     let either = rest(&ours).zip(rest(&theirs)).map(|(left, right)| {
@@ -66,6 +70,14 @@ pub(crate) fn keep_guards_first(expr: Expr, schema: &DFSchema) -> Expr {
         if shares_more { LazyOperator::Or.call([left, right]) } else { left.or(right) }
     });
     conjunction(front.iter().map(|&it| it.clone()).chain(either)).expect("something is shared")
+}
+
+fn equates_two_tables(condition: &Expr) -> bool {
+    let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) = condition else { return false };
+    let [ours, theirs] =
+        [left, right].map(|side| BTreeSet::from_iter(side.column_refs().into_iter().map(|it| &it.relation)));
+    let reads_a_table = |side: &Expr| side.any_column_refs() || side.contains_outer();
+    reads_a_table(left) && reads_a_table(right) && ours.is_disjoint(&theirs)
 }
 
 fn has_logic(node: &LogicalPlan) -> Result<bool> {
