@@ -9,4 +9,4 @@
 **Test.** `delta.many_query_nodes_that_read_the_delta_at_once_keep_delta_nodes_within_their_memory`.
 
 **Cost.** A node of 1 GiB builds three replies at once instead of sixteen. Readers that stop with all the room in flight delay the others' fetches until their connections time out,
-which takes up to 20 s. The room is not set aside from the node's other budgets.
+which takes up to 20 s. One reader alone could do that, which led to [F-55](f-55-a-paused-reader-holds-up-the-others.md). The room is not set aside from the node's other budgets.

@@ -4,6 +4,7 @@
 //! kind of call cannot be left out by mistake.
 
 use std::collections::HashMap;
+use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio_rustls::TlsAcceptor;
 use tonic::Status;
 use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
-use tonic::transport::server::TcpIncoming;
+use tonic::transport::server::{TcpConnectInfo, TcpIncoming, TlsConnectInfo};
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity, Server};
 
 use crate::handshakes::{self, HANDSHAKE_TIMEOUT};
@@ -156,30 +157,40 @@ async fn answer(
         async move { Ok(tonic::Response::new(routes.answer(&method, request.into_inner()).await)) }
     });
     let mut server = tonic::server::Grpc::new(Opaque).max_decoding_message_size(MAX_MESSAGE_BYTES);
-    let kept = Arc::<Permits>::default();
-    let response = KEPT.scope(kept.clone(), server.unary(service, request)).await;
-    if kept.lock().is_empty() {
+    let secured = request.extensions().get::<TlsConnectInfo<TcpConnectInfo>>().map(TlsConnectInfo::get_ref);
+    let caller = secured.or(request.extensions().get()).and_then(TcpConnectInfo::remote_addr);
+    let call = Arc::new(IncomingCall { caller, permits: Mutex::default() });
+    let response = CALL.scope(call.clone(), server.unary(service, request)).await;
+    if call.permits.lock().is_empty() {
         return response;
     }
-    let attach = move |bytes| Bytes::from_owner(Unsent { bytes, _permits: kept.clone() });
+    let attach = move |bytes| Bytes::from_owner(Unsent { bytes, _call: call.clone() });
     response.map(|body| tonic::body::Body::new(body.map_frame(move |frame| frame.map_data(&attach))))
 }
 
-type Permits = Mutex<Vec<OwnedSemaphorePermit>>;
+struct IncomingCall {
+    caller: Option<SocketAddr>,
+    permits: Mutex<Vec<OwnedSemaphorePermit>>,
+}
 
 tokio::task_local! {
-    static KEPT: Arc<Permits>;
+    static CALL: Arc<IncomingCall>;
+}
+
+/// The far end of the connection whose request this task is answering. On any other network it is unknown.
+pub fn caller() -> Option<SocketAddr> {
+    CALL.try_with(|call| call.caller).ok().flatten()
 }
 
 /// Keeps the permit until the reply to the request that this task is answering has been written to its socket, or given up.
 /// On any other network it is dropped at once.
 pub fn keep_until_sent(permit: OwnedSemaphorePermit) {
-    KEPT.try_with(|kept| kept.lock().push(permit)).ok();
+    CALL.try_with(|call| call.permits.lock().push(permit)).ok();
 }
 
 struct Unsent {
     bytes: Bytes,
-    _permits: Arc<Permits>,
+    _call: Arc<IncomingCall>,
 }
 
 impl AsRef<[u8]> for Unsent {

@@ -1,10 +1,16 @@
 //! Bounds the memory of the rows that the node has read for other nodes, and has yet to send.
 //!
-//! A reply's size is known only once it is built. So a few are built at a time, and each keeps its place among those until
-//! there is room for it among the unsent. A reply larger than all of that room is sent alone.
+//! A reply's size is known only once it is built. So a few are built at a time, and each keeps its turn among those until
+//! there is room for it among the unsent.
+//!
+//! A caller that is paused, cut off or slow keeps what it has been given. So each has a *share* of about half of the turns and
+//! half of the room, and waits for that first. A larger reply counts as a whole share, and thus fits beside any one other caller's.
 
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::FOREGROUND_THREADS;
@@ -15,30 +21,89 @@ const LARGE_REPLY_BYTES: u64 = 32 << 20;
 const LEAST_BUILDERS: usize = 3;
 
 pub struct ReplyMemory {
+    whole: ReplyLimits,
+    shares: Mutex<BTreeMap<Option<SocketAddr>, ReplyLimits>>,
+    share_builders: usize,
+    share_kib: usize,
+}
+
+#[derive(Clone)]
+struct ReplyLimits {
     builders: Arc<Semaphore>,
     unsent_kib: Arc<Semaphore>,
-    total_kib: u32,
+}
+
+/// The right to build one reply.
+pub struct TurnToBuild {
+    share: ReplyLimits,
+    _permits: [OwnedSemaphorePermit; 2],
+}
+
+pub type RoomToSend = [OwnedSemaphorePermit; 2];
+
+impl ReplyLimits {
+    fn new(builders: usize, unsent_kib: usize) -> Self {
+        Self { builders: Arc::new(Semaphore::new(builders)), unsent_kib: Arc::new(Semaphore::new(unsent_kib)) }
+    }
+
+    /// Whatever holds a turn or room, or waits for either, has a reference to this.
+    fn is_in_use(&self) -> bool {
+        Arc::strong_count(&self.unsent_kib) > 1
+    }
 }
 
 impl ReplyMemory {
     pub fn new(settings: &DeltaSettings) -> Self {
         let total_bytes = settings.job_memory_bytes / 2;
         let builders = ((total_bytes / LARGE_REPLY_BYTES) as usize).clamp(LEAST_BUILDERS, FOREGROUND_THREADS);
-        let total_kib = (total_bytes >> 10).clamp(1, 1 << 28) as u32;
+        let share_kib = ((total_bytes / 2) >> 10).clamp(1, 1 << 27) as usize;
         Self {
-            builders: Arc::new(Semaphore::new(builders)),
-            unsent_kib: Arc::new(Semaphore::new(total_kib as usize)),
-            total_kib,
+            whole: ReplyLimits::new(builders, 2 * share_kib),
+            shares: Mutex::default(),
+            share_builders: builders.div_ceil(2),
+            share_kib,
         }
     }
 
-    pub async fn turn_to_build(&self) -> OwnedSemaphorePermit {
-        self.builders.clone().acquire_owned().await.expect("it is never closed")
+    pub async fn turn_to_build(&self, caller: Option<SocketAddr>) -> TurnToBuild {
+        let share = {
+            let mut shares = self.shares.lock();
+            shares.retain(|_, share| share.is_in_use());
+            shares.entry(caller).or_insert_with(|| ReplyLimits::new(self.share_builders, self.share_kib)).clone()
+        };
+        TurnToBuild { _permits: [take(&share.builders, 1).await, take(&self.whole.builders, 1).await], share }
     }
 
-    /// The caller must hold no other room, or it could wait for itself.
-    pub async fn room_to_send(&self, size_bytes: usize) -> OwnedSemaphorePermit {
-        let kib = (size_bytes >> 10).min(self.total_kib as usize) as u32;
-        self.unsent_kib.clone().acquire_many_owned(kib).await.expect("it is never closed")
+    /// The request must hold no other room, or it could wait for itself.
+    pub async fn room_to_send(&self, turn: TurnToBuild, size_bytes: usize) -> RoomToSend {
+        let kib = (size_bytes >> 10).min(self.share_kib) as u32;
+        [take(&turn.share.unsent_kib, kib).await, take(&self.whole.unsent_kib, kib).await]
+    }
+}
+
+async fn take(semaphore: &Arc<Semaphore>, count: u32) -> OwnedSemaphorePermit {
+    semaphore.clone().acquire_many_owned(count).await.expect("it is never closed")
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_caller_that_reads_no_reply_holds_up_only_itself() {
+        let memory = ReplyMemory::new(&DeltaSettings { job_memory_bytes: 200 << 20, ..DeltaSettings::default() });
+        let reply = async |port: u16, size_bytes: usize| {
+            let turn = memory.turn_to_build(Some(([127, 0, 0, 1], port).into())).await;
+            memory.room_to_send(turn, size_bytes).await
+        };
+        let mut unread = Vec::from_iter((0..20).map(|_| Box::pin(reply(1, 20 << 20))));
+        let held = Vec::from_iter(unread.iter_mut().filter_map(|reply| reply.now_or_never()));
+        assert_eq!(held.len(), 2);
+        assert!(reply(2, 500 << 20).now_or_never().is_some());
+
+        let _second = reply(2, 50 << 20).now_or_never().unwrap();
+        assert!(reply(3, 20 << 20).now_or_never().is_none(), "the sum is still bounded");
     }
 }

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use silt_core::{JobId, Lsn, Result, TabletId};
-use silt_host::grpc::keep_until_sent;
+use silt_host::grpc::{caller, keep_until_sent};
 use silt_host::rpc::Routes;
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
 use super::pack_writer;
+use super::replies::RoomToSend;
 use super::{DeltaState, Mailbox};
 use crate::Want;
 use crate::checkpoint::StoredTablet;
@@ -68,9 +68,7 @@ async fn answer<Q: ReadRequest>(
         (rehydrated, _, room) = read_all(&node, at, mailboxes, questions).await;
         refusals.into_iter().zip(rehydrated).for_each(|(refusal, answer)| *refusal = answer);
     }
-    if let Some(room) = room {
-        keep_until_sent(room);
-    }
+    room.into_iter().flatten().for_each(keep_until_sent);
     Ok(answers)
 }
 
@@ -80,9 +78,9 @@ async fn read_all<Q: ReadRequest>(
     at: Lsn,
     mailboxes: Vec<Result<Arc<Mailbox>>>,
     questions: Vec<(TabletId, Q)>,
-) -> (Vec<Result<Q::Answer>>, Vec<(TabletId, Q)>, Option<OwnedSemaphorePermit>) {
+) -> (Vec<Result<Q::Answer>>, Vec<(TabletId, Q)>, Option<RoomToSend>) {
     // The thread has the turn, because it goes on even if the request is dropped.
-    let turn = if Q::HAS_ROWS { Some(node.replies.turn_to_build().await) } else { None };
+    let turn = if Q::HAS_ROWS { Some(node.replies.turn_to_build(caller()).await) } else { None };
     let answering = node.host.cores.foreground(move || {
         let answers = Vec::from_iter(
             mailboxes.into_iter().zip(&questions).map(|(mailbox, (_, asked))| asked.read(&*mailbox?, at)),
@@ -92,8 +90,8 @@ async fn read_all<Q: ReadRequest>(
         (answers, questions, sent_bytes, turn)
     });
     let (answers, questions, sent_bytes, turn) = answering.await;
-    let room = if turn.is_some() { Some(node.replies.room_to_send(sent_bytes).await) } else { None };
-    (answers, questions, room)
+    let Some(turn) = turn else { return (answers, questions, None) };
+    (answers, questions, Some(node.replies.room_to_send(turn, sent_bytes).await))
 }
 
 async fn reached(node: Arc<DeltaState>, ask: Ask<HasApplied>) -> Result<Vec<Result<()>>> {
