@@ -25,8 +25,12 @@ pub fn has_been_full() -> bool {
     HAS_BEEN_FULL.load(Ordering::Relaxed)
 }
 
+pub fn is_lack_of_room(error: &Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
+
 fn note_if_full(error: &Error) {
-    if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) {
+    if is_lack_of_room(error) {
         HAS_BEEN_FULL.store(true, Ordering::Relaxed);
     }
 }

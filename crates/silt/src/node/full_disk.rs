@@ -3,6 +3,7 @@
 //! The process replaces itself with a new one of the same id and arguments. So nothing that the failed write has touched
 //! lives on, and the node recovers just as it does from a crash. The new process listens on no port until it has room.
 
+use std::io::Result;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
@@ -27,10 +28,11 @@ pub fn restart_if_full(error: &anyhow::Error) {
     }
 }
 
-/// Returns at once, unless this process has replaced one whose disk was full.
-pub async fn until_room(folder: &Path) {
+/// Returns at once, unless this process has replaced one whose disk was full. It fails if room is no longer what is lacking,
+/// as when the folder has been removed. The node must then be started afresh, so that it takes a new lock.
+pub async fn until_room(folder: &Path) -> Result<()> {
     if std::env::var_os(RESTARTED).is_none() {
-        return;
+        return Ok(());
     }
     // The probe does not go through a `Folder`, or any later failure would be blamed on the disk.
     let probe = folder.join(PROBE_NAME);
@@ -38,8 +40,8 @@ pub async fn until_room(folder: &Path) {
         sleep(PROBE_INTERVAL).await;
         let written = std::fs::write(&probe, vec![1; PROBE_BYTES]);
         std::fs::remove_file(&probe).ok();
-        if written.is_ok() {
-            return tracing::info!("this node's disk has room again");
+        if !written.as_ref().is_err_and(silt_host::disk::is_lack_of_room) {
+            return written.inspect(|()| tracing::info!("this node's disk has room again"));
         }
     }
 }

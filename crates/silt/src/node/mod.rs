@@ -62,8 +62,9 @@ async fn run_once(options: NodeOptions) -> Result<()> {
     for path in options.pid_file.iter().chain([&folder.join("lock")]) {
         pid_file::claim(path).await?;
     }
-    if stop.run_until_cancelled(full_disk::until_room(&folder.join("disk"))).await.is_none() {
-        return Ok(());
+    match stop.run_until_cancelled(full_disk::until_room(&folder.join("disk"))).await {
+        Some(waited) => waited.with_context(|| folder.display().to_string())?,
+        None => return Ok(()),
     }
 
     let (member, sockets) = options.bind().await?;
