@@ -19,18 +19,23 @@ pub(super) struct NewChunks(BTreeMap<TableId, u64>);
 impl NewChunks {
     /// The memory of those that one entry begins. `writes` are its tables and their rows, and `catalog` is the one after it.
     pub fn charge(&mut self, catalog: &Catalog, decisions: &[Decision], writes: &[(TableId, u64)]) -> u64 {
-        let mut created = None;
+        let (mut created, mut changes) = (None, BTreeMap::<_, u64>::new());
         for decision in decisions {
             let Decision::Edit(edit) = decision else { continue };
             match edit {
                 Edit::CreateTable { table, .. } | Edit::AlterTable { table, .. } | Edit::TruncateTable { table } => {
-                    let tablets = catalog.tables.get(table).map_or(0, |table| table.tablets.len());
-                    *self.0.entry(*table).or_default() += tablets as u64;
+                    *changes.entry(*table).or_default() += 1;
                     created = if matches!(edit, Edit::CreateTable { .. }) { Some(*table) } else { created };
                 }
                 Edit::DropTable { table } => drop(self.0.remove(table)),
                 _ => {}
             }
+        }
+        for (id, count) in changes {
+            let Some(tablets) = catalog.tables.get(&id).map(|table| table.tablets.len() as u64) else { continue };
+            // However much DDL has gone before this entry, it has left each tablet only one chunk to begin.
+            let left = self.0.entry(id).or_default();
+            *left = (*left).min(tablets) + count * tablets;
         }
         let mut bytes = 0;
         for &(id, rows) in writes {
