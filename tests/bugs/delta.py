@@ -139,3 +139,50 @@ def wide_chunks_that_are_begun_while_the_delta_nodes_pause_stay_within_their_mem
         assert rows >= 2000 and patiently(connection, "SELECT count(*) FROM t") == [(rows,)]
         happens(lambda: max(map(peak_mib, nodes)) > 1024, 15)
         assert_within_memory(cluster, f"after {rows // 200} commits")
+
+
+@case
+def a_query_node_that_pauses_in_cold_scans_holds_up_no_other():
+    """F-55. One is paused while it fetches 600 MB of unfolded rows. The other goes on writing and reading a small table."""
+    with Cluster("--query-nodes", 2, "--query-memory", "16GiB", *SMALL) as cluster:
+        other, tables = cluster.connect(1), [f"t{number}" for number in range(15)]
+        other.execute("ALTER SYSTEM SET folding = off")
+        other.execute("CREATE TABLE small (k INT PRIMARY KEY)")
+        for table in tables:
+            other.execute(f"CREATE TABLE {table} (k INT PRIMARY KEY, pad TEXT) WITH (tablets = 2)")
+            patiently(other, f"INSERT INTO {table} SELECT k, repeat(md5(k::text), 32) FROM generate_series(1, 40000) k")
+        scanners = [cluster.connect(0) for _ in tables]
+        for connection in (other, *scanners):
+            connection.execute("SET silt.distribute = never")
+        paused, deltas, longest = cluster.nodes("query")[0], cluster.nodes("delta"), 0
+        sent_bytes = lambda: sum(metric(node, "silt_delta_sent_bytes_total") for node in deltas)
+        with concurrent.futures.ThreadPoolExecutor(len(tables)) as pool:
+            before = sent_bytes()
+            sums = pool.map(lambda scanner, table: patiently(scanner, f"SELECT sum(octet_length(pad)) FROM {table}"), scanners, tables)
+            until(lambda: sent_bytes() > before + 10_000_000)
+            cluster.signal(paused, signal.SIGSTOP)
+            end, rows = time.monotonic() + 5, 0
+            while (began := time.monotonic()) < end:
+                rows += 1
+                assert patiently(other, f"INSERT INTO small VALUES ({rows})") == "INSERT 0 1"
+                assert patiently(other, "SELECT count(DISTINCT k) FROM small") == [(rows,)]
+                longest = max(longest, time.monotonic() - began)
+            cluster.signal(paused, signal.SIGCONT)
+            sums = list(sums)
+        assert longest < 6, f"a query of the other node took {longest:.0f} s"
+        assert sums == [[(40_000 * 1024,)]] * len(tables), f"the scans gave {sums}"
+
+
+@case
+def a_table_that_grew_a_column_at_a_time_is_not_charged_for_chunks_that_it_never_begins():
+    """F-57. The delta nodes are paused, so that only the log's estimate counts. The rows take about 40 MB."""
+    with Cluster("--query-nodes", 1, *SMALL) as cluster:
+        connection = cluster.connect()
+        connection.execute("CREATE TABLE t (k INT PRIMARY KEY) WITH (tablets = 16)")
+        for number in range(600):
+            connection.execute(f"ALTER TABLE t ADD c{number} INT")
+        for node in cluster.nodes("delta"):
+            cluster.signal(node, signal.SIGSTOP)
+        for number in range(50):
+            got = outcome(connection, f"INSERT INTO t (k) SELECT {number * 160} + generate_series(1, 160)")
+            assert got == "INSERT 0 160", f"after {number * 160} rows, a write gave {got}"

@@ -596,3 +596,24 @@ def a_cluster_whose_only_disk_has_filled_comes_back_by_itself():
             assert happens(lambda: set(states().values()) == {"up"}, 60), f"a minute after there was room: {states()}"
             has_row = lambda: outcome(connection, "SELECT v FROM t WHERE k = -1") == [("acknowledged",)]
             assert happens(has_row, 60), "the row that was acknowledged cannot be read"
+
+
+@case
+def a_log_node_that_waits_for_room_can_be_emptied_and_started():
+    """F-56. The operator makes room by removing all that the node has, which the others can give it again."""
+    with cluster("--query-nodes", 1) as c:
+        connection = c.connect()
+        run(connection, "CREATE TABLE t (k INT PRIMARY KEY, v TEXT)")
+        c.kill(named(c, "log-1"))
+        with small_disk(f"{c.dir}/log-1", "32m") as disk:
+            c.silt("start", "log-1")
+            until(lambda: named(c, "log-1")["state"] == "up")
+            fill(disk)
+            until(lambda: outcome(connection, f"INSERT INTO t VALUES (1, '{os.urandom(20_000).hex()}')") and named(c, "log-1")["state"] == "down")
+            time.sleep(3)
+            shutil.rmtree(f"{disk}/disk")
+            os.remove(f"{disk}/filler")
+            time.sleep(3)
+            is_back = comes_up(c, 60) and happens(lambda: named(c, "log-1")["state"] == "up", 60)
+            c.kill(named(c, "log-1"))
+            assert is_back, "the node did not start, though it had room"
