@@ -617,3 +617,19 @@ def a_log_node_that_waits_for_room_can_be_emptied_and_started():
             is_back = comes_up(c, 60) and happens(lambda: named(c, "log-1")["state"] == "up", 60)
             c.kill(named(c, "log-1"))
             assert is_back, "the node did not start, though it had room"
+
+
+@case
+def a_leader_that_is_told_to_stop_does_so_although_its_disk_is_full():
+    """F-58. It meets the full disk only as it hands over. Each log node has a disk of its own."""
+    with cluster("--query-nodes", 1, "--set", "fold.checkpoint_interval=1h") as c, contextlib.ExitStack() as disks:
+        for node in c.nodes("log"):
+            c.kill(node)
+            disks.enter_context(small_disk(f"{c.dir}/{node['name']}", "32m"))
+            c.silt("start", node["name"])
+            until(lambda: named(c, node["name"])["state"] == "up")
+        until(lambda: any(node["leader"] for node in c.nodes("log")))
+        leader = c.leader()
+        fill(f"{c.dir}/{leader['name']}")
+        c.signal(leader, signal.SIGTERM)
+        assert happens(lambda: not os.path.exists(f"/proc/{leader['pid']}"), 30), "it is still there, and will start again once it has room"

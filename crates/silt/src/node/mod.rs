@@ -17,6 +17,7 @@ use anyhow::{Context, Result};
 use silt_core::catalog::Role;
 use silt_host::Host;
 use silt_store::{ExternalStores, Store};
+use tokio_util::sync::CancellationToken;
 
 pub use self::http::{Health, NodeStatus, Vitals, serve as serve_http};
 pub use self::options::NodeOptions;
@@ -40,16 +41,19 @@ pub fn thread_counts(options: &NodeOptions) -> ThreadCounts {
 }
 
 pub async fn run(options: NodeOptions) -> Result<()> {
-    let is_log = options.role == Role::Log;
-    let outcome = run_once(options).await;
-    if is_log && let Err(error) = &outcome {
+    let (is_log, stop) = (options.role == Role::Log, process::stop_signal()?);
+    let outcome = run_once(options, stop.clone()).await;
+    if is_log
+        && !stop.is_cancelled()
+        && let Err(error) = &outcome
+    {
         full_disk::restart_if_full(error);
     }
     outcome
 }
 
-async fn run_once(options: NodeOptions) -> Result<()> {
-    let (stop, retire) = (process::stop_signal()?, process::retire_signal()?);
+async fn run_once(options: NodeOptions, stop: CancellationToken) -> Result<()> {
+    let retire = process::retire_signal()?;
     if options.role != Role::Query {
         process::exit_on_panic();
     }
