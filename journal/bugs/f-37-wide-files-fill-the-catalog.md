@@ -7,6 +7,13 @@ log's leader 860 MiB. Near the limit they folded three tablets a second.
 reading and arithmetic, and no profile was taken.
 
 **Tried.** Counting the true memory of small vectors ([O-33](o-33-wide-chunks-after-alter.md)) was not enough. Bounds cannot be left out for some columns, because that list also says which
-columns a file has. A limit on one table's tablets times columns would only take more tables to pass. It needs a compact form of the list, shared between a process's catalogs, and a budget.
+columns a file has. A limit on one table's tablets times columns would only take more tables to pass.
 
-**Test.** `delta.wide_tables_of_many_tablets_fold_within_the_memory`, which is expected to fail.
+**Partly fixed.** The list is now kept encoded, in groups of 32 columns, and a group is decoded only when it is used. No format has changed. Two such tables then folded to the end, in 2,171 jobs, and
+the delta nodes stayed under 880 MiB. Without that they reached 1,155 MiB after 854 jobs. By arithmetic a file of 1,500 columns now takes 20 to 30 kB instead of 170, or more if its bounds are long texts.
+
+**What is left.** The catalog still has no budget, so several times as many files would pass the limit again. That has not been run.
+
+**Cost.** Storing or sending a file's entry decodes its list first. That has not been timed. A group that has been used is held in both forms.
+
+**Test.** `delta.wide_tables_of_many_tablets_fold_within_the_memory`, which is now too small to show the bug, and `file_columns::tests`.

@@ -202,7 +202,7 @@ impl Stream {
                 runner: "delta".into(),
                 output: None,
             })));
-            let (id, columns, block_bytes) = (FileId { job, serial: 0 }, Vec::new(), Default::default());
+            let (id, columns, block_bytes) = (FileId { job, serial: 0 }, Vec::new().into(), Default::default());
             let file =
                 File { id, hashes, rows, footer: None, footer_checksum: 0, block_bytes, index, columns, bitmap: None };
             let output = Arc::new(JobOutput { files: vec![Arc::new(file)], bitmaps: Vec::new() });

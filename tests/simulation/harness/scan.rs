@@ -91,7 +91,7 @@ impl Scan<'_> {
         let Some(footer) = &file.footer else { return Ok(Vec::new()) };
         let bytes = self.client.store.get(&footer.object).await?;
         let layout = FileLayout::parse(bytes.slice(footer.bytes.start as usize..), file.footer_checksum)?;
-        let columns: Vec<_> = file.columns.iter().map(|stats| (stats.id, stats.ty)).collect();
+        let columns: Vec<_> = file.columns.to_vec().iter().map(|stats| (stats.id, stats.ty)).collect();
         let mut rows = Vec::new();
         for block in 0..layout.blocks() {
             let vector = |&(id, _): &(ColumnId, ColumnType)| {

@@ -5,7 +5,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ColumnId, ColumnType, Extent, FileId, HashRange, Lsn, ObjectName, Value};
+use super::file_columns::FileColumns;
+use crate::{Extent, FileId, HashRange, Lsn, ObjectName};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct File {
@@ -22,7 +23,7 @@ pub struct File {
     pub footer_checksum: u32,
     pub index: KeyIndex,
     /// The columns that it was written with.
-    pub columns: Vec<ColumnStats>,
+    pub columns: FileColumns,
     /// The file's oldest tombstones, if a fold has published any. Later tombstones are in the delta.
     pub bitmap: Option<Bitmap>,
 }
@@ -71,18 +72,6 @@ impl KeyIndex {
             Ok(xxhash_rust::xxh3::xxh3_64_with_seed(piece.as_ref(), digest))
         })
     }
-}
-
-/// Bounds on one column of a part, dead rows included.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ColumnStats {
-    pub id: ColumnId,
-    /// The type that it was written as.
-    pub ty: ColumnType,
-    /// No value is below `min` or above `max`, but neither need occur. Null when no bound is known.
-    pub min: Value,
-    pub max: Value,
-    pub nulls: u32,
 }
 
 /// A published delete bitmap: the file's first `dead` tombstones, which are all those up to `as_of`.

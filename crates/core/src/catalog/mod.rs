@@ -8,6 +8,7 @@
 mod dropped;
 mod edit;
 mod file;
+mod file_columns;
 mod heat;
 mod load;
 mod member;
@@ -25,7 +26,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::dropped::DroppedObjects;
 pub use self::edit::Edit;
-pub use self::file::{Bitmap, ColumnStats, File, KeyIndex};
+pub use self::file::{Bitmap, File, KeyIndex};
+pub use self::file_columns::{ColumnStats, FileColumns};
 pub use self::heat::{Heat, HeatMap, SCAN_HEAT, SortKeyRange, TableHeat};
 pub use self::load::{BulkLoad, Load};
 pub use self::member::{Member, MemberState, Role};

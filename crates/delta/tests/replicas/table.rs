@@ -200,7 +200,7 @@ impl Table {
             cluster.store.put(&index.object, bytes).await?;
             let (id, footer) =
                 (FileId { job: job.id, serial }, Some(Extent { object: name(serial, "parquet"), bytes: 0..0 }));
-            let (count, columns) = (rows.len() as u32, Vec::new());
+            let (count, columns) = (rows.len() as u32, Vec::new().into());
             let file = File {
                 id,
                 hashes,

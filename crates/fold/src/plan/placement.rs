@@ -272,7 +272,7 @@ mod tests {
             footer: None,
             footer_checksum: 0,
             index: KeyIndex { object: "index".into(), size_bytes, markers: 0, first_key, last_key, digest: None },
-            columns: Vec::new(),
+            columns: Vec::new().into(),
             bitmap: None,
         }
     }

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use silt_core::catalog::File;
+use silt_core::catalog::{File, FileColumns};
 use silt_core::{Datum, Error, Extent, FileId, HashRange, ObjectName, Position, Result, Schema};
 use silt_delta::Marker;
 use silt_part::index::{Entry, IndexWriter};
@@ -117,13 +117,14 @@ impl FileBuilder {
             footer: None,
             footer_checksum: 0,
             index,
-            columns: vec![],
+            columns: FileColumns::default(),
             bitmap: None,
         };
         if self.parquet.rows() > 0 {
             let written = self.parquet.finish()?;
             file.footer = Some(Extent { object: parquet.clone(), bytes: written.footer });
-            (file.rows, file.footer_checksum, file.columns) = (written.rows, written.footer_checksum, written.columns);
+            (file.rows, file.footer_checksum, file.columns) =
+                (written.rows, written.footer_checksum, written.columns.into());
             objects.push((parquet, written.bytes));
         }
         Ok((file, objects))

@@ -137,7 +137,7 @@ fn extent() -> Extent {
 fn file(id: FileId, hashes: HashRange) -> Arc<File> {
     let (first_key, last_key) = (Bytes::new(), Bytes::new());
     let index = KeyIndex { object: "index".into(), size_bytes: 1, markers: 0, first_key, last_key, digest: None };
-    let (footer, columns) = (Some(extent()), Vec::new());
+    let (footer, columns) = (Some(extent()), Vec::new().into());
     Arc::new(File { id, hashes, rows: 10, block_bytes: 0, footer, footer_checksum: 0, index, columns, bitmap: None })
 }
 

@@ -55,7 +55,7 @@ impl<'a> ZoneMap<'a> {
 
     /// Returns `None` for a column that the file lacks.
     pub fn of_file(column: &Column, file: &'a File) -> Option<Self> {
-        let stats = file.columns.iter().find(|stats| stats.id == column.id)?;
+        let stats = file.columns.get(column.id)?;
         Some(Self::widened(column, stats.ty, [&stats.min, &stats.max], stats.nulls > 0, stats.nulls < file.rows))
     }
 

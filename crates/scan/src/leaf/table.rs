@@ -134,9 +134,7 @@ impl SiltTable {
         let column = self.table.schema.column_named(name).filter(|column| column.ty.class() == Class::Bytes);
         let Some(column) = column else { return false };
         let files = self.snapshot.catalog().tablets_of(&self.table).flat_map(|tablet| tablet.files.values());
-        let mut stats = files
-            .take(SAMPLED_FILES)
-            .filter_map(|file| Some((file.columns.iter().find(|stats| stats.id == column.id)?, file.rows)));
+        let mut stats = files.take(SAMPLED_FILES).filter_map(|file| Some((file.columns.get(column.id)?, file.rows)));
         stats.any(|(stats, rows)| {
             [&stats.min, &stats.max].into_iter().any(|bound| match bound {
                 Value::Bytes(bytes) => bytes.len() >= LONG_VALUE_BYTES,
@@ -200,7 +198,7 @@ impl SiltTable {
         if step == 1 && self.table.schema.key == [column] {
             return Some(rows);
         }
-        let stats = files().filter_map(|file| file.columns.iter().find(|stats| stats.id == column));
+        let stats = files().filter_map(|file| file.columns.get(column));
         let ints = stats.flat_map(|stats| [&stats.min, &stats.max]).filter_map(|bound| match bound {
             Value::Int(int) => Some(*int),
             _ => None,

@@ -109,7 +109,7 @@ impl<'a> PartView<'a> {
 
     pub fn was_written_with(self, column: ColumnId) -> bool {
         match self.kind {
-            PartKind::File(file) => file.columns.iter().any(|stats| stats.id == column),
+            PartKind::File(file) => file.columns.get(column).is_some(),
             PartKind::Chunk(chunk) => chunk.columns.iter().any(|&(id, _)| id == column),
         }
     }
@@ -117,11 +117,10 @@ impl<'a> PartView<'a> {
     /// A column's minimum, maximum and count of nulls. A chunk has them only for the columns that the listing asked
     /// for.
     pub fn stats(self, column: ColumnId) -> Option<&'a ColumnStats> {
-        let all = match self.kind {
-            PartKind::File(file) => &file.columns,
-            PartKind::Chunk(chunk) => &chunk.stats,
-        };
-        all.iter().find(|stats| stats.id == column)
+        match self.kind {
+            PartKind::File(file) => file.columns.get(column),
+            PartKind::Chunk(chunk) => chunk.stats.iter().find(|stats| stats.id == column),
+        }
     }
 
     pub fn to_part(self) -> Option<Part> {

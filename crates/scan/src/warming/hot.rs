@@ -76,7 +76,7 @@ impl HotTable {
     fn new(catalog: &Catalog, table: &Arc<Table>, heat: Arc<TableHeat>) -> Self {
         let sort_column = table.schema.order_by.first().copied();
         let highest = catalog.tablets_of(table).map(|tablet| {
-            tablet.files.values().filter_map(|file| stats_of(file, sort_column?)).map(|stats| &stats.max)
+            tablet.files.values().filter_map(|file| file.columns.get(sort_column?)).map(|stats| &stats.max)
         });
         Self {
             table: table.clone(),
@@ -94,7 +94,7 @@ impl HotTable {
 
     /// The most that any block of this file can have.
     pub fn of_file(&self, file: &File) -> Option<HotColumns> {
-        self.of_part(self.sort_column().and_then(|column| stats_of(file, column)))
+        self.of_part(self.sort_column().and_then(|column| file.columns.get(column)))
     }
 
     /// The same for any part, given the statistics of its sort column.
@@ -127,8 +127,4 @@ impl HotTable {
 fn is_big(catalog: &Catalog, table: &Table) -> bool {
     let files = catalog.tablets_of(table).flat_map(|tablet| tablet.files.values());
     files.map(|file| u64::from(file.rows)).sum::<u64>() > SMALL_TABLE_ROWS
-}
-
-fn stats_of(file: &File, column: ColumnId) -> Option<&ColumnStats> {
-    file.columns.iter().find(|stats| stats.id == column)
 }
