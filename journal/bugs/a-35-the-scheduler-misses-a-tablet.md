@@ -1,8 +1,13 @@
-# A-35: The scheduler misses that a tablet was written or dropped
+# A-35: The leader misses that a tablet was written or dropped
 
-**How it showed.** In an independent audit (seed 27015), the leader panicked in `scheduler/inquiries.rs`, on a tablet that was no longer in the catalog, and its process exited.
+**How it showed.** In an independent audit the log's leader panicked, with a tablet in hand that had been dropped. A case with no fault did the same after 26 drops. Of a hundred tables that were
+each written once, the 33rd and the 65th were never folded. That part is older, but the panic came with [the fix of F-35](f-35-a-checkpoint-waits-for-minutes.md), which looks each changed tablet up.
 
-**Cause.** `Snapshot::written_since` and `tablets_changed_since` rely on `OrdMap::diff`, which in `imbl` 6.1.0 [passes over the first entry after a shared leaf](https://github.com/jneem/imbl/issues/161).
-So a written tablet stayed asleep and unfolded, and a dropped one stayed awake. The second did no harm until the fix of F-35 looked such a tablet up. `==` of two such maps uses the same code.
+**Cause.** The scheduler finds what has changed by comparing two persistent maps. In `imbl` 6.1 that comparison skips the first entry after a node that the maps share
+([jneem/imbl#161](https://github.com/jneem/imbl/issues/161)). `==` is built on it, so two catalogs that differed could also be called equal.
 
-**Test.** The two cases of A-35, which need no fault. That of the panic holds at `0696dfe`, and that of the fold does not.
+**Fix.** `imbl` 7.0.2, which has upstream's fix. A guard on the look-up would have hidden only the panic.
+
+**Tests.** Both cases of A-35, which fail without the fix. `every_change_to_a_copy_of_a_map_is_found` changes each key of maps of several depths, in case a later release does the same.
+
+**Cost.** None.

@@ -15,7 +15,7 @@ use crate::scheduling::upserts;
 const SECOND: Duration = Duration::from_secs(1);
 
 fn state(catalog: &Catalog, name: &str) -> MemberState {
-    catalog.members[&name.into()].state
+    catalog.members[&NodeName::from(name)].state
 }
 
 fn holds_a_tablet(catalog: &Catalog, name: &str) -> bool {

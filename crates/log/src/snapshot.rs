@@ -133,6 +133,26 @@ pub(crate) enum CatalogUpdate {
 mod tests {
     use super::*;
 
+    /// The two maps share all the nodes that the changes leave alone, and the comparison skips those.
+    #[test]
+    fn every_change_to_a_copy_of_a_map_is_found() {
+        for len in [1, 40, 700] {
+            let old: OrdMap<u32, u32> = (0..len).map(|key| (key, 0_u32)).collect();
+            for key in 0..=len {
+                let (mut written, mut dropped) = (old.clone(), old.clone());
+                written.insert(key, 1);
+                assert_eq!(Vec::from_iter(changed(&old, &written)), [key]);
+                assert!(old != written, "{key} of {len}");
+
+                let other = key * 7 % len;
+                dropped.insert(key, 1);
+                dropped.remove(&other);
+                let both = std::collections::BTreeSet::from([key, other]);
+                assert_eq!(Vec::from_iter(changed(&old, &dropped)), Vec::from_iter(both));
+            }
+        }
+    }
+
     #[test]
     fn fuzz_packed_snapshot() {
         let catalog = CatalogUpdate::Whole(Arc::new(Catalog::new(silt_core::Epoch(7))));

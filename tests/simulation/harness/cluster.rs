@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use silt_core::catalog::{Catalog, Member, MemberState, Role};
-use silt_core::{Error, Lsn, ObjectName};
+use silt_core::{Error, Lsn, NodeName, ObjectName};
 use silt_fold::Context;
 use silt_log::{Report, Snapshot};
 use silt_scan::reader::TableReader;
@@ -54,7 +54,7 @@ impl Cluster {
     pub async fn await_up(&self) {
         tokio::time::sleep(Duration::from_secs(2)).await;
         let is_up = |catalog: &Catalog, name: &String| {
-            catalog.members.get(&name.as_str().into()).is_some_and(|member| member.state == MemberState::Up)
+            catalog.members.get(&NodeName::from(name.as_str())).is_some_and(|member| member.state == MemberState::Up)
         };
         self.until("every node is up", |catalog| self.machines.running("").iter().all(|name| is_up(catalog, name)))
             .await;

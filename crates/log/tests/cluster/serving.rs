@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::stream;
 use silt_core::catalog::{MemberState, Role};
-use silt_core::{ColumnType, ErrorKind, Lsn, Schema};
+use silt_core::{ColumnType, ErrorKind, Lsn, NodeName, Schema};
 use silt_host::{Cores, Disk};
 use silt_log::{
     CommitRequest, Ddl, Feed, LogSettings, Maintenance, Op, Outcome, ReadSet, ReadSetKind, Report, Step, too_busy,
@@ -183,7 +183,7 @@ async fn a_second_process_gets_a_members_name_only_once_the_first_is_silent() {
     let stays_at = async |address: &str| {
         sleep(secs(3)).await;
         let before = client.snapshot().await.unwrap();
-        assert_eq!(before.catalog.members[&"query".into()].rpc, address);
+        assert_eq!(before.catalog.members[&NodeName::from("query")].rpc, address);
         sleep(secs(5)).await;
         assert_eq!(client.snapshot().await.unwrap().lsn, before.lsn, "they take turns in the catalog");
     };
@@ -370,7 +370,7 @@ async fn a_snapshot_has_what_a_follower_has_shown_although_the_leader_has_yet_to
     let mut shown = reader.snapshot().await.unwrap().lsn;
     let writing = async {
         for table in 0..10 {
-            let create = Ddl::create_table(&*format!("t{table}"), Schema::new(&[("k", ColumnType::BigInt)], 1), 1);
+            let create = Ddl::create_table(&format!("t{table}"), Schema::new(&[("k", ColumnType::BigInt)], 1), 1);
             writer.commit(CommitRequest::of([create.into()])).await.unwrap();
         }
     };
