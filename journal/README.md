@@ -54,6 +54,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [A snapshot that outlasts its replicas](lasting-snapshots.md)
 - [Formats that cannot change unnoticed](format-versions.md)
 - [Roles, passwords and TLS](security.md)
+- [An independent review of the security page](security-review.md)
 - [Settings that are declared once](settings.md), and [a crate for each idea](crates-and-words.md)
 - [Every bug found](bugs-found.md), and [twelve that others shipped](bugs-of-others.md)
 - [The simulation](the-storm.md), [chaos and fuzzing](chaos-and-fuzzing.md), and [bad disks](real-disks.md)
@@ -78,6 +79,11 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [A-13: Two processes of one name are both up](bugs/a-13-two-processes-of-one-name.md)
 - [A-20: An ordinary role's snapshot does not outlast a swap of its table](bugs/a-20-snapshot-lost-to-a-swap.md)
 - [A-21: A delta node whose own chunks fill its disk never comes back](bugs/a-21-a-disk-that-its-own-chunks-fill.md)
+- [A-22: A delta node that restores a checkpoint onto a full disk passes its memory](bugs/a-22-restore-onto-a-full-disk.md)
+- [A-23: A snapshot loses a dropped table to the revocation of something else](bugs/a-23-a-drop-and-an-unrelated-revocation.md)
+- [A-35: The leader misses that a tablet was written or dropped](bugs/a-35-the-scheduler-misses-a-tablet.md)
+- [A-36: A delta node that is given a tablet stays `starting` for as long as a flood lasts](bugs/a-36-a-chase-never-ends-under-a-flood.md)
+- [A-37: A query in stages fails with `XX000` after two query nodes trade addresses](bugs/a-37-traded-addresses-fail-a-shuffle.md)
 - [D-1, W-10: One write kills both replicas, again at every restart](bugs/d-1-a-write-outgrows-the-delta.md)
 - [D-2, F-13, L-12: Long keys or a large default kill nodes, or keep a tablet from folding](bugs/d-2-long-keys-and-defaults-kill-the-log.md)
 - [D-4, F-7, D-13, A-9: A failed export damages the next, or stays](bugs/d-4-exports-share-names.md)
@@ -94,6 +100,16 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [D-24: A window that is ordered by a constant fails if its query reads no column](bugs/d-24-window-of-no-columns.md)
 - [D-35: A plain `NUMERIC` refused the quotients of other programs](bugs/d-35-quotients-of-other-programs.md)
 - [D-36: A `CHAR(n)` missed padded values in set operations and arrays](bugs/d-36-char-beside-varchar.md)
+- [D-37, K-43, K-44, K-55, and part of Q-38: A `CHAR(n)` lost its type or its padding](bugs/d-37-char-has-one-set-of-rules.md)
+- [D-50: A `TIMESTAMPTZ` in a view or a default changed with its reader's zone](bugs/d-50-instants-in-views.md)
+- [D-51: A sort failed if its query read no column](bugs/d-51-sort-of-no-columns.md)
+- [D-52: `INSERT … SELECT 1 ON CONFLICT` was a syntax error](bugs/d-52-on-conflict-after-a-select-list.md)
+- [D-53: `nullif` gave its first argument in the type of the second](bugs/d-53-nullif-widens.md)
+- [D-54: A transaction saw both the old and the new row of an old `JSONB` key](bugs/d-54-own-writes-to-a-jsonb-key.md)
+- [D-70, D-71: Everyday writes from a feed of floats were refused, and a quotient could be taken for a key](bugs/d-70-floats-of-a-feed-refused.md)
+- [D-72: A tiny quotient was equal to zero](bugs/d-72-tiny-quotient-is-zero.md)
+- [D-73, D-74, D-75, D-78: More parameters with the wrong type or value](bugs/d-73-more-places-of-parameters.md)
+- [D-79: A grouped view stored a label as an instant](bugs/d-79-label-stored-as-an-instant.md)
 - [F-1: A failed sync is believed after a restart](bugs/f-1-failed-sync-believed.md)
 - [F-2: A copy of a cluster, with its own addresses and store, takes the original over](bugs/f-2-copy-takes-the-original-over.md)
 - [F-3: A copy of a cluster deletes the original's objects](bugs/f-3-copy-on-the-same-bucket.md)
@@ -110,11 +126,24 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [F-21: A rewrite of a file of arrays outgrows its node](bugs/f-21-arrays-are-read-back-whole.md)
 - [F-22: A transaction of repeated upserts stops a feed for seconds](bugs/f-22-repeated-upserts-are-all-read-again.md)
 - [F-24: Idle cursors hold the operators' budget for good](bugs/f-24-idle-cursors-hold-the-budget.md)
+- [F-35, F-42: After two delta nodes restart under a flood, a `CHECKPOINT` waits for minutes](bugs/f-35-a-checkpoint-waits-for-minutes.md)
+- [F-36: A log node whose disk has filled stays down when there is room again](bugs/f-36-a-log-node-exits-on-a-full-disk.md)
+- [F-37: Thousands of files of very wide tables take a delta node past its memory (open)](bugs/f-37-wide-files-fill-the-catalog.md)
+- [F-38: A few huge arrays among many nulls outgrow a delta node](bugs/f-38-huge-arrays-among-nulls.md)
+- [F-39: Replies to many query nodes take a delta node past its memory](bugs/f-39-replies-fill-a-delta-node.md)
+- [F-40: One old snapshot takes delta nodes past their memory](bugs/f-40-one-old-snapshot-passes-the-memory.md)
+- [F-41: Replicas whose disks are all too small never come back](bugs/f-41-every-replica-has-a-small-disk.md)
+- [F-43: Writers of small tables are refused because of a large one (not a bug)](bugs/f-43-small-tables-are-refused-too.md)
+- [F-55: One paused query node holds up the queries of all the others](bugs/f-55-a-paused-reader-holds-up-the-others.md)
+- [F-56: A log node that was emptied to make room waits for ever](bugs/f-56-a-log-node-waits-for-room-for-ever.md)
+- [F-57: Writes are charged for chunks that they never begin](bugs/f-57-chunks-that-are-never-begun-are-charged.md)
+- [F-58: A leader that is told to stop starts again if its disk is full](bugs/f-58-a-stopped-leader-starts-again.md)
 - [K-2: An acknowledged INSERT of a generated key adds no row](bugs/k-2-generated-key-adds-no-row.md)
 - [K-3, W-24: A plain `NUMERIC` dropped digits, and merged keys](bugs/k-3-plain-numeric-rounds.md)
 - [K-4: A cancelled join keeps the node's threads](bugs/k-4-cancelled-join-keeps-threads.md)
 - [K-5: A delta node with a full or hung disk stays `up`, and stops the stream for good](bugs/k-5-a-delta-node-with-a-failed-disk-stays-up.md)
 - [K-6: A resend's RETURNING gives keys that do not exist](bugs/k-6-resend-returns-unwritten-keys.md)
+- [Q-9, K-7, D-12: Equal values were told apart in groups and keys](bugs/k-7-equal-values-told-apart.md)
 - [K-8: A sum of differences of times lost its hours](bugs/k-8-sum-of-differences.md)
 - [K-9: The `NaN` of a sum was below all numbers](bugs/k-9-nan-of-a-sum.md)
 - [K-11: A delta node that runs out of descriptors never recovers](bugs/k-11-a-delta-node-runs-out-of-descriptors.md)
@@ -126,7 +155,18 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [K-21, K-13, K-22: A query does not know its transaction's time and settings](bugs/k-21-two-times-in-a-transaction.md)
 - [K-23: An upsert that its version voids is counted, and returns the stored row](bugs/k-23-ignored-upsert-is-returned.md)
 - [K-24: Writes stop if one log node restarts while another is away](bugs/k-24-restart-while-another-is-away.md)
+- [K-30, L-50: A node on a copy of the store splits the cluster's objects between two stores](bugs/k-30-leader-on-a-copy.md)
 - [K-31: A drop gives an old snapshot a right back](bugs/k-31-a-drop-gives-a-right-back.md)
+- [K-33: The column that `USING` merges from an `INT` and a `BIGINT` is an `INT`](bugs/k-33-merged-integers.md)
+- [K-40: A cast made two `NUMERIC` keys one](bugs/k-40-cast-makes-two-keys-one.md)
+- [K-41: An old `JSONB` key could have two equal rows](bugs/k-41-old-jsonb-key.md)
+- [K-42: Trailing spaces count in a `CHAR(n)` column from before data version 12](bugs/k-42-old-char-columns.md)
+- [K-45: `set_config('TimeZone', …)` took effect only after its query](bugs/k-45-time-zone-from-set-config.md)
+- [K-46: An operand of `OR`, `AND` or a boolean `coalesce` does not guard the next](bugs/k-46-operands-guard-nothing.md)
+- [K-56, K-76: Arrays with nulls or with -0 were compared wrongly](bugs/k-56-order-of-arrays.md)
+- [K-57: A cast to `JSONB[]` or `JSON[]` gave an array of texts](bugs/k-57-cast-to-an-array-of-json.md)
+- [K-58, K-59: Patterns had other cases and classes of letters, and `TRIM` forgot its side](bugs/k-58-cases-of-letters-and-trim.md)
+- [K-75, K-77: A `BPCHAR` column lost its trailing spaces](bugs/k-75-bpchar-column-lost-its-spaces.md)
 - [L-2: One commit of many upserts stops the log for a minute](bugs/l-2-many-read-sets-stall-the-log.md)
 - [L-3, D-3, A-8: A node with the wrong store joins, and takes rows with it](bugs/l-3-wrong-store.md)
 - [L-4, A-3: A log that has gone back starts without a word](bugs/l-4-log-goes-back.md)
@@ -141,6 +181,18 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [L-36: A log node that is slow to hear from the others refuses the operator's consent](bugs/l-36-consent-that-comes-late.md)
 - [L-37: With rare renewals, a node on a copy of the store still takes rows with it](bugs/l-37-copy-and-rare-renewals.md)
 - [L-38: The simulation takes a true alarm for a fault](bugs/l-38-true-alarm-fails-the-simulation.md)
+- [L-51, L-52: No checkpoint finishes although a log node can write to the store](bugs/l-51-heir-without-the-store.md)
+- [L-53: A bulk load waits for half an hour if a delta node cannot reach the store](bugs/l-53-load-waits-for-cut-off-replicas.md)
+- [L-54: A resend's `lastval()` gives a key that does not exist](bugs/l-54-resend-gives-lastval.md)
+- [L-55, L-56: A forgotten upload is reported as damage, and a cancelled one is left in the store](bugs/l-55-unfinished-uploads.md)
+- [L-57: A log node that has used the operator's consent refuses it a moment later](bugs/l-57-consent-and-an-old-answer.md)
+- [L-58: Rows are folded into the mount point of a shared folder that is unmounted](bugs/l-58-unmounted-folder.md)
+- [L-70: A node whose link to the store is slow is never allowed to write](bugs/l-70-a-permit-that-always-lapses.md)
+- [L-71, L-76: After a restart, the first nodes to answer can move the cluster to a copy of its store](bugs/l-71-a-vote-among-the-first.md)
+- [L-72, L-73, L-74: Counting an upsert makes writes fail or stall](bugs/l-72-the-price-of-a-count.md)
+- [L-75: A stranger can keep nodes from connecting to each other](bugs/l-75-a-flood-of-handshakes.md)
+- [L-77: Rows are folded into a store that has restarted without its disk](bugs/l-77-a-store-without-its-disk.md)
+- [L-78: A running node's endpoint comes to lead to a fresh copy of the store](bugs/l-78-an-endpoint-that-moves.md)
 - [N-1: `price % 1` was always 0](bugs/n-1-remainder-of-a-decimal.md)
 - [N-2: `t.user` was the session's user](bugs/n-2-keyword-after-a-dot.md)
 - [N-3: The rows of a set shared one `gen_random_uuid()`](bugs/n-3-one-uuid-for-a-set.md)
@@ -165,13 +217,20 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [O-9: After an interrupted `silt scale`, the next reports nodes that are gone](bugs/o-9-interrupted-scale.md)
 - [O-19: Replica groups wait for each other, or hand over to nodes that are down](bugs/o-19-rosters-wait-for-each-other.md)
 - [O-30: A delta node that cannot spill takes half a minute to apply a large commit](bugs/o-30-a-full-disk-all-but-stops-a-delta-node.md)
+- [O-31: Sorts, groups and windows of wide rows fail instead of spilling](bugs/o-31-wide-rows-do-not-spill.md)
+- [O-32: A query that spills to a hung disk waits for ever](bugs/o-32-a-spill-to-a-hung-disk.md)
+- [O-33: Many `ALTER`s of a wide table take a delta node past its memory](bugs/o-33-wide-chunks-after-alter.md)
+- [O-45: Long statements that come at once wait for each other](bugs/o-45-long-statements-wait-for-each-other.md)
+- [O-60: `DISTINCT ON` keeps the wrong row if a sort key has both zeros](bugs/o-60-distinct-on-and-the-two-zeros.md)
+- [O-61: A window, an aggregate or `DISTINCT ON` that is ordered by a row with `NULLS FIRST` misplaces null fields](bugs/o-61-null-fields-in-the-order-of-a-call.md)
+- [O-62: Joins, and some windows and functions, fail instead of spilling](bugs/o-62-what-does-not-spill.md)
+- [O-63: A small node refuses an ordinary file of DuckDB's that it used to load](bugs/o-63-large-pages-of-duckdb.md)
 - [Q-1, S-5: A former key of a group is still taken to be unique](bugs/q-1-false-dependencies.md)
 - [Q-4: A name in `ORDER BY` or `HAVING` meant the wrong column](bugs/q-4-names-in-order-by.md)
 - [Q-5: A subquery read another table's column than the one it named](bugs/q-5-outer-names-captured.md)
 - [Q-6: A `NUMERIC` did not become the nearest float](bugs/q-6-nearest-float.md)
 - [Q-7: A number of over 38 digits became a float, or was rounded](bugs/q-7-long-numbers.md)
 - [Q-8, N-19: Text was parsed with another meaning](bugs/q-8-text-parsed-otherwise.md)
-- [Q-9, K-7, D-12: Equal values were told apart in groups and keys](bugs/k-7-equal-values-told-apart.md)
 - [Q-10: Two rare forms of `DISTINCT`](bugs/q-10-rare-forms-of-distinct.md)
 - [Q-11, N-22, S-10, S-11: Valid queries panic or give `XX000`](bugs/q-11-valid-queries-fail.md)
 - [Q-20: The `ORDER BY` after a query in parentheses was not that query's](bugs/q-20-order-outside-parentheses.md)
@@ -179,6 +238,17 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [Q-35: One call was taken for two](bugs/q-35-one-call-taken-for-two.md)
 - [Q-36: A column that `USING` merges was computed from both sides](bugs/q-36-merged-column-of-both-sides.md)
 - [Q-37: A `WITH` inside a recursive query was drawn once for each term](bugs/q-37-inner-with-drawn-twice.md)
+- [Q-38, and part of K-47: Some rare forms had other answers than in PostgreSQL, or none](bugs/q-38-rare-forms.md)
+- [Q-39: Five rare forms fail](bugs/q-39-rare-forms-fail.md)
+- [Q-52: Fifteen nested `coalesce`, `BETWEEN` or `CASE` are refused](bugs/q-52-deep-nesting-is-refused.md)
+- [Q-53: A `CASE` guards only some of its subqueries](bugs/q-53-rarer-subqueries-unguarded.md)
+- [Q-70: Each guarded subquery doubled the plan](bugs/q-70-guards-double-the-plan.md)
+- [Q-71: The merged column of an inner join was a cast of the narrower side](bugs/q-71-merged-column-of-the-wider-side.md)
+- [Q-72: A condition did not guard the next on the small side of a join](bugs/q-72-guard-on-the-small-side.md)
+- [Q-73: Grouping by a `CASE` that is never null failed](bugs/q-73-case-that-is-never-null.md)
+- [Q-74: A join tried every pair of rows if its key was on both sides of an `OR`](bugs/q-74-key-inside-an-or.md)
+- [Q-75: Calls and `CASE`s that nest by turns take exponential time to plan](bugs/q-75-calls-and-cases-by-turns.md)
+- [Q-76: A subquery in a guard had two values](bugs/q-76-guard-drawn-twice.md)
 - [S-1: Each worker took its own rows for a `LIMIT`](bugs/s-1-limit-on-each-worker.md)
 - [S-2, Q-2, Q-3, N-9, K-10: Limits move, shrink or vanish](bugs/s-2-limits-move.md)
 - [S-3, S-7, N-7, N-8: Rows are taken to be in an order that they are not in](bugs/s-3-false-orderings.md)
@@ -192,6 +262,15 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [S-22: A recursion or a series is shuffled, and `DISTINCT ON` ignores its sorted subquery](bugs/s-22-unsorted-order-lost.md)
 - [S-23: Two `WITH` queries that are written alike share their random values](bugs/s-23-two-with-queries-taken-for-one.md)
 - [S-24: A condition is tested on rows that an earlier one has removed](bugs/s-24-conditions-tested-together.md)
+- [S-25, Q-50: A subquery fails although no row needs it](bugs/s-25-subquery-that-no-row-needs.md)
+- [S-40: A column of a subquery hides an outer table of the same name](bugs/s-40-a-column-hides-an-outer-table.md)
+- [S-41 to S-44: A cast leaves out a step](bugs/s-41-casts-that-leave-out-a-step.md)
+- [S-45, S-46: Sorting a select list that has a set](bugs/s-45-a-sort-shuffles-a-set.md)
+- [S-47: Valid queries from other projects' tests fail](bugs/s-47-valid-queries-of-other-projects-fail.md)
+- [S-48: Inside a `WITH` query, its name does not mean the table](bugs/s-48-a-with-query-sees-itself.md)
+- [S-49: A subquery is sorted by the outer query's column](bugs/s-49-a-subquery-is-sorted-by-an-outer-column.md)
+- [S-50, S-51: Rare forms from other projects' tests (open)](bugs/s-50-rare-forms-of-other-projects-tests.md)
+- [S-52: `IN` tests the subquery's own column in place of the outer one](bugs/s-52-in-tests-the-inner-column.md)
 - [W-1, L-1: Two copies of a migration empty a table](bugs/w-1-migration-empties-table.md)
 - [W-2: Rows are committed under another schema](bugs/w-2-rows-under-another-schema.md)
 - [W-3, A-5: A write with RETURNING commits, and then reports an error](bugs/w-3-error-after-commit.md)
@@ -220,11 +299,16 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [W-45, W-46: An ALTER takes something else in a view for its table or its column](bugs/w-45-with-query-taken-for-its-table.md)
 - [W-47: Two queries of one name still share their random values](bugs/w-47-with-queries-spelled-otherwise.md)
 - [W-48: RETURNING and ON CONFLICT see other rows of a WITH than their statement did](bugs/w-48-with-computed-again-in-a-write.md)
+- [W-49, K-32: A `WITH` query is shared by too many readers, or by too few](bugs/w-49-with-query-has-no-identity.md)
 - [W-50: A Flush gets no reply while half a Close follows it](bugs/w-50-flush-before-half-a-close.md)
+- [W-51, Q-51: A whole row in a view keeps its old columns, and a list of its fields does not](bugs/w-51-whole-row-keeps-old-columns.md)
+- [W-60: A query in a resend sees its changes twice](bugs/w-60-resend-sees-its-changes-twice.md)
+- [W-61: The autoscaler removes the last query node that serves](bugs/w-61-autoscaler-removes-the-last-node.md)
 - [X-1, W-4, K-1: A correctly quoted name or literal becomes other SQL](bugs/x-1-printed-sql-becomes-other-sql.md)
 - [X-2, L-10: A short transaction of DDL takes the cluster down, again at every restart](bugs/x-2-ddl-expands-without-bound.md)
 - [X-3: `approx_percentile_cont` aborts the node](bugs/x-3-centroids-abort-node.md)
 - [X-4: The word `WHEN` defeats the limit on depth](bugs/x-4-when-defeats-depth-limit.md)
+- [X-6, O-46: Searches, frames and physical planning that cannot be cancelled](bugs/x-6-searches-and-planning.md)
 - [X-7: Half a kilobyte of SQL makes the planner allocate without end](bugs/x-7-planning-without-bound.md)
 - [X-8, O-5: Much of a query node's memory is in no budget](bugs/x-8-memory-in-no-budget.md)
 - [X-9: Anyone who reaches the HTTP port can kill the node](bugs/x-9-http-port-fills-memory.md)
@@ -241,12 +325,16 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [X-22: `REPEATABLE READ` keeps revoked rights on the system tables](bugs/x-22-old-snapshot-keeps-statistics.md)
 - [X-23: A prepared statement that executes itself ends the node](bugs/x-23-execute-runs-itself.md)
 - [X-24: One client takes every connection](bugs/x-24-one-client-takes-every-connection.md)
-- [X-26: A type's name with many `brackets` ends the node](bugs/x-26-dimensions-of-a-regtype.md)
+- [X-26: A type's name with many `[]` ends the node](bugs/x-26-dimensions-of-a-regtype.md)
 - [X-35, X-36: Ordinary sessions fill the budget for long rows and unnamed statements](bugs/x-35-long-rows-wait-for-their-own-parameters.md)
 - [X-37, X-38: A Parquet object gets round the checks of D-10](bugs/x-37-parquet-hides-its-size.md)
+- [X-39: A huge Parquet page, or a footer that lies, takes a query node past its memory](bugs/x-39-parquet-pages.md)
+- [X-50, X-51: The RPC port takes a client's certificate, and any number of strangers](bugs/x-50-a-clients-certificate-passes-for-a-nodes.md)
+- [X-52: Any role learns the size of any table](bugs/x-52-sizes-of-unreadable-tables.md)
+- [X-53, X-54: A parameter does not take the type of its place](bugs/x-53-parameters-take-the-wrong-type.md)
 - [A forced shuffle is hedged, so a test waits for a retry that never comes](bugs/forced-shuffle-is-hedged.md)
+- [One call of a function goes on after its cancel (part of X-6)](bugs/long-calls-go-on-after-cancel.md)
 - [A nested-loop join counts its strings eight times](bugs/nested-loop-join-overcounts-strings.md)
 - [A test of replica groups counts hedges as workers](bugs/roster-test-counts-hedges.md)
 - [A test of what a scan fetches races a split](bugs/scan-test-races-a-split.md)
-- [One call of a function goes on after its cancel (part of X-6)](bugs/long-calls-go-on-after-cancel.md)
 - [`silt up` waits five minutes for a log that has stopped](bugs/silt-up-misses-a-log-that-stops.md)
