@@ -28,6 +28,16 @@ These are the changes that should show:
 - **Spills** are hashed, and key indexes are read twice when they are opened.
 - **An idle cluster** sends the store [four small requests every two seconds](bugs/f-3-copy-on-the-same-bucket.md).
 
+These came after `0696dfe`, and have not been timed:
+
+- **Sorts** that may spill are [Silt's own](bugs/o-31-wide-rows-do-not-spill.md), and hold their keys beside their rows. A query that meets wide rows starts again with shorter batches.
+- **Conditions.** The open rows are [copied for each operand that may fail](bugs/k-46-operands-guard-nothing.md), and a subquery behind a `CASE` [reads its outer rows two or three times](bugs/q-53-rarer-subqueries-unguarded.md).
+- **Texts and numbers.** `ILIKE` and comparisons of arrays copy their operands, `LIKE` on a `CHAR(n)` prunes nothing, and a regular expression over megabytes [can be tens of times slower](bugs/x-6-searches-and-planning.md).
+  `a / b * c` is [computed in 256 bits](bugs/k-20-edges-of-types.md).
+- **A write to a table with a `version_column`** takes [two more round trips for each batch](bugs/k-23-ignored-upsert-is-returned.md), to count its rows.
+- **A delta node** of 1 GiB [builds three replies at once](bugs/f-39-replies-fill-a-delta-node.md), where it built sixteen. A look-up in [an old snapshot](bugs/f-40-one-old-snapshot-passes-the-memory.md) of a million rows took 46 ms, against 5.
+- **A node that writes** [lists the store's marks](bugs/k-30-leader-on-a-copy.md) every four seconds, and each job, checkpoint and load makes one more read.
+
 ## Availability
 
 - Losing two log disks at once, or going on with an old log or an old copy of the bucket, [needs the operator's consent](bugs/l-4-log-goes-back.md). [The guide](../docs/deploy.md) says how to give it.
@@ -36,6 +46,9 @@ These are the changes that should show:
 - Of two transactions that alter one table, [the second gets `40001`](bugs/w-1-migration-empties-table.md). So does [a migration](bugs/w-6-migration-loses-rows.md) whose table is written meanwhile.
 - An idle cursor [can be ended](bugs/o-7-idle-cursors-starve-others.md) when its node is full, and a query that makes no progress for three minutes fails.
 - A join on an inequality [no longer spills](bugs/s-4-range-join-spills.md), and fails if its smaller side does not fit in memory.
+- A node's first write to the store [needs another node that reaches it](bugs/k-30-leader-on-a-copy.md). After a restart of everything, folds [wait for an absent node](bugs/l-71-a-vote-among-the-first.md) if an object is lost as well.
+- A leader that has lost the store [gives way after about 50 seconds](bugs/l-51-heir-without-the-store.md), and an outage of two minutes [fails a bulk load](bugs/l-53-load-waits-for-cut-off-replicas.md) at any step.
+- While both replicas of a tablet are away, [all writes count against their budgets](bugs/f-35-a-checkpoint-waits-for-minutes.md). [A small disk](bugs/f-41-every-replica-has-a-small-disk.md) lowers a delta node's budget.
 - Spills and the disk cache leave the last gibibyte or tenth of a disk alone.
 
 ## Refusals and limits
@@ -47,12 +60,17 @@ These are the changes that should show:
 - Dropping a column that a view uses.
 - A bare carriage return in a load of text, which used to be data.
 - A default that reads a table, and `set_config` in a view.
-- About fifteen levels of nested `coalesce`, `BETWEEN` or boolean `CASE`.
+- A cast or a quotient that [would be rounded on its way into a key](bugs/k-40-cast-makes-two-keys-one.md), and a new key such as `2.0` in [an old `JSONB` key](bugs/k-41-old-jsonb-key.md).
+- `ORDER BY` a whole row [inside a call or a window](bugs/o-61-null-fields-in-the-order-of-a-call.md), a binary array that does not start at 1, and a query that [sets the time zone and also uses it earlier](bugs/k-45-time-zone-from-set-config.md).
+- A Parquet file whose [pages do not fit in memory](bugs/o-63-large-pages-of-duckdb.md), which took a node past `--memory` before.
 - Absurd sizes of keys, names, defaults and DDL, and on a node of 1 GiB a result row of over 64 MiB.
 
 Stored views now have PostgreSQL's meaning where Silt's was another. Of 218 views that a review wrote to try that, ten failed after the upgrade. All ten use rare forms.
+Of 959 in a later trial, 30 failed, by the refusals above and their like. None of those was restored.
+
+Clients now get a `CHAR(n)` [with its padding](bugs/d-37-char-has-one-set-of-rules.md), as the type `bpchar`.
 
 ## Formats
 
-The data and protocol versions are both 12, so old and new nodes cannot run together, and there is no way back to `d69194e` after an upgrade.
+The data and protocol versions are both 13, so old and new nodes cannot run together, and there is no way back to `d69194e` after an upgrade.
 [`version.rs`](../crates/core/src/version.rs) lists the new fields. The store has a new prefix, `line/`, and an export's objects have new names.

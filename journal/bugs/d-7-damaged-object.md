@@ -10,5 +10,7 @@ bitmap asks the replicas which rows are dead.
 
 **The tests.** `damaged_objects::` in the simulation. In `missing_bitmap.story` the jobs used to fail. Now they succeed, and a scan shows that the deleted row stays deleted.
 
+**The cost.** A node that is `up` may lack a tablet that it has set aside, and it reads the store again for each try at the rebuild.
+
 **What is left.** While no replica can rebuild a tablet, no checkpoint finishes, since the log has that tablet's only later writes. The object must be put back, or the table truncated or dropped, before the log's budget is spent.
 An index is not made again from its file, and a lost pack is not noticed until a rebuild needs it.
