@@ -504,6 +504,37 @@ def a_query_in_stages_is_right_after_two_query_nodes_have_traded_addresses():
 
 
 @case
+def a_query_in_stages_is_right_on_a_node_that_has_taken_a_dead_ones_address():
+    """A-37. The log is slow to mark a node down. So the catalog has the dead node at the heir's address for a while, and once the
+    heir has moved back, it has the heir at an address where nobody is."""
+    answers = {
+        "SELECT b, count(*) FROM t JOIN u USING (k) GROUP BY b ORDER BY b": [[str(b), "1000"] for b in range(6)],
+        "SELECT count(*) FROM (SELECT k FROM t GROUP BY k) q": [["6000"]],
+        "SELECT k FROM t FULL JOIN u USING (k) WHERE t.k IS NULL OR u.k IS NULL LIMIT 1": [],
+    }
+
+    def outcome(node, sql, right):
+        try:
+            return "right" if ask(node.ip, f"SET silt.distribute = shuffle; {sql}") == right else "wrong"
+        except Failed as failure:
+            return failure.code
+
+    with Cluster(queries=3, settings=["log.down_after=15s"]) as cluster:
+        (first, heir, dead), found = cluster.of("query"), []
+        ask(first.ip, "CREATE TABLE t AS SELECT k, k % 6 AS b FROM generate_series(1, 6000) k; CREATE TABLE u AS SELECT generate_series(1, 6000) k")
+        heir.kill()
+        time.sleep(15)  # Until then the log would not believe the heir's new address.
+        dead.kill()
+        for is_ready in (heir.is_up, lambda: outcome(heir, "SELECT 1", [["1"]]) == "right"):
+            heir.machine, dead.machine = dead.machine, heir.machine
+            heir.start()
+            until(is_ready, what="the restart")
+            found.append(dict(Counter(outcome(heir, *answer) for answer in list(answers.items()) * 10)))
+            heir.kill()
+        assert found == [{"right": 30}] * 2, f"the outcomes were {found}"
+
+
+@case
 def a_delta_node_that_is_given_a_tablet_comes_up_while_a_flood_goes_on():
     """A-36. With no fault. Some small tables are dropped, so that others are moved. The nodes have little memory for chunks."""
     settings = ["fold.balance_interval=500ms", "fold.checkpoint_interval=10s", "delta.budget_bytes=1GiB"]

@@ -223,7 +223,8 @@ impl Distribution {
         (router, Some(load))
     }
 
-    /// Where blocks are cached now. The workers that this node has lost are absent from it.
+    /// Where blocks are cached now. The workers that this node has lost are absent from it, and so are those that it knows
+    /// to be [elsewhere](stages::is_misplaced) than the catalog says.
     fn placement(&self) -> Arc<Placement> {
         let catalog = self.0.reader.latest_catalog();
         let mut placement = match &mut *self.0.placement.lock() {
@@ -232,7 +233,11 @@ impl Distribution {
             {
                 placement.clone()
             }
-            last => last.insert((catalog.clone(), Arc::new(Placement::new(&catalog)))).1.clone(),
+            last => {
+                let misplaced = catalog.members_with(Role::Query).filter(|it| stages::is_misplaced(it, &self.0.me));
+                let placement = misplaced.fold(Placement::new(&catalog), |rest, member| rest.without(&member.name));
+                last.insert((catalog.clone(), Arc::new(placement))).1.clone()
+            }
         };
         let lost = self.0.detector.health().workers(|condition| condition == WorkerCondition::Lost, Instant::now());
         for worker in lost {

@@ -92,6 +92,14 @@ pub fn url_of(member: &Member) -> Result<Url> {
     format!("http://{}", member.rpc).parse().map_err(|error| internal_datafusion_err!("{}: {error}", member.rpc))
 }
 
+/// Whether the catalog has another node at this node's address, or this node at another. It may, just after a restart.
+///
+/// Such a member must get no task. The library hands a task for this node's address its plan without encoding it, so two
+/// of them would share the state of their operators, such as the hash table of a join.
+pub fn is_misplaced(member: &Member, me: &Member) -> bool {
+    (member.name == me.name) != (url_of(member).ok() == url_of(me).ok())
+}
+
 fn workers_of(config: &SessionConfig) -> Arc<WorkerSet> {
     config.get_extension().expect("it is set with the handlers")
 }
