@@ -12,4 +12,4 @@ the last checkpoint refer to. Until then the node warns, and writes nothing but 
 
 **Tests.** The cases of L-71 and L-76.
 
-**Cost.** After a restart of everything with a node absent, the leader lists the bucket once. If an object is lost as well, folds and checkpoints wait until that node is back or forgotten.
+**Cost.** After a restart of everything with a node absent, the leader lists the bucket once. If an object was lost as well, folds and checkpoints waited for that node. That was [L-85](l-85-a-lost-object-and-an-absent-node.md), whose fix asks for a whole store less often.

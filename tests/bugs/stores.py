@@ -211,6 +211,46 @@ def a_copy_that_lacks_a_late_fold_does_not_become_the_store():
         check_whole(cluster, "s3://silt")
 
 
+@case
+def a_copy_that_lacks_a_late_fold_does_not_become_the_store_although_every_node_is_given_it():
+    """L-78. The fold's rows would then be only in the original, and later ones only in the copy."""
+    with cluster_that_has_folded() as cluster:
+        before = cluster.objects()
+        write_and_fold(cluster)
+        for node in cluster.nodes:
+            node.kill()
+        late = [name for name in cluster.objects() if name not in before and not name.startswith("line/")]
+        restart_on_a_copy(cluster, cluster.nodes, leave_out=late)
+        copied = cluster.objects("copy")
+        assert not happens(lambda: written_to_the_copy(cluster, copied), 120), "the copy has become the store"
+
+
+def check_folds_after_a_power_cut(cut):
+    """A base file is lost meanwhile, and its table is dropped afterwards. `cut` gives the links that do not come back."""
+    with cluster_that_has_folded() as cluster:
+        for node in cluster.nodes:
+            node.kill()
+        cluster.s3.delete_object(Bucket="silt", Key=max(name for name in cluster.objects() if name.endswith(".parquet")))
+        cluster.set_rules("cut", cut(cluster))
+        for node in cluster.nodes:
+            node.start()
+        until(lambda: attempt(cluster, "DROP TABLE IF EXISTS t; CREATE TABLE IF NOT EXISTS other (id INT PRIMARY KEY)") == [])
+        until(lambda: attempt(cluster, "INSERT INTO other VALUES (1)") == [])
+        assert happens(lambda: attempt(cluster, "CHECKPOINT", 20) == [], 120), "a sound table was not folded in two minutes"
+
+
+@case
+def a_lost_object_stops_no_other_tables_folds_while_a_delta_node_is_absent():
+    """L-85."""
+    check_folds_after_a_power_cut(lambda cluster: network.both_ways(cluster.of("delta")[:1], cluster.everyone))
+
+
+@case
+def a_lost_object_stops_no_other_tables_folds_while_a_log_node_has_lost_the_store():
+    """L-85."""
+    check_folds_after_a_power_cut(lambda cluster: network.both_ways(cluster.of("log")[2:], [cluster.store]))
+
+
 def restart_the_store(cluster, folder):
     cluster.store.kill()
     cluster.store.dir = folder
@@ -291,6 +331,27 @@ def a_leader_whose_endpoint_comes_to_lead_to_a_fresh_copy_takes_no_checkpoint_wi
         proxy.target = running_copy_of_the_store(cluster).ip
         write_and_fold(cluster)
         check_whole(cluster, "s3://silt")
+
+
+@case
+def a_store_that_is_without_its_disk_only_while_packs_are_put_loses_no_row():
+    """L-78. It acknowledges them, and has its disk back before anyone checks that it holds the cluster."""
+    with disks.Store() as store, disks.cluster("--query-nodes=1", "--store=s3://silt/own", "--set", disks.HURRIED) as cluster:
+        db, swallowed = cluster.connect(), []
+
+        def swallow_packs(request):
+            if request.command == "PUT" and request.path.endswith(".pack"):
+                swallowed.append(request.path)
+                return 200, {"etag": '"0"'}, b""
+
+        store.hook = swallow_packs
+        disks.run(db, "CREATE TABLE t (id INT PRIMARY KEY)", "INSERT INTO t SELECT generate_series(1, 1000)")
+        until(lambda: swallowed, what="a pack")
+        time.sleep(10)
+        cluster.silt("down", "--now")
+        store.hook = None
+        total = disks.comes_up(cluster) and disks.answer(cluster, "SELECT sum(id) FROM t")
+        assert total == [(500500,)], f"after a restart, the table gives {total}"
 
 
 @case

@@ -10,7 +10,8 @@
 //! | only nodes that have not written | The cluster has just started. If they disagree, it takes most of all those nodes to decide, absent ones included. |
 //!
 //! Those that are outvoted or absent may have the original, of which this store is a copy that came too early for some objects.
-//! So unless all agree, the store must also hold every object that the log refers to.
+//! So the store must also hold every object that the log refers to, unless most nodes have it, a delta node is among them, and
+//! none disagrees. It is then taken for a damaged store, in which one lost object must not stop the folds of every table.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -116,8 +117,8 @@ pub(crate) async fn check_with_leader(Context { host, log, store, .. }: &Context
 
 #[derive(PartialEq)]
 enum ProbeAgreement {
-    /// A writer has found the probe, or every node has.
-    Certain,
+    /// The probe was found by a writer, or else by most nodes, a delta node among them, while none missed it.
+    Enough,
     OfSome,
 }
 
@@ -156,12 +157,12 @@ async fn poll(
     let deadline = Instant::now() + PATIENCE;
     let (mut sharers, mut strangers) = (vec![me], Vec::new());
     loop {
-        let next = match count(&sharers, &strangers, voters) {
+        let next = match count(catalog, &sharers, &strangers, voters) {
             Some(_) => timeout_at(deadline, answers.next()).await.ok().flatten(),
             None => answers.next().await,
         };
         match next {
-            Some((_, Ok(ProbeSighting { is_found: true, is_writer: true }))) => return Ok(ProbeAgreement::Certain),
+            Some((_, Ok(ProbeSighting { is_found: true, is_writer: true }))) => return Ok(ProbeAgreement::Enough),
             Some((name, Ok(ProbeSighting { is_found: false, is_writer: true }))) => return Err(not_shared(&[name])),
             Some((name, Ok(ProbeSighting { is_found: true, .. }))) => sharers.push(name),
             Some((name, Ok(ProbeSighting { is_found: false, .. }))) => strangers.push(name),
@@ -169,7 +170,7 @@ async fn poll(
             None => break,
         }
     }
-    if let Some(verdict) = count(&sharers, &strangers, voters) {
+    if let Some(verdict) = count(catalog, &sharers, &strangers, voters) {
         return verdict;
     }
     if !strangers.is_empty() {
@@ -179,9 +180,18 @@ async fn poll(
 }
 
 /// The verdict of nodes that are not writers, if they have one. This node is among the `sharers`, and cannot decide alone.
-fn count(sharers: &[&NodeName], strangers: &[&NodeName], voters: usize) -> Option<Result<ProbeAgreement>> {
-    if sharers.len() > 1 && (strangers.is_empty() || 2 * sharers.len() > voters) {
-        return Some(Ok(if sharers.len() == voters { ProbeAgreement::Certain } else { ProbeAgreement::OfSome }));
+fn count(
+    catalog: &Catalog,
+    sharers: &[&NodeName],
+    strangers: &[&NodeName],
+    voters: usize,
+) -> Option<Result<ProbeAgreement>> {
+    let are_most = 2 * sharers.len() > voters;
+    if sharers.len() > 1 && (strangers.is_empty() || are_most) {
+        // Nothing can be folded without a delta node, so waiting for one costs nothing.
+        let has_delta = catalog.members_with(Role::Delta).any(|member| sharers.contains(&&member.name));
+        let is_enough = strangers.is_empty() && are_most && has_delta;
+        return Some(Ok(if is_enough { ProbeAgreement::Enough } else { ProbeAgreement::OfSome }));
     }
     (2 * strangers.len() > voters).then(|| Err(not_shared(strangers)))
 }
