@@ -536,7 +536,7 @@ def a_query_in_stages_is_right_on_a_node_that_has_taken_a_dead_ones_address():
 
 @case
 def a_delta_node_that_is_given_a_tablet_comes_up_while_a_flood_goes_on():
-    """A-36. With no fault. Some small tables are dropped, so that others are moved. The nodes have little memory for chunks."""
+    """A-36. With no fault. Some small tables are dropped, so that others are moved. The nodes have little memory for staged batches."""
     settings = ["fold.balance_interval=500ms", "fold.checkpoint_interval=10s", "delta.budget_bytes=1GiB"]
     settings += ["delta.chunk_memory_bytes=4MiB", "delta.staged_memory_bytes=1MiB"]
     with Cluster(deltas=4, queries=1, settings=settings) as cluster:
