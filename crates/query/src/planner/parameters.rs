@@ -159,11 +159,7 @@ fn infer(mut query: Box<ast::Query>, types: &mut Vec<Option<PgType>>, relations:
                 arrays.insert(index);
                 *expr = Expr::InList { expr: take(left).into(), list: vec![take(right)], negated: false };
             }
-            Expr::Function(function) => {
-                if let Some(case) = as_choice(function) {
-                    *expr = case;
-                }
-            }
+            Expr::Function(function) => compare_choices(function),
             _ => {}
         }
         ControlFlow::Continue(())
@@ -201,24 +197,28 @@ fn infer(mut query: Box<ast::Query>, types: &mut Vec<Option<PgType>>, relations:
     Ok(())
 }
 
-/// `coalesce($1, x)` and its like as `CASE WHEN x IN ($1) THEN x END`, from which the parameter gets the type of `x`.
-fn as_choice(function: &mut ast::Function) -> Option<Expr> {
-    ["coalesce", "greatest", "least", "nullif"].contains(&&*last_name(&function.name)).then_some(())?;
+/// In `coalesce($1, x)` and its like, writes the parameter as `CASE WHEN x IN ($1) THEN x END`, which gives it the type of `x`.
+/// The call stays, because a result column may be named after it.
+fn compare_choices(function: &mut ast::Function) {
+    if !["coalesce", "greatest", "least", "nullif"].contains(&&*last_name(&function.name)) {
+        return;
+    }
     let (parameters, others): (Vec<_>, Vec<_>) = arguments(function).partition(|it| index_of(it).is_some());
-    let [other] = &others[..] else { return None };
+    let [other] = &others[..] else { return };
     let find_parameter = |part: &Expr| index_of(part).map_or(ControlFlow::Continue(()), ControlFlow::Break);
     if parameters.is_empty() || walk_expressions(&**other, find_parameter).is_break() {
-        return None;
+        return;
     }
-    let (other, list) = (Expr::clone(other), parameters.into_iter().map(take).collect());
-    let condition = Expr::InList { expr: other.clone().into(), list, negated: false };
-    Some(Expr::Case {
-        case_token: AttachedToken::empty(),
-        end_token: AttachedToken::empty(),
-        operand: None,
-        conditions: vec![ast::CaseWhen { condition, result: other }],
-        else_result: None,
-    })
+    for parameter in parameters {
+        let condition = Expr::InList { expr: Expr::clone(other).into(), list: vec![take(parameter)], negated: false };
+        *parameter = Expr::Case {
+            case_token: AttachedToken::empty(),
+            end_token: AttachedToken::empty(),
+            operand: None,
+            conditions: vec![ast::CaseWhen { condition, result: Expr::clone(other) }],
+            else_result: None,
+        };
+    }
 }
 
 fn named_type(name: &ast::DataType, relations: &Relations<'_>) -> Option<PgType> {

@@ -49,6 +49,7 @@ async fn a_parameter_takes_its_type_from_a_function_or_its_first_use() {
     assert_eq!(ids(&client, "SELECT id FROM t WHERE CASE WHEN $1 THEN id = 1 END", &true).await, [1]);
     assert_eq!(ids(&client, "SELECT (count(*) FILTER (WHERE $1))::int FROM t", &true).await, [2]);
     assert_eq!(ids(&client, "SELECT id FROM t WHERE id = coalesce($1, id)", &2).await, [2]);
+    assert_eq!(ids(&client, "SELECT s.least FROM (SELECT least(id, $1) FROM t) s ORDER BY 1", &5).await, [1, 2]);
     assert_eq!(ids(&client, "SELECT id FROM t WHERE left(w, $1) = 'a '", &2).await, [2]);
     assert_eq!(ids(&client, "SELECT extract(day FROM $1 * interval '1 day')::int", &3.0).await, [3]);
     assert_eq!(ids(&client, "SELECT id FROM t WHERE w = $1 OR id = $1::int", &"2").await, [2]);
