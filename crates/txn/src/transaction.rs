@@ -8,8 +8,8 @@ use std::sync::atomic::AtomicBool;
 
 use datafusion::arrow::array::RecordBatch;
 use datafusion::sql::sqlparser::ast::Statement;
-use silt_core::access::{Login, RoleId, stored_source_name};
-use silt_core::catalog::{Catalog, Relation};
+use silt_core::access::{Login, Privileges, RoleId, stored_source_name};
+use silt_core::catalog::{Catalog, Table};
 use silt_core::{Error, RelationName, Result, Value};
 use silt_log::{Alteration, CommitDelay, Ddl, SourcePosition};
 use silt_query::{QueryScope, QuerySettings};
@@ -170,14 +170,18 @@ impl Transaction {
     }
 
     /// The same for a transaction whose number has been committed, so that its writes will be dropped. The query sees them only
-    /// in the tables that nobody else could read: temporary ones, and those that the transaction has made.
+    /// in the tables that nobody else could read: temporary ones, and those that the transaction has made and that replace no
+    /// committed table with the same columns.
     pub async fn scope_of_resend(&mut self, query: &Statement, settings: &QuerySettings) -> Result<QueryScope> {
         let mut scope = self.scope(query, settings).await?;
+        let committed = scope.snapshot.catalog();
         for (name, rows) in scope.substitutes.iter_mut().filter(|(name, _)| !name.is_temporary()) {
-            if let Some(Relation::Table(id)) = scope.catalog.names.get(name)
-                && scope.snapshot.catalog().tables.contains_key(id)
-            {
-                *rows = SiltTable::provider(self.workspace.resources().engine.reader(), &scope.snapshot, *id)?;
+            let Some(own) = scope.catalog.table_named(name.clone()) else { continue };
+            // The owner of a schema may replace a table that it may not read.
+            let may_read = || committed.access.check_named(self.role(), name, Privileges::SELECT).is_ok();
+            let replaced = || committed.table_named(name.clone()).filter(|it| have_same_columns(it, own) && may_read());
+            if let Some(table) = committed.tables.get(&own.id).or_else(replaced) {
+                *rows = SiltTable::provider(self.workspace.resources().engine.reader(), &scope.snapshot, table.id)?;
             }
         }
         Ok(scope)
@@ -207,4 +211,9 @@ impl Transaction {
         commit.error_if_resent = self.error_if_resent;
         (self.workspace, commit)
     }
+}
+
+fn have_same_columns(one: &Table, other: &Table) -> bool {
+    let [one, other] = [one, other].map(|table| table.schema.visible_columns().iter().map(|it| (&it.name, it.ty)));
+    one.eq(other)
 }

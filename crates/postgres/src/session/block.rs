@@ -122,6 +122,7 @@ impl TransactionBlock {
     /// Call this when the last statement has committed the block, so that its sequence number is not committed again.
     pub fn forget_source(&mut self) {
         self.source = SourceVariables::default();
+        self.returning = ReturningState::default();
     }
 
     /// Whether committing the block would do nothing.

@@ -12,15 +12,17 @@
 //!
 //! The log is also asked before a `RETURNING`, because a resend would return rows that it does not write, with generated
 //! keys that no row has. So a resend returns none, and a transaction that has returned some is never acknowledged as one.
-//! A `SELECT` of `currval` or `lastval` after a write gives the same keys, and counts as a `RETURNING`.
+//! A `SELECT` of `currval`, `lastval` or `setval` after a write gives the same keys, and counts as a `RETURNING`.
 //!
 //! It is asked before a query of a table that the block has written, too. A resend would otherwise see its changes twice, once
 //! from each sending, which is a state that the database never has. So it reads such a table as it is committed.
 
+use silt_core::access::RoleId;
 use silt_core::error::SqlState;
 use silt_core::{Error, ErrorKind, Result};
 
 use silt_log::SourcePosition;
+use silt_txn::Transaction;
 
 use super::Session;
 use super::statement::uses_sequence;
@@ -31,9 +33,10 @@ const RETURNING: &str = "returning";
 /// What a block has shown of its own writes so far.
 #[derive(Default)]
 pub(super) struct ReturningState {
-    /// The position that the log was last asked about, and whether it had been committed.
-    asked: Option<(SourcePosition, bool)>,
+    /// Whose position the log was last asked about, which it was, and whether it had been committed.
+    asked: Option<(RoleId, SourcePosition, bool)>,
     has_returned_rows: bool,
+    has_hidden_rows: bool,
 }
 
 impl Session {
@@ -52,20 +55,37 @@ impl Session {
         if matches!(self.source(), Ok(Some(_))) { self.is_resend_before_rows().await } else { Ok(false) }
     }
 
-    /// Whether the block is a resend. If it is not known to be, this notes that the client is shown its writes.
+    /// Whether the block is a resend. This notes whether the client is therefore shown its writes.
     async fn is_resend_before_rows(&mut self) -> Result<bool> {
-        let is_resend = match (self.source().ok().flatten(), &self.block.returning.asked) {
+        let is_resend = self.is_known_resend().await?;
+        self.block.returning.has_returned_rows |= !is_resend;
+        self.block.returning.has_hidden_rows |= is_resend;
+        Ok(is_resend)
+    }
+
+    /// Call this before a commit. Writes that were hidden from the client must not take effect under another number, or none.
+    pub(super) async fn refuse_if_renumbered(&mut self) -> Result<()> {
+        if self.block.returning.has_hidden_rows && !self.is_known_resend().await? { Err(renumbered()) } else { Ok(()) }
+    }
+
+    /// The role whose source numbers the block. Each role has its own sources, and `SET ROLE` may come after a write.
+    fn source_owner(&self) -> RoleId {
+        self.block.writes.as_ref().map_or_else(|| self.role(), Transaction::role)
+    }
+
+    /// Whether the block's number had been committed when the log was first asked about it.
+    async fn is_known_resend(&mut self) -> Result<bool> {
+        let role = self.source_owner();
+        Ok(match (self.source().ok().flatten(), &self.block.returning.asked) {
             (None, _) => false,
-            (Some(source), Some((asked, is_resend))) if source == *asked => *is_resend,
+            (Some(source), Some((owner, asked, is_resend))) if role == *owner && source == *asked => *is_resend,
             (Some(source), _) => {
-                let asking = Box::pin(self.server.transactions.is_resend(self.role(), source.clone()));
+                let asking = Box::pin(self.server.transactions.is_resend(role, source.clone()));
                 let is_resend = self.client.watch(asking).await?;
-                self.block.returning.asked = Some((source, is_resend));
+                self.block.returning.asked = Some((role, source, is_resend));
                 is_resend
             }
-        };
-        self.block.returning.has_returned_rows |= !is_resend;
-        Ok(is_resend)
+        })
     }
 
     /// What the block must fail with if it turns out to be a resend after all.
@@ -82,7 +102,7 @@ impl Session {
     /// Returns a write's error, unless the block turns out to be a resend. In that case its writes are dropped.
     pub(super) async fn fail_unless_resend(&mut self, error: Error) -> Result<()> {
         let would_recur = matches!(error.kind, ErrorKind::Invalid(code) if code != SqlState::CANCELLED);
-        let role = self.role();
+        let role = self.source_owner();
         if would_recur
             && !self.client.is_broken()
             && let Ok(Some(source)) = self.source()
@@ -99,6 +119,11 @@ impl Session {
     }
 }
 
+pub(super) fn renumbered() -> Error {
+    let message = "silt.source and silt.sequence were changed after the transaction was taken for a resend";
+    Error::invalid(SqlState::INVALID_PARAMETER, message)
+}
+
 fn has_returning(sql: &str) -> bool {
     // Few writes have the word at all, and searching for it is quicker than splitting a long statement into words.
     let has_word = sql.as_bytes().windows(RETURNING.len()).any(|it| it.eq_ignore_ascii_case(RETURNING.as_bytes()));
@@ -106,7 +131,7 @@ fn has_returning(sql: &str) -> bool {
 }
 
 fn reads_generated_key(sql: &str) -> bool {
-    uses_sequence(sql) && StatementWords::new(sql).find_outermost(&["currval", "lastval"]).is_some()
+    uses_sequence(sql) && StatementWords::new(sql).find_outermost(&["currval", "lastval", "setval"]).is_some()
 }
 
 /// The tag of a write that was skipped.

@@ -10,8 +10,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
-use silt_core::error::SqlState;
-use silt_core::{Error, Result};
+use silt_core::Result;
 use silt_log::SourcePosition;
 use silt_sql::Parameter;
 use silt_txn::{Done, Returned, Transaction};
@@ -90,6 +89,7 @@ impl Session {
         sql: &str,
         parameters: Option<(&[Parameter], ExpectedResult<'_>)>,
     ) -> Result<Done> {
+        self.refuse_if_renumbered().await?;
         if let Some(source) = self.source()? {
             self.number(&mut writes, source);
         }
@@ -170,11 +170,11 @@ impl Session {
         if self.block.resent.is_some() {
             // Under another sequence number, the writes that were skipped would be acknowledged and lost.
             if source != self.block.resent {
-                let changed = "silt.source and silt.sequence were changed after the transaction was taken for a resend";
-                return Err(Error::invalid(SqlState::INVALID_PARAMETER, changed));
+                return Err(resend::renumbered());
             }
             return Ok(());
         }
+        self.refuse_if_renumbered().await?;
         let Some(source) = source else {
             return match self.block.writes.take() {
                 Some(writes) => writes.commit().await,

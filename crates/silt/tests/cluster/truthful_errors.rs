@@ -126,3 +126,41 @@ async fn a_query_in_a_resend_does_not_see_its_changes_twice() {
     assert_eq!(wire.ask("COMMIT").await, "E(40003) Z(I)");
     assert_eq!(rows(&client, &format!("{sending}; COMMIT")).await, stored);
 }
+
+fn numbered(sequence: u64, statements: &str) -> String {
+    format!("BEGIN; SET LOCAL silt.source = 's'; SET LOCAL silt.sequence = {sequence}; {statements}; COMMIT")
+}
+
+#[tokio::test]
+async fn no_transaction_takes_effect_after_its_writes_were_hidden_from_it() {
+    let (_cluster, client, mut wire) = start("CREATE TABLE t AS SELECT 0 AS n").await;
+    rows(&client, &numbered(1, "SELECT 1")).await;
+    let renumbered = "UPDATE t SET n = n + 1; SELECT n FROM t; SET LOCAL silt.sequence = 2";
+    assert!(wire.ask(&numbered(1, renumbered)).await.ends_with("E(22023) Z(I)"));
+    assert_eq!(rows(&client, "SELECT n FROM t").await, ["0"]);
+    // It is a resend under both numbers once the second has been committed.
+    rows(&client, &numbered(2, "SELECT 1")).await;
+    assert_eq!(rows(&client, &numbered(1, renumbered)).await, ["0"]);
+
+    // Another role's source of the same name is further on.
+    rows(&client, "CREATE ROLE reader; GRANT SELECT ON t TO reader").await;
+    rows(&client, "SET ROLE reader").await;
+    rows(&client, &numbered(9, "SET LOCAL silt.previous_sequence = 0")).await;
+    rows(&client, "RESET ROLE").await;
+    let as_reader = numbered(3, "UPDATE t SET n = n + 1; SET ROLE reader; SELECT n FROM t; RESET ROLE");
+    assert_eq!(rows(&client, &as_reader).await, ["1"]);
+}
+
+#[tokio::test]
+async fn a_resend_shows_no_change_twice_through_a_replaced_table_or_setval() {
+    let (_cluster, client, _wire) = start("CREATE TABLE t AS SELECT 0 AS n").await;
+    let swap = "CREATE TABLE u AS SELECT n + 1 AS n FROM t; DROP TABLE t; ALTER TABLE u RENAME TO t; SELECT n FROM t";
+    for _ in 0..2 {
+        assert_eq!(rows(&client, &numbered(1, swap)).await, ["1"]);
+    }
+
+    rows(&client, "CREATE TABLE keys (id SERIAL PRIMARY KEY)").await;
+    let sending = numbered(2, "INSERT INTO keys DEFAULT VALUES; SELECT setval('keys_id_seq', count(*)) FROM keys");
+    assert_eq!(rows(&client, &sending).await, ["1"]);
+    assert_eq!(rows(&client, &sending).await, [""; 0]);
+}
