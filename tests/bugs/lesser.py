@@ -638,3 +638,20 @@ def the_table_command_is_a_query_for_copy_and_for_a_view():
 
     found, right = map(outcomes, both(*NUMBERS))
     assert found == right, f"they gave {found}, and PostgreSQL {right}"
+
+
+@sql_case
+def a_resend_may_query_what_it_has_made():
+    """W-83."""
+    silt, _ = both("CREATE TABLE t (id INT PRIMARY KEY)", "INSERT INTO t VALUES (1)")
+    transactions = [
+        "ALTER TABLE t ADD x INT; UPDATE t SET x = id; SELECT x FROM t; ALTER TABLE t DROP x",
+        "CREATE TEMPORARY TABLE s AS SELECT 1 AS n; ALTER TABLE t ADD y INT; SELECT n FROM s; DROP TABLE s",
+    ]
+    resent = []
+    for number, statements in enumerate(transactions, 1):
+        sending = f"BEGIN; SET LOCAL silt.source = 's'; SET LOCAL silt.sequence = {number}; {statements}; COMMIT"
+        silt.execute(sending)  # The control: the first sending commits.
+        resent.append(outcome(silt, sending))
+        silt.execute("ROLLBACK")
+    assert not any(map(is_refusal, resent)), resent

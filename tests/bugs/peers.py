@@ -44,3 +44,24 @@ def rare_syntax_is_answered():
         "SELECT (SELECT t.x GROUP BY t.x) FROM t ORDER BY (SELECT t.id FROM t u ORDER BY 1 LIMIT 1)",
         "SELECT 'true' OR 'false', NULL || NULL",
     )
+
+
+@sql_case
+def objects_that_silt_lacks_have_their_names():
+    """S-50."""
+    answers_alike("SELECT format_type(600, NULL)", "SELECT '1178'::regproc::text")
+
+
+@sql_case
+def an_on_sees_only_the_tables_before_it():
+    """S-51."""
+    answers_alike(
+        "SELECT count(*) FROM t JOIN (SELECT 1 AS j) b ON id = j FULL JOIN t u USING (id)",
+        "SELECT count(*) FROM t JOIN t u USING (id) JOIN (SELECT 1 AS j) b ON id = j JOIN t v ON true",
+    )
+
+
+@sql_case
+def an_insert_takes_values_in_parentheses():
+    """S-51."""
+    agree(*both(*TABLE), "INSERT INTO t (VALUES (3, 5))")
