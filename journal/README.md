@@ -193,6 +193,7 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [L-75: A stranger can keep nodes from connecting to each other](bugs/l-75-a-flood-of-handshakes.md)
 - [L-77: Rows are folded into a store that has restarted without its disk](bugs/l-77-a-store-without-its-disk.md)
 - [L-78: A running node's endpoint comes to lead to a fresh copy of the store](bugs/l-78-an-endpoint-that-moves.md)
+- [L-85: After a restart, one lost object and one absent node stop the folds of every table](bugs/l-85-a-lost-object-and-an-absent-node.md)
 - [N-1: `price % 1` was always 0](bugs/n-1-remainder-of-a-decimal.md)
 - [N-2: `t.user` was the session's user](bugs/n-2-keyword-after-a-dot.md)
 - [N-3: The rows of a set shared one `gen_random_uuid()`](bugs/n-3-one-uuid-for-a-set.md)
@@ -304,6 +305,10 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [W-51, Q-51: A whole row in a view keeps its old columns, and a list of its fields does not](bugs/w-51-whole-row-keeps-old-columns.md)
 - [W-60: A query in a resend sees its changes twice](bugs/w-60-resend-sees-its-changes-twice.md)
 - [W-61: The autoscaler removes the last query node that serves](bugs/w-61-autoscaler-removes-the-last-node.md)
+- [W-80: A transaction missed its own writes, and then committed them](bugs/w-80-writes-hidden-from-a-first-sending.md)
+- [W-81: A resend still showed its changes twice](bugs/w-81-resend-through-a-replaced-table.md)
+- [W-82: A parameter in `coalesce` took away the name of its result](bugs/w-82-parameter-renames-a-result.md)
+- [W-83: A query in a resend fails on what the transaction has made (open)](bugs/w-83-query-in-a-resend-fails.md)
 - [X-1, W-4, K-1: A correctly quoted name or literal becomes other SQL](bugs/x-1-printed-sql-becomes-other-sql.md)
 - [X-2, L-10: A short transaction of DDL takes the cluster down, again at every restart](bugs/x-2-ddl-expands-without-bound.md)
 - [X-3: `approx_percentile_cont` aborts the node](bugs/x-3-centroids-abort-node.md)

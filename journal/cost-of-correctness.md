@@ -46,7 +46,7 @@ These came after `0696dfe`, and have not been timed:
 - Of two transactions that alter one table, [the second gets `40001`](bugs/w-1-migration-empties-table.md). So does [a migration](bugs/w-6-migration-loses-rows.md) whose table is written meanwhile.
 - An idle cursor [can be ended](bugs/o-7-idle-cursors-starve-others.md) when its node is full, and a query that makes no progress for three minutes fails.
 - A join on an inequality [no longer spills](bugs/s-4-range-join-spills.md), and fails if its smaller side does not fit in memory.
-- A node's first write to the store [needs another node that reaches it](bugs/k-30-leader-on-a-copy.md). After a restart of everything, folds [wait for an absent node](bugs/l-71-a-vote-among-the-first.md) if an object is lost as well.
+- A node's first write to the store [needs another node that reaches it](bugs/k-30-leader-on-a-copy.md). After a restart of everything, folds [wait](bugs/l-71-a-vote-among-the-first.md) if an object is lost and [half of the nodes are absent](bugs/l-85-a-lost-object-and-an-absent-node.md).
 - A leader that has lost the store [gives way after about 50 seconds](bugs/l-51-heir-without-the-store.md), and an outage of two minutes [fails a bulk load](bugs/l-53-load-waits-for-cut-off-replicas.md) at any step.
 - While both replicas of a tablet are away, [all writes count against their budgets](bugs/f-35-a-checkpoint-waits-for-minutes.md). [A small disk](bugs/f-41-every-replica-has-a-small-disk.md) lowers a delta node's budget.
 - Spills and the disk cache leave the last gibibyte or tenth of a disk alone.
