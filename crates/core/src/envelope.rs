@@ -107,6 +107,12 @@ impl<'a> Payload<'a> {
     }
 }
 
+/// Decodes bytes that this process has encoded, and that have never left its memory. They need no envelope, but they have the
+/// present version even while this thread is reading older data.
+pub(crate) fn decode_own<T: DeserializeOwned>(bytes: &[u8]) -> T {
+    version::reading_as(DATA_VERSION, || postcard::from_bytes(bytes)).expect("this process encoded them")
+}
+
 /// How long a value is when it is stored or sent. Nothing is copied to find that out.
 pub fn encoded_bytes<T: Serialize + ?Sized>(value: &T) -> u64 {
     postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).expect("counting cannot fail") as u64

@@ -10,6 +10,7 @@ use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::envelope::decode_own;
 use crate::{ColumnId, ColumnType, Value};
 
 const GROUP_COLUMNS: usize = 32;
@@ -59,7 +60,7 @@ impl ColumnGroup {
     }
 
     fn decode(&self) -> Box<[ColumnStats]> {
-        postcard::from_bytes(&self.encoded).expect("this process encoded them")
+        decode_own(&self.encoded)
     }
 }
 
