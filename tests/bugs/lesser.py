@@ -655,3 +655,10 @@ def a_resend_may_query_what_it_has_made():
         resent.append(outcome(silt, sending))
         silt.execute("ROLLBACK")
     assert not any(map(is_refusal, resent)), resent
+
+
+@sql_case
+def a_tiny_quotient_chooses_the_right_rows():
+    """K-20. Only a direct comparison with zero is exact."""
+    silt, postgres = both("CREATE TABLE t (id INT PRIMARY KEY, wei BIGINT)", "INSERT INTO t VALUES (1, 1)")
+    agree(silt, postgres, "UPDATE t SET wei = 1 WHERE abs(wei / 1e18) > 0", "DELETE FROM t WHERE wei / 1e18 IN (0, 2)")

@@ -65,3 +65,15 @@ def an_on_sees_only_the_tables_before_it():
 def an_insert_takes_values_in_parentheses():
     """S-51."""
     agree(*both(*TABLE), "INSERT INTO t (VALUES (3, 5))")
+
+
+@sql_case
+def rare_orders_and_names_are_answered():
+    """S-51."""
+    answers_alike(
+        "SELECT DISTINCT ON (x, x) id FROM t",
+        "SELECT *, x AS x FROM t ORDER BY x",
+        "SELECT count(*) FROM t AS u (x)",
+        "SELECT id FROM t ORDER BY unnest(ARRAY[x]), id",
+        "SELECT (percentile_cont(ARRAY[0.25, 0.75]) WITHIN GROUP (ORDER BY x))::text FROM t",
+    )
