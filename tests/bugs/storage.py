@@ -464,3 +464,35 @@ def the_index_of_another_file_is_not_trusted():
         c.execute("INSERT INTO a VALUES (12, 'new')")
         rows = outcome(c, "SELECT * FROM a ORDER BY id, v")
         assert rows == [(11, "x"), (12, "new")], rows
+
+
+@case
+def a_damaged_bitmap_that_a_fold_has_replaced_does_not_fail_a_restart():
+    """A-38. The last manifest is from before the fold, so the restore reads the old bitmap."""
+    options = "fold.small_tablet_bytes=0,fold.scheduler_interval=50ms,fold.horizon_lag=100ms"
+    with Cluster("--query-nodes", 1, f"--set={options},fold.checkpoint_interval=200ms") as cluster:
+
+        def objects(kind):
+            return sorted(glob.glob(f"{cluster.dir}/store/**/*.{kind}", recursive=True))
+
+        connection = cluster.connect()
+        connection.execute("CREATE TABLE t (k INT PRIMARY KEY, v INT) WITH (tablets = 1)")
+        connection.execute("ALTER SYSTEM SET folding = off")
+        for write in "INSERT INTO t SELECT n, n FROM generate_series(1, 1000) n", "DELETE FROM t WHERE k <= 100":
+            connection.execute(write)
+            connection.execute("CHECKPOINT")
+        connection.execute("UPDATE t SET v = v + 1 WHERE k > 900")
+        for round in range(3):
+            last = objects("manifest")[-1:]
+            connection.execute(f"CREATE TABLE news_{round} (k INT PRIMARY KEY)")
+            until(lambda: objects("manifest")[-1:] > last, what="a checkpoint")
+        [old] = objects("bitmaps")
+
+        cluster.silt("down")
+        cluster.silt("up", f"--set={options},fold.checkpoint_interval=3600s")
+        cluster.connect().execute("CHECKPOINT")
+        cluster.silt("down")
+        os.truncate(old, 1)
+        cluster.silt("up")
+        found = outcome(cluster.connect(), "SELECT count(*) FROM t")
+        assert found == [(900,)], f"the table gave {found}"
