@@ -84,7 +84,7 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [A-35: The leader misses that a tablet was written or dropped](bugs/a-35-the-scheduler-misses-a-tablet.md)
 - [A-36: A delta node that is given a tablet stays `starting` for as long as a flood lasts](bugs/a-36-a-chase-never-ends-under-a-flood.md)
 - [A-37: A query in stages fails with `XX000` after two query nodes trade addresses](bugs/a-37-traded-addresses-fail-a-shuffle.md)
-- [A-38: A restore needs a damaged bitmap that a fold has replaced (open)](bugs/a-38-restore-needs-a-replaced-bitmap.md)
+- [A-38: A restore needs a damaged bitmap that a fold has replaced](bugs/a-38-restore-needs-a-replaced-bitmap.md)
 - [D-1, W-10: One write kills both replicas, again at every restart](bugs/d-1-a-write-outgrows-the-delta.md)
 - [D-2, F-13, L-12: Long keys or a large default kill nodes, or keep a tablet from folding](bugs/d-2-long-keys-and-defaults-kill-the-log.md)
 - [D-4, F-7, D-13, A-9: A failed export damages the next, or stays](bugs/d-4-exports-share-names.md)

@@ -150,3 +150,57 @@ fn a_lost_bitmap_is_replaced_by_the_next_fold() {
         table.check(&cluster).await;
     });
 }
+
+/// The last checkpoint is from before the fold, so it names the lost bitmap. A small tablet's file is rewritten.
+#[test]
+fn a_restart_does_without_a_lost_bitmap_that_a_job_has_replaced() {
+    for is_rewritten in [false, true] {
+        simulate(async {
+            let (mut cluster, mut table, checkpoint) = checkpointed_for_the_last_time().await;
+            let file = only_file(&cluster).await;
+            cluster.client.store.delete(&[file.bitmap.unwrap().extent.object]).await.unwrap();
+            // One key comes back, which the lost bitmap alone says was dead.
+            table.write(&cluster, &upserts(0..1)).await;
+            table.write(&cluster, &deletes(20..if is_rewritten { 900 } else { 30 })).await;
+            cluster.fold_everything().await;
+            let has_file = |catalog: &Catalog| catalog.tablets.values().any(|it| it.files.contains_key(&file.id));
+            cluster.until("the job", |catalog| has_file(catalog) != is_rewritten).await;
+            // The collector must spare the repair.
+            sleep(2 * settings().fold.sweep_interval).await;
+            assert_eq!(cluster.snapshot().await.catalog.checkpoint, Some(checkpoint));
+            restart_on_new_disks(&mut cluster).await;
+            table.check(&cluster).await;
+        });
+    }
+}
+
+/// No job has met the damage. If a row has died since the checkpoint, the later bitmap cannot say which.
+#[test]
+fn a_later_bitmap_stands_in_for_a_lost_one_only_if_it_gives_exactly_its_rows() {
+    for has_a_row_died in [false, true] {
+        simulate(async {
+            let (mut cluster, mut table, checkpoint) = checkpointed_for_the_last_time().await;
+            let lost = only_file(&cluster).await.bitmap.unwrap().extent.object;
+            table.write(&cluster, &upserts(0..if has_a_row_died { 20 } else { 1 })).await;
+            cluster.fold_everything().await;
+            cluster.client.store.delete(&[lost]).await.unwrap();
+            assert_eq!(cluster.snapshot().await.catalog.checkpoint, Some(checkpoint));
+            restart_on_new_disks(&mut cluster).await;
+            let found = table.now(&cluster).await.check(&cluster).await;
+            assert_eq!(found.err().map(|error| error.kind), has_a_row_died.then_some(ErrorKind::Corrupt));
+        });
+    }
+}
+
+/// The checkpoint has a file with a bitmap, and later tombstones of that file. No other is due for a long time.
+async fn checkpointed_for_the_last_time() -> (Cluster, Table, Checkpoint) {
+    let mut settings = settings();
+    settings.fold.checkpoint_interval = 3 * settings.fold.sweep_interval;
+    let interval = settings.fold.checkpoint_interval;
+    let cluster = Cluster::start(0, settings).await;
+    let mut table = table_with_every_kind_of_object(&cluster).await;
+    table.write(&cluster, &deletes(5..10)).await;
+    sleep(interval).await;
+    let checkpoint = next_checkpoint(&cluster).await;
+    (cluster, table, checkpoint)
+}

@@ -6,6 +6,7 @@
 //! {epoch}/jobs/{job}/{attempt}-{n}.parquet       a base file
 //! {epoch}/jobs/{job}/{attempt}-{n}.index         its key index
 //! {epoch}/jobs/{job}/{attempt}-{n}.bitmaps       delete bitmaps of other files
+//! {epoch}/jobs/{job}/{attempt}-{n}.bitmaps-{offset}.repair   one of those, written again because it was damaged
 //! {epoch}/jobs/{job}/{attempt}-{n}.shuffle       rows that a load passes from one node to another
 //! {epoch}/checkpoints/{lsn}/{attempt}-{n}.pack   new rows and tombstones of many tablets
 //! {epoch}/checkpoints/{lsn}/{attempt}-{n}.manifest
@@ -13,7 +14,8 @@
 //!
 //! `attempt` is a random number that each attempt draws, so no name is written twice. Every name says which job or
 //! checkpoint may publish the object. Once that job or checkpoint is closed, an object that nothing refers to is garbage,
-//! even if its upload finished later.
+//! even if its upload finished later. A [repair](Extent::repair) is the exception: any job may write it, always with the same
+//! contents, and it is garbage once the object that it repairs is.
 
 use std::fmt;
 use std::ops::Range;
@@ -87,6 +89,11 @@ impl ObjectName {
         }
     }
 
+    /// The object of which this is a [repair](Extent::repair), if it is one.
+    pub fn repaired(&self) -> Option<Self> {
+        Some(self.0.strip_suffix(".repair")?.rsplit_once('-')?.0.into())
+    }
+
     pub fn as_str(&self) -> &str {
         &self.0
     }
@@ -114,5 +121,10 @@ pub struct Extent {
 impl Extent {
     pub fn size_bytes(&self) -> u64 {
         self.bytes.end - self.bytes.start
+    }
+
+    /// Where a job that has found these bytes damaged writes them again. Their own object may have others that are sound.
+    pub fn repair(&self) -> ObjectName {
+        ObjectName(format!("{}-{}.repair", self.object, self.bytes.start).into())
     }
 }

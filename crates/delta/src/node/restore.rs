@@ -3,7 +3,8 @@
 //! Spans are read some tens of megabytes at a time, into tablets that the node's upkeep can already spill. So a delta
 //! far bigger than memory can be restored. While the disk refuses them, the restore waits.
 //!
-//! A tablet that needs a missing or damaged object fails alone: its mailbox has the error.
+//! A tablet that needs a missing or damaged object fails alone: its mailbox has the error. Only a bitmap may have a
+//! [substitute].
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -12,14 +13,15 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use roaring::RoaringBitmap;
 use silt_core::catalog::{self, Catalog, Checkpoint, File};
 use silt_core::{ErrorKind, Extent, PartId, Result, TabletId};
 use silt_part::DeleteBitmap;
 
 use super::{DeltaState, LogFeed, Mailbox, Purpose};
 use crate::checkpoint::spans::PackSpan;
-use crate::checkpoint::{Manifest, pack};
-use crate::tablet::image::Stream;
+use crate::checkpoint::{Manifest, StoredTablet, pack};
+use crate::tablet::image::{Items, Stream};
 use crate::tablet::{DeltaTablet, Tombstones};
 
 const READS_AT_ONCE: usize = 4;
@@ -53,8 +55,12 @@ pub async fn restore(
     let downloads = files.iter().map(|file| node.indexes.want(&file.index)).collect_vec();
     let mut published = published(node, &files).await?.into_iter();
     let mut opened = BTreeMap::new();
-    for (file, download) in files.iter().zip(&downloads) {
-        let tombstones = published.next().expect("there is one for each");
+    let owners = held.iter().flat_map(|tablet| tablet.files.values().map(|_| &tablets[&tablet.id])).collect_vec();
+    for ((file, download), stored) in files.iter().zip(&downloads).zip(owners) {
+        let tombstones = match published.next().expect("there is one for each") {
+            Err(damage) => substitute(node, log, file, stored).await?.map(Tombstones::after).ok_or(damage),
+            sound => sound,
+        };
         opened.insert(file.id, download.finished().await.and_then(|index| Ok((index, tombstones?))));
     }
 
@@ -120,6 +126,41 @@ async fn published(node: &Arc<DeltaState>, files: &[&Arc<File>]) -> Result<Vec<R
         all.extend(node.host.cores.foreground(move || files.into_iter().map(decode).collect_vec()).await);
     }
     Ok(all)
+}
+
+/// Exactly the rows of a file's damaged bitmap, if they are to be had elsewhere.
+///
+/// A job that has met the damage has left a repair. Failing that, the file may have a later bitmap by now, which has these rows,
+/// then the checkpoint's tombstones, and then whatever has died since. The count shows whether anything has.
+async fn substitute(
+    node: &DeltaState,
+    log: &impl LogFeed,
+    file: &File,
+    stored: &StoredTablet,
+) -> Result<Option<RoaringBitmap>> {
+    let (part, store) = (PartId::File(file.id), node.read_progress.counting(&node.store));
+    let Some(damaged) = &file.bitmap else { return Ok(None) };
+    let name = damaged.extent.repair();
+    let repair = read(node, || store.get_if_present(&name)).await?;
+    if let Some(repair) = repair.and_then(|bytes| DeleteBitmap::decode(&bytes, part, damaged).ok()) {
+        return Ok(Some(repair.dead));
+    }
+
+    let later = log.catalog().tablets.values().find_map(|tablet| tablet.files.get(&file.id)?.bitmap.clone());
+    let Some(later) = later.filter(|later| later.dead > damaged.dead) else { return Ok(None) };
+    let stream = Stream::Tombstones(part);
+    let spans = stored.header.streams.iter().zip(&stored.spans).find(|((found, _), _)| *found == stream);
+    let Some(((_, items), spans)) = spans else { return Ok(None) };
+    let extents = [&later.extent].into_iter().chain(spans.iter().map(|span| &span.extent)).cloned().collect_vec();
+    let Ok(bytes) = read_each(node, &extents).await?.into_iter().collect::<Result<Vec<_>>>() else { return Ok(None) };
+    let Ok(DeleteBitmap { mut dead, .. }) = DeleteBitmap::decode(&bytes[0], part, &later) else { return Ok(None) };
+    for (span, bytes) in spans.iter().zip(&bytes[1..]) {
+        let Ok(Items::Tombstones(positions)) = pack::decode(bytes, stream, span) else { return Ok(None) };
+        // A span may begin with tombstones that the damaged bitmap has too.
+        let unpublished = span.items.clone().zip(positions).filter(|(number, _)| items.contains(number));
+        dead -= RoaringBitmap::from_iter(unpublished.map(|(_, position)| position.0));
+    }
+    Ok(Some(dead).filter(|dead| dead.len() == u64::from(damaged.dead)))
 }
 
 fn batches(wanted: Vec<StreamToLoad>, batch_bytes: u64) -> Vec<Vec<StreamToLoad>> {

@@ -51,7 +51,8 @@ pub fn orphans(
         }
         None => false,
     };
-    listed.into_iter().filter(|name| can_never_be_published(name) && !needed.contains(name)).collect()
+    let is_needed = |name: &ObjectName| needed.contains(name.repaired().as_ref().unwrap_or(name));
+    listed.into_iter().filter(|name| can_never_be_published(name) && !is_needed(name)).collect()
 }
 
 /// What any catalog from `lsn` to the present refers to.
@@ -63,7 +64,7 @@ fn referred_to_after(catalog: &Catalog, lsn: Lsn) -> BTreeSet<&ObjectName> {
 #[cfg(test)]
 mod tests {
     use silt_core::catalog::{Checkpoint, Retired};
-    use silt_core::{Epoch, JobId};
+    use silt_core::{Epoch, Extent, JobId};
 
     use super::*;
 
@@ -96,6 +97,17 @@ mod tests {
     #[test]
     fn a_shared_object_waits_for_its_last_reference() {
         assert_eq!(retired(&catalog(15, 15, &[(10, "a"), (20, "a")]), None), Some((vec![], Lsn(10))));
+    }
+
+    #[test]
+    fn a_repair_is_kept_for_as_long_as_what_it_repairs() {
+        let damaged = object(Publisher::Job(JobId(4)));
+        let repair = vec![Extent { object: damaged.clone(), bytes: 7..9 }.repair()];
+        for (retired, garbage) in [(&[(15, damaged.as_str())][..], &[][..]), (&[], &repair)] {
+            let mut catalog = catalog(20, 10, retired);
+            catalog.next.job = JobId(5);
+            assert_eq!(orphans(repair.clone(), &catalog, Lsn(25), &BTreeSet::new()), garbage);
+        }
     }
 
     #[test]

@@ -3,6 +3,7 @@
 //! The delta says how many rows of each part were dead at `begun`. Whatever is then read, from the delta or the store,
 //! must add up to exactly that many, or the job fails (I7).
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,7 +11,7 @@ use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use itertools::Itertools;
 use roaring::RoaringBitmap;
-use silt_core::catalog::{Catalog, File, Job};
+use silt_core::catalog::{Bitmap, Catalog, File, Job};
 use silt_core::{Error, ErrorKind, Extent, PartId, Result};
 use silt_delta::{ChunkView, Fetched, Marker, TabletView, Want};
 use silt_part::index::{Entry, IndexReader};
@@ -93,24 +94,36 @@ impl JobReader {
     /// The file's published bitmap, and then the tombstones that only the delta has.
     pub async fn dead_in_file(&self, file: &File) -> Result<RoaringBitmap> {
         let part = PartId::File(file.id);
-        let Context { store, delta, log, .. } = &self.context;
+        let store = &self.context.store;
         let published = match &file.bitmap {
             Some(bitmap) => match store
                 .get_extent(&bitmap.extent)
                 .await
                 .and_then(|bytes| DeleteBitmap::decode(&bytes, part, bitmap))
             {
-                // The replicas know which rows are dead too, and this job's output will replace what is lost.
                 Err(error) if error.kind == ErrorKind::Corrupt => {
                     tracing::warn!(%error, "a bitmap cannot be read, so its rows are taken from the delta");
-                    let dead = delta.dead_rows(&log.latest().catalog, &self.job, file).await?;
-                    dead.into_iter().map(|position| position.0).collect()
+                    self.repair(file, bitmap).await?
                 }
                 outcome => outcome?.dead,
             },
             None => RoaringBitmap::new(),
         };
         self.add_tombstones(part, file.rows, published, self.view.dead_in(file)).await
+    }
+
+    /// Makes a damaged bitmap again from what the replicas know, and stores it. This job's output will replace it for queries, but
+    /// a rebuild begins at the last checkpoint, which may still name it.
+    async fn repair(&self, file: &File, bitmap: &Bitmap) -> Result<RoaringBitmap> {
+        let (Context { store, delta, log, .. }, part) = (&self.context, PartId::File(file.id));
+        let dead = delta.dead_rows(&log.latest().catalog, &self.job, file).await?;
+        let dead = RoaringBitmap::from_iter(dead.into_iter().map(|position| position.0))
+            - self.tombstones(part, bitmap.dead..self.view.dead_in(file)).await?;
+        let mut bytes = Vec::new();
+        DeleteBitmap { part, as_of: bitmap.as_of, dead }.encode(&mut bytes);
+        let checked = DeleteBitmap::decode(&bytes, part, bitmap)?;
+        store.put_if_absent(&bitmap.extent.repair(), bytes.into()).await?;
+        Ok(checked.dead)
     }
 
     /// Given a part's first tombstones in `dead`, fetches the rest of its first `count` from the delta.
@@ -121,16 +134,21 @@ impl JobReader {
         mut dead: RoaringBitmap,
         count: u32,
     ) -> Result<RoaringBitmap> {
-        if dead.len() < count.into() {
-            match self.fetch(Want::Tombstones { part, dead: dead.len() as u32..count }).await? {
-                Fetched::Tombstones(positions) => dead.extend(positions.iter().map(|position| position.0)),
-                _ => return Err(Error::retry(format!("the tombstones of {part} have left the delta"))),
-            }
-        }
+        dead |= self.tombstones(part, dead.len() as u32..count).await?;
         if dead.len() != u64::from(count) || dead.max() >= Some(rows) {
             return Err(Error::corrupt(format!("{part} should have {count} of {rows} rows dead, not {}", dead.len())));
         }
         Ok(dead)
+    }
+
+    async fn tombstones(&self, part: PartId, numbers: Range<u32>) -> Result<RoaringBitmap> {
+        if numbers.is_empty() {
+            return Ok(RoaringBitmap::new());
+        }
+        match self.fetch(Want::Tombstones { part, dead: numbers }).await? {
+            Fetched::Tombstones(positions) => Ok(positions.iter().map(|position| position.0).collect()),
+            _ => Err(Error::retry(format!("the tombstones of {part} have left the delta"))),
+        }
     }
 
     async fn fetch(&self, want: Want) -> Result<Fetched> {
