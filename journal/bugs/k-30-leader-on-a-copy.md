@@ -22,4 +22,4 @@ leader on a copy leaves a probe there for a few seconds, which cannot be avoided
 
 **What is left.** If no node that has the original answers within five seconds, a copy that is whole becomes the store. That is how a cluster is moved. One that lacks objects
 does so only if [most nodes are given it, a delta node among them](l-85-a-lost-object-and-an-absent-node.md), since it then cannot be told from a damaged store. The objects are still in the original, in which nothing is deleted. [An endpoint that comes to lead to a copy](l-78-an-endpoint-that-moves.md)
-while nodes run is still open. [A folder that is unmounted](l-58-unmounted-folder.md) is noticed at once.
+while nodes run is L-78, whose fix also demands a whole copy at a new address. [A folder that is unmounted](l-58-unmounted-folder.md) is noticed at once.

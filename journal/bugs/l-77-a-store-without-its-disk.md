@@ -9,4 +9,4 @@
 **Test.** The case of L-77.
 
 **Cost.** One small read for each job, checkpoint and bulk load. Cold reads give `XX001` while the bucket is empty. A store that loses its disk between two requests of one operation, or has it back
-before the check, can still lose what it acknowledged. That is part of [L-78](l-78-an-endpoint-that-moves.md).
+before the check, could still lose what it acknowledged. That was part of [L-78](l-78-an-endpoint-that-moves.md).

@@ -1,24 +1,35 @@
 # L-78: A running node's endpoint comes to lead to a fresh copy of the store
 
-**How it showed.** A proxy between a delta node and the store was switched to a fresh copy, as a failover to a replicated bucket might. The node folded rows into the copy, and the table gave `XX001`.
+**How it showed.** In three forms, each of which left a table with `XX001` or a cluster that did not start.
 
-**Cause.** A node [puts a probe](k-30-leader-on-a-copy.md) only before its first write. After that, a copy shows only once it lacks two marks.
+1. A proxy between some nodes and the store was switched to a fresh copy, as a failover to a replicated bucket might. Their folds, marks and manifests went to the copy, and neither store was whole.
+2. [Enough nodes were restarted](l-85-a-lost-object-and-an-absent-node.md) on a copy that lacked a fold, and it became the store.
+3. A store was [without its disk](l-77-a-store-without-its-disk.md) only while packs or files were put.
 
-**Fixed in part.** Those who need a job's output fetch it before the swap. If one of them cannot, the runner now has the leader look for a probe, and the job fails if that is not found.
+**Cause.** The log dropped entries, and the delta rows, on the strength of a put having returned. A node [put a probe](k-30-leader-on-a-copy.md) only before its first write. And nothing told an incomplete copy from a damaged original.
 
-**Still open.** A leader whose endpoint moves puts its marks and manifests in the copy, and until two marks are made a delta node can put a checkpoint's packs there, or a fold that no other node fetches. Nothing is deleted in the original, but neither store is then whole.
-Two remainders of other fixes are counted here too. A copy that lacks objects becomes the store if [enough nodes are restarted on it](l-85-a-lost-object-and-an-absent-node.md), and none that has the original answers.
-And a store that [is without its disk](l-77-a-store-without-its-disk.md) only while packs are put loses them unnoticed, so that after a restart the table gives `XX001`.
+**Fix.** Nothing is given up for an object until it has been found again. [`confirmation.rs`](../../crates/fold/src/confirmation.rs) has the rules.
 
-**What is left to try.** None of these has been tried.
+- Just before a swap or the commit of a bulk load, its node reads a byte of each new object, and has the leader do the same. If one is missing, the job is done again, or the load fails with `40001`.
+- Just before a checkpoint ends, the leader does so for the manifest, the new packs, and every file that the last checkpoint did not have. That is the one step which truncates the log and frees retired files, so it also
+  covers an object that was there at its swap and is gone now.
+- A delta node must see the manifest, and each mark before the next is made. So a leader that has moved cannot leave the original behind. It waits and warns, and goes on once the endpoints agree again.
+- A mark in the bucket has the address at which it was put. A store at another address must be whole before anything is written to it.
 
-- Before the log relies on a checkpoint or a job, a node of another role could confirm that each new object is in its own store. That would catch nodes that move while others stay, and a disk that has come back,
-  at one request for each object. It needs a new message. The leader's marks need the same, or a probe.
-- The log could record the store's address, and demand a whole store whenever that changes. That tells an incomplete copy from a damaged original, unless the copy has the original's address. It needs a new field.
+**What no fix can do.** Take a store that lacks an object which a finished checkpoint has confirmed. The log entries and the files that the object replaced are gone, rightly, so its rows are nowhere else in the cluster. That is so whether
+the store lost it, or is a copy that came too early. If that copy also has the original's address and recent marks, and no node has the original, then every request gets the same reply as from a damaged original, on which
+[other tables must go on](l-85-a-lost-object-and-an-absent-node.md). The table then fails with `XX001`, which names the object, and never gives fewer rows. The object can be copied from the original, since no name is used twice.
+A copy with no marks at all likewise looks just as the operator's consent does.
 
-No fix is possible if every node's endpoint moves at once, or if a store forgets an object after its last check. No request tells either from a store that has lost what it acknowledged. The loss can then only be
-reported, and mended from the original, in which nothing is deleted.
+**What was rejected.**
 
-**Tests.** The cases of L-78. Those of the log nodes, the incomplete copy and the packs are expected to fail.
+- To stop a leader whose marks are not seen. It may be the delta nodes that have moved, and the log nodes would then stop one after another.
+- To wait for a witness that is silent. One broken link would stop all folds. So a node that moves while its witnesses are silent can still put a step in the copy alone. The next checkpoint does not pass a file that the leader lacks, but a
+  manifest that no delta node could look for is only in the leader's store, and must be copied if the cluster is then given the other.
+- To undo a swap whose output has gone. The log still has those rows, but the delta would have to replay it under a different history.
 
-**Cost.** A job whose output someone could not fetch in time takes a probe, and waits up to two seconds for the leader.
+**Tests.** The cases of L-78.
+
+**Cost.** A job or bulk load takes two more small reads for each object, and about five more requests. It waits up to two seconds for a leader that cannot say. A checkpoint reads its manifest back, and a byte of each new object. Each mark and checkpoint takes four
+requests on each delta node, and waits up to four seconds if all are silent. While the leader and the delta nodes have different stores, or an object that is newer than the last checkpoint is lost, no checkpoint finishes, so the log grows until the operator
+mends that or drops the table. A store that has lost an object and also has a new address needs [the operator's consent](../../docs/deploy.md#a-log-that-does-not-match-its-bucket). The stored mark has a new field, in data version 13, and the message that looks for a probe takes a list.

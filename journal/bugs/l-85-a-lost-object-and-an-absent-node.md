@@ -10,4 +10,4 @@ No table was folded again and no checkpoint was taken, so the delta and the log 
 **Tests.** The two cases of L-85.
 
 **Cost.** An incomplete copy could already become the store if every node was given it. Now it also can if the few that were not are silent. Nothing is deleted in the original, and the missing objects can be put back from there.
-[L-78](l-78-an-endpoint-that-moves.md) says what could close this. A lost object still holds up folds after a restart while half of the log nodes and delta nodes are absent.
+[L-78](l-78-an-endpoint-that-moves.md) has since closed this for a copy that has another address. A lost object still holds up folds after a restart while half of the log nodes and delta nodes are absent.

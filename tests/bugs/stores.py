@@ -320,17 +320,27 @@ def a_node_whose_endpoint_comes_to_lead_to_a_fresh_copy_takes_no_rows_with_it():
         assert attempt(cluster, on_each("SELECT sum(id) FROM {}"), 15) != "XX001", "rows were folded into the copy"
 
 
-@case
-def a_leader_whose_endpoint_comes_to_lead_to_a_fresh_copy_takes_no_checkpoint_with_it():
-    """L-78."""
+def check_whole_after_endpoints_move(*roles):
     with network.Cluster(queries=1, settings=["fold.checkpoint_interval=2s"]) as cluster:
-        proxy = StoreProxy(cluster, *cluster.of("log"))
+        proxy = StoreProxy(cluster, *(node for role in roles for node in cluster.of(role)))
         until(lambda: attempt(cluster, "CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)") == [])
         until(lambda: attempt(cluster, "CHECKPOINT") == [])
         time.sleep(8)
         proxy.target = running_copy_of_the_store(cluster).ip
         write_and_fold(cluster)
         check_whole(cluster, "s3://silt")
+
+
+@case
+def a_leader_whose_endpoint_comes_to_lead_to_a_fresh_copy_takes_no_checkpoint_with_it():
+    """L-78."""
+    check_whole_after_endpoints_move("log")
+
+
+@case
+def all_who_need_a_folds_output_take_no_rows_with_them_to_a_fresh_copy():
+    """L-78. Each of them can fetch that output, so only the leader can tell."""
+    check_whole_after_endpoints_move("delta", "query")
 
 
 @case

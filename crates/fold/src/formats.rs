@@ -1,13 +1,13 @@
 //! The recorded formats of the messages that run jobs and loads, and of the rows that a load passes through the store.
 
-use silt_core::catalog::LineMark;
 use silt_core::change::Batch;
 use silt_core::{Epoch, ObjectName};
 use silt_formats::Record;
 
-use crate::line::MARK;
+use crate::confirmation::LookFor;
+use crate::line::{MARK, StoredMark};
 use crate::load::{FindDuplicates, RemoveDuplicates, SEGMENT, WriteFiles};
-use crate::probe::{LookForProbe, PutProbe};
+use crate::probe::PutProbe;
 use crate::runner::{HasJob, RunJob};
 
 #[test]
@@ -18,7 +18,7 @@ fn fold_messages() {
         .request::<WriteFiles>()
         .request::<FindDuplicates>()
         .request::<RemoveDuplicates>()
-        .request::<LookForProbe>()
+        .request::<LookFor>()
         .request::<PutProbe>()
         .envelope::<Batch>(SEGMENT)
         .check();
@@ -27,7 +27,7 @@ fn fold_messages() {
 #[test]
 fn line() {
     Record::stored("line")
-        .envelope::<LineMark>(MARK)
+        .envelope::<StoredMark>(MARK)
         .constant("name", ObjectName::in_line(Epoch(0xab), (12, 3)))
         .check();
 }

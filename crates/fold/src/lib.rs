@@ -11,8 +11,10 @@
 //! Neither has durable state. All of that is in the catalog, and the log's state machine checks every step, so either
 //! may crash, pause or run twice. Read [`plan`] for the decisions, [`runner`] for a job, and [`rewrite`] for its inner
 //! loop. A bulk [`load`] writes base files with that same loop. The [`line`](mod@line) keeps all of this out of a bucket
-//! that is another log's, and a [`probe`] out of a copy of the bucket.
+//! that is another log's, and a [`probe`] out of a copy of the bucket. Nothing is given up for a new object without a
+//! [`confirmation`] that it is there.
 
+pub mod confirmation;
 #[cfg(test)]
 mod formats;
 pub mod line;

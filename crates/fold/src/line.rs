@@ -17,6 +17,7 @@
 //! The leader also *renews* the head, by putting it again under a further name. That is a lease, which only decides who
 //! wins: a copy that starts beside a live cluster sees the renewals, and stops before it has written anything.
 
+use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Catalog, LineMark};
 use silt_core::envelope::Format;
 use silt_core::error::SqlState;
@@ -25,6 +26,7 @@ use silt_log::{LogClient, Maintenance};
 use silt_store::Store;
 
 use crate::Context;
+use crate::confirmation::{check_present, confirm_with_delta_nodes};
 
 pub(crate) const MARK: Format = Format { name: "a mark of the line", magic: *b"SMRK" };
 /// One more than is needed, so that a lost record is harmless.
@@ -34,13 +36,35 @@ const MAX_ROUNDS: usize = 6;
 /// A listing may be cut short, so this many in a row must show that the store is behind the log.
 const LISTINGS_BELIEVED: usize = 3;
 
+/// A [`LineMark`], as the bucket holds it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StoredMark {
+    number: u64,
+    lsn: Lsn,
+    token: u64,
+    /// The [address](Store::address) at which it was put, if that is known. A copy of the store still has the original's.
+    #[serde(deserialize_with = "silt_core::version::since::<13, _, _>")]
+    address: String,
+}
+
+impl StoredMark {
+    async fn put(store: &Store, name: ObjectName, LineMark { number, lsn, token }: LineMark) -> Result<()> {
+        let stored = Self { number, lsn, token, address: store.address().into() };
+        store.put_if_absent(&name, MARK.encode(&stored).into()).await.map(drop)
+    }
+
+    fn mark(&self) -> LineMark {
+        LineMark { number: self.number, lsn: self.lsn, token: self.token }
+    }
+}
+
 /// The bucket's line, as one listing showed it.
 pub struct Line {
     epoch: Epoch,
     /// The number and the renewal of each record, in order.
     records: Vec<(u64, u64)>,
     /// What the last record holds, unless it is damaged.
-    head: Option<LineMark>,
+    head: Option<StoredMark>,
 }
 
 impl Line {
@@ -86,16 +110,6 @@ impl Line {
         Ok(line)
     }
 
-    /// Fails as if the store were away, unless it still holds the cluster. One that restarts without its disk is empty for a
-    /// while, so whoever has put objects asks this before the log comes to rely on them.
-    pub(crate) async fn check_present(context: &Context) -> Result<()> {
-        let (store, epoch) = (&context.store, context.log.latest().catalog.epoch);
-        if silt_log::epoch_of(store).await? == Some(epoch) || !Self::list(store, epoch).await?.is_empty() {
-            return Ok(());
-        }
-        Err(Error::retry("the object store no longer holds this cluster; has it lost its disk?"))
-    }
-
     /// The number of the head, which takes only a listing.
     pub async fn last_number(store: &Store, epoch: Epoch) -> Result<Option<u64>> {
         Ok(Self::list(store, epoch).await?.last().map(|&(number, _)| number))
@@ -124,14 +138,15 @@ impl Line {
     /// `ours` must be from a snapshot that was taken after the line was read.
     fn check_against(&self, ours: LineMark) -> Result<()> {
         let (number, _) = self.place();
-        if number < ours.number || (number == ours.number && self.head.is_none_or(|head| head == ours)) {
+        if number < ours.number || (number == ours.number && self.head.as_ref().is_none_or(|head| head.mark() == ours))
+        {
             return Ok(());
         }
         Err(mismatch(format!(
             "the bucket has mark {number}{}, which this log never made: its last is mark {}, at LSN {}. Either the log has \
              gone back in time, or another copy of the cluster has used the bucket since. Nothing was deleted. Bring back the \
              log's latest disks, or see \"A log that does not match its bucket\" in docs/deploy.md",
-            self.head.map_or(String::new(), |head| format!(", at LSN {}", head.lsn)),
+            self.head.as_ref().map_or(String::new(), |head| format!(", at LSN {}", head.lsn)),
             ours.number,
             ours.lsn
         )))
@@ -142,6 +157,14 @@ impl Line {
         let line = Self::read(&context.store, context.log.latest().catalog.epoch).await?;
         let ours = context.log.snapshot().await?.catalog.line;
         line.check_against(ours).map(|()| (line, ours))
+    }
+
+    /// Where the head was put, if that is known to be another address than this store's.
+    pub(crate) fn former_address(&self, store: &Store) -> Option<&str> {
+        self.head
+            .as_ref()
+            .map(|head| &*head.address)
+            .filter(|&address| !address.is_empty() && address != store.address())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -161,17 +184,21 @@ impl Line {
         for _ in 0..MAX_ROUNDS {
             let (line, mut ours) = Self::compare(context).await?;
             if line.is_empty() {
-                Self::check_present(context).await?;
+                check_present(context).await?;
             }
             if line.place().0 == ours.number {
                 if ours.number > 0 && ours.lsn >= lsn {
                     return Ok((line, ours));
                 }
+                if !line.is_empty() {
+                    let head = ObjectName::in_line(line.epoch, line.place());
+                    confirm_with_delta_nodes(context, &log.latest().catalog, &head).await?;
+                }
                 log.propose(Maintenance::ExtendLine { after: ours.number, token: host.random.next_u64() }).await?;
                 ours = log.snapshot().await?.catalog.line;
             }
             // Winning proves nothing, since the name may be free because it has been collected. The next round decides.
-            store.put_if_absent(&ObjectName::in_line(line.epoch, (ours.number, 0)), MARK.encode(&ours).into()).await?;
+            StoredMark::put(store, ObjectName::in_line(line.epoch, (ours.number, 0)), ours).await?;
         }
         Err(Error::retry("the bucket does not list the log's last mark"))
     }
@@ -179,7 +206,7 @@ impl Line {
     /// Puts the head again, and deletes the records that are no longer needed.
     pub(crate) async fn renew(mut self, store: &Store, head: LineMark) -> Result<()> {
         let place = (head.number, self.place().1 + 1);
-        store.put_if_absent(&ObjectName::in_line(self.epoch, place), MARK.encode(&head).into()).await?;
+        StoredMark::put(store, ObjectName::in_line(self.epoch, place), head).await?;
         self.records.truncate((self.records.len() + 1).saturating_sub(RECORDS_KEPT));
         store.delete(&Vec::from_iter(self.records.iter().map(|&place| ObjectName::in_line(self.epoch, place)))).await
     }

@@ -12,6 +12,7 @@
 //! Those that are outvoted or absent may have the original, of which this store is a copy that came too early for some objects.
 //! So the store must also hold every object that the log refers to, unless most nodes have it, a delta node is among them, and
 //! none disagrees. It is then taken for a damaged store, in which one lost object must not stop the folds of every table.
+//! That is not so if its last mark was put at another address. Then it must be whole, however many have it.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -28,29 +29,11 @@ use silt_host::rpc::Request;
 use silt_store::Store;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::Context;
-use crate::line::{is_mismatch, mismatch};
+use crate::confirmation::{LookFor, SECOND_LOOK_AFTER, Sighting};
+use crate::line::{Line, is_mismatch, mismatch};
 
 /// How long a node that may be a writer is waited for, before the others decide without it.
 const PATIENCE: Duration = Duration::from_secs(5);
-const LEADER_WAIT: Duration = Duration::from_secs(2);
-/// A shared folder may be slow to show a new file on other machines, and that must not stop a node.
-const SECOND_LOOK_AFTER: Duration = Duration::from_secs(3);
-
-/// Asks a node to look for an object in its own store. It fails if that store is away, or is an old copy.
-#[derive(Serialize, Deserialize)]
-pub struct LookForProbe(pub ObjectName);
-
-#[derive(Serialize, Deserialize)]
-pub struct ProbeSighting {
-    pub is_found: bool,
-    pub is_writer: bool,
-}
-
-impl Request for LookForProbe {
-    const METHOD: &'static str = "fold.look_for_probe";
-    type Reply = ProbeSighting;
-}
 
 /// Asks a log node to show that it can write to the store.
 #[derive(Serialize, Deserialize)]
@@ -75,10 +58,10 @@ async fn put(host: &Host, store: &Store, epoch: Epoch) -> Result<ObjectName> {
     Ok(name)
 }
 
-/// Succeeds if the nodes of `catalog` have the same store as this one, which is called `me`.
-pub async fn check_shared(host: &Host, me: &NodeName, store: &Store, catalog: &Catalog) -> Result<()> {
+/// Succeeds if the nodes of `catalog` have the same store as this one, which is called `me` and has found `line` there.
+pub async fn check_shared(host: &Host, me: &NodeName, store: &Store, line: &Line, catalog: &Catalog) -> Result<()> {
     let name = put(host, store, catalog.epoch).await?;
-    let request = LookForProbe(name.clone());
+    let request = LookFor(vec![name.clone()]);
     let ask = || poll(host, me, &request, catalog, store.request_timeout());
     let mut verdict = ask().await;
     if verdict.as_ref().is_err_and(is_mismatch) {
@@ -89,44 +72,32 @@ pub async fn check_shared(host: &Host, me: &NodeName, store: &Store, catalog: &C
         verdict = Err(Error::retry("the probe was collected before the other nodes had looked for it"));
     }
     store.delete(&[name]).await.ok();
-    if verdict? == ProbeAgreement::OfSome
-        && let Err(error) = check_whole(store, catalog).await
-    {
-        return Err(
-            undecided(format!("this store may be a copy, and some nodes have not vouched for it: {error}")).await
-        );
-    }
-    Ok(())
-}
-
-/// Fails if the log's leader has another store than this writer, whose endpoint may have come to lead elsewhere. A leader
-/// that cannot say holds nothing up for long.
-pub(crate) async fn check_with_leader(Context { host, log, store, .. }: &Context) -> Result<()> {
-    let catalog = log.latest().catalog;
-    let Some(leader) = log.leader().and_then(|name| catalog.members.get(&name)) else { return Ok(()) };
-    let name = put(host, store, catalog.epoch).await?;
-    let sighting = host.rpc.call(&leader.rpc, &LookForProbe(name.clone()), LEADER_WAIT).await;
-    store.delete(&[name]).await.ok();
-    match sighting {
-        Ok(ProbeSighting { is_found: false, is_writer: true }) => {
-            Err(Error::retry(not_shared(&[&leader.name]).message))
-        }
-        _ => Ok(()),
+    let why = match (verdict?, line.former_address(store)) {
+        (ProbeAgreement::OfWriter, _) | (ProbeAgreement::OfMost, None) => return Ok(()),
+        (ProbeAgreement::OfSome, None) => "this store may be a copy, and some nodes have not vouched for it".to_owned(),
+        (_, Some(address)) => format!(
+            "this store may be an incomplete copy of {address} (see \"A log that does not match its bucket\" in docs/deploy.md)"
+        ),
+    };
+    match check_whole(store, catalog).await {
+        Ok(()) => Ok(()),
+        Err(error) => Err(undecided(format!("{why}: {error}")).await),
     }
 }
 
-#[derive(PartialEq)]
 enum ProbeAgreement {
-    /// The probe was found by a writer, or else by most nodes, a delta node among them, while none missed it.
-    Enough,
+    OfWriter,
+    /// The probe was found by most nodes, a delta node among them, while none missed it.
+    OfMost,
     OfSome,
 }
 
 async fn check_whole(store: &Store, catalog: &Catalog) -> Result<()> {
-    let files = catalog.tablets.values().flat_map(|tablet| tablet.files.values());
-    let mut needed = BTreeSet::from_iter(files.flat_map(|file| file.objects()).cloned());
+    let mut needed = BTreeSet::from_iter(catalog.file_objects().cloned());
     if let Some(checkpoint) = &catalog.checkpoint {
-        needed.extend(Manifest::read(store, checkpoint).await?.objects());
+        // The output of its open jobs does not count, since they may have been aborted and collected.
+        let manifest = Manifest::read(store, checkpoint).await?;
+        needed.extend(manifest.state.catalog.file_objects().chain(manifest.packs()).cloned());
     }
     for listed in store.list(&ObjectName::epoch_prefix(catalog.epoch)).await? {
         needed.remove(&listed.name);
@@ -144,7 +115,7 @@ async fn undecided(why: String) -> Error {
 async fn poll(
     host: &Host,
     me: &NodeName,
-    request: &LookForProbe,
+    request: &LookFor,
     catalog: &Catalog,
     allowed: Duration,
 ) -> Result<ProbeAgreement> {
@@ -162,10 +133,10 @@ async fn poll(
             None => answers.next().await,
         };
         match next {
-            Some((_, Ok(ProbeSighting { is_found: true, is_writer: true }))) => return Ok(ProbeAgreement::Enough),
-            Some((name, Ok(ProbeSighting { is_found: false, is_writer: true }))) => return Err(not_shared(&[name])),
-            Some((name, Ok(ProbeSighting { is_found: true, .. }))) => sharers.push(name),
-            Some((name, Ok(ProbeSighting { is_found: false, .. }))) => strangers.push(name),
+            Some((_, Ok(Sighting { is_found: true, is_writer: true }))) => return Ok(ProbeAgreement::OfWriter),
+            Some((name, Ok(Sighting { is_found: false, is_writer: true }))) => return Err(not_shared(&[name])),
+            Some((name, Ok(Sighting { is_found: true, .. }))) => sharers.push(name),
+            Some((name, Ok(Sighting { is_found: false, .. }))) => strangers.push(name),
             Some((name, Err(error))) => tracing::debug!(%name, ?error, "a node could not look for the probe"),
             None => break,
         }
@@ -191,7 +162,7 @@ fn count(
         // Nothing can be folded without a delta node, so waiting for one costs nothing.
         let has_delta = catalog.members_with(Role::Delta).any(|member| sharers.contains(&&member.name));
         let is_enough = strangers.is_empty() && are_most && has_delta;
-        return Some(Ok(if is_enough { ProbeAgreement::Enough } else { ProbeAgreement::OfSome }));
+        return Some(Ok(if is_enough { ProbeAgreement::OfMost } else { ProbeAgreement::OfSome }));
     }
     (2 * strangers.len() > voters).then(|| Err(not_shared(strangers)))
 }

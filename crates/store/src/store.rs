@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use metrics::counter;
-use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
@@ -42,6 +42,7 @@ pub struct Store {
     /// The same store, if it is S3, whose parts and pages can be retried one by one.
     pub(crate) s3: Option<Arc<AmazonS3>>,
     prefix: Path,
+    address: Arc<str>,
     pub(crate) sender: Arc<RequestSender>,
     random: Random,
     priority: Priority,
@@ -71,6 +72,7 @@ impl Store {
             objects,
             s3: None,
             prefix: Path::default(),
+            address: Arc::default(),
             sender,
             random,
             priority: Priority::Query,
@@ -88,7 +90,11 @@ impl Store {
     /// As [`Self::open`], but these `AWS_*` variables take the place of the environment's.
     pub fn open_with<'a>(url: &str, variables: impl IntoIterator<Item = (&'a String, &'a String)>) -> Result<Self> {
         match url.split_once("://").unwrap_or(("file", url)) {
-            ("file", path) => Ok(Self::new(Arc::new(FolderStore::open(path.as_ref())?), Random::from_os())),
+            ("file", path) => {
+                let folder = FolderStore::open(path.as_ref())?;
+                let address = folder.to_string().into();
+                Ok(Self { address, ..Self::new(Arc::new(folder), Random::from_os()) })
+            }
             ("s3", place) => {
                 let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
                 let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
@@ -102,6 +108,10 @@ impl Store {
     }
 
     pub fn s3(builder: AmazonS3Builder, prefix: &str) -> Result<Self> {
+        let prefix = Path::parse(prefix).map_err(Error::internal)?;
+        let [endpoint, bucket] = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::Bucket]
+            .map(|key| builder.get_config_value(&key).unwrap_or_default());
+        let address = format!("{}/{bucket}/{prefix}", endpoint.trim_end_matches('/')).into();
         // Retries and deadlines are ours. The library's would hide throttling, and that a put was sent twice.
         let s3 = builder
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
@@ -109,8 +119,7 @@ impl Store {
             .with_allow_http(true)
             .build();
         let s3 = Arc::new(s3.map_err(Error::internal)?);
-        let prefix = Path::parse(prefix).map_err(Error::internal)?;
-        Ok(Self { s3: Some(s3.clone()), prefix, ..Self::new(s3, Random::from_os()) })
+        Ok(Self { s3: Some(s3.clone()), prefix, address, ..Self::new(s3, Random::from_os()) })
     }
 
     #[must_use]
@@ -149,6 +158,11 @@ impl Store {
     #[must_use]
     pub fn writing_with(&self, permit: &WritePermit) -> Self {
         Self { permit: Some(permit.clone()), ..self.clone() }
+    }
+
+    /// The endpoint, bucket and prefix, or the folder's path. One store may have several.
+    pub fn address(&self) -> &str {
+        &self.address
     }
 
     /// How long a small request is retried before it fails.
@@ -195,6 +209,14 @@ impl Store {
         let Some(first) = self.read_fragment(name, 0..self.fragment_bytes()).await? else { return Ok(None) };
         let rest = self.read_fragments(name, first.bytes.len() as u64..first.object_bytes).await?;
         Ok(Some(join([vec![first.bytes], rest].concat())))
+    }
+
+    /// The first of these objects that is absent. It reads a byte of each, since the reply to a `HEAD` cannot tell a missing
+    /// object from a missing bucket.
+    pub async fn first_missing(&self, names: &[ObjectName]) -> Result<Option<ObjectName>> {
+        let reads = Vec::from_iter(names.iter().map(|name| self.read_fragment(name, 0..1)));
+        let found = gather(reads, MAX_REQUESTS_PER_CALL).await?;
+        Ok(names.iter().zip(found).find(|(_, found)| found.is_none()).map(|(name, _)| name.clone()))
     }
 
     /// Exactly these bytes.

@@ -273,6 +273,11 @@ impl Catalog {
         self.members.get(&member.name).map(|known| &**known).filter(|known| known.rpc != member.rpc)
     }
 
+    /// The objects of every tablet's files. One that holds several bitmaps comes once for each.
+    pub fn file_objects(&self) -> impl Iterator<Item = &ObjectName> {
+        self.tablets.values().flat_map(|tablet| tablet.files.values()).flat_map(|file| file.objects())
+    }
+
     pub fn members_with(&self, role: Role) -> impl Iterator<Item = &Arc<Member>> {
         self.members.values().filter(move |member| member.role == role)
     }

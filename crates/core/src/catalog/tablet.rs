@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Bitmap, File};
 use crate::envelope::encoded_bytes;
-use crate::{FileId, HashRange, JobId, Lsn, NodeName, Schema, TableId, TabletId, UnixMillis};
+use crate::{FileId, HashRange, JobId, Lsn, NodeName, ObjectName, Schema, TableId, TabletId, UnixMillis};
 
 /// A range of the hashes of one table's keys: the unit of write ownership.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -73,6 +73,13 @@ pub struct JobOutput {
     pub files: Vec<Arc<File>>,
     /// Newer delete bitmaps for files that are not inputs.
     pub bitmaps: Vec<(FileId, Bitmap)>,
+}
+
+impl JobOutput {
+    pub fn objects(&self) -> impl Iterator<Item = &ObjectName> {
+        let bitmaps = self.bitmaps.iter().map(|(_, bitmap)| &bitmap.extent.object);
+        self.files.iter().flat_map(|file| file.objects()).chain(bitmaps)
+    }
 }
 
 impl Job {

@@ -117,12 +117,14 @@ impl Manifest {
 
     /// Every object that recovery from it needs, but for the manifest itself: packs, and the catalog's files.
     pub fn objects(&self) -> BTreeSet<ObjectName> {
-        let files = self.state.catalog.tablets.values().flat_map(|tablet| tablet.files.values());
-        let announced = || self.state.catalog.jobs.values().filter_map(|job| job.output.as_ref());
-        let bitmaps = announced().flat_map(|output| &output.bitmaps).map(|(_, bitmap)| &bitmap.extent.object);
-        let files = files.chain(announced().flat_map(|output| &output.files)).flat_map(|file| file.objects());
-        let packs = self.streams().flat_map(|(_, spans)| spans).map(|span| &span.extent.object);
-        files.chain(bitmaps).chain(packs).cloned().collect()
+        let catalog = &self.state.catalog;
+        let announced = catalog.jobs.values().filter_map(|job| job.output.as_ref()).flat_map(|output| output.objects());
+        catalog.file_objects().chain(announced).chain(self.packs()).cloned().collect()
+    }
+
+    /// The pack of each span.
+    pub fn packs(&self) -> impl Iterator<Item = &ObjectName> {
+        self.streams().flat_map(|(_, spans)| spans).map(|span| &span.extent.object)
     }
 
     pub(crate) fn streams(&self) -> impl Iterator<Item = (Stream, &[PackSpan])> {

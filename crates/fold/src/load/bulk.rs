@@ -16,7 +16,7 @@ use super::duplicates::{self, RemoveDuplicates};
 use super::shuffle::ShuffleObject;
 use super::tasks::TableLoader;
 use super::write::{self, WriteFiles};
-use crate::line::Line;
+use crate::confirmation::confirm_output;
 use crate::plan::split;
 use crate::rewrite::OutputShape;
 
@@ -95,11 +95,11 @@ impl TableLoader {
         let rewritten = self.run_phase(open, LoadPhase::RemovingDuplicates, &removals, |_| Ok(())).await?;
         files.extend(rewritten.into_iter().flat_map(number));
 
-        Line::check_present(&self.context).await?;
         for files in files.chunks(FILES_PER_ANNOUNCEMENT) {
             self.context.log.advance_load(LoadCommand::Announce { load, files: files.to_vec() }).await?;
         }
         self.place(open).await?;
+        confirm_output(&self.context, files.iter().flat_map(|file| file.objects()).collect()).await?;
         open.note_progress(|it| (it.phase, it.tasks_done, it.tasks) = (LoadPhase::Committing, 0, 1));
         Ok(())
     }

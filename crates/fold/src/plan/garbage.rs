@@ -57,8 +57,10 @@ pub fn orphans(
 
 /// What any catalog from `lsn` to the present refers to.
 fn referred_to_after(catalog: &Catalog, lsn: Lsn) -> BTreeSet<&ObjectName> {
-    let live = catalog.tablets.values().flat_map(|tablet| tablet.files.values()).flat_map(|file| file.objects());
-    live.chain(catalog.retired.iter().filter(|retired| retired.at > lsn).map(|retired| &retired.object)).collect()
+    catalog
+        .file_objects()
+        .chain(catalog.retired.iter().filter(|retired| retired.at > lsn).map(|retired| &retired.object))
+        .collect()
 }
 
 #[cfg(test)]

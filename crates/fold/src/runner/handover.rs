@@ -7,7 +7,7 @@
 //! |---|---|---|
 //! | all have what they need | | swap |
 //! | some do not, in time | has every object | swap: the trouble is their own, and must not stop all folding |
-//! | some do not, in time | is away, lacks one, or is not the leader's | the job fails, and is done again |
+//! | some do not, in time | is away, or lacks one | the job fails, and is done again |
 //!
 //! A reader is waited for only until `warm_timeout`, which a large compaction extends, or until the log marks it down. None is
 //! waited for while the delta is under pressure, since the swap is what relieves that.
@@ -25,7 +25,7 @@ use silt_host::rpc::CallError;
 use silt_log::WarmOutput;
 use tokio::time::{sleep, timeout};
 
-use crate::{Context, probe};
+use crate::Context;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -59,8 +59,7 @@ pub(super) async fn wait(context: &Context, job: &Arc<Job>, output: &Arc<JobOutp
     let bitmaps = output.bitmaps.iter().map(|(_, bitmap)| &bitmap.extent);
     let indexes = output.files.iter().map(|file| last_byte(&file.index.object, file.index.size_bytes));
     let ends = footers.chain(bitmaps).map(|extent| last_byte(&extent.object, extent.bytes.end)).chain(indexes);
-    store.get_extents(&ends.collect_vec()).await?;
-    probe::check_with_leader(context).await
+    store.get_extents(&ends.collect_vec()).await.map(drop)
 }
 
 async fn is_warm(context: &Context, reader: &Member, request: &WarmOutput) -> bool {

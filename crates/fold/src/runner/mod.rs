@@ -24,7 +24,7 @@ use silt_log::Maintenance;
 use self::input::JobReader;
 use self::memory::JobMemory;
 use crate::Context;
-use crate::line::Line;
+use crate::confirmation::confirm_output;
 use crate::rewrite::{OutputShape, Rewrite, SortedRun};
 
 /// Answered once the job is swapped in.
@@ -96,10 +96,10 @@ async fn run((context, jobs, memory): (Context, Jobs, Arc<JobMemory>), request: 
         let _memory = memory.reserve(needed_bytes).await;
         Arc::new(write_output(&context, &catalog, job, request).await?)
     };
-    Line::check_present(&context).await?;
     log.propose(Maintenance::AnnounceOutput { job: job.id, output: output.clone() }).await?;
 
     handover::wait(&context, job, &output).await?;
+    confirm_output(&context, output.objects().collect()).await?;
     // The others may have agreed on another store while this node was away.
     context.store.until_writable().await?;
     log.propose(Maintenance::Swap { job: job.id }).await?;

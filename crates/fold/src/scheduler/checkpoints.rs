@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{Housekeeping, backoff, escalating_timeout, note_failure};
 use crate::Context;
-use crate::line::Line;
+use crate::confirmation::confirm_checkpoint;
 
 /// Once the log has used this fraction of its budget, a checkpoint is taken at once.
 const URGENT_LOG_RATIO: f64 = 0.25;
@@ -77,13 +77,13 @@ async fn checkpoint_if_due(
             return Ok(false);
         }
     };
-    Line::check_present(context).await?;
     metrics::histogram!("silt_checkpoint_seconds").record(started.elapsed());
     if !is_urgent {
         // A snapshot from just before the checkpoint LSN may be about to be pinned.
         sleep_until(started + settings.horizon_lag / 3).await;
     }
     wait_for_replicas(context, checkpoint_lsn).await?;
+    confirm_checkpoint(context, &checkpoint, catalog.checkpoint.as_ref()).await?;
     let mut last_saved = None;
     // Each pin that is saved is progress that lasts, so each has the whole time.
     while let Some(at) = log.snapshot().await?.catalog.oldest_unsaved_pin().filter(|&at| at < checkpoint_lsn) {

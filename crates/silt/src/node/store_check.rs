@@ -21,8 +21,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use silt_core::catalog::{Member, Role};
 use silt_core::{Error, NodeName};
+use silt_fold::confirmation::{LookFor, Sighting};
 use silt_fold::line::{Line, is_mismatch};
-use silt_fold::probe::{self, LookForProbe, ProbeSighting, PutProbe};
+use silt_fold::probe::{self, PutProbe};
 use silt_host::Host;
 use silt_host::rpc::Routes;
 use silt_log::LogClient;
@@ -68,7 +69,7 @@ impl StoreCheck {
 
     /// Answers other nodes' questions about this one's store.
     pub fn serve(self: &Arc<Self>, routes: &mut Routes) {
-        routes.on(self, Self::look_for_probe);
+        routes.on(self, Self::look_for);
         routes.on(self, Self::put_probe);
     }
 
@@ -126,7 +127,7 @@ impl StoreCheck {
             return Err(Error::retry("the log's leader has left no mark in this store since this node started"));
         }
         line.check(log).await?;
-        probe::check_shared(&self.host, &self.name, &self.store, &catalog).await?;
+        probe::check_shared(&self.host, &self.name, &self.store, &line, &catalog).await?;
         Ok(catalog.line.number.max(line.place().0 + 1))
     }
 
@@ -154,11 +155,11 @@ impl StoreCheck {
         probe::try_putting(&self.host, &self.store(), self.log.wait().await.latest().catalog.epoch).await
     }
 
-    async fn look_for_probe(self: Arc<Self>, LookForProbe(name): LookForProbe) -> silt_core::Result<ProbeSighting> {
+    async fn look_for(self: Arc<Self>, LookFor(names): LookFor) -> silt_core::Result<Sighting> {
         let is_writer = self.permit.was_granted();
         let catalog = self.log.wait().await.snapshot().await?.catalog;
-        let (_, probe) = futures::try_join!(Line::find(&self.store, &catalog), self.store.get_if_present(&name))?;
-        Ok(ProbeSighting { is_found: probe.is_some(), is_writer })
+        let (_, missing) = futures::try_join!(Line::find(&self.store, &catalog), self.store.first_missing(&names))?;
+        Ok(Sighting { is_found: missing.is_none(), is_writer })
     }
 }
 

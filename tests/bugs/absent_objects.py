@@ -1,0 +1,114 @@
+"""A store that lacks objects which it, or its original, has acknowledged (L)."""
+
+import contextlib
+
+import disks
+from harness import case, happens, outcome, until
+from stores import attempt, check_whole, cluster_that_has_folded, restart_on_a_copy
+
+
+@contextlib.contextmanager
+def table_in_a_store_with_a_hook():
+    options = ["--query-nodes=1", "--store=s3://silt/own", "--allow-location=s3://silt/input", "--set", disks.HURRIED]
+    with disks.Store() as store, disks.cluster(*options) as cluster:
+        db = cluster.connect()
+        db.execute("CREATE TABLE t (id INT PRIMARY KEY)")
+        yield store, cluster, db
+
+
+def swallow_first_file(store):
+    """The store acknowledges each put of that file, and does not keep it."""
+    files = []
+
+    def hook(request):
+        if request.command == "PUT" and request.path.endswith(".parquet"):
+            files.append(request.path)
+            return request.path == files[0] and (200, {"etag": '"0"'}, b"")
+
+    store.hook = hook
+
+
+@case
+def a_fold_whose_file_the_store_has_not_kept_is_done_again():
+    """L-78."""
+    with table_in_a_store_with_a_hook() as (store, cluster, db):
+        swallow_first_file(store)
+        db.execute("INSERT INTO t SELECT generate_series(1, 1000)")
+        until(lambda: outcome(db, "CHECKPOINT") == "CHECKPOINT", what="a fold")
+        total = disks.answer(cluster, "SELECT sum(id) FROM t")
+        assert total == [(500500,)], f"the table gives {total}"
+
+
+@case
+def a_bulk_load_whose_file_the_store_has_not_kept_is_not_acknowledged():
+    """L-78."""
+    with table_in_a_store_with_a_hook() as (store, cluster, db):
+        store.s3.put_object(Bucket="silt", Key="input/rows.csv", Body="".join(f"{k}\n" for k in range(1, 1001)))
+        swallow_first_file(store)
+        found = outcome(db, "COPY t FROM 's3://silt/input/rows.csv' (FORMAT csv)"), disks.answer(cluster, "SELECT sum(id) FROM t")
+        assert found in [("40001", [(None,)]), ("COPY 1000", [(500500,)])], f"the load and a sum gave {found}"
+
+
+@case
+def nothing_is_dropped_for_a_file_that_is_gone_before_the_next_checkpoint():
+    """L-78. So it is if every endpoint moves at once, to a copy from just before that fold."""
+    with table_in_a_store_with_a_hook() as (store, cluster, db):
+        files = lambda: {key for key in store.keys("own/") if key.endswith(".parquet")}
+        store.hook = lambda request: request.command == "PUT" and request.path.endswith(".manifest") and (500, {}, b"")
+        disks.run(db, "INSERT INTO t VALUES (1)")
+        until(lambda: outcome(db, "CHECKPOINT") == "CHECKPOINT", what="a fold")
+        old = files()
+        disks.run(db, "INSERT INTO t SELECT generate_series(2, 1000)")
+        until(lambda: outcome(db, "CHECKPOINT") == "CHECKPOINT", what="a fold")
+        new = {key: store.s3.get_object(Bucket="silt", Key=key)["Body"].read() for key in files() - old}
+        old &= files()
+        for key in new:
+            store.s3.delete_object(Bucket="silt", Key=key)
+        store.hook = None
+        assert not happens(lambda: not old & files(), 30), "the file that it replaced has been deleted"
+        total = disks.answer(cluster, "SELECT sum(id) FROM t")
+        assert total in ["XX001", [(500500,)]], f"the table gives {total}"
+        for key, body in new.items():
+            store.s3.put_object(Bucket="silt", Key=key, Body=body)
+        assert happens(lambda: not old & files(), 120), "nothing is collected although the file is back"
+        assert disks.answer(cluster, "SELECT sum(id) FROM t") == [(500500,)]
+
+
+@contextlib.contextmanager
+def cluster_moved_without_its_file():
+    """Gives the cluster, whose one table has failed as it should, and the name of the file that the copy lacks."""
+    with cluster_that_has_folded() as cluster:
+        for node in cluster.nodes:
+            node.kill()
+        file = max(name for name in cluster.objects() if name.endswith(".parquet"))
+        restart_on_a_copy(cluster, cluster.nodes, leave_out=[file])
+        until(lambda: attempt(cluster, "CREATE TABLE IF NOT EXISTS other (id INT PRIMARY KEY); INSERT INTO other VALUES (1)") == [])
+        found = attempt(cluster, "SELECT sum(id) FROM t")
+        assert isinstance(found, str), f"the table gives {found}"
+        assert attempt(cluster, "SET statement_timeout = '25s'; CHECKPOINT") != [], "a table was folded into the copy"
+        yield cluster, file
+
+
+@case
+def a_copy_becomes_the_store_once_it_is_whole():
+    """L-78. No node has to be restarted."""
+    with cluster_moved_without_its_file() as (cluster, file):
+        cluster.s3.put_object(Bucket="copy", Key=file, Body=cluster.s3.get_object(Bucket="silt", Key=file)["Body"].read())
+        until(lambda: attempt(cluster, "INSERT INTO t SELECT generate_series(2, 1000)") == [])
+        assert happens(lambda: attempt(cluster, "CHECKPOINT", 20) == [], 120), "nothing was folded in two minutes"
+        check_whole(cluster, "s3://copy")
+
+
+@case
+def removing_the_line_consents_to_a_copy_that_lacks_an_object():
+    """L-78. These are the steps of docs/deploy.md."""
+    with cluster_moved_without_its_file() as (cluster, _):
+        for node in cluster.nodes:
+            node.kill()
+        for name in cluster.objects("copy"):
+            if name.startswith("line/"):
+                cluster.s3.delete_object(Bucket="copy", Key=name)
+        for node in cluster.nodes:
+            node.start()
+        until(lambda: attempt(cluster, "DROP TABLE IF EXISTS t") == [])
+        assert happens(lambda: attempt(cluster, "CHECKPOINT", 20) == [], 120), "a sound table was not folded in two minutes"
