@@ -14,6 +14,7 @@
 - Just before a checkpoint ends, the leader does so for the manifest, the new packs, and every file that the last checkpoint did not have. That is the one step which truncates the log and frees retired files, so it also
   covers an object that was there at its swap and is gone now.
 - A delta node must see the manifest, and each mark before the next is made. So a leader that has moved cannot leave the original behind. It waits and warns, and goes on once the endpoints agree again.
+- Each of these steps, and the putting of a mark, needs a store that has one of the last two marks. If every endpoint moved to an old copy, the leader used to put its mark there, which made the copy pass for the store.
 - A mark in the bucket has the address at which it was put. A store at another address must be whole before anything is written to it.
 
 **What no fix can do.** Take a store that lacks an object which a finished checkpoint has confirmed. The log entries and the files that the object replaced are gone, rightly, so its rows are nowhere else in the cluster. That is so whether

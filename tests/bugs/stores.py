@@ -320,6 +320,10 @@ def a_node_whose_endpoint_comes_to_lead_to_a_fresh_copy_takes_no_rows_with_it():
         assert attempt(cluster, on_each("SELECT sum(id) FROM {}"), 15) != "XX001", "rows were folded into the copy"
 
 
+def last_mark(cluster):
+    return max((int(name.split("/")[-1][:16]) for name in cluster.objects() if name.startswith("line/")), default=0)
+
+
 def check_whole_after_endpoints_move(*roles):
     with network.Cluster(queries=1, settings=["fold.checkpoint_interval=2s"]) as cluster:
         proxy = StoreProxy(cluster, *(node for role in roles for node in cluster.of(role)))
@@ -341,6 +345,22 @@ def a_leader_whose_endpoint_comes_to_lead_to_a_fresh_copy_takes_no_checkpoint_wi
 def all_who_need_a_folds_output_take_no_rows_with_them_to_a_fresh_copy():
     """L-78. Each of them can fetch that output, so only the leader can tell."""
     check_whole_after_endpoints_move("delta", "query")
+
+
+@case
+def a_cluster_whose_endpoint_comes_to_lead_to_an_old_copy_leaves_the_original_whole():
+    """L-78. Every node moves at once, so no witness can tell. The leader must not put its mark there."""
+    with network.Cluster(queries=1, settings=["fold.checkpoint_interval=2s"]) as cluster:
+        proxy = StoreProxy(cluster, *cluster.of("log"), *cluster.of("delta"), *cluster.of("query"))
+        until(lambda: attempt(cluster, "CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY)") == [])
+        until(lambda: last_mark(cluster), what="a mark")
+        copy, copied = running_copy_of_the_store(cluster), last_mark(cluster)
+        until(lambda: attempt(cluster, "INSERT INTO t VALUES (1)") == [] and last_mark(cluster) > copied + 2, what="later marks")
+        until(lambda: attempt(cluster, "CHECKPOINT") == [])
+        time.sleep(8)
+        proxy.target = copy.ip
+        write_and_fold(cluster)
+        check_whole(cluster, "s3://silt")
 
 
 @case

@@ -4,11 +4,11 @@ use silt_core::change::Batch;
 use silt_core::{Epoch, ObjectName};
 use silt_formats::Record;
 
-use crate::confirmation::LookFor;
-use crate::line::{MARK, StoredMark};
+use crate::line::{MARK, MarkInBucket};
 use crate::load::{FindDuplicates, RemoveDuplicates, SEGMENT, WriteFiles};
 use crate::probe::PutProbe;
 use crate::runner::{HasJob, RunJob};
+use crate::witness::LookFor;
 
 #[test]
 fn fold_messages() {
@@ -27,7 +27,7 @@ fn fold_messages() {
 #[test]
 fn line() {
     Record::stored("line")
-        .envelope::<StoredMark>(MARK)
+        .envelope::<MarkInBucket>(MARK)
         .constant("name", ObjectName::in_line(Epoch(0xab), (12, 3)))
         .check();
 }

@@ -12,9 +12,9 @@
 //! may crash, pause or run twice. Read [`plan`] for the decisions, [`runner`] for a job, and [`rewrite`] for its inner
 //! loop. A bulk [`load`] writes base files with that same loop. The [`line`](mod@line) keeps all of this out of a bucket
 //! that is another log's, and a [`probe`] out of a copy of the bucket. Nothing is given up for a new object without a
-//! [`confirmation`] that it is there.
+//! `confirmation` that it is there, by a [`witness`] too.
 
-pub mod confirmation;
+mod confirmation;
 #[cfg(test)]
 mod formats;
 pub mod line;
@@ -25,6 +25,7 @@ pub mod rewrite;
 pub mod runner;
 pub mod scheduler;
 mod settings;
+pub mod witness;
 
 use std::sync::Arc;
 

@@ -25,8 +25,7 @@ use silt_core::{Epoch, Error, ErrorKind, Lsn, ObjectName, Result};
 use silt_log::{LogClient, Maintenance};
 use silt_store::Store;
 
-use crate::Context;
-use crate::confirmation::{check_present, confirm_with_delta_nodes};
+use crate::{Context, witness};
 
 pub(crate) const MARK: Format = Format { name: "a mark of the line", magic: *b"SMRK" };
 /// One more than is needed, so that a lost record is harmless.
@@ -38,7 +37,7 @@ const LISTINGS_BELIEVED: usize = 3;
 
 /// A [`LineMark`], as the bucket holds it.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct StoredMark {
+pub(crate) struct MarkInBucket {
     number: u64,
     lsn: Lsn,
     token: u64,
@@ -47,7 +46,7 @@ pub(crate) struct StoredMark {
     address: String,
 }
 
-impl StoredMark {
+impl MarkInBucket {
     async fn put(store: &Store, name: ObjectName, LineMark { number, lsn, token }: LineMark) -> Result<()> {
         let stored = Self { number, lsn, token, address: store.address().into() };
         store.put_if_absent(&name, MARK.encode(&stored).into()).await.map(drop)
@@ -64,7 +63,7 @@ pub struct Line {
     /// The number and the renewal of each record, in order.
     records: Vec<(u64, u64)>,
     /// What the last record holds, unless it is damaged.
-    head: Option<StoredMark>,
+    head: Option<MarkInBucket>,
 }
 
 impl Line {
@@ -108,6 +107,25 @@ impl Line {
             Self::check_recent(line.place().0, catalog)?;
         }
         Ok(line)
+    }
+
+    /// Fails as if the store were away, unless it still holds the cluster and its recent marks. One that restarts without its
+    /// disk is empty for a while, and an endpoint may come to lead to an old copy.
+    pub(crate) async fn check_present(Context { log, store, .. }: &Context) -> Result<()> {
+        let catalog = log.latest().catalog;
+        let mut newest = None;
+        for _ in 0..LISTINGS_BELIEVED {
+            newest = newest.max(Self::last_number(store, catalog.epoch).await?);
+            if newest.is_some_and(|number| Self::check_recent(number, &catalog).is_ok()) {
+                return Ok(());
+            }
+        }
+        match newest {
+            Some(number) => Self::check_recent(number, &catalog)
+                .map_err(|error| Error::retry(format!("cannot use the object store: {}", error.message))),
+            None if silt_log::epoch_of(store).await? == Some(catalog.epoch) => Ok(()),
+            None => Err(Error::retry("the object store no longer holds this cluster; has it lost its disk?")),
+        }
     }
 
     /// The number of the head, which takes only a listing.
@@ -183,8 +201,9 @@ impl Line {
         store.until_writable().await?;
         for _ in 0..MAX_ROUNDS {
             let (line, mut ours) = Self::compare(context).await?;
-            if line.is_empty() {
-                check_present(context).await?;
+            // To put the mark in an old copy would make it pass for the store.
+            if line.is_empty() || line.place().0 + 1 < ours.number {
+                Self::check_present(context).await?;
             }
             if line.place().0 == ours.number {
                 if ours.number > 0 && ours.lsn >= lsn {
@@ -192,13 +211,13 @@ impl Line {
                 }
                 if !line.is_empty() {
                     let head = ObjectName::in_line(line.epoch, line.place());
-                    confirm_with_delta_nodes(context, &log.latest().catalog, &head).await?;
+                    witness::ask_delta_nodes(context, &head).await?;
                 }
                 log.propose(Maintenance::ExtendLine { after: ours.number, token: host.random.next_u64() }).await?;
                 ours = log.snapshot().await?.catalog.line;
             }
             // Winning proves nothing, since the name may be free because it has been collected. The next round decides.
-            StoredMark::put(store, ObjectName::in_line(line.epoch, (ours.number, 0)), ours).await?;
+            MarkInBucket::put(store, ObjectName::in_line(line.epoch, (ours.number, 0)), ours).await?;
         }
         Err(Error::retry("the bucket does not list the log's last mark"))
     }
@@ -206,7 +225,7 @@ impl Line {
     /// Puts the head again, and deletes the records that are no longer needed.
     pub(crate) async fn renew(mut self, store: &Store, head: LineMark) -> Result<()> {
         let place = (head.number, self.place().1 + 1);
-        StoredMark::put(store, ObjectName::in_line(self.epoch, place), head).await?;
+        MarkInBucket::put(store, ObjectName::in_line(self.epoch, place), head).await?;
         self.records.truncate((self.records.len() + 1).saturating_sub(RECORDS_KEPT));
         store.delete(&Vec::from_iter(self.records.iter().map(|&place| ObjectName::in_line(self.epoch, place)))).await
     }

@@ -29,8 +29,8 @@ use silt_host::rpc::Request;
 use silt_store::Store;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::confirmation::{LookFor, SECOND_LOOK_AFTER, Sighting};
 use crate::line::{Line, is_mismatch, mismatch};
+use crate::witness::{LookFor, SECOND_LOOK_AFTER, Sighting};
 
 /// How long a node that may be a writer is waited for, before the others decide without it.
 const PATIENCE: Duration = Duration::from_secs(5);
