@@ -251,6 +251,11 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [Q-74: A join tried every pair of rows if its key was on both sides of an `OR`](bugs/q-74-key-inside-an-or.md)
 - [Q-75: Calls and `CASE`s that nest by turns take exponential time to plan](bugs/q-75-calls-and-cases-by-turns.md)
 - [Q-76: A subquery in a guard had two values](bugs/q-76-guard-drawn-twice.md)
+- [Q-85: A recursive `UNION` dropped rows](bugs/q-85-recursive-union-drops-rows.md)
+- [Q-86: A transaction that had written a table read its `CHAR(n)` columns as texts](bugs/q-86-own-writes-lose-the-padding.md)
+- [Q-87: One parameter was a timestamp in one place and a date in another](bugs/q-87-one-parameter-of-two-types.md)
+- [Q-88: `IS DISTINCT FROM` a quoted literal failed in a select list](bugs/q-88-distinct-from-a-quoted-literal.md)
+- [Q-89: A grouped view still stored a label as an instant](bugs/q-89-namesakes-in-a-grouped-view.md)
 - [S-1: Each worker took its own rows for a `LIMIT`](bugs/s-1-limit-on-each-worker.md)
 - [S-2, Q-2, Q-3, N-9, K-10: Limits move, shrink or vanish](bugs/s-2-limits-move.md)
 - [S-3, S-7, N-7, N-8: Rows are taken to be in an order that they are not in](bugs/s-3-false-orderings.md)

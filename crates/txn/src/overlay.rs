@@ -19,7 +19,7 @@ use silt_core::catalog::{Catalog, Relation, Table};
 use silt_core::change::{Action, Change};
 use silt_core::error::SqlState;
 use silt_core::names::WrittenName;
-use silt_core::{Column, ColumnType, Datum, Error, KeyHash, RelationName, Result, Schema, TableId, Value, key, row};
+use silt_core::{Column, Datum, Error, KeyHash, RelationName, Result, Schema, TableId, Value, key, row};
 use silt_host::Reservation;
 use silt_part::{Vector, VectorBuilder, arrow_type};
 use silt_query::TypedRows;
@@ -309,9 +309,7 @@ impl<'a> Overlay<'a> {
             return Ok(own_rows);
         };
 
-        let mut key: Vec<_> = schema.key.iter().filter_map(|&id| schema.column(id).cloned()).collect();
-        // Keys are matched by their bytes, and the stored rows' `JSONB` is cast to text.
-        key.iter_mut().filter(|column| column.ty == ColumnType::Jsonb).for_each(|column| column.ty = ColumnType::Text);
+        let key: Vec<_> = schema.key.iter().filter_map(|&id| schema.column(id).cloned()).collect();
         let classes: Vec<_> = key.iter().map(|column| column.ty.class()).collect();
         let key_row = |bytes: &Bytes| Ok(encoded(key::decode(&classes, bytes)?.iter().map(Value::as_datum)));
         let key_rows = entries.iter().map(|(key, _)| key_row(key)).collect::<Result<Vec<_>>>()?;

@@ -125,7 +125,8 @@ pub(crate) fn plan(
     relations: &Relations<'_>,
 ) -> Result<(LogicalPlan, Vec<ResultColumn>)> {
     stoppable(|| {
-        parameters::bind(&mut query, parameters, &relations.settings.time_zone)?;
+        let parameters = parameters::with_one_type(&query, parameters, relations);
+        parameters::bind(&mut query, &parameters, &relations.settings.time_zone)?;
         analyse(relations.plan(query)?, relations)
     })
 }

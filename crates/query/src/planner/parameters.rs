@@ -1,5 +1,6 @@
 //! Putting values in place of `$n`, and finding the types of those that the client left open.
 
+use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 
@@ -22,6 +23,42 @@ use crate::request::ResultColumn;
 
 /// The protocol counts parameters in 16 bits.
 const MAX_PARAMETERS: usize = u16::MAX as usize;
+
+/// A parameter has one type, which its first place gives it. So in `at >= $1 AND day >= $1`, the date is compared with a timestamp,
+/// where a quoted literal would lose its time of day. Only such a value costs this second planning.
+pub(super) fn with_one_type<'a>(
+    query: &ast::Query,
+    parameters: &'a [Parameter],
+    relations: &Relations<'_>,
+) -> Cow<'a, [Parameter]> {
+    let mut parameters = Cow::Borrowed(parameters);
+    if !parameters.iter().any(may_be_open_time) {
+        return parameters;
+    }
+    let (mut first_places, mut named, mut repeated) = (Box::new(query.clone()), HashSet::new(), HashSet::new());
+    let _ = for_each_placeholder(&mut first_places, |index, expr| {
+        if parameters.get(index).is_some_and(may_be_open_time) && !named.insert(index) {
+            repeated.insert(index);
+            *expr = null();
+        }
+        Ok(())
+    });
+    let mut types = Vec::from_iter(parameters.iter().map(|parameter| parameter.ty));
+    cast_open(&mut first_places, |expr| is_open(expr, |index| *types.get(index)?));
+    // Any mistake in the query is reported when it is planned with its values.
+    if !repeated.is_empty() && infer(first_places, &mut types, relations).is_ok() {
+        let times = [ColumnType::Date, ColumnType::Timestamp, ColumnType::TimestampTz].map(PgType::from);
+        for index in repeated {
+            parameters.to_mut()[index].ty = types[index].filter(|ty| times.contains(ty));
+        }
+    }
+    parameters
+}
+
+/// Whether it has no type, and its value may have a time of day.
+pub(super) fn may_be_open_time(parameter: &Parameter) -> bool {
+    parameter.ty.is_none() && parameter.bytes.as_ref().is_some_and(|text| text.contains(&b':'))
+}
 
 pub(super) fn bind(query: &mut ast::Query, parameters: &[Parameter], zone: &TimeZone) -> Result<()> {
     let value = |parameter: &Parameter| Ok(parameter.text(zone)?.map_or_else(null, string));

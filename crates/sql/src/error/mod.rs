@@ -150,9 +150,10 @@ fn by_wording(message: &str, otherwise: SqlState) -> Error {
 }
 
 fn code_of(message: &str) -> Option<SqlState> {
-    const WORDINGS: [(SqlState, &[&str]); 7] = [
+    const WORDINGS: [(SqlState, &[&str]); 8] = [
         (SqlState::CARDINALITY_VIOLATION, &["more than one row"]),
         (SqlState::OUT_OF_RANGE, &["overflow", "too large to store", "too small to store", "can't cast value"]),
+        (SqlState::OUT_OF_RANGE, &["is out of range int"]),
         (SqlState::GROUPING_ERROR, &["group by", "aggregate functions are not allowed"]),
         (SqlState::FEATURE_NOT_SUPPORTED, &["correlated"]),
         (SqlState::UNDEFINED_FUNCTION, &["invalid function", "no function matches", "cannot infer common"]),

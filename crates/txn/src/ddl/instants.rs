@@ -13,10 +13,12 @@ use datafusion::sql::sqlparser::ast::{self, Expr, TypedString, VisitorMut};
 use itertools::Itertools;
 use silt_core::{ColumnType, Result};
 use silt_sql::types::convert::array_items;
+use silt_sql::types::declared::column_type;
 use silt_sql::types::{self, PgType, TimeZone};
 use silt_sql::walk::{walk_expressions, walk_mut};
 
 use crate::values::literal::Bindings;
+use crate::values::syntax;
 use crate::workspace::Workspace;
 
 pub(super) async fn add_offsets(workspace: &mut Workspace, query: &mut ast::Query, bindings: &Bindings) -> Result<()> {
@@ -50,7 +52,7 @@ fn mark(query: &ast::Query, zone: &TimeZone, share: bool) -> (ast::Query, Vec<St
     let (mut marked, mut texts, mut places) = (query.clone(), Vec::new(), HashMap::<_, Vec<_>>::new());
     for_each_local_time(&mut marked, zone, |LocalTime { text, place, .. }| {
         let places = places.entry(text.clone()).or_default();
-        let earlier = places.iter().position(|other| share && *other == place).unwrap_or(places.len());
+        let earlier = places.iter().position(|other| share && place.is_like(other)).unwrap_or(places.len());
         places.push(place);
         texts.push(text + &" ".repeat(earlier + 1));
         texts.last().cloned()
@@ -71,12 +73,12 @@ struct LocalTime {
 }
 
 /// Where a literal stands, in so far as that is the same however the expression around it is spelled.
-#[derive(Clone, Default, PartialEq)]
+#[derive(Clone, Default)]
 struct OperandPlace {
     /// The kind of expression that it is an operand of.
     kind: String,
-    /// The first columns that this expression names.
-    columns: Vec<String>,
+    /// The first columns that this expression names. Each is the parts of its name, last first.
+    columns: Vec<Vec<String>>,
     /// How many literals it has before this one.
     position: usize,
 }
@@ -89,20 +91,29 @@ impl OperandPlace {
         let kind = match expr {
             Expr::BinaryOp { op, .. } => op.to_string(),
             Expr::Function(function) => function.name.to_string().to_lowercase(),
-            Expr::Cast { data_type, .. } | Expr::TypedString(TypedString { data_type, .. }) => data_type.to_string(),
+            Expr::Cast { data_type, .. } | Expr::TypedString(TypedString { data_type, .. }) => {
+                column_type(data_type).map_or_else(|_| data_type.to_string(), |ty| ty.to_string())
+            }
             other => format!("{:?}", std::mem::discriminant(other)),
         };
         let mut columns = Vec::new();
         let _ = walk_expressions(expr, |part| {
             let name = match part {
-                Expr::Identifier(name) => Some(name),
-                Expr::CompoundIdentifier(names) => names.last(),
+                Expr::Identifier(name) => Some(std::slice::from_ref(name)),
+                Expr::CompoundIdentifier(names) => Some(&names[..]),
                 _ => None,
             };
-            columns.extend(name.map(|name| name.value.to_lowercase()));
+            columns.extend(name.map(|parts| parts.iter().rev().map(syntax::name).collect()));
             if columns.len() < Self::MAX_COLUMNS { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         });
         Self { kind, columns, position: 0 }
+    }
+
+    /// A column may be named with its table in one place, and without it in the other.
+    fn is_like(&self, other: &Self) -> bool {
+        let may_be_one = |(ours, theirs): (&Vec<_>, &Vec<_>)| ours.starts_with(theirs) || theirs.starts_with(ours);
+        (&self.kind, self.position, self.columns.len()) == (&other.kind, other.position, other.columns.len())
+            && self.columns.iter().zip(&other.columns).all(may_be_one)
     }
 }
 
@@ -121,14 +132,18 @@ impl<F: FnMut(LocalTime) -> Option<String>> VisitorMut for LocalTimes<'_, F> {
     type Break = ();
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
-        self.parents.push(match &*expr {
-            Expr::Value(_) => self.parents.last().cloned().unwrap_or_default(),
-            other => OperandPlace::first_in(other),
-        });
+        match &*expr {
+            Expr::Nested(_) => {}
+            Expr::Value(_) => self.parents.push(self.parents.last().cloned().unwrap_or_default()),
+            other => self.parents.push(OperandPlace::first_in(other)),
+        }
         ControlFlow::Continue(())
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        if matches!(expr, Expr::Nested(_)) {
+            return ControlFlow::Continue(());
+        }
         let place = self.parents.pop().unwrap_or_default();
         if let (Expr::Value(_), Some(parent)) = (&*expr, self.parents.last_mut()) {
             parent.position += 1;

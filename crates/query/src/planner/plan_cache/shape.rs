@@ -2,6 +2,7 @@
 //!
 //! This only guesses, from the tokens on either side. Whether they are such literals is decided on the plan.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, StringArray};
@@ -15,7 +16,7 @@ use silt_part::arrow_type;
 use silt_sql::types::input::Decimal;
 use silt_sql::types::{Parameter, PgType, TimeZone, convert};
 
-use crate::planner::parameters::{index_in, is_text};
+use crate::planner::parameters::{index_in, is_text, may_be_open_time};
 use crate::planner::tree::parse::{parse_tokens, tokens};
 use crate::planner::{WantedResult, query_of};
 use crate::settings::QuerySettings;
@@ -75,6 +76,7 @@ impl QueryShape {
         // The index in `tokens` of the latest of them.
         let mut last_place = 0;
         let (mut is_in_where, mut is_in_list) = (false, false);
+        let mut open_times = HashSet::new();
         for TokenWithSpan { token, .. } in all {
             let cue = match &token {
                 // Comments often differ from one query to the next.
@@ -124,6 +126,10 @@ impl QueryShape {
                 }
                 (Token::Placeholder(name), [lead, _]) => {
                     let parameter = parameters.get(index_in(&name)?).filter(|_| leads_to_operand(lead))?;
+                    // Each place would read it in its own way, though it must have one type.
+                    if may_be_open_time(parameter) && !open_times.insert(name) {
+                        return None;
+                    }
                     let text = parameter.text(zone).ok()??.into_owned();
                     (ValueSpelling::of_parameter(parameter.ty, &text)?, text, lead)
                 }

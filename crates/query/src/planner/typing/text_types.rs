@@ -114,6 +114,14 @@ struct Resolver<'a> {
 
 impl Resolver<'_> {
     fn plan(&mut self, node: LogicalPlan) -> Result<(LogicalPlan, Vec<TextType>)> {
+        // Only a transaction's view of a table has a bare scan for a side: its own rows, after the stored ones. It must give
+        // the values as they are stored, and match keys by their bytes, so no rule of a type applies inside it.
+        if let LogicalPlan::Union(union) = &node
+            && let Some(LogicalPlan::TableScan(own_rows)) = union.inputs.last().map(|side| &**side)
+        {
+            let types = self.of_table(own_rows);
+            return Ok((node, types));
+        }
         let outer_scopes = self.scopes.len();
         let recursive_name =
             if let LogicalPlan::RecursiveQuery(query) = &node { Some(query.name.clone()) } else { None };
@@ -182,12 +190,6 @@ impl Resolver<'_> {
                     Ok(unify(cells.zip(types))?.or(alias).or(string))
                 };
                 (0..width).map(column).collect::<Result<_>>()?
-            }
-            // Only a transaction's view of a table has a bare scan for a side: its own rows, after the stored ones.
-            LogicalPlan::Union(union)
-                if matches!(union.inputs.last().map(|side| &**side), Some(LogicalPlan::TableScan(_))) =>
-            {
-                inputs[inputs.len() - 1].1.clone()
             }
             LogicalPlan::Union(_) => {
                 (0..width).map(|index| common_column_type(inputs, index)).collect::<Result<_>>()?

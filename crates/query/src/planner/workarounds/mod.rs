@@ -18,6 +18,7 @@
 //! | [`optimiser`], [`ordering`], [`physical`] | `random_finds.slt` |
 //! | [`options`] | `traps.slt`, `random_finds.slt` |
 //! | [`projections`], [`conjuncts`], [`short_circuits`] | `guards.slt` |
+//! | [`recursive_union`] | `random_finds.slt` |
 //! | [`requirements`], [`limits`] | `limits.slt`, `orderings.slt` |
 //! | [`scalar_nulls`] | `correlated.slt` |
 //! | [`series`] | `lookalikes.slt` |
@@ -46,6 +47,7 @@ pub(crate) mod options;
 pub(crate) mod ordering;
 pub(crate) mod physical;
 mod projections;
+mod recursive_union;
 mod requirements;
 pub(crate) mod scalar_nulls;
 pub(crate) mod series;

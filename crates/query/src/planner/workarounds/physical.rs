@@ -21,16 +21,17 @@ use datafusion::physical_plan::unnest::UnnestExec;
 use silt_scan::leaf::ScanExec;
 use silt_sql::functions::limits::ROOM_TO_REPEAT;
 
-use super::{conjuncts, limits, projections, requirements};
+use super::{conjuncts, limits, projections, recursive_union, requirements};
 use crate::Plan;
 use crate::joins::ChooseSides;
 
 type PhysicalRule = Arc<dyn PhysicalOptimizerRule + Send + Sync>;
 
 pub(crate) fn rules() -> Vec<PhysicalRule> {
-    // Dividing a filter moves no limit, but would seem to, since a limit's place is a count of the operators above it.
+    // These move no limit, but would seem to, since a limit's place is a count of the operators above it.
     let test_in_turn = OwnRule("TestInTurn", |plan, _| plan.transform_up(conjuncts::test_in_turn).data());
-    vec![Arc::new(KeepingLimits(listed())), Arc::new(test_in_turn)]
+    let drop_repeats = OwnRule("DropRepeats", |plan, _| plan.transform_up(recursive_union::drop_repeats).data());
+    vec![Arc::new(KeepingLimits(listed())), Arc::new(test_in_turn), Arc::new(drop_repeats)]
 }
 
 /// The rules in their order, each with why it is trusted.
