@@ -7,12 +7,14 @@ It needs no fault: after one move of an empty tablet, two nodes were `starting` 
 The chaser keeps the staged batches of every table, so it spills each one again, and is no faster than the first dispatcher. `rebuild_some` (`delta/src/node/tail.rs`) replays relayed pages for as long as there are any.
 They count as read once they are on disk, so writers are not throttled for the replay, and its backlog does not shrink. Larger transactions may do the same with the default setting.
 
-**Fixes that were considered, but not built.**
+A node that restarts had the same loop in `rebuild_all`, and the simulation shows that it stayed `starting` too.
 
-- The chaser could skip the batches of other tables. But a staged batch need not name the table that it is committed to, so a mistake would lose rows. Nor would it help a tablet of the flooded table.
-- The replay could stop when it no longer gains. The first dispatcher would then pause for the whole backlog, and the node's readers with it.
-- Pages could count as read only once they are replayed. But flow control measures a node by the bytes that it receives, so it would give up a node that was replaying while writers waited.
+**Fix.** The copy is replayed in rounds, each of which takes what came during the last. When a round is not a quarter shorter than the last, the copy ends. The node's lag then shows, so flow control throttles writers.
+From then on the node counts as received only what the rebuild replays or reads. So it is not given up while it replays, and writers get half of the rebuild's speed.
 
-The most promising is for the chaser to share the batches that the first dispatcher has already kept.
+**Considered.** The chaser could skip the batches of other tables, or share those that the first dispatcher has kept. Neither would help a tablet of the flooded table, or a restart.
 
-**Test.** The case of A-36. Whether it shows the bug depends on the speed of the writer. An unoptimized build did not show it.
+**Cost.** While such a rebuild lasts, writers may be throttled and checkpoints wait for it. It may end with a pause of the node's other tablets, as a chase over a full link already did, and their readers then use the other replica.
+
+**Tests.** `slow_links::a_rebuild_ends_under_a_load_that_is_faster_than_its_replay` in the simulation, for a move and for a restart. Neither ended in 300 s without the fix, and they take 80 s and 60 s with it.
+The case of A-36 shows the bug only if the writer is fast enough.

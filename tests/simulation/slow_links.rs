@@ -304,6 +304,38 @@ fn tablets_move_to_a_busy_node_without_slowing_the_load() {
     });
 }
 
+/// The node has to spill every staged batch, which takes it longer than copying the log does.
+#[test]
+fn a_rebuild_ends_under_a_load_that_is_faster_than_its_replay() {
+    for is_restart in [false, true] {
+        simulate(async {
+            let mut settings = ClusterSettings::default();
+            (settings.log.proposal_bytes, settings.delta.staged_memory_bytes) = (2 << 10, 0);
+            let mut load = Load::with(settings).await;
+            let slow = if is_restart { "delta-2" } else { "delta-3" };
+            // Much of the log is copied while the checkpoint is read.
+            load.cluster.machines.machine(slow).store_delay = 4 * SECOND;
+            if !is_restart {
+                load.cluster.machines.start(slow);
+            }
+            load.run_for(20 * SECOND).await;
+            let machines = &mut load.cluster.machines;
+            machines.machine(slow).quirks.lock().slowness = SECOND / 5;
+            if is_restart {
+                machines.restart(slow).await;
+            } else {
+                machines.delta_node("delta-1").unwrap().retire();
+            }
+            assert!(load.run_until(20 * SECOND, |catalog| !is_up(catalog, slow)).await);
+            let began = Instant::now();
+            let is_done = load.run_until(300 * SECOND, |catalog| is_up(catalog, slow)).await;
+            println!("up after {:?}; {}", began.elapsed(), load.summary());
+            assert!(is_done && load.truncations.load(Relaxed) == 0);
+            load.check().await;
+        });
+    }
+}
+
 fn is_up(catalog: &Catalog, node: &str) -> bool {
     catalog.members[&NodeName::from(node)].state == MemberState::Up
 }

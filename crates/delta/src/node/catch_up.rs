@@ -102,6 +102,10 @@ async fn follow(node: &Arc<DeltaState>, log: &impl LogFeed) -> Result<Infallible
                 timeout_at(ask_at, node.awaited.subscribe().wait_for(|&at| at > dispatcher.through)).await.ok();
             }
             ask_at = Instant::now() + ASK_INTERVAL;
+            if relay.has_outrun.load(Ordering::Relaxed) {
+                // Throttled writers get half of what the node counts as received, and the chaser must gain on them.
+                return log.follow(dispatcher.through).await;
+            }
             node.read_log(log, dispatcher.through).await
         };
         let (feed, chaser) = beside(&mut chase, ask).await;
@@ -127,6 +131,7 @@ async fn follow(node: &Arc<DeltaState>, log: &impl LogFeed) -> Result<Infallible
         if let Some(chaser) = chaser {
             publish(node, &mut dispatcher, up_at.filter(|_| is_retrying), log_end);
             is_retrying = false;
+            relay.has_outrun.store(false, Ordering::Relaxed);
             match async { run_to(node, log, chaser?, dispatcher.through).await }.await {
                 Ok(chaser) => {
                     dispatcher.adopt(chaser);

@@ -81,7 +81,7 @@ impl ReadProgress {
         store.counting(self.received_bytes.clone())
     }
 
-    fn count_received(&self, size_bytes: u64) {
+    pub fn count_received(&self, size_bytes: u64) {
         self.received_bytes.fetch_add(size_bytes, Ordering::Relaxed);
     }
 }

@@ -10,8 +10,11 @@
 //! ```text
 //! checkpoint LSN ──── fetched from the log ────▶ the rebuild began ──── relayed ────▶ now
 //! ```
+//!
+//! What has been copied counts as read, so it slows no writer. The copy therefore ends if its replay is not gaining on it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -42,17 +45,21 @@ const RELAYED_PAGES_IN_MEMORY: usize = 4;
 type TailPage = (Vec<Record>, Lsn);
 
 /// Hands what the first dispatcher reads to the rebuild that is under way, if there is one.
-pub struct Relay(Mutex<(Lsn, Option<mpsc::Sender<TailPage>>)>);
+pub struct Relay {
+    passing: Mutex<(Lsn, Option<mpsc::Sender<TailPage>>)>,
+    /// The rebuild could not keep up with the relayed pages, and has yet to end.
+    pub has_outrun: AtomicBool,
+}
 
 impl Relay {
     pub fn after(lsn: Lsn) -> Self {
-        Self(Mutex::new((lsn, None)))
+        Self { passing: Mutex::new((lsn, None)), has_outrun: AtomicBool::new(false) }
     }
 
     /// The rebuild must be polled meanwhile, because this waits while it is writing earlier pages.
     pub async fn pass_on(&self, records: &[Record], through: Lsn) {
         let listener = {
-            let (passed_through, listener) = &mut *self.0.lock();
+            let (passed_through, listener) = &mut *self.passing.lock();
             *passed_through = through.max(*passed_through);
             listener.take_if(|listener| listener.is_closed());
             listener.clone()
@@ -65,7 +72,7 @@ impl Relay {
     /// Returns an LSN, and the pages that follow it.
     fn listen(&self) -> (Lsn, mpsc::Receiver<TailPage>) {
         let (sender, pages) = mpsc::channel(RELAYED_PAGES_IN_MEMORY);
-        let (passed_through, listener) = &mut *self.0.lock();
+        let (passed_through, listener) = &mut *self.passing.lock();
         *listener = Some(sender);
         (*passed_through, pages)
     }
@@ -80,12 +87,10 @@ pub async fn rebuild_all(node: &Arc<DeltaState>, log: &impl LogFeed) -> Result<D
         let scope = DispatcherScope::Placed;
         let starting = Dispatcher::start(node, log, scope, Purpose::Following, checkpoint.as_ref());
         let mut dispatcher = making_room(node, [&mut kept], starting).await?;
-        while has_room(node).await
-            && let Ok(file) = kept.try_recv()
-        {
-            replay(node, &mut dispatcher, file).await?;
+        replay_while_gaining(node, &mut dispatcher, &mut kept, |dispatcher, _| {
             node.served.send_modify(|served| served.horizon = dispatcher.horizon());
-        }
+        })
+        .await?;
         Ok(dispatcher)
     };
     let note_read = |through| node.read_progress.advance_first(through);
@@ -123,11 +128,9 @@ pub async fn rebuild_some(
             replay(node, &mut dispatcher, file).await?;
         }
         // If the disk failed, there is a gap before the relayed pages.
-        while dispatcher.through >= began_at
-            && has_room(node).await
-            && let Ok(file) = new.try_recv()
-        {
-            replay(node, &mut dispatcher, file).await?;
+        if dispatcher.through >= began_at {
+            let note = |_: &Dispatcher, has_copy_ended| relay.has_outrun.store(has_copy_ended, Ordering::Relaxed);
+            replay_while_gaining(node, &mut dispatcher, &mut new, note).await?;
         }
         Ok(dispatcher)
     };
@@ -186,12 +189,42 @@ fn last_checkpoint(log: &impl LogFeed) -> (Option<Checkpoint>, Lsn) {
     (checkpoint, lsn)
 }
 
-/// Dispatches the records of one file, except those that the dispatcher has had already.
-async fn replay(node: &DeltaState, dispatcher: &mut Dispatcher, file: SpillFile) -> Result<()> {
+/// Replays a copy that is still growing, in rounds, each of which takes what came during the last. If a round is not clearly
+/// shorter than the last, it ends the copy. The node's lag then shows, and writers are slowed to the speed of the replay.
+///
+/// `after_file` is told whether the copy has ended.
+async fn replay_while_gaining(
+    node: &DeltaState,
+    dispatcher: &mut Dispatcher,
+    files: &mut mpsc::Receiver<SpillFile>,
+    after_file: impl Fn(&Dispatcher, bool),
+) -> Result<()> {
+    let (mut most_files, mut left_in_round) = (usize::MAX, 0);
+    while has_room(node).await && !files.is_empty() {
+        if left_in_round == 0 {
+            left_in_round = files.len();
+            if left_in_round > std::mem::replace(&mut most_files, left_in_round * 3 / 4) {
+                files.close();
+            }
+        }
+        let Ok(file) = files.try_recv() else { break };
+        left_in_round -= 1;
+        let size_bytes = replay(node, dispatcher, file).await?;
+        if files.is_closed() {
+            node.read_progress.count_received(size_bytes);
+        }
+        after_file(dispatcher, files.is_closed());
+    }
+    Ok(())
+}
+
+/// Dispatches the records of one file, except those that the dispatcher has had already, and returns their size.
+async fn replay(node: &DeltaState, dispatcher: &mut Dispatcher, file: SpillFile) -> Result<u64> {
     let (mut records, through): TailPage = node.host.cores.foreground(move || FORMAT.decode(&file.read_all()?)).await?;
     records.retain(|record| record.lsn > dispatcher.through);
+    let size_bytes = change_bytes(&records);
     dispatcher.advance(records, through).await;
-    Ok(())
+    Ok(size_bytes)
 }
 
 /// Copies the log to local files, at least as far as `until`. If the disk fails, it stops without an error, because the
