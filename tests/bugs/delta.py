@@ -1,10 +1,12 @@
 """The memory and disks of delta nodes (F). Each node has 1 GiB."""
 
 import concurrent.futures
+import os
 import signal
+import subprocess
 import time
 
-from harness import Cluster, case, happens, outcome, until
+from harness import SILT, Cluster, case, happens, outcome, until
 from overload import RETRYABLE, metric, peak_mib
 
 SMALL = ("--delta-memory", "1GiB")
@@ -22,6 +24,43 @@ def assert_within_memory(cluster, when):
     peaks = {node["name"]: node["pid"] and peak_mib(node) for node in cluster.nodes("delta")}
     print(when, peaks)
     assert all(peak and peak <= 1024 for peak in peaks.values()), f"{when}, delta nodes of 1 GiB had had these MiB: {peaks}"
+
+
+@case
+def a_delta_node_that_is_killed_while_it_retires_is_not_taken_for_retired():
+    """A-50. The node cannot finish retiring, since one of the two that stay is paused."""
+    with Cluster("--query-nodes", 1, "--delta-nodes", 3, *SMALL) as cluster:
+        connection = cluster.connect()
+        connection.execute("CREATE TABLE t (k INT PRIMARY KEY) WITH (tablets = 6)")
+        _, staying, leaving = cluster.nodes("delta")
+        cluster.signal(staying, signal.SIGSTOP)
+        until(lambda: outcome(connection, "SELECT state FROM silt.nodes WHERE name = 'delta-2'") == [("down",)], what="the pause")
+        scaling = subprocess.Popen([SILT, "scale", "--dir", cluster.dir, "--role=delta", "2"])
+        until(lambda: cluster.nodes("delta")[2]["state"] == "draining", what="the retirement")
+        cluster.signal(leaving, signal.SIGKILL)
+        assert scaling.wait(60) != 0, "`silt scale` succeeded, though delta-3 still has its tablets"
+        cluster.signal(staying, signal.SIGCONT)
+        cluster.silt("scale", "--role=delta", 2)
+        holders = outcome(cluster.connect(), "SELECT DISTINCT node FROM silt.tablets ORDER BY 1")
+        assert holders == [("delta-1",), ("delta-2",)], f"after the second `silt scale`, the tablets are on {holders}"
+
+
+@case
+def the_autoscaler_removes_no_node_while_one_that_runs_is_silent():
+    """A-51. A paused node stands for one that is too busy to answer. The bound is lowered by hand, since `silt up` would resume it."""
+    with Cluster("--query-nodes", 3, "--autoscale=3..3", "--set=autoscale.scale_down_after=1s") as cluster:
+        silent = cluster.nodes("query")[1]
+        cluster.signal(silent, signal.SIGSTOP)
+        with open(f"{cluster.dir}/cluster.json") as old, open(f"{cluster.dir}/new.json", "w") as new:
+            new.write(old.read().replace('"min": 3', '"min": 2'))
+        os.rename(new.name, old.name)
+
+        def has_shrunk():
+            return sum(bool(node["pid"]) for node in cluster.nodes("query")) < 3 or cluster.nodes("query")[-1]["state"] == "draining"
+
+        assert not happens(has_shrunk, 12), "it removed a node, knowing nothing of the queue on query-2"
+        cluster.signal(silent, signal.SIGCONT)
+        assert happens(has_shrunk, 60), "it removed no node once all had answered"
 
 
 @case

@@ -15,7 +15,7 @@ use silt_core::catalog::{Duty, MemberState, Role};
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep};
 
-use crate::node::{Health, NodeStatus};
+use crate::node::{Health, NodeStatus, RETIRED_FILE};
 use crate::pid_file;
 use crate::process::POLL_INTERVAL;
 
@@ -158,7 +158,13 @@ impl Daemon {
     /// Asks a delta node to leave for good, and waits until it has.
     pub async fn retire(&self) -> Result<()> {
         self.signal(Signal::SIGUSR1);
-        if self.ends_within(RETIRE_TIMEOUT).await { Ok(()) } else { Err(self.failure("still has tablets")) }
+        if !self.ends_within(RETIRE_TIMEOUT).await {
+            Err(self.failure("still has tablets"))
+        } else if !self.folder.join(RETIRED_FILE).exists() {
+            Err(self.failure("stopped before it had handed over its tablets, so run this again"))
+        } else {
+            Ok(())
+        }
     }
 
     async fn ends_within(&self, wait: Duration) -> bool {

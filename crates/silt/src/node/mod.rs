@@ -21,6 +21,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::http::{Health, NodeStatus, Vitals, serve as serve_http};
 pub use self::options::NodeOptions;
+pub use self::roles::RETIRED_FILE;
 use self::roles::RunningNode;
 pub use self::security::read_password;
 use self::store_check::StoreCheck;

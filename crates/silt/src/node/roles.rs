@@ -38,6 +38,8 @@ use crate::memory::{MemoryLimit, allocator};
 use crate::settings::{Settings, report};
 
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(2);
+/// A delta node leaves this in its folder when it has retired, which tells that from a crash.
+pub const RETIRED_FILE: &str = "retired";
 
 pub struct RunningNode {
     pub host: Host,
@@ -109,6 +111,8 @@ impl RunningNode {
             let me = Member { state: probe.state(), ..me.clone() };
             catalogs.borrow().shown_state(&me).into()
         });
+        let proof = self.folder.join(RETIRED_FILE);
+        std::fs::remove_file(&proof).ok();
         let retiring = async {
             self.retire.cancelled().await;
             tracing::info!("retiring, once two other delta nodes hold each of its tablets");
@@ -122,7 +126,7 @@ impl RunningNode {
             }
         };
         tokio::select! {
-            () = retiring => {}
+            () = retiring => std::fs::write(proof, "")?,
             never = running => match never {},
             outcome = grpc::serve(rpc, routes, <_>::default()) => outcome?,
         }

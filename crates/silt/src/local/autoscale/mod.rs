@@ -63,8 +63,8 @@ impl Autoscaler {
         let Some(bounds) = plan.autoscale else { return Ok(()) };
         let nodes = plan.nodes(Role::Query);
         let answers = join_all(nodes.iter().map(|node| node.metric(SIGNAL))).await;
-        let answers = Vec::from_iter(answers.into_iter().flatten());
-        let waiting = (!answers.is_empty()).then(|| answers.iter().sum::<f64>() / answers.len() as f64);
+        let of_running = nodes.iter().zip(answers).filter(|(node, _)| node.is_running());
+        let waiting = policy.mean_queue(&Vec::from_iter(of_running.map(|(_, answer)| answer)));
         // Nodes go from the top, and those below may have been killed. One that serves must stay, or nobody would answer.
         let states = join_all(nodes.iter().map(Daemon::look)).await;
         let first_up = (1..).zip(states).find(|(_, seen)| seen.state == MemberState::Up);

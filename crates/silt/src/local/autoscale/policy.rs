@@ -41,7 +41,15 @@ impl Policy {
         Self { settings, ..Self::default() }
     }
 
-    /// `waiting` is the mean over the nodes that answered, if any did. `now` counts from any fixed moment.
+    /// The mean of the queues that the running nodes have reported. One that is silent may be too busy to answer, so the
+    /// others alone cannot show that there are nodes to spare.
+    pub fn mean_queue(&self, answers: &[Option<f64>]) -> Option<f64> {
+        let heard = Vec::from_iter(answers.iter().flatten().copied());
+        let mean = (!heard.is_empty()).then(|| heard.iter().sum::<f64>() / heard.len() as f64);
+        mean.filter(|&mean| heard.len() == answers.len() || mean >= self.settings.scale_down_queue)
+    }
+
+    /// `waiting` is the [mean queue](Self::mean_queue), if it is known. `now` counts from any fixed moment.
     pub fn wanted(&mut self, now: Duration, nodes: u16, waiting: Option<f64>, bounds: AutoscaleRange) -> u16 {
         let AutoscaleSettings { scale_up_queue, scale_up_after, scale_down_queue, scale_down_after } = self.settings;
         let level = match waiting {
