@@ -6,7 +6,7 @@ import signal
 import subprocess
 import time
 
-from harness import SILT, Cluster, case, happens, outcome, until
+from harness import SILT, Cluster, TooSlow, case, happens, outcome, until
 from overload import RETRYABLE, metric, peak_mib
 
 SMALL = ("--delta-memory", "1GiB")
@@ -78,6 +78,28 @@ def wide_tables_of_many_tablets_fold_within_the_memory():
             happens(lambda: folding.done() or max(map(peak_mib, nodes)) > 1024, 120)
             connection.cancel()
         assert_within_memory(cluster, "in the CHECKPOINT")
+
+
+@case
+def files_with_the_bounds_of_many_texts_fold_within_the_memory():
+    """F-37. The same, but each column has the longest text that is kept as a bound, so a file's entry takes 200 kB."""
+    with Cluster("--query-nodes", 1, *SMALL) as cluster:
+        connection, nodes = cluster.connect(), cluster.nodes("delta")
+        columns = ", ".join(f"c{number} TEXT DEFAULT '{'x' * 64}'" for number in range(1500))
+
+        def is_over():
+            return max(map(peak_mib, nodes)) > 1024
+
+        for table in "abc":
+            connection.execute(f"CREATE TABLE {table} (k INT PRIMARY KEY, {columns}) WITH (tablets = 1024)")
+            inserted = patiently(connection, f"INSERT INTO {table} (k) SELECT generate_series(1, 1500)", 30)
+            with concurrent.futures.ThreadPoolExecutor() as pool:
+                folding = pool.submit(outcome, connection, "CHECKPOINT")
+                has_ended = happens(lambda: folding.done() or is_over(), 120)
+                connection.cancel()
+            assert_within_memory(cluster, f"in the CHECKPOINT of {table}")
+            if inserted in RETRYABLE or not has_ended or folding.result() in RETRYABLE:
+                raise TooSlow("the files were not written in time")
 
 
 @case

@@ -496,3 +496,31 @@ def a_damaged_bitmap_that_a_fold_has_replaced_does_not_fail_a_restart():
         cluster.silt("up")
         found = outcome(cluster.connect(), "SELECT count(*) FROM t")
         assert found == [(900,)], f"the table gave {found}"
+
+
+@case
+def a_small_file_that_was_cached_while_it_was_damaged_is_read_once_it_is_put_back():
+    """A-52. The damage is in one column, and a query of another caches the whole file."""
+    with Cluster("--query-nodes", 1) as cluster:
+        connection = cluster.connect()
+        connection.execute("CREATE TABLE t (k INT PRIMARY KEY, noise TEXT) WITH (tablets = 1)")
+        connection.execute("INSERT INTO t SELECT n, md5(n::text) FROM generate_series(1, 1000) n")
+        connection.execute("CHECKPOINT")
+        cluster.kill(*cluster.nodes("query"))
+        [path] = glob.glob(f"{cluster.dir}/store/**/*.parquet", recursive=True)
+
+        def flip():
+            with open(path, "r+b") as file:
+                contents = bytearray(file.read())
+                contents[len(contents) // 2] ^= 4
+                file.seek(0)
+                file.write(contents)
+
+        flip()
+        cluster.up()
+        connection, noise = cluster.connect(), "SELECT count(DISTINCT noise) FROM t"
+        assert outcome(connection, noise) == "XX001"
+        assert outcome(connection, "SELECT sum(k) FROM t") == [(500_500,)]
+        flip()
+        found = outcome(connection, noise)
+        assert found == [(1000,)], f"with the file put back, the query gave {found}"

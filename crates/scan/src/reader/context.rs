@@ -291,7 +291,24 @@ impl ReadContext {
         if block.footer().whole_file().is_some() { Vec::new() } else { self.lenders(&block.part, block.block) }
     }
 
+    /// A small file is cached with its footer before its vectors are checked. So that copy may be damaged, though the object has
+    /// since been put right, and only the store's own bytes can fail a read.
     pub(super) async fn decode_from_store(&self, ids: Vec<VectorId>) -> Result<Vec<CacheEntry>> {
+        if ids.iter().any(|(block, _)| block.footer().whole_file().is_some()) {
+            match self.decode(ids.clone(), Footer::whole_file).await {
+                Err(error) if error.kind == ErrorKind::Corrupt => {
+                    for (block, _) in &ids {
+                        self.reader.0.cache.remove(&self.key(&block.part, CacheItem::Footer, 0));
+                    }
+                }
+                outcome => return outcome,
+            }
+        }
+        self.decode(ids, |_| None).await
+    }
+
+    /// Reads from the store, unless `copy_of` gives the whole file.
+    async fn decode(&self, ids: Vec<VectorId>, copy_of: fn(&Footer) -> Option<&Bytes>) -> Result<Vec<CacheEntry>> {
         let extent = |(block, column): &VectorId| {
             let PartOrigin::File { footer, .. } = &block.part.origin else {
                 unreachable!("only files are in the store")
@@ -299,11 +316,11 @@ impl ReadContext {
             let bytes = block.footer().layout.byte_range(block.block, *column).expect("it was written");
             Extent { object: footer.object.clone(), bytes }
         };
-        let remote = ids.iter().filter(|(block, _)| block.footer().whole_file().is_none());
+        let remote = ids.iter().filter(|(block, _)| copy_of(block.footer()).is_none());
         let mut fetched = self.read_store(&remote.map(extent).collect_vec()).await?.into_iter();
         let mut decode = move |id: &VectorId| {
             let (block, column) = id;
-            let bytes = match block.footer().whole_file() {
+            let bytes = match copy_of(block.footer()) {
                 Some(whole) => {
                     let clamp = |offset: u64| whole.len().min(offset as usize);
                     let range = extent(id).bytes;
@@ -314,18 +331,8 @@ impl ReadContext {
             let vector = block.footer().layout.decode(block.block, *column, bytes);
             Ok(CacheEntry::Vector(Arc::new(vector.map_err(|error| error.context(block.part.id))?)))
         };
-        let footers = ids.iter().map(|(block, _)| self.key(&block.part, CacheItem::Footer, 0)).dedup().collect_vec();
-        let decoded: Result<_> = self
-            .reader
-            .compute(self.priority == ReadPriority::Warming, move || ids.iter().map(&mut decode).collect())
-            .await;
-        // The damage may be in a small file that was cached with its footer, so evict the footers too.
-        if decoded.is_err() {
-            for footer in &footers {
-                self.reader.0.cache.remove(footer);
-            }
-        }
-        decoded
+        let is_background = self.priority == ReadPriority::Warming;
+        self.reader.compute(is_background, move || ids.iter().map(&mut decode).collect()).await
     }
 
     pub(super) async fn read_store(&self, extents: &[Extent]) -> Result<Vec<Bytes>> {
