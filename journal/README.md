@@ -318,6 +318,10 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [W-81: A resend still showed its changes twice](bugs/w-81-resend-through-a-replaced-table.md)
 - [W-82: A parameter in `coalesce` took away the name of its result](bugs/w-82-parameter-renames-a-result.md)
 - [W-83: A query in a resend fails on what the transaction has made (open)](bugs/w-83-query-in-a-resend-fails.md)
+- [W-91: A rewrite broke a view, or changed its answer](bugs/w-91-rewrite-under-a-view.md)
+- [W-92: A `REPEATABLE READ` write read rows from before a rewrite](bugs/w-92-repeatable-read-across-a-rewrite.md)
+- [W-93: An empty query left a pipeline's writes uncommitted](bugs/w-93-empty-string-after-a-pipeline.md)
+- [W-94, W-95: A write took a window function, and did not take `ONLY`](bugs/w-94-windows-and-only-in-writes.md)
 - [X-1, W-4, K-1: A correctly quoted name or literal becomes other SQL](bugs/x-1-printed-sql-becomes-other-sql.md)
 - [X-2, L-10: A short transaction of DDL takes the cluster down, again at every restart](bugs/x-2-ddl-expands-without-bound.md)
 - [X-3: `approx_percentile_cont` aborts the node](bugs/x-3-centroids-abort-node.md)

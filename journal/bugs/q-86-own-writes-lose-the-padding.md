@@ -7,6 +7,6 @@ So did an `UPDATE` of another column, after any write to the table in its transa
 
 **Fix.** No rule of a type is applied inside that view, and its columns have the types of the table's.
 
-**Test.** The case of Q-86.
+**Tests.** The cases of Q-86.
 
 **Cost.** None.

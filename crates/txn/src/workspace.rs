@@ -263,15 +263,13 @@ impl Workspace {
         let Some(repeated) = self.repeated.as_ref().filter(|_| self.overlay().keeps_stored(table.id)) else {
             return Ok(());
         };
-        if repeated
-            .catalog()
-            .tables
-            .get(&table.id)
-            .map_or(must_have_existed, |then| then.schema.key != table.schema.key)
-        {
+        let is_rewritten = |then: &Arc<Table>| {
+            then.schema.key != table.schema.key || then.schema.migrated_in != table.schema.migrated_in
+        };
+        if repeated.catalog().tables.get(&table.id).map_or(must_have_existed, is_rewritten) {
             let name = &table.name;
             return Err(Error::retry(format!(
-                "{name} was created or given another key after the transaction's snapshot"
+                "{name} was created, migrated or given another key after the transaction's snapshot"
             )));
         }
         Ok(())

@@ -13,6 +13,8 @@ impl Session {
     pub(super) async fn simple_query(&mut self, sql: &str) -> Result<()> {
         let mut statements = words::split(sql).peekable();
         if statements.peek().is_none() {
+            // It ends a pipeline that has had no `Sync`, as any other string does.
+            self.commit_if_implicit().await?;
             self.client.replies.complete("");
         }
         let mut is_first = true;

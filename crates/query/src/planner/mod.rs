@@ -49,7 +49,7 @@ use self::checks::{allow, growth, zone_use};
 pub use self::dialect::key_groups::AS_ALTERED;
 pub use self::dialect::namesakes::MAYBE_TARGET;
 use self::dialect::quoted_cells;
-pub use self::dialect::set_returning::returns_set;
+pub use self::dialect::set_returning::{has_own_call, returns_set};
 pub(crate) use self::parameters::describe as describe_parameters;
 pub(crate) use self::relations::{Relations, Sources, names_a_relation};
 pub use self::tree::create_table::{LIKE_CLAUSE, TYPE_FROM_QUERY};

@@ -12,6 +12,7 @@ use silt_core::{Column, ColumnDefault, ColumnType, Constraint, Error, RelationNa
 use silt_log::{Alteration, Ddl};
 
 use super::table::check_new_key;
+use super::view::alter_under_views;
 use crate::buffer::KeySet;
 use crate::defaults::refill;
 use crate::table_write::TableWrite;
@@ -58,7 +59,9 @@ pub(super) async fn rekey(workspace: &mut Workspace, rekeying: Rekeying, binding
         }
     }
     alterations.extend(constraints.into_iter().map(Alteration::AddConstraint));
-    workspace.push_ddl(Ddl::AlterTable { name: name.clone(), if_exists: false, alterations }).await?;
+    // A view may use a retyped column, or rely on the key to select a column that it does not group by.
+    let alter = Ddl::AlterTable { name: name.clone(), if_exists: false, alterations };
+    alter_under_views(workspace, alter, &old, bindings).await?;
 
     let table = syntax::table(&*workspace.catalog().await?, &name)?;
     let given = kept.iter().map(|(index, _)| *index).collect_vec();

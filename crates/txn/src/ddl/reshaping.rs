@@ -12,7 +12,7 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::ast::{self, Expr, SelectItem, SetExpr, TableAlias, TableFactor, VisitorMut};
 use silt_core::catalog::{Catalog, Table, View};
 use silt_core::names::WrittenName;
-use silt_core::{Error, RelationName, Result};
+use silt_core::{ColumnType, Error, RelationName, Result};
 use silt_query::{AS_ALTERED, ResultColumn};
 use silt_sql::walk::walk_mut;
 
@@ -25,7 +25,7 @@ pub(super) struct Reshaping {
     relation: RelationName,
     /// Each column that it had, in order, with the name that it now has, unless it has been dropped.
     columns: Vec<(String, Option<String>)>,
-    /// Those that have become another kind of number, with which expressions compute other values.
+    /// Those that have become another kind of number, or are padded in another way. Expressions would compute other values.
     retyped: BTreeSet<String>,
     /// The names of the columns that have been added or renamed.
     new_names: BTreeSet<String>,
@@ -42,7 +42,7 @@ pub(super) enum Effect {
 impl Reshaping {
     pub fn of_table(before: &Table, after: &Table) -> Self {
         let old = before.schema.visible_columns().iter().map(|old| (old, after.schema.column(old.id)));
-        let retyped = old.clone().filter(|(old, new)| new.is_some_and(|new| !old.ty.is_held_like(new.ty)));
+        let retyped = old.clone().filter(|(old, new)| new.is_some_and(|new| !computes_alike(old.ty, new.ty)));
         let new = after.schema.visible_columns().iter();
         let new = new.filter(|new| before.schema.column(new.id).is_none_or(|old| old.name != new.name));
         Self {
@@ -147,6 +147,11 @@ impl Reshaping {
             ControlFlow::Continue(()) => Ok(query),
         }
     }
+}
+
+fn computes_alike(old: ColumnType, new: ColumnType) -> bool {
+    let is_padded = |ty: ColumnType| matches!(ty.item(), ColumnType::Char { .. });
+    if is_padded(old) || is_padded(new) { old == new } else { old.is_held_like(new) }
 }
 
 type BoundNames = BTreeMap<WrittenName, RelationName>;

@@ -1,6 +1,6 @@
 //! Views are kept as SQL, and planned again by each query. PostgreSQL binds one to its columns when it is created.
 //! To behave the same, a view's text is [rewritten](super::reshaping) when a relation under it gains or renames a column
-//! that it might otherwise notice. A column that it uses cannot be dropped, or become another kind of number.
+//! that it might otherwise notice. A column that it uses cannot be dropped, become another kind of number, or change its padding.
 //!
 //! The names of its tables need no rewriting, because the [`View`] records what each of them means.
 

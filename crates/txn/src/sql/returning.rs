@@ -80,6 +80,11 @@ impl Returning {
             let refusal = syntax::unsupported("returning the columns of FROM or USING");
             return Err(refusal.with_hint("Put the target's name before the *."));
         }
+        for item in items {
+            if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item {
+                syntax::require_one_row(expr, "RETURNING")?;
+            }
+        }
         let table = bindings.table(catalog, name)?;
         let alias = alias.map_or_else(|| table.name.name().to_owned(), syntax::name);
         let mut query = syntax::select(Vec::new(), vec![syntax::from(WRITTEN, &alias)], None);

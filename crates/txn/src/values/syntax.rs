@@ -96,7 +96,7 @@ pub(crate) fn assignments<'a>(table: &Table, list: &'a [ast::Assignment]) -> Res
     let indexes = columns(table, pairs.iter().map(|(name, _)| parts(name).join(".")))?;
     let assignments: Vec<_> = indexes.into_iter().zip(pairs.into_iter().map(|(_, value)| value)).collect();
     for &(index, value) in &assignments {
-        refuse_set(value, "SET")?;
+        require_one_row(value, "SET")?;
         let column = &table.schema.columns[index];
         if column.sequence().is_some_and(|it| it.kind == SequenceKind::Always) && !is_default_keyword(value) {
             return Err(generated_always(column));
@@ -105,8 +105,12 @@ pub(crate) fn assignments<'a>(table: &Table, list: &'a [ast::Assignment]) -> Res
     Ok(assignments)
 }
 
-/// Refuses a function that would make several rows of the one that is being written.
-pub(crate) fn refuse_set(value: &Expr, clause: &str) -> Result<()> {
+/// Refuses a function that would make several rows of the one that is being written, or that would read the others. A write
+/// takes its rows a batch at a time, and computes some of them again after a conflict.
+pub(crate) fn require_one_row(value: &Expr, clause: &str) -> Result<()> {
+    if silt_query::has_own_call(value, |call| call.over.is_some()) {
+        return Err(Error::invalid(SqlState::WINDOWING_ERROR, format!("window functions are not allowed in {clause}")));
+    }
     let refusal = || Error::unsupported(format!("set-returning functions are not allowed in {clause}"));
     if silt_query::returns_set(value) { Err(refusal()) } else { Ok(()) }
 }

@@ -58,10 +58,19 @@ fn two_columns(function: &str) -> Option<[(&'static str, &'static str); 2]> {
 
 /// Whether an expression, as it was written, calls such a function outside its subqueries.
 pub fn returns_set(expr: &Expr) -> bool {
-    struct SetFinder {
+    has_own_call(expr, |function| {
+        let name = last_name(&function.name);
+        name == "unnest" || OF_ONE_COLUMN.contains(&&*name) || two_columns(&name).is_some()
+    })
+}
+
+/// Whether an expression has a call of this kind outside its subqueries.
+pub fn has_own_call(expr: &Expr, is_wanted: fn(&ast::Function) -> bool) -> bool {
+    struct CallFinder {
+        is_wanted: fn(&ast::Function) -> bool,
         subquery_depth: usize,
     }
-    impl Visitor for SetFinder {
+    impl Visitor for CallFinder {
         type Break = ();
 
         fn pre_visit_query(&mut self, _: &ast::Query) -> ControlFlow<()> {
@@ -75,13 +84,13 @@ pub fn returns_set(expr: &Expr) -> bool {
         }
 
         fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
-            let Expr::Function(function) = expr else { return ControlFlow::Continue(()) };
-            let name = last_name(&function.name);
-            let is_set = name == "unnest" || OF_ONE_COLUMN.contains(&&*name) || two_columns(&name).is_some();
-            if is_set && self.subquery_depth == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            match expr {
+                Expr::Function(call) if self.subquery_depth == 0 && (self.is_wanted)(call) => ControlFlow::Break(()),
+                _ => ControlFlow::Continue(()),
+            }
         }
     }
-    walk(expr, &mut SetFinder { subquery_depth: 0 }).is_break()
+    walk(expr, &mut CallFinder { is_wanted, subquery_depth: 0 }).is_break()
 }
 
 /// If no key is a set, PostgreSQL makes the sets after a sorted `DISTINCT ON` has chosen its rows. DataFusion would keep one

@@ -205,7 +205,8 @@ fn without_only(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
         let [Token::Word(before), Token::Word(only), Token::Word(_)] = [before, only, name].map(|it| &it.token) else {
             return None;
         };
-        (matches!(before.keyword, Keyword::FROM | Keyword::JOIN) && only.keyword == Keyword::ONLY).then_some(at)
+        let precedes_table = matches!(before.keyword, Keyword::FROM | Keyword::JOIN | Keyword::UPDATE | Keyword::USING);
+        (precedes_table && only.keyword == Keyword::ONLY).then_some(at)
     });
     for at in places.collect_vec() {
         tokens[at].token = Token::Whitespace(Whitespace::Space);

@@ -95,7 +95,7 @@ impl<'a> MergeRequest<'a> {
         let mut assignments = Vec::from_iter(assignments.into_iter().map(|(index, expr)| (index, expr.clone())));
         let mut predicate = clause.predicate.clone();
         let mut values = assignments.iter().map(|(_, value)| value).chain(&predicate);
-        values.try_for_each(|value| syntax::refuse_set(value, "MERGE"))?;
+        values.try_for_each(|value| syntax::require_one_row(value, "MERGE"))?;
         syntax::refuse(predicate.as_ref().is_some_and(is_volatile), "a volatile function in the condition of a WHEN")?;
         let key = Box::new(self.old_value(self.key_columns()[0]));
         let mut condition = Expr::IsNotNull(key.clone());
