@@ -112,7 +112,8 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [D-54: A transaction saw both the old and the new row of an old `JSONB` key](bugs/d-54-own-writes-to-a-jsonb-key.md)
 - [D-70, D-71: Everyday writes from a feed of floats were refused, and a quotient could be taken for a key](bugs/d-70-floats-of-a-feed-refused.md)
 - [D-72: A tiny quotient was equal to zero](bugs/d-72-tiny-quotient-is-zero.md)
-- [D-73, D-74, D-75, D-78: More parameters with the wrong type or value](bugs/d-73-more-places-of-parameters.md)
+- [D-73, D-74, D-78: More parameters with the wrong type or value](bugs/d-73-more-places-of-parameters.md)
+- [D-75: A parameter is described as text in a call or a `UNION`](bugs/d-75-parameters-are-described-as-text.md)
 - [D-79: A grouped view stored a label as an instant](bugs/d-79-label-stored-as-an-instant.md)
 - [F-1: A failed sync is believed after a restart](bugs/f-1-failed-sync-believed.md)
 - [F-2: A copy of a cluster, with its own addresses and store, takes the original over](bugs/f-2-copy-takes-the-original-over.md)
@@ -279,8 +280,9 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [S-47: Valid queries from other projects' tests fail](bugs/s-47-valid-queries-of-other-projects-fail.md)
 - [S-48: Inside a `WITH` query, its name does not mean the table](bugs/s-48-a-with-query-sees-itself.md)
 - [S-49: A subquery is sorted by the outer query's column](bugs/s-49-a-subquery-is-sorted-by-an-outer-column.md)
-- [S-50, S-51: Rare forms from other projects' tests (open)](bugs/s-50-rare-forms-of-other-projects-tests.md)
+- [S-50, S-51: Rare forms from other projects' tests](bugs/s-50-rare-forms-of-other-projects-tests.md)
 - [S-52: `IN` tests the subquery's own column in place of the outer one](bugs/s-52-in-tests-the-inner-column.md)
+- [S-70: A column beside a wildcard loses its name](bugs/s-70-a-column-beside-a-wildcard-loses-its-name.md)
 - [W-1, L-1: Two copies of a migration empty a table](bugs/w-1-migration-empties-table.md)
 - [W-2: Rows are committed under another schema](bugs/w-2-rows-under-another-schema.md)
 - [W-3, A-5: A write with RETURNING commits, and then reports an error](bugs/w-3-error-after-commit.md)
@@ -317,7 +319,7 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [W-80: A transaction missed its own writes, and then committed them](bugs/w-80-writes-hidden-from-a-first-sending.md)
 - [W-81: A resend still showed its changes twice](bugs/w-81-resend-through-a-replaced-table.md)
 - [W-82: A parameter in `coalesce` took away the name of its result](bugs/w-82-parameter-renames-a-result.md)
-- [W-83: A query in a resend fails on what the transaction has made (open)](bugs/w-83-query-in-a-resend-fails.md)
+- [W-83: A query in a resend fails on what the transaction has made](bugs/w-83-query-in-a-resend-fails.md)
 - [W-91: A rewrite broke a view, or changed its answer](bugs/w-91-rewrite-under-a-view.md)
 - [W-92: A `REPEATABLE READ` write read rows from before a rewrite](bugs/w-92-repeatable-read-across-a-rewrite.md)
 - [W-93: An empty query left a pipeline's writes uncommitted](bugs/w-93-empty-string-after-a-pipeline.md)

@@ -1,4 +1,4 @@
-# D-73, D-74, D-75, D-78: More parameters with the wrong type or value
+# D-73, D-74, D-78: More parameters with the wrong type or value
 
 **How it showed.** A binary array lost a lower bound other than 1, so its subscripts moved (D-73). `round(x, $1)` kept the places of `x` as zeros. `t = $1 OR id = $1::int` could not be described, nor could a
 recursive query that starts with a bare parameter. `coalesce($1, id)`, `CASE WHEN $1`, `FILTER (WHERE $1)`, `left(s, $1)` and `$1 * interval '1 day'` were described as text, so asyncpg refused their values.
@@ -13,5 +13,5 @@ cast only after its first use is tried as text.
 
 **Cost.** That refusal, even in `= ANY($1)`, where the bound would not matter.
 
-**What is left.** Other places still give text (D-75), since only resolving each function's overloads with an unknown argument would close the class. A described `round(x, $1)` still reports the scale of `x`, to which JDBC pads. Parameters of a type that Silt lacks are texts (D-74).
+**What is left.** Other places gave text until [D-75](d-75-parameters-are-described-as-text.md). A described `round(x, $1)` still reports the scale of `x`, to which JDBC pads. Parameters of a type that Silt lacks are texts (D-74).
 Refusing those would fail drivers that send an address to be stored in a column of text, which PostgreSQL allows.

@@ -7,9 +7,10 @@
 **Fix.** A subquery that may fail in any way, behind a `CASE` or a `coalesce`, is unnested by Silt. If a part of it that may fail does not depend on the outer row, the engine first
 asks whether any row reaches it, and leaves it out if none does.
 
-**Test.** `guards.slt`, and the first case of Q-53.
+At first this held for at most four guarded operands, because each guard tests all the earlier branches again, and twenty ran into a timeout. That limit is gone: outer rows that hold
+several domains are now computed once, and the timeout no longer shows.
 
-**Still open.** A `CASE` or `coalesce` with subqueries in more than four guarded operands is left to DataFusion, unless a correlated one divides or parses. The first attempt had no such limit. But each guard
-tests all the earlier branches again, so twenty branches of `WHEN id IN (SELECT a + 1 …)` ran into a timeout, and that query is far more common than the error.
+**Test.** `guards.slt`, and the cases of Q-53.
 
-**Cost.** Any call counts as something that may fail. A query with such a subquery reads its outer rows two or three times, or keeps them if they are not repeatable.
+**Cost.** Any call counts as something that may fail. A query with such a subquery reads its outer rows two or three times, or keeps them if they are not repeatable. Over 100,000 rows, in an unoptimised build on a busy machine, twenty
+branches of `WHEN id IN (SELECT x + 1 …)` took 4.0 s against 0.8 s, and twenty with their subqueries after `THEN` took as long as before. On four rows, 64 such conditions took 11 s against under 1.5 s, and 150 branches took from 14 s to over 20 s, against 2 to 17 s.

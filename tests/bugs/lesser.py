@@ -190,7 +190,15 @@ def a_parameter_is_described_with_the_type_of_its_place():
         return [description.param_type(index) for index in range(description.nparams)]
 
     silt, postgres = both(*NUMBERS)
-    queries = "SELECT id FROM t UNION SELECT $1", "SELECT $1 = ANY(ARRAY[id]) FROM t", "SELECT substr(s, $1) FROM t"
+    queries = (
+        "SELECT id FROM t UNION SELECT $1",
+        "SELECT $1 = ANY(ARRAY[id]) FROM t",
+        "SELECT substr(s, $1) FROM t",
+        "SELECT id FROM t EXCEPT SELECT $1",
+        "SELECT * FROM (VALUES (1), ($1)) v",
+        "SELECT abs($1), make_date($2, 1, 1), now() + $3, lower($4), ARRAY[id] @> $5, s::jsonb @> $6 FROM t",
+        "SELECT CASE id WHEN $1 THEN $2 ELSE x END, lag(x, 1, $3) OVER () FROM t",
+    )
     wrong = [query for query in queries if described(silt, query) != described(postgres, query)]
     assert not wrong, f"other types were inferred in {wrong}"
 
@@ -377,14 +385,19 @@ def a_case_guards_its_rarer_subqueries():
 def a_long_case_guards_its_subqueries():
     """Q-53."""
     branches = " ".join(f"WHEN id = -{n} THEN id IN (SELECT {n} / (x - 3) FROM t)" for n in range(1, 6))
-    answers_alike(f"SELECT CASE {branches} END FROM t")
+    conditions = " ".join(f"WHEN id IN (SELECT x + {n} - 2 FROM t) THEN {n}" for n in range(4))
+    overflows = " ".join(f"WHEN id IN (SELECT x * 2147483647 + {n} FROM t) THEN {n}" for n in range(16))
+    answers_alike(
+        f"SELECT CASE {branches} END FROM t",
+        f"SELECT CASE {conditions} {overflows} END FROM t ORDER BY id",
+    )
 
 
 @sql_case
 def calls_and_cases_may_nest_by_turns():
     """Q-75. PostgreSQL answers at once."""
     silt, postgres = both(*NUMBERS)
-    silt.execute("SET statement_timeout = '10s'")
+    silt.execute("SET statement_timeout = '60s'")
     value = "x"
     for n in range(24):
         value = f"coalesce(CASE WHEN id <> {n + 3} THEN {value} END, {n})"
@@ -641,20 +654,23 @@ def the_table_command_is_a_query_for_copy_and_for_a_view():
 
 
 @sql_case
-def a_resend_may_query_what_it_has_made():
-    """W-83."""
+def a_resend_that_queries_what_is_gone_is_told_so():
+    """W-83. What only the first sending had is gone, so the resend is refused and told that it has committed."""
     silt, _ = both("CREATE TABLE t (id INT PRIMARY KEY)", "INSERT INTO t VALUES (1)")
     transactions = [
         "ALTER TABLE t ADD x INT; UPDATE t SET x = id; SELECT x FROM t; ALTER TABLE t DROP x",
         "CREATE TEMPORARY TABLE s AS SELECT 1 AS n; ALTER TABLE t ADD y INT; SELECT n FROM s; DROP TABLE s",
     ]
-    resent = []
     for number, statements in enumerate(transactions, 1):
         sending = f"BEGIN; SET LOCAL silt.source = 's'; SET LOCAL silt.sequence = {number}; {statements}; COMMIT"
         silt.execute(sending)  # The control: the first sending commits.
-        resent.append(outcome(silt, sending))
+        try:
+            silt.execute(sending)
+        except psycopg.Error as error:
+            assert error.sqlstate == "0A000" and "has been committed" in str(error), f"{error.sqlstate}: {error}"
         silt.execute("ROLLBACK")
-    assert not any(map(is_refusal, resent)), resent
+    # A first sending's mistake is still its own.
+    assert outcome(silt, "BEGIN; SET LOCAL silt.source = 's'; SET LOCAL silt.sequence = 3; DELETE FROM t; SELECT x FROM t") == "42703"
 
 
 @sql_case

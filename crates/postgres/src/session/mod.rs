@@ -254,6 +254,8 @@ impl Session {
     }
 
     fn fail(&mut self, error: &Error) {
+        let refusal = self.refusal_of_resend(error);
+        let error = refusal.as_ref().unwrap_or(error);
         if matches!(error.kind, ErrorKind::Internal | ErrorKind::Corrupt) {
             tracing::error!(%error, "a statement failed");
         }

@@ -99,6 +99,19 @@ impl Session {
         })
     }
 
+    /// What to say in place of this error, if a resend has asked for a table or a column that only its first sending had. No rows
+    /// would be right, so its client is told that the transaction has committed.
+    pub(super) fn refusal_of_resend(&self, error: &Error) -> Option<Error> {
+        let is_resend = self.block.resent.is_some() || self.block.returning.has_hidden_rows;
+        (is_resend && [SqlState::UNDEFINED_TABLE, SqlState::UNDEFINED_COLUMN].contains(&error.sql_state())).then(|| {
+            let message = format!(
+                "this sequence number has been committed, and a resend cannot run this query: {}",
+                error.message
+            );
+            Error::unsupported(message).with_hint("Roll back, and go on with the next number.")
+        })
+    }
+
     /// Returns a write's error, unless the block turns out to be a resend. In that case its writes are dropped.
     pub(super) async fn fail_unless_resend(&mut self, error: Error) -> Result<()> {
         let would_recur = matches!(error.kind, ErrorKind::Invalid(code) if code != SqlState::CANCELLED);

@@ -22,6 +22,7 @@ mod checks;
 mod common_tables;
 mod decorrelation;
 mod dialect;
+mod parameter_peers;
 mod parameter_places;
 mod parameters;
 pub(crate) mod plan_cache;
@@ -36,7 +37,6 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::Transformed;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::logical_expr::planner::ContextProvider;
 use datafusion::sql::sqlparser::ast;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
@@ -52,7 +52,7 @@ use self::dialect::quoted_cells;
 pub use self::dialect::set_returning::{has_own_call, returns_set};
 pub(crate) use self::parameters::describe as describe_parameters;
 pub(crate) use self::relations::{Relations, Sources, names_a_relation};
-pub use self::tree::create_table::{LIKE_CLAUSE, TYPE_FROM_QUERY};
+pub use self::tree::create_table::{LIKE_CLAUSE, TYPE_FROM_QUERY, has_no_data};
 use self::tree::names;
 pub use self::tree::parse::{parse, parse_stored};
 pub use self::tree::syntax::{copied_query, table_named};
@@ -160,8 +160,7 @@ fn analyse(plan: LogicalPlan, relations: &Relations<'_>) -> Result<(LogicalPlan,
     if let Some(changes) = &relations.settings.changes {
         changes.note_zone_use(zone_use::of(&plan).map_err(from_datafusion)?);
     }
-    let oid_names = || relations.get_function_meta("oid_name").expect("it is listed");
-    let (plan, text_types) = text_types::resolve(plan, &oid_names).map_err(from_datafusion)?;
+    let (plan, text_types) = text_types::resolve(plan, &|| relations.oid_names()).map_err(from_datafusion)?;
     let finish = |plan, unnester| finish(plan, &text_types, unnester, relations);
     if !decorrelation::simple::are_all_simple(&plan) {
         return finish(plan, Unnester::Silt);

@@ -3,13 +3,13 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, DataType, Expr, FunctionArg, FunctionArgExpr, JoinConstraint, JoinOperator, NamedWindowExpr,
-    SelectItem, SetExpr, TableFactor, UnaryOperator, Value, VisitorMut, WindowFrameBound, WindowFrameUnits, WindowSpec,
-    WindowType,
+    self, BinaryOperator, DataType, Expr, FunctionArg, FunctionArgExpr, NamedWindowExpr, SelectItem, SetExpr,
+    TableFactor, UnaryOperator, Value, VisitorMut, WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType,
 };
 use silt_sql::walk::{walk_expressions, walk_expressions_mut, walk_mut, walk_relations};
 
-use super::tree::syntax::{arguments, cast, last_name, literal, name_of, null, string, take};
+use super::tree::columns::condition_of;
+use super::tree::syntax::{arguments, case_when, cast, last_name, literal, name_of, null, string, take};
 
 /// Casts each parameter that `is_open` to the one type that its place allows: that of a condition, a count or a factor.
 pub(super) fn cast_open(query: &mut ast::Query, is_open: impl Fn(&Expr) -> bool) {
@@ -75,18 +75,8 @@ impl VisitorMut for TypedPlaces<'_> {
     type Break = ();
 
     fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
-        use JoinOperator::*;
         let joins = select.from.iter_mut().flat_map(|from| &mut from.joins);
-        let of_joins = joins.filter_map(|join| match &mut join.join_operator {
-            Join(on) | Inner(on) | Left(on) | LeftOuter(on) | Right(on) | RightOuter(on) | FullOuter(on) => {
-                if let JoinConstraint::On(condition) = on {
-                    Some(condition)
-                } else {
-                    None
-                }
-            }
-            _ => None,
-        });
+        let of_joins = joins.filter_map(|join| condition_of(&mut join.join_operator));
         for condition in of_joins.chain(&mut select.selection).chain(&mut select.having) {
             self.require(condition, DataType::Boolean);
         }
@@ -138,6 +128,9 @@ impl VisitorMut for TypedPlaces<'_> {
                 {
                     self.require(count, DataType::Int(None));
                 }
+                if name.starts_with("percentile_") && !function.within_group.is_empty() {
+                    arguments(function).for_each(|fraction| self.require(fraction, DataType::DoublePrecision));
+                }
                 if let Some(condition) = &mut function.filter {
                     self.require(condition, DataType::Boolean);
                 }
@@ -154,10 +147,18 @@ impl VisitorMut for TypedPlaces<'_> {
 /// For a query that is only described, puts constants where DataFusion can plan neither a placeholder nor a null: in the
 /// offset of a frame, and as a whole column of a set operation. No column changes its type.
 pub(super) fn fill_unplannable(query: &mut ast::Query) {
-    let _ = walk_mut(query, &mut UnplannablePlaces);
+    let _ = walk_mut(query, &mut UnplannablePlaces { keeps_parameters: false });
 }
 
-struct UnplannablePlaces;
+/// The same for a query that is planned only to find its parameters' types. Such a column keeps its parameter, as
+/// `CASE WHEN false THEN $n END`, and each set operation becomes a `UNION`, whose columns have the same types.
+pub(super) fn mark_unplannable(query: &mut ast::Query) {
+    let _ = walk_mut(query, &mut UnplannablePlaces { keeps_parameters: true });
+}
+
+struct UnplannablePlaces {
+    keeps_parameters: bool,
+}
 
 impl UnplannablePlaces {
     fn fill_offsets(window: &mut WindowSpec) {
@@ -170,19 +171,22 @@ impl UnplannablePlaces {
         }
     }
 
-    fn fill_side(side: &mut SetExpr, constant: &Expr) {
+    fn fill_side(&self, side: &mut SetExpr, constant: fn(Expr) -> Expr) {
         match side {
-            SetExpr::SetOperation { left, right, .. } => {
-                Self::fill_side(left, constant);
-                Self::fill_side(right, constant);
+            SetExpr::SetOperation { left, op, right, .. } => {
+                if self.keeps_parameters {
+                    *op = ast::SetOperator::Union;
+                }
+                self.fill_side(left, constant);
+                self.fill_side(right, constant);
             }
-            SetExpr::Query(query) => Self::fill_side(&mut query.body, constant),
+            SetExpr::Query(query) => self.fill_side(&mut query.body, constant),
             SetExpr::Select(select) => {
                 for item in &mut select.projection {
                     if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item
                         && matches!(literal(expr), Some(Value::Placeholder(_)))
                     {
-                        *expr = constant.clone();
+                        *expr = constant(take(expr));
                     }
                 }
             }
@@ -205,11 +209,12 @@ impl VisitorMut for UnplannablePlaces {
             if walk_relations(&cte.query, find_name).is_break()
                 && let SetExpr::SetOperation { left, .. } = &mut *cte.query.body
             {
-                Self::fill_side(left, &cast(null(), DataType::Text));
+                self.fill_side(left, |_| cast(null(), DataType::Text));
             }
         }
         if matches!(*query.body, SetExpr::SetOperation { .. }) {
-            Self::fill_side(&mut query.body, &null());
+            let marked = |parameter| case_when(Expr::value(Value::Boolean(false)), parameter);
+            self.fill_side(&mut query.body, if self.keeps_parameters { marked } else { |_| null() });
         }
         ControlFlow::Continue(())
     }

@@ -8,7 +8,6 @@ use datafusion::arrow::datatypes::DataType as ArrowType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{self as logical, LogicalPlan};
 use datafusion::sql::planner::{PlannerContext, SqlToRel};
-use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr, Value};
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result};
@@ -16,9 +15,11 @@ use silt_sql::error::from_datafusion;
 use silt_sql::types::{BaseType, Parameter, PgType, TimeZone};
 use silt_sql::walk::{walk_expressions, walk_expressions_mut};
 
-use super::parameter_places::{cast_joined, cast_open, fill_unplannable};
+use super::parameter_places::{cast_joined, cast_open, fill_unplannable, mark_unplannable};
 use super::relations::Relations;
-use super::tree::syntax::{arguments, cast, data_type, flow, last_name, literal, null, number, outcome, string, take};
+use super::tree::syntax::{
+    arguments, case_when, cast, data_type, flow, last_name, literal, null, number, outcome, string, take,
+};
 use crate::request::ResultColumn;
 
 /// The protocol counts parameters in 16 bits.
@@ -158,12 +159,27 @@ fn with_cast_texts(query: &ast::Query, declared: &[Parameter]) -> Option<Vec<Par
 }
 
 fn describe_as_written(
-    mut query: Box<ast::Query>,
+    query: Box<ast::Query>,
     declared: &[Parameter],
     relations: &Relations<'_>,
 ) -> Result<(Vec<PgType>, Vec<ResultColumn>)> {
     let mut types: Vec<_> = declared.iter().map(|parameter| parameter.ty).collect();
     infer(query.clone(), &mut types, relations)?;
+    if types.contains(&None)
+        && let Ok(fuller) = with_types_of_peers(query.clone(), types.clone(), relations)
+        && fuller != types
+        && let Ok(description) = describe_with(query.clone(), fuller, relations)
+    {
+        return Ok(description);
+    }
+    describe_with(query, types, relations)
+}
+
+fn describe_with(
+    mut query: Box<ast::Query>,
+    types: Vec<Option<PgType>>,
+    relations: &Relations<'_>,
+) -> Result<(Vec<PgType>, Vec<ResultColumn>)> {
     let types: Vec<_> = types.into_iter().map(|ty| ty.unwrap_or(PgType::TEXT)).collect();
     bind_lists_of_texts(&mut query, |index| types.get(index).copied(), |_| Ok(null()))?;
     for_each_placeholder(&mut query, |index, expr| {
@@ -204,12 +220,7 @@ fn infer(mut query: Box<ast::Query>, types: &mut Vec<Option<PgType>>, relations:
     if types.iter().all(Option::is_some) {
         return Ok(());
     }
-    for_each_placeholder(&mut query, |index, expr| {
-        if types[index].is_some_and(|ty| !is_text(ty)) {
-            *expr = typed(null(), types[index])?;
-        }
-        Ok(())
-    })?;
+    fill_typed(&mut query, types)?;
     fill_unplannable(&mut query);
     let plan = relations.plan(query)?;
     super::checks::allow::check(&plan)?;
@@ -234,6 +245,35 @@ fn infer(mut query: Box<ast::Query>, types: &mut Vec<Option<PgType>>, relations:
     Ok(())
 }
 
+/// Puts a null of its type in place of each parameter that has one other than text.
+fn fill_typed(query: &mut ast::Query, types: &[Option<PgType>]) -> Result<()> {
+    for_each_placeholder(query, |index, expr| {
+        if types[index].is_some_and(|ty| !is_text(ty)) {
+            *expr = typed(null(), types[index])?;
+        }
+        Ok(())
+    })
+}
+
+/// Plans the query again with the types that are known, since those decide which signature a call has.
+fn with_types_of_peers(
+    mut query: Box<ast::Query>,
+    mut types: Vec<Option<PgType>>,
+    relations: &Relations<'_>,
+) -> Result<Vec<Option<PgType>>> {
+    fill_typed(&mut query, &types)?;
+    mark_unplannable(&mut query);
+    let plan = relations.plan(query)?;
+    super::checks::allow::check(&plan)?;
+    let note = |name: &str, ty| {
+        if let Some(known) = index_in(name).and_then(|index| types.get_mut(index)) {
+            known.get_or_insert(ty);
+        }
+    };
+    super::parameter_peers::infer(plan, relations, note).map_err(from_datafusion)?;
+    Ok(types)
+}
+
 /// In `coalesce($1, x)` and its like, writes the parameter as `CASE WHEN x IN ($1) THEN x END`, which gives it the type of `x`.
 /// The call stays, because a result column may be named after it.
 fn compare_choices(function: &mut ast::Function) {
@@ -248,13 +288,7 @@ fn compare_choices(function: &mut ast::Function) {
     }
     for parameter in parameters {
         let condition = Expr::InList { expr: Expr::clone(other).into(), list: vec![take(parameter)], negated: false };
-        *parameter = Expr::Case {
-            case_token: AttachedToken::empty(),
-            end_token: AttachedToken::empty(),
-            operand: None,
-            conditions: vec![ast::CaseWhen { condition, result: Expr::clone(other) }],
-            else_result: None,
-        };
+        *parameter = case_when(condition, Expr::clone(other));
     }
 }
 

@@ -42,7 +42,7 @@ use super::decorrelation::MarksLateral;
 use super::dialect::spellings::SessionInputs;
 use super::dialect::{
     catalog_calls, key_groups, named_windows, namesakes, outer_names, result_names, rows, short_aliases, spellings,
-    times, whole_rows, with_names,
+    times, whole_rows, wildcards, with_names,
 };
 use super::tree::columns::{MergedType, NameLookup};
 use super::tree::parse::parse_stored;
@@ -147,6 +147,11 @@ impl<'a> Relations<'a> {
         self.scope.map(|scope| &*scope.catalog)
     }
 
+    /// The function that writes an OID as the name of its object in this query's catalog.
+    pub(super) fn oid_names(&self) -> Arc<ScalarUDF> {
+        self.get_function_meta("oid_name").expect("it is listed")
+    }
+
     /// DataFusion's first plan of a query or a view.
     pub(super) fn plan(&self, mut query: Box<ast::Query>) -> Result<LogicalPlan> {
         let declared = with_names::make_unique(&mut query, &self.numbers)?;
@@ -161,6 +166,7 @@ impl<'a> Relations<'a> {
         let is_view = !self.open_views.borrow().is_empty();
         ignored::check(&query, is_view, self)?;
         lookalike_calls::tell_apart(&mut query, self);
+        wildcards::spell_out(&mut query, self);
         short_aliases::complete(&mut query, self);
         result_names::resolve(&mut query, is_view, self)?;
         let may_merge = using::may_merge(&mut query);

@@ -17,6 +17,9 @@ use super::names::{NameContext, namespaces, quoted};
 use super::routines::{self, ROUTINES};
 use super::types::{self, OID_ALIASES};
 
+/// The OIDs that are the same in every PostgreSQL database.
+const BUILT_IN_OIDS: std::ops::Range<i64> = 1..10_000;
+
 /// `regclass(x)` is the cast, `to_regclass(x)` gives null for an unknown name, and `oid_name(x, 'regclass')` is the way back.
 pub(super) fn function(name: &'static str, context: NameContext) -> Option<Arc<ScalarUDF>> {
     if name == "oid_name" {
@@ -24,8 +27,8 @@ pub(super) fn function(name: &'static str, context: NameContext) -> Option<Arc<S
             let alias = call.array_as(1, &DataType::Utf8View)?;
             let alias = alias.as_string_view().iter().flatten().next().unwrap_or_default();
             map_items(call, &DataType::Int64, |oids| {
-                let names = oids.as_primitive::<Int64Type>().iter().map(|oid| Some(name_of(alias, oid?, &context)));
-                Ok(Arc::new(names.collect::<StringViewArray>()))
+                let name = |oid: Option<i64>| oid.map(|oid| name_of(alias, oid, &context)).transpose();
+                Ok(Arc::new(oids.as_primitive::<Int64Type>().iter().map(name).collect::<Result<StringViewArray>>()?))
             })
         }));
     }
@@ -83,8 +86,8 @@ fn oid_of(alias: &str, text: &str, context: &NameContext) -> Option<i64> {
     }
 }
 
-/// An OID that no object has is written as a number.
-fn name_of(alias: &str, oid: i64, context: &NameContext) -> String {
+/// An OID that no object has is written as a number. It is refused if PostgreSQL may have a function or an operator with it.
+fn name_of(alias: &str, oid: i64, context: &NameContext) -> Result<String> {
     let name = match alias {
         "regoper" | "regoperator" => None,
         _ if oid == 0 => Some("-".to_owned()),
@@ -96,7 +99,11 @@ fn name_of(alias: &str, oid: i64, context: &NameContext) -> String {
         "regprocedure" => routines::with_oid(oid).map(|it| format!("{}({})", it.name, it.argument_list(","))),
         _ => None,
     };
-    name.unwrap_or_else(|| oid.to_string())
+    if name.is_none() && BUILT_IN_OIDS.contains(&oid) && (alias.starts_with("regproc") || alias.starts_with("regoper"))
+    {
+        return Err(Error::unsupported(format!("{alias} {oid} has no name: Silt lacks that built-in object")));
+    }
+    Ok(name.unwrap_or_else(|| oid.to_string()))
 }
 
 fn unknown(alias: &str, name: &str) -> Error {

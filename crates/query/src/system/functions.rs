@@ -107,11 +107,12 @@ pub(crate) fn function(
             inquiry(name, argument_count, access, asker, move |access, role, table, right| {
                 let oid = context.oid_of(table).ok_or_else(|| no_such_relation(table))?;
                 match context.relation(oid) {
-                    Some(ListedRelation::System(_)) | None => Ok(right.eq_ignore_ascii_case("select")),
+                    None => Ok(None),
+                    Some(ListedRelation::System(_)) => Ok(Some(right.eq_ignore_ascii_case("select"))),
                     Some(relation) => {
                         let takes_values = relation.kind() == "sequence" && right.eq_ignore_ascii_case("usage");
                         let acl = access.relation(&relation.guarded_by());
-                        has_privilege(access, role, acl, if takes_values { "insert" } else { right })
+                        has_privilege(access, role, acl, if takes_values { "insert" } else { right }).map(Some)
                     }
                 }
             })
@@ -119,16 +120,18 @@ pub(crate) fn function(
         "has_schema_privilege" => inquiry(name, 2, access, asker, move |access, role, schema, right| {
             match schema.parse().map_or(Some(schema), |oid| context.namespace(oid)) {
                 Some(name) if catalog.namespaces.contains(name) => {
-                    has_privilege(access, role, access.schema(name), right)
+                    has_privilege(access, role, access.schema(name), right).map(Some)
                 }
                 Some(name) if !SYSTEM_SCHEMAS.contains(&name) => Err(no_such_schema(name)),
-                _ => Ok(right.eq_ignore_ascii_case("usage")),
+                known => Ok(known.map(|_| right.eq_ignore_ascii_case("usage"))),
             }
         }),
         "has_database_privilege" => inquiry(name, 2, access, asker, |access, role, _, right| {
-            has_privilege(access, role, &access.database, right)
+            has_privilege(access, role, &access.database, right).map(Some)
         }),
-        "pg_has_role" => inquiry(name, 2, access, asker, has_role),
+        "pg_has_role" => {
+            inquiry(name, 2, access, asker, |access, role, group, right| has_role(access, role, group, right).map(Some))
+        }
         "acldefault" => {
             let returns =
                 |types: &[&DataType]| (types.len() == 2).then(|| DataType::new_list(DataType::Utf8View, true));

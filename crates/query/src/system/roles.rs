@@ -13,12 +13,13 @@ use silt_sql::functions::{Call, Function, Nulls};
 /// Makes a function of `([role,] object, …, rights)`, which is true if the role has any right in a comma-separated list.
 ///
 /// `argument_count` leaves out the role, which is `asker` by default. `test` is given the role, the object and one right.
+/// It gives `None` for an OID that no object has.
 pub(super) fn inquiry(
     name: &'static str,
     argument_count: usize,
     access: Arc<Access>,
     asker: RoleId,
-    test: impl Fn(&Access, RoleId, &str, &str) -> Result<bool> + Send + Sync + 'static,
+    test: impl Fn(&Access, RoleId, &str, &str) -> Result<Option<bool>> + Send + Sync + 'static,
 ) -> Arc<ScalarUDF> {
     let counts = argument_count..=argument_count + 1;
     let returns = move |types: &[&DataType]| counts.contains(&types.len()).then_some(DataType::Boolean);
@@ -32,7 +33,7 @@ pub(super) fn inquiry(
             let (Some(first), Some(object), Some(rights)) = row else { return Ok(None) };
             let role = if names_a_role { role_of(&access, first)? } else { asker };
             let mut rights = rights.split(',');
-            rights.try_fold(false, |any, right| Ok(any | test(&access, role, object, right.trim())?)).map(Some)
+            rights.try_fold(None, |any: Option<bool>, right| Ok(any.max(test(&access, role, object, right.trim())?)))
         });
         Ok(Arc::new(answers.collect::<Result<BooleanArray>>()?) as ArrayRef)
     })

@@ -111,7 +111,7 @@ pub(super) fn oid_of_name(text: &str) -> Option<u32> {
 
 /// The type's name in SQL, with what its packed modifier says.
 pub(super) fn formatted(oid: i64, modifier: Option<i64>) -> Option<String> {
-    let ty = with_oid(oid.try_into().ok()?)?;
+    let Some(ty) = with_oid(oid.try_into().ok()?) else { return absent_type(oid, modifier) };
     if ty.is_array() {
         return Some(formatted(ty.item_oid.into(), modifier)? + "[]");
     }
@@ -125,6 +125,21 @@ pub(super) fn formatted(oid: i64, modifier: Option<i64>) -> Option<String> {
         ("interval", Some(packed @ 0..)) => format!("{name}({})", packed & 0xffff),
         _ => name.clone(),
     })
+}
+
+/// The same for a type that only PostgreSQL has.
+fn absent_type(oid: i64, modifier: Option<i64>) -> Option<String> {
+    let mut types = include_str!("absent_types.txt").lines().filter_map(|line| line.splitn(3, ' ').collect_tuple());
+    let is_it = |listed: &str| oid != 0 && listed.parse() == Ok(oid);
+    let (_, array_oid, name) = types.find(|&(own, of_array, _)| is_it(own) || is_it(of_array))?;
+    let name = match (name, modifier) {
+        ("time with time zone", Some(digits @ 0..)) => name.replacen(' ', &format!("({digits}) "), 1),
+        (_, Some(length @ 0..)) => format!("{name}({length})"),
+        // Without a length, `bit` would be read as `bit(1)`.
+        ("bit", Some(_)) => format!("\"{name}\""),
+        _ => name.to_owned(),
+    };
+    Some(if is_it(array_oid) { name + "[]" } else { name })
 }
 
 /// The type that holds the values of a catalog's column, and what sets them apart from its other values.

@@ -8,7 +8,7 @@ use silt_core::error::SqlState;
 
 /// A part of one of DataFusion's messages, and the error that it stands for.
 #[rustfmt::skip]
-const KNOWN: [(&str, SqlState, &str); 20] = [
+const KNOWN: [(&str, SqlState, &str); 21] = [
     ("Aggregate functions are not allowed in the WHERE", SqlState::GROUPING_ERROR, "aggregate functions are not allowed in WHERE"),
     ("Aggregate function calls cannot be nested", SqlState::GROUPING_ERROR, "aggregate function calls cannot be nested"),
     ("logical expression AggregateFunction", SqlState::GROUPING_ERROR, "aggregate functions are not allowed here"),
@@ -27,6 +27,7 @@ const KNOWN: [(&str, SqlState, &str); 20] = [
     ("Unnest should be rewritten", SqlState::FEATURE_NOT_SUPPORTED, "set-returning functions are not allowed here"),
     ("`retract_batch` is not implemented", SqlState::FEATURE_NOT_SUPPORTED, "this aggregate is supported only in a frame that starts at UNBOUNDED PRECEDING"),
     ("Multiple recursive references", SqlState::FEATURE_NOT_SUPPORTED, "a recursive query may read itself only once"),
+    ("cannot be larger than end bound", SqlState::FEATURE_NOT_SUPPORTED, "a frame that ends before it starts is not supported"),
     ("FETCH clause is not supported", SqlState::FEATURE_NOT_SUPPORTED, "FETCH … WITH TIES is not supported"),
     ("<subquery>", SqlState::FEATURE_NOT_SUPPORTED, "this subquery is not supported: try a join"),
 ];

@@ -149,6 +149,12 @@ impl Overloads {
         Ok((parameters, overload.returns.shown))
     }
 
+    /// The types that these arguments would be cast to, if an overload takes them.
+    pub fn wanted_types(&self, exprs: &[Expr], schema: &DFSchema) -> Option<Vec<DataType>> {
+        let given: Vec<_> = exprs.iter().map(|expr| argument(expr, schema).ok()).collect::<Option<_>>()?;
+        Some(self.types(self.choose(&given).ok()?, &given).ok()?.0)
+    }
+
     /// What to compute in place of a call.
     pub fn resolve(&self, exprs: Vec<Expr>, schema: &DFSchema) -> DataFusionResult<Expr> {
         let given: Vec<_> = exprs.iter().map(|expr| argument(expr, schema)).try_collect()?;

@@ -12,7 +12,7 @@ use silt_core::catalog::{Catalog, OnCommit};
 use silt_core::names::quote_if_needed;
 use silt_core::{ColumnDefault, ColumnType, RelationName, Result, SequenceKind};
 use silt_log::{Ddl, NamingDdl, Premise};
-use silt_query::{LIKE_CLAUSE, ResultColumn, TYPE_FROM_QUERY};
+use silt_query::{LIKE_CLAUSE, ResultColumn, TYPE_FROM_QUERY, has_no_data};
 
 use super::{Defined, already_exists, apply, constraints, table, temporary};
 use crate::table_writer::{TableWriter, WriteMode};
@@ -60,6 +60,7 @@ pub(super) async fn create_table(
         };
         workspace.push_ddl(Ddl::Naming(NamingDdl::SetOnCommit { name: name.clone(), action })).await?;
     }
+    let rows = rows.filter(|_| !create.query.as_deref().is_some_and(has_no_data));
     let Some(mut rows) = rows else { return Ok(Defined::noting(verb, notice)) };
     let names = plain.columns.iter().map(|column| syntax::name(&column.name)).collect_vec();
     let names = names.iter().map(String::as_str).collect_vec();

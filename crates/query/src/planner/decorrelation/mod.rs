@@ -74,9 +74,16 @@ impl Decorrelator {
                 self.rewrite(projected(selected, columns_of(&values.schema))?)
             }
             node => {
+                let columns = columns_of(node.schema());
+                // Once a select list has been rewritten, the columns that it drops are out of reach.
+                let node = if has_subqueries { references::with_hidden_sort_columns(node)? } else { node };
                 let node = node.map_children(|input| self.rewrite(input).map(Transformed::yes))?.data;
                 let node = with_fresh_schema(node)?;
-                if has_subqueries { self.attach_subqueries(node) } else { self.rewrite_within_subqueries(node) }
+                if has_subqueries {
+                    self.attach_subqueries(node, columns)
+                } else {
+                    self.rewrite_within_subqueries(node)
+                }
             }
         }
     }
@@ -115,7 +122,10 @@ impl Decorrelator {
             rows = self.rewrite_within_subqueries(filtered(rows, condition)?)?;
         }
         match conjunction(late) {
-            Some(condition) => self.attach_subqueries(filtered(rows, condition)?),
+            Some(condition) => {
+                let columns = columns_of(rows.schema());
+                self.attach_subqueries(filtered(rows, condition)?, columns)
+            }
             None => Ok(rows),
         }
     }
@@ -141,11 +151,11 @@ impl Decorrelator {
         self.rewrite(rows)
     }
 
-    /// Joins the result of each of a node's subqueries to its input, as columns that take the subquery's place.
-    fn attach_subqueries(&mut self, node: LogicalPlan) -> Result<LogicalPlan> {
-        let columns = columns_of(node.schema());
+    /// Joins the result of each of a node's subqueries to its input, as columns that take the subquery's place. The
+    /// result has only `columns`.
+    fn attach_subqueries(&mut self, node: LogicalPlan, columns: Vec<Expr>) -> Result<LogicalPlan> {
         let mut rows = match &node.inputs()[..] {
-            [input] => references::with_hidden_sort_columns(&node, input)?,
+            [input] => LogicalPlan::clone(input),
             _ => return not_impl_err!("a subquery is not supported in this place"),
         };
         let node = each_root(node, |root| self.attach(root, &mut rows, None))?.data;

@@ -118,7 +118,7 @@ impl Pusher<'_> {
                 Ok(Pushed { rows: filtered(input.rows, filter.predicate)?, order: input.order })
             }
             LogicalPlan::Sort(sort) => {
-                let input = references::with_hidden_sort_columns(&LogicalPlan::Sort(sort.clone()), &sort.input)?;
+                let input = references::with_hidden_sort_columns(LogicalPlan::Sort(sort.clone()))?.inputs()[0].clone();
                 let rows = self.push(input)?.rows;
                 let keys = Vec::from_iter(sort.expr.iter().map(|key| (key, self.names.fresh("key"))));
                 let values = keys.iter().map(|(key, name)| key.expr.clone().unalias().alias(name));

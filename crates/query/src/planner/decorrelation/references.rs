@@ -139,16 +139,17 @@ fn select_list_below_sort(node: &LogicalPlan) -> Option<&Projection> {
     if let LogicalPlan::Projection(projection) = &*sort.input { Some(projection) } else { None }
 }
 
-/// The input of a node. A subquery in `ORDER BY` may refer to columns that the select list drops, so those are added.
-pub(super) fn with_hidden_sort_columns(node: &LogicalPlan, input: &LogicalPlan) -> Result<LogicalPlan> {
-    let Some(list) = select_list_below_sort(node) else { return Ok(input.clone()) };
+/// A subquery in `ORDER BY` may refer to columns that the select list drops, so those are added to the input of a sort.
+pub(super) fn with_hidden_sort_columns(node: LogicalPlan) -> Result<LogicalPlan> {
+    let Some(list) = select_list_below_sort(&node) else { return Ok(node) };
     let mut wanted = BTreeMap::new();
-    each_subexpression(node, |expr| {
+    each_subexpression(&node, |expr| {
         wanted.extend(subquery_in(expr).into_iter().flat_map(|it| free_references(&it.subquery)))
     });
     let hidden = wanted.into_keys().filter(|it| !list.schema.has_column(it) && list.input.schema().has_column(it));
     let columns = list.expr.iter().cloned().chain(hidden.map(Expr::Column)).collect();
-    Projection::try_new(columns, Arc::clone(&list.input)).map(LogicalPlan::Projection)
+    let mut wider = LogicalPlan::Projection(Projection::try_new(columns, Arc::clone(&list.input))?);
+    Ok(node.map_children(|_| Ok(Transformed::yes(std::mem::take(&mut wider))))?.data)
 }
 
 /// Replaces some of the references that are free in a plan with other expressions.

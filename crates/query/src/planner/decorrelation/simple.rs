@@ -20,9 +20,6 @@ use super::references::{
     subqueries_of, subquery_in,
 };
 
-/// Each guard tests all the operands before it again, so a longer chain of subqueries is guarded only if one divides or parses.
-const MAX_GUARDED_OPERANDS: usize = 4;
-
 /// Whether all the subqueries of a plan are simple.
 pub(crate) fn are_all_simple(plan: &LogicalPlan) -> bool {
     !matches!(plan, LogicalPlan::Subquery(_))
@@ -41,9 +38,7 @@ pub(crate) fn has_risks(plan: &LogicalPlan) -> bool {
         let schema = merge_schema(&node.inputs());
         let mut is_found = subqueries.iter().any(|expr| is_risky(expr, &schema));
         each_subexpression(node, |expr| {
-            let guarded = Vec::from_iter(guarded_operands(expr).into_iter().filter(|operand| has_subquery(operand)));
-            is_found |=
-                guarded.len() <= MAX_GUARDED_OPERANDS && guarded.iter().any(|it| has_fallible_subquery(it, &schema));
+            is_found |= guarded_operands(expr).into_iter().any(|it| has_fallible_subquery(it, &schema));
         });
         Ok(if is_found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
     });

@@ -11,7 +11,7 @@ use datafusion::sql::sqlparser::ast::{
     BinaryOperator, DuplicateTreatment, Expr, Function, FunctionArgumentClause, FunctionArguments, OrderByExpr, Query,
     SelectItem,
 };
-use silt_sql::functions::aggregates::collected::JOINED;
+use silt_sql::functions::aggregates::collected::{JOINED, TOTAL_IN_ORDER};
 use silt_sql::functions::records::RECORD;
 
 use crate::planner::tree::syntax::{arguments, binary, call, derived, last_name, quoted, select_from, string};
@@ -71,9 +71,28 @@ fn sorted_array(value: &Expr, is_distinct: bool, filter: Option<Expr>, order: Op
     if is_distinct { call("named_cast", [sorted, string("DISTINCT")]) } else { sorted }
 }
 
+pub(crate) fn has_order(function: &Function) -> bool {
+    function.over.is_none() && matches!(&function.args, FunctionArguments::List(list) if !list.clauses.is_empty())
+}
+
+/// Adjusts a call of `string_agg`, or one of `sum` or `avg` that has an order, now that its arguments have types.
+pub(crate) fn adjust(call: logical::Expr, schema: &DFSchema) -> Result<logical::Expr> {
+    let mut total = match call {
+        logical::Expr::AggregateFunction(total) if total.func.name() != "string_agg" => total,
+        other => return adjust_string_agg(other, schema),
+    };
+    // Only a sum of floats depends on the order of its terms.
+    if !matches!(&total.params.args[..], [value] if value.get_type(schema).is_ok_and(|ty| ty.is_floating())) {
+        return Ok(logical::Expr::AggregateFunction(total));
+    }
+    let flags = [total.func.name() == "avg", std::mem::take(&mut total.params.distinct)].map(logical::lit);
+    total.func = array_agg_udaf();
+    Ok(TOTAL_IN_ORDER.call([logical::Expr::AggregateFunction(total)].into_iter().chain(flags).collect()))
+}
+
 /// DataFusion's `string_agg` takes only text and a constant separator, and cannot follow a moving frame. Other calls
 /// collect each value with its separator, and join them afterwards.
-pub(crate) fn adjust_string_agg(mut call: logical::Expr, schema: &DFSchema) -> Result<logical::Expr> {
+fn adjust_string_agg(mut call: logical::Expr, schema: &DFSchema) -> Result<logical::Expr> {
     let (arguments, frame_moves) = match &call {
         logical::Expr::AggregateFunction(call) if !call.params.distinct => (&call.params.args, false),
         logical::Expr::WindowFunction(call) => (&call.params.args, !call.params.window_frame.is_ever_expanding()),

@@ -5,11 +5,12 @@ use datafusion::sql::sqlparser::ast::{
     UnaryOperator, Value,
 };
 use silt_core::{Error, Result};
+use silt_sql::types::convert::array_items;
 
 use super::set_returning;
 use crate::planner::tree::syntax::{
-    ELEMENT_MARK, arguments, binary, call, cast, derived, last_name, literal, mark_as, number, quoted, select_from,
-    select_of, string, string_in, take,
+    ELEMENT_MARK, arguments, binary, call, case_when, cast, data_type, derived, last_name, literal, mark_as, number,
+    quoted, select_from, select_of, string, string_in, take,
 };
 
 /// Changes `expr` in place, or returns what to put there.
@@ -63,6 +64,22 @@ pub(crate) fn cast_each_element(expr: &mut Expr) {
         let checked = if literal(element).is_some() { take(element) } else { mark_as(element, ELEMENT_MARK) };
         *element = cast(checked, (**item).clone());
     }
+}
+
+/// Prepares the operand of a cast to `"char"[]`. One that is written as single bytes stays a constant.
+pub(crate) fn cut_to_bytes(array: &mut Expr) -> Result<()> {
+    let is_byte = |text: &str| text.len() <= 1;
+    match &*array {
+        Expr::Array(array) if array.elem.iter().all(|item| string_in(item).is_some_and(is_byte)) => {}
+        _ if let Some(text) = string_in(array) => {
+            if !array_items(text)?.iter().flatten().all(|item| is_byte(item)) {
+                *array = call("one_byte_each", [cast(take(array), data_type("text[]")?)]);
+            }
+        }
+        _ if literal(array).is_some() => {}
+        _ => *array = call("one_byte_each", [take(array)]),
+    }
+    Ok(())
 }
 
 fn with_backslashes(pattern: &mut Expr, escape: Option<ast::ValueWithSpan>) -> Expr {
@@ -172,16 +189,7 @@ pub(crate) fn quantified(value: &mut Expr, op: &BinaryOperator, array: &Expr, is
             let subquery = select_from(vec![test], derived(elements, "array elements", []))?;
             let decisive = Box::new(Expr::value(ast::Value::Boolean(!is_all)));
             let found = Expr::InSubquery { expr: decisive, subquery, negated: is_all };
-            let if_null = ast::CaseWhen { condition: Expr::IsNotNull(array.clone().into()), result: found };
-            let no_token = ast::helpers::attached_token::AttachedToken::empty;
-            let conditions = vec![if_null];
-            return Ok(Expr::Case {
-                case_token: no_token(),
-                end_token: no_token(),
-                operand: None,
-                conditions,
-                else_result: None,
-            });
+            return Ok(case_when(Expr::IsNotNull(array.clone().into()), found));
         }
     };
     let any = call("compare_with_any", [take(value), array.clone(), string(tested.to_string())]);

@@ -80,9 +80,7 @@ impl ResultNameResolver<'_> {
             };
             let columns = own[0].as_deref().unwrap_or_default();
             align_distinct_on(select, order, columns);
-            if !needs_names {
-                tell_from_wildcards(select, order, columns);
-            }
+            tell_from_wildcards(select, order, columns, needs_names);
             let added = self.list_keys_beside_sets(select, order, columns);
             let order = order.iter_mut().map(|key| &mut key.expr).collect();
             let hidden = self.resolve_select(select, order, own[0].as_deref())?;
@@ -214,6 +212,9 @@ impl ResultNameResolver<'_> {
 /// The keys of `DISTINCT ON` may be in any order, and `ORDER BY` may stop short of them. DataFusion wants it to begin with them all.
 fn align_distinct_on(select: &mut Select, order: &mut Vec<OrderByExpr>, own: &[Visible]) {
     let Some(Distinct::On(keys)) = &mut select.distinct else { return };
+    // A key that comes again changes nothing.
+    *keys = keys.drain(..).unique_by(|key| value_of_key(key, &select.projection, own)).collect();
+    *order = order.drain(..).unique_by(|key| value_of_key(&key.expr, &select.projection, own)).collect();
     let sorted = Vec::from_iter(order.iter().map(|key| with_tables(&key.expr, own)));
     let place = |key: &Expr| {
         let key = with_tables(key, own);
@@ -232,8 +233,26 @@ fn align_distinct_on(select: &mut Select, order: &mut Vec<OrderByExpr>, own: &[V
     }
 }
 
-/// Gives a suffix to each item that has the name of a column of a `*`. If a key uses that name, it stays ambiguous.
-fn tell_from_wildcards(select: &mut Select, order: &[OrderByExpr], own: &[Visible]) {
+/// What a key of `ORDER BY` or `DISTINCT ON` computes, in a form that is the same for most of its spellings.
+fn value_of_key(key: &Expr, items: &[SelectItem], own: &[Visible]) -> Expr {
+    let (name, position) = (bare_name(key), literal(key).map(Value::to_string));
+    let is_named = |item: &&SelectItem| name.is_some() && names::of_item(item) == name;
+    // The positions after a wildcard are not known.
+    let mut numbered = (1_usize..).zip(items).take_while(|(_, item)| names::of_item(item).is_some());
+    let by_position = numbered.find(|(at, _)| Some(at.to_string()) == position).map(|(_, item)| item);
+    match by_position.or_else(|| items.iter().find(is_named)) {
+        // A number would be taken for a position.
+        Some(SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) if literal(expr).is_none() => {
+            with_tables(expr, own)
+        }
+        Some(_) => key.clone(),
+        None => with_tables(key, own),
+    }
+}
+
+/// Gives a suffix to each item that has the name of a column of a `*`. If a key or another query may use that name,
+/// it stays ambiguous, unless the item is that same column.
+fn tell_from_wildcards(select: &mut Select, order: &[OrderByExpr], own: &[Visible], needs_names: bool) {
     let mut listed = HashSet::new();
     for item in &select.projection {
         let table = match item {
@@ -246,12 +265,12 @@ fn tell_from_wildcards(select: &mut Select, order: &[OrderByExpr], own: &[Visibl
         listed.extend(own.iter().filter(|column| table.is_none() || column.table == table).map(|column| &column.name));
     }
     let distinct_keys = if let Some(Distinct::On(keys)) = &select.distinct { &keys[..] } else { &[] };
-    for name in order.iter().map(|key| &key.expr).chain(distinct_keys).filter_map(bare_name) {
-        listed.remove(&name);
-    }
+    let keys: HashSet<_> = order.iter().map(|key| &key.expr).chain(distinct_keys).filter_map(bare_name).collect();
     for (index, item) in select.projection.iter_mut().enumerate() {
-        if let SelectItem::ExprWithAlias { alias, .. } = item
+        if let SelectItem::ExprWithAlias { alias, expr } = item
             && listed.contains(&name_of(alias))
+            && (!(needs_names || keys.contains(&name_of(alias)))
+                || with_tables(expr, own) == with_tables(&Expr::Identifier(alias.clone()), own))
         {
             *alias = quoted(names::repeated(&name_of(alias), index));
         }

@@ -1,4 +1,4 @@
-//! `WHERE (a, b) IN (SELECT …)`, the usual way to pick rows by a composite key. DataFusion's `IN` takes one column.
+//! `(a, b) IN (SELECT …)`, the usual way to pick rows by a composite key. DataFusion's `IN` takes one column.
 //!
 //! ```text
 //! (a, b) IN (q)        EXISTS (SELECT 1 FROM (q) AS r(x, y) WHERE x = a AND y = b)
@@ -6,38 +6,86 @@
 //! ```
 //!
 //! `EXISTS` is false where `IN` would be null. So this is done only under a filter's `AND`s and `OR`s, where the two
-//! come to the same.
+//! come to the same. Anywhere else a slower form keeps the null:
+//!
+//! ```text
+//! (a, b) IN (q)        true IN (SELECT x = a AND y = b FROM (q) AS r(x, y) WHERE (x = a AND y = b) IS NOT FALSE)
+//! ```
 
-use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, SelectItem, SetExpr};
-use itertools::Itertools;
-use silt_core::Result;
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, Query, SelectItem, SetExpr, Value};
+use silt_core::{Error, Result};
+use silt_sql::functions::lists::LISTS;
+use silt_sql::walk::walk_expressions;
 
 use super::rows::{MAX_COMPARED_FIELDS, fields_of};
-use crate::planner::tree::syntax::{binary, derived, number, quoted, select_from, take};
+use crate::planner::tree::parse::too_complex;
+use crate::planner::tree::syntax::{
+    MAX_COPIED_BYTES, binary, derived, is_volatile, last_name, number, quoted, select_from, take,
+};
 
 pub(crate) fn respell(filter: &mut Expr) -> Result<()> {
-    let (fields, rows, negated) = match filter {
-        Expr::Nested(inner) => return respell(inner),
+    match filter {
+        Expr::Nested(inner) => respell(inner)?,
         Expr::BinaryOp { left, op: BinaryOperator::And | BinaryOperator::Or, right } => {
-            return respell(left).and_then(|()| respell(right));
+            respell(left).and_then(|()| respell(right))?;
         }
-        Expr::InSubquery { expr, subquery, negated } => match fields_of(expr) {
-            Some(fields) if (1..=MAX_COMPARED_FIELDS).contains(&fields.len()) => {
-                (fields.into_iter().map(take).collect_vec(), subquery.clone(), *negated)
-            }
-            _ => return Ok(()),
-        },
-        _ => return Ok(()),
-    };
-    let name = |index: usize| quoted(format!("row field {index}"));
-    let listed = derived(rows, "listed rows", (0..fields.len()).map(name));
-    let mut query = select_from(vec![SelectItem::UnnamedExpr(number(1))], listed)?;
-
-    let equal = |(index, field)| binary(Expr::Identifier(name(index)), BinaryOperator::Eq, field);
-    let same = fields.into_iter().enumerate().map(equal).reduce(|left, right| binary(left, BinaryOperator::And, right));
-    if let SetExpr::Select(select) = &mut *query.body {
-        select.selection = same.map(|same| if negated { Expr::IsNotFalse(Box::new(same)) } else { same });
+        Expr::InSubquery { expr, subquery, negated } => {
+            let Some((same, width)) = take_comparison(expr) else { return Ok(()) };
+            let condition = if *negated { Expr::IsNotFalse(same.into()) } else { same };
+            *filter = Expr::Exists { subquery: matches(number(1), subquery, width, condition)?, negated: *negated };
+        }
+        _ => {}
     }
-    *filter = Expr::Exists { subquery: query, negated };
     Ok(())
+}
+
+/// The same for an expression whose null may show.
+pub(crate) fn respell_value(value: &mut Expr) -> Result<()> {
+    let Expr::InSubquery { expr, subquery, .. } = value else { return Ok(()) };
+    let Some((same, width)) = take_comparison(expr) else { return Ok(()) };
+    if is_volatile(&same) || has_aggregate(&same) {
+        return Err(Error::unsupported("a row before this IN cannot have a random value, an aggregate or a window"));
+    }
+    if same.to_string().len() > MAX_COPIED_BYTES {
+        return Err(too_complex());
+    }
+    *subquery = matches(same.clone(), subquery, width, Expr::IsNotFalse(same.into()))?;
+    **expr = Expr::value(Value::Boolean(true));
+    Ok(())
+}
+
+/// In the subquery, such a call would be taken for the subquery's own. It would then fail in `WHERE` with a puzzling message.
+fn has_aggregate(value: &Expr) -> bool {
+    let entries = || LISTS.families.iter().filter(|list| list.family == "aggregates").flat_map(|list| &list.entries);
+    let found = walk_expressions(value, |expr| match expr {
+        Expr::Function(call) if entries().any(|it| it.names.contains(&&*last_name(&call.name))) => {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    });
+    found.is_break()
+}
+
+fn field_name(index: usize) -> String {
+    format!("row field {index}")
+}
+
+/// If this is a row that is written out: the test that a listed row equals it, and the number of its fields.
+fn take_comparison(row: &mut Expr) -> Option<(Expr, usize)> {
+    let fields = fields_of(row).filter(|fields| fields.len() <= MAX_COMPARED_FIELDS)?;
+    let width = fields.len();
+    let equal = |(index, field)| binary(Expr::Identifier(quoted(field_name(index))), BinaryOperator::Eq, take(field));
+    let same = fields.into_iter().enumerate().map(equal).reduce(|left, right| binary(left, BinaryOperator::And, right));
+    Some((same?, width))
+}
+
+fn matches(item: Expr, rows: &Query, width: usize, condition: Expr) -> Result<Box<Query>> {
+    let listed = derived(rows.clone().into(), "listed rows", (0..width).map(field_name).map(quoted));
+    let mut query = select_from(vec![SelectItem::UnnamedExpr(item)], listed)?;
+    if let SetExpr::Select(select) = &mut *query.body {
+        select.selection = Some(condition);
+    }
+    Ok(query)
 }

@@ -72,6 +72,14 @@ pub(crate) fn fields_of(expr: &mut Expr) -> Option<Vec<&mut Expr>> {
     }
 }
 
+/// The field such as `f1` of a row that is written out, unless that is a literal, which has no type outside its row.
+pub(crate) fn take_field(row: &mut Expr, name: &str) -> Option<Expr> {
+    let fields = fields_of(row).filter(|fields| !fields.iter().any(|field| has_table_wildcard(field)))?;
+    let (_, field) = (1..).zip(fields).find(|(number, _)| name == format!("f{number}"))?;
+    matches!(field, Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Function(_))
+        .then(|| Expr::Nested(take(field).into()))
+}
+
 /// If `expr` is a row that is written out, makes it a row value.
 pub(crate) fn make_value(expr: &mut Expr) {
     if let Some(mut fields) = fields_of(expr) {

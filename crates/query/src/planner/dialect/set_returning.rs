@@ -191,7 +191,9 @@ pub(crate) fn field_of(row: Expr, name: &Ident) -> Expr {
             drop(fields);
             field.unwrap_or_else(|| call("get_field", [Expr::Function(function), string(name_of(name))]))
         }
-        row => call("get_field", [row, string(name_of(name))]),
+        // A row value forgets the types of some of its fields, such as `JSON`.
+        mut row => super::rows::take_field(&mut row, &name_of(name))
+            .unwrap_or_else(|| call("get_field", [row, string(name_of(name))])),
     }
 }
 

@@ -7,7 +7,8 @@ use datafusion::sql::sqlparser::ast::{Query, TableAlias, TableAliasColumnDef, Ta
 use silt_sql::walk::walk_mut;
 
 use crate::planner::tree::columns::{NameLookup, VisibleColumns};
-use crate::planner::tree::syntax::quoted;
+use crate::planner::tree::names::repeated;
+use crate::planner::tree::syntax::{name_of, quoted};
 
 /// An alias is left as it is if its table's columns cannot be listed.
 pub(crate) fn complete(query: &mut Query, relations: &dyn NameLookup) {
@@ -55,7 +56,10 @@ fn alias_of(factor: &mut TableFactor) -> Option<&mut TableAlias> {
 
 fn add_missing(alias: &mut TableAlias, names: impl Iterator<Item = String>) {
     if !alias.columns.is_empty() {
-        let missing = names.skip(alias.columns.len());
-        alias.columns.extend(missing.map(|name| TableAliasColumnDef { name: quoted(name), data_type: None }));
+        let given = Vec::from_iter(alias.columns.iter().map(|column| name_of(&column.name)));
+        for (index, name) in names.enumerate().skip(given.len()) {
+            let name = quoted(if given.contains(&name) { repeated(&name, index) } else { name });
+            alias.columns.push(TableAliasColumnDef { name, data_type: None });
+        }
     }
 }

@@ -19,7 +19,10 @@ use silt_sql::types::input::Decimal;
 use silt_sql::walk::walk_mut;
 
 use super::named_windows::{self, NamedWindows};
-use super::{collectors, containers, quoted_cells, recursion, rows, set_returning, times};
+use super::{
+    collectors, containers, join_aliases, quoted_cells, quoted_conditions, recursion, row_in, rows, set_returning,
+    times,
+};
 use crate::planner::checks::listed;
 use crate::planner::tree::names;
 use crate::planner::tree::parse::too_complex;
@@ -88,7 +91,8 @@ impl VisitorMut for Dialect<'_> {
         if select.into.is_some() {
             return ControlFlow::Break(Error::unsupported("SELECT INTO is not allowed inside another statement"));
         }
-        flow(select.selection.as_mut().map_or(Ok(()), super::row_in::respell))?;
+        flow(select.selection.as_mut().map_or(Ok(()), row_in::respell))?;
+        quoted_conditions::read_in_clauses(select);
         flow(set_returning::list_columns(select))?;
         names::name_columns(select);
         for item in &mut select.projection {
@@ -106,6 +110,7 @@ impl VisitorMut for Dialect<'_> {
     }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        flow(row_in::respell_value(expr))?;
         match long_numbers::fold(expr) {
             Some(FoldedConstant::Number(digits)) => {
                 *expr = cast(string(digits), DataType::Numeric(ExactNumberInfo::None))
@@ -138,6 +143,7 @@ impl VisitorMut for Dialect<'_> {
         if let TableFactor::Table { sample: Some(_), .. } | TableFactor::Derived { sample: Some(_), .. } = factor {
             return ControlFlow::Break(Error::unsupported("TABLESAMPLE is not supported"));
         }
+        flow(join_aliases::respell(factor))?;
         flow(set_returning::respell_factor(factor))
     }
 
@@ -155,6 +161,7 @@ impl Dialect<'_> {
     fn respell(&self, expr: &mut Expr) -> Result<Option<Expr>> {
         use BinaryOperator::*;
         let is_case_blind = matches!(expr, Expr::ILike { .. });
+        quoted_conditions::read_in_operands(expr);
         Ok(match expr {
             Expr::Value(value) => respell_literal(&mut value.value)?,
             Expr::BinaryOp { left, op: Plus | Minus | Multiply | Divide | Modulo, right } => {
@@ -296,6 +303,7 @@ impl Dialect<'_> {
             }
             "percentile_cont" | "percentile_disc" | "mode" => collectors::respell(function),
             "string_agg" => collectors::respell(function).or(Some(mark(&mut Expr::Function(function.clone())))),
+            "sum" | "avg" if collectors::has_order(function) => Some(mark(&mut Expr::Function(function.clone()))),
             "lag" | "lead" => {
                 arguments(function).step_by(2).for_each(narrow);
                 None
@@ -535,6 +543,11 @@ fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<Expr>> {
         DataType::Array(_) if let Some(json @ (ColumnType::Json | ColumnType::Jsonb)) = item_type(ty) => {
             let name = if json == ColumnType::Json { "json" } else { "jsonb" };
             Some(call(name, [cast(take(expr), data_type("text[]")?)]))
+        }
+        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) if matches!(&**item, DataType::Custom(name, _) if last_name(name) == "char") =>
+        {
+            containers::cut_to_bytes(expr)?;
+            None
         }
         DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) => times::respell_array_cast(expr, item)?,
         _ if let Some(alias) = alias => Some(call(alias, [take(expr)])),

@@ -3,12 +3,16 @@
 //! The passes that spell out `USING` and whole rows need these before DataFusion has made a plan. Listing the columns
 //! of a join that has `USING` also rewrites its condition as `ON`, since both need the same pairs of columns.
 
+use std::ops::ControlFlow;
+
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, Ident, JoinConstraint, JoinOperator, ObjectName, Query, Select, SelectItem,
-    SelectItemQualifiedWildcardKind, SetExpr, TableFactor, TableWithJoins, Value,
+    SelectItemQualifiedWildcardKind, SetExpr, TableFactor, TableWithJoins, Value, VisitorMut,
 };
+use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
+use silt_sql::walk::walk_mut;
 
 use super::names;
 use super::syntax::{MERGED_MARK, WIDER_MARK, binary, call, last_name, mark, mark_as, name_of, quoted};
@@ -44,6 +48,8 @@ pub(crate) enum MergedType {
 
 pub(crate) struct VisibleColumns<'a> {
     pub merged_type: MergedType,
+    /// Whether to spell out each bare name in an `ON`, which sees only the columns of its own join.
+    pub spells_conditions: bool,
     relations: &'a dyn NameLookup,
     /// The names and columns of each enclosing `WITH`, innermost last.
     common_tables: Vec<Vec<(String, Vec<String>)>>,
@@ -52,7 +58,13 @@ pub(crate) struct VisibleColumns<'a> {
 
 impl<'a> VisibleColumns<'a> {
     pub fn new(relations: &'a dyn NameLookup) -> Self {
-        Self { merged_type: MergedType::OfOneSide, relations, common_tables: Vec::new(), columns_listed: 0 }
+        Self {
+            merged_type: MergedType::OfOneSide,
+            spells_conditions: false,
+            relations,
+            common_tables: Vec::new(),
+            columns_listed: 0,
+        }
     }
 
     /// Brings the `WITH` queries of this query into scope, until [`Self::leave`].
@@ -126,6 +138,10 @@ impl<'a> VisibleColumns<'a> {
         for join in &mut from.joins {
             let mut right = self.of_factor(&mut join.relation)?;
             let mut merged = Vec::new();
+            if self.spells_conditions {
+                let mut speller = ConditionSpeller { sides: [&left, &right], depth: 0 };
+                let _ = condition_of(&mut join.join_operator).map(|condition| walk_mut(condition, &mut speller));
+            }
             if let Some((constraint, merge)) = merging(&mut join.join_operator, self.merged_type) {
                 let shared =
                     left.iter().map(|column| &column.name).filter(|&name| right.iter().any(|c| c.name == *name));
@@ -186,6 +202,52 @@ impl<'a> VisibleColumns<'a> {
             Visible { table: label.clone(), name, expr, is_merged: false, is_scalar }
         };
         Ok(names.into_iter().map(visible).collect())
+    }
+}
+
+/// Writes the names of a join's own columns with their tables. In a subquery a name may mean another, so it is left.
+struct ConditionSpeller<'a> {
+    sides: [&'a [Visible]; 2],
+    depth: usize,
+}
+
+impl VisitorMut for ConditionSpeller<'_> {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
+        self.depth += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
+        self.depth -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        if let (Expr::Identifier(name), 0) = (&*expr, self.depth)
+            && let name = name_of(name)
+            && let Ok(column) =
+                self.sides.into_iter().flatten().filter(|it| it.name == name).exactly_one().map_err(drop)
+        {
+            *expr = column.expr.clone();
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+/// The condition after a join's `ON`.
+pub(crate) fn condition_of(operator: &mut JoinOperator) -> Option<&mut Expr> {
+    use JoinOperator::*;
+    match operator {
+        Join(on) | Inner(on) | Left(on) | LeftOuter(on) | Right(on) | RightOuter(on) | FullOuter(on) => {
+            if let JoinConstraint::On(condition) = on {
+                Some(condition)
+            } else {
+                None
+            }
+        }
+        _ => None,
     }
 }
 

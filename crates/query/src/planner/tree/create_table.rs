@@ -3,16 +3,22 @@
 //! | written | parsed as |
 //! |---|---|
 //! | `UNLOGGED`, `WITH DATA` | nothing |
-//! | `AS query WITH NO DATA` | `AS (query) LIMIT 0` |
+//! | `AS query WITH NO DATA` | `AS (query) LIMIT 0`, which [`has_no_data`] knows from one that was written |
 //! | `AS TABLE t` | `AS SELECT * FROM t` |
 //! | `(a, b) AS query` | columns of the type [`TYPE_FROM_QUERY`] |
 //! | `(LIKE s.t INCLUDING ALL)` | a column named [`LIKE_CLAUSE`], of the type `s.t(including, all)` |
 
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use datafusion::sql::sqlparser::ast::{Expr, LimitClause, Query};
+use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan};
 
 /// No statement can spell either of these, because its text has no zero byte.
 pub const TYPE_FROM_QUERY: &str = "\0from the query";
 pub const LIKE_CLAUSE: &str = "\0like";
+
+/// Whether the query of a `CREATE TABLE` came before `WITH NO DATA`. Its limit then has no place in the text.
+pub fn has_no_data(query: &Query) -> bool {
+    matches!(&query.limit_clause, Some(LimitClause::LimitOffset { limit: Some(Expr::Value(count)), .. }) if count.span == Span::empty())
+}
 
 pub(super) fn respell(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     let is_solid = |token: &TokenWithSpan| !matches!(token.token, Token::Whitespace(_));

@@ -45,6 +45,14 @@ pub(crate) fn name_columns(select: &mut Select) {
     }
 }
 
+/// An item whose result column has this name. A column that has it already needs no alias.
+pub(crate) fn item(expr: Expr, name: String) -> SelectItem {
+    if is_column(&expr) && of_expr(&expr).as_ref() == Some(&name) {
+        return SelectItem::UnnamedExpr(expr);
+    }
+    SelectItem::ExprWithAlias { expr, alias: quoted(name) }
+}
+
 /// The name of an item's result column, or `None` if the item is a wildcard.
 pub(crate) fn of_item(item: &SelectItem) -> Option<String> {
     match item {

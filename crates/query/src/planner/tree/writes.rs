@@ -74,6 +74,7 @@ pub(super) fn respell(tokens: &mut Vec<TokenWithSpan>) {
     let Some((_, first)) = solid(tokens).next() else { return };
     if is_word(first, "insert") || is_word(first, "with") {
         overriding_as_hint(tokens);
+        unwrap_inserted_rows(tokens);
     } else if is_word(first, "create") || is_word(first, "alter") {
         sort_identity_options(tokens);
         restart_as_identity(tokens);
@@ -100,6 +101,40 @@ fn overriding_as_hint(tokens: &mut Vec<TokenWithSpan>) {
     let hint = Token::Whitespace(Whitespace::MultiLineComment(format!("{OVERRIDING}+{whose}")));
     tokens.drain(start..=end);
     tokens.insert(verb + 1, TokenWithSpan::wrap(hint));
+}
+
+/// The parser would take the parentheses of `INSERT INTO t (VALUES …)` for a list of columns. They are dropped if they hold the
+/// whole query, or only rows.
+fn unwrap_inserted_rows(tokens: &mut [TokenWithSpan]) {
+    while let Some(pair) = needless_parentheses(tokens) {
+        pair.into_iter().for_each(|at| tokens[at].token = Token::Whitespace(Whitespace::Space));
+    }
+}
+
+fn needless_parentheses(tokens: &[TokenWithSpan]) -> Option<[usize; 2]> {
+    let mut words = solid(tokens).skip_while(|(_, token)| !is_word(token, "insert")).skip(1);
+    words.next().filter(|(_, token)| is_word(token, "into"))?;
+    let is_in_name = |token: &TokenWithSpan| {
+        matches!(token.token, Token::Word(_) | Token::Period)
+            && !["values", "select", "with"].iter().any(|it| is_word(token, it))
+    };
+    let (open, _) = words.find(|(_, token)| !is_in_name(token)).filter(|(_, token)| token.token == Token::LParen)?;
+    let ((_, first), (_, second)) = solid(&tokens[open + 1..]).next_tuple()?;
+    // A column may be called `values`, but not `with`.
+    let has_rows = is_word(first, "values") && second.token == Token::LParen;
+    if !has_rows && !is_word(first, "with") && first.token != Token::LParen {
+        return None;
+    }
+    let (mut depth, mut keywords) = (1, 0);
+    let (close, _) = words.find(|(_, token)| {
+        depth += i32::from(token.token == Token::LParen) - i32::from(token.token == Token::RParen);
+        keywords += usize::from(depth == 1 && matches!(token.token, Token::Word(_)));
+        depth == 0
+    })?;
+    let is_last = words.next().is_none_or(|(_, next)| {
+        matches!(next.token, Token::SemiColon | Token::RParen) || is_word(next, "on") || is_word(next, "returning")
+    });
+    (is_last || (has_rows && keywords == 1)).then_some([open, close])
 }
 
 /// The parser reads the options of an identity column in one order only. It lacks `SEQUENCE NAME`, which is left out

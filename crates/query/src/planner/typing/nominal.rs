@@ -79,6 +79,13 @@ impl Nominal {
         (fields != 0).then_some(Self::RowWithJsonb { fields })
     }
 
+    /// The type of the field of a row that has this name, such as `f1`.
+    pub(super) fn of_field(self, name: &str) -> Option<Self> {
+        let Self::RowWithJsonb { fields, .. } = self else { return None };
+        let index = name.strip_prefix('f')?.parse::<u32>().ok()?.checked_sub(1)?;
+        (fields.checked_shr(index)? & 1 == 1).then_some(Self::Jsonb)
+    }
+
     pub(super) fn system(self) -> Option<SystemType> {
         if let Self::System(ty) = self { Some(ty) } else { None }
     }

@@ -90,6 +90,13 @@ impl ExprPlanner for Operators {
                 align(vec![&mut left, &mut right], schema, Use::Compared).map(|()| None)?
             }
             Plus | Minus | Multiply | Divide | Modulo => arithmetic(&op, &mut left, &mut right, schema)?,
+            StringConcat => {
+                let nulls =
+                    [&mut left, &mut right].into_iter().filter(|it| it.as_literal() == Some(&ScalarValue::Null));
+                // It stays a literal, and so may yet be read as `JSONB`.
+                nulls.for_each(|null| *null = lit(ScalarValue::Utf8(None)));
+                None
+            }
             _ => None,
         };
         Ok(match function {
@@ -283,12 +290,13 @@ fn divide(
 /// Adjusts an expression that was [marked](crate::planner::tree::syntax::mark), now that its operands have types.
 fn adjust_marked(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     if matches!(expr, Expr::AggregateFunction(_) | Expr::WindowFunction(_)) {
-        return collectors::adjust_string_agg(expr, schema);
+        return collectors::adjust(expr, schema);
     }
     if let Some(case) = nullif_of_unlike_types(&expr, schema)? {
         return Ok(case);
     }
     copies::hide_nested_conditions(&mut expr);
+    copies::hide_nested_results(&mut expr);
     align_list(&mut expr, schema)?;
     case_types::declare_type(expr, schema)
 }

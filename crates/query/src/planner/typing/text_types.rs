@@ -19,7 +19,7 @@ use std::sync::Arc;
 use datafusion::arrow::datatypes::{DataType, SchemaRef};
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Column, DFSchema, DFSchemaRef, DataFusionError, Result, ScalarValue};
+use datafusion::common::{Column, DFSchema, DFSchemaRef, DataFusionError, Result, ScalarValue, not_impl_err};
 use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::{MemTable, TableType, source_as_provider};
 use datafusion::logical_expr::expr::ScalarFunction;
@@ -85,8 +85,13 @@ pub(crate) type TextType = Option<Nominal>;
 
 /// Returns the plan with its JSON operations settled, and the types of its columns.
 pub(crate) fn resolve(plan: LogicalPlan, oid_names: OidNames<'_>) -> Result<(LogicalPlan, Vec<TextType>)> {
-    let mut resolver =
-        Resolver { scopes: Vec::new(), work_tables: HashMap::new(), row_layouts: RowLayouts::default(), oid_names };
+    let mut resolver = Resolver {
+        scopes: Vec::new(),
+        work_tables: HashMap::new(),
+        row_layouts: RowLayouts::default(),
+        has_json_in_row: false,
+        oid_names,
+    };
     let (plan, types) = resolver.plan(plan)?;
     let has_own_text = |ty: &Nominal| {
         matches!(ty, Nominal::RowWithChars { .. }) || ty.system().is_some_and(system_types::has_own_text)
@@ -110,6 +115,8 @@ struct Resolver<'a> {
     /// Of each recursive query, by its name.
     work_tables: HashMap<String, Vec<TextType>>,
     row_layouts: RowLayouts,
+    /// A row value does not say which of its fields are `JSON`.
+    has_json_in_row: bool,
 }
 
 impl Resolver<'_> {
@@ -273,7 +280,14 @@ impl Resolver<'_> {
             Expr::ScalarFunction(call) if call.func == *TO_JSONB => Some(Nominal::Jsonb),
             Expr::ScalarFunction(call) if Overloads::of(&call.func).is_some() => by_signature(call, &types, schema)?,
             Expr::ScalarFunction(call) if call.name() == "record" => {
+                self.has_json_in_row |= types.contains(&Some(Nominal::Json));
                 Nominal::of_row(&types).or_else(|| self.row_layouts.type_of(&types))
+            }
+            Expr::ScalarFunction(call) if call.name() == "get_field" && self.has_json_in_row && !is_json(types[0]) => {
+                return not_impl_err!("a field cannot be read from a row value that may hold JSON: use JSONB");
+            }
+            Expr::ScalarFunction(call) if call.name() == "get_field" && is_row(types[0]) => {
+                types[0].and_then(|row| row.of_field(call.args.get(1)?.as_literal()?.try_as_str()??))
             }
             _ if types.iter().any(|&ty| is_json(ty)) => over_json(&mut expr, &types, schema)?,
             Expr::AggregateFunction(_) | Expr::WindowFunction(_) if types.iter().any(|&ty| is_row(ty)) => {

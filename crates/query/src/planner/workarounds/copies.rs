@@ -5,8 +5,8 @@
 //! nesting in `fatal_statements.rs` show when this can go.
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::DFSchema;
-use datafusion::common::tree_node::TreeNode;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::{Between, Case, Expr, ExprSchemable, lit, not};
 use silt_sql::functions::casts::{IS_BETWEEN, NAMED_CAST};
 use silt_sql::functions::lazy::LazyOperator;
@@ -53,5 +53,29 @@ pub(crate) fn hide_nested_conditions(expr: &mut Expr) {
         && nests(case, 2)
     {
         case.expr = Some(lit(true).into());
+    }
+}
+
+/// DataFusion walks the first result of a `CASE` once for its type and once to learn whether it may be null, and a call answers
+/// either by asking its arguments both. So the work doubles with each `CASE` that is in a call that is in a `CASE`. A first branch
+/// that no row takes, and whose result is null, ends the second walk.
+pub(crate) fn hide_nested_results(expr: &mut Expr) {
+    /// Whether it has this many such pairs of a call and a `CASE`, one inside another.
+    fn nests(expr: &Expr, is_in_call: bool, pairs: usize) -> bool {
+        let (is_in_call, pairs) = match expr {
+            Expr::Case(_) => (false, pairs - usize::from(is_in_call)),
+            Expr::ScalarFunction(_) => (true, pairs),
+            _ => (is_in_call, pairs),
+        };
+        let search = |child: &Expr| {
+            Ok(if nests(child, is_in_call, pairs) { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+        };
+        pairs == 0 || expr.apply_children(search).is_ok_and(|walk| walk == TreeNodeRecursion::Stop)
+    }
+    if let Expr::Case(case) = expr
+        && case.when_then_expr.iter().any(|(_, then)| nests(then, false, 3))
+    {
+        case.expr.get_or_insert_with(|| lit(true).into());
+        case.when_then_expr.insert(0, (lit(ScalarValue::Null).into(), lit(ScalarValue::Null).into()));
     }
 }

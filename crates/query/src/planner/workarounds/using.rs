@@ -74,6 +74,7 @@ pub(crate) fn spell_out(query: &mut Query, merged_type: MergedType, relations: &
     }
     let mut columns = VisibleColumns::new(relations);
     columns.merged_type = merged_type;
+    columns.spells_conditions = true;
     let mut rewriter = UsingRewriter { columns, scopes: Scopes::new(), orders: Vec::new() };
     outcome(walk_mut(query, &mut rewriter))
 }

@@ -3,15 +3,17 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, BinaryBuilder, Float64Array, UInt64Array};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, BinaryBuilder, Float64Array, ListArray, UInt64Array};
+use datafusion::arrow::buffer::OffsetBuffer;
 use datafusion::arrow::compute::{partition, take};
-use datafusion::arrow::datatypes::{DataType, Float64Type};
+use datafusion::arrow::datatypes::{DataType, Field, Float64Type};
 use datafusion::logical_expr::ScalarUDF;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
-use crate::error::from_arrow;
+use crate::error::{from_arrow, from_datafusion};
 use crate::functions::array_order::comparable;
+use crate::functions::float_sum::checked_add;
 use crate::functions::{Call, Function, LazyUdf, Nulls};
 use crate::types::convert::plain;
 
@@ -36,13 +38,42 @@ pub static JOINED: LazyUdf = LazyUdf::new(|| {
     Function::udf("joined", Nulls::Whenever, returns, join)
 });
 
+/// `total_in_order(floats, averages, is_distinct)` adds from first to last. Equal values must be neighbours if `is_distinct`.
+pub static TOTAL_IN_ORDER: LazyUdf = LazyUdf::new(|| {
+    let returns =
+        |types: &[&DataType]| (item_type(types)?.is_floating() && types.len() == 3).then_some(DataType::Float64);
+    Function::udf("total_in_order", Nulls::Whenever, returns, |call| {
+        let averages = call.array(1)?.as_boolean().has_true();
+        let is_distinct = call.array(2)?.as_boolean().has_true();
+        let total = |items: Option<ArrayRef>| {
+            let mut terms = items.as_ref().map_or(Ok(Vec::new()), floats)?;
+            terms.dedup_by(|a, b| is_distinct && a == b);
+            let Some((&first, rest)) = terms.split_first() else { return Ok(None) };
+            let sum = rest.iter().try_fold(first, |sum, &term| checked_add(sum, term)).map_err(from_datafusion)?;
+            Ok(Some(if averages { sum / terms.len() as f64 } else { sum }))
+        };
+        Ok(Arc::new(call.array(0)?.as_list::<i32>().iter().map(total).collect::<Result<Float64Array>>()?))
+    })
+});
+
 pub fn all() -> Vec<Arc<ScalarUDF>> {
+    // An array of fractions gives an array of results.
+    fn for_fractions(types: &[&DataType], result: DataType) -> Option<DataType> {
+        match types {
+            [_, DataType::List(item)] if !item.data_type().is_nested() && !result.is_nested() => {
+                Some(DataType::new_list(result, true))
+            }
+            [_, fraction] if !fraction.is_nested() => Some(result),
+            _ => None,
+        }
+    }
     let float = |types: &[&DataType]| {
-        (item_type(types)?.is_numeric() && types.len() == 2 && !types[1].is_nested()).then_some(DataType::Float64)
+        for_fractions(types, DataType::Float64).filter(|_| item_type(types).is_some_and(|ty| ty.is_numeric()))
     };
-    let item = |types: &[&DataType]| item_type(types).filter(|_| types.len() == 2 && !types[1].is_nested());
+    let item = |types: &[&DataType]| for_fractions(types, item_type(types)?);
     vec![
         Arc::clone(&JOINED),
+        Arc::clone(&TOTAL_IN_ORDER),
         Function::udf("percentile_of", Nulls::Whenever, float, continuous_percentile),
         Function::udf("discrete_percentile_of", Nulls::Whenever, item, discrete_percentile),
         Function::udf("mode_of", Nulls::Whenever, item_type, mode),
@@ -90,53 +121,81 @@ fn join(call: &Call) -> Result<ArrayRef> {
     plain(&(Arc::new(results.finish()) as ArrayRef), call.result_type())
 }
 
-/// The fractions in the second argument.
-fn fractions(call: &Call) -> Result<Vec<Option<f64>>> {
-    let fractions = Vec::from_iter(call.array_as(1, &DataType::Float64)?.as_primitive::<Float64Type>());
-    if fractions.iter().flatten().any(|fraction| !(0.0..=1.0).contains(fraction)) {
+/// The values that are not null.
+fn floats(values: &ArrayRef) -> Result<Vec<f64>> {
+    Ok(plain(values, &DataType::Float64)?.as_primitive::<Float64Type>().iter().flatten().collect())
+}
+
+/// Computes a percentile for each fraction in the second argument, which has one for each row or an array of them. `compute`
+/// is given the row of each, and its value.
+fn percentiles(call: &Call, compute: impl Fn(&[(usize, Option<f64>)]) -> Result<ArrayRef>) -> Result<ArrayRef> {
+    let given = call.array(1)?;
+    let lists = given.as_list_opt::<i32>();
+    let fractions =
+        crate::types::convert::cast(lists.map_or(&given, ListArray::values), &DataType::Float64, &call.zone()?)?;
+    let fractions = Vec::from_iter(fractions.as_primitive::<Float64Type>());
+    let places = |row: usize| {
+        lists.map_or(row..row + 1, |it| it.value_offsets()[row] as usize..it.value_offsets()[row + 1] as usize)
+    };
+    let wanted = (0..given.len()).flat_map(|row| fractions[places(row)].iter().map(move |&fraction| (row, fraction)));
+    let wanted = Vec::from_iter(wanted);
+    if wanted.iter().any(|(_, fraction)| fraction.is_some_and(|it| !(0.0..=1.0).contains(&it))) {
         return Err(Error::invalid(SqlState::OUT_OF_RANGE, "a percentile must be between 0 and 1"));
     }
-    Ok(fractions)
+    let results = compute(&wanted)?;
+    let Some(lists) = lists else { return Ok(results) };
+    let groups = call.array(0)?;
+    let has_values = |items: Option<ArrayRef>| items.is_some_and(|items| items.null_count() < items.len());
+    let valid = groups.as_list::<i32>().iter().enumerate().map(|(row, items)| lists.is_valid(row) && has_values(items));
+    let offsets = OffsetBuffer::from_lengths(lists.offsets().lengths());
+    let field = Field::new_list_field(results.data_type().clone(), true);
+    Ok(Arc::new(ListArray::new(field.into(), offsets, results, Some(valid.collect()))))
 }
 
 /// `percentile_of(sorted array, fraction)`. DataFusion's `percentile_cont` interpolates to only six digits.
 fn continuous_percentile(call: &Call) -> Result<ArrayRef> {
-    let of = |values: ArrayRef, fraction: f64| {
-        let values: Vec<_> =
-            plain(&values, &DataType::Float64)?.as_primitive::<Float64Type>().iter().flatten().collect();
+    let arrays = call.array(0)?;
+    let arrays = arrays.as_list::<i32>();
+    let of = |&(row, fraction): &(usize, Option<f64>)| {
+        let Some(fraction) = fraction.filter(|_| arrays.is_valid(row)) else { return Ok(None) };
+        let values = floats(&arrays.value(row))?;
         let rank = fraction * values.len().saturating_sub(1) as f64;
         let around = values.get(rank as usize).zip(values.get(rank.ceil() as usize));
         Ok(around.map(|(&low, &high)| if rank.fract() == 0.0 { low } else { low + (high - low) * rank.fract() }))
     };
-    let arrays = call.array(0)?;
-    let pairs = arrays.as_list::<i32>().iter().zip(fractions(call)?);
-    let results = pairs.map(|(values, fraction)| values.zip(fraction).map_or(Ok(None), |(a, b)| of(a, b)));
-    Ok(Arc::new(results.collect::<Result<Float64Array>>()?))
+    percentiles(call, |wanted| Ok(Arc::new(wanted.iter().map(of).collect::<Result<Float64Array>>()?)))
 }
 
 /// `discrete_percentile_of(sorted array without nulls, fraction)`: the first item at or past that fraction of them.
 fn discrete_percentile(call: &Call) -> Result<ArrayRef> {
-    let fractions = fractions(call)?;
-    pick_from_each(call, |row, items| {
-        Ok(fractions[row].map(|fraction| ((fraction * items.len() as f64).ceil() as usize).saturating_sub(1)))
+    percentiles(call, |wanted| {
+        pick_items(call, wanted.iter().copied(), |fraction, items| {
+            Ok(fraction.map(|fraction| ((fraction * items.len() as f64).ceil() as usize).saturating_sub(1)))
+        })
     })
 }
 
 /// `mode_of(sorted array without nulls)`: the item of the first of the longest runs.
 fn mode(call: &Call) -> Result<ArrayRef> {
-    pick_from_each(call, |_, items| {
+    pick_items(call, (0..call.rows()).map(|row| (row, ())), |(), items| {
         let runs = partition(&[comparable(&items)?]).map_err(|error| from_arrow(&error))?.ranges();
         Ok(runs.into_iter().rev().max_by_key(|run| run.len()).map(|run| run.start))
     })
 }
 
-/// One item of each array in the first argument, or null if it has none. `choose` is given a row and its items.
-fn pick_from_each(call: &Call, choose: impl Fn(usize, ArrayRef) -> Result<Option<usize>>) -> Result<ArrayRef> {
+/// For each wanted row, one item of its array in the first argument, or null if that has none.
+fn pick_items<T>(
+    call: &Call,
+    wanted: impl Iterator<Item = (usize, T)>,
+    choose: impl Fn(T, ArrayRef) -> Result<Option<usize>>,
+) -> Result<ArrayRef> {
     let arrays = call.array(0)?;
     let arrays = arrays.as_list::<i32>();
-    let picks = arrays.iter().enumerate().map(|(row, items)| {
-        let Some(items) = items.filter(|items| !items.is_empty()) else { return Ok(None) };
-        Ok(choose(row, items)?.map(|item| arrays.value_offsets()[row] as u64 + item as u64))
+    let picks = wanted.map(|(row, wish)| {
+        if arrays.is_null(row) || arrays.value_length(row) == 0 {
+            return Ok(None);
+        }
+        Ok(choose(wish, arrays.value(row))?.map(|item| arrays.value_offsets()[row] as u64 + item as u64))
     });
     take(arrays.values(), &picks.collect::<Result<UInt64Array>>()?, None).map_err(|error| from_arrow(&error))
 }

@@ -44,6 +44,7 @@ pub(super) fn list(list: &mut List) {
     list.internal("one_byte")
         .kernel(&[Text], Text, |call| call.map1(text::first_byte))
         .kernel(&[Int4], Text, |call| call.map1(text::byte_numbered));
+    list.internal("one_byte_each").kernel(&[Array], TEXT_ARRAY, text::one_byte_each);
     list.internal("byte_code").kernel(&[Text], Int4, |call| call.map1(text::byte_code));
     list.refused("digest find_in_set instr substr_index substring_index");
 }

@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, ListArray, StringViewArray};
-use datafusion::arrow::datatypes::{DataType, Int32Type};
+use datafusion::arrow::datatypes::{DataType, Field, Int32Type};
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::names::split_names;
@@ -326,6 +326,19 @@ pub(super) fn pad_to_constant(call: &Call) -> Result<ArrayRef> {
 /// A cast of a text to `"char"`, which keeps its first byte. One beyond ASCII is written in octal, and may be given so.
 pub(super) fn first_byte(text: &str) -> Result<String> {
     Ok(spelled_byte(byte_code(text)? as u8))
+}
+
+/// A cast of an array of texts or of numbers to `"char"[]`.
+pub(super) fn one_byte_each(call: &Call) -> Result<ArrayRef> {
+    let (field, offsets, items, nulls) = call.array(0)?.as_list::<i32>().clone().into_parts();
+    let has_numbers = field.data_type().is_integer();
+    let byte =
+        |item: &str| if has_numbers { byte_numbered(item.parse().unwrap_or(i32::MAX)) } else { first_byte(item) };
+    let texts = crate::types::convert::cast(&items, &DataType::Utf8View, &call.zone()?)?;
+    let bytes: StringViewArray =
+        texts.as_string_view().iter().map(|item| item.map(byte).transpose()).collect::<Result<_>>()?;
+    let field = Field::new_list_field(DataType::Utf8View, true);
+    Ok(Arc::new(ListArray::new(field.into(), offsets, Arc::new(bytes), nulls)))
 }
 
 /// A cast of a `"char"` to a number.

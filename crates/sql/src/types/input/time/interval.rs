@@ -54,6 +54,11 @@ impl Sum {
                 let micros = count.checked_mul(length).and_then(|micros| micros.checked_add(spill as i64));
                 self.micros = micros.and_then(|micros| micros.checked_add(self.micros)).ok_or(too_large)?;
             }
+            // The fraction of a day stays a time, even if it rounds up to 24 hours.
+            Length::Days(1) => {
+                self.add_days(count, 0.0)?;
+                self.add_part_of_day(fraction)?;
+            }
             Length::Days(length) => self.add_days(count.saturating_mul(length), fraction * length as f64)?,
             Length::Months(length) => {
                 self.months += i64::from(i32::try_from(count).map_err(|_| too_large)?) * length;
@@ -70,7 +75,11 @@ impl Sum {
     fn add_days(&mut self, count: i64, spill: f64) -> Result<(), Fault> {
         let days = i32::try_from(count.saturating_add(spill as i64)).ok();
         self.days = days.and_then(|days| days.checked_add(self.days)).ok_or(Fault::FieldOutOfRange)?;
-        let micros = spill.fract() * DAY_MICROS as f64;
+        self.add_part_of_day(spill.fract())
+    }
+
+    fn add_part_of_day(&mut self, fraction: f64) -> Result<(), Fault> {
+        let micros = fraction * DAY_MICROS as f64;
         self.add(micros as i64, micros.fract(), Unit::Microsecond)
     }
 }
