@@ -260,6 +260,8 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [Q-87: One parameter was a timestamp in one place and a date in another](bugs/q-87-one-parameter-of-two-types.md)
 - [Q-88: `IS DISTINCT FROM` a quoted literal failed in a select list](bugs/q-88-distinct-from-a-quoted-literal.md)
 - [Q-89: A grouped view still stored a label as an instant](bugs/q-89-namesakes-in-a-grouped-view.md)
+- [Q-90: A right join merges strings in the wrong type (open)](bugs/q-90-merged-strings.md)
+- [Q-91: Two items of one column were one key of a rollup](bugs/q-91-one-column-as-two-keys.md)
 - [S-1: Each worker took its own rows for a `LIMIT`](bugs/s-1-limit-on-each-worker.md)
 - [S-2, Q-2, Q-3, N-9, K-10: Limits move, shrink or vanish](bugs/s-2-limits-move.md)
 - [S-3, S-7, N-7, N-8: Rows are taken to be in an order that they are not in](bugs/s-3-false-orderings.md)

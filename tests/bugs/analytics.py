@@ -87,3 +87,38 @@ def a_grouped_view_tells_the_namesakes_of_two_tables_apart():
         expect(client, "SELECT since::text, label FROM v", [("2019-12-31 15:00:00+00", "2020-01-01")])
 
     on_both(check)
+
+
+@case
+def a_right_join_merges_strings_in_the_type_of_its_left_side():
+    """Q-90."""
+
+    def check(server):
+        client, _ = sessions(server, "CREATE TABLE a (k TEXT); CREATE TABLE b (k CHAR(3)); INSERT INTO b VALUES ('x')")
+        expect(client, "SELECT k FROM a RIGHT JOIN b USING (k)", [("x",)])
+
+    on_both(check)
+
+
+@case
+def two_items_of_one_column_are_two_keys_of_a_rollup():
+    """Q-91."""
+
+    def check(server):
+        client, _ = sessions(server, "CREATE TABLE t (a INT); INSERT INTO t VALUES (1)")
+        expect(client, "SELECT a, t.a FROM t GROUP BY ROLLUP (1, 2) ORDER BY 1, 2", [(1, 1), (1, None), (None, None)])
+
+    on_both(check)
+
+
+@case
+def a_merged_column_and_its_wider_side_are_two_keys_of_a_rollup():
+    """Q-90."""
+
+    def check(server):
+        client, _ = sessions(server, "CREATE TABLE a (k INT); CREATE TABLE b (k BIGINT)")
+        client.execute("INSERT INTO a VALUES (1); INSERT INTO b VALUES (1)")
+        query = "SELECT k, b.k FROM a JOIN b USING (k) GROUP BY ROLLUP (1, 2) ORDER BY 1, 2"
+        expect(client, query, [(1, 1), (1, None), (None, None)])
+
+    on_both(check)

@@ -234,7 +234,7 @@ fn resolve(
             }
         } else if is_constant(expr) && keys.iter().positions(names_it).any(&refuses_constant) {
             return Err(Error::unsupported("DISTINCT is not supported if a key of grouping sets is a constant"));
-        } else if grouped.contains(expr) || is_constant(expr) {
+        } else if grouped.iter().any(|earlier| are_alike(earlier, expr)) || is_constant(expr) {
             let marked = call("named_cast", [take(expr), number(index)]);
             *item = SelectItem::ExprWithAlias { expr: marked, alias: quoted(name) };
         } else {
@@ -249,6 +249,16 @@ fn resolve(
         },
     };
     Ok(keys.into_iter().map(expr_of).collect())
+}
+
+/// Whether two items are written in one way, but for the table of a column, which either may leave out.
+fn are_alike(a: &Expr, b: &Expr) -> bool {
+    let parts = |expr: &Expr| match expr {
+        Expr::Identifier(name) => Some(vec![name_of(name)]),
+        Expr::CompoundIdentifier(names) => Some(names.iter().map(name_of).collect_vec()),
+        _ => None,
+    };
+    a == b || parts(a).zip(parts(b)).is_some_and(|(a, b)| a.ends_with(&b) || b.ends_with(&a))
 }
 
 fn is_constant(expr: &Expr) -> bool {
