@@ -524,3 +524,32 @@ def a_small_file_that_was_cached_while_it_was_damaged_is_read_once_it_is_put_bac
         flip()
         found = outcome(connection, noise)
         assert found == [(1000,)], f"with the file put back, the query gave {found}"
+
+
+@case
+def a_lost_file_that_a_table_still_has_is_not_taken_for_garbage():
+    """A-53. The horizon passes the query's snapshot while the store holds it up."""
+    hasty = "--set=fold.scheduler_interval=50ms,fold.horizon_lag=100ms,fold.max_pin_age=100ms"
+    with Cluster("--query-nodes", 1, "--store=emulator", hasty) as cluster:
+        connection = cluster.connect()
+        connection.execute("CREATE TABLE t (k INT PRIMARY KEY) WITH (tablets = 1); CREATE TABLE news (k INT)")
+        connection.execute("INSERT INTO t SELECT generate_series(1, 1000)")
+        connection.execute("CHECKPOINT")
+        cluster.kill(*cluster.nodes("query"))
+        url = cluster.status()["emulator"]["url"]
+        s3 = boto3.client("s3", endpoint_url=url, region_name="us-east-1", aws_access_key_id="silt", aws_secret_access_key="silt")
+        [key] = [it["Key"] for it in s3.list_objects_v2(Bucket="silt")["Contents"] if it["Key"].endswith(".parquet")]
+        s3.delete_object(Bucket="silt", Key=key)
+        cluster.up()
+        connection, writer, found = cluster.connect(), cluster.connect(), []
+        cluster.store_faults(outage=True)
+        query = threading.Thread(target=lambda: found.append(connection.pgconn.exec_(b"SELECT sum(k) FROM t").error_message.decode()))
+        query.start()
+        for _ in range(10):
+            outcome(writer, "INSERT INTO news VALUES (1)")
+            time.sleep(0.2)
+        cluster.store_faults()
+        query.join()
+        assert "the snapshot at" not in found[0], f"the query gave {found}"
+        # On a busy machine it may have failed for the outage itself.
+        assert "is not in the object store" in found[0]

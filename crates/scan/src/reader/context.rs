@@ -349,12 +349,27 @@ impl ReadContext {
         self.counters.store_bytes.add(size_bytes as usize);
         counter!("silt_scan_store_bytes_total").increment(size_bytes);
         let _timer = self.counters.store_time.timer();
-        read.await.map_err(|error| match error.kind {
-            // Past the horizon, a missing object has been garbage collected rather than lost.
-            ErrorKind::Corrupt if self.reader.latest_catalog().horizon > self.at => self.too_old(),
+        let error = match read.await {
+            Ok(bytes) => return Ok(bytes),
+            Err(error) => error,
+        };
+        Err(match error.kind {
+            ErrorKind::Corrupt if self.may_have_been_collected(extents).await => self.too_old(),
             ErrorKind::Internal => Error::invalid(SqlState::IO_ERROR, error.message),
             _ => error,
         })
+    }
+
+    /// Whether a missing object may be garbage rather than lost: the horizon has passed the snapshot, and no table has it now.
+    async fn may_have_been_collected(&self, extents: &[Extent]) -> bool {
+        // This node's own catalog may be from before the collection.
+        let catalog = match self.reader.0.log.snapshot().await {
+            Ok(snapshot) => snapshot.catalog,
+            Err(_) => self.reader.latest_catalog(),
+        };
+        let live = || catalog.tablets.values().flat_map(|tablet| tablet.files.values()).flat_map(|file| file.objects());
+        let mut objects = extents.iter().map(|extent| &extent.object).dedup();
+        catalog.horizon > self.at && objects.any(|object| !live().contains(&object))
     }
 
     pub(super) async fn read_delta(&self, wants: Vec<(TabletId, Want)>) -> Result<Vec<Fetched>> {
