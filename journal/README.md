@@ -286,6 +286,7 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [S-50, S-51: Rare forms from other projects' tests](bugs/s-50-rare-forms-of-other-projects-tests.md)
 - [S-52: `IN` tests the subquery's own column in place of the outer one](bugs/s-52-in-tests-the-inner-column.md)
 - [S-70: A column beside a wildcard loses its name](bugs/s-70-a-column-beside-a-wildcard-loses-its-name.md)
+- [S-71: A name that a subquery repeats gets a number (open)](bugs/s-71-a-repeated-name-gets-a-number.md)
 - [W-1, L-1: Two copies of a migration empty a table](bugs/w-1-migration-empties-table.md)
 - [W-2: Rows are committed under another schema](bugs/w-2-rows-under-another-schema.md)
 - [W-3, A-5: A write with RETURNING commits, and then reports an error](bugs/w-3-error-after-commit.md)

@@ -123,3 +123,11 @@ def a_column_beside_a_wildcard_keeps_its_name():
         f"WITH a AS (SELECT t.*, y {joined}), b AS (SELECT a.*, z FROM a, (SELECT 1 AS z) s) SELECT y, z FROM b ORDER BY 1",
         f"SELECT t.*, y::text {joined} ORDER BY y",
     )
+
+
+@sql_case
+def a_name_that_a_subquery_repeats_is_kept():
+    """S-71."""
+    query = "SELECT * FROM (SELECT * FROM t JOIN t u ON true) s"
+    ours, theirs = ([column.name for column in db.execute(query).description] for db in both(*TABLE))
+    assert ours == theirs, f"the columns are {ours}"
