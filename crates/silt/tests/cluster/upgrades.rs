@@ -56,6 +56,10 @@ async fn assert_contents(client: &Client, expected: &Contents) {
         found.sort();
         assert_eq!(found.len(), expected.len(), "{relation}");
         found.iter().zip(expected).for_each(|(found, expected)| assert_eq!(found, expected, "{relation}"));
+        if relation.starts_with("padded_") {
+            let padded = rows_with_retry(client, &format!("SELECT code, name, added FROM {relation} ORDER BY 1")).await;
+            assert_eq!(padded, ["DE  |none  |q  ", "FR  |b     |q  ", "US  |c     |q  "], "{relation}");
+        }
     }
 }
 
