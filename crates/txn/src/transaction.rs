@@ -169,18 +169,42 @@ impl Transaction {
         self.workspace.scope_of(query).await
     }
 
-    /// The same for a transaction whose number has been committed, so that its writes will be dropped. The query sees them only
-    /// in the tables that nobody else could read: temporary ones, and those that the transaction has made and that replace no
-    /// committed table with the same columns.
+    /// Whether a query with this scope would be shown a change to a table that is not temporary.
+    pub fn shows_lasting_changes(&self, query: &Statement, scope: &QueryScope) -> bool {
+        scope.substitutes.iter().any(|(name, _)| !name.is_temporary()) || self.reads_renamed_table(query, scope)
+    }
+
+    /// Whether the query reads a committed table under a name that the transaction has taken from another.
+    fn reads_renamed_table(&self, query: &Statement, scope: &QueryScope) -> bool {
+        let committed = scope.snapshot.catalog();
+        self.workspace.tables_behind(query, &scope.catalog).into_iter().any(|own| {
+            let has_taken_name = committed.table_named(own.name.clone()).is_some_and(|it| it.id != own.id);
+            has_taken_name && !own.name.is_temporary() && committed.tables.contains_key(&own.id)
+        })
+    }
+
+    /// The [scope](Self::scope) in a transaction whose number has been committed, so that its writes will be dropped. The query sees
+    /// them only in the tables that nobody else could read: temporary ones, and those that the transaction has made and that replace
+    /// no committed table whose columns have the same names.
     pub async fn scope_of_resend(&mut self, query: &Statement, settings: &QuerySettings) -> Result<QueryScope> {
         let mut scope = self.scope(query, settings).await?;
         let committed = scope.snapshot.catalog();
+        let replaced_by = |own: &Table| {
+            // The owner of a schema may replace a table that it may not read.
+            let may_read = committed.access.check_named(self.role(), &own.name, Privileges::SELECT).is_ok();
+            let namesake = committed.table_named(own.name.clone());
+            namesake.filter(|it| may_read && !own.name.is_temporary() && have_same_column_names(it, own))
+        };
+        // A view follows its table through a renaming and a name does not, so only the committed catalog has both right.
+        if self.reads_renamed_table(query, &scope) {
+            let [own, stored] = [&scope.catalog, committed].map(|it| self.workspace.tables_behind(query, it));
+            if own.len() == stored.len() && own.into_iter().all(|own| replaced_by(own).is_some()) {
+                return Ok(QueryScope { is_fresh: scope.is_fresh, ..QueryScope::at(scope.snapshot) });
+            }
+        }
         for (name, rows) in scope.substitutes.iter_mut().filter(|(name, _)| !name.is_temporary()) {
             let Some(own) = scope.catalog.table_named(name.clone()) else { continue };
-            // The owner of a schema may replace a table that it may not read.
-            let may_read = || committed.access.check_named(self.role(), name, Privileges::SELECT).is_ok();
-            let replaced = || committed.table_named(name.clone()).filter(|it| have_same_columns(it, own) && may_read());
-            if let Some(table) = committed.tables.get(&own.id).or_else(replaced) {
+            if let Some(table) = committed.tables.get(&own.id).or_else(|| replaced_by(own)) {
                 *rows = SiltTable::provider(self.workspace.resources().engine.reader(), &scope.snapshot, table.id)?;
             }
         }
@@ -213,7 +237,7 @@ impl Transaction {
     }
 }
 
-fn have_same_columns(one: &Table, other: &Table) -> bool {
-    let [one, other] = [one, other].map(|table| table.schema.visible_columns().iter().map(|it| (&it.name, it.ty)));
+fn have_same_column_names(one: &Table, other: &Table) -> bool {
+    let [one, other] = [one, other].map(|table| table.schema.visible_columns().iter().map(|it| &it.name));
     one.eq(other)
 }

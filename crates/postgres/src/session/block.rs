@@ -254,8 +254,7 @@ impl Session {
                     Sql::Parsed(statement) | Sql::Within(statement, _) => &**statement,
                 };
                 let scope = self.client.watch(writes.scope(statement, &self.variables.query)).await?;
-                let has_lasting_writes = scope.substitutes.iter().any(|(name, _)| !name.is_temporary());
-                if has_lasting_writes
+                if writes.shows_lasting_changes(statement, &scope)
                     && self.hides_own_writes().await?
                     && let Some(writes) = &mut self.block.writes
                 {

@@ -164,3 +164,24 @@ async fn a_resend_shows_no_change_twice_through_a_replaced_table_or_setval() {
     assert_eq!(rows(&client, &sending).await, ["1"]);
     assert_eq!(rows(&client, &sending).await, [""; 0]);
 }
+
+#[tokio::test]
+async fn a_resend_reads_the_committed_tables_under_the_names_that_it_changes() {
+    let (_cluster, client, _wire) =
+        start("CREATE TABLE a AS SELECT 1 AS n; CREATE TABLE b AS SELECT 2 AS n; CREATE VIEW v AS SELECT n FROM a")
+            .await;
+    let trade = "ALTER TABLE a RENAME TO x; ALTER TABLE b RENAME TO a; ALTER TABLE x RENAME TO b";
+    let rotation = "DROP TABLE IF EXISTS old; CREATE TABLE x AS SELECT n + 1 AS n FROM a; \
+                    ALTER TABLE a RENAME TO old; ALTER TABLE x RENAME TO a";
+    let widening = "CREATE TABLE x AS SELECT n * 1.5 AS n FROM a; DROP TABLE a; ALTER TABLE x RENAME TO a";
+    let sendings = [
+        (format!("{trade}; SELECT * FROM a, b, v"), "2|1|1"),
+        (format!("{rotation}; SELECT * FROM old, a"), "2|3"),
+        (format!("{widening}; SELECT n::float8 FROM a"), "4.5"),
+    ];
+    for (sequence, (sending, expected)) in (1..).zip(sendings) {
+        for _ in 0..2 {
+            assert_eq!(rows(&client, &numbered(sequence, &sending)).await, [expected], "{sending}");
+        }
+    }
+}
