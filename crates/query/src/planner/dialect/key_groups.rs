@@ -18,11 +18,17 @@ use crate::planner::tree::syntax::{last_name, literal, name_of, quoted};
 /// The alias of a table in the subquery that shows it to a view with the columns that it had before an `ALTER`. That
 /// subquery keeps the table's key.
 pub const AS_ALTERED: &str = "as altered";
+/// A constant column of the subquery that adds a table's whole row to its columns. That subquery keeps the key too.
+pub(super) const PRESENCE_COLUMN: &str = "row is present";
 
-/// The table, if this is such a subquery.
-pub(super) fn altered_table(select: &Select) -> Option<&TableFactor> {
+/// Whether this is the subquery of an altered table.
+pub(super) fn shows_altered_table(select: &Select) -> bool {
+    only_table(select).is_some_and(|(name, _)| name == AS_ALTERED)
+}
+
+fn only_table(select: &Select) -> Option<(String, &TableFactor)> {
     let [TableWithJoins { relation, joins }] = &select.from[..] else { return None };
-    (joins.is_empty() && label(relation)? == AS_ALTERED).then_some(relation)
+    label(relation).zip(joins.is_empty().then_some(relation))
 }
 
 pub(crate) fn spell_out(query: &mut Query, relations: &dyn NameLookup) {
@@ -88,17 +94,21 @@ impl KeyGrouper<'_> {
             }
             TableFactor::Derived { subquery, .. } => {
                 let select = subquery.body.as_select()?;
-                let relation = altered_table(select)?;
+                let columns = Vec::from_iter(select.projection.iter().filter_map(names::of_item));
+                let keeps_key = shows_altered_table(select) || columns.iter().any(|name| name == PRESENCE_COLUMN);
+                let (table, relation) = only_table(select).filter(|_| keeps_key)?;
                 let shown_as = |column: &String| {
                     select.projection.iter().find_map(|item| match item {
-                        SelectItem::ExprWithAlias { expr, alias } if Mention::of(expr)?.means(AS_ALTERED, column) => {
-                            Some(name_of(alias))
+                        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }
+                            if Mention::of(expr)?.means(&table, column) =>
+                        {
+                            names::of_item(item)
                         }
                         _ => None,
                     })
                 };
                 let key = self.key_and_columns(relation)?.0.iter().map(shown_as).collect::<Option<_>>()?;
-                Some((key, select.projection.iter().filter_map(names::of_item).collect()))
+                Some((key, columns))
             }
             _ => None,
         }

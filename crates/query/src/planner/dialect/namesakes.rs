@@ -28,6 +28,7 @@ use crate::planner::tree::syntax::{flow, name_of, outcome, quoted};
 /// The target of an `UPDATE` has an alias in the query that finds its rows, so it no longer has a schema there. That query
 /// puts this before the schema of a column that may be the target's. No statement can spell it.
 pub const MAYBE_TARGET: &str = "\0";
+const BEFORE_NUMBER: &str = " #";
 
 /// `schema_of` finds the schema of a table that is written without one.
 pub(crate) fn tell_apart(query: &mut ast::Query, schema_of: &dyn Fn(&WrittenName) -> Option<String>) -> Result<()> {
@@ -51,6 +52,12 @@ pub(crate) fn give_aliases(
     }
     let mut aliasing = Aliasing { contested, schema_of, scopes: Scopes::new(), queries: Vec::new(), aliases: 0 };
     outcome(walk_mut(query, &mut aliasing))
+}
+
+/// The name that a query has for the `FROM` item with this label, which may be one of the aliases that are given here.
+pub(super) fn as_written(label: &str) -> &str {
+    let alias = label.rsplit_once(BEFORE_NUMBER).filter(|(_, number)| number.parse::<usize>().is_ok());
+    alias.map_or(label, |(name, _)| name)
 }
 
 fn idents(name: &ObjectName) -> Vec<Ident> {
@@ -139,7 +146,7 @@ impl Aliasing<'_> {
                 continue;
             };
             self.aliases += 1;
-            let name = quoted(format!("{} #{}", written.name, self.aliases));
+            let name = quoted(format!("{}{BEFORE_NUMBER}{}", written.name, self.aliases));
             let columns = alias.take().map(|old| old.columns).unwrap_or_default();
             *alias = Some(TableAlias { explicit: true, name: name.clone(), columns, at: None });
             let schema = written.schema.clone().or_else(|| (self.schema_of)(&written)).filter(|_| !is_alias);

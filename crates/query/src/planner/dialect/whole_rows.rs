@@ -27,7 +27,8 @@ use itertools::Itertools;
 use silt_core::{Error, HIDDEN_KEY, Result};
 use silt_sql::walk::{walk, walk_mut};
 
-use super::key_groups::altered_table;
+use super::key_groups::{PRESENCE_COLUMN, shows_altered_table};
+use super::namesakes::as_written;
 use super::rows;
 use crate::planner::tree::columns::{NameLookup, Visible, VisibleColumns, columns_before, label};
 use crate::planner::tree::names;
@@ -38,7 +39,6 @@ use crate::planner::tree::syntax::{
 
 const ROW_COLUMN: &str = "whole row";
 const JSON_COLUMN: &str = "row as json";
-const PRESENCE_COLUMN: &str = "row is present";
 
 pub(crate) fn spell_out(query: &mut Query, relations: &dyn NameLookup) -> Result<()> {
     let mut survey = Survey::default();
@@ -61,7 +61,7 @@ impl Visitor for Survey {
     type Break = ();
 
     fn pre_visit_table_factor(&mut self, factor: &TableFactor) -> ControlFlow<()> {
-        self.tables.extend(label(factor));
+        self.tables.extend(label(factor).into_iter().flat_map(|label| [as_written(&label).to_owned(), label]));
         ControlFlow::Continue(())
     }
 
@@ -149,7 +149,7 @@ impl WholeRowRewriter<'_> {
             if let SelectItem::UnnamedExpr(expr) = item
                 && let Some(table) = references.table_named_by(expr)
             {
-                *item = SelectItem::ExprWithAlias { expr: take(expr), alias: quoted(table) };
+                *item = SelectItem::ExprWithAlias { expr: take(expr), alias: quoted(as_written(&table)) };
             }
             outcome(walk_mut(item, &mut references))?;
         }
@@ -176,12 +176,14 @@ struct References<'a> {
 impl References<'_> {
     fn table_named_by(&self, expr: &Expr) -> Option<String> {
         let is_column = |name: &str| self.scopes.iter().copied().flatten().any(|column| column.name == name);
-        let table = match expr {
+        let name = match expr {
             Expr::QualifiedWildcard(table, _) => last_name(table),
             Expr::Identifier(ident) if !is_column(&name_of(ident)) => name_of(ident),
             _ => return None,
         };
-        self.own.iter().any(|column| column.table.as_ref() == Some(&table)).then_some(table)
+        // A bare name has been left as it was written, since it might have been a column's.
+        let tables = self.own.iter().filter_map(|column| column.table.as_ref());
+        tables.filter(|table| **table == name || as_written(table) == name).all_equal_value().ok().cloned()
     }
 
     /// The target of an `UPDATE` or a `DELETE` shows its hidden key, which is still no part of its rows.
@@ -365,7 +367,7 @@ fn add_rows(joins: &mut TableWithJoins, references: &References<'_>, lister: &mu
         let Some(table) = label(factor).filter(|table| references.used.contains(table)) else { continue };
         if let TableFactor::Derived { subquery, .. } = factor
             && let SetExpr::Select(select) = &mut *subquery.body
-            && altered_table(select).is_some()
+            && shows_altered_table(select)
         {
             let fields = lister.of_from(&mut select.from)?;
             select.projection.extend(row_columns(fields.iter(), references.uses_json));
