@@ -130,6 +130,8 @@ fn failed_to_connect(status: &Status) -> bool {
 
 /// Answers `routes`, and any `other` gRPC services, until it is dropped.
 pub async fn serve(listener: TcpListener, routes: Routes, other: tonic::service::Routes) -> Result<()> {
+    #[cfg(target_os = "linux")]
+    set_write_timeout(&listener, PING_INTERVAL + PING_TIMEOUT)?;
     let ours = axum::routing::post(answer).with_state(Arc::new(routes));
     let server = Server::builder()
         .http2_keepalive_interval(Some(SERVER_PING_INTERVAL))
@@ -145,6 +147,22 @@ pub async fn serve(listener: TcpListener, routes: Routes, other: tonic::service:
         None => server.serve_with_incoming(TcpIncoming::from(listener).with_nodelay(Some(true))).await,
     };
     served.map_err(Error::internal)
+}
+
+/// Has the kernel close each of its connections whose caller takes no bytes for this long. After an unanswered ping the library
+/// closes one only once it has written a `GOAWAY`, which a full socket never lets it do.
+#[cfg(target_os = "linux")]
+fn set_write_timeout(listener: &TcpListener, timeout: Duration) -> std::io::Result<()> {
+    use std::os::fd::AsRawFd;
+
+    use nix::libc;
+
+    let millis = timeout.as_millis() as libc::c_uint;
+    let (value, bytes) = ((&raw const millis).cast(), size_of_val(&millis) as libc::socklen_t);
+    // SAFETY: The socket is open, and `value` points to that many bytes.
+    let status =
+        unsafe { libc::setsockopt(listener.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_USER_TIMEOUT, value, bytes) };
+    if status == 0 { Ok(()) } else { Err(std::io::Error::last_os_error()) }
 }
 
 async fn answer(

@@ -9,7 +9,10 @@ use serde::{Deserialize, Serialize};
 use silt_core::{Epoch, Error};
 use silt_host::grpc::{self, GrpcNetwork};
 use silt_host::rpc::{CallError, Lane, Network, PREAMBLE, Request, Routes, Rpc};
-use tokio::net::TcpListener;
+use tokio::io::{AsyncReadExt, copy};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 #[derive(Serialize, Deserialize)]
 enum Ask {
@@ -49,6 +52,41 @@ async fn every_way_that_a_call_ends() {
     assert!(matches!(rpc.call(&address, &Ask::Hang, Duration::from_millis(50)).await, Err(CallError::Lost(_))));
     assert!(matches!(rpc.call("127.0.0.1:1", &Ask::Echo(7), patience).await, Err(CallError::NotSent(_))));
     assert!(matches!(node(2).call(&address, &Ask::Echo(7), patience).await, Err(CallError::Refused(_))));
+}
+
+#[derive(Serialize, Deserialize)]
+struct AskForMuch;
+
+impl Request for AskForMuch {
+    const METHOD: &'static str = "test.ask_for_much";
+    type Reply = String;
+}
+
+/// The call goes through a relay that stops reading in the middle of the reply, as a paused process does.
+#[tokio::test]
+#[cfg_attr(not(target_os = "linux"), ignore = "only Linux closes the connection")]
+async fn a_reply_is_given_up_if_its_caller_stops_reading() {
+    let (mut routes, room) = (node(1).routes(), Arc::new(Semaphore::new(1)));
+    routes.on(&room, |room, _: AskForMuch| async move {
+        grpc::keep_until_sent(room.acquire_owned().await.unwrap());
+        Ok("x".repeat(32 << 20))
+    });
+    let (listener, relay) = (TcpListener::bind("127.0.0.1:0").await, TcpListener::bind("127.0.0.1:0").await);
+    let (listener, relay, socket) = (listener.unwrap(), relay.unwrap(), TcpSocket::new_v4().unwrap());
+    let (address, relayed) = (listener.local_addr().unwrap(), relay.local_addr().unwrap().to_string());
+    tokio::spawn(grpc::serve(listener, routes, Default::default()));
+    tokio::spawn(async move { node(1).call(&relayed, &AskForMuch, Duration::from_secs(600)).await });
+
+    socket.set_recv_buffer_size(1 << 16).unwrap();
+    let (mut caller, _) = relay.accept().await.unwrap();
+    let mut server = socket.connect(address).await.unwrap();
+    let ((mut from_caller, mut to_caller), (from_server, mut to_server)) = (caller.split(), server.split());
+    let mut from_server = from_server.take(1 << 20);
+    tokio::select! {
+        _ = copy(&mut from_caller, &mut to_server) => {}
+        _ = copy(&mut from_server, &mut to_caller) => {}
+    }
+    assert!(timeout(Duration::from_secs(60), room.acquire()).await.is_ok(), "the reply still has its room");
 }
 
 /// Passes calls on to a node, and changes the preamble both ways, so that each side takes the other for another build.
