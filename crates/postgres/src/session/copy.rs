@@ -9,7 +9,7 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_query::{ParsePermit, Sql};
 use silt_sql::types::output::Printer;
-use silt_txn::{CopyFormat, CopyHeader, CopyOptions, Transaction};
+use silt_txn::{CopyFormat, CopyHeader, CopyOptions, Done, Transaction};
 
 use super::Session;
 use super::block::BlockState;
@@ -61,10 +61,18 @@ impl Session {
             self.block.writes = Some(writes);
             match loaded {
                 Err(error) => self.fail_unless_resend(error).await?,
-                done => return done,
+                Ok(done) => return Ok(self.count_of(&done)),
             }
         }
         Ok(0)
+    }
+
+    /// The count of a `COPY`, after any notice about it.
+    fn count_of(&mut self, done: &Done) -> u64 {
+        if let Some(notice) = &done.notice {
+            self.client.replies.notice(notice);
+        }
+        done.rows.unwrap_or_default()
     }
 
     async fn add_copy(&mut self, writes: &mut Transaction, sql: &str, stage: &mut Stage) -> Result<u64> {
@@ -77,10 +85,7 @@ impl Session {
         }
         *stage = Stage::Received;
         let done = self.client.watch(Box::pin(copy.finish(writes))).await?;
-        if let Some(notice) = &done.notice {
-            self.client.replies.notice(notice);
-        }
-        Ok(done.rows.unwrap_or_default())
+        Ok(self.count_of(&done))
     }
 
     /// Returns the client's next piece of data, or `None` at the end of the `COPY`.

@@ -193,17 +193,17 @@ impl SqlWriter {
         CopyIn::begin(transaction, &self.cache.copy(sql)?, settings).await
     }
 
-    /// Runs a `COPY … FROM 's3://…'`, and returns its number of rows. `is_last` says that the transaction will commit straight after it.
+    /// Runs a `COPY … FROM 's3://…'`. `is_last` says that the transaction will commit straight after it.
     pub async fn load(
         &self,
         transaction: &mut Transaction,
         sql: &str,
         settings: &Arc<QuerySettings>,
         is_last: bool,
-    ) -> Result<u64> {
+    ) -> Result<Done> {
         let workspace = transaction.workspace();
         let bindings = workspace.begin_statement(&[], settings);
-        copy::load(workspace, sql, &bindings, is_last).await
+        Ok(Done::of_blind_write("COPY", copy::load(workspace, sql, &bindings, is_last).await?))
     }
 
     /// Whether a `COPY` is binary, and how many columns it names. Its table need not exist.

@@ -21,6 +21,7 @@ use crate::sql::copy::statement::CopyStatement;
 use crate::table_write::{KeySelection, TableWrite};
 use crate::values::literal::Bindings;
 use crate::values::syntax;
+use crate::versions::WriteCount;
 use crate::workspace::Workspace;
 use crate::{buffer, generated_keys, jsonb_keys};
 
@@ -31,8 +32,13 @@ const MAX_SECTIONS_PER_TASK: usize = 16;
 /// A guess at the size of a row of text, from which the table's number of tablets follows.
 const TEXT_ROW_BYTES: u64 = 100;
 
-/// Adds the objects' rows to the transaction, and returns their number. `is_last` says that it commits straight afterwards.
-pub(crate) async fn load(workspace: &mut Workspace, sql: &str, bindings: &Bindings, is_last: bool) -> Result<u64> {
+/// Adds the objects' rows to the transaction, and counts them. `is_last` says that it commits straight afterwards.
+pub(crate) async fn load(
+    workspace: &mut Workspace,
+    sql: &str,
+    bindings: &Bindings,
+    is_last: bool,
+) -> Result<WriteCount> {
     let resources = workspace.resources().clone();
     let statement = {
         let _permit = resources.engine.admit(sql).await?;
@@ -88,22 +94,24 @@ pub(crate) async fn load(workspace: &mut Workspace, sql: &str, bindings: &Bindin
     let max_bytes = if is_bulk { u64::MAX } else { resources.settings.max_transaction_bytes };
     let shuffled = read(loader, &open, &common, sections, max_bytes).await?;
     let rows = shuffled.iter().map(ShuffleObject::rows).sum();
-    if is_bulk {
+    let count = if is_bulk {
         loader.prepare(&open, &table.schema, &shuffled).await?;
         check_unchanged(&store, &objects).await?;
         workspace.writes_mut().push_load(open);
+        WriteCount { rows, notice: None }
     } else {
         let mut write = gather(loader, &open, workspace, &table, &shuffled).await?;
         if generates_keys {
             generated_keys::require_absent(workspace, KeySelection::All, &mut write).await?;
         }
         check_unchanged(&store, &objects).await?;
-        workspace.writes_mut().push(write);
+        let count = workspace.push_and_count(write).await;
         // If this is lost, the scheduler does it once the handle has been dropped.
         loader.context.log.advance_load(LoadCommand::Abort { load: open.load.id }).await.ok();
-    }
+        count
+    };
     metrics::counter!("silt_load_rows_total", "method" => if is_bulk { "bulk" } else { "log" }).increment(rows);
-    Ok(rows)
+    Ok(count)
 }
 
 /// Whether the table is empty at the snapshot, and the transaction has done nothing that a bulk load could not precede.
