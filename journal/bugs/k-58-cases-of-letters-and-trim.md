@@ -12,8 +12,10 @@ before they are parsed.
 
 **Cost.** `ILIKE` copies each text.
 
-**K-59, in part.** It was found in the same comparison, and three of its five forms are fixed, with tests in `rare_forms.slt` and `padding.slt`. A cast to `"char"`, or such a column of a catalog, that is cast to `INT` gives its
+**K-59.** It was found in the same comparison, and three of its five forms were fixed at once, with tests in `rare_forms.slt` and `padding.slt`. A cast to `"char"`, or such a column of a catalog, that is cast to `INT` gives its
 byte. Several constants in an `IN` list take the type of its subject, even if they are cast to `TEXT`. A number template ends at a point that has no places, though PostgreSQL thereby drops a sign that was to follow.
 
-**What is left** of K-59. An array of null arrays prints as the empty array, but does not equal it, since it has another number of dimensions in Arrow. A combining mark is part of a word for `\m` and `\M`: the
-library's word boundaries have a fixed class, and it has no look-around from which to make others. A `"char"` that comes out of a subquery, unless from a catalog, is still cast as a text is.
+The other two were fixed later, and the case of K-59 tests them. An array of null or empty arrays is built as the empty array. The library's word boundaries take a combining mark for part of a word, so a search
+for one steps through the automaton in Silt's own way, unless its text is ASCII and of at most 4 KiB. That is slower.
+
+**What is left.** A `"char"` that comes out of a subquery, unless from a catalog, is still cast as a text is.

@@ -122,7 +122,16 @@ fn check_rectangular(call: &Call) -> Result<ArrayRef> {
             ));
         }
     }
-    call.array(0)
+    // An array of null or empty arrays is itself empty.
+    let is_hollow = |row| !span(arrays, row).is_empty() && dimensions(arrays, row).is_empty();
+    if !(0..call.rows()).any(is_hollow) {
+        return call.array(0);
+    }
+    let kept = |row| if is_hollow(row) { 0..0 } else { span(arrays, row) };
+    let positions = UInt32Array::from_iter_values((0..call.rows()).flat_map(kept).map(|index| index as u32));
+    let (field, _, parts, nulls) = arrays.clone().into_parts();
+    let offsets = OffsetBuffer::from_lengths((0..call.rows()).map(|row| kept(row).len()));
+    Ok(Arc::new(ListArray::new(field, offsets, take(&parts, &positions, None).map_err(Error::internal)?, nulls)))
 }
 
 pub(super) fn by_dimensions<R: super::rowwise::Output>(

@@ -2,16 +2,20 @@
 //!
 //! A search in `regex-automata` is one call, which can take as long as the text times the pattern. So the library is given only
 //! the searches that are sure to be short. Any other steps through the library's NFA here, with all of its live states at once.
+//! So does a search for word boundaries beyond ASCII, where the library has other words than PostgreSQL.
 
 use std::cell::OnceCell;
 use std::ops::Range;
+use std::sync::LazyLock;
 
 use regex_automata::nfa::thompson::{self, NFA, State};
+use regex_automata::util::look::Look;
 use regex_automata::util::primitives::StateID;
 use regex_automata::{Anchored, Input, MatchKind, meta};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
+use super::WORD;
 use crate::cancel;
 
 /// About how much of a compiled pattern is one state, in both of the directions that the library keeps.
@@ -20,11 +24,14 @@ const STATE_BYTES: usize = 64;
 const MAX_UNCHECKED_STEPS: usize = 1 << 29;
 /// So few are too quick to be worth asking whether their query has been cancelled.
 const STEPS_PER_CHECK: usize = 1 << 16;
+/// Each search for a word boundary looks at all of a text up to this long, to learn whether it is ASCII.
+const MAX_SCANNED_BYTES: usize = 4096;
 
 pub(super) struct Automaton {
     source: String,
     library: meta::Regex,
     states: usize,
+    has_word_boundary: bool,
     nfa: OnceCell<NFA>,
 }
 
@@ -38,11 +45,12 @@ impl Automaton {
         let library = meta::Regex::builder().configure(meta::Config::new().match_kind(kind)).build(source);
         let library = library.map_err(|_| too_complex())?;
         let states = library.memory_usage() / STATE_BYTES + 1;
-        Ok(Self { source: source.to_owned(), library, states, nfa: OnceCell::new() })
+        let has_word_boundary = source.contains(r"\b") || source.contains(r"\B");
+        Ok(Self { source: source.to_owned(), library, states, has_word_boundary, nfa: OnceCell::new() })
     }
 
     pub fn is_match(&self, text: &str) -> Result<bool> {
-        match self.is_short(text.len())? {
+        match self.suits_library(text, text.len())? {
             true => Ok(self.library.is_match(text)),
             false => Ok(self.step_through(text, 0..text.len(), Anchored::No)?.is_some()),
         }
@@ -50,7 +58,7 @@ impl Automaton {
 
     /// One of the matches that start earliest, from `start` on.
     pub fn earliest(&self, text: &str, start: usize) -> Result<Option<Range<usize>>> {
-        match self.is_short(text.len() - start)? {
+        match self.suits_library(text, text.len() - start)? {
             true => Ok(self.library.find(Input::new(text).range(start..)).map(|found| found.range())),
             false => self.step_through(text, start..text.len(), Anchored::No),
         }
@@ -58,18 +66,19 @@ impl Automaton {
 
     /// The end of the longest match that starts where `within` does. It must have been made for [`MatchKind::All`].
     pub fn longest(&self, text: &str, within: Range<usize>) -> Result<Option<usize>> {
-        if !self.is_short(within.len())? {
+        if !self.suits_library(text, within.len())? {
             return Ok(self.step_through(text, within, Anchored::Yes)?.map(|found| found.end));
         }
         Ok(self.library.search_half(&Input::new(text).range(within).anchored(Anchored::Yes)).map(|end| end.offset()))
     }
 
-    fn is_short(&self, text_bytes: usize) -> Result<bool> {
+    fn suits_library(&self, text: &str, text_bytes: usize) -> Result<bool> {
         let steps = text_bytes.saturating_mul(self.states);
         if steps > STEPS_PER_CHECK {
             cancel::check()?;
         }
-        Ok(steps <= MAX_UNCHECKED_STEPS)
+        let has_plain_words = || text.len() <= MAX_SCANNED_BYTES && text.is_ascii();
+        Ok(steps <= MAX_UNCHECKED_STEPS && (!self.has_word_boundary || has_plain_words()))
     }
 
     fn nfa(&self) -> Result<&NFA> {
@@ -121,7 +130,7 @@ impl Automaton {
                         State::Sparse(transitions) => go_to(byte.and_then(|byte| transitions.matches_byte(byte))),
                         State::Dense(transitions) => go_to(byte.and_then(|byte| transitions.matches_byte(byte))),
                         State::Look { look, next } => {
-                            to_visit.extend(nfa.look_matcher().matches(*look, text.as_bytes(), at).then_some(*next));
+                            to_visit.extend(holds(nfa, *look, text, at).then_some(*next));
                         }
                         State::Union { alternates } => to_visit.extend(alternates),
                         State::BinaryUnion { alt1, alt2 } => to_visit.extend([alt1, alt2]),
@@ -135,6 +144,25 @@ impl Automaton {
         }
         Ok(found)
     }
+}
+
+/// Whether a constraint holds at a position. The library's own words include combining marks and joiners, and PostgreSQL's do not.
+fn holds(nfa: &NFA, look: Look, text: &str, at: usize) -> bool {
+    static LETTER: LazyLock<meta::Regex> =
+        LazyLock::new(|| meta::Regex::new(&format!("[{WORD}]")).expect("it is a class"));
+    let is_letter = |letter: char| match letter.is_ascii() {
+        true => letter.is_ascii_alphanumeric() || letter == '_',
+        false => LETTER.is_match(&*letter.encode_utf8(&mut [0; 4])),
+    };
+    let test: fn(bool, bool) -> bool = match look {
+        Look::WordUnicode => |before, after| before != after,
+        Look::WordUnicodeNegate => |before, after| before == after,
+        Look::WordStartUnicode => |before, after| !before && after,
+        Look::WordEndUnicode => |before, after| before && !after,
+        _ => return nfa.look_matcher().matches(look, text.as_bytes(), at),
+    };
+    text.split_at_checked(at)
+        .is_some_and(|(before, after)| test(before.ends_with(is_letter), after.starts_with(is_letter)))
 }
 
 #[cfg(test)]

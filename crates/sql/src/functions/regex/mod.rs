@@ -19,6 +19,8 @@ use super::limits::check_size;
 use super::rowwise::{Row, TextArray};
 use super::text::{escape_character, int, invalid_argument};
 
+/// The members of the class of letters that words are made of.
+const WORD: &str = r"\p{Alphabetic}\p{Nd}_";
 /// Each thread keeps this many compiled patterns.
 const CACHED_PATTERNS: usize = 8;
 

@@ -11,6 +11,7 @@ use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
+use super::WORD;
 use super::automaton::too_complex;
 use super::matcher::{PatternForm, PatternNode, Preference, Regex};
 use crate::functions::text::{invalid_argument, lower_letter, upper_letter};
@@ -25,7 +26,6 @@ const MAX_REPETITIONS: u32 = 255;
 
 /// In `C.UTF-8`, the digits of other scripts are letters.
 const LETTER: &str = r"\p{Alphabetic}[\p{Nd}--0-9]";
-const WORD: &str = r"\p{Alphabetic}\p{Nd}_";
 const SPACE: &str = r"\s&&[^\x{85}\x{a0}\x{2007}\x{202f}]";
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
