@@ -10,4 +10,7 @@
 
 **Cost.** The first argument is computed twice.
 
-**What is left.** A volatile first argument is still widened (D-76), and so is an integer, whose value does not change.
+**D-76.** A volatile first argument was still widened, since it must not be computed twice. A `REAL` or a `DATE` is now narrowed again, which loses nothing. A `TIMESTAMP` beside a `TIMESTAMPTZ` is refused
+with `0A000`, because a local time that its zone skips would come back as another. The case of D-76 tests it.
+
+**What is left.** An integer is still widened, and its value does not change.

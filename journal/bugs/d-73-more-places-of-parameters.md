@@ -13,5 +13,7 @@ cast only after its first use is tried as text.
 
 **Cost.** That refusal, even in `= ANY($1)`, where the bound would not matter.
 
-**What is left.** Other places gave text until [D-75](d-75-parameters-are-described-as-text.md). A described `round(x, $1)` still reports the scale of `x`, to which JDBC pads. Parameters of a type that Silt lacks are texts (D-74).
-Refusing those would fail drivers that send an address to be stored in a column of text, which PostgreSQL allows.
+**What is left.** Other places gave text until [D-75](d-75-parameters-are-described-as-text.md). A described `round(x, $1)` still reports the scale of `x`, to which JDBC pads.
+
+**D-74.** Two parameters of a type that Silt lacks, such as `inet`, were compared as texts. A comparison, `greatest` or `least` of such a parameter with only parameters and literals is now refused with `0A000`.
+One can still be stored in a column or compared with one, as drivers expect, and then has that column's type. The cases of D-74 test both.

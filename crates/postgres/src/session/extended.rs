@@ -49,10 +49,10 @@ impl Session {
         self.refuse_if_failed(&prepared.statement)?;
         let given = bind.parameters.len();
         bind.parameter_formats.check(given)?;
+        let is_foreign = |oid: u32| ![0, UNKNOWN_OID].contains(&oid) && PgType::from_oid(oid).is_none();
         for (index, (&oid, value)) in prepared.declared_oids.iter().zip(&bind.parameters).enumerate() {
-            let is_foreign = ![0, UNKNOWN_OID].contains(&oid) && PgType::from_oid(oid).is_none();
             // Its text could be read as any type's, but its bytes would mean something else.
-            if is_foreign && value.is_some() && bind.parameter_formats.is_binary(index) {
+            if is_foreign(oid) && value.is_some() && bind.parameter_formats.is_binary(index) {
                 return Err(Error::unsupported(format!("a binary parameter of the type {oid} is not supported")));
             }
         }
@@ -69,6 +69,7 @@ impl Session {
         }
         let parameters = bind.parameters.into_iter().enumerate().map(|(index, bytes)| Parameter {
             ty: prepared.parameter_type(index),
+            is_foreign: prepared.declared_oids.get(index).copied().is_some_and(is_foreign),
             binary: bind.parameter_formats.is_binary(index),
             bytes,
         });

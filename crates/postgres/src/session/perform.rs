@@ -217,7 +217,7 @@ impl Session {
                 printer.text(0, &mut text);
                 Some(Bytes::from(text))
             };
-            Ok(Parameter { ty: prepared.parameter_type(index).or(Some(column.ty)), binary: false, bytes })
+            Ok(Parameter { bytes, ..Parameter::unbound(prepared.parameter_type(index).or(Some(column.ty))) })
         });
         arguments.collect()
     }

@@ -65,6 +65,7 @@ pub(super) fn bind(query: &mut ast::Query, parameters: &[Parameter], zone: &Time
     let value = |parameter: &Parameter| Ok(parameter.text(zone)?.map_or_else(null, string));
     if !parameters.is_empty() {
         let type_of = |index: usize| parameters.get(index)?.ty;
+        check_foreign(query, parameters)?;
         bind_places(query, |index| parameters.get(index)?.text(zone).ok()??.parse().ok());
         cast_open(query, |expr| is_open(expr, type_of));
         bind_lists_of_texts(query, type_of, |index| value(&parameters[index]))?;
@@ -74,6 +75,42 @@ pub(super) fn bind(query: &mut ast::Query, parameters: &[Parameter], zone: &Time
         *expr = typed(value(parameter)?, parameter.ty)?;
         Ok(())
     })
+}
+
+/// A parameter of a type that Silt lacks takes the type of a column that it is compared with. Beside only other parameters and
+/// literals it would be compared as a text, which orders addresses otherwise than `inet` does.
+fn check_foreign(query: &mut ast::Query, parameters: &[Parameter]) -> Result<()> {
+    use BinaryOperator::*;
+    fn bare(expr: &Expr) -> &Expr {
+        if let Expr::Nested(inner) = expr { bare(inner) } else { expr }
+    }
+    let is_foreign = |parameter: &Parameter| parameter.is_foreign && parameter.bytes.is_some();
+    if !parameters.iter().any(is_foreign) {
+        return Ok(());
+    }
+    outcome(walk_expressions_mut(query, |expr| {
+        let operands: Vec<&Expr> = match expr {
+            Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right }
+            | Expr::AnyOp { left, right, .. }
+            | Expr::AllOp { left, right, .. }
+            | Expr::IsDistinctFrom(left, right)
+            | Expr::IsNotDistinctFrom(left, right) => vec![left, right],
+            Expr::Between { expr, low, high, .. } => vec![expr, low, high],
+            Expr::InList { expr, list, .. } => std::iter::once(&**expr).chain(&*list).collect(),
+            Expr::Case { operand: Some(subject), conditions, .. } => {
+                std::iter::once(&**subject).chain(conditions.iter().map(|it| &it.condition)).collect()
+            }
+            Expr::Function(call) if ["greatest", "least"].contains(&&*last_name(&call.name)) => {
+                arguments(call).map(|argument| &*argument).collect()
+            }
+            _ => Vec::new(),
+        };
+        let has_foreign =
+            operands.iter().any(|it| index_of(bare(it)).and_then(|at| parameters.get(at)).is_some_and(is_foreign));
+        let is_refused = has_foreign && operands.iter().all(|it| literal(bare(it)).is_some());
+        let refusal = || Error::unsupported("a parameter of a type that Silt lacks can be compared only with a column");
+        flow(if is_refused { Err(refusal()) } else { Ok(()) })
+    }))
 }
 
 /// The places of `round(x, $1)` are the scale of its result, which is planned only from a plain number.

@@ -18,6 +18,8 @@ use super::{BaseType, PgType, TimeZone, input};
 pub struct Parameter {
     /// Declared by the client, or inferred. Without a type it is like a quoted literal, and takes that of its place.
     pub ty: Option<PgType>,
+    /// Whether the client declared a type that Silt lacks, such as `inet`. It is then read as if it had declared none.
+    pub is_foreign: bool,
     pub binary: bool,
     /// `None` is null.
     pub bytes: Option<Bytes>,
@@ -26,7 +28,7 @@ pub struct Parameter {
 impl Parameter {
     /// A parameter whose value is not known yet, for describing a statement.
     pub fn unbound(ty: Option<PgType>) -> Self {
-        Self { ty, binary: false, bytes: None }
+        Self { ty, is_foreign: false, binary: false, bytes: None }
     }
 
     pub fn text(&self, zone: &TimeZone) -> Result<Option<Cow<'_, str>>> {

@@ -311,8 +311,24 @@ fn nullif_of_unlike_types(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>
         (Ok(Float32), Ok(other)) => other.is_numeric() && other != Float32,
         _ => false,
     };
-    if !are_unlike || value.is_volatile() {
+    if !are_unlike {
         return Ok(None);
+    }
+    // It must be computed only once, so it is widened and then narrowed again.
+    if value.is_volatile() {
+        let own = value.get_type(schema)?;
+        let wide = match own {
+            Float32 => Float64,
+            Date32 => other.get_type(schema)?,
+            // A local time that its zone skips would come back as another.
+            _ => {
+                return not_impl_err!(
+                    "nullif cannot compare a volatile TIMESTAMP with a TIMESTAMPTZ: cast one of them"
+                );
+            }
+        };
+        let widened = call.func.call(vec![cast(value.clone(), wide.clone()), cast(other.clone(), wide)]);
+        return Ok(Some(NAMED_CAST.call(vec![cast(widened, own.clone()), lit(own.to_string())])));
     }
     let (mut left, mut right) = (value.clone(), other.clone());
     align(vec![&mut left, &mut right], schema, Use::Compared)?;
