@@ -11,3 +11,4 @@
 **Cost.** Such a definition is planned once or twice more, and the catalog shows the literal with its offset, as PostgreSQL's does.
 
 **What is left.** An older view does not record the zone that it was made in, so it is read as before. That is D-77, whose case has such a view in `tests/bugs/old-view.tar.gz`.
+No fix is possible: the same text is stored whether it was made in Tokyo's zone or in UTC. Reading it in one fixed zone would break the view that is made and read in another, which is right today.

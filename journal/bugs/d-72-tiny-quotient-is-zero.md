@@ -10,4 +10,4 @@
 
 **Cost.** Such a comparison is computed row by row in 256 bits.
 
-**What is left.** Beside any other number, or as a column of a subquery, it has 16 places.
+**What is left.** Beside any other number, or as a column of a subquery, it had 16 places until [D-85](d-85-rounded-numbers-decide.md).

@@ -15,7 +15,7 @@ at its scale gets 20. Any other is rounded as before, so that an everyday ratio 
 
 **Cost.** All are slower, and `a / b * c` is computed row by row in 256 bits. Since arithmetic on floats may now fail, a filter that has some is moved less freely.
 
-**What is left.** A small quotient that becomes a column, of a subquery or a table, or the argument of a function or an aggregate, has 16 places. That agrees with PostgreSQL to those
+**What is left.** A quotient that is compared, sorted or grouped now has [all its digits](d-85-rounded-numbers-decide.md). Otherwise, a small one that becomes a column, of a subquery or a table, or the argument of a function or an aggregate, has 16 places. That agrees with PostgreSQL to those
 places, but a later product enlarges the error. All values of a column share a scale, and these ways round that were weighed and rejected:
 
 | way | why not |

@@ -17,7 +17,7 @@ change is still sent, and nothing joins the read set. If no answer comes in two 
 - With no replica of the tablet in reach, nobody knows the version. Two clusters that differ only in it look the same to the writer, who must give both the same count or refuse both.
 - Inside `BEGIN` the count is told before the commit, and a higher version may commit in between. Only `40001` could take it back. For whole rows the outcome is that of the
   serial order in which the counted write came first. A lone statement has the same race, for a moment. It could ask after its commit, but the delta keeps no outcome for each change, and one entry holds many transactions.
-- A `COPY` from a bucket counts the rows that it reads. This was not attempted: its tasks run on many nodes, and none sees all the versions of a key.
+- A bulk load counts the rows that it reads. Its table is empty, so that is the count of the same rows in the order of their versions. Any other `COPY` from a bucket passes through one node, and is now counted as an `INSERT` is.
 
 **Tests.** `versions::an_upsert_that_a_higher_version_outranks_is_not_counted`, `an_upsert_that_cannot_learn_its_keys_versions_still_commits`, and the cases of K-23. That of the race is expected to fail.
 

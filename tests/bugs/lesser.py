@@ -154,7 +154,7 @@ def an_exact_number_that_looks_like_a_float_is_kept_or_refused():
 
 @sql_case
 def rounding_does_not_choose_the_rows_of_a_write():
-    """D-23, K-20. Each number is rounded onto the one that it is compared with, where no key and no constant shows it."""
+    """D-23, K-20. Each number is rounded onto the one that it is compared with, where no key and no constant shows it. The last two are fixed."""
     silt, postgres = both(
         "CREATE TABLE t (id INT PRIMARY KEY, s TEXT, v NUMERIC, wei BIGINT)",
         "INSERT INTO t VALUES (1, '0.30000000000000004', 0.3, 1000000000000000001)",
@@ -578,7 +578,7 @@ def a_char_keeps_its_padding_in_a_row_and_in_a_choice_by_order():
 
 @sql_case
 def some_rare_forms_of_strings_and_arrays_have_the_answers_of_postgresql():
-    """K-59. The third and the last are still wrong."""
+    """K-59."""
     answers_alike(
         """SELECT '5'::"char"::int""",
         "SELECT 'a'::char(2) IN ('a '::text, 'b')",
@@ -675,6 +675,6 @@ def a_resend_that_queries_what_is_gone_is_told_so():
 
 @sql_case
 def a_tiny_quotient_chooses_the_right_rows():
-    """K-20. Only a direct comparison with zero is exact."""
+    """K-20. Only a direct comparison with zero was exact."""
     silt, postgres = both("CREATE TABLE t (id INT PRIMARY KEY, wei BIGINT)", "INSERT INTO t VALUES (1, 1)")
     agree(silt, postgres, "UPDATE t SET wei = 1 WHERE abs(wei / 1e18) > 0", "DELETE FROM t WHERE wei / 1e18 IN (0, 2)")

@@ -119,7 +119,10 @@ pub struct QuerySettings {
     /// Where `set_config` notes its changes, if the query may call it.
     #[serde(skip)]
     pub changes: Option<Arc<SettingChanges>>,
-    /// Present if the query's rows are to be written. Only planning reads it.
+    /// Whether the query's rows are to be written. Only planning reads it.
+    #[serde(skip)]
+    pub is_stored: bool,
+    /// Present if they are written to a table that was there before.
     #[serde(skip)]
     pub write_demands: Option<WriteDemands>,
 }
@@ -264,6 +267,7 @@ impl Default for QuerySettings {
             now_micros: None,
             statement: Weak::new(),
             changes: None,
+            is_stored: false,
             write_demands: None,
         }
     }

@@ -60,7 +60,7 @@ pub use self::tree::writes::Overriding;
 use self::typing::nominal::Nominal;
 pub(crate) use self::typing::operands::Operators;
 pub use self::typing::text_types::TypedRows;
-use self::typing::{instants, limits, operands, quotients, rounding, strict, text_types};
+use self::typing::{instants, limits, operands, quotients, rounding, strict, text_types, unbounded};
 use self::workarounds::correlated::Unnester;
 use self::workarounds::{beside_sets, correlated, draws, frames, ordering, short_circuits, structure};
 use crate::request::ResultColumn;
@@ -167,7 +167,15 @@ fn analyse(plan: LogicalPlan, relations: &Relations<'_>) -> Result<(LogicalPlan,
     }
     // Silt's way computes a subquery only for the rows that need it, but there are a few that only DataFusion can unnest.
     let guarded = decorrelation::simple::has_risks(&plan).then(|| finish(plan.clone(), Unnester::Silt));
-    guarded.and_then(Result::ok).map_or_else(|| finish(plan, Unnester::DataFusion), Ok)
+    if let Some(Ok(guarded)) = guarded {
+        return Ok(guarded);
+    }
+    let finished = finish(plan.clone(), Unnester::DataFusion)?;
+    // DataFusion matches the rows of a subquery to the outer row only by plain columns.
+    if unbounded::has_outer_key(&finished.0).map_err(from_datafusion)? {
+        return Ok(finish(plan, Unnester::Silt).unwrap_or(finished));
+    }
+    Ok(finished)
 }
 
 /// Runs the passes that depend on who unnests the subqueries.
@@ -197,6 +205,7 @@ fn finish(
         }
     });
     let columns = columns.collect();
+    let plan = unbounded::apply(plan, relations.settings.is_stored).map_err(from_datafusion)?;
     let plan = match &relations.settings.write_demands {
         Some(demands) => rounding::apply(plan, demands).map_err(from_datafusion)?,
         None => plan,

@@ -29,6 +29,7 @@ mod sliding;
 pub mod sum;
 mod text;
 pub mod time;
+pub mod unbounded;
 
 use std::cell::OnceCell;
 use std::fmt;

@@ -40,7 +40,7 @@ pub(super) async fn create_table(
     match &create.query {
         Some(query) => {
             refuse(!create.constraints.is_empty(), "a constraint in CREATE TABLE … AS")?;
-            let result = rows.insert(workspace.query((**query).clone(), bindings).await?);
+            let result = rows.insert(workspace.query((**query).clone(), &bindings.storing()).await?);
             plain.columns = columns_of_result(&create.columns, result.columns())?;
         }
         None => originals = spell_out_likes(workspace, &mut plain, bindings).await?,

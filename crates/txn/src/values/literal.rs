@@ -36,8 +36,15 @@ impl Bindings {
     }
 
     /// The bindings for a query whose rows are to be written.
-    pub fn demanding(&self, demands: WriteDemands) -> Self {
+    pub fn storing(&self) -> Self {
         let mut bindings = self.clone();
+        Arc::make_mut(&mut bindings.settings).is_stored = true;
+        bindings
+    }
+
+    /// The same, if rounding must not choose among the keys or the rows of the table.
+    pub fn demanding(&self, demands: WriteDemands) -> Self {
+        let mut bindings = self.storing();
         Arc::make_mut(&mut bindings.settings).write_demands = Some(demands);
         bindings
     }

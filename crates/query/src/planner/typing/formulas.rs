@@ -73,7 +73,7 @@ fn operation(expr: &Expr) -> Option<(char, [&Expr; 2])> {
 }
 
 /// Whether it is a quotient or a rounded product, or is computed from one by arithmetic alone.
-fn is_rounded(expr: &Expr) -> bool {
+pub(super) fn is_rounded(expr: &Expr) -> bool {
     match expr {
         Expr::ScalarFunction(call) if call.func == *TO_NUMERIC => is_rounded(&call.args[0]),
         Expr::ScalarFunction(call) if call.func == *NUMERIC_FORMULA => {

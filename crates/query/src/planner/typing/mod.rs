@@ -15,3 +15,4 @@ pub(crate) mod strict;
 mod system_types;
 mod targets;
 pub(crate) mod text_types;
+pub(crate) mod unbounded;

@@ -4,20 +4,26 @@
 //! would become one. Nor can the condition of a `DELETE`. So each output of a write's query is traced down the plan, and a cast or a
 //! division that must be [exact](Exactness) fails where it would have rounded.
 //!
+//! Most comparisons have been given [all the digits](super::unbounded) by now. This pass sees to those that have not.
+//!
 //! A cast that is compared at once with a constant needs no such refusal, because its text can be [compared](compare_text) instead.
-//! One that is compared with it later fails only if it is rounded onto that constant. Feeds are full of numbers such as
+//! One that is compared with it later fails only if it is rounded onto that constant, and so does a quotient. Feeds are full of numbers such as
 //! `0.30000000000000004`, so those are refused beside another column only if that is a key. Any other has been rounded alike.
 
 use std::collections::HashMap;
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema, Result};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, merge_schema};
-use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Subquery, binary_expr, lit};
+use datafusion::logical_expr::{
+    Case, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Subquery, binary_expr, lit,
+};
 use silt_sql::functions::arithmetic::{NUMERIC_DIV, NUMERIC_MUL, QUOTIENT_SCALE, UNROUNDED_DIV, UNROUNDED_MUL};
 use silt_sql::functions::casts::{COMPARE_NUMBER, NAMED_CAST, TO_NUMERIC, UNROUNDED};
+use silt_sql::functions::unbounded::{BOUNDED, UNBOUNDED};
 
+use super::formulas;
 use super::targets::quoted;
 use crate::planner::rewrite;
 use crate::settings::{Exactness, WriteDemands};
@@ -45,6 +51,16 @@ pub(crate) fn apply(plan: LogicalPlan, demands: &WriteDemands) -> Result<Logical
 
 fn without_rounding(mut expr: Expr, demand: Exactness, bounds: &[Expr]) -> Expr {
     let value = match &mut expr {
+        // The check goes into the divisor, so that it is still a quotient for the arithmetic that reads it.
+        Expr::ScalarFunction(call) if call.func == *NUMERIC_DIV && demand == Exactness::Bounds => {
+            let digits = UNBOUNDED.call([&[lit("/")], &call.args[..]].concat());
+            let is_clear = UNROUNDED
+                .call([&[digits, lit(false)], bounds].concat())
+                .not_eq(lit(ScalarValue::Utf8View(Some(String::new()))));
+            let divisor = std::mem::take(&mut call.args[1]);
+            call.args[1] = Expr::Case(Case::new(None, vec![(is_clear.into(), divisor.into())], None));
+            return expr;
+        }
         Expr::ScalarFunction(call) if call.func == *NUMERIC_DIV => return UNROUNDED_DIV.call(call.args.split_off(0)),
         Expr::ScalarFunction(call) if call.func == *NUMERIC_MUL => return UNROUNDED_MUL.call(call.args.split_off(0)),
         Expr::ScalarFunction(call) => &mut call.args[0],
@@ -93,9 +109,17 @@ fn text_of_cast<'a>(expr: &'a Expr, schema: &DFSchema) -> Option<&'a Expr> {
     }
 }
 
-fn is_constant(expr: &Expr) -> bool {
+pub(super) fn is_constant(expr: &Expr) -> bool {
     let is_subquery = |part: &Expr| Ok(matches!(part, Expr::ScalarSubquery(_)));
     !expr.any_column_refs() && !expr.contains_outer() && !expr.exists(is_subquery).unwrap_or(true)
+}
+
+/// Whether a second copy of an expression is sure to have the same value, and can be planned.
+pub(super) fn is_repeatable(expr: &Expr) -> bool {
+    use Expr::{Exists, InSubquery, ScalarSubquery, SetComparison};
+    let is_subquery =
+        |part: &Expr| Ok(matches!(part, ScalarSubquery(_) | Exists(_) | InSubquery(_) | SetComparison(_)));
+    !expr.is_volatile() && !expr.exists(is_subquery).unwrap_or(true)
 }
 
 fn is_range(op: Operator) -> bool {
@@ -223,7 +247,10 @@ impl DemandTrace<'_> {
             Expr::SetComparison(it) => subquery(&it.subquery, demand)?,
             Expr::Exists(it) => subquery(&it.subquery, Exactness::Approximate)?,
             Expr::OuterReferenceColumn(_, column) => ask(&mut self.outer, column.clone(), demand),
-            _ if demand >= Exactness::Bounds && least_to_refuse(expr, schema).is_some_and(|least| demand >= least) => {
+            _ if demand == Exactness::Bounds && is_plain_quotient(expr)
+                || demand >= Exactness::Bounds
+                    && least_to_refuse(expr, schema).is_some_and(|least| demand >= least) =>
+            {
                 let known = self.exact.entry(expr.clone()).or_default();
                 *known = demand.max(*known);
             }
@@ -232,6 +259,8 @@ impl DemandTrace<'_> {
         let traced = expr.apply_children(|child| {
             let demand = match demand {
                 _ if demand >= Exactness::Condition && is_matched(child, expr) => demand.max(Exactness::LongNumbers),
+                // A formula keeps the digits of a small quotient.
+                Exactness::Bounds if formulas::is_rounded(expr) && is_plain_quotient(child) => Exactness::LongNumbers,
                 _ if is_sorted(child, expr) => demand.min(Exactness::LongNumbers),
                 _ => demand,
             };
@@ -274,6 +303,10 @@ impl DemandTrace<'_> {
             Expr::BinaryExpr(it) if demand == Exactness::Bounds && it.op.is_numerical_operators() => {
                 Exactness::LongNumbers
             }
+            Expr::ScalarFunction(call) if demand == Exactness::Bounds && call.func == *UNBOUNDED => {
+                Exactness::LongNumbers
+            }
+            Expr::ScalarFunction(call) if call.func == *BOUNDED => Exactness::Condition,
             Expr::ScalarFunction(call) if ["to_char", "width_bucket"].iter().any(|it| call.name().starts_with(it)) => {
                 demand.min(Exactness::LongNumbers)
             }
@@ -374,6 +407,13 @@ fn is_test(expr: &Expr, schema: &DFSchema) -> bool {
     let is_truth = |expr: &Expr| expr.get_type(schema).is_ok_and(|ty| ty == DataType::Boolean);
     ["nullif", "array_position", "array_remove"].iter().any(|name| call.name().starts_with(name))
         || is_truth(expr) && !call.args.first().is_some_and(is_truth)
+}
+
+/// Whether it is a quotient that varies, of operands that have not been rounded and can be computed twice.
+fn is_plain_quotient(expr: &Expr) -> bool {
+    let Expr::ScalarFunction(call) = expr else { return false };
+    let is_plain = |operand: &Expr| !formulas::is_rounded(operand);
+    call.func == *NUMERIC_DIV && !is_constant(expr) && is_repeatable(expr) && call.args.iter().all(is_plain)
 }
 
 /// The least demand under which an expression must not round, if it can round to the places of a plain `NUMERIC`.

@@ -11,6 +11,7 @@ use crate::functions::numbers::decimals::{self, COMMON_SCALE, LIKE_ARGUMENT, ROU
 use crate::functions::numbers::{floats, integers, powers};
 use crate::functions::overloads::Returns;
 use crate::functions::signature::Type::{self, *};
+use crate::functions::unbounded::{BOUNDED, UNBOUNDED};
 
 pub(super) fn list(list: &mut List) {
     list.type_names(&["bool", "boolean", "smallint", "int2", "int", "integer", "int4", "bigint", "int8"]);
@@ -60,7 +61,11 @@ fn arithmetic(list: &mut List) {
          unrounded_div unrounded_mul",
     )
     .scalars(arithmetic::all());
-    list.internal("numeric_formula").scalars([NUMERIC_FORMULA.clone()]);
+    list.internal("numeric_formula unbounded bounded").scalars([
+        NUMERIC_FORMULA.clone(),
+        UNBOUNDED.clone(),
+        BOUNDED.clone(),
+    ]);
 
     let abs = list.postgres("abs").delegate(&[Numeric], LIKE_ARGUMENT, math::abs());
     for ty in [Int2, Int4, Int8, Float4, Float8] {

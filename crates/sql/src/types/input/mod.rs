@@ -18,6 +18,7 @@ use silt_part::vector::composite::{encode_interval, push_item};
 
 pub use self::array::array_items;
 pub(super) use self::array::{binary_items, several_dimensions};
+pub(crate) use self::number::Spelling;
 pub use self::number::{
     Decimal, binary_as_text, check_int, is_printed_float, is_rounded_at, rounded_decimal, too_many_places,
 };

@@ -71,7 +71,7 @@ pub(super) fn one_nan(value: f64) -> f64 {
 }
 
 /// A decimal as it is spelled: `-12.50e3`.
-pub(super) struct Spelling<'a> {
+pub(crate) struct Spelling<'a> {
     pub negative: bool,
     pub whole: &'a [u8],
     pub fraction: &'a [u8],
@@ -90,6 +90,10 @@ impl<'a> Spelling<'a> {
             _ => return None,
         };
         (whole.len() + fraction.len() > 0).then_some(Self { negative, whole, fraction, exponent })
+    }
+
+    pub fn of_number(input: &'a [u8]) -> Result<Self> {
+        Self::read(input).ok_or_else(|| not_a(ANY_NUMERIC, input))
     }
 
     /// How many of its digits lie after the point. Negative if zeros follow them.
@@ -183,7 +187,7 @@ pub struct Decimal {
 impl Decimal {
     /// Digits of the fraction beyond the 38 that fit are rounded off.
     pub fn from_text(input: &[u8]) -> Result<Self> {
-        let spelling = Spelling::read(input).ok_or_else(|| not_a(ANY_NUMERIC, input))?;
+        let spelling = Spelling::of_number(input)?;
         let significant = spelling.whole.iter().chain(spelling.fraction).skip_while(|&&digit| digit == b'0').count();
         let room = i64::from(MAX_DIGITS) - (significant as i64 - spelling.scale()).max(0);
         let scale = spelling.scale().min(room).max(0) as u8;
@@ -202,7 +206,7 @@ impl Decimal {
 
     /// How the number that a text spells compares with this one, however many digits it has.
     pub fn compare_text(self, input: &[u8]) -> Result<Ordering> {
-        let spelling = Spelling::read(input).ok_or_else(|| not_a(ANY_NUMERIC, input))?;
+        let spelling = Spelling::of_number(input)?;
         let outwards = if spelling.negative { Ordering::Less } else { Ordering::Greater };
         let Some(rounded) = spelling.unscaled(self.scale) else { return Ok(outwards) };
         Ok(rounded.cmp(&self.unscaled).then_with(|| {

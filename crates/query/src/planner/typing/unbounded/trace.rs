@@ -1,0 +1,381 @@
+//! Computes a rounded number again with all of PostgreSQL's digits, from wherever in the plan it was rounded.
+//!
+//! If that was below the node that needs it, each node on the way up gets one more column.
+
+use std::cell::Cell;
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::{DataType, Field};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Column, DFSchema};
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{
+    Aggregate, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Projection, Subquery, Union, lit,
+};
+use silt_sql::functions::arithmetic::{NUMERIC_DIV, NUMERIC_MUL, QUOTIENT_SCALE, exact_scale};
+use silt_sql::functions::casts::{NAMED_CAST, TO_NUMERIC, TYPED_CASE};
+use silt_sql::functions::unbounded::{BOUNDED, UNBOUNDED};
+
+use crate::materialized::as_marked;
+use crate::planner::typing::rounding::is_repeatable;
+
+/// Columns that are computed from each other can be reached by very many paths.
+const MAX_STEPS: usize = 400;
+/// DataFusion takes cubic time over nested calls.
+const MAX_DEPTH: usize = 48;
+
+/// Where a number's last digits come from. Only numbers of one origin may meet, or exact ones with any.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Origin {
+    /// It has never been rounded.
+    Exact,
+    /// It may have been rounded where that cannot be undone, as in a table or by `avg`.
+    Opaque,
+    /// It is computed again from exact numbers.
+    FromExact,
+    /// It is computed again from opaque numbers.
+    FromOpaque,
+    /// It is computed again from a product of numbers of two origins.
+    FromBoth,
+}
+
+impl Origin {
+    pub fn with(self, other: Self) -> Option<Self> {
+        match (self, other) {
+            (Self::Exact, origin) | (origin, Self::Exact) => Some(origin),
+            _ => (self == other).then_some(self),
+        }
+    }
+
+    /// That of a group of numbers.
+    fn common<'a>(numbers: impl IntoIterator<Item = &'a Traced>) -> Option<Self> {
+        numbers.into_iter().try_fold(Self::Exact, |origin, number| origin.with(number.origin))
+    }
+
+    pub fn is_recomputed(self) -> bool {
+        matches!(self, Self::FromExact | Self::FromOpaque | Self::FromBoth)
+    }
+}
+
+/// A text if it is [recomputed](Origin::is_recomputed), and otherwise the number as it was.
+#[derive(Clone)]
+pub(super) struct Traced {
+    pub value: Expr,
+    pub origin: Origin,
+}
+
+impl Traced {
+    pub fn key(self) -> Expr {
+        step("key", [self.value])
+    }
+
+    fn text(self) -> Expr {
+        if self.origin.is_recomputed() { self.value } else { step("text", [self.value]) }
+    }
+}
+
+pub(super) fn step(name: &str, operands: impl IntoIterator<Item = Expr>) -> Expr {
+    UNBOUNDED.call(std::iter::once(lit(name)).chain(operands).collect())
+}
+
+/// Whether it is an operation that can round to the places of a plain `NUMERIC`.
+pub(super) fn rounds(expr: &Expr) -> bool {
+    matches!(expr, Expr::ScalarFunction(call) if [&NUMERIC_DIV, &NUMERIC_MUL, &TO_NUMERIC].iter().any(|it| call.func == ***it))
+}
+
+/// A function's name, without the types of its overload.
+pub(super) fn bare_name(name: &str) -> &str {
+    name.split('(').next().unwrap_or(name)
+}
+
+/// What all the nodes of a plan share.
+#[derive(Default)]
+pub(super) struct Pass {
+    /// Whether numbers that round alike may be in different groups.
+    pub splits_groups: bool,
+    /// Whether two varying numbers are still compared as they are rounded.
+    pub matches_rounded: Cell<bool>,
+    columns: Cell<usize>,
+    steps: Cell<usize>,
+}
+
+impl Pass {
+    pub fn new(splits_groups: bool) -> Self {
+        Self { splits_groups, ..Self::default() }
+    }
+
+    pub fn new_name(&self) -> String {
+        self.columns.update(|count| count + 1);
+        format!("__unbounded {}", self.columns.get())
+    }
+}
+
+/// Traces the expressions of one node.
+#[derive(Clone)]
+pub(super) struct Tracer<'a> {
+    /// The node's inputs, with the columns that have been added to them.
+    pub inputs: Vec<LogicalPlan>,
+    pub schema: Arc<DFSchema>,
+    traced: HashMap<Column, Traced>,
+    pub pass: &'a Pass,
+    depth: usize,
+}
+
+impl<'a> Tracer<'a> {
+    pub fn new(inputs: &[&LogicalPlan], pass: &'a Pass) -> Self {
+        let (schema, inputs) = (Arc::new(merge_schema(inputs)), inputs.iter().copied().cloned().collect());
+        Self { inputs, schema, traced: HashMap::new(), pass, depth: 0 }
+    }
+
+    fn below(&self, inputs: &[&LogicalPlan]) -> Self {
+        Self { depth: self.depth, ..Self::new(inputs, self.pass) }
+    }
+
+    /// The numbers, if some can be recomputed and all may meet. Otherwise the inputs stay as they were.
+    pub fn recompute<'e>(&mut self, numbers: impl IntoIterator<Item = &'e Expr>) -> Option<Vec<Traced>> {
+        self.attempt(|tracer| {
+            let traced = numbers.into_iter().map(|number| tracer.start(number)).collect::<Option<Vec<_>>>()?;
+            Origin::common(&traced)?.is_recomputed().then_some(traced)
+        })
+    }
+
+    pub fn attempt<T>(&mut self, work: impl FnOnce(&mut Self) -> Option<T>) -> Option<T> {
+        let mut tracer = self.clone();
+        let result = work(&mut tracer)?;
+        *self = tracer;
+        Some(result)
+    }
+
+    pub fn start(&mut self, number: &Expr) -> Option<Traced> {
+        self.pass.steps.set(0);
+        self.number(number)
+    }
+
+    fn number(&mut self, expr: &Expr) -> Option<Traced> {
+        silt_host::memory::stop_point();
+        self.pass.steps.update(|steps| steps + 1);
+        if self.pass.steps.get() > MAX_STEPS || self.depth >= MAX_DEPTH {
+            return None;
+        }
+        self.depth += 1;
+        let traced = self.operation(expr);
+        self.depth -= 1;
+        traced
+    }
+
+    fn operation(&mut self, expr: &Expr) -> Option<Traced> {
+        let ty = expr.get_type(&self.schema).ok()?;
+        let unchanged = |origin| Some(Traced { value: expr.clone(), origin });
+        if ty.is_null() {
+            return unchanged(Origin::Exact);
+        }
+        if exact_scale(&ty)? < QUOTIENT_SCALE && !matches!(expr, Expr::Cast(_)) {
+            return unchanged(Origin::Exact);
+        }
+        let (name, operands): (_, Vec<&Expr>) = match expr {
+            Expr::Literal(..) | Expr::Placeholder(_) => return unchanged(Origin::Exact),
+            Expr::Alias(alias) => return self.number(&alias.expr),
+            Expr::Column(column) => return self.column(column),
+            // A cast that the query itself wrote is inside a `named_cast`, so this one has only made two operands alike.
+            Expr::Cast(cast) => {
+                let from = cast.expr.get_type(&self.schema).ok()?;
+                return match exact_scale(&from) {
+                    Some(scale) if Some(scale) <= exact_scale(&ty) && ty.is_decimal() => self.number(&cast.expr),
+                    _ if exact_scale(&ty)? < QUOTIENT_SCALE => unchanged(Origin::Exact),
+                    _ if from.is_null() || cast.expr.as_literal().is_some() => unchanged(Origin::Exact),
+                    _ => unchanged(Origin::Opaque),
+                };
+            }
+            Expr::ScalarSubquery(query) if query.outer_ref_columns.is_empty() => {
+                let (rows, origin) = self.first_column(query, Traced::text)?;
+                let value = if origin.is_recomputed() { Expr::ScalarSubquery(rows) } else { expr.clone() };
+                return Some(Traced { value, origin });
+            }
+            Expr::Case(case) => {
+                let results = case.when_then_expr.iter().map(|(_, then)| then).chain(&case.else_expr);
+                ("case", results.map(|result| &**result).collect())
+            }
+            Expr::Negative(operand) => ("-", vec![operand]),
+            Expr::BinaryExpr(it) => match it.op {
+                Operator::Plus => ("+", vec![&it.left, &it.right]),
+                Operator::Minus => ("-", vec![&it.left, &it.right]),
+                Operator::Multiply => ("*", vec![&it.left, &it.right]),
+                Operator::Modulo => ("%", vec![&it.left, &it.right]),
+                _ => return unchanged(Origin::Opaque),
+            },
+            Expr::ScalarFunction(call) => match bare_name(call.name()) {
+                _ if call.func == *NUMERIC_DIV => ("/", call.args.iter().collect()),
+                _ if call.func == *NUMERIC_MUL => ("*", call.args.iter().collect()),
+                _ if call.func == *BOUNDED => return unchanged(Origin::Exact),
+                _ if call.func == *TYPED_CASE => return self.number(&call.args[0]),
+                _ if call.func == *NAMED_CAST && !matches!(call.args[0], Expr::Cast(_)) => {
+                    return self.number(&call.args[0]);
+                }
+                _ if call.func == *TO_NUMERIC => {
+                    let from = call.args[0].get_type(&self.schema).ok()?;
+                    return match from.is_string() || from.is_floating() {
+                        true => Some(Traced { value: step("cast", [call.args[0].clone()]), origin: Origin::FromExact }),
+                        false => self.number(&call.args[0]),
+                    };
+                }
+                name @ ("abs" | "coalesce" | "nullif" | "greatest" | "least") => (name, call.args.iter().collect()),
+                _ => return unchanged(Origin::Opaque),
+            },
+            _ => return unchanged(Origin::Opaque),
+        };
+        let operands = operands.into_iter().map(|operand| self.number(operand)).collect::<Option<Vec<_>>>()?;
+        // A number may be divided by its own rounded copy, or subtracted from it, but their product is of no interest.
+        let origin = match Origin::common(&operands).or((name == "*").then_some(Origin::FromBoth))? {
+            Origin::Exact if rounds(expr) => Origin::FromExact,
+            Origin::Opaque if rounds(expr) => Origin::FromOpaque,
+            origin @ (Origin::Exact | Origin::Opaque) => return unchanged(origin),
+            origin => origin,
+        };
+        let operands = operands.into_iter();
+        let value = match (expr.clone(), name) {
+            (Expr::Case(mut case), _) => {
+                let results = case.when_then_expr.iter_mut().map(|(_, then)| then).chain(&mut case.else_expr);
+                results.zip(operands).for_each(|(result, traced)| **result = traced.text());
+                Expr::Case(case)
+            }
+            (Expr::ScalarFunction(call), "coalesce") => call.func.call(operands.map(Traced::text).collect()),
+            (Expr::ScalarFunction(call), "nullif" | "greatest" | "least") => {
+                call.func.call(operands.map(Traced::key).collect())
+            }
+            _ => step(name, operands.map(|operand| operand.value)),
+        };
+        Some(Traced { value, origin })
+    }
+
+    /// A subquery that gives its one column in this form.
+    pub fn first_column(&self, query: &Subquery, form: fn(Traced) -> Expr) -> Option<(Subquery, Origin)> {
+        let mut below = self.below(&[&query.subquery]);
+        let traced = below.number(&query.subquery.schema().columns().first()?.clone().into())?;
+        let origin = traced.origin;
+        let rows = project(vec![form(traced).alias(self.pass.new_name())], below.inputs.pop()?)?;
+        Some((query.with_plan(Arc::new(rows)), origin))
+    }
+
+    fn column(&mut self, column: &Column) -> Option<Traced> {
+        if let Some(traced) = self.traced.get(column) {
+            return Some(traced.clone());
+        }
+        let find = |(at, input): (usize, &LogicalPlan)| Some((at, input.schema().maybe_index_of_column(column)?));
+        let (at, index) = self.inputs.iter().enumerate().find_map(find)?;
+        let traced = match self.output(&self.inputs[at], index) {
+            Some(Output::Added { plan, name, origin }) => {
+                let added = plan.schema().columns().into_iter().find(|column| column.name == name)?;
+                self.inputs[at] = *plan;
+                Traced { value: added.into(), origin }
+            }
+            Some(Output::Exact) => Traced { value: column.clone().into(), origin: Origin::Exact },
+            None => Traced { value: column.clone().into(), origin: Origin::Opaque },
+        };
+        self.traced.insert(column.clone(), traced.clone());
+        Some(traced)
+    }
+
+    /// What can be had of a column of a plan, unless it is opaque.
+    fn output(&self, plan: &LogicalPlan, index: usize) -> Option<Output> {
+        // All the copies of a `WITH` query that is computed once must keep their columns.
+        if as_marked(plan).is_some() || plan.inputs().is_empty() {
+            return None;
+        }
+        let (mut below, name) = (self.below(&plan.inputs()), self.pass.new_name());
+        let source: Expr = match plan {
+            LogicalPlan::Union(union) => return self.output_of_union(union, index, name),
+            LogicalPlan::Projection(it) => it.expr[index].clone(),
+            LogicalPlan::Aggregate(it) if matches!(it.group_expr[..], [Expr::GroupingSet(_)]) => return None,
+            LogicalPlan::Aggregate(it) => match it.group_expr.iter().chain(&it.aggr_expr).nth(index)?.clone().unalias()
+            {
+                Expr::AggregateFunction(mut call) if ["min", "max"].contains(&call.func.name()) => {
+                    is_repeatable(&Expr::AggregateFunction(call.clone())).then_some(call.params.args.swap_remove(0))?
+                }
+                key => self.pass.splits_groups.then_some(key)?,
+            },
+            LogicalPlan::Distinct(_) if !self.pass.splits_groups => return None,
+            LogicalPlan::SubqueryAlias(it) => Column::from(it.input.schema().qualified_field(index)).into(),
+            LogicalPlan::Filter(_)
+            | LogicalPlan::Subquery(_)
+            | LogicalPlan::Sort(_)
+            | LogicalPlan::Limit(_)
+            | LogicalPlan::Join(_)
+            | LogicalPlan::Window(_)
+            | LogicalPlan::Distinct(Distinct::All(_)) => Column::from(plan.schema().qualified_field(index)).into(),
+            _ => return None,
+        };
+        let traced = below.number(&source)?;
+        let origin = traced.origin;
+        if !origin.is_recomputed() || !is_repeatable(&source) {
+            return (origin == Origin::Exact).then_some(Output::Exact);
+        }
+        let plan = match plan {
+            LogicalPlan::Projection(it) => {
+                project([it.expr.clone(), vec![traced.value.alias(&name)]].concat(), below.inputs.pop()?)?
+            }
+            LogicalPlan::Aggregate(it) => {
+                let (mut keys, mut calls) = (it.group_expr.clone(), it.aggr_expr.clone());
+                match index.checked_sub(keys.len()).map(|index| calls[index].clone().unalias()) {
+                    Some(Expr::AggregateFunction(mut call)) => {
+                        call.params.args = vec![traced.key()];
+                        calls.push(Expr::AggregateFunction(call).alias(&name));
+                    }
+                    _ => keys.push(traced.key().alias(&name)),
+                }
+                LogicalPlan::Aggregate(Aggregate::try_new(Arc::new(below.inputs.pop()?), keys, calls).ok()?)
+            }
+            LogicalPlan::Distinct(Distinct::All(input)) => {
+                let rows = with_columns(input, vec![traced.key().alias(&name)], below.inputs.pop()?)?;
+                LogicalPlan::Distinct(Distinct::All(Arc::new(rows)))
+            }
+            _ => {
+                let name = traced.value.try_as_col()?.name.clone();
+                return Some(Output::Added { plan: Box::new(with_inputs(plan.clone(), below.inputs)?), name, origin });
+            }
+        };
+        Some(Output::Added { plan: Box::new(plan), name, origin })
+    }
+
+    fn output_of_union(&self, union: &Union, index: usize, name: String) -> Option<Output> {
+        let (mut origin, mut inputs) = (Origin::Exact, Vec::new());
+        for side in &union.inputs {
+            let mut below = self.below(&[side]);
+            let traced = below.number(&Column::from(side.schema().qualified_field(index)).into())?;
+            origin = origin.with(traced.origin)?;
+            inputs.push(Arc::new(with_columns(side, vec![traced.text().alias(&name)], below.inputs.pop()?)?));
+        }
+        if !origin.is_recomputed() {
+            return (origin == Origin::Exact).then_some(Output::Exact);
+        }
+        let field = vec![Field::new(&name, DataType::Utf8View, true)];
+        let schema = union.schema.join(&DFSchema::from_unqualified_fields(field.into(), HashMap::new()).ok()?).ok()?;
+        Some(Output::Added {
+            plan: Box::new(LogicalPlan::Union(Union { inputs, schema: schema.into() })),
+            name,
+            origin,
+        })
+    }
+}
+
+enum Output {
+    /// The column has never been rounded.
+    Exact,
+    /// The plan has one more column of this name, which has the number in full.
+    Added { plan: Box<LogicalPlan>, name: String, origin: Origin },
+}
+
+fn project(items: Vec<Expr>, input: LogicalPlan) -> Option<LogicalPlan> {
+    Projection::try_new(items, Arc::new(input)).ok().map(LogicalPlan::Projection)
+}
+
+/// The columns of a plan and some more, all taken from a wider form of that plan.
+pub(super) fn with_columns(plan: &LogicalPlan, more: Vec<Expr>, wider: LogicalPlan) -> Option<LogicalPlan> {
+    project(plan.schema().columns().into_iter().map(Expr::Column).chain(more).collect(), wider)
+}
+
+pub(super) fn with_inputs(node: LogicalPlan, inputs: Vec<LogicalPlan>) -> Option<LogicalPlan> {
+    let mut inputs = inputs.into_iter();
+    let node = node.map_children(|input| Ok(Transformed::yes(inputs.next().unwrap_or(input)))).ok()?;
+    node.data.recompute_schema().ok()
+}
