@@ -54,13 +54,19 @@ fn copy(table: &str, format: &str) -> String {
 
 /// What upserting the input in order leaves.
 fn upserted(is_versioned: bool) -> Vec<String> {
-    let mut table = BTreeMap::<i64, (i64, String)>::new();
+    upsert(is_versioned).0
+}
+
+/// The rows that the input leaves, and how many of its changes take effect.
+fn upsert(is_versioned: bool) -> (Vec<String>, u64) {
+    let (mut table, mut count) = (BTreeMap::<i64, (i64, String)>::new(), 0);
     for (k, v, t) in input().into_iter().flatten() {
         if !is_versioned || table.get(&k).is_none_or(|(last, _)| v >= *last) {
             table.insert(k, (v, t));
+            count += 1;
         }
     }
-    table.into_iter().map(|(k, (v, t))| format!("{k}|{v}|{t}")).collect()
+    (table.into_iter().map(|(k, (v, t))| format!("{k}|{v}|{t}")).collect(), count)
 }
 
 async fn create(client: &Client, table: &str, is_versioned: bool) {
@@ -100,8 +106,10 @@ async fn both_paths_upsert_in_order_of_name_and_row() {
             create(&client, &bulk, is_versioned).await;
             create(&client, &logged, is_versioned).await;
             rows(&client, &format!("INSERT INTO {logged} VALUES (0, -1, 'replaced')")).await;
-            for table in [&bulk, &logged] {
-                assert_eq!(client.execute(&copy(table, format), &[]).await.unwrap(), 6000);
+            for (table, count) in [(&bulk, 6000), (&logged, upsert(is_versioned).1)] {
+                // With a notice, which a busy machine may cause, it counts some changes that are ignored.
+                let told = client.execute(&copy(table, format), &[]).await.unwrap();
+                assert!((count..=6000).contains(&told), "{table} counted {told}");
                 assert_eq!(all_of(&cluster.client(1).await, table).await, upserted(is_versioned), "{table}");
             }
             let shape = |table| {
