@@ -116,6 +116,7 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [D-73, D-74, D-78: More parameters with the wrong type or value](bugs/d-73-more-places-of-parameters.md)
 - [D-75: A parameter is described as text in a call or a `UNION`](bugs/d-75-parameters-are-described-as-text.md)
 - [D-79: A grouped view stored a label as an instant](bugs/d-79-label-stored-as-an-instant.md)
+- [D-85, and parts of D-23 and K-20: A rounded number chose rows and merged groups](bugs/d-85-rounded-numbers-decide.md)
 - [F-1: A failed sync is believed after a restart](bugs/f-1-failed-sync-believed.md)
 - [F-2: A copy of a cluster, with its own addresses and store, takes the original over](bugs/f-2-copy-takes-the-original-over.md)
 - [F-3: A copy of a cluster deletes the original's objects](bugs/f-3-copy-on-the-same-bucket.md)

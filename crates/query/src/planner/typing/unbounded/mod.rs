@@ -4,7 +4,7 @@
 //! it is [traced](trace) to where it was rounded and computed again without bounds, and its key takes its place.
 //!
 //! A number in a table may have been rounded when it was stored, and equals its source only if that is rounded alike. So whatever
-//! meets such an [opaque](trace::Origin) number is left as it is, and [`super::rounding`] keeps that from choosing a key.
+//! meets such an [opaque](trace::Provenance) number is left as it is, and [`super::rounding`] keeps that from choosing a key.
 
 mod trace;
 
@@ -19,7 +19,7 @@ use silt_sql::functions::arithmetic::{QUOTIENT_SCALE, exact_scale};
 use silt_sql::functions::unbounded::{BOUNDED, UNBOUNDED};
 use silt_sql::types::input::Decimal;
 
-use self::trace::{Pass, Traced, Tracer, bare_name, rounds, step, with_columns, with_inputs};
+use self::trace::{TracePass, TracedNumber, Tracer, bare_name, rounds, step, with_columns, with_inputs};
 use super::rounding::{compare_text, is_constant, is_repeatable};
 use super::targets::quoted;
 use crate::planner::rewrite;
@@ -32,19 +32,19 @@ pub(crate) fn apply(plan: LogicalPlan, is_stored: bool) -> Result<LogicalPlan> {
     if !has(&plan, rounds)? {
         return Ok(plan);
     }
-    let run = |plan: LogicalPlan, pass: &Pass| {
+    let run = |plan: LogicalPlan, pass: &TracePass| {
         Ok(plan.transform_up_with_subqueries(|node| use_keys(node, pass).map(Transformed::yes))?.data)
     };
     // Two groups whose numbers round alike would both match one rounded number, here or in a later query, and so double its row.
     let stores_numbers = is_stored && plan.schema().columns().into_iter().any(|it| is_long(&it.into(), plan.schema()));
     if !stores_numbers {
-        let pass = Pass::new(true);
+        let pass = TracePass::new(true);
         let split = run(plan.clone(), &pass);
         if !pass.matches_rounded.get() {
             return split;
         }
     }
-    run(plan, &Pass::new(false))
+    run(plan, &TracePass::new(false))
 }
 
 /// Whether a subquery has come to compare the key of a number that belongs to an outer query.
@@ -59,7 +59,7 @@ fn has(plan: &LogicalPlan, is_wanted: fn(&Expr) -> bool) -> Result<bool> {
 }
 
 /// The node keeps its columns.
-fn use_keys(original: LogicalPlan, pass: &Pass) -> Result<LogicalPlan> {
+fn use_keys(original: LogicalPlan, pass: &TracePass) -> Result<LogicalPlan> {
     if original.inputs().is_empty() {
         return Ok(original);
     }
@@ -140,7 +140,7 @@ fn use_keys_in(expr: &mut Expr, tracer: &mut Tracer<'_>, orders_windows: bool) -
         Expr::InSubquery(it) if it.subquery.outer_ref_columns.is_empty() && is_long(&it.expr, &schema) => {
             let keys = tracer.attempt(|tracer| {
                 let needle = tracer.start(&it.expr)?;
-                let (rows, origin) = tracer.first_column(&it.subquery, Traced::key)?;
+                let (rows, origin) = tracer.first_column(&it.subquery, TracedNumber::key)?;
                 needle.origin.with(origin)?.is_recomputed().then(|| (needle.key(), rows))
             });
             keys.map(|keys| (*it.expr, it.subquery) = keys).is_some()

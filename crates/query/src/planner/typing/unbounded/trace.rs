@@ -27,7 +27,7 @@ const MAX_DEPTH: usize = 48;
 
 /// Where a number's last digits come from. Only numbers of one origin may meet, or exact ones with any.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Origin {
+pub(super) enum Provenance {
     /// It has never been rounded.
     Exact,
     /// It may have been rounded where that cannot be undone, as in a table or by `avg`.
@@ -40,7 +40,7 @@ pub(super) enum Origin {
     FromBoth,
 }
 
-impl Origin {
+impl Provenance {
     pub fn with(self, other: Self) -> Option<Self> {
         match (self, other) {
             (Self::Exact, origin) | (origin, Self::Exact) => Some(origin),
@@ -49,7 +49,7 @@ impl Origin {
     }
 
     /// That of a group of numbers.
-    fn common<'a>(numbers: impl IntoIterator<Item = &'a Traced>) -> Option<Self> {
+    fn common<'a>(numbers: impl IntoIterator<Item = &'a TracedNumber>) -> Option<Self> {
         numbers.into_iter().try_fold(Self::Exact, |origin, number| origin.with(number.origin))
     }
 
@@ -58,14 +58,14 @@ impl Origin {
     }
 }
 
-/// A text if it is [recomputed](Origin::is_recomputed), and otherwise the number as it was.
+/// A text if it is [recomputed](Provenance::is_recomputed), and otherwise the number as it was.
 #[derive(Clone)]
-pub(super) struct Traced {
+pub(super) struct TracedNumber {
     pub value: Expr,
-    pub origin: Origin,
+    pub origin: Provenance,
 }
 
-impl Traced {
+impl TracedNumber {
     pub fn key(self) -> Expr {
         step("key", [self.value])
     }
@@ -91,7 +91,7 @@ pub(super) fn bare_name(name: &str) -> &str {
 
 /// What all the nodes of a plan share.
 #[derive(Default)]
-pub(super) struct Pass {
+pub(super) struct TracePass {
     /// Whether numbers that round alike may be in different groups.
     pub splits_groups: bool,
     /// Whether two varying numbers are still compared as they are rounded.
@@ -100,7 +100,7 @@ pub(super) struct Pass {
     steps: Cell<usize>,
 }
 
-impl Pass {
+impl TracePass {
     pub fn new(splits_groups: bool) -> Self {
         Self { splits_groups, ..Self::default() }
     }
@@ -117,13 +117,13 @@ pub(super) struct Tracer<'a> {
     /// The node's inputs, with the columns that have been added to them.
     pub inputs: Vec<LogicalPlan>,
     pub schema: Arc<DFSchema>,
-    traced: HashMap<Column, Traced>,
-    pub pass: &'a Pass,
+    traced: HashMap<Column, TracedNumber>,
+    pub pass: &'a TracePass,
     depth: usize,
 }
 
 impl<'a> Tracer<'a> {
-    pub fn new(inputs: &[&LogicalPlan], pass: &'a Pass) -> Self {
+    pub fn new(inputs: &[&LogicalPlan], pass: &'a TracePass) -> Self {
         let (schema, inputs) = (Arc::new(merge_schema(inputs)), inputs.iter().copied().cloned().collect());
         Self { inputs, schema, traced: HashMap::new(), pass, depth: 0 }
     }
@@ -133,10 +133,10 @@ impl<'a> Tracer<'a> {
     }
 
     /// The numbers, if some can be recomputed and all may meet. Otherwise the inputs stay as they were.
-    pub fn recompute<'e>(&mut self, numbers: impl IntoIterator<Item = &'e Expr>) -> Option<Vec<Traced>> {
+    pub fn recompute<'e>(&mut self, numbers: impl IntoIterator<Item = &'e Expr>) -> Option<Vec<TracedNumber>> {
         self.attempt(|tracer| {
             let traced = numbers.into_iter().map(|number| tracer.start(number)).collect::<Option<Vec<_>>>()?;
-            Origin::common(&traced)?.is_recomputed().then_some(traced)
+            Provenance::common(&traced)?.is_recomputed().then_some(traced)
         })
     }
 
@@ -147,12 +147,12 @@ impl<'a> Tracer<'a> {
         Some(result)
     }
 
-    pub fn start(&mut self, number: &Expr) -> Option<Traced> {
+    pub fn start(&mut self, number: &Expr) -> Option<TracedNumber> {
         self.pass.steps.set(0);
         self.number(number)
     }
 
-    fn number(&mut self, expr: &Expr) -> Option<Traced> {
+    fn number(&mut self, expr: &Expr) -> Option<TracedNumber> {
         silt_host::memory::stop_point();
         self.pass.steps.update(|steps| steps + 1);
         if self.pass.steps.get() > MAX_STEPS || self.depth >= MAX_DEPTH {
@@ -164,17 +164,17 @@ impl<'a> Tracer<'a> {
         traced
     }
 
-    fn operation(&mut self, expr: &Expr) -> Option<Traced> {
+    fn operation(&mut self, expr: &Expr) -> Option<TracedNumber> {
         let ty = expr.get_type(&self.schema).ok()?;
-        let unchanged = |origin| Some(Traced { value: expr.clone(), origin });
+        let unchanged = |origin| Some(TracedNumber { value: expr.clone(), origin });
         if ty.is_null() {
-            return unchanged(Origin::Exact);
+            return unchanged(Provenance::Exact);
         }
         if exact_scale(&ty)? < QUOTIENT_SCALE && !matches!(expr, Expr::Cast(_)) {
-            return unchanged(Origin::Exact);
+            return unchanged(Provenance::Exact);
         }
         let (name, operands): (_, Vec<&Expr>) = match expr {
-            Expr::Literal(..) | Expr::Placeholder(_) => return unchanged(Origin::Exact),
+            Expr::Literal(..) | Expr::Placeholder(_) => return unchanged(Provenance::Exact),
             Expr::Alias(alias) => return self.number(&alias.expr),
             Expr::Column(column) => return self.column(column),
             // A cast that the query itself wrote is inside a `named_cast`, so this one has only made two operands alike.
@@ -182,15 +182,15 @@ impl<'a> Tracer<'a> {
                 let from = cast.expr.get_type(&self.schema).ok()?;
                 return match exact_scale(&from) {
                     Some(scale) if Some(scale) <= exact_scale(&ty) && ty.is_decimal() => self.number(&cast.expr),
-                    _ if exact_scale(&ty)? < QUOTIENT_SCALE => unchanged(Origin::Exact),
-                    _ if from.is_null() || cast.expr.as_literal().is_some() => unchanged(Origin::Exact),
-                    _ => unchanged(Origin::Opaque),
+                    _ if exact_scale(&ty)? < QUOTIENT_SCALE => unchanged(Provenance::Exact),
+                    _ if from.is_null() || cast.expr.as_literal().is_some() => unchanged(Provenance::Exact),
+                    _ => unchanged(Provenance::Opaque),
                 };
             }
             Expr::ScalarSubquery(query) if query.outer_ref_columns.is_empty() => {
-                let (rows, origin) = self.first_column(query, Traced::text)?;
+                let (rows, origin) = self.first_column(query, TracedNumber::text)?;
                 let value = if origin.is_recomputed() { Expr::ScalarSubquery(rows) } else { expr.clone() };
-                return Some(Traced { value, origin });
+                return Some(TracedNumber { value, origin });
             }
             Expr::Case(case) => {
                 let results = case.when_then_expr.iter().map(|(_, then)| then).chain(&case.else_expr);
@@ -202,12 +202,12 @@ impl<'a> Tracer<'a> {
                 Operator::Minus => ("-", vec![&it.left, &it.right]),
                 Operator::Multiply => ("*", vec![&it.left, &it.right]),
                 Operator::Modulo => ("%", vec![&it.left, &it.right]),
-                _ => return unchanged(Origin::Opaque),
+                _ => return unchanged(Provenance::Opaque),
             },
             Expr::ScalarFunction(call) => match bare_name(call.name()) {
                 _ if call.func == *NUMERIC_DIV => ("/", call.args.iter().collect()),
                 _ if call.func == *NUMERIC_MUL => ("*", call.args.iter().collect()),
-                _ if call.func == *BOUNDED => return unchanged(Origin::Exact),
+                _ if call.func == *BOUNDED => return unchanged(Provenance::Exact),
                 _ if call.func == *TYPED_CASE => return self.number(&call.args[0]),
                 _ if call.func == *NAMED_CAST && !matches!(call.args[0], Expr::Cast(_)) => {
                     return self.number(&call.args[0]);
@@ -215,21 +215,24 @@ impl<'a> Tracer<'a> {
                 _ if call.func == *TO_NUMERIC => {
                     let from = call.args[0].get_type(&self.schema).ok()?;
                     return match from.is_string() || from.is_floating() {
-                        true => Some(Traced { value: step("cast", [call.args[0].clone()]), origin: Origin::FromExact }),
+                        true => Some(TracedNumber {
+                            value: step("cast", [call.args[0].clone()]),
+                            origin: Provenance::FromExact,
+                        }),
                         false => self.number(&call.args[0]),
                     };
                 }
                 name @ ("abs" | "coalesce" | "nullif" | "greatest" | "least") => (name, call.args.iter().collect()),
-                _ => return unchanged(Origin::Opaque),
+                _ => return unchanged(Provenance::Opaque),
             },
-            _ => return unchanged(Origin::Opaque),
+            _ => return unchanged(Provenance::Opaque),
         };
         let operands = operands.into_iter().map(|operand| self.number(operand)).collect::<Option<Vec<_>>>()?;
         // A number may be divided by its own rounded copy, or subtracted from it, but their product is of no interest.
-        let origin = match Origin::common(&operands).or((name == "*").then_some(Origin::FromBoth))? {
-            Origin::Exact if rounds(expr) => Origin::FromExact,
-            Origin::Opaque if rounds(expr) => Origin::FromOpaque,
-            origin @ (Origin::Exact | Origin::Opaque) => return unchanged(origin),
+        let origin = match Provenance::common(&operands).or((name == "*").then_some(Provenance::FromBoth))? {
+            Provenance::Exact if rounds(expr) => Provenance::FromExact,
+            Provenance::Opaque if rounds(expr) => Provenance::FromOpaque,
+            origin @ (Provenance::Exact | Provenance::Opaque) => return unchanged(origin),
             origin => origin,
         };
         let operands = operands.into_iter();
@@ -239,17 +242,17 @@ impl<'a> Tracer<'a> {
                 results.zip(operands).for_each(|(result, traced)| **result = traced.text());
                 Expr::Case(case)
             }
-            (Expr::ScalarFunction(call), "coalesce") => call.func.call(operands.map(Traced::text).collect()),
+            (Expr::ScalarFunction(call), "coalesce") => call.func.call(operands.map(TracedNumber::text).collect()),
             (Expr::ScalarFunction(call), "nullif" | "greatest" | "least") => {
-                call.func.call(operands.map(Traced::key).collect())
+                call.func.call(operands.map(TracedNumber::key).collect())
             }
             _ => step(name, operands.map(|operand| operand.value)),
         };
-        Some(Traced { value, origin })
+        Some(TracedNumber { value, origin })
     }
 
     /// A subquery that gives its one column in this form.
-    pub fn first_column(&self, query: &Subquery, form: fn(Traced) -> Expr) -> Option<(Subquery, Origin)> {
+    pub fn first_column(&self, query: &Subquery, form: fn(TracedNumber) -> Expr) -> Option<(Subquery, Provenance)> {
         let mut below = self.below(&[&query.subquery]);
         let traced = below.number(&query.subquery.schema().columns().first()?.clone().into())?;
         let origin = traced.origin;
@@ -257,27 +260,27 @@ impl<'a> Tracer<'a> {
         Some((query.with_plan(Arc::new(rows)), origin))
     }
 
-    fn column(&mut self, column: &Column) -> Option<Traced> {
+    fn column(&mut self, column: &Column) -> Option<TracedNumber> {
         if let Some(traced) = self.traced.get(column) {
             return Some(traced.clone());
         }
         let find = |(at, input): (usize, &LogicalPlan)| Some((at, input.schema().maybe_index_of_column(column)?));
         let (at, index) = self.inputs.iter().enumerate().find_map(find)?;
         let traced = match self.output(&self.inputs[at], index) {
-            Some(Output::Added { plan, name, origin }) => {
+            Some(TracedColumn::Added { plan, name, origin }) => {
                 let added = plan.schema().columns().into_iter().find(|column| column.name == name)?;
                 self.inputs[at] = *plan;
-                Traced { value: added.into(), origin }
+                TracedNumber { value: added.into(), origin }
             }
-            Some(Output::Exact) => Traced { value: column.clone().into(), origin: Origin::Exact },
-            None => Traced { value: column.clone().into(), origin: Origin::Opaque },
+            Some(TracedColumn::Exact) => TracedNumber { value: column.clone().into(), origin: Provenance::Exact },
+            None => TracedNumber { value: column.clone().into(), origin: Provenance::Opaque },
         };
         self.traced.insert(column.clone(), traced.clone());
         Some(traced)
     }
 
     /// What can be had of a column of a plan, unless it is opaque.
-    fn output(&self, plan: &LogicalPlan, index: usize) -> Option<Output> {
+    fn output(&self, plan: &LogicalPlan, index: usize) -> Option<TracedColumn> {
         // All the copies of a `WITH` query that is computed once must keep their columns.
         if as_marked(plan).is_some() || plan.inputs().is_empty() {
             return None;
@@ -308,7 +311,7 @@ impl<'a> Tracer<'a> {
         let traced = below.number(&source)?;
         let origin = traced.origin;
         if !origin.is_recomputed() || !is_repeatable(&source) {
-            return (origin == Origin::Exact).then_some(Output::Exact);
+            return (origin == Provenance::Exact).then_some(TracedColumn::Exact);
         }
         let plan = match plan {
             LogicalPlan::Projection(it) => {
@@ -331,14 +334,18 @@ impl<'a> Tracer<'a> {
             }
             _ => {
                 let name = traced.value.try_as_col()?.name.clone();
-                return Some(Output::Added { plan: Box::new(with_inputs(plan.clone(), below.inputs)?), name, origin });
+                return Some(TracedColumn::Added {
+                    plan: Box::new(with_inputs(plan.clone(), below.inputs)?),
+                    name,
+                    origin,
+                });
             }
         };
-        Some(Output::Added { plan: Box::new(plan), name, origin })
+        Some(TracedColumn::Added { plan: Box::new(plan), name, origin })
     }
 
-    fn output_of_union(&self, union: &Union, index: usize, name: String) -> Option<Output> {
-        let (mut origin, mut inputs) = (Origin::Exact, Vec::new());
+    fn output_of_union(&self, union: &Union, index: usize, name: String) -> Option<TracedColumn> {
+        let (mut origin, mut inputs) = (Provenance::Exact, Vec::new());
         for side in &union.inputs {
             let mut below = self.below(&[side]);
             let traced = below.number(&Column::from(side.schema().qualified_field(index)).into())?;
@@ -346,11 +353,11 @@ impl<'a> Tracer<'a> {
             inputs.push(Arc::new(with_columns(side, vec![traced.text().alias(&name)], below.inputs.pop()?)?));
         }
         if !origin.is_recomputed() {
-            return (origin == Origin::Exact).then_some(Output::Exact);
+            return (origin == Provenance::Exact).then_some(TracedColumn::Exact);
         }
         let field = vec![Field::new(&name, DataType::Utf8View, true)];
         let schema = union.schema.join(&DFSchema::from_unqualified_fields(field.into(), HashMap::new()).ok()?).ok()?;
-        Some(Output::Added {
+        Some(TracedColumn::Added {
             plan: Box::new(LogicalPlan::Union(Union { inputs, schema: schema.into() })),
             name,
             origin,
@@ -358,11 +365,11 @@ impl<'a> Tracer<'a> {
     }
 }
 
-enum Output {
+enum TracedColumn {
     /// The column has never been rounded.
     Exact,
     /// The plan has one more column of this name, which has the number in full.
-    Added { plan: Box<LogicalPlan>, name: String, origin: Origin },
+    Added { plan: Box<LogicalPlan>, name: String, origin: Provenance },
 }
 
 fn project(items: Vec<Expr>, input: LogicalPlan) -> Option<LogicalPlan> {
