@@ -1,9 +1,10 @@
-//! An operator that stands above each of DataFusion's joins and does four things.
+//! An operator that stands above each of DataFusion's joins and does five things.
 //!
 //! - It yields now and then. A query can be cancelled, and its thread given to another, only when it yields. Scans
 //!   yield between blocks, but a join can make hours of work out of one block, and DataFusion yields only once in 128
 //!   batches of a leaf. A join that finds no rows is interrupted through its [`condition`].
 //! - It prunes the lists of [`string_buffers`], which would otherwise multiply from one join to the next.
+//! - It merges the [`small_batches`] of a cross join.
 //! - If the join carries arrays, it asks for short batches. A join copies an array once for each row that it matches.
 //! - It keeps a nested-loop join from spilling, since one that does repeats or loses its unmatched rows. Another of these
 //!   operators stands above each input of such a join, lets that input spill again, and compacts its strings.
@@ -11,6 +12,7 @@
 //! It never changes a row, so [`crate::fused`] skips it when it takes over a join.
 
 mod condition;
+mod small_batches;
 mod string_buffers;
 
 use std::fmt;
@@ -104,7 +106,11 @@ impl ExecutionPlan for JoinOutputExec {
             false => context,
         };
         let context = with_spilling(context, !self.input.is::<NestedLoopJoinExec>())?;
-        let steps = condition::in_steps(&*self.input, self.input.execute(partition, context)?, TIME_SLICE);
+        let mut output = self.input.execute(partition, context)?;
+        if self.input.is::<CrossJoinExec>() {
+            output = Box::pin(RecordBatchStreamAdapter::new(self.schema(), small_batches::merge(output)));
+        }
+        let steps = condition::in_steps(&*self.input, output, TIME_SLICE);
         let tidy = if is_join(&*self.input) { string_buffers::prune } else { compact_strings };
         let batches = yield_periodically(steps).filter_map(ready).map(move |batch| tidy(batch?));
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
