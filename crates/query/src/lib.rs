@@ -31,8 +31,8 @@ mod windows;
 pub use self::distributed::Distribution;
 pub use self::engine::{Engine, RowStream};
 pub use self::planner::{
-    AS_ALTERED, LIKE_CLAUSE, MAYBE_TARGET, Overriding, TYPE_FROM_QUERY, TypedRows, copied_query, has_no_data,
-    has_own_call, parse, parse_stored, returns_set, table_named,
+    AS_ALTERED, LIKE_CLAUSE, MAYBE_TARGET, Naming, Overriding, TYPE_FROM_QUERY, TypedRows, copied_query, has_no_data,
+    has_own_call, parse, parse_stored, pin_names, returns_set, table_named,
 };
 pub use self::request::{Query, QueryDescription, QueryScope, ResultColumn, Sql, arrow_schema};
 pub use self::runtime::ParsePermit;

@@ -54,6 +54,7 @@ pub(crate) use self::parameters::describe as describe_parameters;
 pub(crate) use self::relations::{Relations, Sources, names_a_relation};
 pub use self::tree::create_table::{LIKE_CLAUSE, TYPE_FROM_QUERY, has_no_data};
 use self::tree::names;
+pub use self::tree::names::{Naming, pin_names};
 pub use self::tree::parse::{parse, parse_stored};
 pub use self::tree::syntax::{copied_query, table_named};
 pub use self::tree::writes::Overriding;

@@ -41,10 +41,11 @@ use super::checks::{allow, growth, listed};
 use super::decorrelation::MarksLateral;
 use super::dialect::spellings::SessionInputs;
 use super::dialect::{
-    catalog_calls, key_groups, named_windows, namesakes, outer_names, result_names, rows, short_aliases, spellings,
-    times, whole_rows, wildcards, with_names,
+    catalog_calls, key_groups, named_windows, namesakes, outer_names, repeated_names, result_names, rows,
+    short_aliases, spellings, times, whole_rows, wildcards, with_names,
 };
-use super::tree::columns::{MergedType, NameLookup};
+use super::tree::columns::{MergedType, NameLookup, VisibleColumns};
+use super::tree::names::{Naming, pin_names};
 use super::tree::parse::parse_stored;
 use super::tree::syntax::{last_name, name_of};
 use super::typing::instants;
@@ -160,14 +161,19 @@ impl<'a> Relations<'a> {
         namesakes::tell_apart(&mut query, &schema_of)?;
         listed::check_names(&query)?;
         self.names_table_oid.update(|earlier| earlier || names_table_oid(&query));
+        let is_view = !self.open_views.borrow().is_empty();
+        // A stored view keeps the meaning and the names that it had.
+        if !is_view {
+            repeated_names::refuse_ambiguous(&query, self)?;
+        }
         catalog_calls::spell_out(&mut query)?;
         named_windows::keep_aggregation(&mut query, self);
         frames::with_plain_offsets(&mut query, |query| spellings::respell(query, &self.session))?;
-        let is_view = !self.open_views.borrow().is_empty();
         ignored::check(&query, is_view, self)?;
         lookalike_calls::tell_apart(&mut query, self);
         wildcards::spell_out(&mut query, self);
         short_aliases::complete(&mut query, self);
+        let written_names = if is_view { None } else { VisibleColumns::new(self).of_query(&query).ok() };
         result_names::resolve(&mut query, is_view, self)?;
         let may_merge = using::may_merge(&mut query);
         let finish = |mut query: Box<ast::Query>, merged_type| {
@@ -205,7 +211,7 @@ impl<'a> Relations<'a> {
                 }
             }
         }
-        let plan = plan?;
+        let plan = repeated_names::restore(plan?, &written_names.unwrap_or_default())?;
         let is_shared = !is_view && self.statement.keeps_common_tables();
         common_tables::mark(plan, &declared, is_shared, &self.numbers).map_err(from_datafusion)
     }
@@ -298,8 +304,9 @@ impl<'a> Relations<'a> {
         }
         self.open_views.borrow_mut().push(view);
         #[expect(clippy::disallowed_methods, reason = "a view's text was checked when it was printed")]
-        let plan = parse_stored(sql).and_then(query_of).and_then(|(query, _)| {
+        let plan = parse_stored(sql).and_then(query_of).and_then(|(mut query, _)| {
             check_stored_dates(&*query, &self.settings.time_zone)?;
+            pin_names(&mut query, Naming::Stored);
             self.plan(query)
         });
         self.open_views.borrow_mut().pop();

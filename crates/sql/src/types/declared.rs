@@ -73,6 +73,18 @@ pub fn column_type(ty: &DataType) -> Result<ColumnType> {
     })
 }
 
+/// A cast to a wider `NUMERIC` than Silt has is one to the widest with that scale, which fails for a value that it cannot hold.
+pub fn limit_precision(ty: &mut DataType) -> Result<()> {
+    if let DataType::Numeric(digits) | DataType::Decimal(digits) = ty
+        && let ExactNumberInfo::Precision(precision @ 39..) | ExactNumberInfo::PrecisionAndScale(precision @ 39.., _) =
+            digits
+    {
+        *precision = 38;
+        column_type(ty)?;
+    }
+    Ok(())
+}
+
 /// The type of a column that is declared with this name. For plain `NUMERIC`, which Silt lacks, it is the nearest.
 pub fn declared_type(ty: &DataType) -> Result<ColumnType> {
     use DataType::*;

@@ -13,7 +13,7 @@ use silt_core::catalog::{Catalog, Table, View};
 use silt_core::error::SqlState;
 use silt_core::{Error, ErrorKind, RelationName, Result};
 use silt_log::{Ddl, Premise};
-use silt_query::{QueryDescription, ResultColumn};
+use silt_query::{Naming, QueryDescription, ResultColumn, pin_names};
 use silt_sql::stored_dates::check_stored_dates;
 use silt_sql::walk::walk_expressions;
 
@@ -34,6 +34,7 @@ pub(super) async fn create_view(
     refuse(!literal::parameters_in(&create.query).is_empty(), "a parameter in a view")?;
     check_stored_dates(&*create.query, bindings.zone())?;
     let mut query = (*create.query).clone();
+    pin_names(&mut query, Naming::Postgres);
     let described = describe_view(workspace, query.clone(), bindings).await?;
     instants::add_offsets(workspace, &mut query, bindings).await?;
     let catalog = workspace.catalog().await?;

@@ -9,12 +9,12 @@ use datafusion::functions_aggregate::array_agg::array_agg_udaf;
 use datafusion::logical_expr::{self as logical, ExprSchemable};
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, DuplicateTreatment, Expr, Function, FunctionArgumentClause, FunctionArguments, OrderByExpr, Query,
-    SelectItem,
+    SelectItem, Value,
 };
 use silt_sql::functions::aggregates::collected::{JOINED, TOTAL_IN_ORDER};
 use silt_sql::functions::records::RECORD;
 
-use crate::planner::tree::syntax::{arguments, binary, call, derived, last_name, quoted, select_from, string};
+use crate::planner::tree::syntax::{arguments, binary, call, derived, last_name, literal, quoted, select_from, string};
 
 pub(crate) fn respell(function: &mut Function) -> Option<Expr> {
     let FunctionArguments::List(list) = &function.args else { return None };
@@ -47,6 +47,18 @@ pub(crate) fn respell(function: &mut Function) -> Option<Expr> {
         }
         _ => return None,
     })
+}
+
+/// A number in an aggregate's `ORDER BY` is a constant, which sorts nothing. DataFusion would take it for the position of a table's column.
+pub(crate) fn drop_constant_keys(function: &mut Function) {
+    let FunctionArguments::List(list) = &mut function.args else { return };
+    list.clauses.retain_mut(|clause| {
+        let FunctionArgumentClause::OrderBy(keys) = clause else { return true };
+        // With `DISTINCT`, a key must be an argument, so a constant is an error.
+        let is_distinct = list.duplicate_treatment == Some(DuplicateTreatment::Distinct);
+        keys.retain(|key| is_distinct || !matches!(literal(&key.expr), Some(Value::Number(..))));
+        !keys.is_empty()
+    });
 }
 
 /// `ARRAY(query)`, as a subquery that aggregates the query's rows. `workarounds/ordering.rs` keeps their order.

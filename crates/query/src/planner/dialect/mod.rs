@@ -12,6 +12,7 @@ pub(crate) mod outer_names;
 pub(crate) mod quoted_cells;
 mod quoted_conditions;
 mod recursion;
+pub(crate) mod repeated_names;
 pub(crate) mod result_names;
 pub(crate) mod row_in;
 pub(crate) mod rows;

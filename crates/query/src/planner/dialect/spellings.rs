@@ -14,7 +14,7 @@ use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result};
 use silt_sql::long_numbers::{self, FoldedConstant};
 use silt_sql::types::convert::array_items;
-use silt_sql::types::declared::column_type;
+use silt_sql::types::declared::{column_type, limit_precision};
 use silt_sql::types::input::Decimal;
 use silt_sql::walk::walk_mut;
 
@@ -119,7 +119,7 @@ impl VisitorMut for Dialect<'_> {
             None => {}
         }
         if let Expr::Cast { data_type, .. } = expr {
-            flow(drop_schema(data_type))?;
+            flow(normalise_type(data_type))?;
         }
         containers::cast_each_element(expr);
         // A cast that gives the digits to keep may round a number that has more than any `NUMERIC`.
@@ -279,6 +279,7 @@ impl Dialect<'_> {
         if let Some(window) = &mut function.over {
             self.windows.last().expect("a call is in a query").spell_out(window)?;
         }
+        collectors::drop_constant_keys(function);
         let name = last_name(&function.name);
         if let Some(time) = times::respell_call(&name, function, || string(self.session.now(&name)))? {
             return Ok(Some(time));
@@ -323,7 +324,10 @@ impl Dialect<'_> {
             }
             "gen_random_uuid" => Some(cast(call("uuid", []), DataType::Uuid)),
             "mod" => match &mut arguments(function).collect::<Vec<_>>()[..] {
-                [left, right] => Some(binary(take(left), BinaryOperator::Modulo, take(right))),
+                [left, right] => {
+                    [&mut **left, &mut **right].into_iter().for_each(narrow);
+                    Some(binary(take(left), BinaryOperator::Modulo, take(right)))
+                }
                 _ => None,
             },
             "coalesce" | "nullif" | "greatest" | "least" => {
@@ -470,13 +474,14 @@ fn numeric(text: &str) -> Result<Expr> {
     Ok(cast(string(text), DataType::Numeric(ExactNumberInfo::PrecisionAndScale(precision.into(), scale.into()))))
 }
 
-/// Every type is in `pg_catalog` or `information_schema`, and the parser knows them only by their bare names.
-fn drop_schema(ty: &mut DataType) -> Result<()> {
+/// Gives a type the one spelling that later passes know. Every type is in `pg_catalog` or `information_schema`,
+/// and the parser knows them only by their bare names.
+fn normalise_type(ty: &mut DataType) -> Result<()> {
     match ty {
         // The size is no part of an array's type.
         DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, size)) => {
             *size = None;
-            drop_schema(item)?;
+            normalise_type(item)?;
         }
         DataType::Custom(name, modifiers)
             if !modifiers.is_empty() && (name.0.len() > 1 || last_name(name) == "bpchar") =>
@@ -490,7 +495,7 @@ fn drop_schema(ty: &mut DataType) -> Result<()> {
         }
         _ => {}
     }
-    Ok(())
+    limit_precision(ty)
 }
 
 /// The name of the type, or of its elements, if that is `regclass` or one of its like.
@@ -513,7 +518,7 @@ fn item_type(ty: &DataType) -> Option<ColumnType> {
 
 /// Casts to types that Arrow cannot tell from others become calls.
 fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<Expr>> {
-    drop_schema(ty)?;
+    normalise_type(ty)?;
     let alias = oid_alias(ty);
     Ok(match ty {
         // The number of dimensions is no part of an array's type.

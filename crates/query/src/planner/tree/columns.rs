@@ -87,7 +87,7 @@ impl<'a> VisibleColumns<'a> {
         self.common_tables.last().into_iter().flatten().map(|(_, names)| &names[..])
     }
 
-    fn of_query(&mut self, query: &Query) -> Result<Vec<String>> {
+    pub fn of_query(&mut self, query: &Query) -> Result<Vec<String>> {
         let level = self.common_tables.len();
         let entered = self.enter(query);
         let mut body = &*query.body;

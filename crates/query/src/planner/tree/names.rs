@@ -5,13 +5,51 @@
 //! also gets a suffix that the client never sees.
 
 use std::collections::HashSet;
+use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{AccessExpr, DataType, Expr, Select, SelectItem, SetExpr, TrimWhereField};
+use datafusion::sql::sqlparser::ast::{
+    AccessExpr, ArrayElemTypeDef, DataType, ExactNumberInfo, Expr, Query, Select, SelectItem, SetExpr, TimezoneInfo,
+    TrimWhereField, VisitorMut,
+};
+use silt_sql::walk::walk_mut;
 
 use super::syntax::{last_name, name_of, quoted, take};
 
 const SUFFIX_MARK: char = '\u{1f}';
 const NAMELESS: &str = "?column?";
+
+/// How an item that has no alias is named.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Naming {
+    Postgres,
+    /// The columns of a stored view keep the names that they had in data version 12, which got some casts and `CASE`s wrong.
+    Stored,
+}
+
+/// Gives an alias to each item whose name depends on the [`Naming`], so that it no longer does.
+pub fn pin_names(query: &mut Query, naming: Naming) {
+    struct Pinner(Naming);
+    impl VisitorMut for Pinner {
+        type Break = ();
+
+        fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+            for item in &mut select.projection {
+                if let SelectItem::UnnamedExpr(expr) = item
+                    && depends_on_naming(expr)
+                {
+                    let alias = quoted(of_expr(expr, self.0).into_name());
+                    *item = SelectItem::ExprWithAlias { expr: take(expr), alias };
+                }
+            }
+            ControlFlow::Continue(())
+        }
+    }
+    let _ = walk_mut(query, &mut Pinner(naming));
+}
+
+fn depends_on_naming(expr: &Expr) -> bool {
+    of_expr(expr, Naming::Postgres).into_name() != of_expr(expr, Naming::Stored).into_name()
+}
 
 /// A column's name without its suffix.
 pub(crate) fn shown(name: &str) -> &str {
@@ -36,7 +74,9 @@ pub(crate) fn name_columns(select: &mut Select) {
             SelectItem::ExprWithAlias { expr, .. } => (expr, false),
             _ => continue,
         };
-        let may_be_in_wildcard = has_wildcard && is_unnamed && is_column(without_casts(expr));
+        // The suffix is dropped again by `dialect/wildcards.rs`, if the wildcard has no such column.
+        let may_be_in_wildcard =
+            has_wildcard && is_unnamed && (is_column(without_casts(expr)) || depends_on_naming(expr));
         let repeats = !taken.insert(name.clone()) || may_be_in_wildcard;
         if repeats || (is_unnamed && !is_column(expr)) {
             let alias = quoted(if repeats { repeated(&name, index) } else { name });
@@ -47,7 +87,7 @@ pub(crate) fn name_columns(select: &mut Select) {
 
 /// An item whose result column has this name. A column that has it already needs no alias.
 pub(crate) fn item(expr: Expr, name: String) -> SelectItem {
-    if is_column(&expr) && of_expr(&expr).as_ref() == Some(&name) {
+    if is_column(&expr) && of_expr(&expr, Naming::Postgres).into_name() == name {
         return SelectItem::UnnamedExpr(expr);
     }
     SelectItem::ExprWithAlias { expr, alias: quoted(name) }
@@ -56,7 +96,7 @@ pub(crate) fn item(expr: Expr, name: String) -> SelectItem {
 /// The name of an item's result column, or `None` if the item is a wildcard.
 pub(crate) fn of_item(item: &SelectItem) -> Option<String> {
     match item {
-        SelectItem::UnnamedExpr(expr) => Some(of_expr(expr).unwrap_or_else(|| NAMELESS.to_owned())),
+        SelectItem::UnnamedExpr(expr) => Some(of_expr(expr, Naming::Postgres).into_name()),
         SelectItem::ExprWithAlias { alias, .. } => Some(name_of(alias)),
         _ => None,
     }
@@ -73,31 +113,57 @@ fn without_casts(expr: &Expr) -> &Expr {
     }
 }
 
-fn of_expr(expr: &Expr) -> Option<String> {
+/// What an expression is called.
+enum Name {
+    None,
+    /// The name of a type, or `case`. A cast around it replaces it.
+    Weak(String),
+    Strong(String),
+}
+
+impl Name {
+    fn into_name(self) -> String {
+        match self {
+            Self::None => NAMELESS.to_owned(),
+            Self::Weak(name) | Self::Strong(name) => name,
+        }
+    }
+}
+
+fn of_expr(expr: &Expr, naming: Naming) -> Name {
+    let is_stored = naming == Naming::Stored;
     let word = match expr {
-        Expr::Identifier(ident) => return Some(name_of(ident)),
-        Expr::CompoundIdentifier(idents) => return idents.last().map(name_of),
-        Expr::Function(function) => return Some(last_name(&function.name)),
+        Expr::Identifier(ident) => return Name::Strong(name_of(ident)),
+        Expr::CompoundIdentifier(idents) => return idents.last().map(name_of).map_or(Name::None, Name::Strong),
+        Expr::Function(function) => return Name::Strong(last_name(&function.name)),
         Expr::CompoundFieldAccess { access_chain, .. }
             if let Some(field) = access_chain.iter().rev().find_map(field_name) =>
         {
-            return Some(field);
+            return Name::Strong(field);
         }
         Expr::Nested(inner) | Expr::Collate { expr: inner, .. } | Expr::CompoundFieldAccess { root: inner, .. } => {
-            return of_expr(inner);
+            return of_expr(inner, naming);
         }
-        Expr::Cast { expr, data_type, .. } => return of_expr(without_casts(expr)).or(Some(of_type(data_type))),
-        Expr::TypedString(typed) => return Some(of_type(&typed.data_type)),
-        Expr::Subquery(query) => match &*query.body {
-            SetExpr::Select(select) => return of_item(select.projection.first()?),
-            _ => return None,
-        },
-        Expr::Case { else_result: Some(otherwise), .. } if is_column(otherwise) => return of_expr(otherwise),
-        Expr::Case { .. } => "case",
+        Expr::Cast { expr, data_type, .. } => {
+            return match of_expr(without_casts(expr), naming) {
+                name @ Name::Strong(_) => name,
+                name @ Name::Weak(_) if is_stored => name,
+                _ => Name::Weak(of_type(data_type, naming)),
+            };
+        }
+        Expr::TypedString(typed) => return Name::Weak(of_type(&typed.data_type, naming)),
+        Expr::Interval(_) => return Name::Weak("interval".to_owned()),
+        Expr::Subquery(query) => return of_subquery(&query.body, naming),
+        Expr::Case { else_result, .. } => {
+            let otherwise = else_result.as_ref().filter(|otherwise| !is_stored || is_column(otherwise));
+            return match otherwise.map(|otherwise| of_expr(otherwise, naming)) {
+                Some(name @ Name::Strong(_)) => name,
+                _ => Name::Weak("case".to_owned()),
+            };
+        }
         Expr::Exists { negated: false, .. } => "exists",
         Expr::Array(_) => "array",
         Expr::Tuple(_) => "row",
-        Expr::Interval(_) => "interval",
         Expr::Extract { .. } => "extract",
         Expr::Substring { shorthand: true, .. } => "substr",
         Expr::Substring { .. } => "substring",
@@ -109,16 +175,38 @@ fn of_expr(expr: &Expr) -> Option<String> {
         Expr::Trim { trim_where: Some(TrimWhereField::Leading), .. } => "ltrim",
         Expr::Trim { trim_where: Some(TrimWhereField::Trailing), .. } => "rtrim",
         Expr::Trim { .. } => "btrim",
-        _ => return None,
+        _ => return Name::None,
     };
-    Some(word.to_owned())
+    Name::Strong(word.to_owned())
+}
+
+fn of_subquery(body: &SetExpr, naming: Naming) -> Name {
+    match body {
+        SetExpr::Select(select) => match select.projection.first() {
+            Some(SelectItem::UnnamedExpr(expr)) => Name::Strong(of_expr(expr, naming).into_name()),
+            item => item.and_then(of_item).map_or(Name::None, Name::Strong),
+        },
+        SetExpr::SetOperation { left, .. } if naming == Naming::Postgres => of_subquery(left, naming),
+        SetExpr::Query(query) if naming == Naming::Postgres => of_subquery(&query.body, naming),
+        _ => Name::None,
+    }
 }
 
 fn field_name(access: &AccessExpr) -> Option<String> {
     if let AccessExpr::Dot(Expr::Identifier(name)) = access { Some(name_of(name)) } else { None }
 }
 
-fn of_type(ty: &DataType) -> String {
+fn of_type(ty: &DataType, naming: Naming) -> String {
+    match ty {
+        _ if naming == Naming::Stored => {}
+        DataType::Char(_) | DataType::Character(_) => return "bpchar".to_owned(),
+        DataType::Float(ExactNumberInfo::Precision(..=24)) => return "float4".to_owned(),
+        DataType::Timestamp(_, TimezoneInfo::WithTimeZone) => return "timestamptz".to_owned(),
+        DataType::Time(_, TimezoneInfo::WithoutTimeZone) => return "time".to_owned(),
+        DataType::Array(ArrayElemTypeDef::SquareBracket(item, _)) => return of_type(item, naming),
+        DataType::Custom(name, _) => return last_name(name),
+        _ => {}
+    }
     let spelled = ty.to_string().to_lowercase();
     let short = match spelled.split(['(', '[']).next().unwrap_or_default() {
         "boolean" => "bool",
@@ -134,4 +222,22 @@ fn of_type(ty: &DataType) -> String {
         other => other,
     };
     short.to_owned()
+}
+
+#[cfg(test)]
+mod tests {
+    use datafusion::sql::sqlparser::ast::Statement;
+
+    use super::*;
+    use crate::planner::tree::parse::parse_stored;
+
+    #[test]
+    #[expect(clippy::disallowed_methods, reason = "the text is fixed")]
+    fn a_stored_view_keeps_the_names_that_its_columns_had() {
+        let sql = "SELECT CASE WHEN a THEN 0 ELSE sum(b) END, DATE '2020-01-01'::text, 'a'::char(2), b::text FROM t";
+        let Statement::Query(mut query) = parse_stored(sql).unwrap() else { panic!("it is a query") };
+        pin_names(&mut query, Naming::Stored);
+        let names = Vec::from_iter(query.body.as_select().unwrap().projection.iter().filter_map(of_item));
+        assert_eq!(names, ["case", "date", "char", "b"]);
+    }
 }

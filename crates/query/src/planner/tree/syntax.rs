@@ -203,14 +203,18 @@ pub(crate) fn outcome(flow: ControlFlow<Error>) -> Result<()> {
 /// A small integer is an `INT` in PostgreSQL, and a `BIGINT` in DataFusion. This is applied only where the type
 /// shows, because elsewhere (`ORDER BY 1`, `lag(x, 2)`) DataFusion wants a bare number.
 pub(crate) fn narrow(expr: &mut Expr) {
-    let (sign, digits) = match &*expr {
-        Expr::UnaryOp { op: UnaryOperator::Minus, expr } => (-1, literal(expr)),
-        expr => (1, literal(expr)),
-    };
-    if let Some(Value::Number(digits, _)) = digits
-        && digits.parse::<i64>().is_ok_and(|value| i32::try_from(sign * value).is_ok())
-    {
+    if integer_in(expr).is_some_and(|value| i32::try_from(value).is_ok()) {
         *expr = cast(take(expr), DataType::Int(None));
+    }
+}
+
+/// The value of an integer that is written with any signs and parentheses.
+fn integer_in(expr: &Expr) -> Option<i64> {
+    match expr {
+        Expr::Nested(inner) | Expr::UnaryOp { op: UnaryOperator::Plus, expr: inner } => integer_in(inner),
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr } => integer_in(expr)?.checked_neg(),
+        _ if let Some(Value::Number(digits, _)) = literal(expr) => digits.parse().ok(),
+        _ => None,
     }
 }
 

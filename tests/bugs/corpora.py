@@ -1,0 +1,146 @@
+"""What a second run of other projects' test files showed (K-90 to K-98)."""
+
+from known import agree, both, sql_case
+
+TABLES = (
+    "CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT)",
+    "INSERT INTO t VALUES (1, 1, 30), (2, 2, 20), (3, 3, 11)",
+    "CREATE TABLE u (id INT PRIMARY KEY, a INT, c INT)",
+    "INSERT INTO u VALUES (1, 5, 7), (2, 2, 10)",
+)
+JOIN = "t JOIN u ON t.id = u.id"
+
+
+def answers_alike(*queries, set_up=()):
+    silt, postgres = both(*TABLES, *set_up)
+    for query in queries:
+        postgres.execute(query)  # The control: the query is valid.
+    agree(silt, postgres, *queries)
+
+
+def columns_alike(*queries, set_up=()):
+    """The results have PostgreSQL's names and types, and its rows in its order."""
+
+    def described(db, query):
+        cursor = db.execute(query)
+        return [(column.name, column.type_code) for column in cursor.description], cursor.fetchall()
+
+    silt, postgres = both(*TABLES, *set_up)
+    for query in queries:
+        found, right = described(silt, query), described(postgres, query)
+        assert found == right, f"{query} gave {found}, and PostgreSQL {right}"
+
+
+@sql_case
+def a_column_beside_a_wildcard_keeps_its_name():
+    """K-90."""
+    answers_alike(
+        f"SELECT id, EXISTS (SELECT 1 FROM (SELECT t.*, u.c FROM {JOIN}) q WHERE c = 7) FROM u ORDER BY 1",
+        f"SELECT c FROM (SELECT t.*, c FROM {JOIN}) q ORDER BY 1",
+        f"SELECT q.c FROM (SELECT t.*, u.c::text FROM {JOIN}) q ORDER BY 1",
+        f"SELECT c FROM (SELECT t.*, u.c FROM ({JOIN})) q ORDER BY 1",
+        f"WITH p AS (SELECT t.*, u.c FROM {JOIN}), q AS (SELECT p.*, c FROM p) SELECT * FROM q ORDER BY 1",
+        "WITH q AS (SELECT t.*, c FROM t JOIN u USING (id)) SELECT c, count(*) FROM q GROUP BY c ORDER BY c",
+        f"SELECT t.*, u.c::text FROM {JOIN} ORDER BY c",
+        f"SELECT t.*, u.a, t.b FROM {JOIN} ORDER BY 1",
+        "SELECT c FROM v ORDER BY c",
+        set_up=[f"CREATE VIEW v AS SELECT t.*, u.c FROM {JOIN}"],
+    )
+
+
+@sql_case
+def a_cast_to_a_wide_numeric_keeps_its_fraction():
+    """K-91."""
+    answers_alike(
+        "SELECT abs(x), floor(x), round(x, 1) FROM (SELECT 125.55::numeric(40, 2) AS x) q",
+        "SELECT sum(abs(CAST(a * 1.25 AS decimal(65, 30)))) FROM t",
+        "SELECT 125.555::numeric(1000, 2), ARRAY[1.25]::numeric(40, 1)[]",
+    )
+
+
+@sql_case
+def a_number_in_the_order_of_an_aggregate_is_no_position():
+    """K-92."""
+    answers_alike(
+        "SELECT array_agg(a ORDER BY 1, b), string_agg(a::text, ',' ORDER BY 1, b) FROM t",
+        "SELECT jsonb_agg(a ORDER BY 2, a DESC) FROM t",
+        "SELECT count(a ORDER BY 0), array_agg(a ORDER BY 1.5, b) FROM t",
+    )
+
+
+@sql_case
+def a_name_that_a_subquery_has_twice_is_ambiguous():
+    """K-93."""
+    uses = ["a FROM q", "q.a FROM q", "c FROM q WHERE a = 5", "c FROM q ORDER BY a", "1 FROM q GROUP BY a"]
+    uses += ["1 FROM q JOIN t ON q.a = t.a", "b AS a FROM q ORDER BY a", "t.a, (SELECT max(a) FROM u) FROM q JOIN t USING (b) ORDER BY 1"]
+    queries = [f"WITH q AS (SELECT * FROM {JOIN}) SELECT {use}" for use in uses]
+    agree(*both(*TABLES), *queries, f"SELECT a FROM (SELECT t.a, u.a FROM {JOIN}) q")
+
+
+@sql_case
+def results_that_share_a_name_are_shown_with_it():
+    """K-93."""
+    columns_alike(
+        f"SELECT * FROM (SELECT * FROM {JOIN}) q ORDER BY c DESC",
+        f"SELECT * FROM {JOIN} UNION SELECT * FROM {JOIN} ORDER BY c DESC",
+    )
+
+
+@sql_case
+def a_case_and_a_cast_have_the_names_of_postgresql():
+    """K-94."""
+    case = "CASE WHEN a = 1 THEN 0 ELSE b::int END"
+    columns_alike(
+        f"SELECT {case} FROM t ORDER BY b",
+        f"SELECT * FROM (SELECT *, {case} FROM t) q ORDER BY 1",
+        "SELECT CASE WHEN false THEN 0 ELSE sum(b) END, DATE '2020-01-01'::text, 'a'::char(2) FROM t",
+        "SELECT (SELECT 1 AS k UNION SELECT 1), (CASE WHEN true THEN 1 END)::text",
+        "SELECT * FROM v ORDER BY 1",
+        set_up=[f"CREATE VIEW v AS SELECT {case} FROM t ORDER BY b LIMIT 2"],
+    )
+
+
+@sql_case
+def a_small_integer_with_a_sign_or_in_mod_is_an_int():
+    """K-95."""
+    columns_alike(
+        "SELECT to_hex(a * (-1)), to_hex(mod(-a, 2)), mod(a, 2), (-1), +1, least((3), (-1)) FROM t ORDER BY id",
+        "SELECT sum(a * (2)), sum(a * +2) FROM t",
+    )
+
+
+@sql_case
+def a_cross_join_of_a_long_series_and_two_short_ones_fits_in_memory():
+    """K-96."""
+    answers_alike("SELECT sum(a + b + c) FROM generate_series(1, 20000) a, generate_series(1, 5) b, generate_series(1, 5) c")
+
+
+@sql_case
+def more_rare_syntax_is_answered():
+    """K-97."""
+    answers_alike(
+        "SELECT ((SELECT 2) UNION SELECT 2)",
+        "SELECT id FROM t WHERE id = ANY ((SELECT 1) UNION (SELECT 1))",
+        "SELECT (VALUES (1))",
+        "SELECT b FROM t ORDER BY b FETCH FIRST 2 ROWS ONLY OFFSET 1",
+        "SELECT count(*) FROM t GROUP BY GROUPING SETS (GROUPING SETS (()))",
+        "SELECT * FROM ROWS FROM (generate_series(1, 1), generate_series(3, 3))",
+        "SELECT j.id FROM t JOIN u USING (id) AS j ORDER BY 1",
+        "SELECT 'a' LIKE 'a' ESCAPE a::text FROM t",
+        "SELECT string_agg(DISTINCT a::text, b::text) FROM t WHERE id = 1",
+        "SELECT count(*) FROM t JOIN u ON 'true'",
+    )
+
+
+@sql_case
+def more_rare_values_are_those_of_postgresql():
+    """K-98."""
+    columns_alike("SELECT max(1), (SELECT * FROM (SELECT 1 AS z) q)")
+
+
+@sql_case
+def rare_arguments_that_postgresql_refuses_are_refused():
+    """K-98."""
+    silt, postgres = both(*TABLES)
+    queries = ["SELECT ''::varchar(0)", "SELECT 1::float(0)", "SELECT lead('a', 1, 2) OVER ()"]
+    agree(silt, postgres, *queries)
