@@ -36,8 +36,11 @@ def derived_tests():
 
 
 @pytest.fixture(scope="class")
-def test_data_dir(request):
+def test_data_dir(request, tmp_path_factory):
     """The library's own files, which it expects to find beside the test."""
+    # A test of seeds makes this folder itself, and fails if the run on the other server has just made it.
+    if request.cls.folder == "simple_seed":
+        return str(tmp_path_factory.mktemp("seeds") / "data")
     return str(LIBRARY / request.cls.folder / "data")
 
 
