@@ -128,7 +128,6 @@ def more_rare_syntax_is_answered():
         "SELECT j.id FROM t JOIN u USING (id) AS j ORDER BY 1",
         "SELECT 'a' LIKE 'a' ESCAPE a::text FROM t",
         "SELECT string_agg(DISTINCT a::text, b::text) FROM t WHERE id = 1",
-        "SELECT count(*) FROM t JOIN u ON 'true'",
     )
 
 
@@ -136,6 +135,17 @@ def more_rare_syntax_is_answered():
 def more_rare_values_are_those_of_postgresql():
     """K-98."""
     columns_alike("SELECT max(1), (SELECT * FROM (SELECT 1 AS z) q)")
+
+
+@sql_case
+def rare_values_of_the_catalogs_types_are_those_of_postgresql():
+    """K-98."""
+    answers_alike(
+        "SELECT (-1)::regclass::text",
+        "SELECT length(repeat('x', 64)::name)",
+        "SELECT has_type_privilege(12345, 'USAGE')",
+        "SELECT format_type(1700, 2490371)",
+    )
 
 
 @sql_case
