@@ -177,6 +177,15 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [K-57: A cast to `JSONB[]` or `JSON[]` gave an array of texts](bugs/k-57-cast-to-an-array-of-json.md)
 - [K-58, K-59: Patterns had other cases and classes of letters, and `TRIM` forgot its side](bugs/k-58-cases-of-letters-and-trim.md)
 - [K-75, K-77: A `BPCHAR` column lost its trailing spaces](bugs/k-75-bpchar-column-lost-its-spaces.md)
+- [K-90: A column that is selected beside `t.*` loses its name](bugs/k-90-a-column-beside-a-wildcard.md)
+- [K-91: A cast to a `NUMERIC` of over 38 digits loses its fraction in a function](bugs/k-91-a-cast-to-a-wide-numeric.md)
+- [K-92: A number in an aggregate's `ORDER BY` is taken for a position](bugs/k-92-a-number-in-the-order-of-an-aggregate.md)
+- [K-93: A name that a subquery has twice means the first column, and the second is renamed](bugs/k-93-a-subquery-has-a-name-twice.md)
+- [K-94: Some `CASE`s and casts have other names than in PostgreSQL, which can change an order](bugs/k-94-the-names-of-cases-and-casts.md)
+- [K-95: `(-1)`, `+1` and the numbers in `mod` are `BIGINT`s](bugs/k-95-a-signed-integer-is-a-bigint.md)
+- [K-96: A cross join of three small series runs out of memory](bugs/k-96-small-batches-of-a-cross-join.md)
+- [K-97: More rare syntax fails (open)](bugs/k-97-more-rare-syntax.md)
+- [K-98: A few rare results have another type or name, and a few bad arguments are accepted (open)](bugs/k-98-more-rare-values.md)
 - [L-2: One commit of many upserts stops the log for a minute](bugs/l-2-many-read-sets-stall-the-log.md)
 - [L-3, D-3, A-8: A node with the wrong store joins, and takes rows with it](bugs/l-3-wrong-store.md)
 - [L-4, A-3: A log that has gone back starts without a word](bugs/l-4-log-goes-back.md)
@@ -290,7 +299,7 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [S-50, S-51: Rare forms from other projects' tests](bugs/s-50-rare-forms-of-other-projects-tests.md)
 - [S-52: `IN` tests the subquery's own column in place of the outer one](bugs/s-52-in-tests-the-inner-column.md)
 - [S-70: A column beside a wildcard loses its name](bugs/s-70-a-column-beside-a-wildcard-loses-its-name.md)
-- [S-71: A name that a subquery repeats gets a number (open)](bugs/s-71-a-repeated-name-gets-a-number.md)
+- [S-71: A name that a subquery repeats gets a number](bugs/s-71-a-repeated-name-gets-a-number.md)
 - [W-1, L-1: Two copies of a migration empty a table](bugs/w-1-migration-empties-table.md)
 - [W-2: Rows are committed under another schema](bugs/w-2-rows-under-another-schema.md)
 - [W-3, A-5: A write with RETURNING commits, and then reports an error](bugs/w-3-error-after-commit.md)

@@ -5,7 +5,7 @@ with a `WITH` query or a view. If an outer query had a column `c`, that was read
 
 **The cause.** Results are named before the tables' columns can be listed. A column beside a wildcard was always given a hidden suffix, in case the wildcard had that name too.
 
-**The fix.** `dialect/wildcards.rs`, which came with the fix of S-51, lists the results, and takes the suffix away unless another of them has the name.
+**The fix.** This is [S-70](s-70-a-column-beside-a-wildcard-loses-its-name.md), which was found at the same time. `dialect/wildcards.rs` lists the results, and takes the suffix away unless another of them has the name.
 
 **The test.** `corpora.a_column_beside_a_wildcard_keeps_its_name`.
 
