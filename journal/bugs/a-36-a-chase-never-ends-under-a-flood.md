@@ -9,12 +9,13 @@ They count as read once they are on disk, so writers are not throttled for the r
 
 A node that restarts had the same loop in `rebuild_all`, and the simulation shows that it stayed `starting` too.
 
-**Fix.** The copy is replayed in rounds, each of which takes what came during the last. When a round is not a quarter shorter than the last, the copy ends. The node's lag then shows, so flow control throttles writers.
+**Fix.** The copy is replayed in rounds of up to 16 files. When more than three files have come for every four that a round has replayed, the copy ends. The node's lag then shows, so flow control throttles writers.
 From then on the node counts as received only what the rebuild replays or reads. So it is not given up while it replays, and writers get half of the rebuild's speed.
 
 **Considered.** The chaser could skip the batches of other tables, or share those that the first dispatcher has kept. Neither would help a tablet of the flooded table, or a restart.
 
 **Cost.** While such a rebuild lasts, writers may be throttled and checkpoints wait for it. It may end with a pause of the node's other tablets, as a chase over a full link already did, and their readers then use the other replica.
 
-**Tests.** `slow_links::a_rebuild_ends_under_a_load_that_is_faster_than_its_replay` in the simulation, for a move and for a restart. Neither ended in 300 s without the fix, and they take 80 s and 60 s with it.
-The case of A-36 shows the bug only if the writer is fast enough.
+**Tests.** `slow_links::a_rebuild_ends_under_a_load_that_is_faster_than_its_replay` in the simulation, for a move and for a restart. Neither ended in 300 s without the fix, and both do with it.
+The case of A-36 shows the bug only if the writer is fast enough. On a machine with three times as much work as cores, the nodes came up after about 30 to 50 s of the 60 that it allows.
+Once in 14 runs, with unoptimized delta nodes, they did not, and no logs were kept of that run. So the case now runs alone.

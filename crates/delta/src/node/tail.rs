@@ -40,6 +40,8 @@ const MAX_FILES: usize = 2048;
 const RELAYED_FILE_BYTES: u64 = 4 << 20;
 const RELAYED_FILE_INTERVAL: Duration = Duration::from_millis(500);
 const RELAYED_PAGES_IN_MEMORY: usize = 4;
+/// The speed of a replay is judged at least this often.
+const MAX_FILES_IN_ROUND: usize = 16;
 
 /// Consecutive records, and the LSN that they reach.
 type TailPage = (Vec<Record>, Lsn);
@@ -189,8 +191,8 @@ fn last_checkpoint(log: &impl LogFeed) -> (Option<Checkpoint>, Lsn) {
     (checkpoint, lsn)
 }
 
-/// Replays a copy that is still growing, in rounds, each of which takes what came during the last. If a round is not clearly
-/// shorter than the last, it ends the copy. The node's lag then shows, and writers are slowed to the speed of the replay.
+/// Replays a copy that is still growing, in rounds. It ends the copy if more than three files have come for every four
+/// that a round has replayed. The node's lag then shows, and writers are slowed to the speed of the replay.
 ///
 /// `after_file` is told whether the copy has ended.
 async fn replay_while_gaining(
@@ -202,10 +204,12 @@ async fn replay_while_gaining(
     let (mut most_files, mut left_in_round) = (usize::MAX, 0);
     while has_room(node).await && !files.is_empty() {
         if left_in_round == 0 {
-            left_in_round = files.len();
-            if left_in_round > std::mem::replace(&mut most_files, left_in_round * 3 / 4) {
+            let backlog = files.len();
+            if backlog > most_files {
                 files.close();
             }
+            left_in_round = backlog.min(MAX_FILES_IN_ROUND);
+            most_files = backlog - left_in_round.div_ceil(4);
         }
         let Ok(file) = files.try_recv() else { break };
         left_in_round -= 1;
