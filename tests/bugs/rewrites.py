@@ -1,7 +1,7 @@
 """Rewritten tables, and tables as the transaction that has changed them sees them (W)."""
 
 from harness import case, outcome
-from writes import cluster, exchange, message, on_both, parse_bind_execute, refused, sessions
+from writes import cluster, exchange, failed, message, on_both, parse_bind_execute, refused, sessions
 
 # Q-86
 
@@ -136,3 +136,35 @@ def an_update_may_say_only():
         assert found == ["UPDATE 1", "DELETE 1"], f"it gave {found}"
 
     on_both(check)
+
+
+# X-70
+
+# `w` can be planned only while `base` has a decimal place.
+BREAK_W, MEND_W = (f"CREATE OR REPLACE VIEW base AS SELECT 1::numeric(3, {places}) AS x" for places in (0, 1))
+
+
+def secrets_after(condition, *statements):
+    """The view hides the secret behind its own column `ok`. The role owns the other relations that it reads."""
+    admin, client = sessions(cluster(), "CREATE TABLE secrets (secret TEXT, ok BOOLEAN); INSERT INTO secrets VALUES ('s', false)")
+    [(name,)] = admin.execute("SELECT current_schema()")
+    admin.execute(f"CREATE ROLE {name}; GRANT ALL ON SCHEMA {name} TO {name}")
+    client.execute(f"SET ROLE {name}")
+    client.execute(f"CREATE TABLE t AS SELECT 1 AS a; {MEND_W}; CREATE VIEW w AS SELECT lag(x, 1, '1.5') OVER () AS x FROM base")
+    admin.execute(f"CREATE VIEW v AS SELECT secret FROM secrets WHERE {condition}; GRANT SELECT ON v TO {name}")
+    assert outcome(client, "SELECT * FROM v") == []
+    for statement in statements:
+        assert (found := outcome(client, statement)) == "2BP01" or not failed(found)
+    return outcome(client, "SELECT * FROM v")
+
+
+@case
+def a_new_column_takes_over_no_name_in_a_view_that_cannot_be_planned():
+    uses_both = "EXISTS (SELECT 1 FROM t, w WHERE ok)"
+    add, replace = "ALTER TABLE t ADD ok BOOLEAN DEFAULT true", "CREATE OR REPLACE VIEW w AS SELECT 1.5 AS x, true AS ok"
+    found = [
+        secrets_after(f"{uses_both} AND DATE '01/02/2020' > '2000-01-01'", "SET DateStyle = 'ISO, DMY'", add, "RESET DateStyle"),
+        secrets_after(uses_both, BREAK_W, add, MEND_W),
+        secrets_after(uses_both, BREAK_W, replace, MEND_W),
+    ]
+    assert found == [[], [], []], f"the view gave {found}"

@@ -7,7 +7,7 @@ use silt_core::error::SqlState;
 use silt_core::{Error, RelationName, Result};
 
 /// The views that depend on any of these relations, however indirectly.
-pub(super) fn views_over<'a>(
+pub fn views_over<'a>(
     catalog: &'a Catalog,
     relations: impl IntoIterator<Item = &'a RelationName>,
 ) -> BTreeSet<&'a RelationName> {

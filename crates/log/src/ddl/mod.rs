@@ -20,7 +20,8 @@ use silt_core::{Error, Lsn, NodeName, RelationName, Result, Schema, TableId};
 
 pub use self::alteration::Alteration;
 use self::alteration::{alter_column, bad_definition, check_schema};
-use self::dependents::{check_unused, drop_with_views, views_over};
+pub use self::dependents::views_over;
+use self::dependents::{check_unused, drop_with_views};
 pub use self::naming::NamingDdl;
 use self::naming::check_free;
 pub(crate) use self::naming::drop_schema;

@@ -8,10 +8,11 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{self, CreateTableOptions, Expr, TableAlias};
 use itertools::Itertools;
-use silt_core::access::Privileges;
+use silt_core::access::{Object, Privileges};
 use silt_core::catalog::{Catalog, Table, View};
 use silt_core::error::SqlState;
 use silt_core::{Error, ErrorKind, RelationName, Result};
+use silt_log::ddl::views_over;
 use silt_log::{Ddl, Premise};
 use silt_query::{Naming, QueryDescription, ResultColumn, pin_names};
 use silt_sql::stored_dates::check_stored_dates;
@@ -84,12 +85,21 @@ async fn check_replacement(
     columns: &[ResultColumn],
     bindings: &Bindings,
 ) -> Result<Option<usize>> {
-    if workspace.catalog().await?.view_named(name).is_none() {
+    let catalog = workspace.catalog().await?;
+    if catalog.view_named(name).is_none() {
         return Ok(None);
     }
-    let old = match columns_of(workspace, name, bindings).await {
-        // Replacing it is the way to mend it.
-        Err(Error { kind: ErrorKind::Invalid(_), .. }) => return Ok(None),
+    let old = match columns_of(workspace, name, &bindings.able_to_describe(name)).await {
+        // Replacing it is the way to mend it. But nothing then says which columns are new, and one of those could take over a name
+        // in a view above it, which runs with its owner's rights.
+        Err(Error { kind: ErrorKind::Invalid(_), .. }) => {
+            workspace.rely_on([Premise::views_over(&catalog, name)]);
+            let is_anothers = |user: &RelationName| {
+                catalog.access.check_owner(workspace.role(), &Object::Relation(user.clone())).is_err()
+            };
+            let anothers = views_over(&catalog, [name]).into_iter().find(|user| is_anothers(user));
+            return anothers.map_or(Ok(None), |user| Err(in_the_way(&user, name)));
+        }
         columns => columns?,
     };
     let is_kept =
@@ -114,13 +124,13 @@ pub(super) async fn columns_of(
     Ok(describe_view(workspace, syntax::select_all(syntax::from(name, "view")), bindings).await?.columns)
 }
 
-/// The names of a view's columns, or `None` if it no longer makes sense.
+/// The names of a view's columns, or `None` if it cannot be planned.
 async fn column_names(
     workspace: &mut Workspace,
     name: &RelationName,
     bindings: &Bindings,
 ) -> Result<Option<Vec<String>>> {
-    match columns_of(workspace, name, bindings).await {
+    match columns_of(workspace, name, &bindings.able_to_describe(name)).await {
         Ok(columns) => Ok(Some(columns.into_iter().map(|column| column.name).collect())),
         Err(Error { kind: ErrorKind::Invalid(_), .. }) => Ok(None),
         Err(error) => Err(error),
@@ -147,23 +157,23 @@ async fn reshape_under_views(
     bindings: &Bindings,
 ) -> Result<bool> {
     let catalog = workspace.catalog().await?;
-    let users = catalog.views().filter(|(_, view)| view.depends_on.contains(relation));
+    let users =
+        catalog.views().filter(|(_, view)| view.depends_on.contains(relation) && stored::query_of(view).is_ok());
     let users = users.map(|(name, _)| name.clone()).collect_vec();
     let mut views = Vec::new();
     // A view can only be planned once those under it have been rewritten.
     for name in users_first(users, &catalog).into_iter().rev() {
-        let bindings = &bindings.able_to_name(&name);
-        views.extend(column_names(workspace, &name, bindings).await?.map(|columns| (name, columns)));
+        views.push((column_names(workspace, &name, bindings).await?, name));
     }
     let has_effect = workspace.push_ddl(ddl).await?;
     let reshaping = reshaping(&*workspace.catalog().await?);
-    for (name, columns) in views {
-        let bindings = &bindings.able_to_name(&name);
+    for (columns, name) in views {
         let owner = catalog.access.relation(&name).owner;
         let view = catalog.view_named(&name).expect("it was found in this catalog");
         match reshaping.effect_on(view, &catalog)? {
             Effect::Breaks => return Err(in_the_way(&name, relation)),
-            Effect::None if column_names(workspace, &name, bindings).await?.as_ref() == Some(&columns) => continue,
+            // One that cannot be planned now may be later, and must then mean what it did. So it is always rewritten.
+            Effect::None if columns.is_some() && column_names(workspace, &name, bindings).await? == columns => continue,
             Effect::None | Effect::Rebinds => {}
         }
         // The rewritten table goes by an alias, so a column's schema could no longer tell it from a namesake.
@@ -177,7 +187,7 @@ async fn reshape_under_views(
         }
         let view = stored::view(reshaping.rewritten(view)?, bound_names)?;
         workspace.push_ddl(Ddl::RewriteView { name: name.clone(), view, owner }).await?;
-        if column_names(workspace, &name, bindings).await? != Some(columns) {
+        if columns.is_some() && column_names(workspace, &name, bindings).await? != columns {
             return Err(in_the_way(&name, relation));
         }
     }

@@ -9,7 +9,7 @@ use silt_core::error::SqlState;
 use silt_core::names::{WrittenName, no_such_relation};
 use silt_core::{ColumnType, Datum, Error, RelationName, Result, Value};
 use silt_query::{Query, QueryScope, QuerySettings, StatementValues, WriteDemands};
-use silt_sql::types::{Parameter, TimeZone, declared, input};
+use silt_sql::types::{DateOrder, Parameter, TimeZone, declared, input};
 use silt_sql::walk::{Tree, walk_expressions};
 
 use super::{assign, syntax};
@@ -74,12 +74,14 @@ impl Bindings {
         syntax::table(catalog, &self.relation(catalog, name)?)
     }
 
-    /// Bindings under which a view can be described even if it is temporary and belongs to another session. That session's
-    /// views must follow an `ALTER` of their tables like any others.
-    pub fn able_to_name(&self, view: &RelationName) -> Self {
+    /// Bindings under which a view can be described even if this session could not query it, because it is another session's
+    /// temporary view or has a date in another order. Such views must follow an `ALTER` of their tables like any others.
+    pub fn able_to_describe(&self, view: &RelationName) -> Self {
         let mut bindings = self.clone();
-        if self.settings.search_path.hides(view.schema()) {
-            Arc::make_mut(&mut bindings.settings).search_path = SearchPath::as_owner_of(view.schema());
+        let settings = Arc::make_mut(&mut bindings.settings);
+        settings.time_zone.date_order = DateOrder::default();
+        if settings.search_path.hides(view.schema()) {
+            settings.search_path = SearchPath::as_owner_of(view.schema());
         }
         bindings
     }
