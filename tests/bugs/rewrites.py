@@ -168,3 +168,15 @@ def a_new_column_takes_over_no_name_in_a_view_that_cannot_be_planned():
         secrets_after(uses_both, BREAK_W, replace, MEND_W),
     ]
     assert found == [[], [], []], f"the view gave {found}"
+
+
+# W-96
+
+
+@case
+def a_deep_view_that_cannot_be_planned_fails_soon():
+    """Each level doubled the time that it took."""
+    chain = "".join(f"CREATE VIEW d{level + 1} AS SELECT x FROM d{level};" for level in range(64))
+    [client] = sessions(cluster(), f"CREATE VIEW d0 AS SELECT 1 AS x; {chain}", count=1)
+    client.execute("SET statement_timeout = '30s'")
+    assert (found := outcome(client, "SELECT x FROM d64")) == "54001", f"it gave {found}"

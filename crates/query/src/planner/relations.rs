@@ -100,6 +100,8 @@ pub(crate) struct Relations<'a> {
     pub(super) statement: Arc<StatementValues>,
     session: SessionInputs<'a>,
     found: RefCell<HashMap<RelationName, Arc<dyn TableProvider>>>,
+    /// The views that could not be planned. Several passes look each name up, so trying again would double the work at each level.
+    failed: RefCell<HashMap<RelationName, Error>>,
     /// The views that are being planned, outermost first.
     open_views: RefCell<Vec<OpenView>>,
     named: RefCell<Named>,
@@ -127,6 +129,7 @@ impl<'a> Relations<'a> {
             session: SessionInputs::new(settings, Arc::clone(&statement)),
             statement,
             found: RefCell::default(),
+            failed: RefCell::default(),
             open_views: RefCell::default(),
             named: RefCell::default(),
             names_table_oid: Cell::new(false),
@@ -286,7 +289,11 @@ impl<'a> Relations<'a> {
             (Some(relation), _) => relation,
             (None, Some(Relation::Table(id))) => SiltTable::provider(self.sources.reader, &scope.snapshot, *id)?,
             (None, Some(Relation::View(view))) => {
-                view_of(self.view(OpenView { name: name.clone(), bindings: view.bindings() }, &view.query)?)
+                if let Some(error) = self.failed.borrow().get(name) {
+                    return Err(error.clone());
+                }
+                let plan = self.view(OpenView { name: name.clone(), bindings: view.bindings() }, &view.query);
+                view_of(plan.inspect_err(|error| _ = self.failed.borrow_mut().insert(name.clone(), error.clone()))?)
             }
             (None, None) => return Err(no_such_relation(name)),
         };
