@@ -148,6 +148,8 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [F-70: A resend that renames tables reads the wrong ones](bugs/f-70-resend-after-renaming.md)
 - [F-71, F-72: A whole row fails beside a table of its name, or in a query that groups by its key](bugs/f-71-whole-row-of-a-namesake.md)
 - [F-73: Two paused query nodes hold up the queries of the others for ever](bugs/f-73-a-full-socket-is-never-closed.md)
+- [F-74: Writes after a long migration are charged for chunks that they never begin](bugs/f-74-a-long-migration-is-charged.md)
+- [F-75: A field of a row loses the sign of its zero (open)](bugs/f-75-a-row-loses-the-sign-of-a-zero.md)
 - [K-2: An acknowledged INSERT of a generated key adds no row](bugs/k-2-generated-key-adds-no-row.md)
 - [K-3, W-24: A plain `NUMERIC` dropped digits, and merged keys](bugs/k-3-plain-numeric-rounds.md)
 - [K-4: A cancelled join keeps the node's threads](bugs/k-4-cancelled-join-keeps-threads.md)

@@ -247,3 +247,16 @@ def a_table_that_grew_a_column_at_a_time_is_not_charged_for_chunks_that_it_never
         for number in range(50):
             got = outcome(connection, f"INSERT INTO t (k) SELECT {number * 160} + generate_series(1, 160)")
             assert got == "INSERT 0 160", f"after {number * 160} rows, a write gave {got}"
+
+
+@case
+def a_long_migration_is_not_charged_for_chunks_that_it_never_begins():
+    """F-74. As in F-57, but all the columns are added by one transaction."""
+    with Cluster("--query-nodes", 1, *SMALL) as cluster:
+        connection, columns = cluster.connect(), "".join(f"ALTER TABLE t ADD c{number} INT;" for number in range(600))
+        connection.execute(f"CREATE TABLE t (k INT PRIMARY KEY) WITH (tablets = 16); {columns}")
+        for node in cluster.nodes("delta"):
+            cluster.signal(node, signal.SIGSTOP)
+        writes = (outcome(connection, f"INSERT INTO t (k) SELECT {first} + generate_series(1, 160)") for first in range(0, 8000, 160))
+        refusal = next((got for got in writes if got != "INSERT 0 160"), None)
+        assert not refusal, f"a write gave {refusal}"

@@ -284,3 +284,11 @@ def set_overrides_an_earlier_set_local_of_the_source():
     steps = ["SET LOCAL silt.source = 'old'", "SET silt.source = 'new'", "SET LOCAL silt.sequence = 1"]
     if run(client, "BEGIN", *steps, "INSERT INTO t VALUES (1)", "COMMIT"):
         assert outcome(client, "SELECT id FROM t") == [(1,)], "the row was acknowledged, and is not there"
+
+
+@case
+def a_field_of_a_row_keeps_the_sign_of_its_zero():
+    """F-75."""
+    client, _ = sessions(cluster(), "CREATE TABLE t AS SELECT '-0'::float8 AS v")
+    rows = outcome(client, "SELECT t::text FROM t")
+    assert rows == [("(-0)",)], f"the row is {rows}"

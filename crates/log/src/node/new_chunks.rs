@@ -31,11 +31,10 @@ impl NewChunks {
                 _ => {}
             }
         }
-        for (id, count) in changes {
-            let Some(tablets) = catalog.tables.get(&id).map(|table| table.tablets.len() as u64) else { continue };
-            // However much DDL has gone before this entry, it has left each tablet only one chunk to begin.
-            let left = self.0.entry(id).or_default();
-            *left = (*left).min(tablets) + count * tablets;
+        let tablets_of = |id: &TableId| catalog.tables.get(id).map(|table| table.tablets.len() as u64);
+        for (id, count) in &changes {
+            let Some(tablets) = tablets_of(id) else { continue };
+            *self.0.entry(*id).or_default() += count * tablets;
         }
         let mut bytes = 0;
         for &(id, rows) in writes {
@@ -45,6 +44,12 @@ impl NewChunks {
             *left -= begun;
             bytes += (begun * (table.schema.columns.len() * size_of::<ColumnStats>()) as u64)
                 .min(Growth::UNCOUNTED_CHUNK_BYTES);
+        }
+        // However much DDL there has been, it leaves each tablet only one chunk for later entries to begin.
+        for id in changes.keys() {
+            if let Some((left, tablets)) = self.0.get_mut(id).zip(tablets_of(id)) {
+                *left = tablets.min(*left);
+            }
         }
         bytes
     }
