@@ -216,6 +216,9 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [L-77: Rows are folded into a store that has restarted without its disk](bugs/l-77-a-store-without-its-disk.md)
 - [L-78: A running node's endpoint comes to lead to a fresh copy of the store](bugs/l-78-an-endpoint-that-moves.md)
 - [L-85: After a restart, one lost object and one absent node stop the folds of every table](bugs/l-85-a-lost-object-and-an-absent-node.md)
+- [L-110: An incomplete copy becomes the store if `AWS_ENDPOINT_URL_S3` leads to it](bugs/l-110-an-endpoint-by-another-variable.md)
+- [L-111: No checkpoint finishes in a store that is slow to show new objects](bugs/l-111-a-checkpoint-looks-only-once.md)
+- [L-112: A leader that moves to a copy leaves behind delta nodes that have yet to write](bugs/l-112-a-witness-that-has-not-written.md)
 - [N-1: `price % 1` was always 0](bugs/n-1-remainder-of-a-decimal.md)
 - [N-2: `t.user` was the session's user](bugs/n-2-keyword-after-a-dot.md)
 - [N-3: The rows of a set shared one `gen_random_uuid()`](bugs/n-3-one-uuid-for-a-set.md)

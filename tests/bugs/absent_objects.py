@@ -1,10 +1,13 @@
 """A store that lacks objects which it, or its original, has acknowledged (L)."""
 
 import contextlib
+import os
+import time
 
 import disks
+import network
 from harness import case, happens, outcome, until
-from stores import attempt, check_whole, cluster_that_has_folded, restart_on_a_copy
+from stores import StoreProxy, attempt, check_whole, cluster_that_has_folded, restart_on_a_copy, running_copy_of_the_store
 
 
 @contextlib.contextmanager
@@ -112,3 +115,60 @@ def removing_the_line_consents_to_a_copy_that_lacks_an_object():
             node.start()
         until(lambda: attempt(cluster, "DROP TABLE IF EXISTS t") == [])
         assert happens(lambda: attempt(cluster, "CHECKPOINT", 20) == [], 120), "a sound table was not folded in two minutes"
+
+
+@case
+def a_copy_that_lacks_a_file_is_told_by_its_endpoint_whichever_variable_gives_that():
+    """L-110. The two stores have the same bucket, and `AWS_ENDPOINT_URL_S3` takes precedence over `AWS_ENDPOINT_URL`."""
+    with cluster_that_has_folded() as cluster:
+        for node in cluster.nodes:
+            node.kill()
+        # The original stands for the copy, which needs only another address.
+        cluster.s3.delete_object(Bucket="silt", Key=max(name for name in cluster.objects() if name.endswith(".parquet")))
+        StoreProxy(cluster)
+        os.environ["AWS_ENDPOINT_URL_S3"] = "http://10.77.0.1:9000"
+        for node in cluster.nodes:
+            node.start()
+        until(lambda: attempt(cluster, "CREATE TABLE IF NOT EXISTS other (id INT PRIMARY KEY); INSERT INTO other VALUES (1)") == [])
+        assert attempt(cluster, "SET statement_timeout = '25s'; CHECKPOINT") != [], "a table was folded into the copy"
+
+
+@case
+def checkpoints_finish_in_a_store_that_is_slow_to_show_new_packs():
+    """L-111. Only a checkpoint that has the new row, in a pack, lets the dropped table's file go."""
+    with table_in_a_store_with_a_hook() as (store, cluster, db):
+        files, put_at = lambda: [key for key in store.keys("own/") if key.endswith(".parquet")], {}
+
+        def hide_new_packs(request):
+            if request.command == "PUT" and request.path.endswith(".pack"):
+                put_at.setdefault(request.path, time.monotonic())
+            elif request.path in put_at and time.monotonic() < put_at[request.path] + 2.5:
+                return 404, {}, b"<Error><Code>NoSuchKey</Code></Error>"
+
+        disks.run(db, "CREATE TABLE other (id INT PRIMARY KEY)", "INSERT INTO t VALUES (1)")
+        until(lambda: outcome(db, "CHECKPOINT") == "CHECKPOINT", what="a fold")
+        assert files()
+        store.hook = hide_new_packs
+        disks.run(db, "ALTER SYSTEM SET folding = off", "INSERT INTO other VALUES (1)", "DROP TABLE t")
+        assert happens(lambda: not files(), 90), f"no checkpoint finished, though {len(put_at)} packs were put"
+
+
+@case
+def a_leader_that_moves_does_not_leave_behind_delta_nodes_that_have_yet_to_write():
+    """L-112. They have restarted in an idle cluster, so they have put no probe."""
+    with network.Cluster(queries=1, settings=["fold.checkpoint_interval=1h"]) as cluster:
+        proxy, marks = StoreProxy(cluster, *cluster.of("log")), set()
+        until(lambda: attempt(cluster, "CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)") == [])
+        until(lambda: attempt(cluster, "CHECKPOINT") == [])
+        for node in cluster.of("delta"):
+            node.kill()
+            node.start()
+        until(lambda: all(node.is_up() for node in cluster.of("delta")), what="the restart")
+        until(lambda: marks.update(name for name in cluster.objects() if name.startswith("line/")) or len(marks) > 6, what="renewals")
+        proxy.target = running_copy_of_the_store(cluster).ip
+        until(lambda: attempt(cluster, "INSERT INTO t SELECT generate_series(2, 1000)") == [])
+        for _ in range(10):
+            attempt(cluster, "INSERT INTO t VALUES (1)")
+            time.sleep(1)
+        check_whole(cluster, "s3://silt")
+        assert happens(lambda: attempt(cluster, "CHECKPOINT", 20) == [], 90), "nothing can be folded into the original"

@@ -20,9 +20,11 @@ use silt_core::catalog::Checkpoint;
 use silt_core::object::Publisher;
 use silt_core::{Error, ObjectName, Result};
 use silt_delta::checkpoint::Manifest;
+use tokio::time::sleep;
 
+use crate::Context;
 use crate::line::Line;
-use crate::{Context, witness};
+use crate::witness::{self, SECOND_LOOK_AFTER};
 
 /// Confirms what a job or a bulk load has written.
 pub(crate) async fn confirm_output(context: &Context, objects: BTreeSet<&ObjectName>) -> Result<()> {
@@ -30,7 +32,7 @@ pub(crate) async fn confirm_output(context: &Context, objects: BTreeSet<&ObjectN
     if let Some(name) = first_missing(context, &objects).await? {
         return Err(Error::retry(format!("the object store does not have {name}, which was just put there")));
     }
-    witness::ask_leader(context, objects).await
+    ask_twice(|| witness::ask_leader(context, &objects)).await
 }
 
 /// Confirms a checkpoint that is to follow `last`. What that one needed too is not looked for: the log could not bring it back,
@@ -56,12 +58,25 @@ pub(crate) async fn confirm_checkpoint(
              docs/deploy.md"
         )));
     }
-    witness::ask_delta_nodes(context, &checkpoint.manifest).await
+    ask_twice(|| witness::ask_delta_nodes(context, &checkpoint.manifest)).await
+}
+
+/// A step that is tried again has new objects, so it would never get by in a store that is slow to show them.
+async fn ask_twice<F: Future<Output = Result<()>>>(ask: impl Fn() -> F) -> Result<()> {
+    if ask().await.is_ok() {
+        return Ok(());
+    }
+    sleep(SECOND_LOOK_AFTER).await;
+    ask().await
 }
 
 /// Looks in this node's own store. An old copy, or a store that is still without its disk, has the objects if they were put
-/// there. So those are ruled out first.
+/// there. So those are ruled out first. Another node may only just have put them, so it too looks twice.
 async fn first_missing(context: &Context, objects: &[ObjectName]) -> Result<Option<ObjectName>> {
     Line::check_present(context).await?;
+    if context.store.first_missing(objects).await?.is_none() {
+        return Ok(None);
+    }
+    sleep(SECOND_LOOK_AFTER).await;
     context.store.first_missing(objects).await
 }

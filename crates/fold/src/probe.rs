@@ -133,8 +133,8 @@ async fn poll(
             None => answers.next().await,
         };
         match next {
-            Some((_, Ok(Sighting { is_found: true, is_writer: true }))) => return Ok(ProbeAgreement::OfWriter),
-            Some((name, Ok(Sighting { is_found: false, is_writer: true }))) => return Err(not_shared(&[name])),
+            Some((_, Ok(Sighting { is_found: true, is_writer: true, .. }))) => return Ok(ProbeAgreement::OfWriter),
+            Some((name, Ok(Sighting { is_found: false, is_writer: true, .. }))) => return Err(not_shared(&[name])),
             Some((name, Ok(Sighting { is_found: true, .. }))) => sharers.push(name),
             Some((name, Ok(Sighting { is_found: false, .. }))) => strangers.push(name),
             Some((name, Err(error))) => tracing::debug!(%name, ?error, "a node could not look for the probe"),

@@ -11,12 +11,11 @@ use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Member, MemberState, Role};
 use silt_core::{Error, ObjectName, Result};
 use silt_host::rpc::Request;
-use tokio::time::sleep;
 
 use crate::Context;
 
 const LEADER_WAIT: Duration = Duration::from_secs(2);
-/// A shared folder may be slow to show a new file on other machines, and that must not stop a node or fail a job.
+/// A shared folder may be slow to show a new file on other machines, and that must not stop a node, a job or a checkpoint.
 pub(crate) const SECOND_LOOK_AFTER: Duration = Duration::from_secs(3);
 
 /// Asks a node to look for objects in its own store. It fails if that store is away, or is an old copy.
@@ -29,6 +28,8 @@ pub struct Sighting {
     pub is_found: bool,
     /// Whether the node's own [probe](crate::probe) has been found.
     pub is_writer: bool,
+    /// Whether the [line](crate::line) in its store has moved since the node started, so that a leader has had that store.
+    pub has_seen_a_renewal: bool,
 }
 
 impl Request for LookFor {
@@ -36,14 +37,9 @@ impl Request for LookFor {
     type Reply = Sighting;
 }
 
-pub(crate) async fn ask_leader(context: &Context, objects: Vec<ObjectName>) -> Result<()> {
+pub(crate) async fn ask_leader(context: &Context, objects: &[ObjectName]) -> Result<()> {
     let leader = context.log.leader().and_then(|name| context.log.latest().catalog.members.get(&name).cloned());
-    let request = LookFor(objects);
-    if ask(context, leader.as_slice(), &request, LEADER_WAIT).await.is_ok() {
-        return Ok(());
-    }
-    sleep(SECOND_LOOK_AFTER).await;
-    ask(context, leader.as_slice(), &request, LEADER_WAIT).await
+    ask(context, leader.as_slice(), &LookFor(objects.to_vec()), LEADER_WAIT).await
 }
 
 pub(crate) async fn ask_delta_nodes(context: &Context, object: &ObjectName) -> Result<()> {
@@ -55,7 +51,7 @@ pub(crate) async fn ask_delta_nodes(context: &Context, object: &ObjectName) -> R
     ask(context, &witnesses, &LookFor(vec![object.clone()]), allowed).await
 }
 
-/// Fails if no witness finds the objects, and one that has written to the cluster's store misses any.
+/// Fails if no witness finds the objects, and one that is known to have had the cluster's store misses any.
 async fn ask(context: &Context, witnesses: &[Arc<Member>], request: &LookFor, allowed: Duration) -> Result<()> {
     let mut answers = FuturesUnordered::new();
     for member in witnesses {
@@ -65,7 +61,7 @@ async fn ask(context: &Context, witnesses: &[Arc<Member>], request: &LookFor, al
     while let Some((name, answer)) = answers.next().await {
         match answer {
             Ok(Sighting { is_found: true, .. }) => return Ok(()),
-            Ok(Sighting { is_writer: true, .. }) => strangers.push(name),
+            Ok(Sighting { is_writer: true, .. } | Sighting { has_seen_a_renewal: true, .. }) => strangers.push(name),
             _ => {}
         }
     }

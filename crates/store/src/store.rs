@@ -109,8 +109,10 @@ impl Store {
 
     pub fn s3(builder: AmazonS3Builder, prefix: &str) -> Result<Self> {
         let prefix = Path::parse(prefix).map_err(Error::internal)?;
-        let [endpoint, bucket] = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::Bucket]
-            .map(|key| builder.get_config_value(&key).unwrap_or_default());
+        let [own, general, bucket] =
+            [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::Bucket]
+                .map(|key| builder.get_config_value(&key));
+        let (endpoint, bucket) = (own.or(general).unwrap_or_default(), bucket.unwrap_or_default());
         let address = format!("{}/{bucket}/{prefix}", endpoint.trim_end_matches('/')).into();
         // Retries and deadlines are ours. The library's would hide throttling, and that a put was sent twice.
         let s3 = builder

@@ -46,15 +46,16 @@ pub struct StoreCheck {
     store: Store,
     permit: WritePermit,
     log: SetOnce<LogClient>,
-    has_answered: SetOnce<()>,
+    /// The place of the line's head, when the store first answered.
+    first_head: SetOnce<(u64, u64)>,
     has_passed: SetOnce<()>,
 }
 
 impl StoreCheck {
     pub fn new(host: &Host, me: &Member, url: &str, store: Store) -> Self {
-        let (permit, log, has_answered, has_passed) = Default::default();
+        let (permit, log, first_head, has_passed) = Default::default();
         let (host, name, role) = (host.clone(), me.name.clone(), me.role);
-        Self { host, name, role, url: url.into(), store, permit, log, has_answered, has_passed }
+        Self { host, name, role, url: url.into(), store, permit, log, first_head, has_passed }
     }
 
     /// The store that all of the node's work must use.
@@ -76,7 +77,7 @@ impl StoreCheck {
     /// Says which log the node has joined. Returns once the check has passed, or if the store is slow to answer.
     pub async fn joined(&self, log: &LogClient) {
         self.log.set(log.clone()).ok();
-        if timeout(ANSWER_WAIT, self.has_answered.wait()).await.is_ok() {
+        if timeout(ANSWER_WAIT, self.first_head.wait()).await.is_ok() {
             self.has_passed.wait().await;
         }
     }
@@ -100,7 +101,7 @@ impl StoreCheck {
     async fn check_owner(&self) -> Result<()> {
         let log = self.log.wait().await;
         let line = until_decided(|| async { Line::find(&self.store, &log.latest().catalog).await }).await?;
-        self.has_answered.set(()).ok();
+        self.first_head.set(line.place()).ok();
         until_decided(|| line.check(log)).await?;
         self.has_passed.set(()).ok();
 
@@ -158,8 +159,9 @@ impl StoreCheck {
     async fn look_for(self: Arc<Self>, LookFor(names): LookFor) -> silt_core::Result<Sighting> {
         let is_writer = self.permit.was_granted();
         let catalog = self.log.wait().await.snapshot().await?.catalog;
-        let (_, missing) = futures::try_join!(Line::find(&self.store, &catalog), self.store.first_missing(&names))?;
-        Ok(Sighting { is_found: missing.is_none(), is_writer })
+        let (line, missing) = futures::try_join!(Line::find(&self.store, &catalog), self.store.first_missing(&names))?;
+        let has_seen_a_renewal = self.first_head.get().is_some_and(|&first| line.place() > first);
+        Ok(Sighting { is_found: missing.is_none(), is_writer, has_seen_a_renewal })
     }
 }
 
