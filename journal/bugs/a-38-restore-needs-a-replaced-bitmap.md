@@ -20,4 +20,4 @@ tell whether a partial update found a live row.
 **Cost.** A new kind of object, written only after damage. An earlier release takes it for an orphan.
 
 **What is left.** As in D-7, a restore still fails with `XX001` on a key index that the last checkpoint names, even if its file has since been rewritten. So it does on a bitmap that was damaged only after it was replaced,
-if more rows of its file had died or the file is gone. No job has claimed to heal those, and the next checkpoint ends the need.
+if more rows of its file had died or the file is gone. No job has claimed to heal those, and the next checkpoint ends the need. They are open as [L-114](l-114-a-restore-needs-replaced-objects.md).

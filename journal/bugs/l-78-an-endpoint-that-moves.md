@@ -26,7 +26,7 @@ A copy with no marks at all likewise looks just as the operator's consent does.
 
 - To stop a leader whose marks are not seen. It may be the delta nodes that have moved, and the log nodes would then stop one after another.
 - To wait for a witness that is silent. One broken link would stop all folds. So a node that moves while its witnesses are silent can still put a step in the copy alone. The next checkpoint does not pass a file that the leader lacks, but a
-  manifest that no delta node could look for is only in the leader's store, and must be copied if the cluster is then given the other.
+  manifest that no delta node could look for is only in the leader's store, and must be copied if the cluster is then given the other. That is open as [L-113](l-113-a-move-with-no-witness.md).
 - To undo a swap whose output has gone. The log still has those rows, but the delta would have to replay it under a different history.
 
 **Tests.** The cases of L-78.

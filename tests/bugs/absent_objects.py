@@ -1,13 +1,16 @@
 """A store that lacks objects which it, or its original, has acknowledged (L)."""
 
 import contextlib
+import glob
+import itertools
 import os
+import shutil
 import time
 
 import disks
 import network
-from harness import case, happens, outcome, until
-from stores import StoreProxy, attempt, check_whole, cluster_that_has_folded, restart_on_a_copy, running_copy_of_the_store
+from harness import Cluster, case, happens, outcome, until
+from stores import StoreProxy, attempt, check_whole, cluster_that_has_folded, last_mark, restart_on_a_copy, running_copy_of_the_store
 
 
 @contextlib.contextmanager
@@ -170,5 +173,72 @@ def a_leader_that_moves_does_not_leave_behind_delta_nodes_that_have_yet_to_write
         for _ in range(10):
             attempt(cluster, "INSERT INTO t VALUES (1)")
             time.sleep(1)
-        check_whole(cluster, "s3://silt")
-        assert happens(lambda: attempt(cluster, "CHECKPOINT", 20) == [], 90), "nothing can be folded into the original"
+        check_back_on_the_original(cluster)
+
+
+@case
+def a_leader_that_moves_while_the_delta_nodes_are_down_does_not_leave_the_original_behind():
+    """L-113."""
+    with network.Cluster(queries=1, settings=["fold.checkpoint_interval=1h"]) as cluster:
+        proxy, numbers = StoreProxy(cluster, *cluster.of("log")), itertools.count()
+        until(lambda: attempt(cluster, "CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 1000)") == [])
+        until(lambda: attempt(cluster, "CHECKPOINT") == [])
+        for node in cluster.of("delta"):
+            node.kill()
+        copy = running_copy_of_the_store(cluster)
+        proxy.target = copy.ip
+        in_copy = network.boto3.client("s3", "us-east-1", endpoint_url=f"http://{copy.ip}:9000", aws_access_key_id="silt", aws_secret_access_key="silt")
+
+        def is_far_ahead():
+            attempt(cluster, f"CREATE ROLE r{next(numbers)}")
+            newest = in_copy.list_objects_v2(Bucket="silt", Prefix="line/")["Contents"][-1]["Key"]
+            return int(newest.split("/")[-1][:16]) > last_mark(cluster) + 2
+
+        happens(is_far_ahead, 60)
+        check_back_on_the_original(cluster)
+
+
+def check_back_on_the_original(cluster):
+    """Its nodes may answer for a moment, before they find that the store is behind the log."""
+    check_whole(cluster, "s3://silt")
+    has_stopped = lambda: not all(node.is_running() for node in cluster.nodes)
+    until(lambda: has_stopped() or attempt(cluster, "INSERT INTO t VALUES (1)") == attempt(cluster, "CHECKPOINT", 20) == [], 120, "a fold")
+    assert not has_stopped(), "nodes have refused the original"
+
+
+def check_restart_without_replaced(kind, small_tablet_bytes):
+    """The last checkpoint names objects of this kind, which a job then replaces. They are damaged while the cluster is down."""
+    options = f"fold.small_tablet_bytes={small_tablet_bytes},fold.scheduler_interval=50ms,fold.horizon_lag=100ms"
+    with Cluster("--query-nodes", 1, f"--set={options},fold.checkpoint_interval=200ms") as cluster:
+        objects, db = lambda kind: sorted(glob.glob(f"{cluster.dir}/store/**/*.{kind}", recursive=True)), cluster.connect()
+        disks.run(db, "CREATE TABLE t (k INT PRIMARY KEY) WITH (tablets = 1)", "INSERT INTO t SELECT generate_series(1, 1000)", "CHECKPOINT")
+        disks.run(db, "DELETE FROM t WHERE k <= 100", "CHECKPOINT")
+        for number in range(3):
+            last = objects("manifest")[-1:]
+            db.execute(f"CREATE TABLE news_{number} (k INT PRIMARY KEY)")
+            until(lambda: objects("manifest")[-1:] > last, what="a checkpoint")
+        cluster.silt("down")
+        old, last = objects(kind), objects("manifest")[-1]
+        cluster.silt("up", f"--set={options},fold.checkpoint_interval=3600s")
+        disks.run(cluster.connect(), "DELETE FROM t WHERE k <= 200; INSERT INTO t VALUES (0)", "CHECKPOINT")
+        cluster.silt("down")
+        assert old and objects("manifest")[-1] == last
+        for path in filter(os.path.exists, old):
+            os.truncate(path, 1)
+        for node in cluster.nodes("delta"):
+            shutil.rmtree(f"{cluster.dir}/{node['name']}/disk")
+        cluster.silt("up")
+        found = disks.answer(cluster, "SELECT count(*) FROM t")
+        assert found == [(801,)], f"the table gave {found}"
+
+
+@case
+def a_restart_does_without_a_replaced_bitmap_although_more_rows_have_died():
+    """L-114."""
+    check_restart_without_replaced("bitmaps", 0)
+
+
+@case
+def a_restart_does_without_the_key_index_of_a_file_that_has_been_rewritten():
+    """L-114."""
+    check_restart_without_replaced("index", "16MiB")
