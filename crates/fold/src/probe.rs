@@ -73,8 +73,10 @@ pub async fn check_shared(host: &Host, me: &NodeName, store: &Store, line: &Line
     }
     store.delete(&[name]).await.ok();
     let why = match (verdict?, line.former_address(store)) {
-        (ProbeAgreement::OfWriter, _) | (ProbeAgreement::OfMost, None) => return Ok(()),
-        (ProbeAgreement::OfSome, None) => "this store may be a copy, and some nodes have not vouched for it".to_owned(),
+        (ProbeAgreement::Writer, _) | (ProbeAgreement::MostNodes, None) => return Ok(()),
+        (ProbeAgreement::SomeNodes, None) => {
+            "this store may be a copy, and some nodes have not vouched for it".to_owned()
+        }
         (_, Some(address)) => format!(
             "this store may be an incomplete copy of {address} (see \"A log that does not match its bucket\" in docs/deploy.md)"
         ),
@@ -86,10 +88,10 @@ pub async fn check_shared(host: &Host, me: &NodeName, store: &Store, line: &Line
 }
 
 enum ProbeAgreement {
-    OfWriter,
+    Writer,
     /// The probe was found by most nodes, a delta node among them, while none missed it.
-    OfMost,
-    OfSome,
+    MostNodes,
+    SomeNodes,
 }
 
 async fn check_whole(store: &Store, catalog: &Catalog) -> Result<()> {
@@ -133,7 +135,7 @@ async fn poll(
             None => answers.next().await,
         };
         match next {
-            Some((_, Ok(Sighting { is_found: true, is_writer: true, .. }))) => return Ok(ProbeAgreement::OfWriter),
+            Some((_, Ok(Sighting { is_found: true, is_writer: true, .. }))) => return Ok(ProbeAgreement::Writer),
             Some((name, Ok(Sighting { is_found: false, is_writer: true, .. }))) => return Err(not_shared(&[name])),
             Some((name, Ok(Sighting { is_found: true, .. }))) => sharers.push(name),
             Some((name, Ok(Sighting { is_found: false, .. }))) => strangers.push(name),
@@ -162,7 +164,7 @@ fn count(
         // Nothing can be folded without a delta node, so waiting for one costs nothing.
         let has_delta = catalog.members_with(Role::Delta).any(|member| sharers.contains(&&member.name));
         let is_enough = strangers.is_empty() && are_most && has_delta;
-        return Some(Ok(if is_enough { ProbeAgreement::OfMost } else { ProbeAgreement::OfSome }));
+        return Some(Ok(if is_enough { ProbeAgreement::MostNodes } else { ProbeAgreement::SomeNodes }));
     }
     (2 * strangers.len() > voters).then(|| Err(not_shared(strangers)))
 }
