@@ -98,7 +98,7 @@ async fn check_replacement(
                 catalog.access.check_owner(workspace.role(), &Object::Relation(user.clone())).is_err()
             };
             let anothers = views_over(&catalog, [name]).into_iter().find(|user| is_anothers(user));
-            return anothers.map_or(Ok(None), |user| Err(in_the_way(&user, name)));
+            return anothers.map_or(Ok(None), |user| Err(in_the_way(user, name)));
         }
         columns => columns?,
     };
