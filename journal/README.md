@@ -253,6 +253,10 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [O-61: A window, an aggregate or `DISTINCT ON` that is ordered by a row with `NULLS FIRST` misplaces null fields](bugs/o-61-null-fields-in-the-order-of-a-call.md)
 - [O-62: Joins, and some windows and functions, fail instead of spilling](bugs/o-62-what-does-not-spill.md)
 - [O-63: A small node refuses an ordinary file of DuckDB's that it used to load](bugs/o-63-large-pages-of-duckdb.md)
+- [O-85: A JSON member in capitals replaced the one that names the column](bugs/o-85-a-name-in-capitals.md)
+- [O-86: `silt load --create` rounded later Parquet files to the types of the first](bugs/o-86-types-of-the-first-file.md)
+- [O-87: `silt load --create` made a key that drops nanoseconds](bugs/o-87-keys-with-nanoseconds.md)
+- [O-88: A `VARIANT`, a local `REAL` and a byte order mark were loaded wrongly](bugs/o-88-three-small-faults-of-loads.md)
 - [Q-1, S-5: A former key of a group is still taken to be unique](bugs/q-1-false-dependencies.md)
 - [Q-4: A name in `ORDER BY` or `HAVING` meant the wrong column](bugs/q-4-names-in-order-by.md)
 - [Q-5: A subquery read another table's column than the one it named](bugs/q-5-outer-names-captured.md)

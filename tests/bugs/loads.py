@@ -4,6 +4,7 @@ import contextlib
 import datetime
 import decimal
 import itertools
+import os
 import tempfile
 import time
 
@@ -342,3 +343,137 @@ def silt_load_refuses_a_later_row_that_its_guess_would_change():
     text = "code,at\n" + "".join(f"{n},2020-01-01\n" for n in range(1000, 301000)) + "007,2020-01-01 10:11:12\n"
     rows = loaded_locally("a.csv", text, "SELECT code::text, at::text FROM t WHERE length(code::text) < 4")
     assert rows in (None, [("007", "2020-01-01 10:11:12")]), rows
+
+
+# O-85
+
+
+@case
+def a_name_in_capitals_does_not_replace_the_column_that_is_named_exactly():
+    """A feed of trades has its id in `t` and its time in `T`."""
+    both = b'{"t": 1, "T": 9}\n{"T": 9, "t": 2}\n'
+    loads = [
+        ("t INT PRIMARY KEY", "(t)", "json", both, [(1,), (2,)]),
+        ("t INT PRIMARY KEY", "", "json", both, "42703"),
+        ("t INT PRIMARY KEY", "(t)", "parquet", parquet({"T": [9, 9], "t": [1, 2]}), [(1,), (2,)]),
+        ("t INT PRIMARY KEY", "", "parquet", parquet({"T": [9, 9], "t": [1, 2]}), "42703"),
+        ('t INT, "T" INT', "", "json", both, [(1, 9), (2, 9)]),
+        ('t INT, "T" INT', "(t)", "json", b'{"T": 9}', [(None, None)]),
+        ('t INT, "T" INT', "(t)", "parquet", parquet({"T": [9]}), "42703"),
+        ("id INT", "(id)", "json", b'{"ID": 1, "Id": 2}', "22P04"),
+        ("id INT", "", "json", b'{"id": 1}\n{"ID": 2}\n{"Id": 3}', [(1,), (2,), (3,)]),
+        ("id INT", "", "parquet", parquet({"ID": [1]}), [(1,)]),
+    ]
+    with Bucket() as bucket, Cluster(*ALLOW) as cluster:
+        c = cluster.connect()
+        for n, (definition, listed, kind, body, right) in enumerate(loads):
+            bucket.put(f"in{n}/a", body)
+            c.execute(f"CREATE TABLE t{n} ({definition})")
+            result = outcome(c, f"COPY t{n} {listed} FROM 's3://data/in{n}' (FORMAT {kind})")
+            rows = outcome(c, f"SELECT * FROM t{n} ORDER BY 1") if result.startswith("COPY") else result
+            assert rows == right, f"load {n}, of {kind}, gave {rows} and not {right}"
+
+
+# O-86 and O-87
+
+
+def loaded_both_ways(cluster, bucket, name, kind, bodies, *options):
+    """The sorted texts of the column `v` after `silt load --create` of local files, and of objects. None is a refusal."""
+    os.mkdir(f"{cluster.dir}/{name}")
+    for n, body in enumerate(bodies):
+        bucket.put(f"{name}/{n}", body)
+        with open(f"{cluster.dir}/{name}/{n}", "wb") as file:
+            file.write(body)
+    for table, source in ((f"{name}_local", f"{cluster.dir}/{name}"), (name, f"s3://data/{name}/")):
+        try:
+            cluster.silt("load", table, source, "--create", "--format", kind, *options)
+        except RuntimeError:
+            yield None
+        else:
+            yield sorted(text for (text,) in outcome(cluster.connect(), f"SELECT v::text FROM {table} WHERE v IS NOT NULL"))
+
+
+@case
+def silt_load_makes_columns_that_hold_the_values_of_every_parquet_file():
+    """The first file has a narrower type than the second, as when pandas writes a day whose prices are all whole."""
+    day, number = datetime.datetime(2020, 1, 1, 5), decimal.Decimal
+    pairs = [
+        ([1], [1.5], ["1", "1.5"]),
+        ([1.5], [2**53 + 1], ["1.5", "9007199254740993"]),
+        (pa.array([1.5], pa.float32()), [0.123456789012], ["0.123456789012", "1.5"]),
+        (pa.array([1], pa.int8()), [2**40], ["1", "1099511627776"]),
+        ([number("100.5")], [number("1.25")], ["1.25", "100.50"]),
+        ([7], [number("1.25")], ["1.25", "7.00"]),
+        ([day.date()], [day], ["2020-01-01 00:00:00", "2020-01-01 05:00:00"]),
+        ([[1, None]], [[1.5]], ["{1,NULL}", "{1.5}"]),
+        ([[1.5]], [[2**53 + 1]], ["{1.5}", "{9007199254740993}"]),
+        ([7], ["007"], ["007", "7"]),
+        ([None], [1.5], ["1.5"]),
+        ([day], pa.array([None], pa.float64()), ["2020-01-01 05:00:00"]),
+        ([number("1.5")], pa.array([None], pa.int32()), ["1.5"]),
+        ([[]], [[1]], ["{1}", "{}"]),
+    ]
+    with Bucket() as bucket, Cluster(*ALLOW) as cluster:
+        for n, (first, second, right) in enumerate(pairs):
+            for texts in loaded_both_ways(cluster, bucket, f"t{n}", "parquet", [parquet({"v": first}), parquet({"v": second})]):
+                assert texts == right, f"{first} and {second} were loaded as {texts}"
+        kinds = outcome(cluster.connect(), "SELECT pg_typeof(v)::text FROM t11 LIMIT 1")
+        assert kinds == [("timestamp without time zone",)], f"a file of nulls changed the type to {kinds}"
+
+
+@case
+def silt_load_makes_no_key_that_drops_nanoseconds():
+    """Two rows of one microsecond are either both kept or refused. Other times are loaded as before."""
+    fine = ["2020-01-01 00:00:00.000000100", "2020-01-01 00:00:00.000000200"]
+    whole = ["1970-01-01 00:00:00.000001", "1970-01-01 00:00:00.000002"]
+
+    def nanoseconds(*values, **options):
+        return parquet({"n": [1, 2], "v": pa.array(values, pa.timestamp("ns"))}, row_group_size=1, **options)
+
+    loads = [
+        ("csv", "\n".join(["v", *fine]).encode(), "v", fine),
+        ("json", "".join(f'{{"v": "{time}"}}' for time in fine).encode(), "v", fine),
+        ("csv", f"v\n{whole[0]}000\n{whole[1]}000".encode(), "v", whole),
+        ("parquet", nanoseconds(1000, 1200), "v", None),
+        ("parquet", nanoseconds(1000, 2000), "v", whole),
+        ("parquet", nanoseconds(1000, 2000, use_deprecated_int96_timestamps=True), "v", whole),
+        ("parquet", nanoseconds(1100, 2200), "n", whole),
+    ]
+    with Bucket() as bucket, Cluster(*ALLOW) as cluster:
+        for n, (kind, body, key, right) in enumerate(loads):
+            for texts in loaded_both_ways(cluster, bucket, f"t{n}", kind, [body], "--key", key):
+                assert texts == right, f"load {n}, of {kind}, gave {texts} and not {right}"
+
+
+# O-88
+
+
+@case
+def a_local_real_is_loaded_as_the_double_that_equals_it():
+    with Bucket() as bucket, Cluster(*ALLOW) as cluster:
+        cluster.connect().execute("CREATE TABLE t (v FLOAT8); CREATE TABLE t_local (v FLOAT8)")
+        for texts in loaded_both_ways(cluster, bucket, "t", "parquet", [parquet({"v": pa.array([0.1], pa.float32())})]):
+            assert texts == ["0.10000000149011612"], texts
+
+
+@case
+def a_parquet_variant_is_not_loaded_as_its_encoding():
+    """The file's other columns can still be loaded."""
+    with tempfile.NamedTemporaryFile() as file:
+        duckdb.sql(f"""COPY (SELECT 1 AS id, '{{"a": 1}}'::JSON::VARIANT AS v) TO '{file.name}' (FORMAT parquet, USE_TMP_FILE false)""")
+        body = file.read()
+    with Bucket() as bucket, Cluster(*ALLOW) as cluster:
+        bucket.put("in/a", body)
+        c = cluster.connect()
+        c.execute("CREATE TABLE t (id INT PRIMARY KEY, v JSONB)")
+        result = outcome(c, "COPY t FROM 's3://data/in' (FORMAT parquet)")
+        assert result == "0A000", f"{result}, and it has {outcome(c, 'SELECT v FROM t')}"
+        result = outcome(c, "COPY t (id) FROM 's3://data/in' (FORMAT parquet)")
+        assert result == "COPY 1", result
+
+
+@case
+def a_header_matches_after_a_byte_order_mark():
+    with Bucket() as bucket, Cluster(*ALLOW) as cluster:
+        for texts in loaded_both_ways(cluster, bucket, "t", "csv", ["\ufeffv,n\r\na,1\r\n".encode()]):
+            assert texts == ["a"], f"a spreadsheet's file gave {texts}"

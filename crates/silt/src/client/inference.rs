@@ -1,4 +1,4 @@
-//! The columns of a new table, from a file's schema or from its rows.
+//! The columns of a new table, from the rows of CSV or JSON.
 //!
 //! A guess never changes what a value says. `007` is text, and so is an integer too long for `BIGINT`. A time with an offset
 //! is a `TIMESTAMPTZ`. So each column takes the first of [`CANDIDATES`] that fits all of its values. The input is read whole for this.
@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::io::{BufRead, BufReader, Read};
 
 use anyhow::{Result, ensure};
-use arrow::datatypes::{DataType, Schema};
+use arrow::datatypes::DataType;
 use chrono::{DateTime, NaiveDate, NaiveDateTime};
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -23,17 +23,6 @@ const CANDIDATES: [ColumnType; 10] = {
 /// Each column's name, and its type in SQL.
 pub type InferredColumns = Vec<(String, String)>;
 
-pub fn of_parquet(schema: &Schema) -> InferredColumns {
-    let column_type = |ty: &DataType| match ty {
-        DataType::List(item) | DataType::LargeList(item) if !item.data_type().is_nested() => type_of(ty).stored(),
-        _ if ty.is_nested() => ColumnType::Jsonb,
-        // No `NUMERIC` has so many digits.
-        DataType::Decimal256(39.., _) => ColumnType::Text,
-        _ => type_of(ty).stored(),
-    };
-    schema.fields().iter().map(|field| (field.name().clone(), column_type(field.data_type()).to_string())).collect()
-}
-
 /// The SQL type that holds every value of an Arrow type.
 pub fn type_of(ty: &DataType) -> PgType {
     if *ty == DataType::UInt64 { ColumnType::Numeric { precision: 20, scale: 0 }.into() } else { PgType::of(ty) }
@@ -46,9 +35,15 @@ pub struct Guesses {
     columns: Vec<(String, Option<Vec<ColumnType>>)>,
     /// Later files only narrow the types.
     has_all_columns: bool,
+    /// The columns of the new table's primary key.
+    key: Vec<String>,
 }
 
 impl Guesses {
+    pub fn with_key(key: Vec<String>) -> Self {
+        Self { key, ..Self::default() }
+    }
+
     /// `text` is the start of a file, and may end within a row unless it `is_whole`.
     pub fn add_csv(&mut self, text: impl Read, is_whole: bool, delimiter: u8, has_header: bool) -> Result<()> {
         let mut reader =
@@ -124,6 +119,9 @@ impl Guesses {
     fn narrow(&mut self, column: Option<usize>, own: ColumnType, text: &str) {
         use ColumnType::*;
         let Some(column) = column else { return };
+        // A timestamp is rounded to microseconds, so two such keys could become one.
+        let is_rounded_key = |text| self.key.contains(&self.columns[column].0) && has_nanoseconds(text);
+        let own = if matches!(own, Timestamp | TimestampTz) && is_rounded_key(text) { Text } else { own };
         let is_number = matches!(own, BigInt | Double);
         self.columns[column].1.get_or_insert_with(|| CANDIDATES.to_vec()).retain(|&ty| match ty {
             Double => is_number && fits_double(text),
@@ -148,6 +146,11 @@ fn fits_double(number: &str) -> bool {
                 && digits(&format!("{float:.places$e}")) == digits(number)
     };
     is_short || number.parse().is_ok_and(is_shown_alike)
+}
+
+fn has_nanoseconds(timestamp: &str) -> bool {
+    let fraction = timestamp.split_once('.').map_or("", |(_, fraction)| fraction);
+    fraction.bytes().take_while(u8::is_ascii_digit).skip(6).any(|digit| digit != b'0')
 }
 
 fn fits_plain_numeric(number: &str) -> bool {

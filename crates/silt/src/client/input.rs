@@ -5,17 +5,17 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use arrow::datatypes::Schema;
 use bytes::{Buf, Bytes};
 use flate2::read::MultiGzDecoder;
-use parquet::arrow::parquet_to_arrow_schema;
 use parquet::errors::ParquetError;
-use parquet::file::metadata::ParquetMetaDataReader;
+use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 use silt_store::{BucketLocation, ExternalObject, ExternalStore, StoreSettings};
 use tokio::runtime::Handle;
 
-/// How much of a file is read for its header or its footer, and how much at a time for the rest.
+/// How much of a file is read for its header, and how much at a time for the rest.
 const SAMPLE_BYTES: u64 = 4 << 20;
+/// Most footers of Parquet are within this much of the end.
+const TAIL_BYTES: u64 = 128 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum FileFormat {
@@ -128,9 +128,9 @@ impl InputFile {
         Ok(if is_gzip(&self.name()) { Box::new(MultiGzDecoder::new(bytes)) } else { Box::new(bytes) })
     }
 
-    pub async fn parquet_schema(&self) -> Result<Schema> {
+    pub async fn parquet_footer(&self) -> Result<ParquetMetaData> {
         let (size_bytes, mut reader) = (self.size_bytes()?, ParquetMetaDataReader::new());
-        let mut tail_bytes = SAMPLE_BYTES;
+        let mut tail_bytes = TAIL_BYTES;
         loop {
             let tail = self.read(size_bytes.saturating_sub(tail_bytes)..size_bytes).await?;
             match reader.try_parse_sized(&tail, size_bytes) {
@@ -139,19 +139,17 @@ impl InputFile {
                 Err(error) => bail!(error),
             }
         }
-        let metadata = reader.finish()?;
-        let file = metadata.file_metadata();
-        Ok(parquet_to_arrow_schema(file.schema_descr(), file.key_value_metadata())?)
+        Ok(reader.finish()?)
     }
 
-    fn size_bytes(&self) -> Result<u64> {
+    pub fn size_bytes(&self) -> Result<u64> {
         match self {
             Self::Local(path) => Ok(path.metadata()?.len()),
             Self::Object(_, object) => Ok(object.size_bytes),
         }
     }
 
-    async fn read(&self, bytes: Range<u64>) -> Result<Bytes> {
+    pub async fn read(&self, bytes: Range<u64>) -> Result<Bytes> {
         match self {
             Self::Local(path) => {
                 let (mut file, mut found) = (std::fs::File::open(path)?, vec![0; (bytes.end - bytes.start) as usize]);

@@ -26,6 +26,7 @@ use tokio_postgres::{Client, SimpleQueryMessage, Statement};
 use super::connection::{ConnectionOptions, explain};
 use super::inference::{self, Guesses, InferredColumns};
 use super::input::{FileFormat, InputFile, LoadInput, is_gzip};
+use super::parquet_columns;
 use super::progress::ProgressBar;
 
 const MESSAGE_BYTES: u64 = 256 << 10;
@@ -106,11 +107,11 @@ impl FileLoad<'_> {
     async fn columns_for(&self, input: &LoadInput) -> Result<InferredColumns> {
         let files = input.files().await?;
         if self.format == FileFormat::Parquet {
-            return Ok(inference::of_parquet(&files[0].parquet_schema().await.with_context(|| files[0].name())?));
+            return parquet_columns::infer(&files, &self.command.key).await;
         }
         let (format, delimiter, has_header) = (self.format, self.delimiter, !self.command.no_header);
+        let mut guesses = Guesses::with_key(self.command.key.clone());
         let guess = move || {
-            let mut guesses = Guesses::default();
             for file in files {
                 match format {
                     FileFormat::Json => guesses.add_json(file.text()?),

@@ -5,6 +5,7 @@ mod connection;
 mod inference;
 mod input;
 mod load;
+mod parquet_columns;
 mod progress;
 mod sql;
 

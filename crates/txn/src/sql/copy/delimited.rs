@@ -120,6 +120,8 @@ impl DelimitedDecoder {
                     let matches = field < row.columns.len() && name == Some(row.name_of(field).as_bytes());
                     if matches { Ok(()) } else { Err(wrong(row)) }
                 };
+                // Spreadsheets begin a file with a byte order mark.
+                let line = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line);
                 if self.split(line, row, check)? < row.columns.len() {
                     return Err(wrong(row));
                 }

@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 use std::fmt;
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use serde::Deserialize;
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
@@ -17,10 +17,13 @@ use super::row::CopyRow;
 
 pub(super) struct JsonDecoder {
     fields: HashMap<String, usize>,
+    unlisted_columns: HashSet<String>,
     /// Whether the statement lists its columns. Other members are then ignored, and are otherwise an error.
     has_list: bool,
     /// Which fields the present row has had.
     seen: Vec<bool>,
+    /// Which of those it has had under their very names.
+    seen_exactly: Vec<bool>,
     /// How long the input was when it last ended within an object. Parsing starts again only when it is half as long
     /// again, so that a long row in small messages does not take quadratic time.
     tried_bytes: usize,
@@ -31,11 +34,14 @@ pub(super) struct JsonDecoder {
 
 impl JsonDecoder {
     pub fn new(row: &CopyRow, has_list: bool) -> Self {
-        let fields = (0..row.columns.len()).map(|field| (row.name_of(field).to_owned(), field)).collect();
+        let fields = HashMap::from_iter((0..row.columns.len()).map(|field| (row.name_of(field).to_owned(), field)));
+        let names = row.writer.table.schema.columns.iter().map(|column| column.name.clone());
         Self {
+            unlisted_columns: names.filter(|name| !fields.contains_key(name)).collect(),
             fields,
             has_list,
             seen: vec![false; row.columns.len()],
+            seen_exactly: Vec::new(),
             tried_bytes: 0,
             is_in_array: false,
             is_closed_later: false,
@@ -69,8 +75,24 @@ impl JsonDecoder {
         };
         self.tried_bytes = 0;
         self.seen.fill(false);
+        let mut others = Vec::new();
         for (name, value) in members {
-            match self.fields.get(&*name.0).or_else(|| self.fields.get(&name.0.to_ascii_lowercase())) {
+            match self.fields.get(&*name.0) {
+                Some(&field) => {
+                    self.seen[field] = true;
+                    set(row, field, value)?;
+                }
+                None => others.push((name, value)),
+            }
+        }
+        // SQL folds the names that were not quoted. But `"T"` does not stand for `t` where the row or the table has both.
+        self.seen_exactly.clone_from(&self.seen);
+        for (name, value) in others {
+            let is_free = |&&field: &&usize| !self.seen_exactly[field] && !self.unlisted_columns.contains(&*name.0);
+            match self.fields.get(&name.0.to_ascii_lowercase()).filter(is_free) {
+                Some(&field) if self.seen[field] => {
+                    return Err(row.malformed(Some(field), "the row has it twice, in other cases of letters"));
+                }
                 Some(&field) => {
                     self.seen[field] = true;
                     set(row, field, value)?;

@@ -7,6 +7,7 @@
 //! | `INT96`, which Spark and Hive write | nanoseconds, which wrap outside 1677 to 2262 | microseconds |
 //! | `INTERVAL` | drops the months | all twelve bytes |
 //! | an infinity or a far date inside a struct | null, or the text of an error | a string, or an error |
+//! | `VARIANT` | a struct of its encoded bytes | an error |
 
 use std::sync::Arc;
 
@@ -16,7 +17,7 @@ use datafusion::arrow::error::ArrowError;
 use datafusion::arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
 use datafusion::arrow::util::display::{ArrayFormatter, FormatOptions};
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
-use parquet::basic::{ConvertedType, Type as PhysicalType};
+use parquet::basic::{ConvertedType, LogicalType, Type as PhysicalType};
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{FileMetaData, ParquetMetaData};
 use parquet::schema::types::{ColumnDescPtr, SchemaDescriptor, Type, TypePtr};
@@ -30,6 +31,8 @@ use crate::values::assign;
 /// The key in a field's metadata which says that its bytes are an interval.
 const INTERVAL_MARK: &str = "silt:interval";
 const INTERVAL_BYTES: i32 = 12;
+/// The key which says that a column is a `VARIANT`, or has one inside.
+const VARIANT_MARK: &str = "silt:variant";
 
 /// A footer under which the library changes no value. The columns that it gives must then go through [`parquet_values`].
 pub fn exact_footer(metadata: ParquetMetaData) -> Result<ArrowReaderMetadata> {
@@ -37,13 +40,17 @@ pub fn exact_footer(metadata: ParquetMetaData) -> Result<ArrowReaderMetadata> {
     let stored = ArrowReaderMetadata::try_new(metadata.clone(), ArrowReaderOptions::new()).map_err(Error::corrupt)?;
     let leaves = stored.parquet_schema().columns();
     let mut leaves_left = leaves.iter();
-    let exact = |field| {
-        let field = exact_field(field, &mut leaves_left);
+    let exact = |(field, root): (&FieldRef, &TypePtr)| {
+        let mut field = exact_field(field, &mut leaves_left);
+        if has_variant(root) {
+            field.metadata_mut().insert(VARIANT_MARK.into(), String::new());
+        }
         // A long string may be stored once for thousands of rows. Views share it, where plain strings would copy it.
         let is_string = matches!(field.data_type(), DataType::Utf8 | DataType::LargeUtf8);
         if is_string { field.with_data_type(DataType::Utf8View) } else { field }
     };
-    let schema = Arc::new(ArrowSchema::new(Vec::from_iter(stored.schema().fields().iter().map(exact))));
+    let roots = stored.parquet_schema().root_schema().get_fields();
+    let schema = Arc::new(ArrowSchema::new(Vec::from_iter(stored.schema().fields().iter().zip(roots).map(exact))));
     if leaves.iter().any(|leaf| leaf.converted_type() == ConvertedType::INTERVAL) {
         let file = metadata.file_metadata();
         let root = with_intervals_as_bytes(&file.schema_descr().root_schema_ptr()).map_err(Error::corrupt)?;
@@ -81,6 +88,11 @@ fn exact_field(field: &FieldRef, leaves: &mut std::slice::Iter<'_, ColumnDescPtr
     exact.with_data_type(ty)
 }
 
+fn has_variant(ty: &TypePtr) -> bool {
+    matches!(ty.get_basic_info().logical_type_ref(), Some(LogicalType::Variant(_)))
+        || ty.is_group() && ty.get_fields().iter().any(has_variant)
+}
+
 fn with_intervals_as_bytes(ty: &TypePtr) -> Result<TypePtr, ParquetError> {
     Ok(Arc::new(match &**ty {
         Type::GroupType { basic_info, fields } => Type::GroupType {
@@ -102,6 +114,8 @@ pub fn parquet_values(field: &Field, values: &ArrayRef, to: ColumnType) -> Resul
         return intervals(values);
     } else if leaves_of(field).into_iter().any(is_interval) {
         return Err(Error::unsupported("an interval inside a Parquet list, struct or map is not supported"));
+    } else if field.metadata().contains_key(VARIANT_MARK) {
+        return Err(Error::unsupported("a Parquet VARIANT is not supported; write it as JSON"));
     } else if is_json && values.data_type().is_nested() {
         return nested_as_json(values);
     }
@@ -124,6 +138,8 @@ pub fn parquet_values(field: &Field, values: &ArrayRef, to: ColumnType) -> Resul
             cast(&cast(values, DataType::Binary)?, DataType::Utf8)
         }
         (_, ColumnType::Uuid, ColumnType::Bytea) => cast(values, DataType::Binary),
+        // `silt load` sends digits, and those of a `REAL` are too few for the double that equals it.
+        (_, ColumnType::Real, ColumnType::Double) => cast(values, DataType::Float64),
         _ => Ok(values.clone()),
     }
 }

@@ -361,8 +361,11 @@ pub(super) fn match_columns(
     };
     let mut matched = Vec::new();
     for (root, field) in footer.schema().fields().iter().enumerate() {
-        // SQL folds the names that were not quoted.
-        match [field.name().clone(), field.name().to_ascii_lowercase()].into_iter().find(is_wanted) {
+        // SQL folds the names that were not quoted. But `"T"` does not stand for `t` where the file or the table has both.
+        let folded = Some(field.name().to_ascii_lowercase()).filter(|folded| {
+            footer.schema().column_with_name(folded).is_none() && table.schema.column_named(field.name()).is_none()
+        });
+        match std::iter::once(field.name().clone()).chain(folded).find(is_wanted) {
             Some(name) => matched.push((root, name)),
             None if listed.is_empty() => {
                 let message =
