@@ -354,6 +354,11 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [W-93: An empty query left a pipeline's writes uncommitted](bugs/w-93-empty-string-after-a-pipeline.md)
 - [W-94, W-95: A write took a window function, and did not take `ONLY`](bugs/w-94-windows-and-only-in-writes.md)
 - [W-96: A deep view that could not be planned never gave its error](bugs/w-96-deep-view-never-fails.md)
+- [W-105: A string with a syntax error committed its first part (open)](bugs/w-105-a-syntax-error-after-a-commit.md)
+- [W-106: `RETURNING` showed the last row of a key that was given twice](bugs/w-106-returning-a-key-twice.md)
+- [W-107, W-109: `ALTER TABLE` set a default too early, and `EXECUTE` took any number of arguments](bugs/w-107-order-of-defaults.md)
+- [W-108: A default's trailing spaces differ after its column is retyped (open)](bugs/w-108-spaces-of-a-retyped-default.md)
+- [W-110: Four rare forms of statement fail (open)](bugs/w-110-rare-forms-of-writes.md)
 - [X-1, W-4, K-1: A correctly quoted name or literal becomes other SQL](bugs/x-1-printed-sql-becomes-other-sql.md)
 - [X-2, L-10: A short transaction of DDL takes the cluster down, again at every restart](bugs/x-2-ddl-expands-without-bound.md)
 - [X-3: `approx_percentile_cont` aborts the node](bugs/x-3-centroids-abort-node.md)
@@ -383,6 +388,7 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [X-52: Any role learns the size of any table](bugs/x-52-sizes-of-unreadable-tables.md)
 - [X-53, X-54: A parameter does not take the type of its place](bugs/x-53-parameters-take-the-wrong-type.md)
 - [X-70: A new column took over a name in another role's view](bugs/x-70-column-takes-over-a-name.md)
+- [X-80 to X-82: Other ways to take over a name in another role's view](bugs/x-80-more-ways-to-take-over-a-name.md)
 - [A forced shuffle is hedged, so a test waits for a retry that never comes](bugs/forced-shuffle-is-hedged.md)
 - [One call of a function goes on after its cancel (part of X-6)](bugs/long-calls-go-on-after-cancel.md)
 - [A nested-loop join counts its strings eight times](bugs/nested-loop-join-overcounts-strings.md)

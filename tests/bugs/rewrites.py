@@ -144,15 +144,21 @@ def an_update_may_say_only():
 BREAK_W, MEND_W = (f"CREATE OR REPLACE VIEW base AS SELECT 1::numeric(3, {places}) AS x" for places in (0, 1))
 
 
-def secrets_after(condition, *statements):
+def owner_under_a_view(condition, setup=""):
     """The view hides the secret behind its own column `ok`. The role owns the other relations that it reads."""
     admin, client = sessions(cluster(), "CREATE TABLE secrets (secret TEXT, ok BOOLEAN); INSERT INTO secrets VALUES ('s', false)")
     [(name,)] = admin.execute("SELECT current_schema()")
     admin.execute(f"CREATE ROLE {name}; GRANT ALL ON SCHEMA {name} TO {name}")
     client.execute(f"SET ROLE {name}")
     client.execute(f"CREATE TABLE t AS SELECT 1 AS a; {MEND_W}; CREATE VIEW w AS SELECT lag(x, 1, '1.5') OVER () AS x FROM base")
+    client.execute(setup)
     admin.execute(f"CREATE VIEW v AS SELECT secret FROM secrets WHERE {condition}; GRANT SELECT ON v TO {name}")
     assert outcome(client, "SELECT * FROM v") == []
+    return admin, client
+
+
+def secrets_after(condition, *statements, setup=""):
+    _, client = owner_under_a_view(condition, setup)
     for statement in statements:
         assert (found := outcome(client, statement)) == "2BP01" or not failed(found)
     return outcome(client, "SELECT * FROM v")
@@ -180,3 +186,167 @@ def a_deep_view_that_cannot_be_planned_fails_soon():
     [client] = sessions(cluster(), f"CREATE VIEW d0 AS SELECT 1 AS x; {chain}", count=1)
     client.execute("SET statement_timeout = '30s'")
     assert (found := outcome(client, "SELECT x FROM d64")) == "54001", f"it gave {found}"
+
+
+# X-80
+
+READS_T, ADD_OK = "EXISTS (SELECT 1 FROM t WHERE ok)", "ALTER TABLE t ADD ok BOOLEAN DEFAULT true"
+
+
+@case
+def a_view_does_not_read_the_rows_that_a_statement_has_written():
+    admin, client = owner_under_a_view(READS_T)
+    admin.execute(f"GRANT CREATE ON SCHEMA public TO {client.execute('SELECT current_user').fetchone()[0]}")
+    client.execute('ALTER TABLE t SET SCHEMA public; ALTER TABLE public.t RENAME TO "written rows"; CREATE TABLE u (ok BOOLEAN)')
+    found = outcome(client, "INSERT INTO u VALUES (true) RETURNING (SELECT secret FROM v)")
+    assert found == [(None,)], f"the view gave {found}"
+
+
+# X-81
+
+
+@case
+def a_first_column_takes_over_no_name():
+    found = secrets_after(READS_T, "ALTER TABLE t DROP a", ADD_OK)
+    assert found == [], f"the view gave {found}"
+
+
+@case
+def a_new_column_takes_over_no_qualified_name():
+    found = secrets_after("EXISTS (SELECT 1 FROM t AS secrets WHERE secrets.ok)", ADD_OK)
+    assert found == [], f"the view gave {found}"
+
+
+# X-82
+
+
+@case
+def a_view_that_cannot_be_planned_passes_on_no_new_column():
+    """The alias is the one that marks a table as already rewritten."""
+    passes_on = 'CREATE VIEW middle AS SELECT * FROM t AS "as altered", w'
+    found = secrets_after("EXISTS (SELECT 1 FROM middle WHERE ok)", BREAK_W, ADD_OK, MEND_W, setup=passes_on)
+    assert found == [], f"the view gave {found}"
+
+
+@case
+def a_view_that_is_made_meanwhile_stops_a_blind_replacement():
+    admin, client = owner_under_a_view("ok", setup='CREATE VIEW middle AS SELECT * FROM w AS "as altered"')
+    client.execute(f"BEGIN; {BREAK_W}; CREATE OR REPLACE VIEW w AS SELECT 1.5 AS x, true AS ok")
+    admin.execute("CREATE OR REPLACE VIEW v AS SELECT secret FROM secrets WHERE EXISTS (SELECT 1 FROM middle WHERE ok)")
+    found = [outcome(client, "COMMIT"), outcome(client, "SELECT * FROM v")]
+    assert found == ["40001", []], f"it gave {found}"
+
+
+# W-105
+
+
+@case
+def a_string_with_a_syntax_error_commits_nothing():
+    def check(server):
+        [client] = sessions(server, "CREATE TABLE t (id INT PRIMARY KEY)", count=1)
+        for rest in ["COMMIT; SELEC 1", "END; SELECT 1; SELECT 1 +", "COMMIT; UPDATE t SET"]:
+            found = [outcome(client, f"BEGIN; INSERT INTO t VALUES (1); {rest}"), outcome(client, "SELECT * FROM t")]
+            assert found == ["42601", []], f"{rest} gave {found}"
+        found = [outcome(client, "INSERT INTO t VALUES (1); COMMIT; SELECT nothing_here"), outcome(client, "SELECT * FROM t")]
+        assert found == ["42703", [(1,)]], f"another error gave {found}"
+
+    on_both(check)
+
+
+@case
+def a_mistake_in_a_grant_after_a_commit_commits_nothing():
+    def check(server):
+        [client] = sessions(server, "CREATE TABLE t (id INT PRIMARY KEY)", count=1)
+        found = [outcome(client, "INSERT INTO t VALUES (1); COMMIT; GRANT SELECT t"), outcome(client, "SELECT * FROM t")]
+        assert found == ["42601", []], f"it gave {found}"
+
+    on_both(check)
+
+
+# W-106
+
+
+@case
+def a_key_that_is_given_twice_returns_each_of_its_rows():
+    [client] = sessions(cluster(), "CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT)", count=1)
+    found = [
+        outcome(client, "INSERT INTO t VALUES (1, 1, 1), (1, 2, 2) RETURNING a, b"),
+        outcome(client, "INSERT INTO t VALUES (1, 3, 3), (1, 4, 4) ON CONFLICT (id) DO UPDATE SET a = EXCLUDED.a RETURNING a, b"),
+        outcome(client, "SELECT a, b FROM t"),
+    ]
+    assert found == [[(1, 1), (2, 2)], [(3, 2), (4, 2)], [(4, 2)]], f"it gave {found}"
+
+
+# W-107, W-108
+
+
+def check_default(column, alterations, expected):
+    def check(server):
+        [client] = sessions(server, f"CREATE TABLE t (id INT PRIMARY KEY, c {column})", count=1)
+        for alteration in alterations:
+            assert (found := outcome(client, f"ALTER TABLE t {alteration}")) == "ALTER TABLE", f"{alteration} gave {found}"
+        found = outcome(client, "INSERT INTO t (id) VALUES (1) RETURNING concat(c)")
+        assert found == [(expected,)], f"{alterations} gave {found}"
+
+    on_both(check)
+
+
+@case
+def a_default_is_set_after_the_other_alterations():
+    check_default("INT DEFAULT 5", ["ALTER c SET DEFAULT 1, ALTER c DROP DEFAULT"], "1")
+    check_default("VARCHAR(2)", ["ALTER c SET DEFAULT 'long', ALTER c TYPE VARCHAR(4)"], "long")
+
+
+@case
+def a_retyped_default_gains_no_padding():
+    check_default("CHAR(3) DEFAULT 'a'", ["ALTER c TYPE BPCHAR"], "a")
+
+
+@case
+def a_retyped_default_keeps_the_spaces_that_were_written():
+    check_default("TEXT DEFAULT 'a '", ["ALTER c TYPE CHAR(3)", "ALTER c TYPE TEXT"], "a ")
+    check_default("CHAR(3) DEFAULT 'a '", ["ALTER c TYPE BPCHAR"], "a ")
+
+
+# W-109
+
+
+@case
+def execute_takes_one_argument_for_each_parameter():
+    def check(server):
+        [client] = sessions(server, "PREPARE one AS SELECT $1::int, '$2'; PREPARE two (int, int) AS SELECT $1", count=1)
+        found = [outcome(client, f"EXECUTE {call}") for call in ["one (1)", "one (1, 2)", "one", "two (1)", "two (1, 2)"]]
+        assert found == [[(1, "$2")], "42601", "42601", "42601", [(1,)]], f"it gave {found}"
+
+    on_both(check)
+
+
+# W-110
+
+
+def check_succeeds(statement):
+    def check(server):
+        [client] = sessions(server, "CREATE TABLE t (id INT PRIMARY KEY, a INT[]); PREPARE p (int) AS SELECT $1", count=1)
+        assert not failed(found := outcome(client, statement)), f"it gave {found}"
+
+    on_both(check)
+
+
+@case
+def execute_rounds_a_fraction_for_an_integer():
+    check_succeeds("EXECUTE p (1.6)")
+
+
+@case
+def an_update_may_assign_to_an_element():
+    check_succeeds("UPDATE t SET a[1] = 2")
+
+
+@case
+def the_target_of_on_conflict_may_have_a_condition():
+    check_succeeds("INSERT INTO t VALUES (1) ON CONFLICT (id) WHERE id > 0 DO NOTHING")
+
+
+@case
+def a_key_and_its_column_are_dropped_in_one_statement():
+    check_succeeds("ALTER TABLE t DROP CONSTRAINT t_pkey, DROP id")

@@ -156,6 +156,11 @@ impl Session {
                     return Err(Error::unsupported("EXECUTE cannot run another EXECUTE"));
                 }
                 let arguments = Box::pin(self.arguments(&prepared, arguments.as_ref(), parameters)).await?;
+                // As in PostgreSQL, a statement that has no parameters ignores any arguments.
+                if ![0, arguments.len()].contains(&prepared.parameter_count()) {
+                    let message = format!("wrong number of parameters for prepared statement \"{name}\"");
+                    return Err(Error::invalid(SqlState::SYNTAX_ERROR, message));
+                }
                 return Box::pin(self.perform(&prepared.statement, &arguments, position, expected)).await;
             }
             Statement::Deallocate(Some(name)) => {

@@ -14,6 +14,7 @@ use silt_sql::PgType;
 use super::Session;
 use super::diagnosis::with_position;
 use super::statement::Statement;
+use super::words::StatementWords;
 use crate::wire::{HeldMemory, ProtocolStep};
 
 const MAX_STATEMENTS: usize = 10_000;
@@ -62,6 +63,13 @@ impl Prepared {
             Statement::Query(sql) | Statement::Write(sql) => with_position(error, sql, self.chars_before),
             _ => error,
         }
+    }
+
+    /// How many parameters it declares or uses.
+    pub fn parameter_count(&self) -> usize {
+        let (Statement::Query(sql) | Statement::Write(sql)) = &self.statement else { return self.declared_oids.len() };
+        let numbers = StatementWords::new(sql).filter_map(|word| word.strip_prefix('$')?.parse().ok());
+        numbers.fold(self.declared_oids.len(), usize::max)
     }
 
     /// The type that the client declared for a parameter, or else the one that planning has found, if any.

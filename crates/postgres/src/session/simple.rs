@@ -1,6 +1,7 @@
 //! The simple protocol: one message holds a string of statements, which are run in order until one fails.
 
 use silt_core::Result;
+use silt_core::error::SqlState;
 
 use super::cursor::ExpectedResult;
 use super::diagnosis::{chars_before, with_position};
@@ -24,6 +25,9 @@ impl Session {
             let statement = Statement::classify(text).map_err(located)?;
             self.check_login().map_err(|error| self.client.fatal(error))?;
             self.begin_statement();
+            if is_first && !position.is_last {
+                Box::pin(self.check_syntax_after_commit(sql)).await?;
+            }
             let expected = ExpectedResult { described: None, formats: &Formats::default() };
             let mut outcome = self.perform(&statement, &[], position, expected).await.map_err(located)?;
             if let Some(columns) = self.columns_of(&outcome) {
@@ -40,6 +44,28 @@ impl Session {
                 self.client.flush().await?;
             }
             is_first = false;
+        }
+        Ok(())
+    }
+
+    /// PostgreSQL parses a whole string before it runs any of it, so a string with a syntax error commits nothing. Here each
+    /// statement is parsed when its turn comes, which is too late only for those that follow a `COMMIT`.
+    async fn check_syntax_after_commit(&mut self, sql: &str) -> Result<()> {
+        let is_commit = |text: &str| words::StatementWords::new(text).eat_any(&["commit", "end"]);
+        for text in words::split(sql).skip_while(|text| !is_commit(text)).skip(1) {
+            let parsed = match Statement::classify(text) {
+                Ok(Statement::Query(sql) | Statement::Write(sql)) => {
+                    let parse = self.server.sql_writer.check_syntax(&self.server.transactions, &sql);
+                    self.client.watch(parse).await
+                }
+                other => other.map(drop),
+            };
+            // What is only unsupported fails in its turn.
+            if let Err(error) = parsed
+                && error.sql_state() != SqlState::FEATURE_NOT_SUPPORTED
+            {
+                return Err(with_position(error, text, chars_before(text, sql)));
+            }
         }
         Ok(())
     }

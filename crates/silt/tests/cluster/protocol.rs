@@ -31,8 +31,9 @@ async fn a_string_of_statements_is_one_transaction() {
         "C(INSERT 0 1) T E(22012) Z(I)"
     );
     assert_eq!(wire.ask("SELECT count(*) FROM t").await, "T D(0) C(SELECT 1) Z(I)");
-    let replies = wire.ask("BEGIN; INSERT INTO t VALUES (1, ';'); COMMIT; INSERT INTO t VALUES (2); SELEC").await;
-    assert_eq!(replies, "C(BEGIN) C(INSERT 0 1) C(COMMIT) C(INSERT 0 1) E(42601) Z(I)");
+    let replies = wire.ask("BEGIN; INSERT INTO t VALUES (1, ';'); COMMIT; INSERT INTO t VALUES (2); SELECT x").await;
+    assert_eq!(replies, "C(BEGIN) C(INSERT 0 1) C(COMMIT) C(INSERT 0 1) E(42703) Z(I)");
+    assert_eq!(wire.ask("BEGIN; INSERT INTO t VALUES (3); COMMIT; SELEC").await, "E(42601) Z(I)");
     assert_eq!(wire.ask("SELECT * FROM t").await, "T D(1|;) C(SELECT 1) Z(I)");
 
     assert_eq!(wire.ask("BEGIN; DELETE FROM t").await, "C(BEGIN) C(DELETE 1) Z(T)");

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{self, AlterColumnOperation, AlterTableOperation, DataType, Expr};
+use itertools::Itertools;
 use silt_core::catalog::Table;
 use silt_core::error::SqlState;
 use silt_core::{Column, ColumnDefault, ColumnType, ConstraintKind, Error, RelationName, Result, SequenceKind, Value};
@@ -53,7 +54,15 @@ pub(super) async fn alter_table(
         constraints: DeclaredConstraints::new(&name),
         drops_key: false,
     };
-    for operation in &alter.operations {
+    // As in PostgreSQL, a default is set after any is dropped, and after its column's type is changed.
+    let pass = |operation: &&AlterTableOperation| match operation {
+        AlterTableOperation::RenameColumn { .. } => 2,
+        AlterTableOperation::AlterColumn { op: AlterColumnOperation::SetDefault { .. }, .. } => 1,
+        _ => 0,
+    };
+    let under_same_names =
+        alter.operations.split_inclusive(|it| matches!(it, AlterTableOperation::RenameColumn { .. }));
+    for operation in under_same_names.flat_map(|operations| operations.iter().sorted_by_key(pass)).collect_vec() {
         planner.add(operation).await?;
     }
     planner.finish(alter.if_exists)

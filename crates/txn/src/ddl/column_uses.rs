@@ -31,8 +31,8 @@ pub(super) struct ColumnUses {
     pub columns: BTreeSet<String>,
     /// Whether a wildcard or a `NATURAL JOIN` would take in a new column too.
     pub takes_all: bool,
-    /// The names without a table that stand where the relation's columns can be seen. A new column could capture one.
-    pub bare_names: BTreeSet<String>,
+    /// The names, with no table or with the relation's, that stand where its columns can be seen. A new column could capture one.
+    pub open_names: BTreeSet<String>,
 }
 
 impl ColumnUses {
@@ -106,7 +106,7 @@ impl UseFinder<'_> {
                 Some(JoinConstraint::Using(names)) => {
                     let names = Vec::from_iter(names.iter().flat_map(syntax::parts));
                     self.uses.add(columns.iter().filter(|column| names.contains(&column.name)));
-                    self.uses.bare_names.extend(names);
+                    self.uses.open_names.extend(names);
                 }
                 _ => {}
             }
@@ -131,15 +131,16 @@ impl UseFinder<'_> {
     }
 
     fn note(&mut self, table: Option<String>, name: String) {
-        let is_meant = |it: &&VisibleColumn| it.name == name && table.as_ref().is_none_or(|table| it.table == *table);
+        let is_of_table = |it: &VisibleColumn| table.as_ref().is_none_or(|table| it.table == *table);
+        let is_meant = |it: &&VisibleColumn| it.name == name && is_of_table(it);
         for scope in self.scopes.iter().rev() {
             self.uses.add(scope.columns.iter().filter(is_meant));
             if scope.open_items == 0 && scope.columns.iter().any(|column| is_meant(&column)) {
                 break;
             }
         }
-        if table.is_none() && self.scopes.iter().flat_map(|scope| &scope.columns).any(|it| it.watched.is_some()) {
-            self.uses.bare_names.insert(name);
+        if self.scopes.iter().flat_map(|scope| &scope.columns).any(|it| it.watched.is_some() && is_of_table(it)) {
+            self.uses.open_names.insert(name);
         }
     }
 }

@@ -54,7 +54,11 @@ pub(super) async fn rekey(workspace: &mut Workspace, rekeying: Rekeying, binding
         let column = &old.schema.columns[syntax::column(&old, name)?];
         alterations.push(Alteration::RetypeColumn { name: name.clone(), to: *to });
         if let ColumnDefault::Constant(value) = &column.default {
-            let default = ColumnDefault::Constant(bindings.assign(column.ty, value.as_datum(), *to)?);
+            // The padding of a `CHAR(n)` is no part of its default, and a `BPCHAR` would keep it.
+            let keeps_spaces = column.ty == column.ty.item() && *to == ColumnType::BPCHAR;
+            let from = if keeps_spaces { ColumnType::Text } else { column.ty };
+            let value = bindings.assign(column.ty, value.as_datum(), from)?;
+            let default = ColumnDefault::Constant(bindings.assign(from, value.as_datum(), *to)?);
             alterations.push(Alteration::SetDefault { name: name.clone(), default });
         }
     }

@@ -63,6 +63,11 @@ impl Reshaping {
         }
     }
 
+    /// Whether a column has been added, dropped or renamed.
+    pub fn changes_names(&self) -> bool {
+        !self.new_names.is_empty() || self.columns.iter().any(|(_, new)| new.is_none())
+    }
+
     /// `catalog` is from before the change.
     pub fn effect_on(&self, view: &View, catalog: &Catalog) -> Result<Effect> {
         let bound_names = view.bindings();
@@ -74,7 +79,9 @@ impl Reshaping {
         } else if used().any(|(old, new)| new.as_ref() != Some(old))
             // An earlier rewrite names columns that the view does not use.
             || (view.query.contains(AS_ALTERED) && self.columns.iter().any(|(old, new)| new.as_ref() != Some(old)))
-            || self.new_names.iter().any(|new| uses.takes_all || uses.bare_names.contains(new))
+            || self.new_names.iter().any(|new| uses.takes_all || uses.open_names.contains(new))
+            // Uses are found by the relation's columns, so they say nothing if it had none.
+            || (self.columns.is_empty() && self.changes_names())
         {
             Effect::Rebinds
         } else {

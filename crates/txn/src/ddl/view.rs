@@ -90,15 +90,9 @@ async fn check_replacement(
         return Ok(None);
     }
     let old = match columns_of(workspace, name, &bindings.able_to_describe(name)).await {
-        // Replacing it is the way to mend it. But nothing then says which columns are new, and one of those could take over a name
-        // in a view above it, which runs with its owner's rights.
+        // Replacing it is the way to mend it.
         Err(Error { kind: ErrorKind::Invalid(_), .. }) => {
-            workspace.rely_on([Premise::views_over(&catalog, name)]);
-            let is_anothers = |user: &RelationName| {
-                catalog.access.check_owner(workspace.role(), &Object::Relation(user.clone())).is_err()
-            };
-            let anothers = views_over(&catalog, [name]).into_iter().find(|user| is_anothers(user));
-            return anothers.map_or(Ok(None), |user| Err(in_the_way(user, name)));
+            return check_blind_change(workspace, name, name).await.map(|()| None);
         }
         columns => columns?,
     };
@@ -108,6 +102,19 @@ async fn check_replacement(
         let message = format!("view \"{name}\" must keep the name, type and place of column \"{}\"", old[at].name);
         Err(Error::invalid(SqlState::INVALID_TABLE_DEFINITION, message))
     })
+}
+
+/// Checks a change to `altered` that may change the columns of a view which cannot be planned. Nothing then says which columns
+/// the view gains or loses, and a name in a view above it could come to mean another. That one runs with its owner's rights.
+async fn check_blind_change(workspace: &mut Workspace, view: &RelationName, altered: &RelationName) -> Result<()> {
+    let catalog = workspace.catalog().await?;
+    let (access, above) = (&catalog.access, views_over(&catalog, [view]));
+    workspace.rely_on(above.iter().copied().chain([view]).map(|used| Premise::views_over(&catalog, used)));
+    let is_anothers = |user: &RelationName| {
+        access.relation(user).owner != access.relation(view).owner
+            && access.check_owner(workspace.role(), &Object::Relation(user.clone())).is_err()
+    };
+    above.into_iter().find(|user| is_anothers(user)).map_or(Ok(()), |user| Err(in_the_way(user, altered)))
 }
 
 async fn describe_view(workspace: &mut Workspace, query: ast::Query, bindings: &Bindings) -> Result<QueryDescription> {
@@ -168,6 +175,9 @@ async fn reshape_under_views(
     let has_effect = workspace.push_ddl(ddl).await?;
     let reshaping = reshaping(&*workspace.catalog().await?);
     for (columns, name) in views {
+        if columns.is_none() && reshaping.changes_names() {
+            check_blind_change(workspace, &name, relation).await?;
+        }
         let owner = catalog.access.relation(&name).owner;
         let view = catalog.view_named(&name).expect("it was found in this catalog");
         match reshaping.effect_on(view, &catalog)? {

@@ -36,11 +36,11 @@ pub use self::returning::Returned;
 use self::returning::Returning;
 use self::sequence_calls::SequenceCalls;
 use crate::commit::CommitEnding;
-use crate::ddl;
 use crate::transaction::Transaction;
 use crate::values::literal::{self, Bindings};
 use crate::versions::WriteCount;
 use crate::workspace::Workspace;
+use crate::{TransactionManager, ddl};
 
 type StatementTypes = (Vec<Option<PgType>>, Option<Vec<ResultColumn>>);
 
@@ -204,6 +204,12 @@ impl SqlWriter {
         let workspace = transaction.workspace();
         let bindings = workspace.begin_statement(&[], settings);
         Ok(Done::of_blind_write("COPY", copy::load(workspace, sql, &bindings, is_last).await?))
+    }
+
+    /// Fails if a query or a write cannot be parsed.
+    pub async fn check_syntax(&self, manager: &TransactionManager, sql: &str) -> Result<()> {
+        let _permit = manager.0.engine.admit(sql).await?;
+        self.cache.statement(sql, &manager.0.host.cores).await.map(drop)
     }
 
     /// Whether a `COPY` is binary, and how many columns it names. Its table need not exist.

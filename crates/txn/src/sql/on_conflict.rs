@@ -88,7 +88,7 @@ impl<'a> OnConflict<'a> {
         // The update is planned for each batch of rows, and a `WITH` that is only for the source can be very long.
         let mut computed = assignments.iter().map(|&(_, value)| value).chain(&update.selection);
         let with = with.filter(|_| computed.any(|expr| walk_relations(expr, |_| ControlFlow::Break(())).is_break()));
-        let (table, others) = (table.clone(), vec![syntax::from(PROPOSED, "excluded")]);
+        let (table, others) = (table.clone(), vec![syntax::from(syntax::private_name(PROPOSED), "excluded")]);
         Ok(Self::Update(Box::new(UpdateRequest {
             table,
             alias,
@@ -212,7 +212,10 @@ pub(super) async fn resolve(
             }
             workspace.keep(&mut write, inserts.finish(table.id, table.schema.version)).await?;
             if let Some(update) = update {
-                let proposed = (PROPOSED.into(), overlay::table_of(&table.schema.columns, &table.schema, &new_rows)?);
+                let proposed = (
+                    syntax::private_name(PROPOSED),
+                    overlay::table_of(&table.schema.columns, &table.schema, &new_rows)?,
+                );
                 update_rows(workspace, update, &old_rows, Some(proposed), &mut write).await?;
             }
         }
@@ -222,7 +225,7 @@ pub(super) async fn resolve(
 
 /// An empty stand-in for `EXCLUDED`, to plan against.
 pub(super) fn no_proposed_rows(table: &Table) -> Result<overlay::Substitute> {
-    Ok((PROPOSED.into(), overlay::table_of(table.schema.visible_columns(), &table.schema, &[])?))
+    Ok((syntax::private_name(PROPOSED), overlay::table_of(table.schema.visible_columns(), &table.schema, &[])?))
 }
 
 impl Redo for Resolution {

@@ -87,7 +87,7 @@ impl Returning {
         }
         let table = bindings.table(catalog, name)?;
         let alias = alias.map_or_else(|| table.name.name().to_owned(), syntax::name);
-        let mut query = syntax::select(Vec::new(), vec![syntax::from(WRITTEN, &alias)], None);
+        let mut query = syntax::select(Vec::new(), vec![syntax::from(syntax::private_name(WRITTEN), &alias)], None);
         syntax::select_of(&mut query).projection = items.clone();
         query.with = with.cloned();
         Ok(Some(Self { query, table, deletes: matches!(statement, Statement::Delete(_)) }))
@@ -95,7 +95,7 @@ impl Returning {
 
     pub fn substitute(&self, rows: &[Bytes]) -> Result<Substitute> {
         let schema = &self.table.schema;
-        Ok((WRITTEN.into(), overlay::table_of(schema.visible_columns(), schema, rows)?))
+        Ok((syntax::private_name(WRITTEN), overlay::table_of(schema.visible_columns(), schema, rows)?))
     }
 }
 
@@ -149,7 +149,9 @@ pub(super) async fn returned(
     let memory = workspace.resources().budgets.working_memory();
     let mut returned = Returned { columns: Vec::new(), batches: VecDeque::new(), memory };
     let steps = if returning.deletes { first } else { workspace.writes().len() };
+    let schema = &returning.table.schema;
     for write in &writes {
+        let has_same_schema = write.table.schema.version == schema.version;
         for buffered in &write.batches {
             let batch = write.load(buffered, &KeySelection::All, &workspace.resources().host.cores).await?;
             let mut changes = batch.iter().map(|change| Ok(change?.1)).collect::<Result<Vec<_>>>()?;
@@ -161,7 +163,17 @@ pub(super) async fn returned(
             while let Some(entries) = stored.next_piece(workspace.overlay()).await? {
                 // A change that a higher version overrules writes nothing, and so returns nothing.
                 let written = entries.into_iter().zip(&mut changes).filter(|(entry, change)| !entry.outranks(change));
-                let rows = Vec::from_iter(written.filter_map(|(entry, _)| entry.row));
+                let rows = written.filter_map(|(entry, change)| {
+                    // A later change may have the same key, and each returns the row that it wrote.
+                    entry.row.map(|last| match change.action {
+                        Action::Upsert { row } if has_same_schema => Ok(batch.changes.slice_ref(row)),
+                        Action::Merge { row, named, .. } if has_same_schema => {
+                            overlay::merged(schema, &last, row, named)
+                        }
+                        _ => Ok(last),
+                    })
+                });
+                let rows = rows.collect::<Result<Vec<_>>>()?;
                 add_returned(workspace, &mut returned, returning, &rows, scope, bindings).await?;
             }
         }

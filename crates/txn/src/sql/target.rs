@@ -21,7 +21,11 @@ const KEYED: &str = "keyed rows";
 
 /// The target, for a `FROM`.
 pub(super) fn from(table: &Table, alias: &str) -> TableWithJoins {
-    if table.schema.has_hidden_key() { syntax::from(KEYED, alias) } else { syntax::from(&table.name, alias) }
+    if table.schema.has_hidden_key() {
+        syntax::from(syntax::private_name(KEYED), alias)
+    } else {
+        syntax::from(&table.name, alias)
+    }
 }
 
 /// Fails if the client's own text names the hidden key, which is in the target only for Silt's use.
@@ -44,10 +48,10 @@ pub(super) async fn rows_with_key(workspace: &mut Workspace, table: &Arc<Table>)
     if !table.schema.has_hidden_key() {
         return Ok(None);
     }
-    Ok(Some((KEYED.into(), workspace.table_with_key(table).await?)))
+    Ok(Some((syntax::private_name(KEYED), workspace.table_with_key(table).await?)))
 }
 
 /// An empty stand-in for that, to plan against.
 pub(super) fn no_rows(table: &Table) -> Result<Substitute> {
-    Ok((KEYED.into(), overlay::table_of(&table.schema.columns, &table.schema, &[])?))
+    Ok((syntax::private_name(KEYED), overlay::table_of(&table.schema.columns, &table.schema, &[])?))
 }

@@ -166,9 +166,9 @@ pub(super) async fn update_rows(
     if !rows.is_empty() {
         let mut query = update.query.clone();
         let mut scope = update.scope.clone();
-        syntax::select_of(&mut query).from[0] = syntax::from(CHOSEN, &update.alias);
+        syntax::select_of(&mut query).from[0] = syntax::from(syntax::private_name(CHOSEN), &update.alias);
         let schema = &update.table.schema;
-        scope.substitutes.push((CHOSEN.into(), overlay::table_of(&schema.columns, schema, rows)?));
+        scope.substitutes.push((syntax::private_name(CHOSEN), overlay::table_of(&schema.columns, schema, rows)?));
         scope.substitutes.extend(other);
         write_back(workspace, update, query, &scope, write, &mut TableWrite::new(&update.table, None)).await?;
     }

@@ -164,6 +164,11 @@ pub(crate) fn from(relation: impl Into<RelationName>, alias: &str) -> TableWithJ
     silt_query::table_named(vec![quoted(relation.schema()), quoted(relation.name())].into(), Some(self::alias(alias)))
 }
 
+/// The name of rows that a statement hands to its own query. It is in a schema where no table can be, so no view is bound to it.
+pub(crate) fn private_name(name: &str) -> RelationName {
+    RelationName::new("silt", name)
+}
+
 pub(crate) fn alias(name: &str) -> ast::TableAlias {
     ast::TableAlias { explicit: true, name: quoted(name), columns: Vec::new(), at: None }
 }
