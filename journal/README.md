@@ -286,7 +286,7 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [Q-87: One parameter was a timestamp in one place and a date in another](bugs/q-87-one-parameter-of-two-types.md)
 - [Q-88: `IS DISTINCT FROM` a quoted literal failed in a select list](bugs/q-88-distinct-from-a-quoted-literal.md)
 - [Q-89: A grouped view still stored a label as an instant](bugs/q-89-namesakes-in-a-grouped-view.md)
-- [Q-90: A right join merges strings in the wrong type (open)](bugs/q-90-merged-strings.md)
+- [Q-90: A right join merges strings in the wrong type](bugs/q-90-merged-strings.md)
 - [Q-91: Two items of one column were one key of a rollup](bugs/q-91-one-column-as-two-keys.md)
 - [S-1: Each worker took its own rows for a `LIMIT`](bugs/s-1-limit-on-each-worker.md)
 - [S-2, Q-2, Q-3, N-9, K-10: Limits move, shrink or vanish](bugs/s-2-limits-move.md)
@@ -312,6 +312,13 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [S-52: `IN` tests the subquery's own column in place of the outer one](bugs/s-52-in-tests-the-inner-column.md)
 - [S-70: A column beside a wildcard loses its name](bugs/s-70-a-column-beside-a-wildcard-loses-its-name.md)
 - [S-71: A name that a subquery repeats gets a number](bugs/s-71-a-repeated-name-gets-a-number.md)
+- [S-85: A number that has not committed is said to have](bugs/s-85-a-new-number-is-called-committed.md)
+- [S-86: A parameter beside `JSONB` is a text, and one in `date_part` fails](bugs/s-86-parameters-beside-jsonb-and-in-date-part.md)
+- [S-87: A subquery or a function in `FROM` cannot name the row of an outer table](bugs/s-87-the-row-of-an-outer-table.md)
+- [S-88: Three small faults of rows and of JSON](bugs/s-88-rows-and-unions-of-json.md)
+- [S-89: Three rare forms fail (open)](bugs/s-89-rare-ranges-and-subqueries.md)
+- [S-90: Trailing spaces are lost or ignored in five rare places (open)](bugs/s-90-trailing-spaces-in-rare-places.md)
+- [S-91: Old views of three forms cannot be read](bugs/s-91-old-views-of-refused-forms.md)
 - [W-1, L-1: Two copies of a migration empty a table](bugs/w-1-migration-empties-table.md)
 - [W-2: Rows are committed under another schema](bugs/w-2-rows-under-another-schema.md)
 - [W-3, A-5: A write with RETURNING commits, and then reports an error](bugs/w-3-error-after-commit.md)

@@ -14,3 +14,5 @@ several domains are now computed once, and the timeout no longer shows.
 
 **Cost.** Any call counts as something that may fail. A query with such a subquery reads its outer rows two or three times, or keeps them if they are not repeatable. Over 100,000 rows, in an unoptimised build on a busy machine, twenty
 branches of `WHEN id IN (SELECT x + 1 …)` took 4.0 s against 0.8 s, and twenty with their subqueries after `THEN` took as long as before. On four rows, 64 such conditions took 11 s against under 1.5 s, and 150 branches took from 14 s to over 20 s, against 2 to 17 s.
+An independent review measured an optimised build on a busy machine, with `WHEN s IN (SELECT lower(name) …)`. Sixty branches over 100,000 rows took 20 s against 0.9 s, and eight over 20 million rows took 50 s against 1.4 s,
+because the outer rows are kept. Each ended with the right answer, and a timeout stops it.

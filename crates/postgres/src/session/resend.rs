@@ -102,7 +102,10 @@ impl Session {
     /// What to say in place of this error, if a resend has asked for a table or a column that only its first sending had. No rows
     /// would be right, so its client is told that the transaction has committed.
     pub(super) fn refusal_of_resend(&self, error: &Error) -> Option<Error> {
-        let is_resend = self.block.resent.is_some() || self.block.returning.has_hidden_rows;
+        // The block may have been given another number since, which its client must not skip.
+        let present = (self.source_owner(), self.source().ok().flatten()?);
+        let is_resend = self.block.resent.as_ref() == Some(&present.1)
+            || matches!(&self.block.returning.asked, Some((role, source, true)) if (role, source) == (&present.0, &present.1));
         (is_resend && [SqlState::UNDEFINED_TABLE, SqlState::UNDEFINED_COLUMN].contains(&error.sql_state())).then(|| {
             let message = format!(
                 "this sequence number has been committed, and a resend cannot run this query: {}",

@@ -9,7 +9,8 @@ use datafusion::sql::sqlparser::ast::{
 use silt_sql::walk::{walk_expressions, walk_expressions_mut, walk_mut, walk_relations};
 
 use super::tree::columns::condition_of;
-use super::tree::syntax::{arguments, case_when, cast, last_name, literal, name_of, null, string, take};
+use super::tree::names::NAMELESS;
+use super::tree::syntax::{arguments, case_when, cast, last_name, literal, name_of, null, quoted, string, take};
 
 /// Casts each parameter that `is_open` to the one type that its place allows: that of a condition, a count or a factor.
 pub(super) fn cast_open(query: &mut ast::Query, is_open: impl Fn(&Expr) -> bool) {
@@ -81,6 +82,14 @@ impl VisitorMut for TypedPlaces<'_> {
             self.require(condition, DataType::Boolean);
         }
         named_windows(&mut select.named_window).for_each(|window| self.type_offsets(window));
+        // The cast that a parameter is given would otherwise name its column.
+        for item in &mut select.projection {
+            if let SelectItem::UnnamedExpr(expr) = item
+                && matches!(literal(expr), Some(Value::Placeholder(_)))
+            {
+                *item = SelectItem::ExprWithAlias { expr: take(expr), alias: quoted(NAMELESS) };
+            }
+        }
         ControlFlow::Continue(())
     }
 
@@ -127,6 +136,10 @@ impl VisitorMut for TypedPlaces<'_> {
                     arguments(function).enumerate().filter(|(at, _)| integer_arguments(&name).contains(at))
                 {
                     self.require(count, DataType::Int(None));
+                }
+                // The type of its result would depend on a quoted field, and so differ from the one that was described.
+                if name == "date_part" {
+                    arguments(function).take(1).for_each(|field| self.require(field, DataType::Text));
                 }
                 if name.starts_with("percentile_") && !function.within_group.is_empty() {
                     arguments(function).for_each(|fraction| self.require(fraction, DataType::DoublePrecision));

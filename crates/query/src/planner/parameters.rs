@@ -201,9 +201,9 @@ fn describe_as_written(
     relations: &Relations<'_>,
 ) -> Result<(Vec<PgType>, Vec<ResultColumn>)> {
     let mut types: Vec<_> = declared.iter().map(|parameter| parameter.ty).collect();
-    infer(query.clone(), &mut types, relations)?;
-    if types.contains(&None)
-        && let Ok(fuller) = with_types_of_peers(query.clone(), types.clone(), relations)
+    let guessed_texts = infer(query.clone(), &mut types, relations)?;
+    if (types.contains(&None) || !guessed_texts.is_empty())
+        && let Ok(fuller) = with_types_of_peers(query.clone(), types.clone(), &guessed_texts, relations)
         && fuller != types
         && let Ok(description) = describe_with(query.clone(), fuller, relations)
     {
@@ -230,7 +230,8 @@ fn describe_with(
     Ok((types, super::analyse(relations.plan(query)?, relations)?.1))
 }
 
-fn infer(mut query: Box<ast::Query>, types: &mut Vec<Option<PgType>>, relations: &Relations<'_>) -> Result<()> {
+/// Returns the parameters that DataFusion has taken for texts. It does the same beside JSON, which is held as a text.
+fn infer(mut query: Box<ast::Query>, types: &mut Vec<Option<PgType>>, relations: &Relations<'_>) -> Result<Vec<usize>> {
     for_each_placeholder(&mut query, |index, _| {
         types.resize(types.len().max(index + 1), None);
         Ok(())
@@ -254,8 +255,9 @@ fn infer(mut query: Box<ast::Query>, types: &mut Vec<Option<PgType>>, relations:
         }
         ControlFlow::Continue(())
     }))?;
-    if types.iter().all(Option::is_some) {
-        return Ok(());
+    let mut open = Vec::from_iter((0..types.len()).filter(|&index| types[index].is_none()));
+    if open.is_empty() {
+        return Ok(open);
     }
     fill_typed(&mut query, types)?;
     fill_unplannable(&mut query);
@@ -279,7 +281,8 @@ fn infer(mut query: Box<ast::Query>, types: &mut Vec<Option<PgType>>, relations:
         })
     })
     .map_err(from_datafusion)?;
-    Ok(())
+    open.retain(|&index| types[index].is_some_and(is_text));
+    Ok(open)
 }
 
 /// Puts a null of its type in place of each parameter that has one other than text.
@@ -296,15 +299,20 @@ fn fill_typed(query: &mut ast::Query, types: &[Option<PgType>]) -> Result<()> {
 fn with_types_of_peers(
     mut query: Box<ast::Query>,
     mut types: Vec<Option<PgType>>,
+    guessed_texts: &[usize],
     relations: &Relations<'_>,
 ) -> Result<Vec<Option<PgType>>> {
     fill_typed(&mut query, &types)?;
     mark_unplannable(&mut query);
     let plan = relations.plan(query)?;
     super::checks::allow::check(&plan)?;
-    let note = |name: &str, ty| {
-        if let Some(known) = index_in(name).and_then(|index| types.get_mut(index)) {
-            known.get_or_insert(ty);
+    let note = |name: &str, ty: PgType| {
+        let is_json = matches!(ty.as_column(), Some(ColumnType::Json | ColumnType::Jsonb));
+        if let Some(index) = index_in(name)
+            && let Some(known) = types.get_mut(index)
+            && (known.is_none() || is_json && guessed_texts.contains(&index))
+        {
+            *known = Some(ty);
         }
     };
     super::parameter_peers::infer(plan, relations, note).map_err(from_datafusion)?;

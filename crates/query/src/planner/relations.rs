@@ -48,9 +48,10 @@ use super::tree::columns::{MergedType, NameLookup, VisibleColumns};
 use super::tree::names::{Naming, pin_names};
 use super::tree::parse::parse_stored;
 use super::tree::syntax::{last_name, name_of};
-use super::typing::instants;
+use super::typing::nominal::Nominal;
 use super::typing::operands::TypeNames;
 use super::typing::sides::settle_item;
+use super::typing::{instants, text_types};
 use super::workarounds::dependencies::FromItems;
 use super::workarounds::series::NamesSeries;
 use super::workarounds::{frames, grouping, ignored, lookalike_calls, using};
@@ -175,7 +176,7 @@ impl<'a> Relations<'a> {
         ignored::check(&query, is_view, self)?;
         lookalike_calls::tell_apart(&mut query, self);
         wildcards::spell_out(&mut query, self);
-        short_aliases::complete(&mut query, self);
+        short_aliases::complete(&mut query, is_view, self);
         let written_names = if is_view { None } else { VisibleColumns::new(self).of_query(&query).ok() };
         result_names::resolve(&mut query, is_view, self)?;
         let may_merge = using::may_merge(&mut query);
@@ -204,9 +205,21 @@ impl<'a> Relations<'a> {
         let copy = may_merge.then(|| query.clone());
         let mut plan = finish(query, MergedType::OfOneSide);
         let is_misspelled = |error: &Error| error.sql_state().0.starts_with(b"42");
-        if let Some(query) = copy.filter(|_| plan.as_ref().map_or_else(is_misspelled, using::joins_unlike_namesakes)) {
+        let chars_of = |rows: &LogicalPlan| {
+            let types =
+                text_types::resolve(rows.clone(), &|| self.oid_names()).into_iter().flat_map(|(_, types)| types);
+            types.map(|ty| matches!(ty, Some(Nominal::Char { .. }))).collect()
+        };
+        let has_chars = may_merge && plan.as_ref().is_ok_and(|plan| using::joins_char_to_text(plan, chars_of));
+        if let Some(query) =
+            copy.filter(|_| has_chars || plan.as_ref().map_or_else(is_misspelled, using::joins_unlike_namesakes))
+        {
             // The first is PostgreSQL's way. A stored view may group by a column that only a later one allows.
-            for merged_type in [MergedType::OfWiderSide, MergedType::Common] {
+            for merged_type in has_chars
+                .then_some(MergedType::OfLeftString)
+                .into_iter()
+                .chain([MergedType::OfWiderSide, MergedType::Common])
+            {
                 let widened = finish(query.clone(), merged_type);
                 if !widened.as_ref().is_err_and(is_misspelled) {
                     plan = widened;

@@ -4,6 +4,7 @@
 pub(crate) mod catalog_calls;
 pub(crate) mod collectors;
 pub(crate) mod containers;
+mod inner_names;
 mod join_aliases;
 pub(crate) mod key_groups;
 pub(crate) mod named_windows;

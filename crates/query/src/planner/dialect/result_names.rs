@@ -180,7 +180,10 @@ impl ResultNameResolver<'_> {
             }
         }
 
-        let ambiguous: HashSet<_> = own.into_iter().flatten().map(|column| &column.name).duplicates().collect();
+        // In a stored view, a name that one subquery has twice means the first of those columns.
+        let mut seen = HashSet::new();
+        let counted = own.into_iter().flatten().filter(|column| !self.is_view || seen.insert(&column.expr));
+        let ambiguous: HashSet<_> = counted.map(|column| &column.name).duplicates().collect();
         if ambiguous.is_empty() || self.scopes.is_empty() {
             return Ok(hidden);
         }

@@ -20,10 +20,14 @@ use silt_sql::functions::lists::LISTS;
 use silt_sql::walk::walk_expressions;
 
 use super::rows::{MAX_COMPARED_FIELDS, fields_of};
+use crate::planner::tree::names;
 use crate::planner::tree::parse::too_complex;
 use crate::planner::tree::syntax::{
     MAX_COPIED_BYTES, binary, derived, is_volatile, last_name, number, quoted, select_from, take,
 };
+
+/// The alias of the subquery. It must have just the columns that the row has.
+pub(super) const LISTED_ROWS: &str = "listed rows";
 
 pub(crate) fn respell(filter: &mut Expr) -> Result<()> {
     match filter {
@@ -44,6 +48,12 @@ pub(crate) fn respell(filter: &mut Expr) -> Result<()> {
 /// The same for an expression whose null may show.
 pub(crate) fn respell_value(value: &mut Expr) -> Result<()> {
     let Expr::InSubquery { expr, subquery, .. } = value else { return Ok(()) };
+    // A stored view may compare the row with a column of rows, which DataFusion does by itself.
+    let items = subquery.body.as_select().map(|select| &select.projection[..]);
+    if matches!(items, Some([item]) if names::of_item(item).is_some()) && fields_of(expr).is_some_and(|it| it.len() > 1)
+    {
+        return Ok(());
+    }
     let Some((same, width)) = take_comparison(expr) else { return Ok(()) };
     if is_volatile(&same) || has_aggregate(&same) {
         return Err(Error::unsupported("a row before this IN cannot have a random value, an aggregate or a window"));
@@ -82,7 +92,7 @@ fn take_comparison(row: &mut Expr) -> Option<(Expr, usize)> {
 }
 
 fn matches(item: Expr, rows: &Query, width: usize, condition: Expr) -> Result<Box<Query>> {
-    let listed = derived(rows.clone().into(), "listed rows", (0..width).map(field_name).map(quoted));
+    let listed = derived(rows.clone().into(), LISTED_ROWS, (0..width).map(field_name).map(quoted));
     let mut query = select_from(vec![SelectItem::UnnamedExpr(item)], listed)?;
     if let SetExpr::Select(select) = &mut *query.body {
         select.selection = Some(condition);

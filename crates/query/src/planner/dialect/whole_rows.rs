@@ -29,7 +29,7 @@ use silt_sql::walk::{walk, walk_mut};
 
 use super::key_groups::{PRESENCE_COLUMN, shows_altered_table};
 use super::namesakes::as_written;
-use super::rows;
+use super::{inner_names, rows};
 use crate::planner::tree::columns::{NameLookup, Visible, VisibleColumns, columns_before, label};
 use crate::planner::tree::names;
 use crate::planner::tree::scopes::Scopes;
@@ -129,8 +129,15 @@ impl WholeRowRewriter<'_> {
         self.scopes.push(self.columns.of_from(&mut select.from).ok());
         let Some(scopes) = self.scopes.iter().map(Option::as_deref).collect::<Option<Vec<_>>>() else { return Ok(()) };
         let own = scopes[scopes.len() - 1];
-        let mut references =
-            References { own, scopes: &scopes, subquery_depth: 0, used: HashSet::new(), uses_json: false };
+        let mut references = References {
+            own,
+            scopes: &scopes,
+            lister: &mut self.columns,
+            subquery_depth: 0,
+            hidden: None,
+            used: HashSet::new(),
+            uses_json: false,
+        };
 
         // As a key, a bare name means a result column before it means a table.
         let results: HashSet<_> = select.projection.iter().filter_map(names::of_item).collect();
@@ -157,23 +164,30 @@ impl WholeRowRewriter<'_> {
 
         if !references.used.is_empty() {
             list_wildcards(&mut select.projection, own);
-            select.from.iter_mut().try_for_each(|joins| add_rows(joins, &references, &mut self.columns))?;
+            select.from.iter_mut().try_for_each(|joins| add_rows(joins, &mut references))?;
         }
         Ok(())
     }
 }
 
-/// Replaces the whole rows that one `SELECT` mentions outside its subqueries.
-struct References<'a> {
+/// Replaces the whole rows that one `SELECT` and its subqueries mention of its tables.
+struct References<'a, 'r> {
     own: &'a [Visible],
     scopes: &'a [&'a [Visible]],
+    lister: &'a mut VisibleColumns<'r>,
     subquery_depth: usize,
+    /// In a subquery that may mention such a row: the names that have another meaning somewhere in it.
+    hidden: Option<HashSet<String>>,
     /// The tables that need the extra columns.
     used: HashSet<String>,
     uses_json: bool,
 }
 
-impl References<'_> {
+impl References<'_, '_> {
+    fn is_hidden(&self, name: &str) -> bool {
+        self.hidden.as_ref().is_some_and(|hidden| hidden.contains(name))
+    }
+
     fn table_named_by(&self, expr: &Expr) -> Option<String> {
         let is_column = |name: &str| self.scopes.iter().copied().flatten().any(|column| column.name == name);
         let name = match expr {
@@ -181,6 +195,9 @@ impl References<'_> {
             Expr::Identifier(ident) if !is_column(&name_of(ident)) => name_of(ident),
             _ => return None,
         };
+        if self.is_hidden(&name) {
+            return None;
+        }
         // A bare name has been left as it was written, since it might have been a column's.
         let tables = self.own.iter().filter_map(|column| column.table.as_ref());
         tables.filter(|table| **table == name || as_written(table) == name).all_equal_value().ok().cloned()
@@ -210,7 +227,7 @@ impl References<'_> {
     fn scalar_named_by(&self, expr: &Expr) -> Option<Expr> {
         let Expr::Identifier(ident) = expr else { return None };
         let (name, mut columns) = (name_of(ident), self.scopes.iter().rev().copied().flatten());
-        if columns.clone().any(|column| column.name == name) {
+        if self.is_hidden(&name) || columns.clone().any(|column| column.name == name) {
             return None;
         }
         columns.find(|column| column.table.as_ref() == Some(&name)).filter(|it| it.is_scalar).map(|it| it.expr.clone())
@@ -320,21 +337,39 @@ fn json_of_row(fields: Vec<(String, Expr)>) -> Expr {
     call("json_of_row", fields.into_iter().flat_map(|(name, value)| [string(names::shown(&name)), value]))
 }
 
-impl VisitorMut for References<'_> {
+impl VisitorMut for References<'_, '_> {
     type Break = Error;
 
-    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<Error> {
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
+        if self.subquery_depth == 0 {
+            let mut survey = Survey::default();
+            let _ = walk(query, &mut survey);
+            let mut rows = &survey.bare_names - &survey.tables;
+            rows.retain(|name| {
+                let name = Expr::Identifier(quoted(name));
+                self.table_named_by(&name).is_some() && self.scalar_named_by(&name).is_none()
+            });
+            if !rows.is_empty() {
+                let columns = inner_names::of(query, self.lister).filter(|columns| !rows.is_subset(columns));
+                self.hidden = columns.map(|columns| &columns | &survey.tables);
+            }
+        }
         self.subquery_depth += 1;
         ControlFlow::Continue(())
     }
 
     fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Error> {
         self.subquery_depth -= 1;
+        self.hidden.take_if(|_| self.subquery_depth == 0);
         ControlFlow::Continue(())
     }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
-        if self.subquery_depth == 0 { flow(self.spell(expr)) } else { ControlFlow::Continue(()) }
+        if self.subquery_depth == 0 || self.hidden.is_some() {
+            flow(self.spell(expr))
+        } else {
+            ControlFlow::Continue(())
+        }
     }
 }
 
@@ -359,17 +394,17 @@ fn list_wildcards(items: &mut Vec<SelectItem>, columns: &[Visible]) {
 }
 
 /// Wraps each table whose whole row is used in a subquery that adds the extra columns.
-fn add_rows(joins: &mut TableWithJoins, references: &References<'_>, lister: &mut VisibleColumns<'_>) -> Result<()> {
+fn add_rows(joins: &mut TableWithJoins, references: &mut References<'_, '_>) -> Result<()> {
     for factor in std::iter::once(&mut joins.relation).chain(joins.joins.iter_mut().map(|join| &mut join.relation)) {
         if let TableFactor::NestedJoin { table_with_joins, .. } = factor {
-            add_rows(table_with_joins, references, lister)?;
+            add_rows(table_with_joins, references)?;
         }
         let Some(table) = label(factor).filter(|table| references.used.contains(table)) else { continue };
         if let TableFactor::Derived { subquery, .. } = factor
             && let SetExpr::Select(select) = &mut *subquery.body
             && shows_altered_table(select)
         {
-            let fields = lister.of_from(&mut select.from)?;
+            let fields = references.lister.of_from(&mut select.from)?;
             select.projection.extend(row_columns(fields.iter(), references.uses_json));
             continue;
         }

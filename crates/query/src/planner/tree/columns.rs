@@ -15,7 +15,7 @@ use silt_core::{Error, Result};
 use silt_sql::walk::walk_mut;
 
 use super::names;
-use super::syntax::{MERGED_MARK, WIDER_MARK, binary, call, last_name, mark, mark_as, name_of, quoted};
+use super::syntax::{LEFT_TYPE_MARK, MERGED_MARK, WIDER_MARK, binary, call, last_name, mark, mark_as, name_of, quoted};
 
 /// The most columns that are listed for one query. In nested subqueries, each `*` can double their number.
 const MAX_COLUMNS_LISTED: usize = 200_000;
@@ -44,6 +44,8 @@ pub(crate) enum MergedType {
     Common,
     /// The same, but an inner join takes the other side's column if that needs no cast, as PostgreSQL does.
     OfWiderSide,
+    /// The same, but a right join gives a string the type of its left side. That shows only if one side is a `CHAR(n)`.
+    OfLeftString,
 }
 
 pub(crate) struct VisibleColumns<'a> {
@@ -270,12 +272,15 @@ pub(crate) fn merging(operator: &mut JoinOperator, ty: MergedType) -> Option<(&m
         FullOuter(constraint) => (constraint, either),
         Join(constraint) | Inner(constraint) | Left(constraint) | LeftOuter(constraint) => match ty {
             MergedType::OfOneSide => (constraint, |left, _| left),
-            MergedType::OfWiderSide if is_inner => (constraint, wider),
-            MergedType::Common | MergedType::OfWiderSide => (constraint, widened),
+            MergedType::OfWiderSide | MergedType::OfLeftString if is_inner => (constraint, wider),
+            _ => (constraint, widened),
         },
         Right(constraint) | RightOuter(constraint) => match ty {
             MergedType::OfOneSide => (constraint, |_, right| right),
             MergedType::Common | MergedType::OfWiderSide => (constraint, |left, right| widened(right, left)),
+            MergedType::OfLeftString => {
+                (constraint, |left, right| mark_as(&mut call("coalesce", [right, left]), LEFT_TYPE_MARK))
+            }
         },
         _ => return None,
     };

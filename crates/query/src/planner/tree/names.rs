@@ -16,7 +16,7 @@ use silt_sql::walk::walk_mut;
 use super::syntax::{last_name, name_of, quoted, take};
 
 const SUFFIX_MARK: char = '\u{1f}';
-const NAMELESS: &str = "?column?";
+pub(crate) const NAMELESS: &str = "?column?";
 
 /// How an item that has no alias is named.
 #[derive(Clone, Copy, PartialEq)]

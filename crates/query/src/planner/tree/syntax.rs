@@ -224,6 +224,8 @@ pub(crate) const NEGATED_MARK: &str = "to be negated";
 pub(crate) const MERGED_MARK: &str = "merged by using";
 /// The mark of a `coalesce` of two equal values that stands for the one with the wider type.
 pub(crate) const WIDER_MARK: &str = "the wider one";
+/// Like [`MERGED_MARK`], but a string takes the type of the second argument, which is the left side of a right join.
+pub(crate) const LEFT_TYPE_MARK: &str = "merged in the left type";
 /// The mark of an element that is cast with its array, and so must not be an array itself.
 pub(crate) const ELEMENT_MARK: &str = "element of an array";
 /// What a `named_cast` has for a name if it holds a number such as `1e300`, which is a float only because no `NUMERIC` can hold it.
@@ -246,5 +248,5 @@ pub(crate) fn mark_as(expr: &mut Expr, mark: &str) -> Expr {
 }
 
 pub(crate) fn is_mark(op: &BinaryOperator) -> bool {
-    matches!(op, BinaryOperator::Custom(name) if [MARK, NEGATED_MARK, MERGED_MARK, WIDER_MARK, ELEMENT_MARK].contains(&name.as_str()))
+    matches!(op, BinaryOperator::Custom(name) if [MARK, NEGATED_MARK, MERGED_MARK, WIDER_MARK, LEFT_TYPE_MARK, ELEMENT_MARK].contains(&name.as_str()))
 }

@@ -3,6 +3,7 @@
 pub(crate) mod calls;
 mod formulas;
 pub(crate) mod instants;
+mod json_sides;
 mod keys;
 pub(crate) mod limits;
 pub(crate) mod nominal;

@@ -35,7 +35,7 @@ use crate::planner::checks::listed;
 use crate::planner::dialect::collectors;
 use crate::planner::rewrite;
 use crate::planner::tree::syntax::{
-    ELEMENT_MARK, EXTREME_MARK, LIST_MARK, MERGED_MARK, NEGATED_MARK, WIDER_MARK, is_mark, last_name,
+    ELEMENT_MARK, EXTREME_MARK, LEFT_TYPE_MARK, LIST_MARK, MERGED_MARK, NEGATED_MARK, WIDER_MARK, is_mark, last_name,
 };
 use crate::planner::workarounds::correlated::Unnester;
 use crate::planner::workarounds::{case_types, copies, correlated, grouping, scalar_nulls, structure, using};
@@ -72,9 +72,9 @@ impl ExprPlanner for Operators {
             return Ok(PlannerResult::Planned(left));
         }
         if let Custom(mark) = &op
-            && (mark == MERGED_MARK || mark == WIDER_MARK)
+            && [MERGED_MARK, WIDER_MARK, LEFT_TYPE_MARK].contains(&mark.as_str())
         {
-            return merged_column(left, mark == WIDER_MARK, schema).map(PlannerResult::Planned);
+            return merged_column(left, mark, schema).map(PlannerResult::Planned);
         }
         if matches!(&op, Custom(mark) if mark == ELEMENT_MARK) {
             if matches!(left.get_type(schema), Ok(DataType::List(_))) {
@@ -337,15 +337,19 @@ fn nullif_of_unlike_types(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>
 }
 
 /// The value of a column that `USING` merges comes from one side alone, so that a query may group by that side's column.
-fn merged_column(either: Expr, takes_wider: bool, schema: &DFSchema) -> Result<Expr> {
+fn merged_column(either: Expr, mark: &str, schema: &DFSchema) -> Result<Expr> {
     let Expr::ScalarFunction(call) = &either else { return Ok(either) };
     let kept = call.args[0].clone();
+    if mark == LEFT_TYPE_MARK && kept.get_type(schema)?.is_string() {
+        // Of two types of string, a `CASE` has that of its `ELSE`.
+        return adjust_marked(when(lit(true), kept).otherwise(call.args[1].clone())?, schema);
+    }
     if using::width(&kept.get_type(schema)?) >= using::width(&call.args[1].get_type(schema)?) {
         return Ok(kept);
     }
     let other = call.args[1].clone();
     let common = adjust_marked(either, schema)?.get_type(schema)?;
-    if takes_wider && other.get_type(schema)? == common {
+    if mark == WIDER_MARK && other.get_type(schema)? == common {
         return Ok(other);
     }
     Ok(NAMED_CAST.call(vec![cast(kept, common), lit(MERGED_MARK)]))

@@ -13,7 +13,7 @@
 //! The same walk carries the types that only the catalogs have, whose rules are in [`system_types`], and
 //! `CHAR(n)` and `VARCHAR`, whose rules are in [`padding`].
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, SchemaRef};
@@ -45,6 +45,7 @@ use silt_sql::functions::signature::Type;
 use silt_sql::types::declared::column_type;
 use silt_sql::types::{TimeZone, convert};
 
+use super::json_sides;
 use super::keys::{group_by_nominal_keys, keys_of_rows, sort_by_keys, use_any_key, use_key};
 use super::nominal::Nominal;
 use super::padding::{self, BPCHAR, RowLayouts};
@@ -89,7 +90,7 @@ pub(crate) fn resolve(plan: LogicalPlan, oid_names: OidNames<'_>) -> Result<(Log
         scopes: Vec::new(),
         work_tables: HashMap::new(),
         row_layouts: RowLayouts::default(),
-        has_json_in_row: false,
+        json_fields: HashSet::new(),
         oid_names,
     };
     let (plan, types) = resolver.plan(plan)?;
@@ -115,8 +116,8 @@ struct Resolver<'a> {
     /// Of each recursive query, by its name.
     work_tables: HashMap<String, Vec<TextType>>,
     row_layouts: RowLayouts,
-    /// A row value does not say which of its fields are `JSON`.
-    has_json_in_row: bool,
+    /// A row value does not say which of its fields are `JSON`. These names, such as `f1`, are so in some row of the query.
+    json_fields: HashSet<String>,
 }
 
 impl Resolver<'_> {
@@ -134,7 +135,7 @@ impl Resolver<'_> {
             if let LogicalPlan::RecursiveQuery(query) = &node { Some(query.name.clone()) } else { None };
         let is_join = matches!(node, LogicalPlan::Join(_));
         let mut inputs = Vec::new();
-        let node = node.map_children(|input| {
+        let mut node = node.map_children(|input| {
             let (input, types) = self.plan(input)?;
             if let Some(name) = &recursive_name {
                 self.work_tables.insert(name.clone(), types.clone());
@@ -144,6 +145,9 @@ impl Resolver<'_> {
             Ok(Transformed::yes(input))
         })?;
         self.scopes.extend(inputs);
+        json_sides::read_literals(&mut node.data, &mut self.scopes[outer_scopes..], |text, ty| {
+            require(text, None, ty)
+        })?;
 
         let schema = merge_schema(&node.data.inputs());
         let names = NamePreserver::new(&node.data);
@@ -280,14 +284,15 @@ impl Resolver<'_> {
             Expr::ScalarFunction(call) if call.func == *TO_JSONB => Some(Nominal::Jsonb),
             Expr::ScalarFunction(call) if Overloads::of(&call.func).is_some() => by_signature(call, &types, schema)?,
             Expr::ScalarFunction(call) if call.name() == "record" => {
-                self.has_json_in_row |= types.contains(&Some(Nominal::Json));
+                let json_fields = (1..).zip(&types).filter(|(_, ty)| **ty == Some(Nominal::Json));
+                self.json_fields.extend(json_fields.map(|(number, _)| format!("f{number}")));
                 Nominal::of_row(&types).or_else(|| self.row_layouts.type_of(&types))
             }
-            Expr::ScalarFunction(call) if call.name() == "get_field" && self.has_json_in_row && !is_json(types[0]) => {
+            Expr::ScalarFunction(call) if field_name(call).is_some_and(|name| self.json_fields.contains(name)) => {
                 return not_impl_err!("a field cannot be read from a row value that may hold JSON: use JSONB");
             }
             Expr::ScalarFunction(call) if call.name() == "get_field" && is_row(types[0]) => {
-                types[0].and_then(|row| row.of_field(call.args.get(1)?.as_literal()?.try_as_str()??))
+                types[0].and_then(|row| row.of_field(field_name(call)?))
             }
             _ if types.iter().any(|&ty| is_json(ty)) => over_json(&mut expr, &types, schema)?,
             Expr::AggregateFunction(_) | Expr::WindowFunction(_) if types.iter().any(|&ty| is_row(ty)) => {
@@ -331,6 +336,11 @@ impl Resolver<'_> {
 /// The innermost scope that has the column decides.
 fn find(scopes: &[(DFSchemaRef, Vec<TextType>)], column: &Column) -> TextType {
     scopes.iter().rev().find_map(|(schema, types)| Some(types[schema.maybe_index_of_column(column)?]))?
+}
+
+/// The field that a call reads from a row.
+fn field_name(call: &ScalarFunction) -> Option<&str> {
+    call.args.get(1).filter(|_| call.name() == "get_field")?.as_literal()?.try_as_str()?
 }
 
 /// Whether a `named_cast` only gives its value a number, to tell it from another.

@@ -24,7 +24,8 @@ use crate::planner::rewrite::each_expr;
 use crate::planner::tree::names;
 use crate::planner::tree::parse::too_complex;
 use crate::planner::tree::syntax::{
-    arguments, binary, call, flow, last_name, literal, name_of, number, outcome, quoted, take,
+    LEFT_TYPE_MARK, MERGED_MARK, WIDER_MARK, arguments, binary, call, flow, last_name, literal, name_of, number,
+    outcome, quoted, take,
 };
 
 /// PostgreSQL's limit.
@@ -252,13 +253,29 @@ fn resolve(
 }
 
 /// Whether two items are written in one way, but for the table of a column, which either may leave out.
+/// A merged column may yet turn out to be that of one of its sides.
 fn are_alike(a: &Expr, b: &Expr) -> bool {
+    let is_side_of = |merged, other| possible_sides(merged).iter().any(|side| are_alike(side, other));
     let parts = |expr: &Expr| match expr {
         Expr::Identifier(name) => Some(vec![name_of(name)]),
         Expr::CompoundIdentifier(names) => Some(names.iter().map(name_of).collect_vec()),
         _ => None,
     };
-    a == b || parts(a).zip(parts(b)).is_some_and(|(a, b)| a.ends_with(&b) || b.ends_with(&a))
+    a == b
+        || is_side_of(a, b)
+        || is_side_of(b, a)
+        || parts(a).zip(parts(b)).is_some_and(|(a, b)| a.ends_with(&b) || b.ends_with(&a))
+}
+
+/// The columns that a merged column may stand for once their types are known.
+fn possible_sides(merged: &Expr) -> Vec<Expr> {
+    let Expr::Nested(marked) = merged else { return Vec::new() };
+    let Expr::BinaryOp { left, op: BinaryOperator::Custom(mark), .. } = &**marked else { return Vec::new() };
+    let count = if mark == WIDER_MARK { 2 } else { usize::from(mark == MERGED_MARK || mark == LEFT_TYPE_MARK) };
+    match &**left {
+        Expr::Function(sides) if count > 0 => arguments(&mut sides.clone()).take(count).map(take).collect(),
+        _ => Vec::new(),
+    }
 }
 
 fn is_constant(expr: &Expr) -> bool {

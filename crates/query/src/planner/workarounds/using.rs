@@ -15,8 +15,8 @@
 use std::ops::ControlFlow;
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::ExprSchema;
 use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::{Column, ExprSchema};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{self as logical, JoinType, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{
@@ -61,6 +61,27 @@ pub(crate) fn joins_unlike_namesakes(plan: &LogicalPlan) -> bool {
             };
             columns.iter().map(|column| &column.name).all_equal()
                 && widest(kept).is_some_and(|it| Some(it) < widest(other))
+        };
+        let is_found = join.filter.iter().flat_map(split_conjunction).any(is_unlike);
+        Ok(if is_found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+    });
+    found.is_ok_and(|walk| walk == TreeNodeRecursion::Stop)
+}
+
+/// Whether some right join equates columns of one name, of which just one is a `CHAR(n)`. Arrow's types do not show that,
+/// so `chars_of` says it of each column of a plan.
+pub(crate) fn joins_char_to_text(plan: &LogicalPlan, chars_of: impl Fn(&LogicalPlan) -> Vec<bool>) -> bool {
+    let found = plan.apply_with_subqueries(|node| {
+        let LogicalPlan::Join(join @ logical::Join { join_type: JoinType::Right, .. }) = node else {
+            return Ok(TreeNodeRecursion::Continue);
+        };
+        let is_string = |column: &&Column| join.schema.data_type(column).is_ok_and(DataType::is_string);
+        let is_unlike = |condition: &logical::Expr| {
+            let columns = condition.column_refs();
+            columns.iter().all(is_string) && columns.iter().map(|column| &column.name).all_equal() && {
+                let chars = chars_of(node);
+                !columns.into_iter().map(|column| chars.get(join.schema.maybe_index_of_column(column)?)).all_equal()
+            }
         };
         let is_found = join.filter.iter().flat_map(split_conjunction).any(is_unlike);
         Ok(if is_found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })

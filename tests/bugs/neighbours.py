@@ -1,0 +1,132 @@
+"""What a review of the fixes of rare syntax and of parameters found beside them (S-85 and on)."""
+
+from pathlib import Path
+
+from harness import case, outcome
+from known import agree, both, sql_case
+from lesser import upgraded
+from peers import TABLE, answers_alike
+
+DOCUMENTS = "CREATE TABLE d (id INT PRIMARY KEY, doc JSONB, at TIMESTAMP)", """INSERT INTO d VALUES (1, '{"a": 1}', '2024-05-06')"""
+PADDED = "CREATE TABLE p (b BPCHAR, c CHAR(3), e CHAR(5))", "INSERT INTO p VALUES ('x ', 'x', 'y')"
+
+
+def prepared(connection, query, *values):
+    """What a driver sees that first asks for a description: the parameters' types, the first column's name, and its first value."""
+    connection.pgconn.prepare(b"", query.encode())
+    description = connection.pgconn.describe_prepared(b"")
+    result = connection.pgconn.exec_prepared(b"", [value.encode() for value in values])
+    types = [description.param_type(index) for index in range(description.nparams)]
+    return (types, result.fname(0), result.get_value(0, 0)) if result.ntuples else result.error_message
+
+
+def are_prepared_alike(*statements):
+    silt, postgres = both(*DOCUMENTS)
+    for statement in statements:
+        got, right = prepared(silt, *statement), prepared(postgres, *statement)
+        assert got == right, f"{statement[0]} gave {got}, and PostgreSQL {right}"
+
+
+@sql_case
+def a_new_number_is_not_said_to_have_been_committed():
+    """S-85. A client that believed it would skip a transaction."""
+    silt, _ = both(*TABLE)
+    sending = "BEGIN; SET LOCAL silt.source = 's'; SET LOCAL silt.sequence = 1; INSERT INTO t VALUES (3, 5) RETURNING id"
+    silt.execute(f"{sending}; COMMIT")
+    for change, expected in ("SELECT 1", "0A000"), ("SET LOCAL silt.sequence = 2", "42P01"):
+        silt.execute(f"{sending}; {change}")
+        got = outcome(silt, "SELECT * FROM missing")
+        silt.execute("ROLLBACK")
+        assert got == expected, f"after {change}, a missing table gave {got}"
+
+
+@sql_case
+def a_parameter_beside_jsonb_is_jsonb():
+    """S-86."""
+    are_prepared_alike(
+        ("SELECT doc || $1 FROM d", '{"b": 2}'),
+        ("SELECT id FROM d WHERE doc = $1", '{"a": 1.0}'),
+        ("SELECT coalesce($1, doc) FROM d WHERE doc ->> 'a' = $2", "[1]", "1"),
+        ("SELECT id FROM d WHERE doc = $1::text::jsonb", '{"a": 1}'),
+        ("UPDATE d SET doc = doc || $1 RETURNING doc", '{"b": 2}'),
+    )
+
+
+@sql_case
+def a_parameter_changes_neither_the_name_nor_the_type_of_a_column():
+    """S-86."""
+    are_prepared_alike(("SELECT $1 UNION SELECT id FROM d", "1"), ("SELECT date_part($1, at) FROM d", "month"))
+
+
+@sql_case
+def a_subquery_may_name_the_row_of_an_outer_table():
+    """S-87."""
+    answers_alike(
+        "SELECT key, value FROM t, jsonb_each_text(to_jsonb(t)) ORDER BY 1, 2",
+        "SELECT f::text, (SELECT g::text || t::text) FROM t, jsonb_array_elements('[[1]]') g, jsonb_array_elements(g) f ORDER BY 2",
+        "SELECT (SELECT t::text), * FROM t ORDER BY id",
+        "SELECT id FROM t WHERE EXISTS (SELECT 1 FROM t u WHERE to_jsonb(u) = to_jsonb(t) AND u.x = 4)",
+        "SELECT (SELECT t FROM (SELECT 7 AS t) s), (SELECT max(t::text) FROM t) FROM t",
+    )
+
+
+@sql_case
+def a_quoted_side_of_a_set_operation_may_be_jsonb():
+    """S-88."""
+    sides = (f"""SELECT doc FROM d {operator} SELECT '{{"a":1}}'""" for operator in ("UNION", "EXCEPT", "INTERSECT"))
+    agree(*both(*DOCUMENTS), *(f"SELECT doc::text FROM ({both_sides}) s" for both_sides in sides))
+
+
+@sql_case
+def a_field_beside_one_of_json_may_be_read():
+    """S-88."""
+    answers_alike("SELECT (r).f1, (r).f3 FROM (SELECT ROW(id, '[1]'::json, 'a'::text) AS r FROM t) s ORDER BY 1")
+
+
+@sql_case
+def a_row_before_in_has_as_many_fields_as_the_subquery():
+    """S-88."""
+    test = "(id, x) IN (SELECT id, x, 1 FROM t)"
+    silt, _ = both(*TABLE)
+    for query in f"SELECT id FROM t WHERE {test}", f"SELECT {test} FROM t":
+        assert str(got := outcome(silt, query)).startswith("42"), f"{query} gave {got}"
+
+
+@sql_case
+def rare_forms_of_subqueries_and_ranges_are_answered():
+    """S-89."""
+    answers_alike(
+        "SELECT id FROM t WHERE x BETWEEN SYMMETRIC 3 AND 1",
+        "SELECT x FROM t GROUP BY x HAVING EXISTS (SELECT 1 FROM t u WHERE u.id = max(t.id)) ORDER BY 1",
+        "SELECT id FROM (SELECT *, -x AS x FROM t) s ORDER BY 1",
+    )
+
+
+@sql_case
+def the_spaces_of_a_text_parameter_count_against_a_char():
+    """S-90."""
+    silt, postgres = both(*PADDED)
+    query = "SELECT count(*) FROM p WHERE length($1) > 0 AND c = $1"
+    got, right = prepared(silt, query, "x "), prepared(postgres, query, "x ")
+    assert got == right, f"it gave {got}, and PostgreSQL {right}"
+
+
+@sql_case
+def a_row_and_a_default_keep_their_trailing_spaces():
+    """S-90."""
+    agree(
+        *both(*PADDED),
+        "SELECT p::text FROM p",
+        "SELECT r::text FROM (SELECT ROW(c) AS r FROM p UNION ALL SELECT ROW(e) FROM p) s ORDER BY 1",
+        "SELECT c FROM (SELECT 'x'::text AS c) s RIGHT JOIN p USING (c) GROUP BY p.c",
+        "ALTER TABLE p ALTER b SET DEFAULT 'x ', ALTER b TYPE text",
+        "INSERT INTO p DEFAULT VALUES RETURNING b",
+    )
+
+
+@case
+def old_views_of_forms_that_are_now_refused_stay_usable():
+    """S-91. Data version 11 made them. The page of the bug has their queries."""
+    with upgraded(Path(__file__).with_name("old-names.tar.gz")) as db:
+        found = [outcome(db, f"SELECT * FROM {view}") for view in ("first_id", "in_rows", "beside_json")]
+        assert found == [[(1,)], [(True,)], [(1,)]], f"they gave {found}"
