@@ -10,7 +10,7 @@
 
 The count without `RETURNING` was first given up, because reading rows needs the store. But the key indexes hold every key's version, so a new request to the delta
 nodes gives them with no row read. An `INSERT` or a `COPY … FROM STDIN` subtracts the changes that those, or its transaction's own earlier changes, outrank. The answer decides only the count: every
-change is still sent, and nothing joins the read set. If no answer comes in two seconds, or the keys do not fit in memory, the write goes on with a notice.
+change is still sent, and nothing joins the read set. If no answer comes in two seconds, or the keys do not fit in memory, the write goes on with a notice, and counts every change.
 
 **Still open.** Three counts can be too high. The first two cannot be true unless blind writes fail more often.
 

@@ -25,7 +25,7 @@ const ENTRY_BYTES: u64 = 48;
 /// What a client is told of a blind write.
 pub(crate) struct WriteCount {
     pub rows: u64,
-    /// Present if ignored changes may be among them.
+    /// Present if the ignored changes could not be told, so that all are counted.
     pub notice: Option<String>,
 }
 
@@ -76,7 +76,10 @@ impl WriteCounter {
             return WriteCount { rows, notice: None };
         }
         if self.failure.is_none() {
-            self.failure = Box::pin(self.subtract_ignored(resources, writes, write, &mut rows)).await.err();
+            match Box::pin(self.count_ignored(resources, writes, write)).await {
+                Ok(ignored) => rows -= ignored,
+                Err(error) => self.failure = Some(error),
+            }
         }
         let notice = self.failure.as_ref().map(|failure| {
             self.tables.clear();
@@ -85,13 +88,7 @@ impl WriteCounter {
         WriteCount { rows, notice }
     }
 
-    async fn subtract_ignored(
-        &mut self,
-        resources: &Resources,
-        writes: &WriteSet,
-        write: &TableWrite,
-        rows: &mut u64,
-    ) -> Result<()> {
+    async fn count_ignored(&mut self, resources: &Resources, writes: &WriteSet, write: &TableWrite) -> Result<u64> {
         let (table, cores) = (write.table.id, &resources.host.cores);
         let halfway = self.deadline.map(|deadline| deadline - deadline.saturating_duration_since(Instant::now()) / 2);
         // It is put back only at the end, since the statement may be cancelled.
@@ -110,6 +107,7 @@ impl WriteCounter {
             }
             known = known.saturating_sub(write.batches.len());
         }
+        let mut ignored = 0;
         for buffered in &write.batches {
             let batch = write.load(buffered, &KeySelection::All, cores).await?;
             let mut stored = Vec::new();
@@ -117,10 +115,10 @@ impl WriteCounter {
                 stored =
                     resources.stored_versions.of(resources.engine.reader(), table, &keys_of(&batch)?, halfway).await?;
             }
-            *rows -= own.add(&batch, &stored, is_undoable)?;
+            ignored += own.add(&batch, &stored, is_undoable)?;
         }
         self.tables.insert(table, own);
-        Ok(())
+        Ok(ignored)
     }
 }
 

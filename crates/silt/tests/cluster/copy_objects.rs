@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use datafusion::arrow::array::{Int64Array, StringArray};
-use tokio_postgres::{Client, NoTls};
+use futures::StreamExt;
+use tokio_postgres::{AsyncMessage, Client, NoTls};
 
 use crate::bucket::{Bucket, TINY_LOADS, parquet, use_endpoint};
 use crate::harness::{Cluster, connect, error_code, eventually, rows, try_rows};
@@ -80,6 +81,16 @@ async fn all_of(client: &Client, table: &str) -> Vec<String> {
     rows(client, &format!("SELECT * FROM {table} ORDER BY k")).await
 }
 
+/// The count of a statement, and whether a notice says that it includes ignored changes, as it may on a busy machine.
+async fn count_of(cluster: &Cluster, sql: &str) -> (u64, bool) {
+    let (client, mut connection) = tokio_postgres::connect(&cluster.url(0), NoTls).await.unwrap();
+    let messages = futures::stream::poll_fn(|context| connection.poll_message(context));
+    let is_warning = |it| matches!(it, Ok(AsyncMessage::Notice(it)) if it.message().contains("version_column ignores"));
+    let warned = messages.fold(false, async |warned, message| warned | is_warning(message));
+    // The messages end once the client has been dropped.
+    tokio::join!(async move { client.execute(sql, &[]).await.unwrap() }, warned)
+}
+
 async fn message(client: &Client, sql: &str) -> String {
     try_rows(client, sql).await.expect_err(sql).as_db_error().unwrap().message().to_owned()
 }
@@ -107,9 +118,8 @@ async fn both_paths_upsert_in_order_of_name_and_row() {
             create(&client, &logged, is_versioned).await;
             rows(&client, &format!("INSERT INTO {logged} VALUES (0, -1, 'replaced')")).await;
             for (table, count) in [(&bulk, 6000), (&logged, upsert(is_versioned).1)] {
-                // With a notice, which a busy machine may cause, it counts some changes that are ignored.
-                let told = client.execute(&copy(table, format), &[]).await.unwrap();
-                assert!((count..=6000).contains(&told), "{table} counted {told}");
+                let (told, is_too_high) = count_of(&cluster, &copy(table, format)).await;
+                assert_eq!(told, if is_too_high { 6000 } else { count }, "{table}");
                 assert_eq!(all_of(&cluster.client(1).await, table).await, upserted(is_versioned), "{table}");
             }
             let shape = |table| {
