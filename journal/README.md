@@ -118,6 +118,11 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [D-75: A parameter is described as text in a call or a `UNION`](bugs/d-75-parameters-are-described-as-text.md)
 - [D-79: A grouped view stored a label as an instant](bugs/d-79-label-stored-as-an-instant.md)
 - [D-85, and parts of D-23 and K-20: A rounded number chose rows and merged groups](bugs/d-85-rounded-numbers-decide.md)
+- [D-100: A write that compares a ratio with a rounded constant is refused](bugs/d-100-rounded-constant-refuses-a-write.md)
+- [D-101: A ratio differs from its own copy](bugs/d-101-ratio-differs-from-its-copy.md)
+- [D-102: Arithmetic on long numbers goes on after its statement has ended](bugs/d-102-long-arithmetic-is-not-cancelled.md)
+- [D-103: Pages in the order of a ratio can skip a row (open)](bugs/d-103-pages-by-a-ratio-skip-a-row.md)
+- [D-104: An `inet` parameter is still compared as a text after a subquery (open)](bugs/d-104-foreign-parameter-through-a-subquery.md)
 - [F-1: A failed sync is believed after a restart](bugs/f-1-failed-sync-believed.md)
 - [F-2: A copy of a cluster, with its own addresses and store, takes the original over](bugs/f-2-copy-takes-the-original-over.md)
 - [F-3: A copy of a cluster deletes the original's objects](bugs/f-3-copy-on-the-same-bucket.md)

@@ -15,6 +15,17 @@ are, in the places that are listed below. None that was right became wrong. In o
 **Cost.** Such comparisons, keys of groups and sorts, and `floor` and its like are computed row by row, in big integers and as texts. A scan does not prune by a comparison with a quotient, even a constant one, and
 a filter on a view's quotient has no generic plan. A simple correlated subquery that compares such a number is unnested in Silt's own way. That refusal is new, and four in `plain_numeric.slt` are gone.
 
+An independent review measured these over a million rows of `NUMERIC(12, 2)`. Each is the best of three runs on a busy machine, so the figures are rough.
+
+| query | before | after |
+|---|---|---|
+| `WHERE a / b > 0.5`, directly or through a view | 20 to 50 ms | 1,200 to 1,600 ms |
+| `ORDER BY a / b DESC LIMIT 3` | 150 ms | 4,000 ms |
+| `WHERE id = 100 / 2.0`, or `id = $1::numeric` of a float, which now read every row | 10 ms | 240 to 290 ms |
+| `EXCEPT` of 300 quotients, over only 40 rows | 140 ms | 7,000 ms |
+
+It also found [D-100](d-100-rounded-constant-refuses-a-write.md), [D-101](d-101-ratio-differs-from-its-copy.md) and [D-102](d-102-long-arithmetic-is-not-cancelled.md). [D-103](d-103-pages-by-a-ratio-skip-a-row.md), which this fix caused too, is open.
+
 **Attempts that failed.**
 
 | attempt | what went wrong |

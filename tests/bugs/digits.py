@@ -1,7 +1,9 @@
 """Numbers whose last digits decide something, and other values that were nearly right (D)."""
 
+import time
+
 from harness import Cluster, case, outcome
-from known import agree, both, is_refusal, servers, sql_case
+from known import SMALL, agree, both, cpu_seconds, is_refusal, servers, sql_case
 from storage import ALLOW, Bucket
 
 AMOUNTS = (
@@ -60,6 +62,80 @@ def a_ratio_that_a_client_has_read_finds_its_row():
                 assert found == [(key,)], f"{sent!r} found {found}"
 
 
+# D-100
+
+
+@sql_case
+def a_write_may_compare_a_ratio_with_a_rounded_constant():
+    table = "CREATE TABLE t (id INT PRIMARY KEY, a NUMERIC(12, 2), p NUMERIC); INSERT INTO t VALUES (1, 1, 1), (2, 2, 2), (3, 3, 3)"
+    conditions = "p / 3 >= 2 / 3.0", "p / 3 <> 1 / 3.0", "a / 3 >= 0.3333333333333333", "a / 3 >= 2 / 3::float8"
+    agree(*both(table), *(f"UPDATE t SET a = a WHERE {condition}" for condition in conditions))
+
+
+# D-101
+
+
+@sql_case
+def a_ratio_equals_its_copy_in_a_text():
+    agree(
+        *both(*AMOUNTS, "CREATE TABLE kept AS SELECT id, jsonb_build_object('ratio', id / 7.0) AS j FROM t"),
+        "SELECT count(*) FROM kept WHERE (j ->> 'ratio')::numeric = id / 7.0",
+        "SELECT count(*) FROM kept WHERE (j -> 'ratio')::numeric * 100 = id / 7.0 * 100",
+        "SELECT count(*) FROM t WHERE id / 7.0 IN (SELECT (j ->> 'ratio')::numeric FROM kept)",
+        "SELECT count(*) FROM (SELECT id / 7.0 FROM t UNION SELECT (j ->> 'ratio')::numeric FROM kept) s",
+        "UPDATE kept SET j = j WHERE (j ->> 'ratio')::numeric <> id / 7.0",
+    )
+
+
+@sql_case
+def a_ratio_that_a_client_has_read_finds_its_row_from_inside_an_expression():
+    db = both(*AMOUNTS)[0]
+    for key, shown in db.execute("SELECT id, id / 7.0 FROM t").fetchall():
+        for query in "WHERE id / 7.0 = coalesce(%s, 0)", "JOIN (SELECT %s AS last) page ON id / 7.0 = last":
+            found = outcome(db, f"SELECT id FROM t {query}", [shown])
+            assert found == [(key,)], f"{query} found {found} for {shown}"
+
+
+# D-102
+
+
+@case
+def arithmetic_on_long_numbers_stops_with_its_statement():
+    """It is judged by the processor's time, which a busy machine does not add to."""
+    with Cluster(*SMALL, "--query-nodes", 1, "--set", "engine.threads=2") as cluster:
+        db, pid = cluster.connect(), cluster.nodes("query")[0]["pid"]
+        total = "n::text::numeric + '1e1900'::text::numeric" + " + 1" * 25
+        db.execute("SET statement_timeout = '2s'")
+        told = outcome(db, f"SELECT count(*) FROM generate_series(1, 10000000) n WHERE ({total}) / 3 > 1")
+        before = cpu_seconds(pid)
+        time.sleep(6)
+        spent = cpu_seconds(pid) - before
+        assert told == "57014" and spent < 2, f"it gave {told}, and then worked for {spent:.1f} s"
+
+
+# D-103
+
+
+@sql_case
+def pages_in_the_order_of_a_ratio_skip_no_row():
+    """PostgreSQL gives the first ratio four more places than the second, and so sorts it last."""
+    table = "CREATE TABLE t (id INT PRIMARY KEY, a NUMERIC(9, 2), b INT); INSERT INTO t VALUES (1, 15000, 11000), (2, 15, 11)"
+    for db in reversed(both(table)):  # PostgreSQL is the control
+        [last] = outcome(db, "SELECT a / b, id FROM t ORDER BY 1, 2 LIMIT 1")
+        rest = outcome(db, "SELECT id FROM t WHERE (a / b, id) > (%s, %s)", last)
+        assert rest == [(3 - last[1],)], f"the page after {last} has {rest}"
+
+
+# D-104
+
+
+@sql_case
+def a_parameter_of_a_type_that_silt_lacks_is_not_compared_as_a_text_after_a_subquery():
+    query = b"SELECT a < b FROM (SELECT $1 AS a, $2 AS b) s"
+    found = servers()[0].connect().pgconn.exec_params(query, [b"9.0.0.1", b"10.0.0.1"], [869, 869])
+    assert found.error_message or found.get_value(0, 0) == b"t", "they were compared as text"
+
+
 # D-74
 
 
@@ -84,6 +160,7 @@ def a_copy_from_a_bucket_does_not_count_what_its_version_voids():
         db.execute("CREATE TABLE t (id INT PRIMARY KEY, v INT) WITH (version_column = 'v'); INSERT INTO t VALUES (1, 5)")
         bucket.put("in/a", b"1,3\n2,4\n2,1\n")
         notices = []
-        db.add_notice_handler(notices.append)
+        db.add_notice_handler(lambda notice: notices.append(notice.message_primary))
         told = outcome(db, "COPY t FROM 's3://data/in' (FORMAT csv)")
-        assert told == "COPY 1" or notices, f"a load that changed one row gave {told}"
+        is_warned = any("version_column ignores" in notice for notice in notices)
+        assert told == ("COPY 3" if is_warned else "COPY 1"), f"a load that changed one row gave {told}, with {notices}"

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, AsArray, Int32Array, ListArray, StringViewArray};
+use datafusion::arrow::array::{ArrayRef, AsArray, BooleanArray, Int32Array, ListArray, StringViewArray};
 use datafusion::arrow::compute::and_kleene;
 use datafusion::arrow::datatypes::{DataType, Decimal128Type, Float64Type};
 use datafusion::logical_expr::{Operator, ScalarUDF};
@@ -10,6 +10,7 @@ use datafusion::physical_expr_common::datum::apply_cmp;
 use silt_core::{ColumnType, Error, Result};
 
 use super::arithmetic::QUOTIENT_SCALE;
+use super::unbounded::MIN_SHOWN_DIGITS;
 use super::{Call, Function, LazyUdf, Nulls};
 use crate::error::from_datafusion;
 use crate::types::convert::{array_items, output_text, plain};
@@ -62,26 +63,55 @@ pub static UNROUNDED: LazyUdf = LazyUdf::new(|| {
     let returns = |types: &[&DataType]| types.first().copied().cloned();
     Function::udf("unrounded", Nulls::IfFirstArgumentIs, returns, |call| {
         let values = call.array(0)?;
-        let constant =
-            |index: usize, ty: &DataType| plain(&call.arguments.args[index].to_array(1).map_err(from_datafusion)?, ty);
         if call.argument_count() == 1 {
             return check_unrounded(&values, &|_| false).map(|()| values);
         }
-        let only_floats = constant(1, &DataType::Boolean)?.as_boolean().true_count() > 0;
-        let mut bounds = Vec::new();
-        for index in 2..call.argument_count() {
-            bounds.extend(constant(index, &DataType::Float64)?.as_primitive::<Float64Type>().iter().take(1).flatten());
-        }
-        let may_round = |digits: &str| {
-            let Ok(number) = digits.trim_ascii().parse::<f64>() else { return false };
-            // This allows for the last place of a plain `NUMERIC`, and for the errors of both floats.
-            let margin = f64::EPSILON * (0.5 + 2.0 * number.abs());
-            bounds.iter().all(|bound| (bound.abs() - number.abs()).abs() > margin)
-                && (!only_floats || input::is_printed_float(digits.as_bytes()))
-        };
+        let only_floats = constant(call, 1, &DataType::Boolean)?.as_boolean().true_count() > 0;
+        let avoids_bounds = avoids_bounds(call, 2)?;
+        let may_round =
+            |digits: &str| avoids_bounds(digits) && (!only_floats || input::is_printed_float(digits.as_bytes()));
         check_unrounded(&values, &may_round).map(|()| values)
     })
 });
+
+/// `is_clear(quotient, constants…)` is true, and fails if a quotient, given in full, is rounded onto one of the constants or its
+/// negative. It lets one pass that then has many digits, since such a constant is itself a rounded quotient, as `2 / 3.0` is.
+pub static IS_CLEAR: LazyUdf = LazyUdf::new(|| {
+    Function::udf(
+        "is_clear",
+        Nulls::Whenever,
+        |_| Some(DataType::Boolean),
+        |call| {
+            let is_long =
+                |unscaled: i128| unscaled % 10_000 != 0 && unscaled.abs() >= 10_i128.pow(MIN_SHOWN_DIGITS - 1);
+            let avoids_bounds = avoids_bounds(call, 1)?;
+            let may_round = |digits: &str| {
+                avoids_bounds(digits) || input::rounded_decimal(digits.as_bytes(), 38, PLAIN_SCALE).is_ok_and(is_long)
+            };
+            check_unrounded(&call.array(0)?, &may_round)?;
+            Ok(Arc::new(BooleanArray::from(vec![true; call.rows])))
+        },
+    )
+});
+
+fn constant(call: &Call, index: usize, ty: &DataType) -> Result<ArrayRef> {
+    plain(&call.arguments.args[index].to_array(1).map_err(from_datafusion)?, ty)
+}
+
+/// Tells whether rounding takes a number onto none of the arguments from `first` on, nor onto their negatives.
+fn avoids_bounds(call: &Call, first: usize) -> Result<impl Fn(&str) -> bool> {
+    let mut bounds = Vec::new();
+    for index in first..call.argument_count() {
+        bounds
+            .extend(constant(call, index, &DataType::Float64)?.as_primitive::<Float64Type>().iter().take(1).flatten());
+    }
+    Ok(move |digits: &str| {
+        let Ok(number) = digits.trim_ascii().parse::<f64>() else { return false };
+        // This allows for the last place of a plain `NUMERIC`, and for the errors of both floats.
+        let margin = f64::EPSILON * (0.5 + 2.0 * number.abs());
+        bounds.iter().all(|bound| (bound.abs() - number.abs()).abs() > margin)
+    })
+}
 
 fn check_unrounded(values: &ArrayRef, may_round: &dyn Fn(&str) -> bool) -> Result<()> {
     let check = |digits: &str| match input::is_rounded_at(digits.as_bytes(), PLAIN_SCALE) && !may_round(digits) {
@@ -147,6 +177,7 @@ pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
         Arc::clone(&TO_JSONB),
         Arc::clone(&TO_NUMERIC),
         Arc::clone(&UNROUNDED),
+        Arc::clone(&IS_CLEAR),
         Arc::clone(&COMPARE_NUMBER),
         Function::udf("pg_typeof", Nulls::Whenever, text, |call| {
             let name = PgType::of(call.arguments.arg_fields[0].data_type()).to_string();

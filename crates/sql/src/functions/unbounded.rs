@@ -18,8 +18,13 @@ use silt_core::{Error, Result};
 
 use super::arithmetic::{QUOTIENT_SCALE, division_by_zero, exact_scale, overflow};
 use super::{Call, Function, LazyUdf, Nulls};
+use crate::cancel;
 use crate::types::input::{self, Spelling};
 
+/// A constant with so many digits is taken for a quotient that a client has read, even if it has lost some zeros at its end.
+pub const MIN_SHOWN_DIGITS: u32 = 12;
+/// A shorter text is read too quickly to be worth asking whether its query has been cancelled.
+const LONG_TEXT_BYTES: usize = 100;
 /// This bounds the work of a step. It counts the digits on either side of the point, and any float has fewer.
 const MAX_DIGITS: i64 = 2_000;
 /// PostgreSQL gives a quotient no more places.
@@ -34,6 +39,7 @@ pub static UNBOUNDED: LazyUdf = LazyUdf::new(|| {
         Nulls::IfAnyArgumentIs,
         |_| Some(DataType::Utf8View),
         |call| {
+            cancel::check()?;
             let step = call.arguments.args[0].to_array(1).map_err(crate::error::from_datafusion)?;
             let step = step.as_string_opt::<i32>().map_or("", |step| step.value(0));
             // A client's text must not be taken for a key.
@@ -86,7 +92,12 @@ fn numbers(call: &Call, index: usize, admits_keys: bool) -> Result<Vec<Option<Nu
         let floats = call.array_as(index, &DataType::Float64)?;
         return floats.as_primitive::<Float64Type>().iter().map(|it| it.map(number).transpose()).collect();
     }
-    let number = |text: &str| Number::of_key(text).filter(|_| admits_keys).map_or_else(|| Number::read(text), Ok);
+    let number = |text: &str| {
+        if text.len() >= LONG_TEXT_BYTES {
+            cancel::check()?;
+        }
+        Number::of_key(text).filter(|_| admits_keys).map_or_else(|| Number::read(text), Ok)
+    };
     call.array_as(index, &DataType::Utf8View)?.as_string_view().iter().map(|it| it.map(number).transpose()).collect()
 }
 

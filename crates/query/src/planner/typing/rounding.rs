@@ -14,13 +14,13 @@ use std::collections::HashMap;
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema, Result, ScalarValue};
+use datafusion::common::{Column, DFSchema, Result};
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, merge_schema};
 use datafusion::logical_expr::{
     Case, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Subquery, binary_expr, lit,
 };
 use silt_sql::functions::arithmetic::{NUMERIC_DIV, NUMERIC_MUL, QUOTIENT_SCALE, UNROUNDED_DIV, UNROUNDED_MUL};
-use silt_sql::functions::casts::{COMPARE_NUMBER, NAMED_CAST, TO_NUMERIC, UNROUNDED};
+use silt_sql::functions::casts::{COMPARE_NUMBER, IS_CLEAR, NAMED_CAST, TO_NUMERIC, UNROUNDED};
 use silt_sql::functions::unbounded::{BOUNDED, UNBOUNDED};
 
 use super::formulas;
@@ -54,9 +54,7 @@ fn without_rounding(mut expr: Expr, demand: Exactness, bounds: &[Expr]) -> Expr 
         // The check goes into the divisor, so that it is still a quotient for the arithmetic that reads it.
         Expr::ScalarFunction(call) if call.func == *NUMERIC_DIV && demand == Exactness::Bounds => {
             let digits = UNBOUNDED.call([&[lit("/")], &call.args[..]].concat());
-            let is_clear = UNROUNDED
-                .call([&[digits, lit(false)], bounds].concat())
-                .not_eq(lit(ScalarValue::Utf8View(Some(String::new()))));
+            let is_clear = IS_CLEAR.call([&[digits], bounds].concat());
             let divisor = std::mem::take(&mut call.args[1]);
             call.args[1] = Expr::Case(Case::new(None, vec![(is_clear.into(), divisor.into())], None));
             return expr;

@@ -42,7 +42,8 @@ pub(super) fn list(list: &mut List) {
          oid_name",
     )
     .planned();
-    list.internal("pg_cast named_cast typed_case is_between numeric unrounded compare_number").scalars(casts::all());
+    list.internal("pg_cast named_cast typed_case is_between numeric unrounded is_clear compare_number")
+        .scalars(casts::all());
     list.internal("within_memory room_to_repeat join_texts only_row raise_error").scalars(limits::all());
     list.internal("struct named_struct get_field");
     list.refused("arrow_cast arrow_try_cast arrow_field arrow_metadata arrow_typeof cast_to_type try_cast_to_type");

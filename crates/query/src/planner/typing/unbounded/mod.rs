@@ -16,16 +16,13 @@ use datafusion::logical_expr::{
     Case, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, WindowFrameBound, WindowFrameUnits, lit,
 };
 use silt_sql::functions::arithmetic::{QUOTIENT_SCALE, exact_scale};
-use silt_sql::functions::unbounded::{BOUNDED, UNBOUNDED};
+use silt_sql::functions::unbounded::{BOUNDED, MIN_SHOWN_DIGITS, UNBOUNDED};
 use silt_sql::types::input::Decimal;
 
 use self::trace::{TracePass, TracedNumber, Tracer, bare_name, rounds, step, with_columns, with_inputs};
 use super::rounding::{compare_text, is_constant, is_repeatable};
 use super::targets::quoted;
 use crate::planner::rewrite;
-
-/// A constant with so many digits is taken for a quotient that a client has read, even if it has lost some zeros at its end.
-const MIN_SHOWN_DIGITS: u32 = 12;
 
 /// `is_stored` says whether the result goes into a table.
 pub(crate) fn apply(plan: LogicalPlan, is_stored: bool) -> Result<LogicalPlan> {
@@ -206,34 +203,35 @@ fn scale_of(number: &Expr, schema: &DFSchema) -> Option<i8> {
 /// Whether a constant is spelled as the number beside it is shown. A client that sends back a ratio which it has read, as one that
 /// asks for its next page does, must find that row again.
 fn has_shown_number(numbers: &[&mut Expr], schema: &DFSchema) -> bool {
-    fn uncast(number: &Expr) -> &Expr {
-        match number {
-            Expr::Cast(cast) => uncast(&cast.expr),
-            Expr::Negative(operand) => uncast(operand),
-            Expr::ScalarFunction(call)
-                if ["named_cast", "numeric"].contains(&call.name()) && !call.args[0].any_column_refs() =>
-            {
-                uncast(&call.args[0])
-            }
-            _ => number,
-        }
-    }
-    let (constants, others): (Vec<_>, Vec<_>) =
-        numbers.iter().map(|it| uncast(it)).partition(|it| it.as_literal().is_some());
-    let Some(shown) = others.iter().filter_map(|it| scale_of(it, schema)).max().filter(|&it| it >= QUOTIENT_SCALE)
-    else {
-        return false;
+    let others = numbers.iter().map(|it| uncast(it)).filter(|it| it.as_literal().is_none());
+    let shown = others.filter_map(|it| scale_of(it, schema)).max().filter(|&it| it >= QUOTIENT_SCALE);
+    shown.is_some_and(|shown| numbers.iter().any(|number| is_shown(number, shown)))
+}
+
+/// Whether it is a constant that is spelled as a number of so many places is shown.
+fn is_shown(number: &Expr, shown: i8) -> bool {
+    let constant = uncast(number);
+    let (unscaled, scale) = match (constant.as_literal(), quoted(constant).map(|it| Decimal::from_text(it.as_bytes())))
+    {
+        (Some(&ScalarValue::Decimal128(Some(unscaled), _, scale)), _) => (unscaled, scale),
+        (_, Some(Ok(decimal))) => (decimal.unscaled, decimal.scale as i8),
+        _ => return false,
     };
-    constants.into_iter().any(|constant| {
-        let (unscaled, scale) =
-            match (constant.as_literal(), quoted(constant).map(|it| Decimal::from_text(it.as_bytes()))) {
-                (Some(&ScalarValue::Decimal128(Some(unscaled), _, scale)), _) => (unscaled, scale),
-                (_, Some(Ok(decimal))) => (decimal.unscaled, decimal.scale as i8),
-                _ => return false,
-            };
-        scale == shown
-            || (shown - 4..shown).contains(&scale) && unscaled.unsigned_abs() >= 10_u128.pow(MIN_SHOWN_DIGITS - 1)
-    })
+    scale == shown
+        || (shown - 4..shown).contains(&scale) && unscaled.unsigned_abs() >= 10_u128.pow(MIN_SHOWN_DIGITS - 1)
+}
+
+fn uncast(number: &Expr) -> &Expr {
+    match number {
+        Expr::Cast(cast) => uncast(&cast.expr),
+        Expr::Negative(operand) => uncast(operand),
+        Expr::ScalarFunction(call)
+            if ["named_cast", "numeric"].contains(&call.name()) && !call.args[0].any_column_refs() =>
+        {
+            uncast(&call.args[0])
+        }
+        _ => number,
+    }
 }
 
 /// Whether a frame adds an offset to the number that its window is sorted by. The calls of a node share their order.

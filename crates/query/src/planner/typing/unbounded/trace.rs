@@ -17,6 +17,7 @@ use silt_sql::functions::arithmetic::{NUMERIC_DIV, NUMERIC_MUL, QUOTIENT_SCALE, 
 use silt_sql::functions::casts::{NAMED_CAST, TO_NUMERIC, TYPED_CASE};
 use silt_sql::functions::unbounded::{BOUNDED, UNBOUNDED};
 
+use super::is_shown;
 use crate::materialized::as_marked;
 use crate::planner::typing::rounding::is_repeatable;
 
@@ -34,6 +35,8 @@ pub(super) enum Provenance {
     Opaque,
     /// It is computed again from exact numbers.
     FromExact,
+    /// It is read again from a text or a float, which may be the rounded copy of a quotient.
+    FromCast,
     /// It is computed again from opaque numbers.
     FromOpaque,
     /// It is computed again from a product of numbers of two origins.
@@ -53,8 +56,14 @@ impl Provenance {
         numbers.into_iter().try_fold(Self::Exact, |origin, number| origin.with(number.origin))
     }
 
+    /// That of a result. A cast may be added to a quotient, though it is not compared with one.
+    fn of_operands(operands: &[TracedNumber]) -> Option<Self> {
+        let is_true = |it: &TracedNumber| matches!(it.origin, Self::Exact | Self::FromExact | Self::FromCast);
+        Self::common(operands).or(operands.iter().all(is_true).then_some(Self::FromExact))
+    }
+
     pub fn is_recomputed(self) -> bool {
-        matches!(self, Self::FromExact | Self::FromOpaque | Self::FromBoth)
+        !matches!(self, Self::Exact | Self::Opaque)
     }
 }
 
@@ -170,6 +179,9 @@ impl<'a> Tracer<'a> {
         if ty.is_null() {
             return unchanged(Provenance::Exact);
         }
+        if exact_scale(&ty).is_some() && is_shown(expr, QUOTIENT_SCALE) {
+            return unchanged(Provenance::Opaque);
+        }
         if exact_scale(&ty)? < QUOTIENT_SCALE && !matches!(expr, Expr::Cast(_)) {
             return unchanged(Provenance::Exact);
         }
@@ -217,7 +229,7 @@ impl<'a> Tracer<'a> {
                     return match from.is_string() || from.is_floating() {
                         true => Some(TracedNumber {
                             value: step("cast", [call.args[0].clone()]),
-                            origin: Provenance::FromExact,
+                            origin: Provenance::FromCast,
                         }),
                         false => self.number(&call.args[0]),
                     };
@@ -229,7 +241,7 @@ impl<'a> Tracer<'a> {
         };
         let operands = operands.into_iter().map(|operand| self.number(operand)).collect::<Option<Vec<_>>>()?;
         // A number may be divided by its own rounded copy, or subtracted from it, but their product is of no interest.
-        let origin = match Provenance::common(&operands).or((name == "*").then_some(Provenance::FromBoth))? {
+        let origin = match Provenance::of_operands(&operands).or((name == "*").then_some(Provenance::FromBoth))? {
             Provenance::Exact if rounds(expr) => Provenance::FromExact,
             Provenance::Opaque if rounds(expr) => Provenance::FromOpaque,
             origin @ (Provenance::Exact | Provenance::Opaque) => return unchanged(origin),
