@@ -193,7 +193,7 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [K-95: `(-1)`, `+1` and the numbers in `mod` are `BIGINT`s](bugs/k-95-a-signed-integer-is-a-bigint.md)
 - [K-96: A cross join of three small series runs out of memory](bugs/k-96-small-batches-of-a-cross-join.md)
 - [K-97: More rare syntax fails (open)](bugs/k-97-more-rare-syntax.md)
-- [K-98: A few rare results have another type or name, and a few bad arguments are accepted (open)](bugs/k-98-more-rare-values.md)
+- [K-98: A few rare results have another type or name, and a few bad arguments are accepted](bugs/k-98-more-rare-values.md)
 - [L-2: One commit of many upserts stops the log for a minute](bugs/l-2-many-read-sets-stall-the-log.md)
 - [L-3, D-3, A-8: A node with the wrong store joins, and takes rows with it](bugs/l-3-wrong-store.md)
 - [L-4, A-3: A log that has gone back starts without a word](bugs/l-4-log-goes-back.md)

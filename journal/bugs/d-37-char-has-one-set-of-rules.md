@@ -21,6 +21,8 @@ prunes no blocks. Neither does a comparison with a `BPCHAR` column. The `ALTER` 
 [`bpchar.rs`](../../crates/sql/src/functions/bpchar.rs). `min` and `max` are given each value with a zero byte before its padding, which sorts as the value does, and the byte is taken out
 wherever their result is read. Rows are compared by their bytes, so their fields stay trimmed, but a row's type now has their lengths, and it is padded where it is printed. So `md5(t::text)` is PostgreSQL's.
 
-**What is left** of K-55. `mode`, `percentile_disc`, `array_agg(DISTINCT …)`, `array_replace` and grouping sets show a `BPCHAR` trimmed. The zero byte does not serve them: they test for equality,
-and it would part `'a'` from `'a '`. Each needs a value beside its key. A [key column](k-75-bpchar-column-lost-its-spaces.md) is trimmed for the same reason. A row loses its lengths in `coalesce`, in an array, and
-if it has `JSONB`, whose rules need the types of rows to be equal.
+The zero byte does not serve where values are tested for equality, since it would part `'a'` from `'a '`. So `mode`, `array_agg(DISTINCT …)`, `array_replace`, `array_remove` and the sort for `percentile_disc` have
+functions that go by keys, and grouping sets show the value of one of a group's rows beside its trimmed key. If nothing in a plan compares a row or takes one apart, every row is padded where it is made.
+
+**What is left** of K-55. A [key column](k-75-bpchar-column-lost-its-spaces.md), a recursive `UNION`, DataFusion's own sorted `array_agg(DISTINCT …)` and a row that is compared all go by their bytes, and have no
+room for a value beside its key. To compare padded rows by keys, their layout would have to be followed through every function. Wherever it was lost a comparison would be wrong, which is worse than lost padding, so that was not built.

@@ -12,12 +12,15 @@ The count without `RETURNING` was first given up, because reading rows needs the
 nodes gives them with no row read. An `INSERT` or a `COPY … FROM STDIN` subtracts the changes that those, or its transaction's own earlier changes, outrank. The answer decides only the count: every
 change is still sent, and nothing joins the read set. If no answer comes in two seconds, or the keys do not fit in memory, the write goes on with a notice, and counts every change.
 
-**Still open.** Three counts can be too high. The first two cannot be true unless blind writes fail more often.
+A bulk load counted every row that it read. If its files have fewer rows than that, some key repeats, and its node now reads each tablet's shuffled rows again, in the order of the input. So it has the count
+of any other `COPY`, and the same notice if memory or time is short. That costs one more read of all the rows on one node, only with a `version_column` and a repeated key.
+
+**Still open.** Two counts can be too high. Neither can be true unless blind writes fail more often.
 
 - With no replica of the tablet in reach, nobody knows the version. Two clusters that differ only in it look the same to the writer, who must give both the same count or refuse both.
 - Inside `BEGIN` the count is told before the commit, and a higher version may commit in between. Only `40001` could take it back. For whole rows the outcome is that of the
   serial order in which the counted write came first. A lone statement has the same race, for a moment. It could ask after its commit, but the delta keeps no outcome for each change, and one entry holds many transactions.
-- A bulk load counts the rows that it reads. Its table is empty, so that is the count of the same rows in the order of their versions. Any other `COPY` from a bucket passes through one node, and is now counted as an `INSERT` is.
+  To know the outcome before it answers, the log would have to decide by versions, which only the delta has.
 
 **Tests.** `versions::an_upsert_that_a_higher_version_outranks_is_not_counted`, `an_upsert_that_cannot_learn_its_keys_versions_still_commits`, and the cases of K-23. That of the race is expected to fail.
 

@@ -1,10 +1,13 @@
-# K-98: A few rare results have another type or name, and a few bad arguments are accepted (open)
+# K-98: A few rare results have another type or name, and a few bad arguments are accepted
 
-**How it showed.** In other projects' tests, `max(1)` is a `BIGINT`, and `(SELECT * FROM …)` is called `?column?`. `varchar(0)`, `float(0)` and `lead('a', 1, 2)` are accepted, where PostgreSQL refuses them.
-A negative `regclass`, a `name` of over 63 bytes, `has_type_privilege` of an unknown type and `format_type` of a negative scale have other values.
+**How it showed.** In other projects' tests, `max(1)` was a `BIGINT`, and `(SELECT * FROM …)` was called `?column?`. `varchar(0)`, `float(0)` and `lead('a', 1, 2)` were accepted, where PostgreSQL refuses them.
+A negative `regclass`, a `name` of over 63 bytes, `has_type_privilege` of an unknown type and `format_type` of a negative scale had other values.
 
-**The cause.** A small integer is made an `INT` only in listed places, and results are named before a `*` can be listed. The catalogs' types are only stood in for by `TEXT` and `BIGINT`.
+**The cause.** A small integer is made an `INT` only in listed places, and results were named before a `*` could be listed. The catalogs' types are only stood in for by `TEXT` and `BIGINT`.
 
-**What was tried.** Nothing yet. `array_agg(DISTINCT 1 ORDER BY 1)` needs its argument and its key to stay alike, and a stored view may have such a cast.
+**The fix.** Each has PostgreSQL's rule. Two passes narrow the integers and name the subqueries. Neither runs on a stored view, which keeps its types, its names and its casts. A new view is stored with the casts and the names written out.
+Silt's own names may have 255 bytes, so a cast to `name` does not cut one that comes from a catalog or is sought in one.
 
 **The tests.** The three cases of `corpora.py` that name it.
+
+**The cost.** `varchar(0)`, `float(0)` and `float(54)` get `22023`, also in a stored default. In stored views too, a cast to `name` cuts, and the quoted value of `lead` takes its default's type, or fails. In a new view, an inner query's `(SELECT * FROM …)` still needs an alias before an outer one can name it.

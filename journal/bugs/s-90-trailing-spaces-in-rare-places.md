@@ -10,6 +10,6 @@
 **Cause.** In the first two, a row value holds its fields trimmed, and one layout for each column pads them. The third follows from letting a text parameter take its type from its place, which drivers need for dates.
 In the last, the actions run as they are written, and PostgreSQL changes types first.
 
-**What was tried.** Nothing yet.
+**What was tried.** The first two are [fixed](d-37-char-has-one-set-of-rules.md), but for a query that compares its rows, which is K-55. Nothing has been tried for the others.
 
 **Test.** The cases of S-90, which are expected to fail.

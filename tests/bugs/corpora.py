@@ -116,7 +116,7 @@ def a_cross_join_of_a_long_series_and_two_short_ones_fits_in_memory():
 
 
 @sql_case
-def more_rare_syntax_is_answered():
+def rare_subqueries_and_clauses_are_answered():
     """K-97."""
     answers_alike(
         "SELECT ((SELECT 2) UNION SELECT 2)",
@@ -124,6 +124,19 @@ def more_rare_syntax_is_answered():
         "SELECT (VALUES (1))",
         "SELECT b FROM t ORDER BY b FETCH FIRST 2 ROWS ONLY OFFSET 1",
         "SELECT count(*) FROM t GROUP BY GROUPING SETS (GROUPING SETS (()))",
+        "SELECT id, id > ALL (VALUES (1), (2)), (VALUES (id)) FROM t ORDER BY 1",
+        "SELECT a, count(*) FROM t GROUP BY GROUPING SETS (a, GROUPING SETS ((a, b), ROLLUP (b))) ORDER BY 1, 2",
+        "SELECT array_agg((SELECT 1) ORDER BY id) FROM t",
+        "SELECT * FROM v",
+        set_up=["CREATE VIEW v AS SELECT ((SELECT 2) UNION SELECT 2) AS x, 2 = ANY ((SELECT 1) UNION (SELECT 2)) AS y"],
+    )
+
+
+@sql_case
+def more_rare_syntax_is_answered():
+    """K-97."""
+    answers_alike(
+        "SELECT b FROM t ORDER BY b FETCH FIRST 2 ROWS ONLY OFFSET 1 + 1",
         "SELECT * FROM ROWS FROM (generate_series(1, 1), generate_series(3, 3))",
         "SELECT j.id FROM t JOIN u USING (id) AS j ORDER BY 1",
         "SELECT 'a' LIKE 'a' ESCAPE a::text FROM t",
@@ -134,7 +147,8 @@ def more_rare_syntax_is_answered():
 @sql_case
 def more_rare_values_are_those_of_postgresql():
     """K-98."""
-    columns_alike("SELECT max(1), (SELECT * FROM (SELECT 1 AS z) q)")
+    query = "SELECT max(1), array_agg(DISTINCT 1 ORDER BY 1), (SELECT * FROM (SELECT 1 AS z) q)"
+    columns_alike(query, "SELECT * FROM v", "SELECT lead('1', 1, 2) OVER ()", set_up=[f"CREATE VIEW v AS {query}"])
 
 
 @sql_case
@@ -145,6 +159,8 @@ def rare_values_of_the_catalogs_types_are_those_of_postgresql():
         "SELECT length(repeat('x', 64)::name)",
         "SELECT has_type_privilege(12345, 'USAGE')",
         "SELECT format_type(1700, 2490371)",
+        f"SELECT count(*) FROM pg_class WHERE relname IN ('{'x' * 70}'::name, 't') AND relname::name::text::regclass = oid",
+        set_up=[f"CREATE TABLE {'x' * 70} (a INT)"],
     )
 
 

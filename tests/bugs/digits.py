@@ -164,3 +164,15 @@ def a_copy_from_a_bucket_does_not_count_what_its_version_voids():
         told = outcome(db, "COPY t FROM 's3://data/in' (FORMAT csv)")
         is_warned = any("version_column ignores" in notice for notice in notices)
         assert told == ("COPY 3" if is_warned else "COPY 1"), f"a load that changed one row gave {told}, with {notices}"
+
+
+@case
+def a_bulk_load_does_not_count_what_its_earlier_rows_outrank():
+    """Of the same rows from STDIN, the third and the last are not counted either."""
+    with Bucket() as bucket, Cluster(*ALLOW) as cluster:
+        db = cluster.connect()
+        db.execute("CREATE TABLE t (id INT PRIMARY KEY, v INT) WITH (version_column = 'v')")
+        bucket.put("in/a", b"1,3\n2,4\n2,1\n2,4\n")
+        bucket.put("in/b", b"1,4\n1,3\n")
+        told = outcome(db, "COPY t FROM 's3://data/in' (FORMAT csv)")
+        assert told == "COPY 4", f"a load of which four rows took effect gave {told}"

@@ -563,7 +563,7 @@ def an_old_char_column_can_be_altered_to_char():
 
 @sql_case
 def a_char_keeps_its_padding_in_a_row_and_in_a_choice_by_order():
-    """K-55. The first three are fixed."""
+    """K-55."""
     agree(
         *both("CREATE TABLE t (c CHAR(3), d CHAR(5))", "INSERT INTO t VALUES ('US', 'DE')"),
         "SELECT t::text FROM t",
@@ -573,6 +573,27 @@ def a_char_keeps_its_padding_in_a_row_and_in_a_choice_by_order():
         "SELECT array_agg(DISTINCT coalesce(c, d)) FROM t",
         "SELECT mode() WITHIN GROUP (ORDER BY coalesce(c, d)) FROM t",
         "SELECT r::text FROM (SELECT c, '1'::jsonb FROM t) r",
+        "SELECT r::text FROM (SELECT coalesce(c, d) FROM t) r",
+        "SELECT r::text FROM (SELECT ROW(c) AS r FROM t UNION ALL SELECT ROW(d) FROM t) q ORDER BY 1",
+        "SELECT CASE WHEN c = 'US' THEN ROW(c) ELSE ROW(d) END::text FROM t",
+        "SELECT coalesce(c, d), grouping(coalesce(c, d)) FROM t GROUP BY ROLLUP (1) ORDER BY 2",
+        "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY coalesce(c, d)) FROM t",
+        "SELECT array_replace(ARRAY[c, d], 'US', 'x '), array_remove(ARRAY[c, d], 'US') FROM t",
+        # Values that differ only in their padding are still equal.
+        "SELECT cardinality(array_agg(DISTINCT b)), count(DISTINCT r) FROM (VALUES ('a'::bpchar), ('a '::bpchar)) r (b)",
+    )
+
+
+@sql_case
+def a_bpchar_keeps_its_padding_where_its_bytes_are_compared():
+    """K-55."""
+    agree(
+        *both("CREATE TABLE t (b BPCHAR PRIMARY KEY, c BPCHAR)", "INSERT INTO t VALUES ('a ', 'a ')"),
+        "SELECT b FROM t",
+        "SELECT r::text FROM (SELECT ROW(c) AS r FROM t) q GROUP BY r",
+        "SELECT concat((r).f1) FROM (SELECT ROW(c) AS r FROM t) q",
+        "SELECT array_agg(DISTINCT c ORDER BY t.c) FROM t",
+        "WITH RECURSIVE r AS (SELECT c FROM t UNION SELECT c FROM r) SELECT * FROM r",
     )
 
 

@@ -8,11 +8,13 @@
 //! A key's version only rises, so a change that is left out of the count is also ignored at the commit. One that is counted
 //! may yet lose to a higher version that commits first, and then stands as if that had overwritten it.
 
+use futures::TryStreamExt;
+use futures::stream::BoxStream;
 use hashbrown::HashMap;
 use silt_core::change::Batch;
 use silt_core::{Error, KeyHash, Result, TableId};
 use silt_host::Reservation;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use crate::overlay::Overlay;
 use crate::resources::Resources;
@@ -83,21 +85,48 @@ impl WriteCounter {
         }
         let notice = self.failure.as_ref().map(|failure| {
             self.tables.clear();
-            format!("the count may include changes that the version_column ignores: {}", failure.message)
+            notice_of(failure)
         });
         WriteCount { rows, notice }
     }
 
+    /// Counts the `rows` that fill an empty table, by reading those of each tablet again in the order of the input. `memory`
+    /// reserves the room for reading them.
+    pub async fn count_bulk_load<T>(
+        &self,
+        resources: &Resources,
+        rows: u64,
+        memory: impl Future<Output = Result<T>>,
+        tablets: Vec<BoxStream<'static, Result<Batch>>>,
+    ) -> WriteCount {
+        let subtract = async {
+            let (_memory, mut counted) = (memory.await?, rows);
+            for mut batches in tablets {
+                let mut own = OwnVersions::new(resources);
+                while let Some(batch) = batches.try_next().await? {
+                    let added = resources.host.cores.background(move || (own.add(&batch, &[], false), own)).await;
+                    counted -= added.0?;
+                    own = added.1;
+                }
+            }
+            Ok(counted)
+        };
+        let outcome = match self.halfway() {
+            Some(halfway) => timeout_at(halfway, subtract).await.unwrap_or_else(|_| Err(Error::retry("time is short"))),
+            None => subtract.await,
+        };
+        WriteCount { notice: outcome.as_ref().err().map(notice_of), rows: outcome.unwrap_or(rows) }
+    }
+
+    fn halfway(&self) -> Option<Instant> {
+        self.deadline.map(|deadline| deadline - deadline.saturating_duration_since(Instant::now()) / 2)
+    }
+
     async fn count_ignored(&mut self, resources: &Resources, writes: &WriteSet, write: &TableWrite) -> Result<u64> {
         let (table, cores) = (write.table.id, &resources.host.cores);
-        let halfway = self.deadline.map(|deadline| deadline - deadline.saturating_duration_since(Instant::now()) / 2);
+        let halfway = self.halfway();
         // It is put back only at the end, since the statement may be cancelled.
-        let mut own = self.tables.remove(&table).unwrap_or_else(|| OwnVersions {
-            highest: HashMap::new(),
-            batches: 0,
-            raises: Vec::new(),
-            memory: resources.budgets.counting_memory(),
-        });
+        let mut own = self.tables.remove(&table).unwrap_or_else(|| OwnVersions::new(resources));
         let (overlay, is_undoable) = (Overlay::new(resources, writes), writes.has_saved_steps());
         let earlier = overlay.own_writes(table);
         let mut known = own.batches;
@@ -122,7 +151,15 @@ impl WriteCounter {
     }
 }
 
+fn notice_of(failure: &Error) -> String {
+    format!("the count may include changes that the version_column ignores: {}", failure.message)
+}
+
 impl OwnVersions {
+    fn new(resources: &Resources) -> Self {
+        Self { highest: HashMap::new(), batches: 0, raises: Vec::new(), memory: resources.budgets.counting_memory() }
+    }
+
     /// Returns how many of the changes are outranked, by earlier ones or by the `stored` versions of their keys.
     fn add(&mut self, batch: &Batch, stored: &[Option<i64>], is_undoable: bool) -> Result<u64> {
         let entries = self.highest.len() + self.raises.len() + batch.len() * (1 + usize::from(is_undoable));

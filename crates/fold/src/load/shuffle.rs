@@ -226,10 +226,9 @@ impl TableLoader {
         }
     }
 
-    /// The rows of a load that goes through the log, in the order of its input.
-    pub fn read_shuffled(&self, objects: &[ShuffleObject]) -> BoxStream<'static, Result<Batch>> {
-        assert!(objects.iter().all(|object| object.sizes.len() == 1), "such a load's rows are not divided");
-        self.read_parcels(objects.iter().filter_map(|object| object.parcel(0)).collect(), 2)
+    /// The rows of one tablet, in the order of the input. A load that goes through the log has all its rows in the first.
+    pub fn read_shuffled(&self, objects: &[ShuffleObject], tablet: usize) -> BoxStream<'static, Result<Batch>> {
+        self.read_parcels(objects.iter().filter_map(|object| object.parcel(tablet)).collect(), 2)
     }
 
     pub(super) fn read_parcels(

@@ -46,6 +46,7 @@ use silt_sql::types::{Parameter, PgType};
 
 pub(crate) use self::checks::listed::ListedOperators;
 use self::checks::{allow, growth, zone_use};
+pub use self::dialect::collectors::narrow_aggregated;
 pub use self::dialect::key_groups::AS_ALTERED;
 pub use self::dialect::namesakes::MAYBE_TARGET;
 use self::dialect::quoted_cells;

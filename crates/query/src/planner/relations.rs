@@ -39,6 +39,7 @@ use silt_sql::walk::{walk, walk_expressions};
 
 use super::checks::{allow, growth, listed};
 use super::decorrelation::MarksLateral;
+use super::dialect::collectors::narrow_aggregated;
 use super::dialect::spellings::SessionInputs;
 use super::dialect::{
     catalog_calls, key_groups, named_windows, namesakes, outer_names, repeated_names, result_names, rows,
@@ -163,11 +164,13 @@ impl<'a> Relations<'a> {
         allow::check_size(&query)?;
         let schema_of = |written: &WrittenName| Some(self.user_name(written, self.scope?).ok()??.schema().to_owned());
         namesakes::tell_apart(&mut query, &schema_of)?;
-        listed::check_names(&query)?;
-        self.names_table_oid.update(|earlier| earlier || names_table_oid(&query));
         let is_view = !self.open_views.borrow().is_empty();
+        listed::check_names(&query, is_view)?;
+        self.names_table_oid.update(|earlier| earlier || names_table_oid(&query));
         // A stored view keeps the meaning and the names that it had.
         if !is_view {
+            narrow_aggregated(&mut query);
+            wildcards::name_subqueries(&mut query, self);
             repeated_names::refuse_ambiguous(&query, self)?;
         }
         catalog_calls::spell_out(&mut query)?;

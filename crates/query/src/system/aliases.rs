@@ -60,8 +60,9 @@ pub(crate) fn map_items(call: &Call, ty: &DataType, map: impl Fn(&ArrayRef) -> R
 }
 
 fn oid_of(alias: &str, text: &str, context: &NameContext) -> Option<i64> {
-    if let Ok(oid) = if text == "-" { Ok(0) } else { text.parse() } {
-        return Some(oid);
+    if let Ok(oid) = if text == "-" { Ok(0) } else { text.parse::<i64>() } {
+        // An OID has no sign, so a negative `INT` stands for the one with the same bits.
+        return Some(i32::try_from(oid).map_or(oid, |oid| oid.cast_unsigned().into()));
     }
     let last_name = |text| split_names(text, '.')?.pop();
     match alias {
@@ -106,7 +107,7 @@ fn name_of(alias: &str, oid: i64, context: &NameContext) -> Result<String> {
     Ok(name.unwrap_or_else(|| oid.to_string()))
 }
 
-fn unknown(alias: &str, name: &str) -> Error {
+pub(super) fn unknown(alias: &str, name: &str) -> Error {
     let absent = |state, kind: &str| Error::invalid(state, format!("{kind} \"{name}\" does not exist"));
     match alias {
         "regclass" => no_such_relation(name),

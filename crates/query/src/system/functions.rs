@@ -20,7 +20,7 @@ use silt_sql::functions::{Call, Function, Nulls};
 use super::definitions::view_definition;
 use super::names::{self, ListedRelation, NameContext, constant, integers, quoted};
 use super::objects::acl_item;
-use super::roles::{has_privilege, has_role, inquiry};
+use super::roles::{has_privilege, has_role, inquiry, unrecognized};
 use super::source::shows_stats;
 use super::{aliases, routines, types, variables};
 use crate::settings::QuerySettings;
@@ -74,8 +74,14 @@ pub(crate) fn function(
         | "pg_conversion_is_visible"
         | "pg_ts_config_is_visible"
         | "pg_statistics_obj_is_visible"
-        | "has_function_privilege"
-        | "has_type_privilege" => constant(name, true.into()),
+        | "has_function_privilege" => constant(name, true.into()),
+        // Every role may use every type.
+        "has_type_privilege" => inquiry(name, 2, access, asker, move |_, _, ty, right| match ty.parse() {
+            _ if !right.to_lowercase().starts_with("usage") => Err(unrecognized(right)),
+            Ok(oid) => Ok(types::formatted(oid, None).map(|_| true)),
+            Err(_) if types::is_built_in(ty) || context.oid_of(ty).is_some() => Ok(Some(true)),
+            Err(_) => Err(aliases::unknown("regtype", ty)),
+        }),
         "pg_is_in_recovery" | "pg_relation_is_publishable" => constant(name, false.into()),
         // Silt has none of the objects that these describe.
         "shobj_description"

@@ -62,6 +62,6 @@ fn role_of(access: &Access, text: &str) -> Result<RoleId> {
     access.id_of(text).or_else(|unknown| text.parse().map(RoleId).map_err(|_| unknown))
 }
 
-fn unrecognized(right: &str) -> Error {
+pub(super) fn unrecognized(right: &str) -> Error {
     Error::invalid(SqlState::INVALID_PARAMETER, format!("unrecognized privilege type: \"{right}\""))
 }

@@ -117,7 +117,10 @@ pub(super) fn formatted(oid: i64, modifier: Option<i64>) -> Option<String> {
     }
     let name = &ty.sql_name;
     Some(match (&*ty.name, modifier) {
-        ("numeric", Some(packed @ 4..)) => format!("{name}({},{})", (packed - 4) >> 16, (packed - 4) & 0xffff),
+        ("numeric", Some(packed @ 4..)) => {
+            // The scale has eleven bits, and a sign.
+            format!("{name}({},{})", (packed - 4) >> 16, (((packed - 4) & 0x7ff) ^ 0x400) - 0x400)
+        }
         ("varchar" | "bpchar", Some(length @ 4..)) => format!("{name}({})", length - 4),
         // Without a length, `character` would be read as `character(1)`.
         ("bpchar", Some(_)) => ty.name.clone(),
@@ -127,7 +130,14 @@ pub(super) fn formatted(oid: i64, modifier: Option<i64>) -> Option<String> {
     })
 }
 
-/// The same for a type that only PostgreSQL has.
+/// Whether PostgreSQL has a built-in type of this name.
+pub(super) fn is_built_in(name: &str) -> bool {
+    let is_it =
+        |line: &str| line.splitn(3, ' ').nth(2).is_some_and(|it| it.eq_ignore_ascii_case(name.trim_end_matches("[]")));
+    oid_of_name(name).is_some() || include_str!("absent_types.txt").lines().any(is_it)
+}
+
+/// [`formatted`], for a type that only PostgreSQL has.
 fn absent_type(oid: i64, modifier: Option<i64>) -> Option<String> {
     let mut types = include_str!("absent_types.txt").lines().filter_map(|line| line.splitn(3, ' ').collect_tuple());
     let is_it = |listed: &str| oid != 0 && listed.parse() == Ok(oid);

@@ -117,7 +117,8 @@ async fn both_paths_upsert_in_order_of_name_and_row() {
             create(&client, &bulk, is_versioned).await;
             create(&client, &logged, is_versioned).await;
             rows(&client, &format!("INSERT INTO {logged} VALUES (0, -1, 'replaced')")).await;
-            for (table, count) in [(&bulk, 6000), (&logged, upsert(is_versioned).1)] {
+            let count = upsert(is_versioned).1;
+            for table in [&bulk, &logged] {
                 let (told, is_too_high) = count_of(&cluster, &copy(table, format)).await;
                 assert_eq!(told, if is_too_high { 6000 } else { count }, "{table}");
                 assert_eq!(all_of(&cluster.client(1).await, table).await, upserted(is_versioned), "{table}");

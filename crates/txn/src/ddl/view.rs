@@ -14,7 +14,7 @@ use silt_core::error::SqlState;
 use silt_core::{Error, ErrorKind, RelationName, Result};
 use silt_log::ddl::views_over;
 use silt_log::{Ddl, Premise};
-use silt_query::{Naming, QueryDescription, ResultColumn, pin_names};
+use silt_query::{Naming, QueryDescription, ResultColumn, narrow_aggregated, pin_names};
 use silt_sql::stored_dates::check_stored_dates;
 use silt_sql::walk::walk_expressions;
 
@@ -36,6 +36,7 @@ pub(super) async fn create_view(
     check_stored_dates(&*create.query, bindings.zone())?;
     let mut query = (*create.query).clone();
     pin_names(&mut query, Naming::Postgres);
+    narrow_aggregated(&mut query);
     let described = describe_view(workspace, query.clone(), bindings).await?;
     instants::add_offsets(workspace, &mut query, bindings).await?;
     let catalog = workspace.catalog().await?;
@@ -45,7 +46,10 @@ pub(super) async fn create_view(
     }
     let reads_temporary = described.relations.values().any(RelationName::is_temporary);
     let name = temporary::place(workspace, &create.name, create.temporary || reads_temporary, bindings).await?;
-    if !create.columns.is_empty() {
+    // In a stored text, `(SELECT * FROM t)` has no name. So a view that has one lists the names of its columns.
+    let written = query.clone();
+    pin_names(&mut query, Naming::Stored);
+    if !create.columns.is_empty() || query != written {
         if create.columns.len() > described.columns.len() {
             return Err(syntax::syntax_error("CREATE VIEW has more column names than columns"));
         }

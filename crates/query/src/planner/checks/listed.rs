@@ -18,6 +18,7 @@ use silt_sql::functions::lists::{Kind, LISTS};
 use silt_sql::functions::overloads::Overloads;
 use silt_sql::functions::signature::Type;
 use silt_sql::types::PgType;
+use silt_sql::types::declared::column_type;
 use silt_sql::walk::walk;
 
 use crate::planner::tree::syntax::{call, flow, is_mark, last_name, outcome, take};
@@ -28,12 +29,20 @@ pub(crate) const PREFIX_OPERATOR: &str = "operator ";
 /// The functions whose arguments are all brought to one type.
 pub(crate) const OF_ONE_TYPE: [&str; 5] = ["coalesce", "nullif", "greatest", "least", "make_array"];
 
-pub(crate) fn check_names(query: &ast::Query) -> Result<()> {
-    struct NameChecker;
+pub(crate) fn check_names(query: &ast::Query, is_view: bool) -> Result<()> {
+    struct NameChecker {
+        is_view: bool,
+    }
     impl Visitor for NameChecker {
         type Break = Error;
 
         fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<Error> {
+            // A view that is already stored keeps its casts.
+            if let ast::Expr::Cast { data_type, .. } | ast::Expr::TypedString(ast::TypedString { data_type, .. }) = expr
+                && !self.is_view
+            {
+                flow(check_type_size(data_type))?;
+            }
             flow(check_syntax(expr))
         }
 
@@ -46,7 +55,7 @@ pub(crate) fn check_names(query: &ast::Query) -> Result<()> {
             })
         }
     }
-    outcome(walk(query, &mut NameChecker))
+    outcome(walk(query, &mut NameChecker { is_view }))
 }
 
 fn check_syntax(expr: &ast::Expr) -> Result<()> {
@@ -76,6 +85,18 @@ pub(crate) fn no_such_function(name: &str) -> Error {
     let hint = similar_names("function", name, known.iter().map(|known| (&**known, known.clone())));
     Error::invalid(SqlState::UNDEFINED_FUNCTION, format!("function {name} does not exist"))
         .with_hint(hint.unwrap_or_else(|| "The table silt.functions lists the functions that Silt has.".to_owned()))
+}
+
+fn check_type_size(ty: &ast::DataType) -> Result<()> {
+    use ast::DataType::*;
+    match ty {
+        Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) => check_type_size(item),
+        Varchar(_) | CharacterVarying(_) | Char(_) | Character(_) => column_type(ty).map(drop),
+        Float(ast::ExactNumberInfo::Precision(0 | 54..)) => {
+            Err(Error::invalid(SqlState::INVALID_PARAMETER, format!("{ty}: the precision must be from 1 to 53 bits")))
+        }
+        _ => Ok(()),
+    }
 }
 
 fn check_type_name(ty: &ast::DataType) -> Result<()> {

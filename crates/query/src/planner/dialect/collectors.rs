@@ -3,6 +3,8 @@
 //! In PostgreSQL `array_agg(DISTINCT x)` is sorted, asked or not. DataFusion's is not, and when asked it may sort the
 //! wrong way, to share a sort with another aggregate.
 
+use std::ops::ControlFlow;
+
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::functions_aggregate::array_agg::array_agg_udaf;
@@ -13,8 +15,11 @@ use datafusion::sql::sqlparser::ast::{
 };
 use silt_sql::functions::aggregates::collected::{JOINED, TOTAL_IN_ORDER};
 use silt_sql::functions::records::RECORD;
+use silt_sql::walk::walk_expressions_mut;
 
-use crate::planner::tree::syntax::{arguments, binary, call, derived, last_name, literal, quoted, select_from, string};
+use crate::planner::tree::syntax::{
+    arguments, binary, call, derived, last_name, literal, narrow, quoted, select_from, string,
+};
 
 pub(crate) fn respell(function: &mut Function) -> Option<Expr> {
     let FunctionArguments::List(list) = &function.args else { return None };
@@ -58,6 +63,30 @@ pub(crate) fn drop_constant_keys(function: &mut Function) {
         let is_distinct = list.duplicate_treatment == Some(DuplicateTreatment::Distinct);
         keys.retain(|key| is_distinct || !matches!(literal(&key.expr), Some(Value::Number(..))));
         !keys.is_empty()
+    });
+}
+
+/// Makes an `INT` of each small integer whose type an aggregate or a window function would give to its result. A view is
+/// stored with these casts, so that one from before them keeps its types.
+pub fn narrow_aggregated(query: &mut Query) {
+    const KEEP_THE_TYPE: [&str; 9] =
+        ["min", "max", "array_agg", "bit_and", "bit_or", "bit_xor", "first_value", "last_value", "nth_value"];
+    let _ = walk_expressions_mut(query, |expr| {
+        let Expr::Function(function) = expr else { return ControlFlow::<()>::Continue(()) };
+        let name = last_name(&function.name);
+        if ["mode", "percentile_disc"].contains(&&*name) {
+            function.within_group.iter_mut().for_each(|key| narrow(&mut key.expr));
+        } else if KEEP_THE_TYPE.contains(&&*name) {
+            arguments(function).take(1).for_each(narrow);
+            // With `DISTINCT`, a key must stay like its argument.
+            if let FunctionArguments::List(list) = &mut function.args
+                && list.duplicate_treatment == Some(DuplicateTreatment::Distinct)
+                && let [FunctionArgumentClause::OrderBy(keys)] = &mut list.clauses[..]
+            {
+                keys.iter_mut().for_each(|key| narrow(&mut key.expr));
+            }
+        }
+        ControlFlow::Continue(())
     });
 }
 

@@ -14,7 +14,7 @@ use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result};
 use silt_sql::long_numbers::{self, FoldedConstant};
 use silt_sql::types::convert::array_items;
-use silt_sql::types::declared::{column_type, limit_precision};
+use silt_sql::types::declared::{MAX_NAME_BYTES, column_type, limit_precision};
 use silt_sql::types::input::Decimal;
 use silt_sql::walk::walk_mut;
 
@@ -508,6 +508,13 @@ pub(crate) fn oid_alias(ty: &DataType) -> Option<&'static str> {
     }
 }
 
+fn is_name(ty: &DataType) -> bool {
+    match ty {
+        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) => is_name(item),
+        _ => matches!(ty, DataType::Custom(name, _) if last_name(name) == "name"),
+    }
+}
+
 /// The type of this name, or of its elements if it is an array.
 fn item_type(ty: &DataType) -> Option<ColumnType> {
     match ty {
@@ -533,6 +540,9 @@ fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<Expr>> {
                 *expr = call("named_cast", [take(expr), string(PADDED_MARK)]);
             }
             None
+        }
+        _ if is_name(ty) && string_in(expr).is_none_or(|text| text.len() > MAX_NAME_BYTES) => {
+            Some(call("cut_name", [cast(take(expr), ty.clone())]))
         }
         DataType::Array(_) if let Some(alias) = alias => {
             let names = if string_in(expr).is_some() { cast(take(expr), data_type("text[]")?) } else { take(expr) };

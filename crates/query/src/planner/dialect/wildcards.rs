@@ -13,12 +13,14 @@ use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, Query, Select, SelectItem, SelectItemQualifiedWildcardKind, TableFactor, TableWithJoins, Visitor, VisitorMut,
+    Expr, Query, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, TableFactor, TableWithJoins, Visitor,
+    VisitorMut,
 };
 use itertools::Itertools;
-use silt_core::HIDDEN_KEY;
+use silt_core::{HIDDEN_KEY, Result};
 use silt_sql::walk::{walk, walk_mut};
 
+use super::set_returning;
 use crate::planner::tree::columns::{NameLookup, Visible, VisibleColumns, label};
 use crate::planner::tree::names;
 use crate::planner::tree::scopes::Scopes;
@@ -34,9 +36,56 @@ pub(crate) fn spell_out(query: &mut Query, relations: &dyn NameLookup) {
     }
 }
 
+/// Gives an item such as `(SELECT * FROM t)` the name of its subquery's column.
+pub(crate) fn name_subqueries(query: &mut Query, relations: &dyn NameLookup) {
+    let mut survey = WildcardSurvey::default();
+    let _ = walk(query, &mut survey);
+    if survey.has_nameless_subquery {
+        let _ = walk_mut(query, &mut SubqueryNamer(VisibleColumns::new(relations)));
+    }
+}
+
+struct SubqueryNamer<'a>(VisibleColumns<'a>);
+
+impl SubqueryNamer<'_> {
+    /// The columns of a function can be listed only once it has been respelled.
+    fn columns_of(&mut self, mut query: Query) -> Result<Vec<String>> {
+        if let SetExpr::Select(select) = &mut *query.body {
+            select.from.iter_mut().try_for_each(|from| set_returning::respell_factor(&mut from.relation))?;
+        }
+        self.0.of_query(&query)
+    }
+}
+
+impl VisitorMut for SubqueryNamer<'_> {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        self.0.enter(query).map_or(ControlFlow::Break(()), ControlFlow::Continue)
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
+        self.0.leave();
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+        for item in &mut select.projection {
+            if let SelectItem::UnnamedExpr(expr) = item
+                && let Some(Ok(columns)) = names::subquery_of_wildcard(expr).map(|query| self.columns_of(query.clone()))
+                && let Ok(name) = columns.iter().filter(|name| *name != HIDDEN_KEY).exactly_one()
+            {
+                *item = SelectItem::ExprWithAlias { expr: take(expr), alias: quoted(names::shown(name)) };
+            }
+        }
+        ControlFlow::Continue(())
+    }
+}
+
 /// Most queries have no such wildcard, and are spared the listing of their columns.
 #[derive(Default)]
 struct WildcardSurvey {
+    has_nameless_subquery: bool,
     has_neighbour: bool,
     has_outer: bool,
 }
@@ -45,6 +94,8 @@ impl Visitor for WildcardSurvey {
     type Break = ();
 
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
+        let is_nameless = |item: &SelectItem| matches!(item, SelectItem::UnnamedExpr(it) if names::subquery_of_wildcard(it).is_some());
+        self.has_nameless_subquery |= select.projection.iter().any(is_nameless);
         for table in select.projection.iter().filter_map(table_of) {
             self.has_neighbour |= select.projection.len() > 1;
             self.has_outer |= table.is_some_and(|table| factor_named(&table, &select.from).is_none());

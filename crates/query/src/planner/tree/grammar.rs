@@ -15,9 +15,10 @@ use datafusion::sql::sqlparser::ast::{Expr, Statement, UnaryOperator, Visitor};
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
-use datafusion::sql::sqlparser::tokenizer::Token;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use silt_sql::walk::walk;
 
+use super::rare_clauses::hidden_subqueries;
 use super::syntax::cast;
 use super::writes::parse_merge;
 
@@ -37,6 +38,7 @@ pub(crate) struct Grammar {
     steps_left: Cell<usize>,
     origin: Origin,
     is_merge: bool,
+    hidden_subqueries: Vec<usize>,
     /// The depth that no operand may reach, if the tokens have not already shown that none can.
     max_depth: Option<usize>,
     /// How many more expressions may be visited to measure depths. A chain is measured again at each of its operators.
@@ -44,8 +46,15 @@ pub(crate) struct Grammar {
 }
 
 impl Grammar {
-    pub(crate) fn for_tokens(count: usize, origin: Origin, is_merge: bool, max_depth: Option<usize>) -> Self {
+    pub(crate) fn for_tokens(
+        tokens: &[TokenWithSpan],
+        origin: Origin,
+        is_merge: bool,
+        max_depth: Option<usize>,
+    ) -> Self {
+        let count = tokens.len();
         Self {
+            hidden_subqueries: hidden_subqueries(tokens),
             steps_left: Cell::new(10_000 + 16 * count),
             origin,
             is_merge,
@@ -56,6 +65,23 @@ impl Grammar {
 
     pub(crate) fn is_exhausted(&self) -> bool {
         self.steps_left.get() == 0
+    }
+
+    /// Reads one of the [`hidden_subqueries`]. After `ANY` or `ALL` the parser reads its parentheses itself.
+    fn hidden_subquery(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
+        self.hidden_subqueries.first()?;
+        let is_solid = |at: &usize| !matches!(parser.token_at(*at).token, Token::Whitespace(_));
+        let opens_one = |at: usize| self.hidden_subqueries.binary_search(&at).is_ok();
+        let is_quantifier = |at: usize| matches!(&parser.token_at(at).token, Token::Word(it) if matches!(it.keyword, Keyword::ANY | Keyword::ALL | Keyword::SOME));
+        let mut before = (0..parser.index()).rev().filter(is_solid);
+        if before.next().is_some_and(opens_one) && before.next().is_some_and(is_quantifier) {
+            return Some(parser.parse_query().map(Expr::Subquery));
+        }
+        (parser.index()..).find(is_solid).is_some_and(opens_one).then(|| {
+            parser.expect_token(&Token::LParen)?;
+            let query = parser.parse_query()?;
+            parser.expect_token(&Token::RParen).map(|_| Expr::Subquery(query))
+        })
     }
 }
 
@@ -166,7 +192,7 @@ impl Dialect for Grammar {
         if self.is_exhausted() {
             return Some(Err(ParserError::RecursionLimitExceeded));
         }
-        prefix_operation(parser).or_else(|| rounded_interval(parser))
+        prefix_operation(parser).or_else(|| rounded_interval(parser)).or_else(|| self.hidden_subquery(parser))
     }
 
     fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {

@@ -6,6 +6,7 @@ pub(crate) mod grammar;
 mod lexical;
 pub(crate) mod names;
 pub(crate) mod parse;
+mod rare_clauses;
 pub(crate) mod scopes;
 pub(crate) mod syntax;
 pub(crate) mod writes;

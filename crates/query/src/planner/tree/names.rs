@@ -35,7 +35,7 @@ pub fn pin_names(query: &mut Query, naming: Naming) {
         fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
             for item in &mut select.projection {
                 if let SelectItem::UnnamedExpr(expr) = item
-                    && depends_on_naming(expr)
+                    && (depends_on_naming(expr) || (self.0 == Naming::Stored && subquery_of_wildcard(expr).is_some()))
                 {
                     let alias = quoted(of_expr(expr, self.0).into_name());
                     *item = SelectItem::ExprWithAlias { expr: take(expr), alias };
@@ -49,6 +49,12 @@ pub fn pin_names(query: &mut Query, naming: Naming) {
 
 fn depends_on_naming(expr: &Expr) -> bool {
     of_expr(expr, Naming::Postgres).into_name() != of_expr(expr, Naming::Stored).into_name()
+}
+
+/// The subquery after which an item is named, if only the listing of a wildcard can tell that name.
+pub(crate) fn subquery_of_wildcard(expr: &Expr) -> Option<&Query> {
+    let Expr::Subquery(query) = without_casts(expr) else { return None };
+    matches!(of_subquery(&query.body, Naming::Postgres), Name::None).then_some(query)
 }
 
 /// A column's name without its suffix.
@@ -186,6 +192,7 @@ fn of_subquery(body: &SetExpr, naming: Naming) -> Name {
             Some(SelectItem::UnnamedExpr(expr)) => Name::Strong(of_expr(expr, naming).into_name()),
             item => item.and_then(of_item).map_or(Name::None, Name::Strong),
         },
+        SetExpr::Values(_) => Name::Strong("column1".to_owned()),
         SetExpr::SetOperation { left, .. } if naming == Naming::Postgres => of_subquery(left, naming),
         SetExpr::Query(query) if naming == Naming::Postgres => of_subquery(&query.body, naming),
         _ => Name::None,

@@ -17,7 +17,7 @@ use silt_core::error::{Near, SqlState};
 use silt_core::{Error, Result};
 
 use super::grammar::{Grammar, Origin, null_test};
-use super::{create_table, lexical, writes};
+use super::{create_table, lexical, rare_clauses, writes};
 
 /// The most operators that may lie on one path from the root of the tree.
 const MAX_DEPTH: usize = 2_000;
@@ -59,8 +59,9 @@ fn parse_from(origin: Origin, tokens: Vec<TokenWithSpan>) -> Result<Statement> {
     if !is_merge {
         writes::respell(&mut tokens);
     }
+    rare_clauses::respell(&mut tokens);
     let may_be_too_deep = tokens.len() > MAX_DEPTH && check_depth(&tokens, false).is_err();
-    let grammar = Grammar::for_tokens(tokens.len(), origin, is_merge, may_be_too_deep.then_some(MAX_DEPTH));
+    let grammar = Grammar::for_tokens(&tokens, origin, is_merge, may_be_too_deep.then_some(MAX_DEPTH));
     let mut parser = Parser::new(&grammar).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);
     match parser.parse_statements() {
         _ if grammar.is_exhausted() => Err(too_complex()),

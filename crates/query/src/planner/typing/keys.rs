@@ -9,7 +9,8 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue, not_impl_err};
 use datafusion::functions_aggregate::expr_fn::first_value;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::{Aggregate, Distinct, Expr, ExprSchemable, LogicalPlan, Projection, lit};
+use datafusion::logical_expr::utils::grouping_set_to_exprlist;
+use datafusion::logical_expr::{Aggregate, Distinct, Expr, ExprSchemable, LogicalPlan, Projection, lit, when};
 use silt_sql::functions::array_order::{ARRAY_KEY, WITH_ONE_ZERO, has_floats};
 use silt_sql::functions::intervals::{INTERVAL_KEY, has_interval};
 use silt_sql::functions::json::order::{JSONB_KEY, JSONB_ROW_KEY};
@@ -60,10 +61,11 @@ pub(super) fn sort_by_keys(expr: &mut Expr, first: Option<Nominal>, schema: &DFS
     let has_intervals = |array: &Expr| matches!(array.get_type(schema), Ok(DataType::List(item)) if matches!(item.data_type(), DataType::Interval(_)));
     let by_keys = |arguments: Vec<Expr>, distinct| {
         let defaults = ["ASC", "NULLS FIRST", distinct].into_iter().skip(arguments.len() - 1).map(lit);
-        listed_call("sort_by_keys", arguments.into_iter().chain(defaults).collect())
+        let name = if first == Some(BPCHAR) { "sort_bpchars" } else { "sort_by_keys" };
+        listed_call(name, arguments.into_iter().chain(defaults).collect())
     };
     match (call.func.name(), &mut call.args[..]) {
-        ("array_sort", [array, ..]) if first == Some(Nominal::Jsonb) || has_intervals(array) => {
+        ("array_sort", [array, ..]) if matches!(first, Some(Nominal::Jsonb | BPCHAR)) || has_intervals(array) => {
             *expr = by_keys(std::mem::take(&mut call.args), "ALL");
         }
         // Floats sort well enough, but the two zeros would both be kept.
@@ -75,7 +77,7 @@ pub(super) fn sort_by_keys(expr: &mut Expr, first: Option<Nominal>, schema: &DFS
             *expr = by_keys(std::mem::take(&mut sort.args), "DISTINCT");
         }
         ("named_cast", [Expr::ScalarFunction(sort), marker])
-            if sort.name() == "sort_by_keys" && *marker == lit("DISTINCT") =>
+            if ["sort_by_keys", "sort_bpchars"].contains(&sort.name()) && *marker == lit("DISTINCT") =>
         {
             sort.args[3] = marker.clone();
         }
@@ -101,7 +103,34 @@ pub(super) fn group_by_nominal_keys(node: LogicalPlan, types: &[Option<Nominal>]
             _ => use_key(value),
         },
     )?;
-    Ok(grouped.unwrap_or(node))
+    match grouped {
+        Some(grouped) => Ok(grouped),
+        None if is_trimmed => with_padded_keys(node, types),
+        None => Ok(node),
+    }
+}
+
+/// Makes grouping sets show the `BPCHAR` of one of a group's rows, wherever its trimmed key is not null.
+fn with_padded_keys(node: LogicalPlan, types: &[Option<Nominal>]) -> Result<LogicalPlan> {
+    let LogicalPlan::Aggregate(totals) = &node else { return Ok(node) };
+    let (schema, mut calls) = (node.schema(), totals.aggr_expr.clone());
+    let mut columns = Vec::from_iter(schema.columns().into_iter().map(Expr::Column));
+    for (index, key) in grouping_set_to_exprlist(&totals.group_expr)?.into_iter().enumerate() {
+        let (Some(BPCHAR), Expr::ScalarFunction(mut trim)) = (types[index], key.clone().unalias()) else { continue };
+        let (name, (table, field)) = (format!("__padded value {index}"), schema.qualified_field(index));
+        calls.push(first_value(trim.args.swap_remove(0), Vec::new()).alias(&name));
+        let shown = when(columns[index].clone().is_not_null(), Expr::Column(Column::new_unqualified(name))).end()?;
+        columns[index] = shown.alias_qualified(table.cloned(), field.name());
+    }
+    if calls.len() == totals.aggr_expr.len() {
+        return Ok(node);
+    }
+    // The number of the set comes after the keys. Nothing above reads it, and DataFusion drops it where `grouping` is called.
+    let set_number = columns.len() - totals.aggr_expr.len() - 1;
+    columns[set_number] =
+        lit(ScalarValue::new_zero(schema.field(set_number).data_type())?).alias(Aggregate::INTERNAL_GROUPING_ID);
+    let groups = Aggregate::try_new(Arc::clone(&totals.input), totals.group_expr.clone(), calls)?;
+    Projection::try_new(columns, Arc::new(LogicalPlan::Aggregate(groups))).map(LogicalPlan::Projection)
 }
 
 /// The same node, grouped by the keys of intervals and of arrays of floats. Returns `None` unless it groups by some.

@@ -16,6 +16,7 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, DFSchemaRef, NullEquality, Result, ScalarValue};
 use datafusion::logical_expr::Operator::{self, *};
+use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, LogicalPlan, Projection, Subquery, cast, lit};
 use silt_sql::functions::bpchar;
 use silt_sql::types::PgType;
@@ -112,11 +113,13 @@ pub(super) fn apply(
 
     let is_nullif_of_chars = name == "nullif" && meets_char && !compared.iter().any(|it| it.is_text());
     // Where its type cannot say what the padding of the result is, a function that ignores the padding takes over.
-    let keeps_padding = !has_arrays
-        && match &*name {
-            "greatest" | "least" | "min" | "max" => common == Some(BPCHAR),
-            _ => is_nullif_of_chars && !matches!(types[0], Some(Nominal::Char { max_chars: Some(_) })),
-        };
+    let keeps_padding = match &*name {
+        "mode_of" | "array_replace" => common == Some(BPCHAR),
+        "array_remove" => types[0] == Some(BPCHAR),
+        _ if has_arrays => false,
+        "greatest" | "least" | "min" | "max" => common == Some(BPCHAR),
+        _ => is_nullif_of_chars && !matches!(types[0], Some(Nominal::Char { max_chars: Some(_) })),
+    };
 
     let mut index = 0;
     let respaced = std::mem::take(expr).map_children(|mut value| {
@@ -148,6 +151,8 @@ pub(super) fn apply(
         call.func = Arc::clone(match &*name {
             "greatest" => &bpchar::GREATEST,
             "least" => &bpchar::LEAST,
+            "mode_of" => &bpchar::MODE,
+            "array_remove" | "array_replace" => &bpchar::REPLACE,
             _ => &bpchar::NULLIF,
         });
         return Ok(Some(BPCHAR));
@@ -165,12 +170,70 @@ pub(super) fn apply(
     })
 }
 
-/// Whether the rows among its operands are only printed. Any other row may be compared, so its fields stay trimmed.
+/// Whether the rows among its operands are only printed. Any other row may be compared, so its fields stay trimmed,
+/// unless its whole plan [only prints rows](only_prints_rows).
 pub(super) fn prints_rows(expr: &Expr, is_printed: bool) -> bool {
     match (expr, function_name(expr)) {
         (Expr::Cast(cast), _) => cast.field.data_type().is_string(),
-        (_, "record" | "named_cast") => is_printed,
+        (Expr::Case(case), _) => is_printed && case.expr.is_none(),
+        (_, "record" | "named_cast" | "typed_case" | "coalesce" | "make_array") => is_printed,
         (_, name) => PRINTERS.contains(&name) || ["concat_ws", "format"].contains(&name),
+    }
+}
+
+/// Whether a plan makes rows, and nothing in it compares one or takes one apart. Then each is padded where it is made.
+pub(super) fn only_prints_rows(plan: &LogicalPlan) -> Result<bool> {
+    use TreeNodeRecursion::{Continue, Stop};
+    let goes_on = |holds| if holds { Continue } else { Stop };
+    let lacks_rows = plan.apply_with_subqueries(|node| {
+        node.apply_expressions(|root| root.exists(|it| Ok(function_name(it) == "record")).map(|has| goes_on(!has)))
+    })?;
+    if lacks_rows == Continue {
+        return Ok(false);
+    }
+    let walked = plan.apply_with_subqueries(|node| {
+        let schema = merge_schema(&node.inputs());
+        let is_row = |value: &Expr| value.get_type(&schema).ok().is_none_or(|ty| holds_rows(&ty));
+        let compares_columns = match node {
+            LogicalPlan::Aggregate(totals) if totals.group_expr.iter().any(is_row) => return Ok(Stop),
+            LogicalPlan::Unnest(unnest) => return Ok(goes_on(unnest.struct_type_columns.is_empty())),
+            LogicalPlan::RecursiveQuery(query) => query.is_distinct,
+            other => matches!(other, LogicalPlan::Distinct(_)),
+        };
+        if compares_columns && schema.fields().iter().any(|field| holds_rows(field.data_type())) {
+            return Ok(Stop);
+        }
+        let has_keys = matches!(node, LogicalPlan::Sort(_) | LogicalPlan::Join(_) | LogicalPlan::Distinct(_));
+        node.apply_expressions(|root| {
+            if has_keys && is_row(root) {
+                return Ok(Stop);
+            }
+            root.apply(|expr| {
+                let mut index = 0..;
+                expr.apply_children(|operand| {
+                    let index = index.next().unwrap_or_default();
+                    Ok(goes_on(!is_row(operand) || passes_row_on(expr, index)))
+                })
+            })
+        })
+    })?;
+    Ok(walked == Continue)
+}
+
+fn holds_rows(ty: &DataType) -> bool {
+    if let DataType::List(item) = ty { holds_rows(item.data_type()) } else { matches!(ty, DataType::Struct(_)) }
+}
+
+/// Whether an expression does nothing with a row at this place but print it, test it for null, or give it as its result.
+fn passes_row_on(expr: &Expr, index: usize) -> bool {
+    match (expr, function_name(expr)) {
+        (Expr::Cast(_) | Expr::IsNull(_) | Expr::IsNotNull(_), _) => true,
+        (_, "record" | "record_is_null" | "record_is_not_null") => true,
+        (Expr::AggregateFunction(call), _) if call.params.distinct => false,
+        (_, name) => {
+            name != "array_sort"
+                && matches!(role_of(expr, index, &[], true), OperandRole::Printed | OperandRole::Chosen)
+        }
     }
 }
 
@@ -241,8 +304,10 @@ fn role_of(expr: &Expr, index: usize, operands: &[StringOperand], is_printed: bo
 
         ("greatest" | "least" | "array_remove" | "array_replace", _) => Ranked,
         ("array_position" | "array_positions", 0 | 1) => Ranked,
-        ("min" | "max" | "array_sort" | "array_distinct" | "mode_of" | "discrete_percentile_of", 0) => Ranked,
-        ("array_agg", 0) if is_distinct => Ranked,
+        ("min" | "max" | "array_distinct" | "mode_of", 0) => Ranked,
+        // One without an order of its own is [sorted by keys](super::keys::sort_by_keys), which leaves out what is equal.
+        ("array_agg", 0) if is_distinct && !is_unsorted_total(expr) => Ranked,
+        ("array_sort" | "discrete_percentile_of", 0) => Chosen,
 
         ("coalesce" | "nvl" | "make_array" | "array_append" | "array_prepend" | "array_cat", _) => Chosen,
         ("||", _) if operands.iter().any(|it| it.is_array) => Chosen,
@@ -252,6 +317,10 @@ fn role_of(expr: &Expr, index: usize, operands: &[StringOperand], is_printed: bo
         ("named_cast" | "typed_case" | "rectangular", 0) => Chosen,
         _ => Text,
     }
+}
+
+fn is_unsorted_total(expr: &Expr) -> bool {
+    matches!(expr, Expr::AggregateFunction(call) if call.params.order_by.is_empty())
 }
 
 /// Among strings, the first that has a type gives it to the rest. They keep a length only if they all have it.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, AsArray};
 use datafusion::arrow::datatypes::{DataType, Int32Type};
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, ScalarUDF, cast, lit};
 use silt_sql::functions::lists::{Kind, LISTS};
@@ -55,6 +56,16 @@ pub(super) fn apply(
     if types.iter().all(Option::is_none) {
         return Ok(None);
     }
+    // Silt's names may be longer than a `name`, so one that comes from a catalog, or is sought in one, is not cut.
+    if types.contains(&Some(Name)) {
+        let uncut = |operand| match operand {
+            Expr::ScalarFunction(mut call) if call.name() == "cut_name" => {
+                Ok(Transformed::yes(call.args.swap_remove(0)))
+            }
+            other => Ok(Transformed::no(other)),
+        };
+        *expr = std::mem::take(expr).transform_up(uncut)?.data;
+    }
     let first = types[0];
     let is_zero_based = matches!(first, Some(Vector | ZeroBased));
     let of_items = first.filter(|_| !is_zero_based);
@@ -68,6 +79,7 @@ pub(super) fn apply(
                 *cast.expr = listed_call("byte_code", vec![std::mem::take(&mut cast.expr)]);
                 None
             }
+            to if to.is_string() && first == Some(Name) => first,
             to if to.is_string() || to.is_nested() => {
                 print(&mut cast.expr, first);
                 None

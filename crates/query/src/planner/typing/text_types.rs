@@ -90,6 +90,7 @@ pub(crate) fn resolve(plan: LogicalPlan, oid_names: OidNames<'_>) -> Result<(Log
         scopes: Vec::new(),
         work_tables: HashMap::new(),
         row_layouts: RowLayouts::default(),
+        pads_all_rows: padding::only_prints_rows(&plan)?,
         json_fields: HashSet::new(),
         oid_names,
     };
@@ -116,6 +117,7 @@ struct Resolver<'a> {
     /// Of each recursive query, by its name.
     work_tables: HashMap<String, Vec<TextType>>,
     row_layouts: RowLayouts,
+    pads_all_rows: bool,
     /// A row value does not say which of its fields are `JSON`. These names, such as `f1`, are so in some row of the query.
     json_fields: HashSet<String>,
 }
@@ -267,7 +269,7 @@ impl Resolver<'_> {
         if let Some(ty) = system_types::apply(&mut expr, &system_types, schema, self.oid_names)? {
             return Ok((expr, Some(Nominal::System(ty))));
         }
-        let string = padding::apply(&mut expr, &types, is_printed, schema)?;
+        let string = padding::apply(&mut expr, &types, is_printed || self.pads_all_rows, schema)?;
         if sort_by_keys(&mut expr, types.first().copied().flatten(), schema) {
             return Ok((expr, types[0]));
         }

@@ -76,12 +76,12 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
         Arc::clone(&TOTAL_IN_ORDER),
         Function::udf("percentile_of", Nulls::Whenever, float, continuous_percentile),
         Function::udf("discrete_percentile_of", Nulls::Whenever, item, discrete_percentile),
-        Function::udf("mode_of", Nulls::Whenever, item_type, mode),
+        Function::udf("mode_of", Nulls::Whenever, item_type, |call| mode(call, comparable)),
     ]
 }
 
 /// The type of the items of the first argument, if that is an array.
-fn item_type(types: &[&DataType]) -> Option<DataType> {
+pub(crate) fn item_type(types: &[&DataType]) -> Option<DataType> {
     if let DataType::List(item) = types.first()? { Some(item.data_type().clone()) } else { None }
 }
 
@@ -176,7 +176,7 @@ fn discrete_percentile(call: &Call) -> Result<ArrayRef> {
 }
 
 /// `mode_of(sorted array without nulls)`: the item of the first of the longest runs.
-fn mode(call: &Call) -> Result<ArrayRef> {
+pub(crate) fn mode(call: &Call, comparable: fn(&ArrayRef) -> Result<ArrayRef>) -> Result<ArrayRef> {
     pick_items(call, (0..call.rows()).map(|row| (row, ())), |(), items| {
         let runs = partition(&[comparable(&items)?]).map_err(|error| from_arrow(&error))?.ranges();
         Ok(runs.into_iter().rev().max_by_key(|run| run.len()).map(|run| run.start))

@@ -140,7 +140,7 @@ pub(crate) fn null_if_equal<'a>(row: Row<'a>) -> Result<Option<&'a str>> {
 
 /// `sort_by_keys(array, direction, place of nulls, is_distinct)`, whose first three arguments are those of `array_sort`.
 pub(crate) fn sort(call: &Call) -> Result<ArrayRef> {
-    let (arrays, mut picked, mut lengths) = (call.array(0)?, Vec::new(), Vec::new());
+    let arrays = call.array(0)?;
     let arrays = arrays.as_list::<i32>();
     // Arrays of intervals and of floats are sorted in the same way as those of `JSONB`.
     let keys = match arrays.value_type() {
@@ -148,7 +148,12 @@ pub(crate) fn sort(call: &Call) -> Result<ArrayRef> {
         DataType::List(item) if item.data_type().is_string() => Arc::new(array_order::keys(&keys(arrays.values())?)?),
         _ => Arc::new(array_order::keys(arrays.values())?),
     };
-    let keys = Vec::from_iter(keys.as_binary::<i32>());
+    sort_by(call, arrays, keys.as_binary())
+}
+
+/// [`sort`], given a key for each element of the arrays.
+pub(crate) fn sort_by(call: &Call, arrays: &ListArray, keys: &BinaryArray) -> Result<ArrayRef> {
+    let (keys, mut picked, mut lengths) = (Vec::from_iter(keys), Vec::new(), Vec::new());
     let says = |argument, word: &str| -> Result<bool> {
         let words = call.array(argument)?;
         Ok(words.as_string_view().iter().flatten().next().is_some_and(|it| it.eq_ignore_ascii_case(word)))

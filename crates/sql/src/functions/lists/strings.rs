@@ -39,8 +39,13 @@ pub(super) fn list(list: &mut List) {
         Array,
         text::pad_to_constant,
     );
-    list.internal("greatest_bpchar least_bpchar nullif_bpchar ranked_bpchar unranked_bpchar padded_fields")
-        .scalars(bpchar::all());
+    list.internal(
+        "greatest_bpchar least_bpchar nullif_bpchar mode_of_bpchars replace_bpchars ranked_bpchar unranked_bpchar
+         padded_fields",
+    )
+    .scalars(bpchar::all());
+    list.internal("sort_bpchars").kernel(&[Array, Text, Text, Text], Array, bpchar::sort);
+    list.internal("cut_name").kernel(&[Text], Text, text::cut_names).kernel(&[Array], Array, text::cut_names);
     list.internal("one_byte")
         .kernel(&[Text], Text, |call| call.map1(text::first_byte))
         .kernel(&[Int4], Text, |call| call.map1(text::byte_numbered));

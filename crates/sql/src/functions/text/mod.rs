@@ -23,6 +23,7 @@ use super::Call;
 use super::limits::check_size;
 use super::rowwise::{Row, TextArray};
 use crate::types::convert::plain;
+use crate::types::declared::MAX_NAME_BYTES;
 
 /// Going through a text of up to this length, once for each letter of another, is quick enough.
 const SHORT_LIST_BYTES: usize = 128;
@@ -302,25 +303,37 @@ pub(super) fn bytes_as_characters(bytes: &[u8]) -> String {
 
 /// Strings, or arrays of them, with just the trailing spaces that bring each to this many characters. None is cut.
 pub fn padded(values: &ArrayRef, length: usize) -> Result<ArrayRef> {
-    if let Some(arrays) = values.as_list_opt::<i32>() {
-        let (field, offsets, items, nulls) = arrays.clone().into_parts();
-        return Ok(Arc::new(ListArray::new(field, offsets, padded(&items, length)?, nulls)));
+    let mut texts = values;
+    while let Some(arrays) = texts.as_list_opt::<i32>() {
+        texts = arrays.values();
     }
-    let texts = plain(values, &DataType::Utf8View)?;
-    let texts = texts.as_string_view();
-    check_size((texts.len() - texts.null_count()).saturating_mul(length))?;
-    let pad = |text: &str| {
+    check_size((texts.len() - texts.logical_null_count()).saturating_mul(length))?;
+    map_texts(values, &|text| {
         let text = text.trim_end_matches(' ');
         text.to_owned() + &" ".repeat(length.saturating_sub(text.chars().count()))
-    };
-    let padded: ArrayRef = Arc::new(texts.iter().map(|text| text.map(pad)).collect::<StringViewArray>());
-    plain(&padded, values.data_type())
+    })
+}
+
+/// Changes each text, or each element of arrays of them.
+fn map_texts(values: &ArrayRef, change: &dyn Fn(&str) -> String) -> Result<ArrayRef> {
+    if let Some(arrays) = values.as_list_opt::<i32>() {
+        let (field, offsets, items, nulls) = arrays.clone().into_parts();
+        return Ok(Arc::new(ListArray::new(field, offsets, map_texts(&items, change)?, nulls)));
+    }
+    let texts = plain(values, &DataType::Utf8View)?;
+    let changed: StringViewArray = texts.as_string_view().iter().map(|text| text.map(change)).collect();
+    plain(&(Arc::new(changed) as ArrayRef), values.data_type())
 }
 
 /// `padded(value, length)`. The length is a constant.
 pub(super) fn pad_to_constant(call: &Call) -> Result<ArrayRef> {
     let length = call.array(1)?.as_primitive::<Int32Type>().iter().flatten().next().unwrap_or(0);
     padded(&call.array(0)?, length as usize)
+}
+
+/// A cast to `name`, or to an array of them, keeps the whole characters in the first 63 bytes.
+pub(super) fn cut_names(call: &Call) -> Result<ArrayRef> {
+    map_texts(&call.array(0)?, &|text| text[..text.floor_char_boundary(MAX_NAME_BYTES)].to_owned())
 }
 
 /// A cast of a text to `"char"`, which keeps its first byte. One beyond ASCII is written in octal, and may be given so.

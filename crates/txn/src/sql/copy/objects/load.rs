@@ -95,10 +95,17 @@ pub(crate) async fn load(
     let shuffled = read(loader, &open, &common, sections, max_bytes).await?;
     let rows = shuffled.iter().map(ShuffleObject::rows).sum();
     let count = if is_bulk {
-        loader.prepare(&open, &table.schema, &shuffled).await?;
+        let keys = loader.prepare(&open, &table.schema, &shuffled).await?;
+        let mut count = WriteCount { rows, notice: None };
+        // Only a key that repeats can be outranked.
+        if table.schema.version_column.is_some() && keys < rows {
+            let memory = loader.reserve(loader.shuffle_target(&open).memory_bytes());
+            let tablets = (0..open.load.hash_ranges().len()).map(|tablet| loader.read_shuffled(&shuffled, tablet));
+            count = Box::pin(workspace.counter.count_bulk_load(&resources, rows, memory, tablets.collect())).await;
+        }
         check_unchanged(&store, &objects).await?;
         workspace.writes_mut().push_load(open);
-        WriteCount { rows, notice: None }
+        count
     } else {
         let mut write = gather(loader, &open, workspace, &table, &shuffled).await?;
         if generates_keys {
@@ -216,7 +223,7 @@ async fn gather(
     open.note_progress(|it| (it.phase, it.tasks_done, it.tasks) = (LoadPhase::Writing, 0, shuffled.len() as u64));
     let _memory = loader.reserve(loader.shuffle_target(open).memory_bytes() * 2).await?;
     let mut write = TableWrite::new(table, None);
-    let mut batches = loader.read_shuffled(shuffled);
+    let mut batches = loader.read_shuffled(shuffled, 0);
     loop {
         match batches.try_next().await {
             Ok(Some(batch)) => workspace.keep(&mut write, batch).await?,

@@ -1,0 +1,97 @@
+//! Forms of a query that the parser lacks, found in its tokens.
+//!
+//! | written | read as |
+//! |---|---|
+//! | `((SELECT …) UNION …)` or `(VALUES …)`, as a value | a subquery |
+//! | `FETCH FIRST 2 ROWS ONLY OFFSET 1` | `OFFSET 1 FETCH FIRST 2 ROWS ONLY` |
+//! | `GROUPING SETS (a, GROUPING SETS (b, c))` | `GROUPING SETS (a, b, c)` |
+
+use datafusion::sql::sqlparser::keywords::Keyword::{self, *};
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Whitespace};
+
+/// The places of the tokens that are not blank.
+fn solid(tokens: &[TokenWithSpan]) -> Vec<usize> {
+    Vec::from_iter((0..tokens.len()).filter(|&at| !matches!(tokens[at].token, Token::Whitespace(_))))
+}
+
+fn is_any(token: &TokenWithSpan, keywords: &[Keyword]) -> bool {
+    matches!(&token.token, Token::Word(word) if keywords.contains(&word.keyword))
+}
+
+/// The places, in order, of the parentheses around queries that the parser would take for expressions.
+pub(super) fn hidden_subqueries(tokens: &[TokenWithSpan]) -> Vec<usize> {
+    let solid = solid(tokens);
+    let (mut open, mut found) = (Vec::new(), Vec::new());
+    for (index, &at) in solid.iter().enumerate() {
+        let ahead = |by: usize| solid.get(index + by).map(|&at| &tokens[at]);
+        let precedes = |keywords: &[Keyword]| ahead(1).is_some_and(|next| is_any(next, keywords));
+        match tokens[at].token {
+            Token::LParen => {
+                open.push(index);
+                if precedes(&[VALUES]) && ahead(2).is_some_and(|it| it.token == Token::LParen) {
+                    found.push(at);
+                }
+            }
+            Token::RParen => {
+                if let (Some(inner), Some(&outer)) = (open.pop(), open.last())
+                    && inner == outer + 1
+                    && precedes(&[UNION, INTERSECT, EXCEPT, ORDER, LIMIT, OFFSET, FETCH])
+                {
+                    found.push(solid[outer]);
+                }
+            }
+            _ => {}
+        }
+    }
+    found.sort_unstable();
+    found
+}
+
+pub(super) fn respell(tokens: &mut [TokenWithSpan]) {
+    if tokens.iter().any(|token| is_any(token, &[SETS, FETCH])) {
+        flatten_grouping_sets(tokens);
+        put_offsets_first(tokens);
+    }
+}
+
+fn flatten_grouping_sets(tokens: &mut [TokenWithSpan]) {
+    let solid = solid(tokens);
+    // For each open parenthesis: whether it lists grouping sets, and whether it is dropped.
+    let (mut open, mut dropped) = (Vec::new(), Vec::new());
+    for (index, &at) in solid.iter().enumerate() {
+        if tokens[at].token == Token::LParen {
+            let words = &solid[index.saturating_sub(2)..=index];
+            let lists_sets =
+                matches!(words, &[a, b, _] if is_any(&tokens[a], &[GROUPING]) && is_any(&tokens[b], &[SETS]));
+            let is_nested = lists_sets && matches!(open.last(), Some((true, _)));
+            open.push((lists_sets, is_nested));
+            if is_nested {
+                dropped.extend_from_slice(words);
+            }
+        } else if tokens[at].token == Token::RParen && matches!(open.pop(), Some((_, true))) {
+            dropped.push(at);
+        }
+    }
+    for at in dropped {
+        tokens[at].token = Token::Whitespace(Whitespace::Space);
+    }
+}
+
+/// The count and the offset must each be one token, as a number or a parameter is.
+fn put_offsets_first(tokens: &mut [TokenWithSpan]) {
+    let solid = solid(tokens);
+    for (index, &fetch) in solid.iter().enumerate() {
+        let is_at =
+            |by: usize, keywords: &[Keyword]| solid.get(index + by).is_some_and(|&at| is_any(&tokens[at], keywords));
+        if !is_at(0, &[FETCH]) || !is_at(1, &[FIRST, NEXT]) {
+            continue;
+        }
+        let Some(offset) = [4, 5].into_iter().find(|&by| is_at(by - 1, &[ONLY]) && is_at(by, &[OFFSET])) else {
+            continue;
+        };
+        let last = offset + 1 + usize::from(is_at(offset + 2, &[ROW, ROWS]));
+        if let Some(&last) = solid.get(index + last) {
+            tokens[fetch..=last].rotate_left(solid[index + offset] - fetch);
+        }
+    }
+}
