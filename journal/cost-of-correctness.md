@@ -49,6 +49,7 @@ These came after `0696dfe`, and have not been timed:
 - A node's first write to the store [needs another node that reaches it](bugs/k-30-leader-on-a-copy.md). After a restart of everything, folds [wait](bugs/l-71-a-vote-among-the-first.md) if an object is lost and [half of the nodes are absent](bugs/l-85-a-lost-object-and-an-absent-node.md).
 - A leader that has lost the store [gives way after about 50 seconds](bugs/l-51-heir-without-the-store.md), and an outage of two minutes [fails a bulk load](bugs/l-53-load-waits-for-cut-off-replicas.md) at any step.
 - While both replicas of a tablet are away, [all writes count against their budgets](bugs/f-35-a-checkpoint-waits-for-minutes.md). [A small disk](bugs/f-41-every-replica-has-a-small-disk.md) lowers a delta node's budget.
+- A resend [cannot read](bugs/f-85-resend-after-views-trade-names.md) a table of its own beside one that has traded its name.
 - A node that takes none of a reply's bytes for six seconds [loses that connection](bugs/f-73-a-full-socket-is-never-closed.md).
 - Spills and the disk cache leave the last gibibyte or tenth of a disk alone.
 

@@ -12,4 +12,4 @@ A replacement needs only the same names of columns.
 
 **Cost.** One more request to the log for such a query, and `40003` if two sendings race after it.
 
-**What is left.** The resend's names still hold in a query that also reads a temporary or wholly new table, and for tables that trade names but have different columns.
+What this left became [F-85](f-85-resend-after-views-trade-names.md).

@@ -487,25 +487,25 @@ pub(crate) fn table_of(shown: &[Column], schema: &Schema, rows: &[Bytes]) -> Res
     Ok(Arc::new(TypedRows { rows, types: shown.iter().map(|column| column.ty).collect() }))
 }
 
-/// The tables that a statement names, itself or through views. A `WITH` query of the same name counts too, harmlessly.
-pub(crate) fn tables_behind<'a>(
+/// The tables and views that a statement names, itself or through views. A `WITH` query of the same name counts too, harmlessly.
+pub(crate) fn relations_behind<'a>(
     statement: &impl Tree,
     catalog: &'a Catalog,
     find: impl Fn(&WrittenName) -> Option<RelationName>,
-) -> Vec<&'a Arc<Table>> {
+) -> Vec<(RelationName, &'a Relation)> {
     let mut unexplored = Vec::new();
     let mut seen = BTreeSet::new();
-    let mut tables = Vec::new();
+    let mut relations = Vec::new();
     let _ = walk_relations(statement, |name| {
         unexplored.extend(syntax::written(name).ok().and_then(|written| find(&written)));
         ControlFlow::<()>::Continue(())
     });
     while let Some(name) = unexplored.pop() {
-        match catalog.names.get(&name).filter(|_| seen.insert(name.clone())) {
-            Some(Relation::Table(id)) => tables.push(&catalog.tables[id]),
-            Some(Relation::View(view)) => unexplored.extend(view.depends_on.iter().cloned()),
-            None => {}
+        let Some(relation) = catalog.names.get(&name).filter(|_| seen.insert(name.clone())) else { continue };
+        if let Relation::View(view) = relation {
+            unexplored.extend(view.depends_on.iter().cloned());
         }
+        relations.push((name, relation));
     }
-    tables
+    relations
 }

@@ -9,7 +9,8 @@ use std::sync::atomic::AtomicBool;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::sql::sqlparser::ast::Statement;
 use silt_core::access::{Login, Privileges, RoleId, stored_source_name};
-use silt_core::catalog::{Catalog, Table};
+use silt_core::catalog::{Catalog, Relation, Table};
+use silt_core::error::SqlState;
 use silt_core::{Error, RelationName, Result, Value};
 use silt_log::{Alteration, CommitDelay, Ddl, SourcePosition};
 use silt_query::{QueryScope, QuerySettings};
@@ -171,15 +172,21 @@ impl Transaction {
 
     /// Whether a query with this scope would be shown a change to a table that is not temporary.
     pub fn shows_lasting_changes(&self, query: &Statement, scope: &QueryScope) -> bool {
-        scope.substitutes.iter().any(|(name, _)| !name.is_temporary()) || self.reads_renamed_table(query, scope)
+        scope.substitutes.iter().any(|(name, _)| !name.is_temporary()) || self.reads_taken_name(query, scope)
     }
 
-    /// Whether the query reads a committed table under a name that the transaction has taken from another.
-    fn reads_renamed_table(&self, query: &Statement, scope: &QueryScope) -> bool {
+    /// Whether the query uses a committed name that the transaction has given to another committed table, or to another view.
+    fn reads_taken_name(&self, query: &Statement, scope: &QueryScope) -> bool {
         let committed = scope.snapshot.catalog();
-        self.workspace.tables_behind(query, &scope.catalog).into_iter().any(|own| {
-            let has_taken_name = committed.table_named(own.name.clone()).is_some_and(|it| it.id != own.id);
-            has_taken_name && !own.name.is_temporary() && committed.tables.contains_key(&own.id)
+        self.workspace.relations_behind(query, &scope.catalog).into_iter().any(|(name, own)| {
+            match (own, committed.names.get(&name).filter(|_| !name.is_temporary())) {
+                (_, None) => false,
+                (Relation::Table(id), Some(stored)) => stored != own && committed.tables.contains_key(id),
+                (Relation::View(own), Some(Relation::View(stored))) => {
+                    own.query != stored.query || own.bound_names != stored.bound_names
+                }
+                (Relation::View(_), Some(Relation::Table(_))) => true,
+            }
         })
     }
 
@@ -196,11 +203,20 @@ impl Transaction {
             namesake.filter(|it| may_read && !own.name.is_temporary() && have_same_column_names(it, own))
         };
         // A view follows its table through a renaming and a name does not, so only the committed catalog has both right.
-        if self.reads_renamed_table(query, &scope) {
-            let [own, stored] = [&scope.catalog, committed].map(|it| self.workspace.tables_behind(query, it));
-            if own.len() == stored.len() && own.into_iter().all(|own| replaced_by(own).is_some()) {
-                return Ok(QueryScope { is_fresh: scope.is_fresh, ..QueryScope::at(scope.snapshot) });
+        if self.reads_taken_name(query, &scope) {
+            let is_committed = |(name, own): &(RelationName, &Relation)| match own {
+                Relation::Table(id) if !committed.tables.contains_key(id) => {
+                    replaced_by(&scope.catalog.tables[id]).is_some()
+                }
+                _ => !name.is_temporary() && committed.names.contains_key(name),
+            };
+            if let Some((name, _)) =
+                self.workspace.relations_behind(query, &scope.catalog).iter().find(|it| !is_committed(it))
+            {
+                let message = format!("{name} cannot be read beside a table or a view whose name has changed hands");
+                return Err(Error::invalid(SqlState::UNDEFINED_TABLE, message));
             }
+            return Ok(QueryScope { is_fresh: scope.is_fresh, ..QueryScope::at(scope.snapshot) });
         }
         for (name, rows) in scope.substitutes.iter_mut().filter(|(name, _)| !name.is_temporary()) {
             let Some(own) = scope.catalog.table_named(name.clone()) else { continue };

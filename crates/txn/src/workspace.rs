@@ -11,7 +11,7 @@ use datafusion::sql::sqlparser::ast;
 use futures::TryStreamExt;
 use futures::future::BoxFuture;
 use silt_core::access::{Login, Privileges, RoleId};
-use silt_core::catalog::{Catalog, SearchPath, Table, TemporarySchema};
+use silt_core::catalog::{Catalog, Relation, SearchPath, Table, TemporarySchema};
 use silt_core::change::{Batch, MAX_KEY_BYTES, key_too_long};
 use silt_core::names::WrittenName;
 use silt_core::{Column, Error, Lsn, RelationName, Result, TableId};
@@ -374,7 +374,20 @@ impl Workspace {
 
     /// The tables that the present statement names, itself or through views.
     pub fn tables_behind<'a>(&self, statement: &impl Tree, catalog: &'a Catalog) -> Vec<&'a Arc<Table>> {
-        overlay::tables_behind(statement, catalog, |name| self.search_path.find(catalog, self.role, name).ok()?)
+        let table = |(_, relation): (_, &Relation)| match relation {
+            Relation::Table(id) => Some(&catalog.tables[id]),
+            Relation::View(_) => None,
+        };
+        self.relations_behind(statement, catalog).into_iter().filter_map(table).collect()
+    }
+
+    /// The same with the views, each under its name.
+    pub fn relations_behind<'a>(
+        &self,
+        statement: &impl Tree,
+        catalog: &'a Catalog,
+    ) -> Vec<(RelationName, &'a Relation)> {
+        overlay::relations_behind(statement, catalog, |name| self.search_path.find(catalog, self.role, name).ok()?)
     }
 
     /// Adds a batch to a write that is still being built.

@@ -166,6 +166,32 @@ async fn a_resend_shows_no_change_twice_through_a_replaced_table_or_setval() {
 }
 
 #[tokio::test]
+async fn a_resend_reads_the_committed_views_and_unlike_tables_that_trade_names() {
+    let tables = "CREATE TABLE a AS SELECT 1 AS n; CREATE TABLE b AS SELECT 2 AS n, 3 AS m; CREATE TABLE t AS SELECT 4 AS a, 5 AS b";
+    let views = "CREATE VIEW v AS SELECT 6 AS n; CREATE VIEW w AS SELECT 7 AS n; CREATE VIEW u AS SELECT a FROM t";
+    let (_cluster, client, mut wire) = start(&format!("{tables}; {views}")).await;
+    let trade = |alter: &str, a: &str, b: &str| format!("{alter} {a} TO x; {alter} {b} TO {a}; {alter} x TO {b}");
+    let trade_names = |a: &str, b: &str| trade("ALTER TABLE", a, b).replace(" TO ", " RENAME TO ");
+    let sendings = [
+        (format!("{}; SELECT * FROM a", trade_names("a", "b")), "2|3"),
+        (format!("{}; SELECT * FROM v", trade_names("v", "w")), "7"),
+        (format!("{}; SELECT * FROM b, w", trade_names("b", "w")), "6|1"),
+        (format!("{}; SELECT t.a, u.a FROM t, u", trade("ALTER TABLE t RENAME", "a", "b")), "5|4"),
+    ];
+    for (sequence, (sending, expected)) in (1..).zip(sendings) {
+        for _ in 0..2 {
+            assert_eq!(rows(&client, &numbered(sequence, &sending)).await, [expected], "{sending}");
+        }
+    }
+
+    // No catalog has both the committed names and the resend's own table.
+    let own = "CREATE TEMPORARY TABLE own ON COMMIT DROP AS SELECT 0 AS z";
+    let sending = numbered(5, &format!("{}; {own}; SELECT * FROM a, own", trade_names("a", "w")));
+    assert_eq!(rows(&client, &sending).await, ["1|0"]);
+    assert!(wire.ask(&sending).await.contains("E(0A000)"));
+}
+
+#[tokio::test]
 async fn a_resend_reads_the_committed_tables_under_the_names_that_it_changes() {
     let (_cluster, client, _wire) =
         start("CREATE TABLE a AS SELECT 1 AS n; CREATE TABLE b AS SELECT 2 AS n; CREATE VIEW v AS SELECT n FROM a")
