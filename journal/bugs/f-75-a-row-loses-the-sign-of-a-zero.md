@@ -1,9 +1,12 @@
-# F-75: A field of a row loses the sign of its zero (open)
+# F-75, F-87: A row loses the sign of a zero, and some equal rows differ
 
-**How it showed.** In an independent review, `ROW('-0'::float8)::text` gave `(0)`. PostgreSQL gives `(-0)`.
+**How it showed.** In independent reviews, `ROW('-0'::float8)::text` gave `(0)`, and PostgreSQL `(-0)` (F-75). Rows with the arrays `{0}` and `{-0}` were two groups, and did not join.
+Rows with `1 day` and `24 hours` differed for `IN (SELECT …)`, `nullif` and `array_agg(DISTINCT …)` (F-87).
 
-**Cause.** Arrow tells the two zeros apart inside a struct. So a row is made with only one of them, in order that equal rows compare, group and join as equal.
+**Cause.** Arrow tells the two zeros apart inside a struct. So a row was made with only one of them, but not inside its arrays. And those three forms did not ask for a row's key.
 
-**Not fixed.** No fix was built. Each place that compares or hashes rows would have to drop the sign instead, and one that was missed would give wrong groups, which is worse.
+**Fix.** A row keeps what it is given. Wherever rows are compared, sorted or grouped, they have keys, as arrays of floats do.
 
-**Test.** The case `values.a_field_of_a_row_keeps_the_sign_of_its_zero`.
+**Tests.** The cases of F-75 and F-87.
+
+**Cost.** Rows with floats are grouped by a copy in bytes. [F-92 and F-93](f-92-equal-values-with-two-spellings.md) are what is left.

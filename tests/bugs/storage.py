@@ -377,6 +377,36 @@ def a_lost_manifest_is_replaced_by_the_next_checkpoint():
         assert is_replaced, "no checkpoint was written in 30 s, with one due every 2 s"
 
 
+@case
+def queries_name_a_manifest_that_is_lost_while_the_delta_nodes_are_down():
+    """F-86. They work again once it is put back."""
+    with Cluster("--query-nodes", 1, *OFTEN) as cluster:
+        c, manifests = impatient(cluster), lambda: glob.glob(f"{cluster.dir}/store/*/checkpoints/*/*.manifest")
+        c.execute("CREATE TABLE t AS SELECT 1 AS id")
+        # A checkpoint begins only once the last has ended.
+        seen = set()
+
+        def has_checkpoint():
+            outcome(c, "UPDATE t SET id = 1")
+            seen.update(map(os.path.dirname, manifests()))
+            return len(seen) > 1
+
+        until(has_checkpoint, 120)
+        # The log nodes stop too, or a checkpoint that is under way could still end with a new manifest.
+        cluster.kill(*(stopped := cluster.nodes("log") + cluster.nodes("delta")))
+        lost = {path: path.replace(f"{cluster.dir}/store/", "").replace("/", "-") for path in manifests()}
+        for path, name in lost.items():
+            os.rename(path, f"{cluster.dir}/{name}")
+        for node in stopped:
+            subprocess.Popen([SILT, "start", "--dir", cluster.dir, node["name"]])
+        has_failed = lambda node: "rebuilding every" in open(f"{node['dir']}/node.log").read()
+        until(lambda: all(map(has_failed, cluster.nodes("delta"))) and any(node["leader"] for node in cluster.nodes("log")))
+        assert happens(lambda: outcome(c, "SELECT id FROM t") == "XX001", 20), "no query failed with XX001"
+        for path, name in lost.items():
+            os.rename(f"{cluster.dir}/{name}", path)
+        assert happens(lambda: outcome(c, "SELECT id FROM t") == [(1,)], 90), "the manifest was put back in vain"
+
+
 # D-8
 
 

@@ -6,18 +6,18 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BooleanArray, ListArray};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BooleanArray, ListArray, StructArray};
 use datafusion::arrow::compute::{SortOptions, interleave, nullif};
-use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::datatypes::{DataType, FieldRef, Float64Type};
 use datafusion::arrow::row::{RowConverter, SortField};
 use datafusion::logical_expr::ScalarUDF;
 use itertools::Itertools;
 use silt_core::Result;
 
 use super::limits::check_size;
-use super::records::with_one_zero;
 use super::{Call, Function, LazyUdf, Nulls, intervals};
 use crate::error::from_arrow;
+use crate::types::convert::plain;
 
 /// `array_key(array)`. Two keys can be compared if the elements of both arrays have one type.
 pub static ARRAY_KEY: LazyUdf = LazyUdf::new(|| {
@@ -25,9 +25,9 @@ pub static ARRAY_KEY: LazyUdf = LazyUdf::new(|| {
     Function::udf("array_key", Nulls::IfFirstArgumentIs, returns, |call| Ok(Arc::new(keys(&call.array(0)?)?)))
 });
 
-/// `array_with_one_zero(array)`, for the places that group arrays and cannot show a value beside its key.
+/// `array_with_one_zero(array)`, for the places that group arrays and cannot show a value beside its key. It is also the key of a row.
 pub static WITH_ONE_ZERO: LazyUdf = LazyUdf::new(|| {
-    Function::udf("array_with_one_zero", Nulls::IfFirstArgumentIs, first, |call| comparable(&call.array(0)?))
+    Function::udf("array_with_one_zero", Nulls::IfFirstArgumentIs, first, |call| with_one_zero(&call.array(0)?))
 });
 
 pub static GREATEST_ARRAY: LazyUdf = LazyUdf::new(|| {
@@ -47,20 +47,44 @@ pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
         .into()
 }
 
-/// Whether this is an array that may equal another without having its bytes, because it holds floats.
+/// Whether this is an array or a row that may equal another without having its bytes, because it holds floats.
 pub fn has_floats(ty: &DataType) -> bool {
-    matches!(ty, DataType::List(item) if item.data_type().is_floating() || has_floats(item.data_type()))
+    let holds_floats = |field: &FieldRef| field.data_type().is_floating() || has_floats(field.data_type());
+    match ty {
+        DataType::List(item) => holds_floats(item),
+        DataType::Struct(fields) => fields.iter().any(holds_floats),
+        _ => false,
+    }
+}
+
+/// Whether this is a row that may equal another without having its bytes.
+pub fn is_row_with_key(ty: &DataType) -> bool {
+    matches!(ty, DataType::Struct(_)) && (has_floats(ty) || intervals::has_interval(ty))
 }
 
 /// Values, of any type, in a form in which Arrow takes the equal ones for equal.
 pub(super) fn comparable(values: &ArrayRef) -> Result<ArrayRef> {
-    match values.as_list_opt::<i32>().filter(|_| has_floats(values.data_type())) {
-        Some(arrays) => {
-            let (field, offsets, items, nulls) = arrays.clone().into_parts();
-            Ok(Arc::new(ListArray::new(field, offsets, comparable(&items)?, nulls)))
+    with_one_zero(&intervals::keys(values)?)
+}
+
+/// Turns -0 into 0, at any depth.
+fn with_one_zero(values: &ArrayRef) -> Result<ArrayRef> {
+    Ok(match values.data_type() {
+        ty @ DataType::List(_) if has_floats(ty) => {
+            let (field, offsets, items, nulls) = values.as_list::<i32>().clone().into_parts();
+            Arc::new(ListArray::new(field, offsets, with_one_zero(&items)?, nulls))
         }
-        None => with_one_zero(intervals::keys(values)?),
-    }
+        ty @ DataType::Struct(_) if has_floats(ty) => {
+            let (fields, columns, nulls) = values.as_struct().clone().into_parts();
+            Arc::new(StructArray::new(fields, columns.iter().map(with_one_zero).try_collect()?, nulls))
+        }
+        ty if ty.is_floating() => {
+            let floats = plain(values, &DataType::Float64)?;
+            let floats = floats.as_primitive::<Float64Type>().unary::<_, Float64Type>(|value| value + 0.0);
+            plain(&(Arc::new(floats) as ArrayRef), ty)?
+        }
+        _ => Arc::clone(values),
+    })
 }
 
 pub(super) fn keys(arrays: &ArrayRef) -> Result<BinaryArray> {

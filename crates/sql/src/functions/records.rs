@@ -4,19 +4,17 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, StructArray};
 use datafusion::arrow::buffer::BooleanBuffer;
-use datafusion::arrow::datatypes::{DataType, Field, Fields, Float64Type};
+use datafusion::arrow::datatypes::{DataType, Field, Fields};
 use datafusion::logical_expr::ScalarUDF;
 use silt_core::Result;
 
 use super::{Call, Function, LazyUdf, Nulls};
-use crate::types::convert::plain;
 
 /// `record(a, b, …)` is `ROW(a, b, …)`.
 pub static RECORD: LazyUdf = LazyUdf::new(|| {
     let returns = |types: &[&DataType]| (!types.is_empty()).then(|| DataType::Struct(fields(types.iter().copied())));
     Function::udf("record", Nulls::Whenever, returns, |call| {
-        let columns =
-            (0..call.argument_count()).map(|index| with_one_zero(call.array(index)?)).collect::<Result<Vec<_>>>()?;
+        let columns = (0..call.argument_count()).map(|index| call.array(index)).collect::<Result<Vec<_>>>()?;
         Ok(Arc::new(StructArray::new(fields(columns.iter().map(|column| column.data_type())), columns, None)))
     })
 });
@@ -34,16 +32,6 @@ pub static RECORD_IS_NOT_NULL: LazyUdf =
 
 pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
     [&RECORD, &RECORD_IS_NULL, &RECORD_IS_NOT_NULL].map(|function| Arc::clone(function)).into()
-}
-
-/// Turns -0 into 0. Arrow tells the two apart inside a struct or a sorted run, and SQL must not.
-pub(super) fn with_one_zero(values: ArrayRef) -> Result<ArrayRef> {
-    if !values.data_type().is_floating() {
-        return Ok(values);
-    }
-    let floats = plain(&values, &DataType::Float64)?;
-    let floats: ArrayRef = Arc::new(floats.as_primitive::<Float64Type>().unary::<_, Float64Type>(|value| value + 0.0));
-    plain(&floats, values.data_type())
 }
 
 fn fields<'a>(types: impl Iterator<Item = &'a DataType>) -> Fields {

@@ -1,7 +1,7 @@
 //! `GROUP BY` a table's primary key lets the query select the table's other columns.
 //!
 //! Such a column has one value in each group, so adding it to the `GROUP BY` changes no group. Only the columns that are
-//! used outside an aggregate are added, since each one makes the grouping slower.
+//! used outside an aggregate are added, since each one makes the grouping slower. If there are grouping sets, each must have the key.
 
 use std::ops::ControlFlow;
 
@@ -9,7 +9,8 @@ use datafusion::sql::sqlparser::ast::{
     Expr, GroupByExpr, OrderBy, OrderByKind, Query, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr,
     TableFactor, TableWithJoins, Value, Visitor, VisitorMut,
 };
-use silt_sql::walk::{walk, walk_mut};
+use itertools::Itertools;
+use silt_sql::walk::{walk, walk_expressions, walk_mut};
 
 use crate::planner::tree::columns::{NameLookup, label};
 use crate::planner::tree::names;
@@ -59,25 +60,41 @@ impl VisitorMut for KeyGrouper<'_> {
 impl KeyGrouper<'_> {
     fn add_dependent_columns(&self, select: &mut Select, order: Option<&OrderBy>) {
         let GroupByExpr::Expressions(keys, _) = &select.group_by else { return };
-        if keys.is_empty() || matches!(keys[..], [Expr::GroupingSets(_)]) {
-            return;
-        }
-        let grouped = Vec::from_iter(keys.iter().filter_map(|key| grouped_column(key, &select.projection)));
-        let aliased = Vec::from_iter(keys.iter().filter_map(|key| aliased_column(key, &select.projection)));
+        let sets = match &keys[..] {
+            [] => return,
+            [Expr::GroupingSets(sets)] => &sets[..],
+            _ => std::slice::from_ref(keys),
+        };
+        let columns_of = |set: &[Expr], column_of: fn(&Expr, &[SelectItem]) -> Option<Mention>| {
+            Vec::from_iter(set.iter().filter_map(|key| column_of(key, &select.projection)))
+        };
+        let grouped = Vec::from_iter(sets.iter().map(|set| columns_of(set, grouped_column)));
+        let aliased = Vec::from_iter(sets.iter().map(|set| columns_of(set, aliased_column)));
+        // A key that only some sets have is null in the others, and would not be if its column were added to them.
+        let left_alone = match sets {
+            [only] => columns_of(only, grouped_column),
+            _ => columns_in_keys(sets, &select.projection),
+        };
         let mut added = Vec::new();
         for factor in select.from.iter().flat_map(factors_of) {
             let Some((table, (key, columns))) = label(factor).zip(self.key_and_columns(factor)) else { continue };
             let is_among = |mentions: &[Mention], column: &str| mentions.iter().any(|it| it.means(&table, column));
-            if !key.iter().all(|column| is_among(&grouped, column) || is_among(&aliased, column)) {
+            let has_key = |(grouped, aliased): (&Vec<_>, &Vec<_>)| {
+                key.iter().all(|column| is_among(grouped, column) || is_among(aliased, column))
+            };
+            if !grouped.iter().zip(&aliased).all(has_key) {
                 continue;
             }
             let used = self.used_columns(select, order);
             let others = columns.into_iter().filter(|column| !key.contains(column));
-            let wanted = others.filter(|column| is_among(&used, column) && !is_among(&grouped, column));
+            let wanted = others.filter(|column| is_among(&used, column) && !is_among(&left_alone, column));
             added.extend(wanted.map(|column| Expr::CompoundIdentifier(vec![quoted(&table), quoted(column)])));
         }
         if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
-            keys.extend(added);
+            match &mut keys[..] {
+                [Expr::GroupingSets(sets)] => sets.iter_mut().for_each(|set| set.extend(added.iter().cloned())),
+                _ => keys.extend(added),
+            }
         }
     }
 
@@ -185,6 +202,25 @@ fn aliased_column(key: &Expr, items: &[SelectItem]) -> Option<Mention> {
         SelectItem::ExprWithAlias { expr, alias } if name_of(alias) == name_of(name) => Mention::of(expr),
         _ => None,
     })
+}
+
+/// Every column that a key mentions, itself or through the alias of an item.
+fn columns_in_keys(sets: &[Vec<Expr>], items: &[SelectItem]) -> Vec<Mention> {
+    let keys = Vec::from_iter(sets.iter().flatten().unique());
+    let is_key =
+        |alias| keys.iter().any(|key| matches!(key, Expr::Identifier(name) if name_of(name) == name_of(alias)));
+    let aliased = items.iter().filter_map(|item| match item {
+        SelectItem::ExprWithAlias { expr, alias } if is_key(alias) => Some(expr),
+        _ => None,
+    });
+    let mut found = Vec::new();
+    for key in keys.iter().copied().chain(aliased) {
+        let _ = walk_expressions(key, |part| {
+            found.extend(Mention::of(part));
+            ControlFlow::<()>::Continue(())
+        });
+    }
+    found
 }
 
 /// Finds the columns that are not inside one of the query's own aggregates.

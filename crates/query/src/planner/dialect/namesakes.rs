@@ -28,7 +28,8 @@ use crate::planner::tree::syntax::{flow, name_of, outcome, quoted};
 /// The target of an `UPDATE` has an alias in the query that finds its rows, so it no longer has a schema there. That query
 /// puts this before the schema of a column that may be the target's. No statement can spell it.
 pub const MAYBE_TARGET: &str = "\0";
-const BEFORE_NUMBER: &str = " #";
+/// Its control character keeps such an alias apart from a table that is really called `t #1`.
+const BEFORE_NUMBER: &str = " \u{1e}#";
 
 /// `schema_of` finds the schema of a table that is written without one.
 pub(crate) fn tell_apart(query: &mut ast::Query, schema_of: &dyn Fn(&WrittenName) -> Option<String>) -> Result<()> {

@@ -25,7 +25,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use itertools::Itertools;
 use silt_core::{Error, HIDDEN_KEY, Result};
-use silt_sql::walk::{walk, walk_mut};
+use silt_sql::walk::{walk, walk_expressions_mut, walk_mut};
 
 use super::key_groups::{PRESENCE_COLUMN, shows_altered_table};
 use super::namesakes::as_written;
@@ -46,7 +46,23 @@ pub(crate) fn spell_out(query: &mut Query, relations: &dyn NameLookup) -> Result
     if !survey.has_wildcard && survey.tables.is_disjoint(&survey.bare_names) {
         return Ok(());
     }
-    outcome(walk_mut(query, &mut WholeRowRewriter { columns: VisibleColumns::new(relations), scopes: Scopes::new() }))
+    let mut rewriter =
+        WholeRowRewriter { columns: VisibleColumns::new(relations), scopes: Scopes::new(), misplaced: HashSet::new() };
+    outcome(walk_mut(query, &mut rewriter))?;
+    outcome(walk_expressions_mut(query, |expr| match field_access(expr) {
+        Some((_, name)) if rewriter.misplaced.contains(name) => ControlFlow::Break(Error::unsupported(format!(
+            "the column \"{name}\" of a whole row can be read only in the query that reads its table"
+        ))),
+        _ => ControlFlow::Continue(()),
+    }))
+}
+
+/// The row and the name in `(row).name`.
+fn field_access(expr: &mut Expr) -> Option<(&Expr, &str)> {
+    let Expr::Function(function) = expr else { return None };
+    let is_access = last_name(&function.name) == "get_field";
+    let (row, name) = arguments(function).collect_tuple().filter(|_| is_access)?;
+    Some((row, string_in(name)?))
 }
 
 /// What shows that a query may use a whole row. Most do not, and are spared the listing of their columns.
@@ -79,6 +95,8 @@ struct WholeRowRewriter<'a> {
     columns: VisibleColumns<'a>,
     /// The columns of each enclosing `SELECT`, innermost last, or `None` where they cannot be listed.
     scopes: Scopes<Option<Vec<Visible>>>,
+    /// The names of columns, such as `f1`, that the value of their row has for another field.
+    misplaced: HashSet<String>,
 }
 
 impl VisitorMut for WholeRowRewriter<'_> {
@@ -162,6 +180,12 @@ impl WholeRowRewriter<'_> {
         }
         outcome(walk_mut(&mut select.from, &mut references))?;
 
+        for table in &references.used {
+            let names = Vec::from_iter(references.fields_of(table).map(|column| &column.name));
+            let fields = names.iter().zip(1..).map(|(&name, number)| (name, format!("f{number}")));
+            let misplaced = fields.filter(|(name, field)| *name != field && names.contains(&field));
+            self.misplaced.extend(misplaced.map(|(_, field)| field));
+        }
         if !references.used.is_empty() {
             list_wildcards(&mut select.projection, own);
             select.from.iter_mut().try_for_each(|joins| add_rows(joins, &mut references))?;
@@ -235,10 +259,8 @@ impl References<'_, '_> {
 
     /// The column that `(t).name` means.
     fn field_named_by(&self, expr: &mut Expr) -> Option<Expr> {
-        let Expr::Function(function) = expr else { return None };
-        let is_access = last_name(&function.name) == "get_field";
-        let (row, name) = arguments(function).collect_tuple().filter(|_| is_access)?;
-        let (table, name) = (self.table_named_by(row)?, string_in(name)?);
+        let (row, name) = field_access(expr)?;
+        let table = self.table_named_by(row)?;
         self.fields_of(&table).find(|column| column.name == name && !column.is_scalar).map(|column| column.expr.clone())
     }
 

@@ -49,16 +49,17 @@ fn use_row_key(row: &mut Expr, fields: i128) {
 }
 
 /// The keys of a plan's first column.
-pub(super) fn keys_of_rows(rows: Arc<LogicalPlan>) -> Result<Arc<LogicalPlan>> {
-    let key = JSONB_KEY.call(vec![Expr::from(rows.schema().qualified_field(0))]).alias("__key");
-    Ok(Arc::new(LogicalPlan::Projection(Projection::try_new(vec![key], rows)?)))
+pub(super) fn keys_of_rows(rows: Arc<LogicalPlan>, use_key: impl Fn(&mut Expr, &DFSchema)) -> Result<Arc<LogicalPlan>> {
+    let mut key = Expr::from(rows.schema().qualified_field(0));
+    use_key(&mut key, rows.schema());
+    Ok(Arc::new(LogicalPlan::Projection(Projection::try_new(vec![key.alias("__key")], rows)?)))
 }
 
 /// Changes a call that sorts an array, or that says that a sorted one is to be distinct, if the elements have keys. `first` is
 /// the type of its first argument. Returns whether it was such a call.
 pub(super) fn sort_by_keys(expr: &mut Expr, first: Option<Nominal>, schema: &DFSchema) -> bool {
     let Expr::ScalarFunction(call) = expr else { return false };
-    let has_intervals = |array: &Expr| matches!(array.get_type(schema), Ok(DataType::List(item)) if matches!(item.data_type(), DataType::Interval(_)));
+    let has_intervals = |array: &Expr| array.get_type(schema).is_ok_and(|ty| has_interval(&ty));
     let by_keys = |arguments: Vec<Expr>, distinct| {
         let defaults = ["ASC", "NULLS FIRST", distinct].into_iter().skip(arguments.len() - 1).map(lit);
         let name = if first == Some(BPCHAR) { "sort_bpchars" } else { "sort_by_keys" };
@@ -133,7 +134,7 @@ fn with_padded_keys(node: LogicalPlan, types: &[Option<Nominal>]) -> Result<Logi
     Projection::try_new(columns, Arc::new(LogicalPlan::Aggregate(groups))).map(LogicalPlan::Projection)
 }
 
-/// The same node, grouped by the keys of intervals and of arrays of floats. Returns `None` unless it groups by some.
+/// The same node, grouped by the keys of intervals, and of arrays and rows of floats. Returns `None` unless it groups by some.
 pub(super) fn group_by_lengths(node: &LogicalPlan) -> Result<Option<LogicalPlan>> {
     let use_key = |index, value: &mut Expr| {
         let key = if has_floats(node.schema().field(index).data_type()) { &ARRAY_KEY } else { &INTERVAL_KEY };

@@ -43,7 +43,7 @@ pub(crate) fn apply(plan: LogicalPlan, zone: &TimeZone) -> Result<LogicalPlan> {
             }
             LogicalPlan::Distinct(Distinct::On(on)) => {
                 let sorted = on.sort_expr.iter_mut().flatten().map(|key| &mut key.expr);
-                ordering::by_keys(on.on_expr.iter_mut().chain(sorted), &schema)?;
+                ordering::by_keys_in_aggregate(on.on_expr.iter_mut().chain(sorted), &schema)?;
             }
             _ => {}
         }

@@ -306,6 +306,10 @@ impl Resolver<'_> {
                 use_keys([&mut **left, &mut **right].into_iter(), &types, schema);
                 None
             }
+            Expr::InList(within) if types.iter().all(|&ty| is_row(ty)) => {
+                use_keys([&mut *within.expr].into_iter().chain(&mut within.list), &types, schema);
+                None
+            }
             Expr::ScalarFunction(call) if call.func == *NAMED_CAST && is_numbered(&call.args) => types[0],
             Expr::ScalarFunction(call) if call.func == *NAMED_CAST => declared_by_cast(&call.args),
             _ => None,
@@ -326,7 +330,12 @@ impl Resolver<'_> {
             Some(Nominal::Jsonb) => {
                 require(value, ty, Nominal::Jsonb)?;
                 use_key(value);
-                rows.subquery = keys_of_rows(Arc::clone(&rows.subquery))?;
+                rows.subquery = keys_of_rows(Arc::clone(&rows.subquery), |item, _| use_key(item))?;
+                Ok(None)
+            }
+            other if is_row(other) && is_row(ty) => {
+                use_any_key(value, ty, schema);
+                rows.subquery = keys_of_rows(Arc::clone(&rows.subquery), |item, of| use_any_key(item, other, of))?;
                 Ok(None)
             }
             other if is_json(other) || is_json(ty) => Err(refusal("this comparison")),

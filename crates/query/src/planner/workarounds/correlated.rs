@@ -26,7 +26,8 @@ use datafusion::logical_expr::{
     binary_expr, cast, lit, not, when,
 };
 
-use silt_sql::functions::array_order::ARRAY_KEY;
+use silt_sql::functions::array_order::{ARRAY_KEY, WITH_ONE_ZERO, is_row_with_key};
+use silt_sql::functions::intervals::INTERVAL_KEY;
 use silt_sql::functions::limits::ONLY_ROW;
 
 use crate::materialized::as_marked;
@@ -78,15 +79,19 @@ pub(crate) fn recast(expr: Expr, schema: &DFSchema, is_in_filter: bool) -> Resul
     }
 }
 
-/// Makes `IN` and `ANY` compare intervals by their whole lengths, and arrays by their keys.
+/// Makes `IN` and `ANY` compare intervals by their whole lengths, and arrays and rows by their keys.
 pub(crate) fn by_length(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     if let Expr::InSubquery(InSubquery { expr: needle, subquery, .. })
     | Expr::SetComparison(SetComparison { expr: needle, subquery, .. }) = &mut expr
-        && let Ok(ty @ (DataType::Interval(_) | DataType::Duration(_) | DataType::List(_))) = needle.get_type(schema)
+        && let Ok(ty) = needle.get_type(schema)
         && let [item] = &subquery.subquery.schema().columns()[..]
+        && let item_type = subquery.subquery.schema().field(0).data_type()
+        && (matches!(ty, DataType::Interval(_) | DataType::Duration(_) | DataType::List(_))
+            || [&ty, item_type].into_iter().any(is_row_with_key))
     {
-        let common = comparison_coercion(&ty, subquery.subquery.schema().field(0).data_type()).unwrap_or(ty);
+        let common = comparison_coercion(&ty, item_type).unwrap_or(ty);
         let length = |value| match common {
+            DataType::Struct(_) => INTERVAL_KEY.call(vec![WITH_ONE_ZERO.call(vec![value])]),
             DataType::List(_) => ARRAY_KEY.call(vec![cast(value, common.clone())]),
             _ => cast(value, DataType::Duration(TimeUnit::Microsecond)),
         };

@@ -17,7 +17,9 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use itertools::Itertools;
-use silt_sql::functions::array_order::{ARRAY_KEY, GREATEST_ARRAY, LEAST_ARRAY, NULLIF_ARRAY};
+use silt_sql::functions::array_order::{
+    ARRAY_KEY, GREATEST_ARRAY, LEAST_ARRAY, NULLIF_ARRAY, WITH_ONE_ZERO, has_floats, is_row_with_key,
+};
 use silt_sql::functions::extremes::{FLOAT_MAX, FLOAT_MIN};
 use silt_sql::functions::intervals::{INTERVAL_KEY, has_interval};
 
@@ -114,6 +116,8 @@ fn with_sort_keys(plan: &LogicalPlan) -> Result<Option<(LogicalPlan, Vec<SortExp
 fn key(value: Expr, schema: &DFSchema) -> Result<Expr> {
     Ok(match value.get_type(schema)? {
         DataType::List(_) => ARRAY_KEY.call(vec![value]),
+        ty if has_floats(&ty) && has_interval(&ty) => INTERVAL_KEY.call(vec![WITH_ONE_ZERO.call(vec![value])]),
+        ty if has_floats(&ty) => WITH_ONE_ZERO.call(vec![value]),
         ty if has_interval(&ty) => INTERVAL_KEY.call(vec![value]),
         // -0 + 0 is 0.
         ty if ty.is_floating() => value + lit(ScalarValue::new_zero(&ty)?),
@@ -125,12 +129,24 @@ pub(crate) fn by_keys<'a>(values: impl IntoIterator<Item = &'a mut Expr>, schema
     values.into_iter().try_for_each(|value| key(std::mem::take(value), schema).map(|key| *value = key))
 }
 
+/// As [`by_keys`], for the order of an aggregate. That compares rows by a rule of its own, which overlooks null fields.
+pub(crate) fn by_keys_in_aggregate<'a>(
+    values: impl IntoIterator<Item = &'a mut Expr>,
+    schema: &DFSchema,
+) -> Result<()> {
+    for value in values {
+        *value = match value.get_type(schema)? {
+            DataType::Struct(_) => ARRAY_KEY.call(vec![std::mem::take(value)]),
+            _ => key(std::mem::take(value), schema)?,
+        };
+    }
+    Ok(())
+}
+
 /// As [`by_keys`], for where DataFusion already takes the two zeros of a float for equal.
 pub(crate) fn by_lengths<'a>(values: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) -> Result<()> {
-    by_keys(
-        values.into_iter().filter(|value| value.get_type(schema).is_ok_and(|ty| ty.is_list() || has_interval(&ty))),
-        schema,
-    )
+    let has_key = |ty: DataType| ty.is_list() || has_interval(&ty) || has_floats(&ty);
+    by_keys(values.into_iter().filter(|value| value.get_type(schema).is_ok_and(has_key)), schema)
 }
 
 /// Changes the expressions that compare values without using an operator, and those that compare arrays or rows.
@@ -153,6 +169,11 @@ pub(crate) fn compare_by_keys(mut expr: Expr, schema: &DFSchema) -> Result<Expr>
             if ["nullif", "greatest", "least"].contains(&call.name()) && of_intervals(&call.args) =>
         {
             return choose_interval(call, schema);
+        }
+        Expr::ScalarFunction(call)
+            if call.name() == "nullif" && first_type(&call.args).is_some_and(|ty| is_row_with_key(&ty)) =>
+        {
+            call.func = Arc::clone(&NULLIF_ARRAY);
         }
         Expr::ScalarFunction(call) if matches!(first_type(&call.args), Some(DataType::List(_))) => match call.name() {
             "greatest" => call.func = Arc::clone(&GREATEST_ARRAY),
@@ -181,7 +202,7 @@ pub(crate) fn compare_by_keys(mut expr: Expr, schema: &DFSchema) -> Result<Expr>
                 by_keys(&mut params.args, schema)?;
             }
             if !params.distinct && call.func.name() != "percentile_cont" {
-                by_keys(params.order_by.iter_mut().map(|key| &mut key.expr), schema)?;
+                by_keys_in_aggregate(params.order_by.iter_mut().map(|key| &mut key.expr), schema)?;
             }
         }
         Expr::WindowFunction(call) => {

@@ -16,6 +16,7 @@ use datafusion::logical_expr::{
     Case, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, WindowFrameBound, WindowFrameUnits, lit,
 };
 use silt_sql::functions::arithmetic::{QUOTIENT_SCALE, exact_scale};
+use silt_sql::functions::array_order::WITH_ONE_ZERO;
 use silt_sql::functions::unbounded::{BOUNDED, MIN_SHOWN_DIGITS, UNBOUNDED};
 use silt_sql::types::input::Decimal;
 
@@ -44,9 +45,12 @@ pub(crate) fn apply(plan: LogicalPlan, is_stored: bool) -> Result<LogicalPlan> {
     run(plan, &TracePass::new(false))
 }
 
-/// Whether a subquery has come to compare the key of a number that belongs to an outer query.
+/// Whether a subquery has come to compare the key of a number or of a row that belongs to an outer query.
 pub(crate) fn has_outer_key(plan: &LogicalPlan) -> Result<bool> {
-    has(plan, |expr| matches!(expr, Expr::ScalarFunction(call) if call.func == *UNBOUNDED) && expr.contains_outer())
+    has(plan, |expr| {
+        matches!(expr, Expr::ScalarFunction(call) if [&*UNBOUNDED, &*WITH_ONE_ZERO].contains(&&call.func))
+            && expr.contains_outer()
+    })
 }
 
 fn has(plan: &LogicalPlan, is_wanted: fn(&Expr) -> bool) -> Result<bool> {
