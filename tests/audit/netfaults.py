@@ -34,6 +34,7 @@ import network
 from cuts.clients import Workload
 from cuts.nemesis import Nemesis
 from cuts.recovery import check_at_rest, recover, sabotage
+from cuts.storage import ON_DEVICES
 from cuts.watched import Cluster
 from harness import happens
 from network import MEMORY_MIB, PATIENCE_S, Failed
@@ -69,12 +70,13 @@ def run(options):
     shape |= {"deltas": rng.choice([2, 3, 3, 4]), "queries": rng.randint(5, min(8, most_queries))}
     if options.faults:
         shape |= {"in_memory": any(name.startswith("full_") for name in options.faults), "skewed": "clock" in options.faults}
+        shape |= {"on_devices": any(name in ON_DEVICES for name in options.faults)}
     print(f"seed {options.seed}: {shape}, up to {most_queries} query nodes; {' '.join(settings + options.set)}")
     network.SILT = options.upgrade_from or network.SILT
     cluster = Cluster(settings=ALWAYS + settings + options.set, **shape)
     spares = [cluster.node("query", f"query-{i + 1}") for i in range(shape["queries"], most_queries)]
     ips = [node.ip for node in cluster.of("query") + spares]
-    nemesis, workload = Nemesis(cluster, rng, spares), Workload(cluster, ips, options.seed, options.floods, options.keepers, options.sorters)
+    nemesis, workload = Nemesis(cluster, rng, spares), Workload(cluster, ips, options.seed, options.floods, options.keepers, options.sorters, options.rewriters)
     python, recorder = [sys.executable, "-B"], None
     if not options.no_recorder:
         # It cannot be told to stop, so the faults end early enough for its last reads to come after them.
@@ -155,6 +157,7 @@ def main():
     parser.add_argument("--floods", type=int, default=0, help="how many clients write as much as they can")
     parser.add_argument("--keepers", type=int, default=0, help="how many clients keep snapshots open, which holds back garbage collection")
     parser.add_argument("--sorters", type=int, default=0, help="how many clients sort more than a query's memory holds")
+    parser.add_argument("--rewriters", type=int, default=0, help="how many clients have a table rewritten under its writers, and how many read it in snapshots")
     parser.add_argument("--upgrade-from", metavar="BINARY", help="an older build, which runs for the first 25 s")
     parser.add_argument("--sabotage", action="store_true")
     options = parser.parse_args()

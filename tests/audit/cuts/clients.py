@@ -91,7 +91,7 @@ class Client:
 
 
 class Workload:
-    def __init__(self, cluster, ips, seed, floods, keepers, sorters):
+    def __init__(self, cluster, ips, seed, floods, keepers, sorters, rewriters):
         self.cluster, self.seed, self.ops, self.writes, self.over = cluster, seed, [], [], threading.Event()
         self.ips, self.ids, self.generation = ips, itertools.count(1), 1
         ask(ips[0], TABLES)
@@ -108,6 +108,7 @@ class Workload:
         actors += [(self.idle, ips, "silt", 1)] * 6 + [(actor, ips, user, pause_s) for actor, user, pause_s in migrations.ACTORS]
         actors += [(self.keep, ips, "silt", 2)] * keepers + [(self.sort, ips, "silt", 2)] * sorters
         actors += [(self.outrank, ips, "silt", 0.2), (self.report, ips, "guest", 1)]
+        actors += [(actor, ips, user, pause_s) for actor, user, pause_s in migrations.REWRITERS] * rewriters
         # An older build has bugs of its own, so two checks apply only from the upgrade on.
         self.ranked, self.upgraded = [], 0
         self.threads = [threading.Thread(target=self.act, args=(i, *actor), daemon=True) for i, actor in enumerate(actors)]

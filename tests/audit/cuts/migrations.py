@@ -27,6 +27,11 @@ MIGRATIONS = [
     ["ALTER TABLE rebuilt RENAME TO old", "CREATE TABLE rebuilt (id BIGINT PRIMARY KEY, v BIGINT)", "INSERT INTO rebuilt SELECT id, v FROM old", "DROP TABLE old"],
     ["LOCK rebuilt", "CREATE TABLE new (v BIGINT, id BIGINT PRIMARY KEY)", "INSERT INTO new SELECT v, id FROM rebuilt", "DROP TABLE rebuilt", "ALTER TABLE new RENAME TO rebuilt"],
 ]
+REWRITES = [
+    ["ALTER TABLE rebuilt ADD s SERIAL", "ALTER TABLE rebuilt DROP s"],
+    ["ALTER TABLE rebuilt DROP CONSTRAINT rebuilt_pkey", "ALTER TABLE rebuilt ADD PRIMARY KEY (id)"],
+    ["ALTER TABLE rebuilt ADD c TEXT DEFAULT 'c'", "ALTER TABLE rebuilt ALTER c TYPE CHAR(3)", "ALTER TABLE rebuilt DROP c"],
+]
 TALLIES = [
     "UPDATE rebuilt SET v = v + 1 WHERE id = 0",
     "INSERT INTO rebuilt (id, v) VALUES (0, 1) ON CONFLICT (id) DO UPDATE SET v = rebuilt.v + 1",
@@ -53,6 +58,20 @@ def migrate(client):
     """Each migration leaves the rows as they were, so none may be lost or changed."""
     with client.operation("migrate") as op:
         transact(client, op, client.rng.choice(MIGRATIONS))
+
+
+def rewrite(client):
+    """The same, by statements for which Silt itself writes the whole table again."""
+    with client.operation("migrate") as op:
+        transact(client, op, client.rng.choice(REWRITES))
+
+
+def review(client):
+    """Reads the table twice in one snapshot, which may outlast a rewrite."""
+    with client.operation("review") as op:
+        op.first = client.session.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT * FROM rebuilt ORDER BY id")
+        client.workload.over.wait(client.rng.uniform(0, 3))
+        op.second = client.session.run("SELECT * FROM rebuilt ORDER BY id; COMMIT")
 
 
 def add(client):
@@ -145,6 +164,7 @@ def pose(client):
 ACTORS = [(migrate, "silt", 0.5)] * 2 + [(add, "silt", 0.3)] * 2 + [(survey, "silt", 1), (rename, "silt", 1.5)]
 ACTORS += [(price, "silt", 0.05)] * 2 + [(found, "silt", 0.1)] * 3 + [(null, "silt", 0.05), (tighten, "silt", 0.1)]
 ACTORS += [(tally, "silt", 0.3)] * 2 + [(haunt, "silt", 0.5), (enrol, "silt", 0.4), (pose, "guest", 0.1)]
+REWRITERS = [(rewrite, "silt", 0.5), (review, "silt", 0.3)]
 
 
 def check_rows(name, writes, reads, contents):
@@ -177,6 +197,7 @@ def check_prices(ops, session):
 def check(ops, session):
     reads = history.ok(ops["survey"]) + [last_read(session, "SELECT id, v FROM own.rebuilt WHERE id > 0")]
     yield from check_rows("rebuilt", ops["add"], reads, lambda id: str(-id))
+    yield from (("P17", f"a snapshot has changed: {op}") for op in history.ok(ops["review"]) if op.first != op.second)
     [[total]] = session.run("SELECT v FROM own.rebuilt WHERE id = 0")
     if not len(history.ok(ops["tally"])) <= int(total) <= len(history.possible(ops["tally"])):
         yield "P24", f"{len(history.ok(ops['tally']))} increments were acknowledged, and {total} were made"

@@ -18,6 +18,8 @@ import network
 from harness import SILT, happens
 from network import Failed, ask, both_ways, one_way, sh
 
+from .storage import ON_DEVICES, StorageFaults
+
 
 def black_hole(node, peers):
     """Rules that swallow the connections that it has now, as a firewall does that has lost its state. New ones work."""
@@ -47,13 +49,13 @@ def repeating(action):
         thread.join()
 
 
-class Nemesis:
+class Nemesis(StorageFaults):
     NETWORK = "isolate link halves random_links roles flap loss big_packets swallow resets slow_link store_cut"
     NODES = "pause stutter kill terminate power_cut wipe old_disk wipe_in_turn full_disk clock store_trouble wrong_store overload"
     MEMBERS = "rescale rescale_deltas move swap_addresses"
     USUAL = f"{NETWORK} {NETWORK} {NODES} {MEMBERS}".split()
     # Dealt only when `--faults` names them.
-    UNUSUAL = ["twin", "trade_addresses", "store_copy", "full_log_disk", "replicas_away"]
+    UNUSUAL = ["twin", "trade_addresses", "store_copy", "full_log_disk", "replicas_away", "endpoint_moves", "damaged_bitmaps", *ON_DEVICES]
 
     def __init__(self, cluster, rng, spare_queries):
         self.cluster, self.rng, self.spare_queries = cluster, rng, spare_queries

@@ -11,6 +11,8 @@ import network
 from botocore.exceptions import BotoCoreError, ClientError
 from network import sh
 
+from .storage import Device
+
 
 class Node(network.Node):
     def __init__(self, cluster, role, name, machine):
@@ -18,6 +20,11 @@ class Node(network.Node):
         self.may_exit, self.peak_mib = False, 0
         if cluster.in_memory and role != "store":
             sh("mount", "-t", "tmpfs", "-o", "size=3g", "tmpfs", self.dir)
+        elif cluster.on_devices:
+            if not (images := cluster.dir / "images").exists():
+                images.mkdir()
+                sh("mount", "-t", "tmpfs", "tmpfs", images)
+            self.device = Device(self.dir, images / self.dir.name)
 
     def start(self):
         if not self.is_running():
@@ -38,7 +45,8 @@ class Node(network.Node):
 
 
 class Cluster(network.Cluster):
-    def __init__(self, in_memory, **shape):
+    def __init__(self, in_memory, on_devices=False, **shape):
+        self.on_devices = on_devices
         self.in_memory, self.zero, self.violations, self.lock = in_memory, now(), [], threading.Lock()
         super().__init__(**shape)
 

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import re
 import signal
 import subprocess
 import threading
@@ -11,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from client import connect
-from cluster import until
+from cluster import http, until
 
 from .common import answer, expect, fill, probe
 from .limits import patiently
@@ -121,3 +122,51 @@ def the_cache_and_the_threads_are_bounded(cluster):
         for got in pool.map(lambda it: patiently(it, "SELECT count(*) FROM t0 WHERE k < 10"), sessions):
             expect(got, "[(9,)]")
     assert len(os.listdir(f"/proc/{node['pid']}/task")) < threads + 100
+
+
+def counter(node, name):
+    return sum(map(float, re.findall(rf"^silt_{name}_total\S* (\S+)", http(f"http://{node['http']}/metrics"), re.M)))
+
+
+@probe("--set", "engine.warming.peer_lanes=0,rosters.second_copy_ratio=0")
+def a_joiner_is_warm_a_late_worker_is_hedged_and_a_leaver_leaves(cluster):
+    db = cluster.connect()
+    fill(db, 2_000_000)
+    db.execute("CHECKPOINT")
+    db.execute("SET silt.distribute = always; SET silt.reuse_aggregates = off")
+
+    def scan():
+        expect(answer(db, "SELECT count(*) FROM t WHERE x LIKE '%_'"), "[(2000000,)]")
+        return True
+
+    for _ in range(20):
+        scan()
+        time.sleep(0.3)
+    cluster.silt("scale", 3)
+    coordinator, _, joiner = cluster.nodes("query")
+    read = []
+
+    def has_had_work():
+        read.append(counter(joiner, "scan_store_bytes"))
+        return scan() and counter(joiner, "query_tasks") > 0
+
+    until(has_had_work, 150)
+    # Warming counts as reading the store too, so none may be read from its first task on.
+    assert scan() and counter(joiner, "scan_blocks_warmed") > 0 and counter(joiner, "scan_store_bytes") == read[-1], read
+
+    hedges = counter(coordinator, "query_hedges")
+    os.kill(joiner["pid"], signal.SIGSTOP)
+    try:
+        scan()
+    finally:
+        os.kill(joiner["pid"], signal.SIGCONT)
+    assert counter(coordinator, "query_hedges") > hedges
+
+    # Even with the store away, a leaver has two minutes to exit.
+    time.sleep(5)
+    cluster.store_faults(outage=True)
+    os.kill(cluster.nodes("query")[1]["pid"], signal.SIGTERM)
+    start = time.monotonic()
+    until(lambda: cluster.nodes("query")[1]["state"] == "down", 120)
+    print(f"        the leaver exited after {time.monotonic() - start:.0f} s")
+    cluster.store_faults()
