@@ -12,6 +12,7 @@ use silt_host::rpc::{Lane, Request};
 
 use crate::proposal::{Decision, Proposal, Reply};
 use crate::snapshot::{PackedSnapshot, SnapshotUpdate};
+use crate::state_machine::Tenure;
 use crate::{CheckpointState, CommitDelay, Conflict, LockId, ReadSet, Report, Reports, SourcePosition, StagingId};
 
 macro_rules! requests {
@@ -140,6 +141,8 @@ pub(crate) struct Propose {
     /// Whether an earlier copy may be in the log, or on its way there. Only the state machine can tell, so admission
     /// control must let this copy through.
     pub in_doubt: bool,
+    /// A commit is logged only in this term, and before this time. Without a deadline, it only learns the time.
+    pub deadline: Option<Tenure>,
 }
 
 /// What the leader needs to know to admit a proposal.
@@ -163,6 +166,8 @@ pub(crate) enum Proposed {
     Blocked(Vec<TableId>),
     /// The proposal was not logged, but the leader is healthy, so the sender should try again.
     Later,
+    /// This copy of a commit was not logged, because of its deadline. The leader tells its time.
+    Late(Tenure),
 }
 
 /// Locks the tables of these read sets. The reply is `None` if others are still ahead in the lock queue.

@@ -13,9 +13,10 @@ use silt_core::catalog::Catalog;
 use silt_core::{Error, ErrorKind, Lsn, Result, TableId};
 use silt_host::rpc::{CallError, Request};
 use silt_host::{Host, watch};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::INLINE_BYTES;
+use super::leader_clock::LeaderClock;
 use super::routing::Routing;
 use crate::compression::Compression;
 use crate::messages::{AdmissionOptions, ClusterView, GetSnapshot, Leader, Propose, Proposed, SeenEntry, Witnessed};
@@ -48,6 +49,7 @@ pub(super) struct LeaderLink {
     pub routing: Mutex<Routing>,
     known: Mutex<Snapshot>,
     seen: Mutex<SeenEntry>,
+    leader_clock: Mutex<LeaderClock>,
 }
 
 impl LeaderLink {
@@ -62,6 +64,7 @@ impl LeaderLink {
             connected: Instant::now(),
             known: Mutex::new(known),
             seen: Mutex::new(SeenEntry::START),
+            leader_clock: Mutex::default(),
             addresses: Mutex::new(addresses),
             routing: Mutex::new(routing),
         }
@@ -115,8 +118,11 @@ impl LeaderLink {
 
     /// One attempt, abandoned if the leader changes.
     pub async fn try_leader<R: Request>(&self, request: &R) -> Result<R::Reply, CallError> {
-        let longest_wait = 2 * self.settings.max_admission_delay;
-        self.try_leader_within(request, longest_wait + CALL_MARGIN).await
+        self.try_leader_within(request, self.attempt_timeout()).await
+    }
+
+    fn attempt_timeout(&self) -> Duration {
+        2 * self.settings.max_admission_delay + CALL_MARGIN
     }
 
     pub async fn try_leader_within<R: Request>(&self, request: &R, wait: Duration) -> Result<R::Reply, CallError> {
@@ -146,14 +152,18 @@ impl LeaderLink {
     }
 
     /// Gets a command into the log at most once. If a reply is lost the proposal is in doubt, and from then on only a
-    /// decision of the state machine, or `OutcomeUnknown`, may be returned.
+    /// decision of the state machine, or `OutcomeUnknown`, may be returned. By then, a commit is either in some node's log or will
+    /// [never be](super::leader_clock).
     pub async fn propose(&self, command: Command, body: bytes::Bytes, options: AdmissionOptions) -> Result<Delivery> {
         let id = u128::from(self.host.random.next_u64()) << 64 | u128::from(self.host.random.next_u64());
         let mut header = ProposalHeader { id, after: self.known_lsn(), command };
-        let mut request = Propose { proposal: Proposal::new(&header, body), options, in_doubt: false };
+        let mut request = Propose { proposal: Proposal::new(&header, body), options, in_doubt: false, deadline: None };
         let began = Instant::now();
         let mut time_limit = self.request_timeout();
+        let mut lost_copies_expire = began;
         loop {
+            request.deadline = self.leader_clock.lock().deadline(self.attempt_timeout());
+            let expires = Instant::now() + self.attempt_timeout();
             let error = match self.try_leader(&self.witnessed(request.clone())).await.map(|reply| self.see(reply)) {
                 Ok(Proposed::Decided(Reply::Expired)) if request.in_doubt => {
                     return Err(Error::outcome_unknown("the log was away for too long to tell whether this committed"));
@@ -172,11 +182,24 @@ impl LeaderLink {
                         (began.elapsed() + self.request_timeout()).min(TIMEOUTS_WHEN_QUEUED * self.request_timeout());
                     too_busy()
                 }
-                Err(CallError::Lost(why)) => Error::outcome_unknown(why),
+                Ok(Proposed::Late(reading)) => {
+                    self.leader_clock.lock().set(reading);
+                    if request.deadline.is_none() {
+                        continue;
+                    }
+                    Error::retry("the commit took too long to reach the log")
+                }
+                Err(CallError::Lost(why)) => {
+                    if matches!(header.command, Command::Commit(_)) {
+                        lost_copies_expire = expires;
+                    }
+                    Error::outcome_unknown(why)
+                }
                 Err(error) => error.into(),
             };
             request.in_doubt |= error.kind == ErrorKind::OutcomeUnknown;
             if began.elapsed() > time_limit || !(error.is_retry() || request.in_doubt) {
+                sleep_until(lost_copies_expire).await;
                 return Err(if request.in_doubt { Error::outcome_unknown(error) } else { error });
             }
             self.pause().await;

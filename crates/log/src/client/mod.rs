@@ -17,6 +17,7 @@ mod commit;
 mod durable_pins;
 mod feed;
 mod incoming;
+mod leader_clock;
 mod link;
 mod loads;
 mod routing;

@@ -388,3 +388,24 @@ async fn a_snapshot_has_what_a_follower_has_shown_although_the_leader_has_yet_to
         () = reading => {}
     }
 }
+
+/// Every attempt is held up on its way, and arrives after the client has been told that it is in doubt.
+#[tokio::test(start_paused = true)]
+async fn a_commit_in_doubt_is_not_logged_after_its_error() {
+    for (seed, delay_s) in (40..).zip([6, 12, 17, 40]) {
+        let (cluster, client) = Cluster::start(seed, tiny()).await;
+        let other = cluster.client("other").await;
+        let delay = |delay| {
+            cluster.addresses.iter().for_each(|to| cluster.world.network.set_delay_between("client", to, delay))
+        };
+        delay(secs(delay_s));
+        let error = client.commit(upsert(TABLE, [1])).await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::OutcomeUnknown);
+        write(&other, 2).await;
+        delay(Duration::ZERO);
+        sleep(secs(60)).await;
+        write(&client, 3).await;
+        let keys = keys_after(&other, Lsn::ZERO).await;
+        assert!(keys.ends_with(&[2, 3]), "with a delay of {delay_s} s, the log has {keys:?}");
+    }
+}

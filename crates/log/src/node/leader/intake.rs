@@ -9,6 +9,8 @@
 //! The command that begins a checkpoint waits for the open stagings to end, and keeps new ones out meanwhile. Other
 //! maintenance never waits. Nor does a proposal that is in doubt, because an earlier copy of it may have committed. No
 //! wait is longer than the admission delay: after that, the sender is told to try again.
+//!
+//! A commit that is past its deadline never enters the log, since its sender may have reported it as in doubt.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,6 +27,7 @@ use super::flow_control::WriteWeight;
 use super::lock_queue::{LockQueue, LockTicket};
 use crate::messages::{AdmissionOptions, GrantedLock, LockTables, Propose, Proposed};
 use crate::proposal::{Command, Commit, Proposal, Reply, StagingPiece};
+use crate::state_machine::Tenure;
 use crate::{Ddl, LockId, Maintenance, NamingDdl, Op, Outcome};
 
 const RECHECK: Duration = Duration::from_millis(10);
@@ -80,7 +83,7 @@ impl Intake {
 }
 
 impl LeaderContext {
-    pub(super) async fn propose(&self, Propose { proposal, options, in_doubt }: Propose) -> Result<Proposed> {
+    pub(super) async fn propose(&self, Propose { proposal, options, in_doubt, deadline }: Propose) -> Result<Proposed> {
         let command = proposal.header()?.command;
         let _held = self.leadership.intake.held_bytes.reserve(proposal.size_bytes());
         match command {
@@ -94,7 +97,7 @@ impl LeaderContext {
             {
                 Ok(Proposed::Later)
             }
-            Command::Commit(commits) => self.commit(proposal, &commits, options, in_doubt).await,
+            Command::Commit(commits) => self.commit(proposal, &commits, options, in_doubt, deadline).await,
             Command::Stage(piece) => self.stage(proposal, &piece, options, in_doubt).await,
         }
     }
@@ -105,7 +108,17 @@ impl LeaderContext {
         commits: &[Commit],
         options: AdmissionOptions,
         in_doubt: bool,
+        deadline: Option<Tenure>,
     ) -> Result<Proposed> {
+        let late = || {
+            let now = self.leadership.tenure();
+            let is_in_time = deadline.is_some_and(|by| now.term == by.term && now.elapsed_ms < by.elapsed_ms);
+            (!is_in_time).then_some(Proposed::Late(now))
+        };
+        // This is checked before the table lock is given up, and again after all waits.
+        if let Some(late) = late() {
+            return Ok(late);
+        }
         // The transaction's table lock is released when this commit ends, whatever its outcome.
         let lock = options.lock.and_then(|lock| self.leadership.intake.release(lock));
         let mut tables: Vec<_> =
@@ -172,6 +185,9 @@ impl LeaderContext {
             } else if !self.wait_for(&ticket).await {
                 return Ok(Proposed::Later);
             }
+        }
+        if let Some(late) = late() {
+            return Ok(late);
         }
         self.append_with_delay(proposal, options.commit_delay).await.map(Proposed::Decided)
     }

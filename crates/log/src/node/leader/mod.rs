@@ -72,6 +72,10 @@ impl Leadership {
             has_own_addresses: AtomicBool::new(false),
         }
     }
+
+    fn tenure(&self) -> Tenure {
+        Tenure { term: self.term, elapsed_ms: self.since.elapsed().as_millis() as u64 }
+    }
 }
 
 /// The node and its leadership, as one request sees them.
@@ -321,8 +325,7 @@ impl LeaderContext {
         }
         let began = Instant::now();
         let (responder, written) = ProgressResponder::complete_only();
-        let tenure =
-            Tenure { term: self.leadership.term, elapsed_ms: self.leadership.since.elapsed().as_millis() as u64 };
+        let tenure = self.leadership.tenure();
         let append = (Stamped { at: host.clock.now(), tenure: Some(tenure), proposal }, Some(responder));
         appends.send((append, commit_delay)).await.ok();
         let written = written.await.map_err(Error::outcome_unknown)?;
