@@ -89,7 +89,7 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [A-51: The autoscaler shrinks while it knows nothing of a node's queue](bugs/a-51-the-autoscaler-ignores-silent-nodes.md)
 - [A-52: A query fails on a small file that has been put right](bugs/a-52-a-cached-copy-outlasts-its-repair.md)
 - [A-53: A lost file is reported as a snapshot that is too old](bugs/a-53-a-lost-file-is-taken-for-garbage.md)
-- [A-60: A write in doubt commits long after its error, over acknowledged writes (open)](bugs/a-60-a-write-in-doubt-commits-late.md)
+- [A-60: A write in doubt commits long after its error, over acknowledged writes](bugs/a-60-a-write-in-doubt-commits-late.md)
 - [A-62: A read waits for a delta node whose disk hangs, although the other replica is well (open)](bugs/a-62-a-read-waits-for-a-hung-disk.md)
 - [D-1, W-10: One write kills both replicas, again at every restart](bugs/d-1-a-write-outgrows-the-delta.md)
 - [D-2, F-13, L-12: Long keys or a large default kill nodes, or keep a tablet from folding](bugs/d-2-long-keys-and-defaults-kill-the-log.md)
