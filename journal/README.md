@@ -124,6 +124,9 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [D-102: Arithmetic on long numbers goes on after its statement has ended](bugs/d-102-long-arithmetic-is-not-cancelled.md)
 - [D-103: Pages in the order of a ratio can skip a row (open)](bugs/d-103-pages-by-a-ratio-skip-a-row.md)
 - [D-104: An `inet` parameter is still compared as a text after a subquery (open)](bugs/d-104-foreign-parameter-through-a-subquery.md)
+- [D-105: A cast to `numeric(65,30)` fails from 100,000,000 where it is only compared with a constant](bugs/d-105-wide-cast-overflows.md)
+- [D-106: An old view begins to overflow](bugs/d-106-old-view-overflows.md)
+- [D-107: A cast to `numeric(65,30)` fails from 100,000,000 beside a column or in arithmetic (open)](bugs/d-107-wide-cast-beside-a-column.md)
 - [F-1: A failed sync is believed after a restart](bugs/f-1-failed-sync-believed.md)
 - [F-2: A copy of a cluster, with its own addresses and store, takes the original over](bugs/f-2-copy-takes-the-original-over.md)
 - [F-3: A copy of a cluster deletes the original's objects](bugs/f-3-copy-on-the-same-bucket.md)

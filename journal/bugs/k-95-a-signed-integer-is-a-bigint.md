@@ -8,4 +8,4 @@
 
 **The test.** `corpora.a_small_integer_with_a_sign_or_in_mod_is_an_int`.
 
-**The cost.** Such a column of a stored view becomes an `INT`, and overflows where PostgreSQL's does.
+**The cost.** Stored views began to overflow, which was [D-106](d-106-old-view-overflows.md).

@@ -136,6 +136,26 @@ def a_parameter_of_a_type_that_silt_lacks_is_not_compared_as_a_text_after_a_subq
     assert found.error_message or found.get_value(0, 0) == b"t", "they were compared as text"
 
 
+# D-105 and D-107
+
+LARGE = "CREATE TABLE t (id INT PRIMARY KEY, n BIGINT); INSERT INTO t VALUES (1, 125), (2, 3000000000)"
+
+
+@sql_case
+def a_large_value_in_a_wide_numeric_is_compared_with_a_constant():
+    agree(
+        *both(LARGE),
+        "SELECT id FROM t WHERE n::numeric(65, 30) > 125.5",
+        "SELECT id FROM t WHERE CAST(n AS decimal(65, 30)) BETWEEN 1.5 AND 200",
+        "SELECT n::numeric(65, 30)::numeric(20, 1) FROM t ORDER BY id",
+    )
+
+
+@sql_case
+def a_large_value_in_a_wide_numeric_is_compared_with_a_column():
+    agree(*both(LARGE), "SELECT count(*) FROM t WHERE n::numeric(65, 30) * 2 > id")
+
+
 # D-74
 
 

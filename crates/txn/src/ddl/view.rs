@@ -11,11 +11,12 @@ use itertools::Itertools;
 use silt_core::access::{Object, Privileges};
 use silt_core::catalog::{Catalog, Table, View};
 use silt_core::error::SqlState;
-use silt_core::{Error, ErrorKind, RelationName, Result};
+use silt_core::{ColumnType, Error, ErrorKind, RelationName, Result};
 use silt_log::ddl::views_over;
 use silt_log::{Ddl, Premise};
 use silt_query::{Naming, QueryDescription, ResultColumn, narrow_aggregated, pin_names};
 use silt_sql::stored_dates::check_stored_dates;
+use silt_sql::types::PgType;
 use silt_sql::walk::walk_expressions;
 
 use super::reshaping::{Effect, Reshaping};
@@ -90,9 +91,8 @@ async fn check_replacement(
     bindings: &Bindings,
 ) -> Result<Option<usize>> {
     let catalog = workspace.catalog().await?;
-    if catalog.view_named(name).is_none() {
-        return Ok(None);
-    }
+    let Some(view) = catalog.view_named(name) else { return Ok(None) };
+    let is_of_old_rules = has_old_rules(view);
     let old = match columns_of(workspace, name, &bindings.able_to_describe(name)).await {
         // Replacing it is the way to mend it.
         Err(Error { kind: ErrorKind::Invalid(_), .. }) => {
@@ -100,11 +100,27 @@ async fn check_replacement(
         }
         columns => columns?,
     };
-    let is_kept =
-        |at: usize| columns.get(at).is_some_and(|new| new.name == old[at].name && new.ty.oid() == old[at].ty.oid());
+    let is_narrowed = |old: &ResultColumn, new: &ResultColumn| {
+        is_of_old_rules && [old.ty, new.ty] == [ColumnType::BigInt, ColumnType::Int].map(PgType::from)
+    };
+    let is_kept = |at: usize| {
+        let old = &old[at];
+        columns
+            .get(at)
+            .is_some_and(|new| new.name == old.name && (new.ty.oid() == old.ty.oid() || is_narrowed(old, new)))
+    };
     (0..old.len()).find(|&at| !is_kept(at)).map_or(Ok(Some(old.len())), |at| {
         let message = format!("view \"{name}\" must keep the name, type and place of column \"{}\"", old[at].name);
         Err(Error::invalid(SqlState::INVALID_TABLE_DEFINITION, message))
+    })
+}
+
+/// Whether its text would mean something else in a new view, as `mod(a, 2)` does, which was a `BIGINT` in data version 12.
+fn has_old_rules(view: &View) -> bool {
+    stored::query_in(&view.query).is_ok_and(|query| {
+        let mut pinned = query.clone();
+        pin_names(&mut pinned, Naming::Stored);
+        pinned != query
     })
 }
 

@@ -57,7 +57,7 @@ fn expression_in(sql: &str) -> Result<Expr> {
     Err(Error::corrupt(format!("{sql} is not an expression")))
 }
 
-fn query_in(sql: &str) -> Result<ast::Query> {
+pub(crate) fn query_in(sql: &str) -> Result<ast::Query> {
     match silt_query::parse_stored(sql)? {
         Statement::Query(query) => Ok(*query),
         _ => Err(Error::corrupt(format!("{sql} is not a query"))),

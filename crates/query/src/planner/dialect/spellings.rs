@@ -19,6 +19,7 @@ use silt_sql::types::input::Decimal;
 use silt_sql::walk::walk_mut;
 
 use super::named_windows::{self, NamedWindows};
+use super::wide_casts;
 use super::{
     collectors, containers, join_aliases, quoted_cells, quoted_conditions, recursion, row_in, rows, set_returning,
     times,
@@ -122,6 +123,7 @@ impl VisitorMut for Dialect<'_> {
             flow(normalise_type(data_type))?;
         }
         containers::cast_each_element(expr);
+        wide_casts::spare(expr);
         // A cast that gives the digits to keep may round a number that has more than any `NUMERIC`.
         if let Expr::Cast { expr: value, data_type, .. } = expr
             && matches!(column_type(data_type), Ok(ColumnType::Numeric { .. } | ColumnType::Real | ColumnType::Double))
@@ -526,6 +528,7 @@ fn item_type(ty: &DataType) -> Option<ColumnType> {
 /// Casts to types that Arrow cannot tell from others become calls.
 fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<Expr>> {
     normalise_type(ty)?;
+    wide_casts::restore(ty);
     let alias = oid_alias(ty);
     Ok(match ty {
         // The number of dimensions is no part of an array's type.

@@ -8,12 +8,12 @@ use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    AccessExpr, ArrayElemTypeDef, DataType, ExactNumberInfo, Expr, Query, Select, SelectItem, SetExpr, TimezoneInfo,
-    TrimWhereField, VisitorMut,
+    AccessExpr, ArrayElemTypeDef, BinaryOperator, DataType, ExactNumberInfo, Expr, Query, Select, SelectItem, SetExpr,
+    TimezoneInfo, TrimWhereField, UnaryOperator, VisitorMut,
 };
 use silt_sql::walk::walk_mut;
 
-use super::syntax::{last_name, name_of, quoted, take};
+use super::syntax::{arguments, integer_in, keep_wide, last_name, literal, name_of, narrow, number, quoted, take};
 
 const SUFFIX_MARK: char = '\u{1f}';
 pub(crate) const NAMELESS: &str = "?column?";
@@ -26,7 +26,8 @@ pub enum Naming {
     Stored,
 }
 
-/// Gives an alias to each item whose name depends on the [`Naming`], so that it no longer does.
+/// Gives an alias to each item whose name depends on the [`Naming`], so that it no longer does. It also pins the types of the
+/// integers in arithmetic that version 12 took for `BIGINT`s, so that a stored view does not begin to overflow.
 pub fn pin_names(query: &mut Query, naming: Naming) {
     struct Pinner(Naming);
     impl VisitorMut for Pinner {
@@ -43,8 +44,36 @@ pub fn pin_names(query: &mut Query, naming: Naming) {
             }
             ControlFlow::Continue(())
         }
+
+        fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+            use BinaryOperator::*;
+            match expr {
+                Expr::BinaryOp { left, op: Plus | Minus | Multiply | Divide | Modulo, right } => {
+                    [left, right].into_iter().for_each(|operand| pin_operand(operand, self.0));
+                }
+                Expr::Function(call) if last_name(&call.name) == "mod" => {
+                    let pin = if self.0 == Naming::Stored { keep_wide } else { narrow };
+                    arguments(call).filter(|it| integer_in(it).is_some()).for_each(pin);
+                }
+                _ => {}
+            }
+            ControlFlow::Continue(())
+        }
     }
     let _ = walk_mut(query, &mut Pinner(naming));
+}
+
+/// Version 12 knew an `INT` only bare, in parentheses, or after one minus.
+fn pin_operand(operand: &mut Expr, naming: Naming) {
+    let digits = if let Expr::UnaryOp { op: UnaryOperator::Minus, expr } = &*operand { expr } else { &*operand };
+    let Some(value) = integer_in(operand).filter(|_| literal(digits).is_none()) else { return };
+    match naming {
+        Naming::Stored => keep_wide(operand),
+        Naming::Postgres if value >= 0 => *operand = number(value),
+        Naming::Postgres => {
+            *operand = Expr::UnaryOp { op: UnaryOperator::Minus, expr: number(value.unsigned_abs()).into() };
+        }
+    }
 }
 
 fn depends_on_naming(expr: &Expr) -> bool {
@@ -246,5 +275,19 @@ mod tests {
         pin_names(&mut query, Naming::Stored);
         let names = Vec::from_iter(query.body.as_select().unwrap().projection.iter().filter_map(of_item));
         assert_eq!(names, ["case", "date", "char", "b"]);
+    }
+
+    #[test]
+    #[expect(clippy::disallowed_methods, reason = "the text is fixed")]
+    fn only_an_old_view_keeps_its_bigints() {
+        let pinned = |sql: &str, naming| {
+            let Statement::Query(mut query) = parse_stored(sql).unwrap() else { panic!("it is a query") };
+            pin_names(&mut query, naming);
+            query.to_string()
+        };
+        let sql = "SELECT a * (-9), a * +9, mod(a, 9), a * -9, a * (9)";
+        assert_eq!(pinned(sql, Naming::Stored), "SELECT a * (-9L), a * +9L, mod(a, 9L), a * -9, a * (9)");
+        let new = pinned(sql, Naming::Postgres);
+        assert_eq!(pinned(&new, Naming::Stored), new);
     }
 }

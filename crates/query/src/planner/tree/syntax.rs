@@ -208,12 +208,21 @@ pub(crate) fn narrow(expr: &mut Expr) {
     }
 }
 
+/// Keeps a written integer from being [narrowed](narrow).
+pub(crate) fn keep_wide(expr: &mut Expr) {
+    match expr {
+        Expr::Nested(inner) | Expr::UnaryOp { expr: inner, .. } => keep_wide(inner),
+        Expr::Value(ast::ValueWithSpan { value: Value::Number(_, is_long), .. }) => *is_long = true,
+        _ => {}
+    }
+}
+
 /// The value of an integer that is written with any signs and parentheses.
-fn integer_in(expr: &Expr) -> Option<i64> {
+pub(crate) fn integer_in(expr: &Expr) -> Option<i64> {
     match expr {
         Expr::Nested(inner) | Expr::UnaryOp { op: UnaryOperator::Plus, expr: inner } => integer_in(inner),
         Expr::UnaryOp { op: UnaryOperator::Minus, expr } => integer_in(expr)?.checked_neg(),
-        _ if let Some(Value::Number(digits, _)) = literal(expr) => digits.parse().ok(),
+        _ if let Some(Value::Number(digits, false)) = literal(expr) => digits.parse().ok(),
         _ => None,
     }
 }
