@@ -1,5 +1,7 @@
 """What becomes of a commit in doubt (A)."""
 
+import subprocess
+
 from audit import attempt
 from harness import case, happens, until
 from network import Cluster, Session, one_way
@@ -19,3 +21,24 @@ def a_write_in_doubt_does_not_undo_writes_that_were_acknowledged_after_its_error
                 until(lambda: attempt(second, write(n)) == [])
         # TCP has backed off, and may take this long to send it again.
         assert not happens(lambda: attempt(second, "SELECT n FROM t") == [["1"]], 20), "the acknowledged row was replaced by the older one"
+
+
+@case
+def a_row_in_doubt_does_not_appear_after_a_delete_of_its_key():
+    """O-100. No log node can sync, so the insert is in the leader's log but undecided. Reads go on, and the delete finds nothing."""
+    with Cluster(queries=2) as cluster:
+        first, second = (Session(node.ip) for node in cluster.of("query"))
+        until(lambda: attempt(second, "CREATE TABLE IF NOT EXISTS t (k INT PRIMARY KEY)") == [])
+        until(lambda: attempt(first, "INSERT INTO t VALUES (0)") == [])
+        hang = ["strace", "-f", "-o", "/dev/null", "-e", "trace=fdatasync", "-e", "inject=fdatasync:delay_enter=600s"]
+        tracers = [subprocess.Popen([*hang, "-p", str(node.process.pid)], stderr=subprocess.PIPE) for node in cluster.of("log")]
+        try:
+            assert all(b"attached" in tracer.stderr.readline() for tracer in tracers)
+            answers = [attempt(first, "INSERT INTO t VALUES (1)"), attempt(second, "DELETE FROM t WHERE k = 1")]
+        finally:
+            for tracer in tracers:
+                tracer.kill()
+                tracer.wait()
+        until(lambda: attempt(first, "INSERT INTO t VALUES (2)") == [])
+        rows = attempt(first, "SELECT k FROM t WHERE k = 1")
+        assert (answers, rows) != (["40003", []], [["1"]]), "the row appeared after its delete was acknowledged"

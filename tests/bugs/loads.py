@@ -10,6 +10,7 @@ import time
 
 import duckdb
 import pyarrow as pa
+import pyarrow.parquet as pq
 
 from harness import Cluster, Postgres, case, outcome
 from storage import ALLOW, Bucket, SlowPuts, columns, impatient, parquet, within_memory
@@ -477,3 +478,74 @@ def a_header_matches_after_a_byte_order_mark():
     with Bucket() as bucket, Cluster(*ALLOW) as cluster:
         for texts in loaded_both_ways(cluster, bucket, "t", "csv", ["\ufeffv,n\r\na,1\r\n".encode()]):
             assert texts == ["a"], f"a spreadsheet's file gave {texts}"
+
+
+# O-101
+
+
+@case
+def an_export_keeps_the_padding_of_a_char():
+    """What it writes is loaded again as the same key."""
+    definition = "k CHAR(4) PRIMARY KEY, a CHAR(3)[], b BPCHAR"
+    with Bucket() as bucket, Cluster(*ALLOW) as cluster:
+        c = cluster.connect()
+        c.execute(f"CREATE TABLE t ({definition}); CREATE TABLE u ({definition})")
+        c.execute("INSERT INTO t VALUES ('', NULL, NULL), ('é', '{a,NULL}', 'b')")
+        c.execute("COPY (SELECT * FROM t ORDER BY k) TO 's3://data/out'")
+        (key,) = bucket.keys("out")
+        written = pq.read_table(pa.BufferReader(bucket.s3.get_object(Bucket="data", Key=key)["Body"].read())).to_pydict()
+        assert written == {"k": ["    ", "é   "], "a": [None, ["a  ", None]], "b": [None, "b"]}, written
+        c.execute("COPY u FROM 's3://data/out' (FORMAT parquet)")
+        rows = outcome(c, "SELECT k::text, a[1]::text FROM u WHERE k = 'é'")
+        assert rows == [("é", "a")], rows
+
+
+@case
+def a_name_that_cannot_be_listed_is_no_internal_error():
+    with Bucket() as bucket, Cluster(*ALLOW) as cluster:
+        c = cluster.connect()
+        c.execute("CREATE TABLE t (n INT)")
+        for n, name in enumerate(("a//b", "a/./b", "a\x01b")):
+            bucket.put(f"in{n}/{name}", b"1\n")
+            result = outcome(c, f"COPY t FROM 's3://data/in{n}'")
+            assert result == "22023", f"{name!r} gave {result}"
+
+
+@case
+def a_parquet_map_is_loaded_into_text_as_json():
+    body = parquet({"v": pa.array([[("a, b", "c")], None], pa.map_(pa.string(), pa.string()))})
+    with Bucket() as bucket, Cluster(*ALLOW) as cluster:
+        cluster.connect().execute("CREATE TABLE t (v TEXT); CREATE TABLE t_local (v TEXT)")
+        for texts in loaded_both_ways(cluster, bucket, "t", "parquet", [body]):
+            assert texts == ['{"a, b":"c"}'], texts
+
+
+@case
+def silt_load_makes_a_column_for_a_list_of_large_unsigned_integers():
+    body = parquet({"v": pa.array([[2**64 - 1, None]], pa.list_(pa.uint64()))})
+    with Bucket() as bucket, Cluster(*ALLOW) as cluster:
+        for texts in loaded_both_ways(cluster, bucket, "t", "parquet", [body]):
+            assert texts == ["{18446744073709551615,NULL}"], texts
+
+
+# O-102
+
+
+@case
+def a_uuid_and_json_inside_a_parquet_struct_keep_their_forms():
+    uuid = "00000000-0000-0000-0000-000000000001"
+    with tempfile.NamedTemporaryFile() as file:
+        query = f"SELECT 1 AS id, {{'u': '{uuid}'::UUID, 'j': '[1]'::JSON}} AS v"
+        duckdb.sql(f"COPY ({query}) TO '{file.name}' (FORMAT parquet, USE_TMP_FILE false)")
+        rows = loaded(file.read(), "id INT PRIMARY KEY, v JSONB", "SELECT v FROM t")
+    assert rows == [({"u": uuid, "j": [1]},)], rows
+
+
+@case
+def an_update_on_conflict_keeps_the_sign_of_its_key():
+    with Cluster() as cluster:
+        c = cluster.connect()
+        c.execute("CREATE TABLE t (k FLOAT8 PRIMARY KEY, n INT); INSERT INTO t VALUES ('-0', 1)")
+        c.execute("INSERT INTO t VALUES (0, 2) ON CONFLICT (k) DO UPDATE SET n = excluded.n")
+        rows = outcome(c, "SELECT k::text, n FROM t")
+        assert rows == [("-0", 2)], rows

@@ -217,6 +217,8 @@ fn failure(error: object_store::Error) -> AttemptFailure {
     let status = message.split_once("status code: ").and_then(|(_, rest)| rest.get(..3)?.parse::<u16>().ok());
     let refusal = |code, why: &str| AttemptFailure::Permanent(Error::invalid(code, why));
     match status {
+        // The library cannot list a folder in which a name has `//`, `/./` or a control character.
+        _ if matches!(error, object_store::Error::InvalidPath { .. }) => refusal(SqlState::INVALID_PARAMETER, &message),
         Some(401 | 403) => refusal(SqlState::NOT_ALLOWED, "the store refuses the node's credentials"),
         Some(404) => refusal(SqlState::UNDEFINED_FILE, "there is no such bucket"),
         Some(300..400) => refusal(SqlState::IO_ERROR, REDIRECTED),

@@ -25,7 +25,14 @@ pub type InferredColumns = Vec<(String, String)>;
 
 /// The SQL type that holds every value of an Arrow type.
 pub fn type_of(ty: &DataType) -> PgType {
-    if *ty == DataType::UInt64 { ColumnType::Numeric { precision: 20, scale: 0 }.into() } else { PgType::of(ty) }
+    let unsigned = ColumnType::Numeric { precision: 20, scale: 0 };
+    match ty {
+        DataType::UInt64 => unsigned.into(),
+        DataType::List(item) | DataType::LargeList(item) if *item.data_type() == DataType::UInt64 => {
+            unsigned.array().into()
+        }
+        _ => PgType::of(ty),
+    }
 }
 
 /// The columns of CSV or JSON, in the order in which the first file has them.

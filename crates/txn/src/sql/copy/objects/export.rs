@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::array::{ArrayRef, RecordBatch};
 use datafusion::arrow::datatypes::{Field, Schema as ArrowSchema, SchemaRef};
 use futures::TryStreamExt;
 use itertools::Itertools;
@@ -15,9 +15,10 @@ use parquet::basic::{Compression, ZstdLevel};
 use parquet::file::properties::WriterProperties;
 use silt_core::access::RoleId;
 use silt_core::error::SqlState;
-use silt_core::{Error, Result};
+use silt_core::{ColumnType, Error, Result};
 use silt_fold::load::TableLoader;
 use silt_query::{ResultColumn, RowStream};
+use silt_sql::functions::padded;
 use silt_sql::types::{self, BaseType, PgType, TimeZone};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
@@ -125,6 +126,16 @@ impl ObjectShape {
         Ok(Self { schema: Arc::new(ArrowSchema::new(fields.collect_vec())), types, zone: zone.clone() })
     }
 
+    fn exported(&self, values: &ArrayRef, ty: &PgType) -> Result<ArrayRef> {
+        let values = types::convert::cast(values, &ty.arrow(), &self.zone)?;
+        match ty.base {
+            BaseType::Column(ColumnType::BPCHAR) => Ok(values),
+            // A `CHAR(n)` is held without its padding.
+            BaseType::Column(ColumnType::Char { max_chars }) => padded(&values, max_chars as usize),
+            _ => Ok(values),
+        }
+    }
+
     fn encode(&self, batches: Vec<RecordBatch>) -> Result<Bytes> {
         let properties = WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default()));
         let properties = properties.set_max_row_group_row_count(Some(ROW_GROUP_ROWS)).build();
@@ -135,8 +146,7 @@ impl ObjectShape {
         let mut writer = writer.map_err(Error::unsupported)?;
         for batch in batches {
             let columns = batch.columns().iter().zip(&self.types);
-            let columns =
-                columns.map(|(values, ty)| types::convert::cast(values, &ty.arrow(), &self.zone)).try_collect()?;
+            let columns = columns.map(|(values, ty)| self.exported(values, ty)).try_collect()?;
             let batch = RecordBatch::try_new(self.schema.clone(), columns).map_err(Error::internal)?;
             writer.write(&batch).map_err(Error::unsupported)?;
         }

@@ -110,13 +110,15 @@ fn with_intervals_as_bytes(ty: &TypePtr) -> Result<TypePtr, ParquetError> {
 /// A file's column, in an Arrow type that says what it stands for in a column of the type `to`.
 pub fn parquet_values(field: &Field, values: &ArrayRef, to: ColumnType) -> Result<ArrayRef> {
     let is_json = matches!(to, ColumnType::Json | ColumnType::Jsonb);
+    // SQL has no spelling of a map, so its text is JSON.
+    let is_map = matches!(values.data_type(), DataType::Map(..));
     if is_interval(field) {
         return intervals(values);
     } else if leaves_of(field).into_iter().any(is_interval) {
         return Err(Error::unsupported("an interval inside a Parquet list, struct or map is not supported"));
     } else if field.metadata().contains_key(VARIANT_MARK) {
         return Err(Error::unsupported("a Parquet VARIANT is not supported; write it as JSON"));
-    } else if is_json && values.data_type().is_nested() {
+    } else if is_json && values.data_type().is_nested() || is_map && assign::is_text(to) {
         return nested_as_json(values);
     }
     let from = PgType::of(values.data_type());
