@@ -81,19 +81,23 @@ impl Replicas {
 
     /// Asks the replicas again and again until one round of asking ends. One replica may be silent while the other,
     /// which refused a moment ago, could answer by now. But silence may also mean a long apply, so earlier rounds are
-    /// not cancelled, and the wait between rounds doubles.
+    /// not cancelled, and the wait between rounds doubles. Each round begins with the next replica, since one whose disk
+    /// hangs still confirms that it is there.
     async fn ask_until_heard<Q: TabletRequest>(&self, members: &[&Member], request: &Ask<Q>) -> Vec<Result<Q::Answer>> {
         if Q::IS_LONG_RUNNING {
             return self.ask_with_hedging(members, request).await;
         }
         let times = if Q::LANE == Lane::Bulk { BULK_RETRY_FACTOR } else { 1 };
         let (mut rounds, mut wait) = (FuturesUnordered::new(), ASK_AGAIN_AFTER * times);
+        let mut members = members.to_vec();
         loop {
-            rounds.push(self.ask_with_hedging(members, request));
+            let order = members.clone();
+            rounds.push(async move { self.ask_with_hedging(&order, request).await });
             if let Ok(Some(answers)) = timeout(wait, rounds.next()).await {
                 return answers;
             }
             wait *= 2;
+            members.rotate_left(1);
         }
     }
 
