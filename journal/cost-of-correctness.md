@@ -28,6 +28,12 @@ These are the changes that should show:
 - **Spills** are hashed, and key indexes are read twice when they are opened.
 - **An idle cluster** sends the store [four small requests every two seconds](bugs/f-3-copy-on-the-same-bucket.md).
 
+Two later fixes were timed alone, on a busy machine, and cost much:
+
+- **A quotient of `NUMERIC`s that is compared, sorted or grouped** has [all of PostgreSQL's digits](bugs/d-85-rounded-numbers-decide.md). Over a million rows, `WHERE a / b > c` went from under 50 ms to about 1.4 s, and
+  `ORDER BY a / b` from 0.15 s to 4 s. Such a condition prunes nothing. Cast to `float8` for speed.
+- **A `CASE` with over four subqueries** [guards each of them](bugs/q-53-rarer-subqueries-unguarded.md). Eight over 20 million rows took 50 s, against 1.4 s.
+
 These came after `0696dfe`, and have not been timed:
 
 - **Sorts** that may spill are [Silt's own](bugs/o-31-wide-rows-do-not-spill.md), and hold their keys beside their rows. A query that meets wide rows starts again with shorter batches.
@@ -35,6 +41,8 @@ These came after `0696dfe`, and have not been timed:
 - **Texts and numbers.** `ILIKE` and comparisons of arrays copy their operands, `LIKE` on a `CHAR(n)` prunes nothing, and a regular expression over megabytes [can be tens of times slower](bugs/x-6-searches-and-planning.md).
   `a / b * c` is [computed in 256 bits](bugs/k-20-edges-of-types.md).
 - **A write to a table with a `version_column`** takes [two more round trips for each batch](bugs/k-23-ignored-upsert-is-returned.md), to count its rows.
+  A bulk load into one reads its rows again if a key is repeated.
+- **Each job, load and checkpoint** [looks for its new objects again](bugs/l-78-an-endpoint-that-moves.md), on two nodes. Once a minute, a node [sends a commit twice](bugs/a-60-a-write-in-doubt-commits-late.md).
 - **A delta node** of 1 GiB [builds three replies at once](bugs/f-39-replies-fill-a-delta-node.md), where it built sixteen. A look-up in [an old snapshot](bugs/f-40-one-old-snapshot-passes-the-memory.md) of a million rows took 46 ms, against 5.
 - **A node that writes** [lists the store's marks](bugs/k-30-leader-on-a-copy.md) every four seconds, and each job, checkpoint and load makes one more read.
 
@@ -51,6 +59,9 @@ These came after `0696dfe`, and have not been timed:
 - While both replicas of a tablet are away, [all writes count against their budgets](bugs/f-35-a-checkpoint-waits-for-minutes.md). [A small disk](bugs/f-41-every-replica-has-a-small-disk.md) lowers a delta node's budget.
 - A resend [cannot read](bugs/f-85-resend-after-views-trade-names.md) a table of its own beside one that has traded its name.
 - A node that takes none of a reply's bytes for six seconds [loses that connection](bugs/f-73-a-full-socket-is-never-closed.md).
+- No checkpoint finishes while the leader and the delta nodes [have different stores](bugs/l-78-an-endpoint-that-moves.md). A store that has a new address and lacks an object needs the operator's consent.
+- Writers [are slowed](bugs/a-36-a-chase-never-ends-under-a-flood.md) while a delta node's rebuild does not gain on them. The autoscaler [does not shrink](bugs/a-51-the-autoscaler-ignores-silent-nodes.md) while a running node is silent.
+- `40003` can come [up to five seconds later](bugs/a-60-a-write-in-doubt-commits-late.md). A `REPEATABLE READ` write [gets `40001`](bugs/w-92-repeatable-read-across-a-rewrite.md) if its table has been rewritten since its snapshot.
 - Spills and the disk cache leave the last gibibyte or tenth of a disk alone.
 
 ## Refusals and limits
@@ -65,6 +76,10 @@ These came after `0696dfe`, and have not been timed:
 - A cast or a quotient that [would be rounded on its way into a key](bugs/k-40-cast-makes-two-keys-one.md), and a new key such as `2.0` in [an old `JSONB` key](bugs/k-41-old-jsonb-key.md).
 - `ORDER BY` a whole row [inside a call or a window](bugs/o-61-null-fields-in-the-order-of-a-call.md), a binary array that does not start at 1, and a query that [sets the time zone and also uses it earlier](bugs/k-45-time-zone-from-set-config.md).
 - A Parquet file whose [pages do not fit in memory](bugs/o-63-large-pages-of-duckdb.md), which took a node past `--memory` before.
+- A column's name that [a subquery has twice](bugs/k-93-a-subquery-has-a-name-twice.md), a [window in a write](bugs/w-94-windows-and-only-in-writes.md), and `varchar(0)`, as in PostgreSQL.
+- A change of a table that would [change what a view means](bugs/w-91-rewrite-under-a-view.md), or that lies under [a view that cannot be planned](bugs/x-80-more-ways-to-take-over-a-name.md).
+- A cast to [a `NUMERIC` of over 38 digits](bugs/k-91-a-cast-to-a-wide-numeric.md) has 38, so `::numeric(65,30)` [can fail from 1e8](bugs/d-107-wide-cast-beside-a-column.md), in a stored view too.
+- Parquet's [`VARIANT`](bugs/o-88-three-small-faults-of-loads.md), and a new table's key that has [fractions of a microsecond](bugs/o-87-keys-with-nanoseconds.md).
 - Absurd sizes of keys, names, defaults and DDL, and on a node of 1 GiB a result row of over 64 MiB.
 
 Stored views now have PostgreSQL's meaning where Silt's was another. Of 218 views that a review wrote to try that, ten failed after the upgrade. All ten use rare forms.
@@ -75,4 +90,4 @@ Clients now get a `CHAR(n)` [with its padding](bugs/d-37-char-has-one-set-of-rul
 ## Formats
 
 The data and protocol versions are both 13, so old and new nodes cannot run together, and there is no way back to `d69194e` after an upgrade.
-[`version.rs`](../crates/core/src/version.rs) lists the new fields. The store has a new prefix, `line/`, and an export's objects have new names.
+[`version.rs`](../crates/core/src/version.rs) lists the new fields. The store has a new prefix, `line/`, and a new kind of object, [a bitmap's repair](bugs/a-38-restore-needs-a-replaced-bitmap.md), and an export's objects have new names.
