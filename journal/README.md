@@ -337,6 +337,8 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [S-89: Three rare forms fail (open)](bugs/s-89-rare-ranges-and-subqueries.md)
 - [S-90: Trailing spaces are lost or ignored in five rare places (open)](bugs/s-90-trailing-spaces-in-rare-places.md)
 - [S-91: Old views of three forms cannot be read](bugs/s-91-old-views-of-refused-forms.md)
+- [S-100: More rare forms fail, and three parameters are described as text (open)](bugs/s-100-more-rare-forms-that-fail.md)
+- [S-101: Three kinds of old view are still refused (open)](bugs/s-101-old-views-that-are-still-refused.md)
 - [W-1, L-1: Two copies of a migration empty a table](bugs/w-1-migration-empties-table.md)
 - [W-2: Rows are committed under another schema](bugs/w-2-rows-under-another-schema.md)
 - [W-3, A-5: A write with RETURNING commits, and then reports an error](bugs/w-3-error-after-commit.md)
@@ -414,6 +416,7 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [X-53, X-54: A parameter does not take the type of its place](bugs/x-53-parameters-take-the-wrong-type.md)
 - [X-70: A new column took over a name in another role's view](bugs/x-70-column-takes-over-a-name.md)
 - [X-80 to X-82: Other ways to take over a name in another role's view](bugs/x-80-more-ways-to-take-over-a-name.md)
+- [X-90: A column took over a name in a view that had yet to commit](bugs/x-90-a-blind-change-under-a-new-view.md)
 - [A forced shuffle is hedged, so a test waits for a retry that never comes](bugs/forced-shuffle-is-hedged.md)
 - [One call of a function goes on after its cancel (part of X-6)](bugs/long-calls-go-on-after-cancel.md)
 - [A nested-loop join counts its strings eight times](bugs/nested-loop-join-overcounts-strings.md)

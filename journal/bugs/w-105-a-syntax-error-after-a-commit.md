@@ -11,4 +11,4 @@ of them against the catalog. A mistake in one of those leaves the earlier `COMMI
 
 **Tests.** The cases of W-105. `a_string_of_statements_is_one_transaction` had expected the commit. Its string now fails on an unknown column, and it has a second one with the syntax error.
 
-**Cost.** The statements after a `COMMIT` are parsed twice, and a string of several statements is split twice.
+**Cost.** The statements after a `COMMIT` are parsed twice, and a string of several statements is split twice. Valid syntax that Silt answers with `42601` now stops the earlier `COMMIT` too.

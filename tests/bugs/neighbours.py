@@ -130,3 +130,63 @@ def old_views_of_forms_that_are_now_refused_stay_usable():
     with upgraded(Path(__file__).with_name("old-names.tar.gz")) as db:
         found = [outcome(db, f"SELECT * FROM {view}") for view in ("first_id", "in_rows", "beside_json")]
         assert found == [[(1,)], [(True,)], [(1,)]], f"they gave {found}"
+
+
+@sql_case
+def a_subquery_may_repeat_the_name_of_a_result():
+    """S-100."""
+    answers_alike(
+        "SELECT a FROM (SELECT *, t.x::int FROM t FULL JOIN t b USING (x) ORDER BY 1) s (a) ORDER BY 1",
+        "SELECT * FROM (SELECT DISTINCT 1 AS x, t.*, 2 AS x FROM t ORDER BY t.x) s ORDER BY 2",
+        "SELECT b FROM (SELECT x IN (SELECT x FROM t) AS k, x IN (SELECT x FROM t) AS k FROM t GROUP BY 1, 2) s (a, b)",
+    )
+
+
+@sql_case
+def a_union_of_three_sides_is_answered():
+    """S-100."""
+    answers_alike(
+        "WITH RECURSIVE w AS (SELECT 1 AS n UNION ALL SELECT 2::bigint UNION ALL SELECT n + 2 FROM w WHERE n < 4) SELECT n FROM w ORDER BY 1",
+        "SELECT 1, -x AS x FROM t UNION ALL SELECT DISTINCT coalesce(x, 0), sum(x) OVER () AS x FROM t GROUP BY id, x"
+        " UNION ALL SELECT DISTINCT sum(x) OVER (), x FROM t ORDER BY 1, 2",
+    )
+
+
+@sql_case
+def a_union_in_parentheses_with_a_limit_may_be_inserted():
+    """S-100."""
+    agree(*both(*TABLE), "INSERT INTO t ((SELECT 3, 1) UNION (SELECT 3, 1)) LIMIT 1")
+
+
+@sql_case
+def the_right_side_of_a_right_join_may_hold_a_function():
+    """S-100."""
+    answers_alike("SELECT count(*) FROM t u RIGHT JOIN (t CROSS JOIN generate_series(1, 2) g) j ON u.id = j.id")
+
+
+@sql_case
+def the_row_of_a_table_may_be_read_from_another_query():
+    """S-100."""
+    answers_alike(
+        "SELECT (r).x FROM (SELECT t AS r FROM t) s ORDER BY 1",
+        "SELECT (SELECT z::text WHERE EXISTS (SELECT 1 FROM t z)) FROM t z ORDER BY 1",
+    )
+
+
+@sql_case
+def a_parameter_is_described_with_the_type_of_its_peer():
+    """S-100."""
+    are_prepared_alike(
+        ("SELECT doc FROM d UNION SELECT $1", '{"a": 1}'),
+        ("SELECT id FROM d WHERE doc = ANY($1)", r'{"{\"a\": 1}"}'),
+        ("SELECT id FROM d WHERE id::char(3) = $1", "1"),
+    )
+
+
+@case
+def old_views_that_gave_doubtful_answers_can_be_read():
+    """S-101. Data version 11 made them. The page of the bug has their queries."""
+    with upgraded(Path(__file__).with_name("old-refused.tar.gz")) as db:
+        found = {view: outcome(db, f"SELECT * FROM {view}") for view in ("json_field", "absent_function", "ambiguous")}
+        assert "42P01" not in found.values()
+        assert all(isinstance(rows, list) for rows in found.values()), f"they gave {found}"

@@ -237,6 +237,23 @@ def a_view_that_is_made_meanwhile_stops_a_blind_replacement():
     assert found == ["40001", []], f"it gave {found}"
 
 
+#
+
+
+@case
+def a_blind_change_stops_a_view_that_has_yet_to_commit():
+    for middle, changes in [
+        ("SELECT * FROM w", [BREAK_W, "CREATE OR REPLACE VIEW w AS SELECT 1.5 AS x, true AS ok"]),
+        ('SELECT * FROM t AS "as altered", w', [BREAK_W, ADD_OK, MEND_W]),
+    ]:
+        admin, client = owner_under_a_view("ok", setup=f"CREATE VIEW middle AS {middle}")
+        admin.execute("BEGIN; CREATE OR REPLACE VIEW v AS SELECT secret FROM secrets WHERE EXISTS (SELECT 1 FROM middle WHERE ok)")
+        for change in changes:
+            client.execute(change)
+        found = [outcome(admin, "COMMIT"), outcome(client, "SELECT * FROM v")]
+        assert found == ["40001", []], f"over {middle}, it gave {found}"
+
+
 # W-105
 
 

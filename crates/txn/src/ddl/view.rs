@@ -70,6 +70,10 @@ pub(super) async fn create_view(
     }
     let notice = (reads_temporary && !create.temporary).then(|| format!("view \"{name}\" will be a temporary view"));
     let view = stored::view(query, described.relations)?;
+    // Until it commits, this view does not keep another role from a blind change, at whatever depth under it.
+    let mut under = workspace.relations_behind(&written, &catalog);
+    under.retain(|(used, _)| catalog.access.relation(used).owner != workspace.role());
+    workspace.rely_on(under.iter().map(|(used, _)| Premise::definition(&catalog, used)));
     let ddl = Ddl::CreateView { name: name.clone(), view, or_replace: create.or_replace };
     match kept.filter(|&kept| kept < columns.len()) {
         Some(kept) => {

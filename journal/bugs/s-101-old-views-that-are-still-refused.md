@@ -1,0 +1,15 @@
+# S-101: Three kinds of old view are still refused (open)
+
+**How it showed.** These are what [S-91](s-91-old-views-of-refused-forms.md) left. `d69194e` made and read them, and they now give `0A000`, `0A000` and `42702`:
+
+```sql
+CREATE VIEW json_field (n) AS SELECT (r).f2::text FROM (SELECT ROW(id, '[]'::json) AS r FROM a) s;
+CREATE VIEW absent_function (n) AS SELECT '1178'::regproc::text;
+CREATE VIEW ambiguous (n) AS SELECT (SELECT id FROM a, (SELECT 2 AS id) b) FROM a z;
+```
+
+**Cause.** The refusals that keep these forms from giving a wrong type, text or column apply to stored views too. PostgreSQL refuses the third as well.
+
+**What was tried.** Nothing: lifting the refusals would bring the wrong answers back. The view that S-91 saw take another column was not kept, and 60 more with a repeated name read as before.
+
+**Test.** The case of S-101, on a cluster that `d69194e` left. It is expected to fail.
