@@ -204,6 +204,9 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [K-96: A cross join of three small series runs out of memory](bugs/k-96-small-batches-of-a-cross-join.md)
 - [K-97: More rare syntax fails (open)](bugs/k-97-more-rare-syntax.md)
 - [K-98: A few rare results have another type or name, and a few bad arguments are accepted](bugs/k-98-more-rare-values.md)
+- [K-120: A long name is not found in a catalog after a cast](bugs/k-120-long-name-is-not-found.md)
+- [K-121: A stored view with `lag` of a text and a number fails](bugs/k-121-old-view-with-lag-fails.md)
+- [K-122: An old default with `float(64)` refuses every insert](bugs/k-122-old-default-refuses-writes.md)
 - [L-2: One commit of many upserts stops the log for a minute](bugs/l-2-many-read-sets-stall-the-log.md)
 - [L-3, D-3, A-8: A node with the wrong store joins, and takes rows with it](bugs/l-3-wrong-store.md)
 - [L-4, A-3: A log that has gone back starts without a word](bugs/l-4-log-goes-back.md)

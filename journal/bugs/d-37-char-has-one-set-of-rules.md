@@ -26,3 +26,4 @@ functions that go by keys, and grouping sets show the value of one of a group's 
 
 **What is left** of K-55. A [key column](k-75-bpchar-column-lost-its-spaces.md), a recursive `UNION`, DataFusion's own sorted `array_agg(DISTINCT …)` and a row that is compared all go by their bytes, and have no
 room for a value beside its key. To compare padded rows by keys, their layout would have to be followed through every function. Wherever it was lost a comparison would be wrong, which is worse than lost padding, so that was not built.
+`json_agg(DISTINCT …)` has the opposite fault: it keeps two rows that differ only in the padding of a `BPCHAR`.

@@ -14,6 +14,7 @@ change is still sent, and nothing joins the read set. If no answer comes in two 
 
 A bulk load counted every row that it read. If its files have fewer rows than that, some key repeats, and its node now reads each tablet's shuffled rows again, in the order of the input. So it has the count
 of any other `COPY`, and the same notice if memory or time is short. That costs one more read of all the rows on one node, only with a `version_column` and a repeated key.
+A load of 400,000 rows took 2.4 seconds and not 1. More query nodes do not shorten that read.
 
 **Still open.** Two counts can be too high. Neither can be true unless blind writes fail more often.
 

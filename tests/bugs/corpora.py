@@ -1,5 +1,6 @@
 """What a second run of other projects' test files showed (K-90 to K-98)."""
 
+from harness import outcome
 from known import agree, both, sql_case
 
 TABLES = (
@@ -170,3 +171,36 @@ def rare_arguments_that_postgresql_refuses_are_refused():
     silt, postgres = both(*TABLES)
     queries = ["SELECT ''::varchar(0)", "SELECT 1::float(0)", "SELECT lead('a', 1, 2) OVER ()"]
     agree(silt, postgres, *queries)
+
+
+@sql_case
+def a_long_name_is_found_in_a_catalog_after_a_cast():
+    """K-120."""
+    name = "x" * 70
+    answers_alike(
+        f"WITH p AS (SELECT '{name}'::name AS n) SELECT count(*) FROM pg_class, p WHERE relname = n",
+        f"SELECT count(*) FROM pg_class JOIN unnest(ARRAY['{name}']::name[]) v (n) ON relname = n",
+        f"SELECT count(*) FROM information_schema.tables WHERE table_name IN (SELECT '{name}'::name)",
+        f"SELECT to_regclass('{name}'::name::text) IS NULL",
+        f"SELECT has_table_privilege('{name}'::name::text, 'SELECT')",
+        set_up=[f"CREATE TABLE {name} (a INT)"],
+    )
+    silt, _ = both()
+    found = outcome(silt, f"SELECT count(*) FROM silt.tables WHERE name = '{name}'::name")
+    assert found == [(1,)], f"silt.tables gave {found}"
+
+
+@sql_case
+def a_catalogs_names_keep_their_casts_and_privileges():
+    """K-120."""
+    columns_alike("SELECT relname::varchar FROM pg_class WHERE relname = 't'", "SELECT has_type_privilege('timetz', 'USAGE')")
+
+
+@sql_case
+def only_a_quoted_value_of_lag_takes_the_type_of_its_default():
+    """K-121. PostgreSQL refuses the view, but earlier versions have stored such ones."""
+    silt, postgres = both(*TABLES)
+    silt.execute("CREATE VIEW v AS SELECT lag('a' || id, 1, 0) OVER (ORDER BY id) AS x FROM t")
+    found = outcome(silt, "SELECT x FROM v ORDER BY x")
+    assert found == [("0",), ("a1",), ("a2",)], f"the view gave {found}"
+    agree(silt, postgres, "SELECT lead('1.25', 0, 2.5) OVER ()", "SELECT lag('7', 1, b) OVER (ORDER BY id) + 1 FROM t ORDER BY id")

@@ -585,6 +585,15 @@ def a_char_keeps_its_padding_in_a_row_and_in_a_choice_by_order():
 
 
 @sql_case
+def rows_that_differ_in_padding_are_one_distinct_value_of_json():
+    """K-55."""
+    agree(
+        *both("CREATE TABLE t (b BPCHAR)", "INSERT INTO t VALUES ('a'), ('a ')"),
+        "SELECT json_array_length(json_agg(DISTINCT r)) FROM (SELECT b FROM t) r",
+    )
+
+
+@sql_case
 def a_bpchar_keeps_its_padding_where_its_bytes_are_compared():
     """K-55."""
     agree(

@@ -33,7 +33,7 @@ pub(crate) use self::aliases::map_items;
 pub(crate) use self::catalogs::{SystemRelation, TABLE_OID_COLUMN, catalog};
 pub(crate) use self::functions::{function, looks_up_names};
 use self::names::{ListedRelation, NameContext};
-pub(crate) use self::tables::{shows_the_present, table};
+pub(crate) use self::tables::{is_system_scan, shows_the_present, table};
 pub(crate) use self::types::{OID_ALIASES, SystemType};
 pub(crate) use self::view_columns::ViewColumns;
 use crate::activity::RunningQuery;

@@ -9,7 +9,8 @@ use datafusion::arrow::array::{
 use datafusion::arrow::datatypes::{DataType, Field, Schema as ArrowSchema, SchemaRef};
 use datafusion::catalog::{MemTable, Session, TableProvider};
 use datafusion::common::Result as DataFusionResult;
-use datafusion::logical_expr::{BinaryExpr, Expr, Operator, TableProviderFilterPushDown, TableType};
+use datafusion::datasource::source_as_provider;
+use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
@@ -128,6 +129,11 @@ fn functions() -> Vec<SystemRow> {
         rows.extend(list.type_names.iter().map(|&name| row![list.family, "type", name, NONE, NONE, NONE]));
     }
     rows
+}
+
+/// Whether it reads a table of the schema `silt`.
+pub(crate) fn is_system_scan(node: &LogicalPlan) -> bool {
+    matches!(node, LogicalPlan::TableScan(scan) if source_as_provider(&scan.source).is_ok_and(|it| it.is::<SystemTable>()))
 }
 
 struct SystemTable {

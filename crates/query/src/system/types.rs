@@ -134,7 +134,8 @@ pub(super) fn formatted(oid: i64, modifier: Option<i64>) -> Option<String> {
 pub(super) fn is_built_in(name: &str) -> bool {
     let is_it =
         |line: &str| line.splitn(3, ' ').nth(2).is_some_and(|it| it.eq_ignore_ascii_case(name.trim_end_matches("[]")));
-    oid_of_name(name).is_some() || include_str!("absent_types.txt").lines().any(is_it)
+    let is_short = ["timetz", "varbit"].iter().any(|it| it.eq_ignore_ascii_case(name.trim_end_matches("[]")));
+    is_short || oid_of_name(name).is_some() || include_str!("absent_types.txt").lines().any(is_it)
 }
 
 /// [`formatted`], for a type that only PostgreSQL has.
@@ -217,6 +218,10 @@ impl SystemType {
             "int2vector" | "oidvector" => Some(Self::Vector),
             _ => OID_ALIASES.into_iter().find(|alias| *alias == name).map(Self::OidAlias),
         }
+    }
+
+    pub fn is_mark(expr: &Expr) -> bool {
+        matches!(expr, Expr::ScalarFunction(call) if call.func == *MARK)
     }
 
     pub(super) fn mark(self, value: Expr) -> Expr {

@@ -10,7 +10,7 @@ use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result};
 
 /// PostgreSQL's own limit.
-const MAX_VARCHAR: u64 = 10 << 20;
+pub const MAX_VARCHAR: u64 = 10 << 20;
 /// The most that a value of the type `name` holds.
 pub const MAX_NAME_BYTES: usize = 63;
 /// Any `BIGINT` fits, and so does a quotient, which has 16 places.

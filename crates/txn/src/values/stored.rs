@@ -9,10 +9,12 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{self, Expr, SelectItem, SetExpr, Statement, TableFactor};
 use silt_core::catalog::View;
+use silt_core::error::SqlState;
 use silt_core::names::WrittenName;
 use silt_core::{ColumnDefault, Error, RelationName, Result};
 use silt_sql::print::print;
-use silt_sql::walk::walk;
+use silt_sql::types::declared::MAX_VARCHAR;
+use silt_sql::walk::{walk, walk_expressions_mut};
 
 pub(crate) fn view(query: ast::Query, bound_names: BTreeMap<WrittenName, RelationName>) -> Result<View> {
     Ok(View::new(print(query, query_in)?, bound_names))
@@ -23,6 +25,9 @@ pub(crate) fn query_of(view: &View) -> Result<ast::Query> {
 }
 
 pub(crate) fn default(expr: Expr) -> Result<ColumnDefault> {
+    if without_refused_sizes(expr.clone())? != expr {
+        return Err(Error::invalid(SqlState::INVALID_PARAMETER, "a cast in the default has a bad length or precision"));
+    }
     print(expr, expression_in).map(ColumnDefault::Expression)
 }
 
@@ -45,7 +50,40 @@ pub(crate) fn expression(sql: &str) -> Result<Expr> {
         let refusal = Error::unsupported("a default that reads a table is not supported");
         return Err(refusal.with_hint("Give the column a value, or change its default."));
     }
-    Ok(expr)
+    without_refused_sizes(expr)
+}
+
+fn without_refused_sizes(mut expr: Expr) -> Result<Expr> {
+    let respell = |part: &mut Expr| respell_refused_size(part).map_or_else(ControlFlow::Break, ControlFlow::Continue);
+    let failure = walk_expressions_mut(&mut expr, respell).break_value();
+    failure.map_or(Ok(expr), Err)
+}
+
+/// An old default may have a cast to a size that is now refused. This says the same in another way.
+fn respell_refused_size(expr: &mut Expr) -> Result<()> {
+    use ast::DataType::{CharacterVarying, DoublePrecision, Float, Real, Varchar};
+    let Expr::Cast { expr: value, data_type, .. } = expr else { return Ok(()) };
+    match data_type {
+        Float(ast::ExactNumberInfo::Precision(0)) => *data_type = Real,
+        Float(ast::ExactNumberInfo::Precision(54..)) => *data_type = DoublePrecision,
+        Varchar(Some(ast::CharacterLength::IntegerLength { length, .. }))
+        | CharacterVarying(Some(ast::CharacterLength::IntegerLength { length, .. })) => match *length {
+            0 => {
+                let mut emptied = expression_in("left(CAST(x AS TEXT), 0)")?;
+                let _ = walk_expressions_mut(&mut emptied, |part| {
+                    if matches!(part, Expr::Identifier(_)) {
+                        std::mem::swap(part, &mut **value);
+                    }
+                    ControlFlow::<()>::Continue(())
+                });
+                (**value, *data_type) = (emptied, Varchar(None));
+            }
+            length if length > MAX_VARCHAR => *data_type = Varchar(None),
+            _ => {}
+        },
+        _ => {}
+    }
+    Ok(())
 }
 
 fn expression_in(sql: &str) -> Result<Expr> {
@@ -128,6 +166,18 @@ mod tests {
         expression("X'41'").unwrap();
         let Expr::BinaryOp { op, .. } = expression("a ~ '^' || b").unwrap() else { panic!() };
         assert_eq!(op, ast::BinaryOperator::PGRegexMatch);
+    }
+
+    #[test]
+    fn an_old_default_has_no_size_that_is_refused() {
+        for (old, read) in [
+            ("1::float(0) + 2::float(64) + 3::float(53)", "1::real + 2::double precision + 3::float(53)"),
+            ("a::varchar(20000000) || b::varchar(1)", "a::varchar || b::varchar(1)"),
+            ("CAST(lower(a) AS varchar(0))", "CAST(left(CAST(lower(a) AS TEXT), 0) AS varchar)"),
+        ] {
+            assert_eq!(expression(old).unwrap(), expression_in(read).unwrap());
+            assert!(default(expression_in(old).unwrap()).is_err());
+        }
     }
 
     /// The refusal must not meet ordinary SQL, whatever the parser learns to read.

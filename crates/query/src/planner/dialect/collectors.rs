@@ -15,10 +15,11 @@ use datafusion::sql::sqlparser::ast::{
 };
 use silt_sql::functions::aggregates::collected::{JOINED, TOTAL_IN_ORDER};
 use silt_sql::functions::records::RECORD;
-use silt_sql::walk::walk_expressions_mut;
+use silt_sql::walk::{walk_expressions, walk_expressions_mut};
 
 use crate::planner::tree::syntax::{
-    arguments, binary, call, derived, last_name, literal, narrow, quoted, select_from, string,
+    arguments, binary, call, case_when, derived, last_name, literal, narrow, quoted, select_from, string, string_in,
+    take,
 };
 
 pub(crate) fn respell(function: &mut Function) -> Option<Expr> {
@@ -67,7 +68,7 @@ pub(crate) fn drop_constant_keys(function: &mut Function) {
 }
 
 /// Makes an `INT` of each small integer whose type an aggregate or a window function would give to its result. A view is
-/// stored with these casts, so that one from before them keeps its types.
+/// stored with these casts, so that one from before them keeps its types. So it is with [`type_by_default`].
 pub fn narrow_aggregated(query: &mut Query) {
     const KEEP_THE_TYPE: [&str; 9] =
         ["min", "max", "array_agg", "bit_and", "bit_or", "bit_xor", "first_value", "last_value", "nth_value"];
@@ -76,6 +77,8 @@ pub fn narrow_aggregated(query: &mut Query) {
         let name = last_name(&function.name);
         if ["mode", "percentile_disc"].contains(&&*name) {
             function.within_group.iter_mut().for_each(|key| narrow(&mut key.expr));
+        } else if ["lag", "lead"].contains(&&*name) {
+            type_by_default(function);
         } else if KEEP_THE_TYPE.contains(&&*name) {
             arguments(function).take(1).for_each(narrow);
             // With `DISTINCT`, a key must stay like its argument.
@@ -88,6 +91,25 @@ pub fn narrow_aggregated(query: &mut Query) {
         }
         ControlFlow::Continue(())
     });
+}
+
+/// Gives the quoted value of `lag` or `lead` the type of its default, as `CASE WHEN false THEN default ELSE value END`.
+fn type_by_default(function: &mut Function) {
+    let mut given = arguments(function);
+    let (Some(value), Some(default)) = (given.next(), given.nth(1)) else { return };
+    // A call within the default would be copied again at each level.
+    let has_window = walk_expressions(&*default, |expr| match expr {
+        Expr::Function(inner) if ["lag", "lead"].contains(&&*last_name(&inner.name)) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    });
+    let is_untyped = string_in(default).is_some() || literal(default) == Some(&Value::Null);
+    if string_in(value).is_some() && !is_untyped && has_window.is_continue() {
+        let mut typed = case_when(Expr::value(Value::Boolean(false)), default.clone());
+        if let Expr::Case { else_result, .. } = &mut typed {
+            *else_result = Some(Box::new(take(value)));
+        }
+        *value = typed;
+    }
 }
 
 /// `ARRAY(query)`, as a subquery that aggregates the query's rows. `workarounds/ordering.rs` keeps their order.

@@ -7,14 +7,14 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, AsArray};
 use datafusion::arrow::datatypes::{DataType, Int32Type};
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, ScalarUDF, cast, lit};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, ScalarUDF, cast, lit};
 use silt_sql::functions::lists::{Kind, LISTS};
 use silt_sql::functions::{Function, LazyUdf, Nulls};
 use silt_sql::types::PgType;
 
-use crate::system::{SystemType, map_items};
+use crate::system::{SystemType, is_system_scan, looks_up_names, map_items};
 
 /// Gives the function `oid_name`, which reads the query's catalog.
 pub(crate) type OidNames<'a> = &'a dyn Fn() -> Arc<ScalarUDF>;
@@ -39,6 +39,32 @@ const PRINTERS: [&str; 16] = [
     "to_jsonb",
 ];
 
+/// Whether a plan reads a catalog, or calls a function that looks a name up.
+pub(super) fn asks_catalog(plan: &LogicalPlan) -> Result<bool> {
+    use TreeNodeRecursion::{Continue, Stop};
+    let asks = |expr: &Expr| {
+        let Expr::ScalarFunction(call) = expr else { return Ok(false) };
+        let name = call.name().trim_start_matches("to_");
+        let finds_oid = matches!(SystemType::named(name), Some(SystemType::OidAlias(_)));
+        Ok(finds_oid || SystemType::is_mark(expr) || looks_up_names(call.name()))
+    };
+    let walked = plan.apply_with_subqueries(|node| {
+        if is_system_scan(node) {
+            return Ok(Stop);
+        }
+        node.apply_expressions(|root| Ok(if root.exists(asks)? { Stop } else { Continue }))
+    })?;
+    Ok(walked == Stop)
+}
+
+/// Silt's names may be longer than a `name`, so a cast to that type cuts nothing in a plan that [asks a catalog](asks_catalog).
+pub(super) fn uncut(expr: Expr, asks_catalog: bool) -> Expr {
+    match expr {
+        Expr::ScalarFunction(mut call) if asks_catalog && call.name() == "cut_name" => call.args.swap_remove(0),
+        other => other,
+    }
+}
+
 /// Adjusts an expression to the types of its children, and returns its own.
 pub(super) fn apply(
     expr: &mut Expr,
@@ -56,16 +82,6 @@ pub(super) fn apply(
     if types.iter().all(Option::is_none) {
         return Ok(None);
     }
-    // Silt's names may be longer than a `name`, so one that comes from a catalog, or is sought in one, is not cut.
-    if types.contains(&Some(Name)) {
-        let uncut = |operand| match operand {
-            Expr::ScalarFunction(mut call) if call.name() == "cut_name" => {
-                Ok(Transformed::yes(call.args.swap_remove(0)))
-            }
-            other => Ok(Transformed::no(other)),
-        };
-        *expr = std::mem::take(expr).transform_up(uncut)?.data;
-    }
     let first = types[0];
     let is_zero_based = matches!(first, Some(Vector | ZeroBased));
     let of_items = first.filter(|_| !is_zero_based);
@@ -79,7 +95,6 @@ pub(super) fn apply(
                 *cast.expr = listed_call("byte_code", vec![std::mem::take(&mut cast.expr)]);
                 None
             }
-            to if to.is_string() && first == Some(Name) => first,
             to if to.is_string() || to.is_nested() => {
                 print(&mut cast.expr, first);
                 None

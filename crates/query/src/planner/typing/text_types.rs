@@ -10,8 +10,7 @@
 //! direction, a quoted literal that meets JSON is checked and, for `JSONB`, put into normal form. Wherever values of
 //! `JSONB` are compared, sorted or grouped, their [keys](super::keys) take their place.
 //!
-//! The same walk carries the types that only the catalogs have, whose rules are in [`system_types`], and
-//! `CHAR(n)` and `VARCHAR`, whose rules are in [`padding`].
+//! The same walk carries the types that only the catalogs have, whose rules are in [`system_types`], and the strings of [`padding`].
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -91,6 +90,7 @@ pub(crate) fn resolve(plan: LogicalPlan, oid_names: OidNames<'_>) -> Result<(Log
         work_tables: HashMap::new(),
         row_layouts: RowLayouts::default(),
         pads_all_rows: padding::only_prints_rows(&plan)?,
+        asks_catalog: system_types::asks_catalog(&plan)?,
         json_fields: HashSet::new(),
         oid_names,
     };
@@ -118,6 +118,7 @@ struct Resolver<'a> {
     work_tables: HashMap<String, Vec<TextType>>,
     row_layouts: RowLayouts,
     pads_all_rows: bool,
+    asks_catalog: bool,
     /// A row value does not say which of its fields are `JSON`. These names, such as `f1`, are so in some row of the query.
     json_fields: HashSet<String>,
 }
@@ -132,11 +133,10 @@ impl Resolver<'_> {
             let types = self.of_table(own_rows);
             return Ok((node, types));
         }
-        let outer_scopes = self.scopes.len();
+        let (outer_scopes, mut inputs) = (self.scopes.len(), Vec::new());
         let recursive_name =
             if let LogicalPlan::RecursiveQuery(query) = &node { Some(query.name.clone()) } else { None };
         let is_join = matches!(node, LogicalPlan::Join(_));
-        let mut inputs = Vec::new();
         let mut node = node.map_children(|input| {
             let (input, types) = self.plan(input)?;
             if let Some(name) = &recursive_name {
@@ -254,7 +254,7 @@ impl Resolver<'_> {
     }
 
     fn expr(&mut self, expr: Expr, is_printed: bool, schema: &DFSchema) -> Result<(Expr, TextType)> {
-        let mut types = Vec::new();
+        let (expr, mut types) = (system_types::uncut(expr, self.asks_catalog), Vec::new());
         let prints_rows = padding::prints_rows(&expr, is_printed);
         let resolved = expr.map_children(|operand| {
             let (operand, ty) = self.expr(operand, prints_rows, schema)?;

@@ -60,7 +60,6 @@ impl Offset {
 fn common_type(value: &DataType, default: &DataType) -> Option<DataType> {
     match (value, default) {
         (DataType::Null, other) | (other, DataType::Utf8) => Some(other.clone()),
-        (DataType::Utf8, other) if !other.is_null() && !other.is_string() => Some(other.clone()),
         (float, exact) | (exact, float) if float.is_floating() && exact.is_decimal() => Some(float.clone()),
         _ => type_union_coercion(value, default),
     }
