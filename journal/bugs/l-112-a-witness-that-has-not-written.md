@@ -11,4 +11,4 @@ and afterwards every node refused the original as an old copy.
 
 **Cost.** A new field in the reply to `fold.look_for`. If all such delta nodes come to have a copy, the leader now warns and waits, as it does for those that have written. They used to stop.
 
-**What is left.** A leader that has moved still goes on while every delta node is down or silent, or has restarted since the move. That is [L-113](l-113-a-move-with-no-witness.md).
+**What was left.** A leader that had moved still went on while every delta node was down or silent, or had restarted since the move. That was [L-113](l-113-a-move-with-no-witness.md).

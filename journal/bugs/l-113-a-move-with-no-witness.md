@@ -1,16 +1,20 @@
-# L-113: A node whose endpoint moves while its witnesses are silent goes on with the copy (open)
+# L-113: A leader whose endpoint moves while its witnesses are silent leaves the original behind
 
-**How it showed.** An independent review of [L-78](l-78-an-endpoint-that-moves.md) killed the delta nodes, and switched the log nodes' endpoint to a fresh copy. The leader made its marks there. When all were given the original again, they refused it as an old copy.
+**How it showed.** An independent review of [L-78](l-78-an-endpoint-that-moves.md) killed the delta nodes, and switched the log nodes' endpoint to a fresh copy. The leader made its marks there. When all were given the original again,
+they refused it as an old copy, for good. An independent audit met the same at random, as A-61.
 
-**Cause.** A witness that is down, fails, or is silent for a few seconds counts as agreeing.
+**Cause.** A witness that was down, failed, or was silent for a few seconds counted as agreeing.
 
-**What is at stake.** By reading, no row is dropped for it. A checkpoint still ends only if the leader's own store has every new file and pack, so that store is whole, though the manifest may be there alone. In the other
-direction, a job's output can be only in its runner's copy. The table then fails with `XX001`, and the log is not truncated, until those objects have been copied.
+**Fix.** Marks still go on, but those that follow a mark which no delta node has seen are counted in the catalog, and no store is an old copy for lacking them. The count goes back to zero once a delta node sees the last mark, and
+falls when one reports its store's last mark for a checkpoint. A checkpoint ends only once a delta node has seen its manifest, so the original lacks nothing but marks. Back on the original, the leader puts its last mark there and goes on.
 
-**Considered, but not built.**
+A new leader whose store has another address than the last mark, and is whole, needs no witness. That is the operator's move, which must [shut out nodes that slept through it](k-30-leader-on-a-copy.md).
 
-- A checkpoint could demand that some delta node has seen its manifest. That keeps the manifest in the original, but not the marks, so the case would still fail. It would need a longer wait for a slow link, and witnesses in the simulation, which has none.
-- A mark could demand the same. Then the line would stand still while the delta nodes are away, and could not show that the log has gone back over those writes.
-- The other log nodes could be witnesses too. That helps only if they have not moved with the leader.
+**What was rejected.** To make no mark until the last has been seen. The line would then stand still while the delta nodes are away, and could not show that the log had gone back over those writes.
 
-**Test.** The case of L-113, which is expected to fail.
+**What is left.** Log nodes that spell the store's address differently make a change of leader look like such a move. If one comes during a visit to a copy with no witness, the original is still refused, until its `line/` is removed. No row is lost by that.
+
+**Tests.** The cases of L-113. The simulation's nodes now answer as witnesses.
+
+**Cost.** No checkpoint ends while no delta node can read the store, even if only the catalog has changed. A copy that was made after the last witnessed mark is not yet called old. The catalog has a new field and the log two new commands,
+in data version 13, and a witness's answer has a new field.

@@ -25,12 +25,11 @@ A copy with no marks at all likewise looks just as the operator's consent does.
 **What was rejected.**
 
 - To stop a leader whose marks are not seen. It may be the delta nodes that have moved, and the log nodes would then stop one after another.
-- To wait for a witness that is silent. One broken link would stop all folds. So a node that moves while its witnesses are silent can still put a step in the copy alone. The next checkpoint does not pass a file that the leader lacks, but a
-  manifest that no delta node could look for is only in the leader's store, and must be copied if the cluster is then given the other. That is open as [L-113](l-113-a-move-with-no-witness.md).
+- At first, to wait for a witness that is silent. That left [L-113](l-113-a-move-with-no-witness.md) and [L-120](l-120-a-runner-with-no-witness.md).
 - To undo a swap whose output has gone. The log still has those rows, but the delta would have to replay it under a different history.
 
 **Tests.** The cases of L-78.
 
 **Cost.** A job or bulk load takes two more small reads for each object, and about five more requests. It waits up to two seconds for a leader that cannot say. A checkpoint reads its manifest back, and a byte of each new object. Each mark and checkpoint takes four
-requests on each delta node, and waits up to four seconds if all are silent. While the leader and the delta nodes have different stores, or an object that is newer than the last checkpoint is lost, no checkpoint finishes, so the log grows until the operator
-mends that or drops the table. A store that has lost an object and also has a new address needs [the operator's consent](../../docs/deploy.md#a-log-that-does-not-match-its-bucket). The stored mark has a new field, in data version 13, and the message that looks for a probe takes a list.
+requests on each delta node, and waits up to four seconds if all are silent. While the leader and the delta nodes have different stores, no checkpoint finishes, so the log grows until the operator
+mends that. A lost file did the same, which was [L-121](l-121-a-lost-file-stops-all-checkpoints.md). A store that has lost an object and also has a new address needs [the operator's consent](../../docs/deploy.md#a-log-that-does-not-match-its-bucket). The stored mark has a new field, in data version 13, and the message that looks for a probe takes a list.

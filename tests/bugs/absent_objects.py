@@ -1,5 +1,6 @@
 """A store that lacks objects which it, or its original, has acknowledged (L)."""
 
+import base64
 import contextlib
 import glob
 import itertools
@@ -14,9 +15,9 @@ from stores import StoreProxy, attempt, check_whole, cluster_that_has_folded, la
 
 
 @contextlib.contextmanager
-def table_in_a_store_with_a_hook():
+def table_in_a_store_with_a_hook(*more_options):
     options = ["--query-nodes=1", "--store=s3://silt/own", "--allow-location=s3://silt/input", "--set", disks.HURRIED]
-    with disks.Store() as store, disks.cluster(*options) as cluster:
+    with disks.Store() as store, disks.cluster(*options, *more_options) as cluster:
         db = cluster.connect()
         db.execute("CREATE TABLE t (id INT PRIMARY KEY)")
         yield store, cluster, db
@@ -176,10 +177,10 @@ def a_leader_that_moves_does_not_leave_behind_delta_nodes_that_have_yet_to_write
         check_back_on_the_original(cluster)
 
 
-@case
-def a_leader_that_moves_while_the_delta_nodes_are_down_does_not_leave_the_original_behind():
-    """L-113."""
-    with network.Cluster(queries=1, settings=["fold.checkpoint_interval=1h"]) as cluster:
+@contextlib.contextmanager
+def leader_on_a_copy_while_the_delta_nodes_are_down(checkpoint_interval):
+    """Gives the cluster, its proxy, and a function that says whether the copy gets some marks ahead of the original."""
+    with network.Cluster(queries=1, settings=[f"fold.checkpoint_interval={checkpoint_interval}"]) as cluster:
         proxy, numbers = StoreProxy(cluster, *cluster.of("log")), itertools.count()
         until(lambda: attempt(cluster, "CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 1000)") == [])
         until(lambda: attempt(cluster, "CHECKPOINT") == [])
@@ -189,19 +190,78 @@ def a_leader_that_moves_while_the_delta_nodes_are_down_does_not_leave_the_origin
         proxy.target = copy.ip
         in_copy = network.boto3.client("s3", "us-east-1", endpoint_url=f"http://{copy.ip}:9000", aws_access_key_id="silt", aws_secret_access_key="silt")
 
-        def is_far_ahead():
+        def is_ahead(marks):
             attempt(cluster, f"CREATE ROLE r{next(numbers)}")
             newest = in_copy.list_objects_v2(Bucket="silt", Prefix="line/")["Contents"][-1]["Key"]
-            return int(newest.split("/")[-1][:16]) > last_mark(cluster) + 2
+            return int(newest.split("/")[-1][:16]) > last_mark(cluster) + marks
 
-        happens(is_far_ahead, 60)
+        yield cluster, proxy, lambda marks: happens(lambda: is_ahead(marks), 60)
+
+
+@case
+def a_leader_that_moves_while_the_delta_nodes_are_down_does_not_leave_the_original_behind():
+    """L-113."""
+    with leader_on_a_copy_while_the_delta_nodes_are_down("1h") as (cluster, _, gets_ahead):
+        gets_ahead(2)
         check_back_on_the_original(cluster)
+
+
+@case
+def a_new_leader_on_the_copy_goes_on_marking_and_comes_back_to_the_original_by_itself():
+    """L-113. Checkpoints are due meanwhile. Without the marks, nothing would show a log that has gone back over those writes."""
+    with leader_on_a_copy_while_the_delta_nodes_are_down("2s") as (cluster, proxy, gets_ahead):
+        assert gets_ahead(2), "no marks are made while the delta nodes are down"
+        leaders = []
+        until(lambda: leaders.append(cluster.leader()) or leaders[-1], what="a leader")
+        leaders[-1].kill()
+        assert gets_ahead(8), "the new leader makes no marks"
+        proxy.target = cluster.store.ip
+        for node in cluster.of("delta"):
+            node.start()
+        check_folds_with(cluster, cluster.of("delta"))
+        check_back_on_the_original(cluster)
+
+
+@case
+def a_runner_that_moves_while_the_log_nodes_have_lost_the_store_takes_no_rows_with_it():
+    """L-120. So nobody can say whether the fold's output is in the original."""
+    with network.Cluster(queries=1, settings=["fold.checkpoint_interval=1h"]) as cluster:
+        proxy = StoreProxy(cluster, *cluster.of("delta"), *cluster.of("query"))
+        until(lambda: attempt(cluster, "CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)") == [])
+        until(lambda: attempt(cluster, "CHECKPOINT") == [])
+        with cluster.rules_in_force(network.both_ways(cluster.of("log"), [cluster.store])):
+            proxy.target = running_copy_of_the_store(cluster).ip
+            until(lambda: attempt(cluster, "INSERT INTO t SELECT generate_series(2, 1000)") == [])
+            attempt(cluster, "CHECKPOINT", 20)
+        check_whole(cluster, "s3://silt")
+
+
+@case
+def a_file_that_is_lost_before_its_first_checkpoint_does_not_stop_the_writes_of_other_tables():
+    """L-121. They come to three times the log's budget."""
+    with table_in_a_store_with_a_hook("--set=log.budget_bytes=8MiB") as (store, cluster, db):
+        store.hook = lambda request: request.command == "PUT" and request.path.endswith(".manifest") and (500, {}, b"")
+        disks.run(db, "CREATE TABLE other (id INT PRIMARY KEY, s TEXT)", "INSERT INTO t VALUES (1)")
+        until(lambda: outcome(db, "CHECKPOINT") == "CHECKPOINT", what="a fold")
+        for key in store.keys("own/"):
+            if key.endswith(".parquet"):
+                store.s3.delete_object(Bucket="silt", Key=key)
+        store.hook = None
+        for id in range(48):
+            write = f"INSERT INTO other VALUES ({id}, '{base64.b64encode(os.urandom(500_000)).decode()}')"
+            assert happens(lambda: outcome(db, write) == "INSERT 0 1", 90), f"write {id} gives {outcome(db, write)}"
+        found = disks.answer(cluster, "SELECT sum(id) FROM t")
+        assert found in ["XX001", [(1,)]], f"the damaged table gives {found}"
 
 
 def check_back_on_the_original(cluster):
     """Its nodes may answer for a moment, before they find that the store is behind the log."""
     check_whole(cluster, "s3://silt")
-    has_stopped = lambda: not all(node.is_running() for node in cluster.nodes)
+    check_folds_with(cluster, cluster.nodes)
+
+
+def check_folds_with(cluster, nodes):
+    has_stopped = lambda: not all(node.is_running() for node in nodes)
     until(lambda: has_stopped() or attempt(cluster, "INSERT INTO t VALUES (1)") == attempt(cluster, "CHECKPOINT", 20) == [], 120, "a fold")
     assert not has_stopped(), "nodes have refused the original"
 

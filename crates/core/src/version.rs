@@ -40,7 +40,7 @@ use crate::{Error, Result};
 ///     A column may be a `CHAR(n)`, and the catalog has the last revocation of a right.
 /// 13. A column can be given another type while its table is rewritten.
 ///     The catalog has the last privileges on the objects that have been dropped.
-///     A mark in the bucket has the address at which it was put.
+///     A mark in the bucket has the address at which it was put, and the catalog counts the marks that had no witness.
 pub const DATA_VERSION: u16 = 13;
 
 /// The version of the messages between nodes. It need not be raised together with [`DATA_VERSION`].

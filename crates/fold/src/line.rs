@@ -16,9 +16,12 @@
 //!
 //! The leader also *renews* the head, by putting it again under a further name. That is a lease, which only decides who
 //! wins: a copy that starts beside a live cluster sees the renewals, and stops before it has written anything.
+//!
+//! A store that lacks the last two marks is an old copy. But marks go on while no delta node can see them, and the leader may
+//! then be putting them in a copy. So those are not held against any store, until a [witness] has vouched for them.
 
 use serde::{Deserialize, Serialize};
-use silt_core::catalog::{Catalog, LineMark};
+use silt_core::catalog::{Catalog, LineMark, Role};
 use silt_core::envelope::Format;
 use silt_core::error::SqlState;
 use silt_core::{Epoch, Error, ErrorKind, Lsn, ObjectName, Result};
@@ -133,9 +136,10 @@ impl Line {
         Ok(Self::list(store, epoch).await?.last().map(|&(number, _)| number))
     }
 
-    /// Checks that a store whose head has this number lacks at most the last mark of a catalog from before it was read.
+    /// Checks that a store whose head has this number lacks at most the last mark of a catalog from before it was read, and
+    /// the marks that had no witness.
     pub fn check_recent(number: u64, catalog: &Catalog) -> Result<()> {
-        if number + 1 >= catalog.line.number {
+        if number + 1 + catalog.unwitnessed_marks >= catalog.line.number {
             return Ok(());
         }
         Err(mismatch(format!(
@@ -196,7 +200,7 @@ impl Line {
 
     /// Returns once the head is a mark of this log, made at `lsn` or later. It also returns that mark.
     pub(crate) async fn cover(context: &Context, lsn: Lsn) -> Result<(Self, LineMark)> {
-        let Context { log, host, store, .. } = context;
+        let Context { log, host, store, settings, .. } = context;
         // A mark tells the other log nodes that their cluster holds the lease, so it must not be made any sooner.
         store.until_writable().await?;
         for _ in 0..MAX_ROUNDS {
@@ -209,11 +213,15 @@ impl Line {
                 if ours.number > 0 && ours.lsn >= lsn {
                     return Ok((line, ours));
                 }
-                if !line.is_empty() {
-                    let head = ObjectName::in_line(line.epoch, line.place());
-                    witness::ask_delta_nodes(context, &head).await?;
+                let head = ObjectName::in_line(line.epoch, line.place());
+                // The lease is not renewed meanwhile, and a copy of the cluster takes over after four intervals.
+                let allowed = settings.reply_timeout.min(2 * settings.lease_interval);
+                let (after, token) = (ours.number, host.random.next_u64());
+                if line.is_empty() || witness::ask_all(context, Role::Delta, &[head], allowed).await?.is_some() {
+                    log.propose(Maintenance::ExtendLine { after, token }).await?;
+                } else {
+                    log.propose(Maintenance::ExtendLineUnwitnessed { after, token }).await?;
                 }
-                log.propose(Maintenance::ExtendLine { after: ours.number, token: host.random.next_u64() }).await?;
                 ours = log.snapshot().await?.catalog.line;
             }
             // Winning proves nothing, since the name may be free because it has been collected. The next round decides.

@@ -1,6 +1,6 @@
 //! Asks other nodes whether they see what this one has put in the store.
 //!
-//! A witness that cannot say holds nothing up for long, since one broken link must not stop all folds.
+//! Any one witness of a role will do, since one broken link must not stop all folds.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,6 +30,8 @@ pub struct Sighting {
     pub is_writer: bool,
     /// Whether the [line](crate::line) in its store has moved since the node started, so that a leader has had that store.
     pub has_seen_a_renewal: bool,
+    /// The number of that line's head.
+    pub last_mark: u64,
 }
 
 impl Request for LookFor {
@@ -37,22 +39,31 @@ impl Request for LookFor {
     type Reply = Sighting;
 }
 
-pub(crate) async fn ask_leader(context: &Context, objects: &[ObjectName]) -> Result<()> {
+pub(crate) async fn ask_leader(context: &Context, objects: &[ObjectName]) -> Result<Option<Sighting>> {
     let leader = context.log.leader().and_then(|name| context.log.latest().catalog.members.get(&name).cloned());
-    ask(context, leader.as_slice(), &LookFor(objects.to_vec()), LEADER_WAIT).await
+    ask(context, leader.as_slice(), objects, LEADER_WAIT).await
 }
 
-pub(crate) async fn ask_delta_nodes(context: &Context, object: &ObjectName) -> Result<()> {
+pub(crate) async fn ask_all(
+    context: &Context,
+    role: Role,
+    objects: &[ObjectName],
+    allowed: Duration,
+) -> Result<Option<Sighting>> {
     let catalog = context.log.latest().catalog;
-    let witnesses =
-        Vec::from_iter(catalog.members_with(Role::Delta).filter(|it| it.state != MemberState::Down).cloned());
-    // The lease is not renewed meanwhile, and a copy of the cluster takes over after four intervals.
-    let allowed = context.settings.reply_timeout.min(2 * context.settings.lease_interval);
-    ask(context, &witnesses, &LookFor(vec![object.clone()]), allowed).await
+    let witnesses = Vec::from_iter(catalog.members_with(role).filter(|it| it.state != MemberState::Down).cloned());
+    ask(context, &witnesses, objects, allowed).await
 }
 
-/// Fails if no witness finds the objects, and one that is known to have had the cluster's store misses any.
-async fn ask(context: &Context, witnesses: &[Arc<Member>], request: &LookFor, allowed: Duration) -> Result<()> {
+/// Returns the answer of the first witness that finds the objects. If none does, it fails if one that is known to have had
+/// the cluster's store misses any.
+async fn ask(
+    context: &Context,
+    witnesses: &[Arc<Member>],
+    objects: &[ObjectName],
+    allowed: Duration,
+) -> Result<Option<Sighting>> {
+    let request = &LookFor(objects.to_vec());
     let mut answers = FuturesUnordered::new();
     for member in witnesses {
         answers.push(async move { (&member.name, context.host.rpc.call(&member.rpc, request, allowed).await) });
@@ -60,13 +71,13 @@ async fn ask(context: &Context, witnesses: &[Arc<Member>], request: &LookFor, al
     let mut strangers = Vec::new();
     while let Some((name, answer)) = answers.next().await {
         match answer {
-            Ok(Sighting { is_found: true, .. }) => return Ok(()),
+            Ok(sighting) if sighting.is_found => return Ok(Some(sighting)),
             Ok(Sighting { is_writer: true, .. } | Sighting { has_seen_a_renewal: true, .. }) => strangers.push(name),
             _ => {}
         }
     }
     if strangers.is_empty() {
-        return Ok(());
+        return Ok(None);
     }
     Err(Error::retry(format!(
         "what {} puts in the object store is not seen by {}. Make every node's endpoint lead to the same store",

@@ -91,6 +91,13 @@ pub enum Maintenance {
         name: NodeName,
         usage: DeltaUse,
     },
+    /// As [`Self::ExtendLine`], but no store becomes an old copy by lacking the marks up to this one.
+    ExtendLineUnwitnessed {
+        after: u64,
+        token: u64,
+    },
+    /// Says that the cluster's store has the mark with this number, so that one which is further behind is an old copy.
+    WitnessMark(u64),
 }
 
 /// A step of a load, other than its commit. That is an [`Op::Load`](crate::Op::Load) of a transaction.
@@ -132,7 +139,7 @@ impl Maintenance {
         ) || matches!(
             self,
             Pin { .. } | SavePin { .. } | Unpin(_) | AddHeat(_) | ExtendLine { .. } | SaveDeltaUse { .. }
-        )
+        ) || matches!(self, ExtendLineUnwitnessed { .. } | WitnessMark(_))
     }
 }
 

@@ -7,6 +7,7 @@ use object_store::ObjectStore;
 use silt_core::catalog::{Catalog, Member, MemberState, Role};
 use silt_core::{Lsn, NodeName, Result};
 use silt_delta::{DeltaClient, DeltaNode, LogFeed};
+use silt_fold::witness::{LookFor, Sighting};
 use silt_fold::{Context, Scheduler};
 use silt_host::Host;
 use silt_host::simulated::MemoryNetwork;
@@ -28,6 +29,12 @@ pub struct ClusterSettings {
     pub tap: Option<Tap>,
 }
 
+/// All nodes have one store here, so a witness does not read its line.
+async fn look_for(store: Store, LookFor(names): LookFor) -> Result<Sighting> {
+    let is_found = store.first_missing(&names).await?.is_none();
+    Ok(Sighting { is_found, is_writer: false, has_seen_a_renewal: false, last_mark: 0 })
+}
+
 /// What one incarnation of a node is given.
 pub struct Equipment {
     pub name: String,
@@ -44,6 +51,7 @@ impl Equipment {
         let (me, mut routes) = (member(name, Role::Log), host.rpc.routes());
         let (node, run) = LogNode::start(host.clone(), self.store(), me, join(), settings.log.clone(), &mut routes);
         let scheduler = Scheduler::new(node.leading(), &mut routes);
+        routes.on(&self.store(), look_for);
         started(node);
         let _serving = self.network.serve(name, routes);
         let scheduling = async {
@@ -66,6 +74,7 @@ impl Equipment {
         let (store, log) = (context.store.clone(), Tapped(context.log.clone(), self.settings.tap));
         let (node, run) = DeltaNode::start(&self.host, store, log, me, self.settings.delta, &mut routes);
         started(node.clone());
+        routes.on(&context.store, look_for);
         silt_fold::serve_jobs(&context, node, &mut routes);
         let _serving = self.network.serve(&self.name, routes);
         run.await;

@@ -156,7 +156,10 @@ pub enum Edit {
     /// Makes this entry the log's next mark.
     ExtendLine {
         token: u64,
+        #[serde(deserialize_with = "crate::version::since::<13, _, _>")]
+        unwitnessed_marks: u64,
     },
+    SetUnwitnessedMarks(u64),
 }
 
 impl Catalog {
@@ -272,7 +275,11 @@ impl Catalog {
                 self.checkpoint = Some(checkpoint.clone());
                 self.open_checkpoint = None;
             }
-            &Edit::ExtendLine { token } => self.line = super::LineMark { number: self.line.number + 1, lsn, token },
+            &Edit::ExtendLine { token, unwitnessed_marks } => {
+                self.line = super::LineMark { number: self.line.number + 1, lsn, token };
+                self.unwitnessed_marks = unwitnessed_marks;
+            }
+            &Edit::SetUnwitnessedMarks(count) => self.unwitnessed_marks = count,
             Edit::RaiseHorizon { to } => {
                 self.horizon = *to;
                 self.forget_dropped();

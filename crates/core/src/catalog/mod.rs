@@ -84,6 +84,9 @@ pub struct Catalog {
     /// The log's last mark, by which the bucket tells it from its copies and from its own past.
     #[serde(deserialize_with = "crate::version::since::<12, _, _>")]
     pub line: LineMark,
+    /// How many of the last marks were made with no witness of the one before. They may all have gone to a copy of the store.
+    #[serde(deserialize_with = "crate::version::since::<13, _, _>")]
+    pub unwitnessed_marks: u64,
     /// Objects that the catalog stopped referring to, oldest first. Older snapshots and recovery may still need them.
     pub retired: Vector<Retired>,
     /// Whether the scheduler may start folds.
@@ -208,6 +211,7 @@ impl Catalog {
             checkpoint: None,
             open_checkpoint: None,
             line: LineMark::default(),
+            unwitnessed_marks: 0,
             retired: Vector::new(),
             folding: true,
             heat: HeatMap::default(),

@@ -83,7 +83,7 @@ async fn checkpoint_if_due(
         sleep_until(started + settings.horizon_lag / 3).await;
     }
     wait_for_replicas(context, checkpoint_lsn).await?;
-    confirm_checkpoint(context, &checkpoint, catalog.checkpoint.as_ref()).await?;
+    confirm_checkpoint(context, &checkpoint, catalog.checkpoint.as_ref(), is_urgent).await?;
     let mut last_saved = None;
     // Each pin that is saved is progress that lasts, so each has the whole time.
     while let Some(at) = log.snapshot().await?.catalog.oldest_unsaved_pin().filter(|&at| at < checkpoint_lsn) {

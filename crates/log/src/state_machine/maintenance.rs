@@ -144,7 +144,15 @@ impl StateMachine {
                 Some(Edit::FinishCheckpoint(checkpoint))
             }
             Maintenance::ExtendLine { after, token } => {
-                (catalog.line.number == after).then_some(Edit::ExtendLine { token })
+                (catalog.line.number == after).then_some(Edit::ExtendLine { token, unwitnessed_marks: 0 })
+            }
+            Maintenance::ExtendLineUnwitnessed { after, token } => {
+                let unwitnessed_marks = catalog.unwitnessed_marks + 1;
+                (catalog.line.number == after).then_some(Edit::ExtendLine { token, unwitnessed_marks })
+            }
+            Maintenance::WitnessMark(number) => {
+                let count = catalog.line.number.saturating_sub(number).saturating_sub(1);
+                (count < catalog.unwitnessed_marks).then_some(Edit::SetUnwitnessedMarks(count))
             }
             Maintenance::RaiseHorizon { to } => {
                 let in_use = catalog.jobs.values().map(|job| job.begun).chain(catalog.oldest_unsaved_pin());

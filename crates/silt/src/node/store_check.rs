@@ -6,7 +6,7 @@
 //! |---|---|
 //! | at its start | The store has its cluster, and a [line](silt_fold::line) that agrees with the log. |
 //! | before its first write | The same, and that the other nodes find a [probe](silt_fold::probe) that it puts there. |
-//! | before a later write | The store has the log's last mark, or the one before it. |
+//! | before a later write | The store has the log's last mark, or the one before it. Marks that had no witness do not count. |
 //!
 //! A delta or query node puts its probe only once it has seen the leader renew its lease, so it leaves no trace in a plain
 //! copy. It asks for that, in case renewals are rare.
@@ -139,7 +139,7 @@ impl StoreCheck {
             let catalog = log.latest().catalog;
             match Line::last_number(&self.store, catalog.epoch).await {
                 Ok(Some(number)) => match Line::check_recent(number, &catalog) {
-                    Ok(()) => return Ok(number + 1),
+                    Ok(()) => return Ok(catalog.line.number.max(number + 1)),
                     Err(error) if behind_since.get_or_insert_with(Instant::now).elapsed() >= BEHIND_FOR => bail!(error),
                     Err(_) => {}
                 },
@@ -161,7 +161,7 @@ impl StoreCheck {
         let catalog = self.log.wait().await.snapshot().await?.catalog;
         let (line, missing) = futures::try_join!(Line::find(&self.store, &catalog), self.store.first_missing(&names))?;
         let has_seen_a_renewal = self.first_head.get().is_some_and(|&first| line.place() > first);
-        Ok(Sighting { is_found: missing.is_none(), is_writer, has_seen_a_renewal })
+        Ok(Sighting { is_found: missing.is_none(), is_writer, has_seen_a_renewal, last_mark: line.place().0 })
     }
 }
 
