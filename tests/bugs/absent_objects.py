@@ -6,12 +6,14 @@ import glob
 import itertools
 import os
 import shutil
+import signal
+import socket
 import time
 
 import disks
 import network
 from harness import Cluster, case, happens, outcome, until
-from stores import StoreProxy, attempt, check_whole, cluster_that_has_folded, last_mark, restart_on_a_copy, running_copy_of_the_store
+from stores import StoreProxy, attempt, check_whole, cluster_that_has_folded, last_mark, restart_on_a_copy, restart_the_store, running_copy_of_the_store
 
 
 @contextlib.contextmanager
@@ -252,6 +254,27 @@ def a_file_that_is_lost_before_its_first_checkpoint_does_not_stop_the_writes_of_
             assert happens(lambda: outcome(db, write) == "INSERT 0 1", 90), f"write {id} gives {outcome(db, write)}"
         found = disks.answer(cluster, "SELECT sum(id) FROM t")
         assert found in ["XX001", [(1,)]], f"the damaged table gives {found}"
+
+
+@case
+def a_mark_that_lands_in_an_empty_store_does_not_make_it_the_clusters():
+    """L-122. The case puts it there, as a put that the leader had begun just before the store lost its disk would."""
+    with cluster_that_has_folded() as cluster:
+        until(lambda: attempt(cluster, "INSERT INTO t SELECT generate_series(2, 1000)") == attempt(cluster, "CHECKPOINT") == [])
+        for node in cluster.of("log"):
+            node.signal(signal.SIGSTOP)
+        disk, head = cluster.store.dir, max(name for name in cluster.objects() if name.startswith("line/"))
+        mark = cluster.s3.get_object(Bucket="silt", Key=head)["Body"].read()
+        restart_the_store(cluster, disk.with_name("empty"))
+        until(lambda: socket.socket().connect_ex((cluster.store.ip, 9000)) == 0, what="the store")
+        cluster.s3.put_object(Bucket="silt", Key=head, Body=mark)
+        for node in cluster.of("log"):
+            node.signal(signal.SIGCONT)
+        for _ in range(15):
+            attempt(cluster, "INSERT INTO t VALUES (1)")
+            time.sleep(1)
+        restart_the_store(cluster, disk)
+        check_whole(cluster, "s3://silt")
 
 
 def check_back_on_the_original(cluster):

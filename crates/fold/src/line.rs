@@ -92,7 +92,7 @@ impl Line {
                 return Err(mismatch("it belongs to another cluster than the log does. Check --store and --join"));
             }
             // Marks are put only in the right store, so they stand in for an object `cluster` that is lost or damaged.
-            None if line.is_empty() => {
+            None if !Self::is_established(&line.records) => {
                 return Err(mismatch(
                     "it does not hold this cluster: its object `cluster` is absent or damaged. Check --store, \
                      AWS_ENDPOINT_URL, and that a shared folder is mounted",
@@ -116,19 +116,26 @@ impl Line {
     /// disk is empty for a while, and an endpoint may come to lead to an old copy.
     pub(crate) async fn check_present(Context { log, store, .. }: &Context) -> Result<()> {
         let catalog = log.latest().catalog;
-        let mut newest = None;
+        let (mut newest, mut is_established) = (None, false);
         for _ in 0..LISTINGS_BELIEVED {
-            newest = newest.max(Self::last_number(store, catalog.epoch).await?);
-            if newest.is_some_and(|number| Self::check_recent(number, &catalog).is_ok()) {
+            let records = Self::list(store, catalog.epoch).await?;
+            newest = newest.max(records.last().map(|&(number, _)| number));
+            is_established |= Self::is_established(&records);
+            if is_established && newest.is_some_and(|number| Self::check_recent(number, &catalog).is_ok()) {
                 return Ok(());
             }
         }
-        match newest {
-            Some(number) => Self::check_recent(number, &catalog)
-                .map_err(|error| Error::retry(format!("cannot use the object store: {}", error.message))),
-            None if silt_log::epoch_of(store).await? == Some(catalog.epoch) => Ok(()),
-            None => Err(Error::retry("the object store no longer holds this cluster; has it lost its disk?")),
+        if !is_established && silt_log::epoch_of(store).await? != Some(catalog.epoch) {
+            return Err(Error::retry("the object store no longer holds this cluster; has it lost its disk?"));
         }
+        newest
+            .map_or(Ok(()), |number| Self::check_recent(number, &catalog))
+            .map_err(|error| Error::retry(format!("cannot use the object store: {}", error.message)))
+    }
+
+    /// One record alone proves nothing: its put may have been under way when the store restarted without its disk.
+    fn is_established(records: &[(u64, u64)]) -> bool {
+        records.len() > 1
     }
 
     /// The number of the head, which takes only a listing.
@@ -206,7 +213,7 @@ impl Line {
         for _ in 0..MAX_ROUNDS {
             let (line, mut ours) = Self::compare(context).await?;
             // To put the mark in an old copy would make it pass for the store.
-            if line.is_empty() || line.place().0 + 1 < ours.number {
+            if !Self::is_established(&line.records) || line.place().0 + 1 < ours.number {
                 Self::check_present(context).await?;
             }
             if line.place().0 == ours.number {

@@ -90,6 +90,8 @@ async fn checkpoint_if_due(
         let saving = save_pin(context, at, &checkpoint, last_saved);
         last_saved = Some(timeout(allowed, saving).await.map_err(&mut too_slow)??);
     }
+    // A rebuild may have begun meanwhile, from the last checkpoint.
+    wait_for_replicas(context, checkpoint_lsn).await?;
     housekeeping.propose(context, Maintenance::FinishCheckpoint(checkpoint)).await?;
     Ok(true)
 }
