@@ -237,8 +237,11 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [L-110: An incomplete copy becomes the store if `AWS_ENDPOINT_URL_S3` leads to it](bugs/l-110-an-endpoint-by-another-variable.md)
 - [L-111: No checkpoint finishes in a store that is slow to show new objects](bugs/l-111-a-checkpoint-looks-only-once.md)
 - [L-112: A leader that moves to a copy leaves behind delta nodes that have yet to write](bugs/l-112-a-witness-that-has-not-written.md)
-- [L-113: A node whose endpoint moves while its witnesses are silent goes on with the copy (open)](bugs/l-113-a-move-with-no-witness.md)
+- [L-113: A leader whose endpoint moves while its witnesses are silent leaves the original behind](bugs/l-113-a-move-with-no-witness.md)
 - [L-114: A restore needs a damaged key index or bitmap that a job has replaced (open)](bugs/l-114-a-restore-needs-replaced-objects.md)
+- [L-120: A runner whose endpoint moves while the leader is silent folds rows into the copy](bugs/l-120-a-runner-with-no-witness.md)
+- [L-121: One file that is lost before its first checkpoint stops every table's writes](bugs/l-121-a-lost-file-stops-all-checkpoints.md)
+- [L-122: One mark that lands in an empty store makes it pass for the cluster's](bugs/l-122-a-stray-mark-in-an-empty-store.md)
 - [N-1: `price % 1` was always 0](bugs/n-1-remainder-of-a-decimal.md)
 - [N-2: `t.user` was the session's user](bugs/n-2-keyword-after-a-dot.md)
 - [N-3: The rows of a set shared one `gen_random_uuid()`](bugs/n-3-one-uuid-for-a-set.md)

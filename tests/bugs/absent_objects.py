@@ -274,7 +274,7 @@ def a_mark_that_lands_in_an_empty_store_does_not_make_it_the_clusters():
             attempt(cluster, "INSERT INTO t VALUES (1)")
             time.sleep(1)
         restart_the_store(cluster, disk)
-        check_whole(cluster, "s3://silt")
+        check_back_on_the_original(cluster)
 
 
 def check_back_on_the_original(cluster):
