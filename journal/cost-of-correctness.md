@@ -60,6 +60,7 @@ These came after `0696dfe`, and have not been timed:
 - A resend [cannot read](bugs/f-85-resend-after-views-trade-names.md) a table of its own beside one that has traded its name.
 - A node that takes none of a reply's bytes for six seconds [loses that connection](bugs/f-73-a-full-socket-is-never-closed.md).
 - No checkpoint finishes while the leader and the delta nodes [have different stores](bugs/l-78-an-endpoint-that-moves.md). A store that has a new address and lacks an object needs the operator's consent.
+- No checkpoint finishes [while no delta node can read the store](bugs/l-113-a-move-with-no-witness.md), and no job or bulk load [while no log node can](bugs/l-120-a-runner-with-no-witness.md).
 - Writers [are slowed](bugs/a-36-a-chase-never-ends-under-a-flood.md) while a delta node's rebuild does not gain on them. The autoscaler [does not shrink](bugs/a-51-the-autoscaler-ignores-silent-nodes.md) while a running node is silent.
 - `40003` can come [up to five seconds later](bugs/a-60-a-write-in-doubt-commits-late.md). A `REPEATABLE READ` write [gets `40001`](bugs/w-92-repeatable-read-across-a-rewrite.md) if its table has been rewritten since its snapshot.
 - Spills and the disk cache leave the last gibibyte or tenth of a disk alone.
