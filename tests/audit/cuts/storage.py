@@ -110,6 +110,7 @@ class StorageFaults:
     def endpoint_moves(self):
         """For some running nodes the store's address leads to a fresh copy, which is then thrown away. The copy lacks the others' new objects.
 
+        A node may stop once it finds that out, as on any wrong store.
         No log node moves with a delta node, since the two together may rightly make the copy the cluster's store."""
         cluster, of = self.cluster, self.cluster.of
         some = self.rng.choice([[self.victim()], [self.victim(("delta",))], of("log"), of("delta"), of("log") + of("query"), of("delta") + of("query")])
@@ -121,8 +122,13 @@ class StorageFaults:
                     subprocess.run([*node.machine.inside, "ss", "--kill", "dst", cluster.store.ip], capture_output=True)
 
             route(f"add rule ip n c ip daddr {cluster.store.ip} dnat to {copy.ip}\n")
+            for node in nodes:
+                node.may_exit = True
             yield nodes
             route("")
+            for node in nodes:
+                node.start()
+                node.may_exit = False
 
     def damaged_bitmaps(self):
         """Every bitmap is damaged. Nodes that have no cache meet that, a fold may replace them, and the delta nodes restart. Then they are put right."""
