@@ -204,3 +204,15 @@ def only_a_quoted_value_of_lag_takes_the_type_of_its_default():
     found = outcome(silt, "SELECT x FROM v ORDER BY x")
     assert found == [("0",), ("a1",), ("a2",)], f"the view gave {found}"
     agree(silt, postgres, "SELECT lead('1.25', 0, 2.5) OVER ()", "SELECT lag('7', 1, b) OVER (ORDER BY id) + 1 FROM t ORDER BY id")
+
+
+@sql_case
+def a_wide_cast_that_is_a_key_of_groups_is_compared():
+    """K-123."""
+    key = "a::numeric(65, 30)"
+    answers_alike(
+        f"SELECT {key} > 1, count(*) FROM t GROUP BY {key} ORDER BY 1",
+        f"SELECT {key}::int FROM t GROUP BY ROLLUP ({key}) ORDER BY ({key}) > 1, 1",
+        f"SELECT count(*) FROM (SELECT {key} FROM t GROUP BY 1 HAVING {key} > 1) q",
+        f"SELECT count(*) FROM (SELECT {key} AS x FROM t GROUP BY x HAVING t.{key} > 1) q",
+    )

@@ -40,7 +40,7 @@ use crate::system::OID_ALIASES;
 const MAX_FLOAT_DIGITS: usize = 17;
 
 pub(crate) fn respell(query: &mut ast::Query, session: &SessionInputs<'_>) -> Result<()> {
-    outcome(walk_mut(query, &mut Dialect { session, windows: Vec::new() }))
+    outcome(walk_mut(query, &mut Dialect { session, windows: Vec::new(), has_wide_key: false }))
 }
 
 /// What a query may ask of its session and the clock. Having been asked, its plan is of no use to another.
@@ -73,6 +73,8 @@ struct Dialect<'a> {
     session: &'a SessionInputs<'a>,
     /// The `WINDOW` clause of each enclosing query, innermost last. It outlasts its `SELECT`, for `ORDER BY` to use.
     windows: Vec<NamedWindows>,
+    /// A key of groups must be spelled alike wherever it stands, so after a wide cast has been one, none is spared.
+    has_wide_key: bool,
 }
 
 impl VisitorMut for Dialect<'_> {
@@ -93,6 +95,7 @@ impl VisitorMut for Dialect<'_> {
             return ControlFlow::Break(Error::unsupported("SELECT INTO is not allowed inside another statement"));
         }
         flow(select.selection.as_mut().map_or(Ok(()), row_in::respell))?;
+        self.has_wide_key |= wide_casts::is_key_of(select);
         quoted_conditions::read_in_clauses(select);
         flow(set_returning::list_columns(select))?;
         names::name_columns(select);
@@ -123,7 +126,9 @@ impl VisitorMut for Dialect<'_> {
             flow(normalise_type(data_type))?;
         }
         containers::cast_each_element(expr);
-        wide_casts::spare(expr);
+        if !self.has_wide_key {
+            wide_casts::spare(expr);
+        }
         // A cast that gives the digits to keep may round a number that has more than any `NUMERIC`.
         if let Expr::Cast { expr: value, data_type, .. } = expr
             && matches!(column_type(data_type), Ok(ColumnType::Numeric { .. } | ColumnType::Real | ColumnType::Double))
