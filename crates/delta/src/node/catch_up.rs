@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use silt_core::{Lsn, Result};
+use silt_core::{ErrorKind, Lsn, Result};
 use silt_log::Feed;
 use tokio::time::{Instant, timeout_at};
 
@@ -34,13 +34,31 @@ const ASK_INTERVAL: Duration = Duration::from_millis(4);
 const FAILURE_CHECK: Duration = Duration::from_millis(500);
 
 pub async fn follow_for_ever(node: &Arc<DeltaState>, log: &impl LogFeed) -> Infallible {
+    let mut suspect = None;
     loop {
+        let checkpoint = log.catalog().checkpoint.clone();
         let Err(error) = follow(node, log).await;
         tracing::warn!(%error, "rebuilding every tablet from the last checkpoint");
         metrics::counter!("silt_delta_full_rebuilds_total").increment(1);
-        node.served.send_replace(Served::NOTHING);
+        let unreadable = (checkpoint.map(|checkpoint| checkpoint.manifest))
+            .filter(|name| error.kind == ErrorKind::Corrupt && error.message.contains(&name.to_string()));
+        let is_repeated = unreadable.is_some() && unreadable == suspect;
+        suspect = unreadable;
+        node.served.send_modify(|served| {
+            *served = Served { lost_manifest: served.lost_manifest.take().filter(|_| is_repeated), ..Served::NOTHING };
+        });
         node.read_progress.end_second();
         node.read_progress.set_resting(false);
+        let is_known = node.served.borrow().lost_manifest.is_some();
+        // An earlier checkpoint's manifest is rightly gone, so this takes a second failure, and a leader that still names it.
+        if is_repeated
+            && !is_known
+            && log.end().await.is_ok()
+            && log.catalog().checkpoint.as_ref().map(|checkpoint| &checkpoint.manifest) == suspect.as_ref()
+        {
+            node.served.send_modify(|served| served.lost_manifest = Some(error));
+            tracing::warn!("no table can be read here until the last manifest is put back or replaced");
+        }
         node.pause().await;
         until_rebuild_can_succeed(node, log).await;
     }

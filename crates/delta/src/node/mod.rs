@@ -222,6 +222,8 @@ struct Served {
     mailboxes: BTreeMap<TabletId, Arc<Mailbox>>,
     /// Why each of the tablets that are [set aside](damage) cannot be read.
     damaged: BTreeMap<TabletId, Error>,
+    /// Why no tablet can be read, if the last checkpoint's manifest is missing or damaged.
+    lost_manifest: Option<Error>,
     horizon: Lsn,
     /// The node is up once it has applied this much. Unknown while any tablet that is placed on it is missing.
     up_at: Option<Lsn>,
@@ -234,6 +236,7 @@ impl Served {
         through: Lsn::ZERO,
         mailboxes: BTreeMap::new(),
         damaged: BTreeMap::new(),
+        lost_manifest: None,
         horizon: Lsn::ZERO,
         up_at: None,
         in_step_at: None,
@@ -352,10 +355,28 @@ impl DeltaState {
         let why = tokio::select! {
             biased;
             mailboxes = reaching => return Ok(mailboxes),
+            error = self.until_manifest_is_lost(), if !tablets.is_empty() => {
+                return Ok(tablets.iter().map(|_| Err(error.clone())).collect());
+            }
             () = tokio::time::sleep(self.settings.read_timeout) => "",
             () = self.until_hopeless() => ", because its disk has failed",
         };
         Err(Error::retry(format!("{} has yet to apply LSN {at}{why}", self.name)))
+    }
+
+    /// Lets readers wait for the rebuild again.
+    fn forget_lost_manifest(&self) {
+        self.served.send_if_modified(|served| served.lost_manifest.take().is_some());
+    }
+
+    async fn until_manifest_is_lost(&self) -> Error {
+        let mut receiver = self.served.subscribe();
+        loop {
+            if let Some(error) = receiver.borrow_and_update().lost_manifest.clone() {
+                return error;
+            }
+            receiver.changed().await.expect("the node has the sender");
+        }
     }
 
     /// Looks at what is served, at a moment when the dispatcher has got to `at`.

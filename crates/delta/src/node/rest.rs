@@ -25,6 +25,7 @@ pub async fn until_rebuild_can_succeed(node: &DeltaState, log: &impl LogFeed) {
     tracing::warn!("this node's link is too slow for the load, so it will rebuild later");
     metrics::counter!("silt_delta_rebuilds_put_off_total").increment(1);
     node.read_progress.set_resting(true);
+    node.forget_lost_manifest();
     let watch = async {
         while should_rest(node, log).await {
             node.pause().await;

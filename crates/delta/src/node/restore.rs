@@ -49,6 +49,9 @@ pub async fn restore(
     let bytes = read(node, || store.get(&checkpoint.manifest)).await?;
     let of = checkpoint.clone();
     let Manifest { state, mut tablets } = node.host.cores.foreground(move || Manifest::decode(&bytes, &of)).await?;
+    if matches!(purpose, Purpose::Following) {
+        node.forget_lost_manifest();
+    }
     let held = state.catalog.tablets.values().filter(|tablet| holds(tablet)).collect_vec();
 
     let files = held.iter().flat_map(|tablet| tablet.files.values()).collect_vec();

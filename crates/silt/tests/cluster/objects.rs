@@ -117,9 +117,9 @@ async fn a_bad_index_bitmap_pack_or_manifest_fails_the_rebuild() {
         futures::future::join_all(nodes.iter().map(|node| cluster.start_node(&node.name))).await;
 
         // Every tablet needs the manifest. Any other object fails only its own, and the nodes are up without that one.
-        let (state, complaint, code) = match kind {
-            "manifest" => ("starting", "rebuilding every", "40001"),
-            _ => ("up", "giving up a tablet", "XX001"),
+        let (state, complaint) = match kind {
+            "manifest" => ("starting", "until the last manifest is put back"),
+            _ => ("up", "giving up a tablet"),
         };
         for delta in nodes.iter().filter(|node| node.role == "delta") {
             let complains = || std::fs::read_to_string(delta.dir.join("node.log")).unwrap().contains(complaint);
@@ -130,7 +130,7 @@ async fn a_bad_index_bitmap_pack_or_manifest_fails_the_rebuild() {
             assert_eq!(cluster.node(&delta.name).await.state, state);
         }
         let client = eventually("SQL", async || connect(&cluster.url(0)).await.ok()).await;
-        assert_eq!(error_code(&client, SUMMARY).await, code, "with {damage:?} {kind}");
+        assert_eq!(error_code(&client, SUMMARY).await, "XX001", "with {damage:?} {kind}");
         sound.repair();
         assert_eq!(eventually("the table", async || try_rows(&client, SUMMARY).await.ok()).await, RIGHT);
     }
