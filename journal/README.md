@@ -161,11 +161,12 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [F-74: Writes after a long migration are charged for chunks that they never begin](bugs/f-74-a-long-migration-is-charged.md)
 - [F-75, F-87: A row loses the sign of a zero, and some equal rows differ](bugs/f-75-a-row-loses-the-sign-of-a-zero.md)
 - [F-85: A resend still reads the wrong views and tables](bugs/f-85-resend-after-views-trade-names.md)
-- [F-86: With the last manifest lost, queries wait and are not told why (open)](bugs/f-86-queries-wait-for-a-lost-manifest.md)
+- [F-86: With the last manifest lost, queries wait and are not told why](bugs/f-86-queries-wait-for-a-lost-manifest.md)
 - [F-88, F-89, F-90: A key beside a `ROLLUP`, and two mistaken names](bugs/f-88-a-key-beside-a-rollup.md)
 - [F-91: Valid queries of whole rows and of keys fail (open)](bugs/f-91-names-that-a-row-forgets.md)
 - [F-92, F-93: Rows with `JSONB` that are equal differ, and a group loses the sign of its zero (open)](bugs/f-92-equal-values-with-two-spellings.md)
 - [F-94: An aggregate that is ordered by a row overlooks null fields](bugs/f-94-an-aggregate-overlooks-null-fields.md)
+- [F-100, F-101, F-102: `> ALL`, `mode` and `NULLS FIRST` mistake a row's null fields](bugs/f-100-null-fields-in-any-and-mode.md)
 - [K-2: An acknowledged INSERT of a generated key adds no row](bugs/k-2-generated-key-adds-no-row.md)
 - [K-3, W-24: A plain `NUMERIC` dropped digits, and merged keys](bugs/k-3-plain-numeric-rounds.md)
 - [K-4: A cancelled join keeps the node's threads](bugs/k-4-cancelled-join-keeps-threads.md)

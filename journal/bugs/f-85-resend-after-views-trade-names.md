@@ -10,4 +10,4 @@ with the message that the number has been committed.
 
 **Test.** `truthful_errors::a_resend_reads_the_committed_views_and_unlike_tables_that_trade_names`.
 
-**Cost.** That refusal, which is `0A000`. A numbered transaction that reads a view which it has changed makes one more request to the log, and gets `40003` if two sendings race after it.
+**Cost.** That refusal, which is `0A000`. It also meets a resend that renames a table, reads a view of it, and renames it back, or that points a view at a table of its own for a while. Those used to be answered. A numbered transaction that reads a view which it has changed makes one more request to the log, and gets `40003` if two sendings race after it.

@@ -7,6 +7,6 @@ And `SELECT v … GROUP BY v` gives `0` for a group whose only value is `-0`, as
 
 **What is fixed.** `IN` compares such rows by their keys.
 
-**Not fixed.** The rest of F-92 needs that knowledge in every function that passes a row on. No fix of F-93 was built: every grouping by a float would have to keep a first value beside each key.
+**Not fixed.** `array_agg(DISTINCT …)` also sorts such rows by the texts of those fields. The rest of F-92 needs that knowledge in every function that passes a row on. No fix of F-93 was built: every grouping by a float would have to keep a first value beside each key.
 
 **Tests.** The cases of F-92 and F-93.

@@ -125,3 +125,30 @@ def a_spread_aggregate_orders_rows_with_null_fields():
         "SELECT array_agg(k) FROM (SELECT k FROM n ORDER BY (a, b), k) s",
         "SELECT k FROM (SELECT DISTINCT ON (x) k FROM (SELECT k, ROW(a, 1) AS x FROM z) p ORDER BY x, k) s ORDER BY 1",
     )
+
+
+@case
+def any_and_all_take_a_null_field_for_the_greatest():
+    """F-100."""
+    queries = [
+        "SELECT k FROM {p} WHERE x > ALL (SELECT x FROM {q} WHERE k = 2) ORDER BY 1",
+        "SELECT k FROM {p} WHERE x < ANY (SELECT x FROM {q}) ORDER BY 1",
+        "SELECT k, x >= ALL (SELECT x FROM {q} WHERE q.k > p.k), x <= ANY (SELECT x FROM {q} WHERE k = 1) FROM {p} ORDER BY 1",
+    ]
+    compare_rows("ROW(k % 2, nullif(k, 3))", "ROW(v, i)", "CASE WHEN k <> 3 THEN ROW(r, 1) END", queries=queries)
+
+
+@case
+def mode_and_percentile_disc_count_rows_with_null_fields():
+    """F-101. They skip only a value that is itself null."""
+    picks = "mode() WITHIN GROUP (ORDER BY x {0})::text, percentile_disc(0.7) WITHIN GROUP (ORDER BY x {0})::text"
+    queries = [f"SELECT {picks.format(order)} FROM {{p}} GROUP BY k = 4 ORDER BY k = 4" for order in ("ASC", "DESC")]
+    compare_rows("ROW(nullif(k % 3, 0), nullif(k % 2, 0))", "nullif(k % 4, 0)", "nullif(k % 4, 0)::text::char(2)", queries=queries)
+
+
+@case
+def nulls_first_does_not_move_the_nulls_inside_a_value():
+    """F-102."""
+    calls = ["percentile_disc(0) WITHIN GROUP (ORDER BY x NULLS FIRST)", "percentile_disc(0) WITHIN GROUP (ORDER BY x DESC NULLS LAST)"]
+    queries = [f"SELECT {call}::text FROM {{p}}" for call in calls]
+    compare_rows("ARRAY[nullif(k, 3)]", "ARRAY['a' || nullif(k, 3)]", "ROW(nullif(k, 3), 1)", queries=queries)

@@ -10,16 +10,15 @@ use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::functions_aggregate::array_agg::array_agg_udaf;
 use datafusion::logical_expr::{self as logical, ExprSchemable};
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, DuplicateTreatment, Expr, Function, FunctionArgumentClause, FunctionArguments, OrderByExpr, Query,
-    SelectItem, Value,
+    DuplicateTreatment, Expr, Function, FunctionArgumentClause, FunctionArguments, OrderByExpr, Query, SelectItem,
+    Value,
 };
 use silt_sql::functions::aggregates::collected::{JOINED, TOTAL_IN_ORDER};
 use silt_sql::functions::records::RECORD;
 use silt_sql::walk::{walk_expressions, walk_expressions_mut};
 
 use crate::planner::tree::syntax::{
-    arguments, binary, call, case_when, derived, last_name, literal, narrow, quoted, select_from, string, string_in,
-    take,
+    arguments, call, case_when, derived, last_name, literal, narrow, quoted, select_from, string, string_in, take,
 };
 
 pub(crate) fn respell(function: &mut Function) -> Option<Expr> {
@@ -34,10 +33,6 @@ pub(crate) fn respell(function: &mut Function) -> Option<Expr> {
     };
     let (name, filter) = (last_name(&function.name), function.filter.clone().map(|filter| *filter));
     let sorted = |value: &Expr, filter| sorted_array(value, is_distinct, filter, order.as_ref());
-    let without_nulls = |value: &Expr, filter: Option<Expr>| {
-        let is_there = Expr::IsNotNull(Box::new(value.clone()));
-        sorted(value, Some(filter.into_iter().fold(is_there, |a, b| binary(a, BinaryOperator::And, b))))
-    };
     let is_by = |value: &Expr| is_distinct && order.as_ref().is_none_or(|key| key.expr == *value);
     Some(match (&*name, &arguments(function).collect::<Vec<_>>()[..]) {
         ("array_agg", [value]) if is_by(value) => sorted(value, filter),
@@ -45,9 +40,9 @@ pub(crate) fn respell(function: &mut Function) -> Option<Expr> {
             call("joined", [sorted(value, filter), (*separator).clone()])
         }
         ("percentile_disc", [fraction]) => {
-            call("discrete_percentile_of", [without_nulls(&order.as_ref()?.expr, filter), (*fraction).clone()])
+            call("discrete_percentile_of", [sorted(&order.as_ref()?.expr, filter), (*fraction).clone()])
         }
-        ("mode", []) => call("mode_of", [without_nulls(&order.as_ref()?.expr, filter)]),
+        ("mode", []) => call("mode_of", [sorted(&order.as_ref()?.expr, filter)]),
         ("percentile_cont", [fraction]) => {
             call("percentile_of", [sorted(&order.as_ref()?.expr, filter), (*fraction).clone()])
         }

@@ -60,6 +60,8 @@ pub(super) fn keys_of_rows(rows: Arc<LogicalPlan>, use_key: impl Fn(&mut Expr, &
 pub(super) fn sort_by_keys(expr: &mut Expr, first: Option<Nominal>, schema: &DFSchema) -> bool {
     let Expr::ScalarFunction(call) = expr else { return false };
     let has_intervals = |array: &Expr| array.get_type(schema).is_ok_and(|ty| has_interval(&ty));
+    let is_nested =
+        |array: &Expr| matches!(array.get_type(schema), Ok(DataType::List(item)) if item.data_type().is_nested());
     let by_keys = |arguments: Vec<Expr>, distinct| {
         let defaults = ["ASC", "NULLS FIRST", distinct].into_iter().skip(arguments.len() - 1).map(lit);
         let name = if first == Some(BPCHAR) { "sort_bpchars" } else { "sort_by_keys" };
@@ -68,6 +70,13 @@ pub(super) fn sort_by_keys(expr: &mut Expr, first: Option<Nominal>, schema: &DFS
     match (call.func.name(), &mut call.args[..]) {
         ("array_sort", [array, ..]) if matches!(first, Some(Nominal::Jsonb | BPCHAR)) || has_intervals(array) => {
             *expr = by_keys(std::mem::take(&mut call.args), "ALL");
+        }
+        // Arrow would put the nulls inside a row or an array where it is told to put a null element.
+        ("array_sort", [array, order, nulls])
+            if is_nested(array) && (*order == lit("DESC")) != (*nulls == lit("NULLS FIRST")) =>
+        {
+            *expr =
+                listed_call("sort_nested", std::mem::take(&mut call.args).into_iter().chain([lit("ALL")]).collect());
         }
         // Floats sort well enough, but the two zeros would both be kept.
         ("named_cast", [Expr::ScalarFunction(sort), marker])
@@ -78,7 +87,7 @@ pub(super) fn sort_by_keys(expr: &mut Expr, first: Option<Nominal>, schema: &DFS
             *expr = by_keys(std::mem::take(&mut sort.args), "DISTINCT");
         }
         ("named_cast", [Expr::ScalarFunction(sort), marker])
-            if ["sort_by_keys", "sort_bpchars"].contains(&sort.name()) && *marker == lit("DISTINCT") =>
+            if ["sort_by_keys", "sort_bpchars", "sort_nested"].contains(&sort.name()) && *marker == lit("DISTINCT") =>
         {
             sort.args[3] = marker.clone();
         }

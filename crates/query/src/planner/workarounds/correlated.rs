@@ -81,18 +81,22 @@ pub(crate) fn recast(expr: Expr, schema: &DFSchema, is_in_filter: bool) -> Resul
 
 /// Makes `IN` and `ANY` compare intervals by their whole lengths, and arrays and rows by their keys.
 pub(crate) fn by_length(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    // Arrow would take a null field for the least value, and PostgreSQL takes it for the greatest.
+    let orders_rows = matches!(&expr, Expr::SetComparison(set)
+        if !matches!(set.op, Operator::Eq | Operator::NotEq) && matches!(set.expr.get_type(schema), Ok(DataType::Struct(_))));
     if let Expr::InSubquery(InSubquery { expr: needle, subquery, .. })
     | Expr::SetComparison(SetComparison { expr: needle, subquery, .. }) = &mut expr
         && let Ok(ty) = needle.get_type(schema)
         && let [item] = &subquery.subquery.schema().columns()[..]
         && let item_type = subquery.subquery.schema().field(0).data_type()
-        && (matches!(ty, DataType::Interval(_) | DataType::Duration(_) | DataType::List(_))
+        && (orders_rows
+            || matches!(ty, DataType::Interval(_) | DataType::Duration(_) | DataType::List(_))
             || [&ty, item_type].into_iter().any(is_row_with_key))
     {
         let common = comparison_coercion(&ty, item_type).unwrap_or(ty);
         let length = |value| match common {
-            DataType::Struct(_) => INTERVAL_KEY.call(vec![WITH_ONE_ZERO.call(vec![value])]),
-            DataType::List(_) => ARRAY_KEY.call(vec![cast(value, common.clone())]),
+            DataType::Struct(_) if !orders_rows => INTERVAL_KEY.call(vec![WITH_ONE_ZERO.call(vec![value])]),
+            DataType::Struct(_) | DataType::List(_) => ARRAY_KEY.call(vec![cast(value, common.clone())]),
             _ => cast(value, DataType::Duration(TimeUnit::Microsecond)),
         };
         let (rows, item) = match &*subquery.subquery {

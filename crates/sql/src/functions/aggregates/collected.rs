@@ -166,7 +166,7 @@ fn continuous_percentile(call: &Call) -> Result<ArrayRef> {
     percentiles(call, |wanted| Ok(Arc::new(wanted.iter().map(of).collect::<Result<Float64Array>>()?)))
 }
 
-/// `discrete_percentile_of(sorted array without nulls, fraction)`: the first item at or past that fraction of them.
+/// `discrete_percentile_of(sorted array, fraction)`: the first item at or past that fraction of them.
 fn discrete_percentile(call: &Call) -> Result<ArrayRef> {
     percentiles(call, |wanted| {
         pick_items(call, wanted.iter().copied(), |fraction, items| {
@@ -175,7 +175,7 @@ fn discrete_percentile(call: &Call) -> Result<ArrayRef> {
     })
 }
 
-/// `mode_of(sorted array without nulls)`: the item of the first of the longest runs.
+/// `mode_of(sorted array)`: the item of the first of the longest runs.
 pub(crate) fn mode(call: &Call, comparable: fn(&ArrayRef) -> Result<ArrayRef>) -> Result<ArrayRef> {
     pick_items(call, (0..call.rows()).map(|row| (row, ())), |(), items| {
         let runs = partition(&[comparable(&items)?]).map_err(|error| from_arrow(&error))?.ranges();
@@ -183,7 +183,7 @@ pub(crate) fn mode(call: &Call, comparable: fn(&ArrayRef) -> Result<ArrayRef>) -
     })
 }
 
-/// For each wanted row, one item of its array in the first argument, or null if that has none.
+/// For each wanted row, one of the items that are not null in its sorted array, the first argument, or null if that has none.
 fn pick_items<T>(
     call: &Call,
     wanted: impl Iterator<Item = (usize, T)>,
@@ -192,10 +192,15 @@ fn pick_items<T>(
     let arrays = call.array(0)?;
     let arrays = arrays.as_list::<i32>();
     let picks = wanted.map(|(row, wish)| {
-        if arrays.is_null(row) || arrays.value_length(row) == 0 {
+        let items = arrays.value(row);
+        let count = items.len() - items.logical_null_count();
+        if arrays.is_null(row) || count == 0 {
             return Ok(None);
         }
-        Ok(choose(wish, arrays.value(row))?.map(|item| arrays.value_offsets()[row] as u64 + item as u64))
+        // The nulls of a sorted array are all at one end.
+        let first = if items.is_null(0) { items.len() - count } else { 0 };
+        let offset = arrays.value_offsets()[row] as usize + first;
+        Ok(choose(wish, items.slice(first, count))?.map(|item| (offset + item) as u64))
     });
     take(arrays.values(), &picks.collect::<Result<UInt64Array>>()?, None).map_err(|error| from_arrow(&error))
 }

@@ -151,6 +151,13 @@ pub(crate) fn sort(call: &Call) -> Result<ArrayRef> {
     sort_by(call, arrays, keys.as_binary())
 }
 
+/// As [`sort`], for arrays of rows or of arrays whose texts are not `JSONB`.
+pub(crate) fn sort_nested(call: &Call) -> Result<ArrayRef> {
+    let arrays = call.array(0)?;
+    let arrays = arrays.as_list::<i32>();
+    sort_by(call, arrays, &array_order::keys(arrays.values())?)
+}
+
 /// [`sort`], given a key for each element of the arrays.
 pub(crate) fn sort_by(call: &Call, arrays: &ListArray, keys: &BinaryArray) -> Result<ArrayRef> {
     let (keys, mut picked, mut lengths) = (Vec::from_iter(keys), Vec::new(), Vec::new());

@@ -23,6 +23,7 @@ pub(super) fn list(list: &mut List) {
     list.internal("jsonb_key jsonb_row_key")
         .scalars([&order::JSONB_KEY, &order::JSONB_ROW_KEY].map(|it| Arc::clone(it)));
     list.internal("sort_by_keys").kernel(&[Array, Text, Text, Text], Array, order::sort);
+    list.internal("sort_nested").kernel(&[Array, Text, Text, Text], Array, order::sort_nested);
     list.internal("jsonb_nullif")
         .kernel(&[Jsonb, Jsonb], Jsonb, |call| call.map_arguments_if_first(order::null_if_equal));
     reading(list);
