@@ -90,5 +90,5 @@ Clients now get a `CHAR(n)` [with its padding](bugs/d-37-char-has-one-set-of-rul
 
 ## Formats
 
-The data and protocol versions are both 13, so old and new nodes cannot run together, and there is no way back to `d69194e` after an upgrade.
+The data and protocol versions are both 14, so old and new nodes cannot run together, and there is no way back to `d69194e` after an upgrade.
 [`version.rs`](../crates/core/src/version.rs) lists the new fields. The store has a new prefix, `line/`, and a new kind of object, [a bitmap's repair](bugs/a-38-restore-needs-a-replaced-bitmap.md), and an export's objects have new names.

@@ -13,4 +13,4 @@ When the link healed, eight seconds after the error, the old upsert committed an
 **Tests.** The case of A-60, and `a_commit_in_doubt_is_not_logged_after_its_error` in the log's simulation.
 
 **Cost.** A node sends a commit twice to read the leader's clock, once a minute and once for each new leader. A copy that takes over 4.5 s to be admitted is sent again. `40003` may come up to 5 s later, but still
-within 15 s, unless the leader has kept the commit waiting. The message of a proposal has a new field, in protocol version 13.
+within 15 s, unless the leader has kept the commit waiting. The message of a proposal has a new field, in protocol version 14.

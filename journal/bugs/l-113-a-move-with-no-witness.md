@@ -17,4 +17,4 @@ A new leader whose store has another address than the last mark, and is whole, n
 **Tests.** The cases of L-113. The simulation's nodes now answer as witnesses.
 
 **Cost.** No checkpoint ends while no delta node can read the store, even if only the catalog has changed. A copy that was made after the last witnessed mark is not yet called old. The catalog has a new field and the log two new commands,
-in data version 13, and a witness's answer has a new field.
+in data version 14, and a witness's answer has a new field.

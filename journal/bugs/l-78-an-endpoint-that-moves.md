@@ -32,4 +32,4 @@ A copy with no marks at all likewise looks just as the operator's consent does.
 
 **Cost.** A job or bulk load takes two more small reads for each object, and about five more requests. It waits up to two seconds for a leader that cannot say. A checkpoint reads its manifest back, and a byte of each new object. Each mark and checkpoint takes four
 requests on each delta node, and waits up to four seconds if all are silent. While the leader and the delta nodes have different stores, no checkpoint finishes, so the log grows until the operator
-mends that. A lost file did the same, which was [L-121](l-121-a-lost-file-stops-all-checkpoints.md). A store that has lost an object and also has a new address needs [the operator's consent](../../docs/deploy.md#a-log-that-does-not-match-its-bucket). The stored mark has a new field, in data version 13, and the message that looks for a probe takes a list.
+mends that. A lost file did the same, which was [L-121](l-121-a-lost-file-stops-all-checkpoints.md). A store that has lost an object and also has a new address needs [the operator's consent](../../docs/deploy.md#a-log-that-does-not-match-its-bucket). The stored mark has a new field, in data version 14, and the message that looks for a probe takes a list.

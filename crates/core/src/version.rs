@@ -40,11 +40,11 @@ use crate::{Error, Result};
 ///     A column may be a `CHAR(n)`, and the catalog has the last revocation of a right.
 /// 13. A column can be given another type while its table is rewritten.
 ///     The catalog has the last privileges on the objects that have been dropped.
-///     A mark in the bucket has the address at which it was put, and the catalog counts the marks that had no witness.
-pub const DATA_VERSION: u16 = 13;
+/// 14. A mark in the bucket has the address at which it was put, and the catalog counts the marks that had no witness.
+pub const DATA_VERSION: u16 = 14;
 
 /// The version of the messages between nodes. It need not be raised together with [`DATA_VERSION`].
-pub const PROTOCOL_VERSION: u16 = 13;
+pub const PROTOCOL_VERSION: u16 = 14;
 
 thread_local! {
     /// Serde has no way to hand context to a nested field. Decoding never yields, so the thread can carry it.

@@ -45,7 +45,7 @@ pub(crate) struct MarkInBucket {
     lsn: Lsn,
     token: u64,
     /// The [address](Store::address) at which it was put, if that is known. A copy of the store still has the original's.
-    #[serde(deserialize_with = "silt_core::version::since::<13, _, _>")]
+    #[serde(deserialize_with = "silt_core::version::since::<14, _, _>")]
     address: String,
 }
 

@@ -156,7 +156,7 @@ pub enum Edit {
     /// Makes this entry the log's next mark.
     ExtendLine {
         token: u64,
-        #[serde(deserialize_with = "crate::version::since::<13, _, _>")]
+        #[serde(deserialize_with = "crate::version::since::<14, _, _>")]
         unwitnessed_marks: u64,
     },
     SetUnwitnessedMarks(u64),

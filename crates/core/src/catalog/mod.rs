@@ -85,7 +85,7 @@ pub struct Catalog {
     #[serde(deserialize_with = "crate::version::since::<12, _, _>")]
     pub line: LineMark,
     /// How many of the last marks were made with no witness of the one before. They may all have gone to a copy of the store.
-    #[serde(deserialize_with = "crate::version::since::<13, _, _>")]
+    #[serde(deserialize_with = "crate::version::since::<14, _, _>")]
     pub unwitnessed_marks: u64,
     /// Objects that the catalog stopped referring to, oldest first. Older snapshots and recovery may still need them.
     pub retired: Vector<Retired>,
