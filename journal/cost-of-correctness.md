@@ -37,6 +37,7 @@ Two later fixes were timed alone, on a busy machine, and cost much:
 These came after `0696dfe`, and have not been timed:
 
 - **Sorts** that may spill are [Silt's own](bugs/o-31-wide-rows-do-not-spill.md), and hold their keys beside their rows. A query that meets wide rows starts again with shorter batches.
+  An exchange [spills sooner](bugs/o-110-an-exchange-starves-its-sort.md).
 - **Conditions.** The open rows are [copied for each operand that may fail](bugs/k-46-operands-guard-nothing.md), and a subquery behind a `CASE` [reads its outer rows two or three times](bugs/q-53-rarer-subqueries-unguarded.md).
 - **Texts and numbers.** `ILIKE` and comparisons of arrays copy their operands, `LIKE` on a `CHAR(n)` prunes nothing, and a regular expression over megabytes [can be tens of times slower](bugs/x-6-searches-and-planning.md).
   `a / b * c` is [computed in 256 bits](bugs/k-20-edges-of-types.md).
@@ -61,6 +62,7 @@ These came after `0696dfe`, and have not been timed:
 - A node that takes none of a reply's bytes for six seconds [loses that connection](bugs/f-73-a-full-socket-is-never-closed.md).
 - No checkpoint finishes while the leader and the delta nodes [have different stores](bugs/l-78-an-endpoint-that-moves.md). A store that has a new address and lacks an object needs the operator's consent.
 - No checkpoint finishes [while no delta node can read the store](bugs/l-113-a-move-with-no-witness.md), and no job or bulk load [while no log node can](bugs/l-120-a-runner-with-no-witness.md).
+- No checkpoint ends while [no delta node](bugs/l-113-a-move-with-no-witness.md) can read the store, and no job or bulk load while no log node can.
 - Writers [are slowed](bugs/a-36-a-chase-never-ends-under-a-flood.md) while a delta node's rebuild does not gain on them. The autoscaler [does not shrink](bugs/a-51-the-autoscaler-ignores-silent-nodes.md) while a running node is silent.
 - `40003` can come [up to five seconds later](bugs/a-60-a-write-in-doubt-commits-late.md). A `REPEATABLE READ` write [gets `40001`](bugs/w-92-repeatable-read-across-a-rewrite.md) if its table has been rewritten since its snapshot.
 - Spills and the disk cache leave the last gibibyte or tenth of a disk alone.

@@ -273,14 +273,13 @@ impl QueryPool {
         let soft_limit = self.limit_bytes() / if is_sort { 4 } else { 2 };
         let is_under_pressure = query_bytes > soft_limit || node_bytes > node_limit / 4 * 3;
         let fair_bytes = query_bytes.min(soft_limit) / self.spillers.load(Relaxed).max(1);
-        // An exchange spills each batch to a file of its own, so it waits until there is no room at all.
-        let is_exchange = reservation.consumer().name().starts_with("RepartitionExec");
-        let should_spill = reservation.consumer().can_spill()
-            && !is_exchange
-            && !is_small
-            && is_under_pressure
-            && reservation.size() > 0
-            && reservation.size() + additional > fair_bytes;
+        // An exchange spills each batch to a file of its own, so it waits longer. But it must leave room for its slowest reader.
+        let holds_too_much = if reservation.consumer().name().starts_with("RepartitionExec") {
+            query_bytes > self.limit_bytes() / 4 * 3
+        } else {
+            is_under_pressure && reservation.size() + additional > fair_bytes
+        };
+        let should_spill = reservation.consumer().can_spill() && !is_small && reservation.size() > 0 && holds_too_much;
 
         // An understated operator may grow only while there is room for all such operators to double what they held.
         let unreserved_bytes = if is_understated(reservation) { understated_bytes - additional } else { 0 };
@@ -372,5 +371,15 @@ mod tests {
         };
         let _others = [grow(40).unwrap(), grow(40).unwrap()];
         assert_eq!([40, 60].map(|mib| grow(mib).unwrap_err().as_str().to_owned()), ["53000", "53200"]);
+    }
+
+    #[test]
+    fn an_exchange_whose_reader_is_slow_leaves_room_for_that_reader() {
+        let memory = QueryMemory::new(&EngineSettings { memory_bytes: 64 << 20, ..<_>::default() }, None).unwrap();
+        let pool = memory.for_query().memory_pool.clone();
+        let [exchange, sort] = ["RepartitionExec[0]", "ExternalSorter[0]"]
+            .map(|name| MemoryConsumer::new(name).with_can_spill(true).register(&pool));
+        while exchange.try_grow(512 << 10).is_ok() {}
+        sort.try_grow(4 << 20).unwrap();
     }
 }
