@@ -12,7 +12,7 @@ A new leader whose store has another address than the last mark, and is whole, n
 
 **What was rejected.** To make no mark until the last has been seen. The line would then stand still while the delta nodes are away, and could not show that the log had gone back over those writes.
 
-**What is left.** Log nodes that spell the store's address differently make a change of leader look like such a move. If one comes during a visit to a copy with no witness, the original is still refused, until its `line/` is removed. No row is lost by that.
+**What is left.** Log nodes that spell the store's address differently make a change of leader look like such a move. If one comes during a visit to a copy with no witness, the original is still refused, until its `line/` is removed. No row is lost by that. It is part of [L-130](l-130-a-copy-still-wins.md).
 
 **Tests.** The cases of L-113. The simulation's nodes now answer as witnesses.
 

@@ -9,6 +9,7 @@ import shutil
 import signal
 import socket
 import time
+import types
 
 import disks
 import network
@@ -221,6 +222,38 @@ def a_new_leader_on_the_copy_goes_on_marking_and_comes_back_to_the_original_by_i
         for node in cluster.of("delta"):
             node.start()
         check_folds_with(cluster, cluster.of("delta"))
+        check_back_on_the_original(cluster)
+
+
+@case
+def a_new_leader_that_spells_the_stores_address_in_another_way_does_not_leave_the_original_behind():
+    """L-130."""
+    with leader_on_a_copy_while_the_delta_nodes_are_down("1h") as (cluster, _, gets_ahead):
+        leaders = []
+        until(lambda: leaders.append(cluster.leader()) or leaders[-1], what="a leader")
+        for node in set(cluster.of("log")) - {leaders[-1]}:
+            node.kill()
+            node.endpoint = types.SimpleNamespace(ip="10.77.0.01")
+            node.start()
+            until(node.is_up, what="the restart")
+            node.endpoint = None
+        gets_ahead(2)
+        leaders[-1].kill()
+        gets_ahead(8)
+        check_back_on_the_original(cluster)
+
+
+@case
+def a_leader_that_moves_with_one_delta_node_does_not_leave_the_other_behind():
+    """L-130. The other is up, and says that it does not see the marks."""
+    with network.Cluster(queries=1, settings=["fold.checkpoint_interval=1h"]) as cluster:
+        proxy = StoreProxy(cluster, *cluster.of("log"), cluster.of("delta")[0])
+        until(lambda: attempt(cluster, "CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 1000)") == [])
+        until(lambda: attempt(cluster, "CHECKPOINT") == [])
+        proxy.target = running_copy_of_the_store(cluster).ip
+        for number in range(15):
+            attempt(cluster, f"CREATE ROLE r{number}")
+            time.sleep(1)
         check_back_on_the_original(cluster)
 
 
