@@ -245,6 +245,7 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [L-121: One file that is lost before its first checkpoint stops every table's writes](bugs/l-121-a-lost-file-stops-all-checkpoints.md)
 - [L-122: One mark that lands in an empty store makes it pass for the cluster's](bugs/l-122-a-stray-mark-in-an-empty-store.md)
 - [L-130: A leader whose endpoint moves can still leave the original behind (open)](bugs/l-130-a-copy-still-wins.md)
+- [L-131: One delta node whose endpoint has moved stops a leader that has the original (open)](bugs/l-131-one-stray-writer-stops-a-leader.md)
 - [N-1: `price % 1` was always 0](bugs/n-1-remainder-of-a-decimal.md)
 - [N-2: `t.user` was the session's user](bugs/n-2-keyword-after-a-dot.md)
 - [N-3: The rows of a set shared one `gen_random_uuid()`](bugs/n-3-one-uuid-for-a-set.md)

@@ -258,6 +258,24 @@ def a_leader_that_moves_with_one_delta_node_does_not_leave_the_other_behind():
 
 
 @case
+def nodes_that_restart_on_the_original_do_not_stop_for_one_whose_endpoint_has_moved():
+    """L-131. It is then the only one that has written. Of so many tables, each delta node folds some."""
+    with network.Cluster(queries=1) as cluster:
+        stray = cluster.of("delta")[0]
+        proxy, others = StoreProxy(cluster, stray), set(cluster.nodes) - {stray}
+        tables = "; ".join(f"CREATE TABLE IF NOT EXISTS t{n} (id INT PRIMARY KEY); INSERT INTO t{n} VALUES (1)" for n in range(12))
+        until(stray.is_up, what="the restart")
+        until(lambda: attempt(cluster, tables) == attempt(cluster, "CHECKPOINT") == [])
+        proxy.target = running_copy_of_the_store(cluster).ip
+        for node in others:
+            node.kill()
+        for node in others:
+            node.start()
+        stopped = lambda: [node for node in others if not node.is_running()]
+        assert not happens(stopped, 40), f"{stopped()} stopped, although it has the original"
+
+
+@case
 def a_runner_that_moves_while_the_log_nodes_have_lost_the_store_takes_no_rows_with_it():
     """L-120. So nobody can say whether the fold's output is in the original."""
     with network.Cluster(queries=1, settings=["fold.checkpoint_interval=1h"]) as cluster:
