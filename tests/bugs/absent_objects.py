@@ -259,13 +259,14 @@ def a_leader_that_moves_with_one_delta_node_does_not_leave_the_other_behind():
 
 @case
 def nodes_that_restart_on_the_original_do_not_stop_for_one_whose_endpoint_has_moved():
-    """L-131. It is then the only one that has written. Of so many tables, each delta node folds some."""
+    """L-131. It is then the only one that has written."""
     with network.Cluster(queries=1) as cluster:
-        stray = cluster.of("delta")[0]
+        stray, other = cluster.of("delta")
         proxy, others = StoreProxy(cluster, stray), set(cluster.nodes) - {stray}
-        tables = "; ".join(f"CREATE TABLE IF NOT EXISTS t{n} (id INT PRIMARY KEY); INSERT INTO t{n} VALUES (1)" for n in range(12))
         until(stray.is_up, what="the restart")
-        until(lambda: attempt(cluster, tables) == attempt(cluster, "CHECKPOINT") == [])
+        other.kill()
+        until(lambda: attempt(cluster, "CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)") == [])
+        until(lambda: attempt(cluster, "CHECKPOINT") == [])
         proxy.target = running_copy_of_the_store(cluster).ip
         for node in others:
             node.kill()
