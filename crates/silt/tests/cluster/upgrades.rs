@@ -45,10 +45,11 @@ fn expected(cluster: &Cluster) -> Contents {
 }
 
 async fn assert_contents(client: &Client, expected: &Contents) {
+    // The build of version 12 sent a `CHAR(n)` without its padding, as a cast to text does.
+    let cast = if expected.contains_key("retyped_tail") { "" } else { "::text" };
     for (relation, expected) in expected {
-        // The build of version 12 sent a `CHAR(n)` without its padding, as a cast to text does.
         let columns = format!(
-            "SELECT quote_ident(attname) || CASE WHEN atttypid = 'bpchar'::regtype THEN '::text' ELSE '' END \
+            "SELECT quote_ident(attname) || CASE WHEN atttypid = 'bpchar'::regtype THEN '{cast}' ELSE '' END \
              FROM pg_attribute WHERE attrelid = '{relation}'::regclass AND attnum > 0 ORDER BY attnum"
         );
         let columns = rows_with_retry(client, &columns).await.join(", ");
@@ -139,6 +140,12 @@ async fn older_data_is_read_written_and_folded() {
             use_catalog(&client, suffix, if is_since_12 { 8001 } else { 20001 }).await;
             if is_since_12 {
                 use_padded_keys(&client, suffix).await;
+            }
+            if expected.contains_key("retyped_tail") {
+                // These must find the keys that `since_13` wrote again, and take its converted default.
+                let same_rows =
+                    format!("INSERT INTO retyped_{suffix} VALUES ('US', 'a', 'x  '), ('DE ', DEFAULT, 'z ')");
+                rows_with_retry(&client, &same_rows).await;
             }
         }
         assert_contents(&client, &expected).await;
