@@ -132,6 +132,14 @@ pub(crate) struct Decided {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetSnapshot {
     pub known: Lsn,
+    pub purpose: SnapshotPurpose,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum SnapshotPurpose {
+    Read,
+    /// It waits for the commits that have been reported as in doubt.
+    Write,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

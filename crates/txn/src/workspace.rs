@@ -284,7 +284,7 @@ impl Workspace {
 
     pub async fn refresh(&mut self) -> Result<Arc<Catalog>> {
         let commit_delay = if self.view.is_none() { self.commit_delay } else { CommitDelay::Off };
-        let snapshot = self.resources.engine.log().snapshot_with_delay(commit_delay).await?;
+        let snapshot = self.resources.engine.log().snapshot_for_write(commit_delay).await?;
         self.move_to(snapshot).await
     }
 

@@ -19,7 +19,9 @@ use super::INLINE_BYTES;
 use super::leader_clock::LeaderClock;
 use super::routing::Routing;
 use crate::compression::Compression;
-use crate::messages::{AdmissionOptions, ClusterView, GetSnapshot, Leader, Propose, Proposed, SeenEntry, Witnessed};
+use crate::messages::{
+    AdmissionOptions, ClusterView, GetSnapshot, Leader, Propose, Proposed, SeenEntry, SnapshotPurpose, Witnessed,
+};
 use crate::proposal::{Command, Proposal, ProposalBuilder, ProposalHeader, Reply};
 use crate::snapshot::SnapshotUpdate;
 use crate::{Accepted, LogSettings, Maintenance, Snapshot, too_busy};
@@ -106,8 +108,8 @@ impl LeaderLink {
     }
 
     /// Brings the known snapshot up to date, with a linearizable read.
-    pub async fn read(&self) -> Result<()> {
-        let reply = self.ask(&self.witnessed(GetSnapshot { known: self.known_lsn() })).await?;
+    pub async fn read(&self, purpose: SnapshotPurpose) -> Result<()> {
+        let reply = self.ask(&self.witnessed(GetSnapshot { known: self.known_lsn(), purpose })).await?;
         self.learn(self.see(reply));
         Ok(())
     }
@@ -170,7 +172,7 @@ impl LeaderLink {
                 }
                 Ok(Proposed::Decided(Reply::Expired)) => {
                     // No other copy exists, so this one can safely be given a later `after`.
-                    self.read().await?;
+                    self.read(SnapshotPurpose::Read).await?;
                     header.after = self.known_lsn();
                     request.proposal = Proposal::new(&header, request.proposal.body);
                     Error::retry("this node has fallen behind the log")

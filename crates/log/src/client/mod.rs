@@ -52,7 +52,7 @@ pub use self::stager::Stager;
 use self::stager::Stagings;
 pub use self::table_locks::TableLock;
 use crate::commit_delay::{CommitDelay, GroupQueue};
-use crate::messages::{GetCatalog, GetCheckpointState, GetReports, GetSources, IsResend};
+use crate::messages::{GetCatalog, GetCheckpointState, GetReports, GetSources, IsResend, SnapshotPurpose};
 use crate::{
     Accepted, CheckpointState, FoldEverything, LogSettings, Maintenance, Report, Reports, Snapshot, SourcePosition,
 };
@@ -66,10 +66,13 @@ const INLINE_BYTES: u64 = 256 << 10;
 pub struct LogClient(Arc<ClientState>);
 
 type SnapshotWaiter = oneshot::Sender<Result<Snapshot>>;
+type SnapshotQueue = mpsc::Sender<(SnapshotWaiter, CommitDelay)>;
 
 struct ClientState {
     link: Arc<LeaderLink>,
-    readers: mpsc::Sender<(SnapshotWaiter, CommitDelay)>,
+    readers: SnapshotQueue,
+    /// Their snapshots can wait for the log's disks, so they share none with readers.
+    writers: SnapshotQueue,
     group_committer: GroupCommitter,
     stagings: Arc<Stagings>,
     incoming: Arc<IncomingTotals>,
@@ -85,12 +88,15 @@ impl LogClient {
     pub async fn connect(host: &Host, join: &[String], settings: LogSettings) -> Self {
         let (view, snapshot) = watch::first_contact(host, join).await;
         let link = Arc::new(LeaderLink::new(host.clone(), settings, view, snapshot));
-        let (readers, waiting) = GroupQueue::new(link.settings.commit_delay);
         let (group_committer, committing) = GroupCommitter::start(link.clone());
         let stagings = Arc::<Stagings>::default();
         let mut tasks = JoinSet::new();
         tasks.spawn(link.clone().watch_all(join.to_vec()));
-        tasks.spawn(share_reads(link.clone(), waiting));
+        let [readers, writers] = [SnapshotPurpose::Read, SnapshotPurpose::Write].map(|purpose| {
+            let (queue, waiting) = GroupQueue::new(link.settings.commit_delay);
+            tasks.spawn(share_reads(link.clone(), waiting, purpose));
+            queue
+        });
         tasks.spawn(committing);
         tasks.spawn(stagings.clone().renew_stagings(link.clone()));
 
@@ -98,6 +104,7 @@ impl LogClient {
             feed: Arc::new(FeedReader::new(link.clone())),
             link,
             readers,
+            writers,
             group_committer,
             stagings,
             incoming: Arc::default(),
@@ -118,9 +125,18 @@ impl LogClient {
     }
 
     pub async fn snapshot_with_delay(&self, commit_delay: CommitDelay) -> Result<Snapshot> {
+        self.shared_snapshot(&self.0.readers, commit_delay).await
+    }
+
+    /// A snapshot that also sees each commit that was reported as in doubt before this call, unless that never takes effect.
+    pub async fn snapshot_for_write(&self, commit_delay: CommitDelay) -> Result<Snapshot> {
+        self.shared_snapshot(&self.0.writers, commit_delay).await
+    }
+
+    async fn shared_snapshot(&self, queue: &SnapshotQueue, commit_delay: CommitDelay) -> Result<Snapshot> {
         let (reader, read) = oneshot::channel();
         let shared = async {
-            self.0.readers.send((reader, commit_delay)).await.ok()?;
+            queue.send((reader, commit_delay)).await.ok()?;
             read.await.ok()
         };
         let began = Instant::now();
@@ -244,9 +260,9 @@ fn rank_among_peers(catalog: &Catalog, me: &Member) -> usize {
 
 /// Serves all the waiting callers with one read. A read must start after its caller asked, so a caller that arrives
 /// meanwhile waits for the next one.
-async fn share_reads(link: Arc<LeaderLink>, mut waiting: GroupQueue<SnapshotWaiter>) {
+async fn share_reads(link: Arc<LeaderLink>, mut waiting: GroupQueue<SnapshotWaiter>, purpose: SnapshotPurpose) {
     while let Some(readers) = waiting.next().await {
-        let snapshot = link.read().await.map(|()| link.latest());
+        let snapshot = link.read(purpose).await.map(|()| link.latest());
         for reader in readers {
             reader.send(snapshot.clone()).ok();
         }

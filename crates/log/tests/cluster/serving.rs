@@ -11,7 +11,8 @@ use silt_core::catalog::{MemberState, Role};
 use silt_core::{ColumnType, ErrorKind, Lsn, NodeName, Schema};
 use silt_host::{Cores, Disk};
 use silt_log::{
-    CommitRequest, Ddl, Feed, LogSettings, Maintenance, Op, Outcome, ReadSet, ReadSetKind, Report, Step, too_busy,
+    CommitDelay, CommitRequest, Ddl, Feed, LogSettings, Maintenance, Op, Outcome, ReadSet, ReadSetKind, Report, Step,
+    too_busy,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -407,5 +408,35 @@ async fn a_commit_in_doubt_is_not_logged_after_its_error() {
         write(&client, 3).await;
         let keys = keys_after(&other, Lsn::ZERO).await;
         assert!(keys.ends_with(&[2, 3]), "with a delay of {delay_s} s, the log has {keys:?}");
+    }
+}
+
+/// O-100. One follower is away and the other gets only heartbeats, so the leader gives snapshots but decides nothing.
+#[tokio::test(start_paused = true)]
+async fn the_snapshot_of_a_write_waits_for_a_commit_in_doubt_and_that_of_a_query_does_not() {
+    for seed in 50..54 {
+        let (mut cluster, client) = Cluster::start(seed, tiny()).await;
+        let other = cluster.client("other").await;
+        let before = write(&client, 0).await;
+        let [leader, away, _] = cluster.roles().await;
+        cluster.kill(away);
+        cluster.world.network.cut_large_requests(&cluster.addresses[leader], 500);
+        let for_write = || other.snapshot_for_write(CommitDelay::Off);
+        let (in_doubt, meanwhile) = tokio::join!(client.commit(upsert(TABLE, 1..80)), async {
+            sleep(secs(1)).await;
+            timeout(secs(1), for_write()).await
+        });
+        assert_eq!(in_doubt.unwrap_err().kind, ErrorKind::OutcomeUnknown);
+        assert_eq!(meanwhile.unwrap().unwrap().last_write(TABLE), before);
+
+        let (refused, read) = tokio::join!(for_write(), timeout(secs(1), other.snapshot()));
+        assert!(refused.unwrap_err().is_retry());
+        assert_eq!(read.unwrap().unwrap().last_write(TABLE), before);
+
+        let (waited, ()) = tokio::join!(for_write(), async {
+            sleep(secs(1)).await;
+            cluster.world.network.heal();
+        });
+        assert!(waited.unwrap().last_write(TABLE) > before);
     }
 }

@@ -186,10 +186,19 @@ impl LeaderContext {
                 return Ok(Proposed::Later);
             }
         }
+        // It is added before the check, so that whoever asks after its deadline finds it.
+        let undecided = deadline.map(|deadline| self.leadership.undecided.add(deadline));
         if let Some(late) = late() {
             return Ok(late);
         }
-        self.append_with_delay(proposal, options.commit_delay).await.map(Proposed::Decided)
+        self.append_with(proposal, options.commit_delay, undecided).await.map(Proposed::Decided)
+    }
+
+    /// Waits for the decision of every commit that may have been reported as in doubt by now.
+    pub(super) async fn wait_for_overdue_commits(&self) -> Result<()> {
+        let now = self.leadership.tenure();
+        let are_decided = self.wait_until(|| !self.leadership.undecided.has_overdue(now)).await;
+        if are_decided { Ok(()) } else { Err(Error::retry("the log has yet to decide an earlier commit")) }
     }
 
     async fn stage(

@@ -5,7 +5,7 @@
 //! answer.
 //!
 //! Proposals come in through [`intake`], snapshots are confirmed in [`reads`], and heartbeats are kept in [`members`].
-//! [`flow_control`] keeps writers from outrunning a delta node.
+//! [`flow_control`] keeps writers from outrunning a delta node, and [`undecided`] from overtaking a commit in doubt.
 
 mod admission;
 mod flow_control;
@@ -14,6 +14,7 @@ mod lock_queue;
 mod members;
 mod moves;
 mod reads;
+mod undecided;
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -21,7 +22,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{FutureExt, join_all};
 use openraft::impls::ProgressResponder;
 use parking_lot::Mutex;
 use silt_core::catalog::{MemberState, Role};
@@ -34,12 +35,13 @@ use self::flow_control::{FlowControl, ReplicaLag};
 use self::intake::Intake;
 use self::members::Members;
 use self::reads::Rounds;
+use self::undecided::{Undecided, UndecidedCommits};
 use super::raft::{Append, Stamped};
 use super::{LogNodeState, Voting};
 use crate::commit_delay::{CommitDelay, GroupQueue};
 use crate::messages::{
     GetCatalog, GetCheckpointState, GetReports, GetSnapshot, GetSources, IsResend, LockTables, Propose, ReleaseLock,
-    RenewLock, RenewStagings, Witnessed,
+    RenewLock, RenewStagings, SnapshotPurpose, Witnessed,
 };
 use crate::proposal::{Command, Proposal, ProposalHeader, Reply};
 use crate::settings::STAGING_IDLE_TIMEOUT;
@@ -55,6 +57,7 @@ pub(super) struct Leadership {
     flow: Mutex<FlowControl>,
     staging_leases: Mutex<BTreeMap<StagingId, Instant>>,
     intake: Intake,
+    undecided: UndecidedCommits,
     /// Whether the catalog is known to have no address from before a [move](moves).
     has_own_addresses: AtomicBool,
 }
@@ -69,6 +72,7 @@ impl Leadership {
             flow: Mutex::new(FlowControl::new()),
             staging_leases: Mutex::default(),
             intake: Intake::new(),
+            undecided: UndecidedCommits::default(),
             has_own_addresses: AtomicBool::new(false),
         }
     }
@@ -105,8 +109,12 @@ pub(super) fn serve(node: &Arc<LogNodeState>, routes: &mut Routes) {
         Ok(())
     });
     routes.on(node, |node, request: Witnessed<GetSnapshot>| async move {
-        node.witness(request, |voting, GetSnapshot { known }| async move {
-            let LeaderContext { node: voting, leadership } = voting.lead()?.with_own_addresses()?;
+        node.witness(request, |voting, GetSnapshot { known, purpose }| async move {
+            let lead = voting.lead()?.with_own_addresses()?;
+            if purpose == SnapshotPurpose::Write {
+                lead.wait_for_overdue_commits().await?;
+            }
+            let LeaderContext { node: voting, leadership } = lead;
             voting.read(leadership.term, &leadership.reads, |applied| applied.update(Some(known))).await
         })
         .await
@@ -310,10 +318,15 @@ impl LeaderContext {
     }
 
     async fn append(&self, proposal: Proposal) -> Result<Reply> {
-        self.append_with_delay(proposal, CommitDelay::Off).await
+        self.append_with(proposal, CommitDelay::Off, None).await
     }
 
-    async fn append_with_delay(&self, proposal: Proposal, commit_delay: CommitDelay) -> Result<Reply> {
+    async fn append_with(
+        &self,
+        proposal: Proposal,
+        commit_delay: CommitDelay,
+        undecided: Option<Undecided>,
+    ) -> Result<Reply> {
         let Voting { raft, host, settings, appends, .. } = &*self.node;
         // Without a quorum openraft would refuse the proposal too, but its error leaves open whether the entry was
         // appended.
@@ -328,7 +341,9 @@ impl LeaderContext {
         let tenure = self.leadership.tenure();
         let append = (Stamped { at: host.clock.now(), tenure: Some(tenure), proposal }, Some(responder));
         appends.send((append, commit_delay)).await.ok();
-        let written = written.await.map_err(Error::outcome_unknown)?;
+        // This request is dropped if its sender gives up, but the entry is then still undecided.
+        let written = tokio::spawn(written.inspect(move |_| drop(undecided)));
+        let written = written.await.map_err(Error::outcome_unknown)?.map_err(Error::outcome_unknown)?;
         metrics::histogram!("silt_log_consensus_seconds").record(began.elapsed());
         written
             .map_err(Error::outcome_unknown)?
