@@ -82,7 +82,7 @@ def wide_tables_of_many_tablets_fold_within_the_memory():
 
 @case
 def files_with_the_bounds_of_many_texts_fold_within_the_memory():
-    """F-37. The same, but each column has the longest text that is kept as a bound, so a file's entry takes 200 kB."""
+    """F-37. The same, but each column has the longest text that is kept as a bound, so all of a file's bounds take 200 kB."""
     with Cluster("--query-nodes", 1, *SMALL) as cluster:
         connection, nodes = cluster.connect(), cluster.nodes("delta")
         columns = ", ".join(f"c{number} TEXT DEFAULT '{'x' * 64}'" for number in range(1500))
@@ -100,6 +100,21 @@ def files_with_the_bounds_of_many_texts_fold_within_the_memory():
             assert_within_memory(cluster, f"in the CHECKPOINT of {table}")
             if inserted in RETRYABLE or not has_ended or folding.result() in RETRYABLE:
                 raise TooSlow("the files were not written in time")
+
+
+@case
+def files_without_the_bounds_of_some_columns_are_pruned_soundly():
+    """F-37. The files have no room for the bounds of most of these columns, and none of those was added later."""
+    with Cluster("--query-nodes", 1) as cluster:
+        connection, numbers = cluster.connect(), range(100)
+        columns = ", ".join(f"c{number} TEXT DEFAULT '{'x' * 64}'" for number in numbers)
+        connection.execute(f"CREATE TABLE t (k INT PRIMARY KEY, {columns}) WITH (tablets = 1)")
+        connection.execute("INSERT INTO t (k, c60) VALUES (1, 'y'), (2, NULL); ALTER TABLE t DROP COLUMN c99")
+        until(lambda: outcome(connection, "CHECKPOINT") == "CHECKPOINT")
+        connection.execute("ALTER TABLE t ADD COLUMN late INT DEFAULT 7")
+        expected = {"c0 > 'x'": 2, "c50 > 'x'": 2, "c98 > 'x'": 2, "c50 IS NULL": 0, "c60 = 'y'": 1, "c60 IS NULL": 1, "late = 7": 2}
+        found = {test: outcome(connection, f"SELECT count(*) FROM t WHERE {test}")[0][0] for test in expected}
+        assert found == expected, f"it found {found}"
 
 
 @case

@@ -41,10 +41,11 @@ use crate::{Error, Result};
 /// 13. A column can be given another type while its table is rewritten.
 ///     The catalog has the last privileges on the objects that have been dropped.
 /// 14. A mark in the bucket has the address at which it was put, and the catalog counts the marks that had no witness.
-pub const DATA_VERSION: u16 = 14;
+/// 15. The catalog has the bounds of only some of a wide file's columns.
+pub const DATA_VERSION: u16 = 15;
 
 /// The version of the messages between nodes. It need not be raised together with [`DATA_VERSION`].
-pub const PROTOCOL_VERSION: u16 = 14;
+pub const PROTOCOL_VERSION: u16 = 15;
 
 thread_local! {
     /// Serde has no way to hand context to a nested field. Decoding never yields, so the thread can carry it.

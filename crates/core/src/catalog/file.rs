@@ -22,7 +22,6 @@ pub struct File {
     /// CRC-32 of the footer, which in turn has one for each column of each block.
     pub footer_checksum: u32,
     pub index: KeyIndex,
-    /// The columns that it was written with.
     pub columns: FileColumns,
     /// The file's oldest tombstones, if a fold has published any. Later tombstones are in the delta.
     pub bitmap: Option<Bitmap>,

@@ -1,6 +1,9 @@
-//! The columns of a base file and their bounds, held compactly.
+//! The bounds of a base file's columns, held compactly.
 //!
-//! Every node keeps these for every file, and a wide table has thousands in each. But most nodes look at none, and queries
+//! Every node keeps these for every file, so a file has a budget for them, however wide its table is. The columns that do not
+//! fit are pruned only by the file's footer. The one with the highest id is always listed, which tells what was added later.
+//!
+//! A file from before data version 15 lists all of its columns, which may be thousands. But most nodes look at none, and queries
 //! only at those that they filter by. So they are kept encoded, in small groups, each of which is decoded when it is first
 //! used. They are stored and sent as a plain list.
 
@@ -10,10 +13,12 @@ use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::envelope::decode_own;
-use crate::{ColumnId, ColumnType, Value};
+use crate::envelope::{decode_own, encoded_bytes};
+use crate::{ColumnId, ColumnType, Schema, Value};
 
 const GROUP_COLUMNS: usize = 32;
+/// This has room for some hundreds of numbers, or for thirty of the longest texts.
+const BUDGET_BYTES: u64 = 4096;
 
 /// Bounds on one column of a part, dead rows included.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,7 +44,29 @@ struct ColumnGroup {
 }
 
 impl FileColumns {
-    /// `None` if the file was not written with this column.
+    /// Keeps the bounds that fit. Those of the sort key come first, then those of the primary key, and texts come last.
+    pub fn within_budget(mut columns: Vec<ColumnStats>, schema: &Schema) -> Self {
+        let newest = columns.iter().map(|stats| stats.id).max();
+        columns.sort_by_cached_key(|stats| {
+            let place = schema.order_by.iter().chain(&schema.key).position(|id| *id == stats.id);
+            let is_text = matches!(stats.min, Value::Bytes(_)) || matches!(stats.max, Value::Bytes(_));
+            (Some(stats.id) != newest, place.unwrap_or(usize::MAX), is_text)
+        });
+        let mut bytes = 0;
+        columns.retain(|stats| {
+            bytes += encoded_bytes(stats);
+            bytes <= BUDGET_BYTES || Some(stats.id) == newest
+        });
+        columns.sort_by_key(|stats| stats.id);
+        columns.into()
+    }
+
+    /// Whether the column was added after the file was written.
+    pub fn predates(&self, id: ColumnId) -> bool {
+        self.0.iter().all(|group| *group.ids.end() < id)
+    }
+
+    /// `None` if the file was not written with this column, or had no room for its bounds.
     pub fn get(&self, id: ColumnId) -> Option<&ColumnStats> {
         let groups = self.0.iter().filter(|group| group.ids.contains(&id));
         groups.flat_map(|group| group.decoded.get_or_init(|| group.decode())).find(|stats| stats.id == id)
@@ -106,6 +133,24 @@ mod tests {
             _ => Value::Bytes(id.to_string().into()),
         };
         ColumnStats { id: ColumnId(id), ty: ColumnType::BigInt, min, max: Value::Int(id.into()), nulls: id }
+    }
+
+    #[test]
+    fn a_wide_file_keeps_the_bounds_of_its_keys_and_knows_which_columns_came_later() {
+        let names = Vec::from_iter((1..=1500).map(|id| format!("c{id}")));
+        let mut schema = Schema::new(&Vec::from_iter(names.iter().map(|name| (&**name, ColumnType::BigInt))), 1);
+        (schema.order_by, schema.key) = (vec![ColumnId(1203)], vec![ColumnId(1407)]);
+        let columns = FileColumns::within_budget((1..=1500).map(column).collect(), &schema);
+        assert!(encoded_bytes(&columns) <= BUDGET_BYTES + 2);
+        for id in [1, 1203, 1407] {
+            assert_eq!(columns.get(ColumnId(id)), Some(&column(id)));
+        }
+        assert_eq!(columns.get(ColumnId(1499)), None);
+        assert!(!columns.predates(ColumnId(1499)) && !columns.predates(ColumnId(1500)));
+        assert!(columns.predates(ColumnId(1501)));
+
+        let narrow = Vec::from_iter((1..=100).map(column));
+        assert_eq!(FileColumns::within_budget(narrow.clone(), &schema).to_vec(), narrow);
     }
 
     #[test]

@@ -124,7 +124,7 @@ impl FileBuilder {
             let written = self.parquet.finish()?;
             file.footer = Some(Extent { object: parquet.clone(), bytes: written.footer });
             (file.rows, file.footer_checksum, file.columns) =
-                (written.rows, written.footer_checksum, written.columns.into());
+                (written.rows, written.footer_checksum, FileColumns::within_budget(written.columns, &self.schema));
             objects.push((parquet, written.bytes));
         }
         Ok((file, objects))

@@ -45,7 +45,7 @@ pub struct ZoneMap<'a> {
 
 impl<'a> ZoneMap<'a> {
     pub fn of_part(column: &'a Column, part: PartView<'a>) -> Option<Self> {
-        if !part.was_written_with(column.id) {
+        if part.predates(column.id) {
             return Some(Self::of_backfill(column));
         }
         let stats = part.stats(column.id)?;
@@ -53,7 +53,7 @@ impl<'a> ZoneMap<'a> {
         Some(Self::widened(column, stats.ty, [&stats.min, &stats.max], stats.nulls > 0, has_values))
     }
 
-    /// Returns `None` for a column that the file lacks.
+    /// Returns `None` for a column that the file lacks, or has no bounds for.
     pub fn of_file(column: &Column, file: &'a File) -> Option<Self> {
         let stats = file.columns.get(column.id)?;
         Some(Self::widened(column, stats.ty, [&stats.min, &stats.max], stats.nulls > 0, stats.nulls < file.rows))

@@ -107,15 +107,16 @@ impl<'a> PartView<'a> {
         matches!(self.kind, PartKind::Chunk(chunk) if !chunk.sealed)
     }
 
-    pub fn was_written_with(self, column: ColumnId) -> bool {
+    /// Whether the column was added after the part was written.
+    pub fn predates(self, column: ColumnId) -> bool {
         match self.kind {
-            PartKind::File(file) => file.columns.get(column).is_some(),
-            PartKind::Chunk(chunk) => chunk.columns.iter().any(|&(id, _)| id == column),
+            PartKind::File(file) => file.columns.predates(column),
+            PartKind::Chunk(chunk) => chunk.columns.iter().all(|&(id, _)| id != column),
         }
     }
 
     /// A column's minimum, maximum and count of nulls. A chunk has them only for the columns that the listing asked
-    /// for.
+    /// for, and a wide file only for those that fit its budget.
     pub fn stats(self, column: ColumnId) -> Option<&'a ColumnStats> {
         match self.kind {
             PartKind::File(file) => file.columns.get(column),
