@@ -528,6 +528,21 @@ def silt_load_makes_a_column_for_a_list_of_large_unsigned_integers():
             assert texts == ["{18446744073709551615,NULL}"], texts
 
 
+# O-111
+
+
+@case
+def a_map_inside_a_list_or_a_struct_is_loaded_into_text_as_json():
+    ty, pairs = pa.map_(pa.string(), pa.string()), [("a, b", "c")]
+    listed, held = pa.array([[pairs]], pa.list_(ty)), pa.array([{"m": pairs}], pa.struct([("m", ty)]))
+    loads = ("TEXT", listed, ['[{"a, b":"c"}]']), ("TEXT", held, ['{"m":{"a, b":"c"}}']), ("TEXT[]", listed, None)
+    with Bucket() as bucket, Cluster(*ALLOW) as cluster:
+        for n, (column, values, expected) in enumerate(loads):
+            cluster.connect().execute(f"CREATE TABLE t{n} (v {column}); CREATE TABLE t{n}_local (v {column})")
+            for texts in loaded_both_ways(cluster, bucket, f"t{n}", "parquet", [parquet({"v": values})]):
+                assert texts == expected, f"{values.type} gave {texts}"
+
+
 # O-102
 
 

@@ -110,16 +110,18 @@ fn with_intervals_as_bytes(ty: &TypePtr) -> Result<TypePtr, ParquetError> {
 /// A file's column, in an Arrow type that says what it stands for in a column of the type `to`.
 pub fn parquet_values(field: &Field, values: &ArrayRef, to: ColumnType) -> Result<ArrayRef> {
     let is_json = matches!(to, ColumnType::Json | ColumnType::Jsonb);
-    // SQL has no spelling of a map, so its text is JSON.
-    let is_map = matches!(values.data_type(), DataType::Map(..));
+    // SQL has no spelling of a map, so the text of whatever holds one is JSON.
+    let has_map = has_map(values.data_type());
     if is_interval(field) {
         return intervals(values);
     } else if leaves_of(field).into_iter().any(is_interval) {
         return Err(Error::unsupported("an interval inside a Parquet list, struct or map is not supported"));
     } else if field.metadata().contains_key(VARIANT_MARK) {
         return Err(Error::unsupported("a Parquet VARIANT is not supported; write it as JSON"));
-    } else if is_json && values.data_type().is_nested() || is_map && assign::is_text(to) {
+    } else if is_json && values.data_type().is_nested() || has_map && assign::is_text(to) {
         return nested_as_json(values);
+    } else if has_map && assign::is_text(to.item()) {
+        return Err(Error::unsupported("Parquet maps cannot be loaded into an array; use JSONB"));
     }
     let from = PgType::of(values.data_type());
     let [leaf] = leaves_of(field)[..] else { return Ok(values.clone()) };
@@ -148,6 +150,17 @@ pub fn parquet_values(field: &Field, values: &ArrayRef, to: ColumnType) -> Resul
 
 fn is_interval(field: &Field) -> bool {
     field.metadata().contains_key(INTERVAL_MARK) && *field.data_type() == DataType::FixedSizeBinary(INTERVAL_BYTES)
+}
+
+fn has_map(ty: &DataType) -> bool {
+    use DataType::*;
+    match ty {
+        List(item) | LargeList(item) | ListView(item) | LargeListView(item) | FixedSizeList(item, _) => {
+            has_map(item.data_type())
+        }
+        Struct(fields) => fields.iter().any(|field| has_map(field.data_type())),
+        _ => matches!(ty, Map(..)),
+    }
 }
 
 fn leaves_of(field: &Field) -> Vec<&Field> {
