@@ -282,10 +282,11 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [O-86: `silt load --create` rounded later Parquet files to the types of the first](bugs/o-86-types-of-the-first-file.md)
 - [O-87: `silt load --create` made a key that drops nanoseconds](bugs/o-87-keys-with-nanoseconds.md)
 - [O-88: A `VARIANT`, a local `REAL` and a byte order mark were loaded wrongly](bugs/o-88-three-small-faults-of-loads.md)
-- [O-100: A delete that finds nothing overtakes a write in doubt (open)](bugs/o-100-a-delete-overtakes-a-write-in-doubt.md)
+- [O-100: A delete that finds nothing overtakes a write in doubt](bugs/o-100-a-delete-overtakes-a-write-in-doubt.md)
 - [O-101: Four small faults of loads and exports](bugs/o-101-small-faults-of-loads-and-exports.md)
 - [O-102: A UUID or JSON inside a Parquet struct, and the sign of a key's zero (open)](bugs/o-102-fields-of-structs-and-the-sign-of-a-key.md)
 - [O-110: An exchange takes all of a query's memory, and the sort that reads it fails](bugs/o-110-an-exchange-starves-its-sort.md)
+- [O-111: A Parquet map inside a list or a struct is loaded as Arrow displays it](bugs/o-111-maps-inside-lists-and-structs.md)
 - [Q-1, S-5: A former key of a group is still taken to be unique](bugs/q-1-false-dependencies.md)
 - [Q-4: A name in `ORDER BY` or `HAVING` meant the wrong column](bugs/q-4-names-in-order-by.md)
 - [Q-5: A subquery read another table's column than the one it named](bugs/q-5-outer-names-captured.md)

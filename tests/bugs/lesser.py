@@ -263,6 +263,19 @@ def an_upsert_that_loses_to_a_later_version_is_not_counted():
 
 
 @sql_case
+def a_returned_row_is_written_or_its_commit_fails():
+    """K-23. Only a version that newly outranks the row is a conflict."""
+    db, other = servers()[0].connect(), servers()[0].connect()
+    db.execute("CREATE TABLE t (id INT PRIMARY KEY, v INT) WITH (version_column = 'v'); INSERT INTO t VALUES (1, 1), (2, 1), (3, 9)")
+    for key, rise, expected in (1, 10, ([(3,)], "40001", 11)), (2, 1, ([(3,)], "COMMIT", 3)), (3, 1, ([], "COMMIT", 10)):
+        db.execute("BEGIN")
+        returned = outcome(db, f"INSERT INTO t VALUES ({key}, 3) RETURNING v")
+        other.execute(f"UPDATE t SET v = v + {rise} WHERE id = {key}")
+        got = returned, outcome(db, "COMMIT"), outcome(db, f"SELECT v FROM t WHERE id = {key}")[0][0]
+        assert got == expected, f"the rows, the commit and the stored version were {got}"
+
+
+@sql_case
 def an_upsert_that_its_version_voids_returns_no_row():
     """K-23. Nor does a partial update."""
     db = servers()[0].connect()

@@ -59,6 +59,8 @@ pub(crate) enum ConflictRepair {
     Hint { missing: Option<ColumnId> },
     /// The client has seen the statement's result, so fail if the rows really differ.
     Verify,
+    /// These whole rows have been returned, so fail, or start a lone statement over, if a higher version has overtaken one.
+    VerifyVersions,
     /// Have the lone statement compute these keys again.
     Redo,
     /// The statement moved keys, so its rows cannot be redone one by one.

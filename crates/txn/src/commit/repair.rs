@@ -70,7 +70,7 @@ pub(super) async fn repair(
         ConflictRepair::RequireAbsent(generated) => {
             return check_absent(workspace, &conflicting, generated, step).await.map(|()| Some(0));
         }
-        ConflictRepair::Verify => {
+        ConflictRepair::Verify | ConflictRepair::VerifyVersions => {
             for buffered in &conflicting.batches {
                 let batch = conflicting.load(buffered, &KeySelection::All, &resources.host.cores).await?;
                 let keys = table_write::keys_of(&batch)?;
@@ -79,7 +79,14 @@ pub(super) async fn repair(
                     [&first_read, &now].map(|snapshot| RowsByKey::new(step, &table, snapshot, &keys).with_versions());
                 for change in batch.iter() {
                     let (before, after) = futures::try_join!(before.next(overlay), after.next(overlay))?;
-                    if before.row != after.row || after.outranks(&change?.1) {
+                    let (_, change) = change?;
+                    let has_changed = match repair {
+                        ConflictRepair::VerifyVersions => after.outranks(&change) && !before.outranks(&change),
+                        _ => before.row != after.row || after.outranks(&change),
+                    };
+                    if has_changed && workspace.is_lone() {
+                        return Ok(None);
+                    } else if has_changed {
                         let changed = format!("another transaction changed a row of {} that this one used", table.name);
                         return Err(Error::retry(changed + "; nothing was written"));
                     }

@@ -144,6 +144,9 @@ pub(super) async fn returned(
         // Whatever others write, an insert of generated keys either fails or keeps its rows.
         let may_change = |basis: &&mut ReadBasis| !matches!(basis.repair, ConflictRepair::RequireAbsent(_));
         write.basis.iter_mut().filter(may_change).for_each(|basis| basis.repair = repair.clone());
+        if write.table.schema.version_column.is_some() {
+            write.basis.get_or_insert_with(|| ReadBasis::new(&scope.snapshot, ConflictRepair::VerifyVersions));
+        }
         writes.push(write.clone());
     }
     let memory = workspace.resources().budgets.working_memory();
