@@ -1,7 +1,9 @@
 """Rewritten tables, and tables as the transaction that has changed them sees them (W)."""
 
+import threading
+
 from harness import case, outcome
-from writes import cluster, exchange, failed, message, on_both, parse_bind_execute, refused, sessions
+from writes import cluster, exchange, failed, in_parallel, message, on_both, parse_bind_execute, refused, sessions
 
 # Q-86
 
@@ -367,3 +369,42 @@ def the_target_of_on_conflict_may_have_a_condition():
 @case
 def a_key_and_its_column_are_dropped_in_one_statement():
     check_succeeds("ALTER TABLE t DROP CONSTRAINT t_pkey, DROP id")
+
+
+# A-75
+
+
+@case
+def a_lone_write_finds_the_rows_of_a_table_that_is_truncated_and_filled_again():
+    """Every state of the table has one row. Its key changes with each filling, as a hidden key does."""
+
+    def check(server):
+        for key in ["", "PRIMARY KEY"]:
+            writer, filler = sessions(server, f"CREATE TABLE t (id INT {key}, n INT); INSERT INTO t VALUES (0, 0)")
+            tags, is_done = [], threading.Event()
+
+            def update():
+                tags.extend(outcome(writer, "UPDATE t SET n = n + 1") for _ in range(15))
+                is_done.set()
+
+            def fill():
+                while not is_done.is_set():
+                    outcome(filler, f"TRUNCATE t; INSERT INTO t VALUES ({len(tags)}, 0)")
+
+            in_parallel(lambda work: work(), [update, fill])
+            assert set(tags) == {"UPDATE 1"}, f"{15 - tags.count('UPDATE 1')} of 15 gave {set(tags) - {'UPDATE 1'}}"
+
+    on_both(check)
+
+
+# A-76
+
+
+@case
+def a_new_serial_column_does_not_take_a_default_that_is_set_with_it():
+    def check(server):
+        [client] = sessions(server, "CREATE TABLE t (n INT); INSERT INTO t VALUES (0), (0)", count=1)
+        if not refused(outcome(client, "ALTER TABLE t ADD id SERIAL, ALTER id SET DEFAULT 7")):
+            assert (found := outcome(client, "SELECT id FROM t ORDER BY id")) == [(1,), (2,)], f"the rows got {found}"
+
+    on_both(check)

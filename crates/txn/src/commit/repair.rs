@@ -1,7 +1,8 @@
 //! Bringing one write up to date with what others have written since it was read.
 
+use silt_core::catalog::Catalog;
 use silt_core::change::BatchBuilder;
-use silt_core::{Error, Lsn, Result};
+use silt_core::{Error, Lsn, Result, TableId, TabletId};
 use silt_log::{Conflict, ReadSetKind};
 
 use crate::generated_keys::check_absent;
@@ -59,6 +60,8 @@ pub(super) async fn repair(
     let keys_in = |buffered| conflicting.keys_in(buffered, &resources.host.cores);
     let redone = match &repair {
         ConflictRepair::Hint { missing } => hint(workspace, &conflicting, &[], *missing, step).await?,
+        // The statement chose its keys among rows that are all gone, and has seen none of those that have replaced them.
+        ConflictRepair::Redo if was_emptied(table.id, first_read.catalog(), now.catalog()) => return Ok(None),
         ConflictRepair::Redo => {
             let statement = workspace.redo().expect("a statement that asks to be redone says how");
             let Some(redone) = statement.redo(workspace, step, &conflicting, &first_read).await? else {
@@ -107,6 +110,13 @@ pub(super) async fn repair(
     let dropped = conflicting.live_hashes().count().saturating_sub(redone.len());
     workspace.writes_mut().insert_after(step, redone);
     Ok(Some(dropped as u64))
+}
+
+/// Whether a table has a tablet that does not come from those that it had. Two splits in a row look the same.
+fn was_emptied(table: TableId, then: &Catalog, now: &Catalog) -> bool {
+    let existed = |tablet: TabletId| then.tablets.contains_key(&tablet);
+    let mut tablets = now.tables.get(&table).into_iter().flat_map(|table| now.tablets_of(table));
+    tablets.any(|tablet| !existed(tablet.id) && !tablet.parent.is_some_and(existed))
 }
 
 /// Fetches the hints of the writes that became partial updates when someone added a column.

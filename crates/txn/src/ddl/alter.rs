@@ -152,6 +152,10 @@ impl AlterPlanner<'_> {
             SetDefault { .. } | DropDefault | DropNotNull if is_identity => {
                 return Err(syntax::syntax_error(format!("{}.{name} is an identity column", table.name)));
             }
+            // The rows that exist would get the new default instead of their numbers.
+            SetDefault { .. } | DropDefault if self.numbered.contains(&name) => {
+                return Err(unsupported("changing the default of a SERIAL column in the statement that adds it"));
+            }
             SetDefault { value } => {
                 let default = match take_as_default(self.workspace, &table, column, value, self.bindings).await? {
                     Some(sequence) => sequence,
