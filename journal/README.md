@@ -93,6 +93,8 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [A-62: A read waits for a delta node whose disk hangs, although the other replica is well](bugs/a-62-a-read-waits-for-a-hung-disk.md)
 - [A-75: A lone `UPDATE` or `DELETE` missed the rows of a table that was truncated and filled again](bugs/a-75-update-across-a-truncate.md)
 - [A-76: A new `SERIAL` column was filled with a default that the same statement set](bugs/a-76-default-of-a-new-serial.md)
+- [A-77: A default of `NaN` made other people's writes fail](bugs/a-77-default-of-nan.md)
+- [A-78: A delete in a `COPY` panicked on the default of the row before](bugs/a-78-delete-after-a-drawn-default.md)
 - [D-1, W-10: One write kills both replicas, again at every restart](bugs/d-1-a-write-outgrows-the-delta.md)
 - [D-2, F-13, L-12: Long keys or a large default kill nodes, or keep a tablet from folding](bugs/d-2-long-keys-and-defaults-kill-the-log.md)
 - [D-4, F-7, D-13, A-9: A failed export damages the next, or stays](bugs/d-4-exports-share-names.md)

@@ -3,7 +3,7 @@
 import threading
 
 from harness import case, outcome
-from writes import cluster, exchange, failed, in_parallel, message, on_both, parse_bind_execute, refused, sessions
+from writes import cluster, copy_in, exchange, failed, in_parallel, message, on_both, parse_bind_execute, refused, sessions
 
 #
 
@@ -408,3 +408,27 @@ def a_new_serial_column_does_not_take_a_default_that_is_set_with_it():
             assert (found := outcome(client, "SELECT id FROM t ORDER BY id")) == [(1,), (2,)], f"the rows got {found}"
 
     on_both(check)
+
+
+#
+
+
+@case
+def a_default_of_nan_makes_no_write_fail():
+    for change in ["ALTER TABLE t ADD n INT", "CREATE TABLE copied AS SELECT * FROM t"]:
+        writer, other = sessions(cluster(), "CREATE TABLE t (id INT PRIMARY KEY, x FLOAT8 DEFAULT 'NaN')")
+        writer.execute("BEGIN; INSERT INTO t (id) VALUES (1)")
+        other.execute(change)
+        assert (found := outcome(writer, "COMMIT")) == "COMMIT", f"{found} after {change}"
+
+
+#
+
+
+@case
+def a_delete_in_a_copy_does_not_read_the_default_of_the_row_before():
+    table = "CREATE TABLE t (id INT PRIMARY KEY, wait INTERVAL(2) DEFAULT justify_days(INTERVAL '40 days'))"
+    [client] = sessions(cluster(), table, count=1)
+    found = copy_in(client, "COPY t (id, _deleted) FROM STDIN (FORMAT csv)", "1,f\n1,t\n2,f\n")
+    assert found == "COPY 3", f"the COPY gave {found}"
+    assert (found := outcome(client, "SELECT id, wait::text FROM t")) == [(2, "1 mon 10 days")], f"the table has {found}"

@@ -33,13 +33,23 @@ pub enum Datum<'a> {
 }
 
 /// An owned value.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Value {
     Null,
     Int(i64),
     Float(f64),
     Decimal(i128),
     Bytes(Bytes),
+}
+
+/// A NaN equals a NaN, as it does in SQL. Otherwise a schema that has one as a default would differ from itself.
+impl PartialEq for Value {
+    fn eq(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Float(ours), Self::Float(theirs)) if ours.is_nan() => theirs.is_nan(),
+            _ => self.as_datum() == other.as_datum(),
+        }
+    }
 }
 
 impl Datum<'_> {

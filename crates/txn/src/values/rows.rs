@@ -334,6 +334,8 @@ impl RowWriter {
         if let Some(column) = self.left_out_identity {
             return Err(self.null_in(column));
         }
+        // These still have the defaults of an earlier row, whose bytes are gone.
+        self.drawn.iter().for_each(|&(column, _)| self.current.set(column, Datum::Null));
         self.round()?;
         self.refuse_nulls(self.key.iter().copied().chain(self.version))?;
         self.row_bytes.clear();
