@@ -322,6 +322,10 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [Q-89: A grouped view still stored a label as an instant](bugs/q-89-namesakes-in-a-grouped-view.md)
 - [Q-90: A right join merges strings in the wrong type](bugs/q-90-merged-strings.md)
 - [Q-91: Two items of one column were one key of a rollup](bugs/q-91-one-column-as-two-keys.md)
+- [Q-100: The sides of a union were matched by name](bugs/q-100-sides-of-a-union-were-matched-by-name.md)
+- [Q-101: A correlated subquery failed if the query around it had the same aggregate](bugs/q-101-one-aggregate-inside-and-outside-a-subquery.md)
+- [Q-102, Q-103: Some keys of `GROUP BY` and `DISTINCT ON` failed](bugs/q-102-two-keys-had-one-name.md)
+- [Q-104: A side of a set operation failed if a wildcard gave it one name twice](bugs/q-104-a-side-of-a-union-repeated-a-name.md)
 - [S-1: Each worker took its own rows for a `LIMIT`](bugs/s-1-limit-on-each-worker.md)
 - [S-2, Q-2, Q-3, N-9, K-10: Limits move, shrink or vanish](bugs/s-2-limits-move.md)
 - [S-3, S-7, N-7, N-8: Rows are taken to be in an order that they are not in](bugs/s-3-false-orderings.md)

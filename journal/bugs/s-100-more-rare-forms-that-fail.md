@@ -7,14 +7,13 @@
 | A sorted subquery with `*` beside another result of the same name | `42000` | Give each result its own name. |
 | `GROUP BY` of the same `IN (SELECT …)` twice | `42701` | Group by it once. |
 | A recursive query that starts with a `UNION` of two types | `42000` | Cast both sides. |
-| A `UNION` of three sides that has windows under `DISTINCT` | `0A000`, for some | Store a side in a table first. |
 | `INSERT INTO t ((…) UNION …) LIMIT 1` | `42601` | Select from the union. |
 | `RIGHT JOIN (t CROSS JOIN f()) j` | `0A000` | Turn it into a `LEFT JOIN`. |
 | `(r).x`, where `r` is a table's row from a subquery | `42000` | Select the column in the subquery. |
 | An outer table's row, in a subquery that has a table of that name further in | `42703` | Use two aliases. |
 | A parameter as a side of a `UNION` of `JSONB`, in `doc = ANY($1)`, or beside a `CHAR(n)` | It is described as text. | Cast it. |
 
-The first review also saw `XX000` from a few queries with repeated result names, but did not keep them. Some 3,500 more such queries did not show it again.
+The first review also saw `XX000` from a few queries with repeated result names, but did not keep them. A later one found [such a query](q-104-a-side-of-a-union-repeated-a-name.md), which is fixed.
 
 **Cause.** Not looked for.
 

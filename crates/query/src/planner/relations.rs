@@ -178,7 +178,7 @@ impl<'a> Relations<'a> {
         frames::with_plain_offsets(&mut query, |query| spellings::respell(query, &self.session))?;
         ignored::check(&query, is_view, self)?;
         lookalike_calls::tell_apart(&mut query, self);
-        wildcards::spell_out(&mut query, self);
+        wildcards::spell_out(&mut query, is_view, self);
         short_aliases::complete(&mut query, is_view, self);
         let written_names = if is_view { None } else { VisibleColumns::new(self).of_query(&query).ok() };
         result_names::resolve(&mut query, is_view, self)?;

@@ -341,7 +341,7 @@ fn selects_of(body: &mut SetExpr) -> Vec<&mut SetExpr> {
     selects
 }
 
-fn list_group_keys<'a>(element: &'a mut Expr, keys: &mut Vec<&'a mut Expr>) {
+pub(crate) fn list_group_keys<'a>(element: &'a mut Expr, keys: &mut Vec<&'a mut Expr>) {
     match element {
         Expr::Rollup(units) | Expr::Cube(units) | Expr::GroupingSets(units) => {
             units.iter_mut().flatten().for_each(|key| list_group_keys(key, keys));

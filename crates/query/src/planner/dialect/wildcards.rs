@@ -6,6 +6,8 @@
 //! SELECT a.*, * FROM a, b        SELECT a.x AS "x 0", a.y AS "y 1", * FROM a, b
 //! ```
 //!
+//! So are the wildcards of a side of `UNION` or its like, if it has two columns of one name.
+//!
 //! A column that is listed beside a wildcard has been [given a suffix](names::name_columns), in case the wildcard has it too.
 //! If none does, it gets its name back here, so that an outer query or `ORDER BY` can find it.
 
@@ -26,13 +28,16 @@ use crate::planner::tree::names;
 use crate::planner::tree::scopes::Scopes;
 use crate::planner::tree::syntax::{last_name, quoted, take};
 
-/// A wildcard whose columns cannot be listed is left as it is.
-pub(crate) fn spell_out(query: &mut Query, relations: &dyn NameLookup) {
+/// A wildcard whose columns cannot be listed is left as it is. The unions of a stored view keep the names that they had.
+pub(crate) fn spell_out(query: &mut Query, is_view: bool, relations: &dyn NameLookup) {
     let mut survey = WildcardSurvey::default();
     let _ = walk(query, &mut survey);
-    if survey.has_neighbour || survey.has_outer {
-        let columns = VisibleColumns::new(relations);
-        let _ = walk_mut(query, &mut WildcardSpeller { columns, scopes: Scopes::new(), has_outer: survey.has_outer });
+    let minds_sides = survey.has_wildcard && survey.has_set_operation && !is_view;
+    if survey.has_neighbour || survey.has_outer || minds_sides {
+        let (columns, has_outer) = (VisibleColumns::new(relations), survey.has_outer);
+        let mut speller =
+            WildcardSpeller { columns, scopes: Scopes::new(), has_outer, minds_sides, holds_sides: Vec::new() };
+        let _ = walk_mut(query, &mut speller);
     }
 }
 
@@ -88,15 +93,23 @@ struct WildcardSurvey {
     has_nameless_subquery: bool,
     has_neighbour: bool,
     has_outer: bool,
+    has_wildcard: bool,
+    has_set_operation: bool,
 }
 
 impl Visitor for WildcardSurvey {
     type Break = ();
 
+    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
+        self.has_set_operation |= matches!(*query.body, SetExpr::SetOperation { .. });
+        ControlFlow::Continue(())
+    }
+
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
         let is_nameless = |item: &SelectItem| matches!(item, SelectItem::UnnamedExpr(it) if names::subquery_of_wildcard(it).is_some());
         self.has_nameless_subquery |= select.projection.iter().any(is_nameless);
         for table in select.projection.iter().filter_map(table_of) {
+            self.has_wildcard = true;
             self.has_neighbour |= select.projection.len() > 1;
             self.has_outer |= table.is_some_and(|table| factor_named(&table, &select.from).is_none());
         }
@@ -109,16 +122,22 @@ struct WildcardSpeller<'a> {
     /// The `FROM` clause of each enclosing `SELECT`, innermost last. They are empty unless a wildcard `has_outer`.
     scopes: Scopes<Vec<TableWithJoins>>,
     has_outer: bool,
+    minds_sides: bool,
+    /// For each enclosing query and `SELECT`, innermost last: whether a `SELECT` just inside it is a side of a set operation.
+    holds_sides: Vec<bool>,
 }
 
 impl VisitorMut for WildcardSpeller<'_> {
     type Break = ();
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        let combines = self.minds_sides && matches!(*query.body, SetExpr::SetOperation { .. });
+        self.holds_sides.push(combines || self.holds_sides.last() == Some(&true));
         self.columns.enter(query).map_or(ControlFlow::Break(()), ControlFlow::Continue)
     }
 
     fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
+        self.holds_sides.pop();
         self.columns.leave();
         ControlFlow::Continue(())
     }
@@ -134,14 +153,18 @@ impl VisitorMut for WildcardSpeller<'_> {
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+        self.holds_sides.push(false);
         self.scopes.push(if self.has_outer { select.from.clone() } else { Vec::new() });
         ControlFlow::Continue(())
     }
 
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
         self.scopes.pop();
+        self.holds_sides.pop();
         if select.projection.iter().any(|item| table_of(item).is_some()) {
-            self.expand(select);
+            let expands_all = self.holds_sides.last() == Some(&true)
+                && self.columns.of_select(select).is_ok_and(|names| !names.iter().all_unique());
+            self.expand(select, expands_all);
             self.restore_names(select);
         }
         ControlFlow::Continue(())
@@ -150,7 +173,7 @@ impl VisitorMut for WildcardSpeller<'_> {
 
 impl WildcardSpeller<'_> {
     /// Every column that it spells out has a suffix.
-    fn expand(&mut self, select: &mut Select) {
+    fn expand(&mut self, select: &mut Select, expands_all: bool) {
         let has_star = select.projection.iter().any(|item| table_of(item) == Some(None));
         let mut seen = HashSet::new();
         for item in std::mem::take(&mut select.projection) {
@@ -158,7 +181,7 @@ impl WildcardSpeller<'_> {
                 let repeats = !seen.insert(table.clone()) || (has_star && table.is_some());
                 match table {
                     Some(table) if factor_named(&table, &select.from).is_none() => self.of_outer_table(&table),
-                    _ if repeats => self.of_wildcard(table, &select.from),
+                    _ if repeats || expands_all => self.of_wildcard(table, &select.from),
                     _ => None,
                 }
             });

@@ -59,7 +59,7 @@ fn parse_from(origin: Origin, tokens: Vec<TokenWithSpan>) -> Result<Statement> {
     if !is_merge {
         writes::respell(&mut tokens);
     }
-    rare_clauses::respell(&mut tokens);
+    let tokens = rare_clauses::respell(tokens);
     let may_be_too_deep = tokens.len() > MAX_DEPTH && check_depth(&tokens, false).is_err();
     let grammar = Grammar::for_tokens(&tokens, origin, is_merge, may_be_too_deep.then_some(MAX_DEPTH));
     let mut parser = Parser::new(&grammar).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);
@@ -250,12 +250,7 @@ fn with_joins_in_parentheses(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
         };
         follows_dot = token.token == Token::Period;
     }
-    if insertions.is_empty() {
-        return tokens;
-    }
-    let added = insertions.into_iter().map(|(at, token)| (at, TokenWithSpan::new(token, tokens[at].span)));
-    let added = added.sorted_by_key(|(at, _)| *at);
-    added.merge_by(tokens.into_iter().enumerate(), |a, b| a.0 <= b.0).map(|(_, token)| token).collect()
+    rare_clauses::with_insertions(tokens, insertions)
 }
 
 /// The parser cannot read the star of `(f(x)).*`. So it becomes a field of that name.

@@ -5,9 +5,11 @@
 //! | `((SELECT …) UNION …)` or `(VALUES …)`, as a value | a subquery |
 //! | `FETCH FIRST 2 ROWS ONLY OFFSET 1` | `OFFSET 1 FETCH FIRST 2 ROWS ONLY` |
 //! | `GROUPING SETS (a, GROUPING SETS (b, c))` | `GROUPING SETS (a, b, c)` |
+//! | `ROLLUP ((a + b) * c)` | `ROLLUP (((a + b) * c))` |
 
 use datafusion::sql::sqlparser::keywords::Keyword::{self, *};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Whitespace};
+use itertools::Itertools;
 
 /// The places of the tokens that are not blank.
 fn solid(tokens: &[TokenWithSpan]) -> Vec<usize> {
@@ -47,11 +49,60 @@ pub(super) fn hidden_subqueries(tokens: &[TokenWithSpan]) -> Vec<usize> {
     found
 }
 
-pub(super) fn respell(tokens: &mut [TokenWithSpan]) {
-    if tokens.iter().any(|token| is_any(token, &[SETS, FETCH])) {
-        flatten_grouping_sets(tokens);
-        put_offsets_first(tokens);
+pub(super) fn respell(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    if !tokens.iter().any(|token| is_any(token, &[SETS, ROLLUP, CUBE, FETCH])) {
+        return tokens;
     }
+    flatten_grouping_sets(&mut tokens);
+    put_offsets_first(&mut tokens);
+    let parentheses = around_keys(&tokens);
+    with_insertions(tokens, parentheses)
+}
+
+/// Puts each new token before the one that is at its place.
+pub(super) fn with_insertions(tokens: Vec<TokenWithSpan>, insertions: Vec<(usize, Token)>) -> Vec<TokenWithSpan> {
+    if insertions.is_empty() {
+        return tokens;
+    }
+    let added = insertions.into_iter().map(|(at, token)| (at, TokenWithSpan::new(token, tokens[at].span)));
+    let added = added.sorted_by_key(|(at, _)| *at);
+    added.merge_by(tokens.into_iter().enumerate(), |a, b| a.0 <= b.0).map(|(_, token)| token).collect()
+}
+
+/// Among grouping sets, the parser takes whatever begins with a parenthesis for a list of keys. This returns the parentheses
+/// that make such a list of a subquery, and of a key that goes on after its first part.
+fn around_keys(tokens: &[TokenWithSpan]) -> Vec<(usize, Token)> {
+    let solid = solid(tokens);
+    // For each open bracket: whether it lists grouping sets, where its present member begins, and where its first part ends.
+    let (mut open, mut insertions) = (Vec::<(bool, usize, Option<usize>)>::new(), Vec::new());
+    for (index, &at) in solid.iter().enumerate() {
+        let token = |index: usize| &tokens[solid[index]];
+        if let (Token::Comma | Token::RParen, Some((true, start, first_end))) = (&tokens[at].token, open.last_mut()) {
+            if token(*start).token == Token::LParen
+                && (*first_end != Some(index - 1) || is_any(token(*start + 1), &[SELECT, WITH]))
+            {
+                insertions.extend([(solid[*start], Token::LParen), (at, Token::RParen)]);
+            }
+            (*start, *first_end) = (index + 1, None);
+        }
+        match tokens[at].token {
+            Token::LParen | Token::LBracket => {
+                let follows = |by: usize, words| index.checked_sub(by).is_some_and(|at| is_any(token(at), words));
+                let begins_element = index > 1 && (follows(2, &[BY]) || token(index - 2).token == Token::Comma);
+                let lists_sets =
+                    follows(1, &[ROLLUP, CUBE]) && begins_element || follows(1, &[SETS]) && follows(2, &[GROUPING]);
+                open.push((lists_sets, index + 1, None));
+            }
+            Token::RParen | Token::RBracket => {
+                open.pop();
+                if let Some((_, _, first_end)) = open.last_mut() {
+                    first_end.get_or_insert(index);
+                }
+            }
+            _ => {}
+        }
+    }
+    insertions
 }
 
 fn flatten_grouping_sets(tokens: &mut [TokenWithSpan]) {

@@ -33,6 +33,7 @@ use silt_sql::functions::limits::ONLY_ROW;
 use crate::materialized::as_marked;
 
 const ITEM: &str = "__item";
+const TOTAL: &str = "__total";
 
 /// Who turns the subqueries of a query into joins.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -284,8 +285,11 @@ fn by_counts(within: InSubquery, schema: &DFSchema) -> Result<Expr> {
     cases.when(might, lit(ScalarValue::Boolean(None))).otherwise(lit(within.negated))
 }
 
+/// The result has a name of its own, since it will be joined to outer rows that may have a `count(*)` too.
 fn aggregate(rows: LogicalPlan, function: Expr, like: &Subquery) -> Result<Expr> {
-    let plan = LogicalPlanBuilder::from(on_columns(rows)?).aggregate(Vec::<Expr>::new(), [function])?.build()?;
+    let total = LogicalPlanBuilder::from(on_columns(rows)?).aggregate(Vec::<Expr>::new(), [function])?;
+    let result = Expr::from(total.schema().qualified_field(0)).alias(TOTAL);
+    let plan = total.project([result])?.build()?;
     let outer_ref_columns = plan.all_out_ref_exprs();
     Ok(Expr::ScalarSubquery(Subquery { subquery: Arc::new(plan), outer_ref_columns, spans: like.spans.clone() }))
 }
@@ -312,7 +316,8 @@ fn on_columns(rows: LogicalPlan) -> Result<LogicalPlan> {
             }
             other => return other,
         };
-        let name = format!("__matched_{}", computed.len());
+        // A subquery of this one may have such columns too.
+        let name = format!("__matched_{} {inner}", computed.len());
         computed.push(inner.alias(&name));
         Expr::Column(Column::new_unqualified(name)).eq(outer)
     });

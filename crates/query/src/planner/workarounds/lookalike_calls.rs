@@ -2,17 +2,22 @@
 //!
 //! A name leaves out parentheses, casts and subqueries, and two columns of one name are an error. So the second of
 //! `sum((a + b) * c)` and `sum(a + b * c)` is given a number, which is part of its name and nothing more. So is a second
-//! `sum(random())`, which has draws of its own. The keys of `GROUP BY` are told apart likewise. `grammar.slt` shows when this can go.
+//! `sum(random())`, which has draws of its own. The keys of `GROUP BY` and `DISTINCT ON` are told apart likewise.
+//! `grammar.slt` and `lookalike_keys.slt` show when this can go.
 
 use std::collections::{HashMap, HashSet};
+use std::mem::discriminant;
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{Expr, Function, GroupByExpr, Query, Select, SelectItem, VisitorMut, WindowType};
+use datafusion::sql::sqlparser::ast::{
+    Distinct, Expr, Function, GroupByExpr, Query, Select, SelectItem, VisitorMut, WindowType,
+};
 use itertools::Itertools;
 use silt_sql::walk::{Tree, walk_expressions_mut, walk_mut};
 
+use crate::planner::dialect::result_names::list_group_keys;
 use crate::planner::tree::columns::NameLookup;
-use crate::planner::tree::syntax::{arguments, call, is_volatile, last_name, null, number, take};
+use crate::planner::tree::syntax::{arguments, call, is_volatile, last_name, literal, name_of, null, number, take};
 
 pub(crate) fn tell_apart(query: &mut Query, relations: &dyn NameLookup) {
     let _ = walk_mut(query, &mut Numberer { relations, queries: Vec::new() });
@@ -86,8 +91,44 @@ impl Numberer<'_> {
     }
 }
 
-/// The shapes of the keys and items of a grouped query that differ from an earlier one only in their order of operations.
+/// The shapes that need a number, among the keys and items of a query.
 fn lookalike_keys(select: &Select) -> Vec<Expr> {
+    let is_plain = |shape: &Expr| matches!(shape, Expr::Identifier(_) | Expr::Value(_));
+    // A column or a literal keeps its name. With a number, a quoted literal would no longer take its type from its place.
+    let (plain, computed): (Vec<_>, Vec<_>) = keys_of(select).into_iter().map(shape_of).unique().partition(is_plain);
+    let mut outlines: HashSet<_> = plain.into_iter().map(outline).collect();
+    let namesakes = computed.into_iter().filter(|shape| !outlines.insert(outline(shape.clone())));
+    reordered_operations(select).into_iter().chain(namesakes).unique().collect()
+}
+
+/// The keys of `GROUP BY` and `DISTINCT ON`. One that may name an item is listed as that item too.
+fn keys_of(select: &Select) -> Vec<Expr> {
+    let mut elements = Vec::new();
+    if let GroupByExpr::Expressions(keys, _) = &select.group_by {
+        elements.extend_from_slice(keys);
+    }
+    if let Some(Distinct::On(keys)) = &select.distinct {
+        elements.extend_from_slice(keys);
+    }
+    let mut written = Vec::new();
+    elements.iter_mut().for_each(|element| list_group_keys(element, &mut written));
+    let mut keys = Vec::new();
+    for key in written {
+        let position = literal(key).and_then(|value| value.to_string().parse::<usize>().ok());
+        let name = if let Expr::Identifier(name) = key { Some(name_of(name)) } else { None };
+        keys.extend((1..).zip(&select.projection).filter_map(|(at, item)| match item {
+            SelectItem::ExprWithAlias { expr, alias } if position == Some(at) || name == Some(name_of(alias)) => {
+                Some(expr.clone())
+            }
+            _ => None,
+        }));
+        keys.extend(position.is_none().then(|| take(key)));
+    }
+    keys
+}
+
+/// The shapes of the keys and items of a grouped query that differ from an earlier one only in their order of operations.
+fn reordered_operations(select: &Select) -> Vec<Expr> {
     let GroupByExpr::Expressions(keys, _) = &select.group_by else { return Vec::new() };
     let items = select.projection.iter().filter_map(|item| match item {
         SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } if !keys.is_empty() => Some(expr),
@@ -105,7 +146,8 @@ fn number_keys(shapes: &[Expr], tree: &mut impl Tree) {
         return;
     }
     let _ = walk_expressions_mut(tree, |expr| {
-        let shape = matches!(expr, Expr::BinaryOp { .. }).then(|| shape_of(expr.clone()));
+        let shape =
+            shapes.iter().any(|shape| discriminant(shape) == discriminant(expr)).then(|| shape_of(expr.clone()));
         if let Some(position) = shapes.iter().position(|other| Some(other) == shape.as_ref()) {
             *expr = call("named_cast", [take(expr), number(position + 1)]);
         }
@@ -151,6 +193,7 @@ fn outline(mut call: Expr) -> String {
     let _ = walk_expressions_mut(&mut call, |expr| {
         match expr {
             Expr::Subquery(_) | Expr::Exists { .. } => *expr = null(),
+            Expr::TypedString(typed) => *expr = Expr::Value(typed.value.clone()),
             Expr::Cast { expr: inner, .. } | Expr::InSubquery { expr: inner, .. } => {
                 *expr = take(inner);
             }

@@ -7,14 +7,14 @@
 //! |---|---|
 //! | [`beside_sets`] | `computed_once.slt`, `sorted_sets.slt` |
 //! | [`case_types`], [`ignored`] | `structure.slt` |
-//! | [`correlated`], [`correlated_casts`] | `subqueries.slt` |
+//! | [`correlated`], [`correlated_casts`] | `subqueries.slt`, `lookalike_keys.slt` |
 //! | [`dependencies`] | `dependencies.slt` |
 //! | [`distinct_texts`] | `tests/cluster/memory_limit.rs` |
 //! | [`draws`], [`copies`] | `draws.slt` |
 //! | [`filters`] | `filters.slt`, `random_finds.slt` |
 //! | [`frames`] | `windows.slt` |
 //! | [`grouping`] | `grouping.slt` |
-//! | [`lookalike_calls`] | `grammar.slt` |
+//! | [`lookalike_calls`] | `grammar.slt`, `lookalike_keys.slt` |
 //! | [`optimiser`], [`ordering`], [`physical`] | `random_finds.slt` |
 //! | [`options`] | `traps.slt`, `random_finds.slt` |
 //! | [`projections`], [`conjuncts`], [`short_circuits`] | `guards.slt` |
@@ -24,6 +24,7 @@
 //! | [`series`] | `lookalikes.slt` |
 //! | [`structure`] | `structure.slt`, `rows.slt` |
 //! | [`union_nulls`] | `random_finds.slt` |
+//! | [`union_sides`] | `union_sides.slt` |
 //! | [`using`] | `joins.slt` |
 //! | [`window_keys`] | `orderings.slt` |
 
@@ -54,5 +55,6 @@ pub(crate) mod series;
 pub(crate) mod short_circuits;
 pub(crate) mod structure;
 mod union_nulls;
+mod union_sides;
 pub(crate) mod using;
 mod window_keys;

@@ -30,6 +30,7 @@ use super::dependencies::ForgetDependencies;
 use super::filters::{self, has_sets};
 use super::ordering::{DropRepeatedKeys, SkipEmptySorts};
 use super::union_nulls::RefreshUnionNulls;
+use super::union_sides;
 use super::window_keys::ComputeWindowKeys;
 use crate::planner::rewrite::each_expr;
 use crate::planner::rewrites::RewriteRule;
@@ -48,8 +49,8 @@ pub(crate) fn rules() -> Vec<Rule> {
     let listed = vec![
         // It spells out `ANY` and `ALL` by their definition, which nothing else could run.
         stock("rewrite_set_comparison"),
-        // It only flattens nested unions.
-        stock("optimize_unions"),
+        // It only flattens nested unions, whose sides have the names that it looks for.
+        fenced("optimize_unions", |rule, node, config| rule.rewrite(union_sides::name_nested(node)?, config)),
         // Functions depend on it to be run at all. What it misjudges is screened here, or hidden by `typing::strict`.
         fenced("simplify_expressions", simplify),
         Arc::new(ForgetDependencies),
@@ -171,8 +172,9 @@ fn propagate_emptiness(
     node: LogicalPlan,
     config: &dyn OptimizerConfig,
 ) -> Result<Transformed<LogicalPlan>> {
-    match &node {
-        LogicalPlan::Aggregate(totals) if has_sets(totals) => Ok(Transformed::no(node)),
+    match node {
+        LogicalPlan::Aggregate(ref totals) if has_sets(totals) => Ok(Transformed::no(node)),
+        LogicalPlan::Union(union) => rule.rewrite(LogicalPlan::Union(union_sides::name_successor(union)?), config),
         _ => rule.rewrite(node, config),
     }
 }
