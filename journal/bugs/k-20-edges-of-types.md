@@ -11,11 +11,14 @@ They now fail only if their sums overflow: an infinite row makes the squares `Na
 A quotient that is multiplied, divided or cast to more digits is computed together with those steps, by one function (`functions/formula.rs`). A step that would have fewer than 13 digits
 at its scale gets 20. Any other is rounded as before, so that an everyday ratio still equals the same ratio in a subquery or in a stored row.
 
-**Test.** `common_types.slt`, `plain_numeric.slt`, `aggregates.slt`, and the edge cases, which have two exemptions fewer.
+A small quotient that such steps read as a column, from a view or a subquery, is traced as by D-85 (`unbounded/small.rs`). In the rows where it has lost digits, the arithmetic is done with all of them.
+That quotient is then computed twice for every row, once in big integers.
+
+**Test.** The cases of K-20, `common_types.slt`, `plain_numeric.slt`, `aggregates.slt`, and the edge cases, which have two exemptions fewer.
 
 **Cost.** All are slower, and `a / b * c` is computed row by row in 256 bits. Since arithmetic on floats may now fail, a filter that has some is moved less freely.
 
-**What is left.** A quotient that is compared, sorted or grouped now has [all its digits](d-85-rounded-numbers-decide.md). Otherwise, a small one that becomes a column, of a subquery or a table, or the argument of a function or an aggregate, has 16 places. That agrees with PostgreSQL to those
+**What is left.** A quotient that is compared, sorted or grouped now has [all its digits](d-85-rounded-numbers-decide.md). Otherwise, a small one that is shown or stored, that passes through `DISTINCT` or a key of groups, or that is the argument of a function or an aggregate, has 16 places. That agrees with PostgreSQL to those
 places, but a later product enlarges the error. All values of a column share a scale, and these ways round that were weighed and rejected:
 
 | way | why not |

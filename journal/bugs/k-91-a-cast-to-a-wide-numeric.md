@@ -8,5 +8,5 @@
 
 **The test.** `corpora.a_cast_to_a_wide_numeric_keeps_its_fraction`.
 
-**The cost.** A value that needs more than 38 digits at that scale fails with `22003` even where it is only compared: as a `numeric(65,30)`, one of 100,000,000 or more. See [D-105](d-105-wide-cast-overflows.md). A scale of over 38 is refused with `0A000`.
+**The cost.** A value that needs more than 38 digits at that scale fails with `22003` even where it is only compared: as a `numeric(65,30)`, one of 100,000,000 or more. [D-107](d-107-wide-cast-beside-a-column.md) has since lifted that for most uses. A scale of over 38 is refused with `0A000`.
 Both hold for stored views too.

@@ -126,6 +126,86 @@ def pages_in_the_order_of_a_ratio_skip_no_row():
         assert rest == [(3 - last[1],)], f"the page after {last} has {rest}"
 
 
+@sql_case
+def pages_by_tiny_large_or_cast_numbers_give_each_row_once():
+    """The client sends back what it has read, in either format, and perhaps without the zeros at its end."""
+    rows = "(1, 15000, 11000), (2, 15, 11), (3, 1000000, 3), (4, 2000000, 6), (5, -1, 3), (6, 0, 7), (7, 2, 3), (8, 1, 3)"
+    silt, postgres = both(
+        f"CREATE TABLE t (id INT PRIMARY KEY, a NUMERIC(9, 2), b INT); INSERT INTO t VALUES {rows}",
+        "CREATE VIEW v AS SELECT *, a / b AS ratio, '0.3333333333333333333' || 9 - id AS s FROM t",
+    )
+    for key in "ratio", "a / b * 1.05", "a / 1e18", "s::numeric":
+        page = f"SELECT {key}, id FROM v {{}} ORDER BY 1, 2 LIMIT 1"
+        right = postgres.execute(f"SELECT {key}, id FROM v ORDER BY 1, 2").fetchall()
+        for binary in False, True:
+            found = silt.execute(page.format(""), binary=binary).fetchall()
+            for _ in right:
+                found += silt.execute(page.format(f"WHERE ({key}, id) > (%s, %s)"), found[-1], binary=binary).fetchall()
+            assert found == right, f"the pages by {key} have {found}"
+    [(large, _)] = silt.execute("SELECT ratio, id FROM v ORDER BY 1 DESC, 2 LIMIT 1").fetchall()
+    found = outcome(silt, "SELECT id FROM v WHERE ratio = %s ORDER BY id", [large.normalize()])
+    assert found == [(3,), (4,)], f"{large} found {found}"
+
+
+@sql_case
+def pages_skip_no_row_if_the_client_drops_zeros():
+    """It cannot then be told from the rounded copy of the other row's ratio."""
+    db = both("CREATE TABLE t (id INT PRIMARY KEY, a NUMERIC(9, 2), b INT); INSERT INTO t VALUES (1, 15000, 11000), (2, 15, 11)")[0]
+    [(ratio, key)] = outcome(db, "SELECT a / b, id FROM t ORDER BY 1, 2 LIMIT 1")
+    rest = outcome(db, "SELECT id FROM t WHERE (a / b, id) > (%s, %s)", [ratio.normalize(), key])
+    assert rest == [(3 - key,)], f"the page after {ratio} has {rest}"
+
+
+# K-20
+
+
+@sql_case
+def arithmetic_on_a_small_quotient_of_a_view_keeps_its_digits():
+    agree(
+        *both(*AMOUNTS, "CREATE VIEW doubled AS SELECT id, eth * 2 AS eth FROM v"),
+        "SELECT round(eth * 1e17, 3) FROM v WHERE id < 4 ORDER BY id",
+        "SELECT round(sum(eth * 1e17), 3) FROM doubled WHERE id < 4",
+        "SELECT round(1 / eth) FROM v WHERE id > 1 ORDER BY id",
+        "SELECT eth::float8 FROM v ORDER BY id",
+    )
+
+
+@sql_case
+def a_total_of_small_quotients_keeps_its_digits():
+    agree(*both(*AMOUNTS), "SELECT round(sum(eth) * 1e17, 3) FROM v WHERE id < 4")
+
+
+# D-23
+
+
+@sql_case
+def a_long_number_is_not_stored_as_the_short_one_beside_it():
+    numbers = "0.3", "0.30000000000000004", "-0.11499999999999999", "0.99999999999999999999", "1"
+    agree(
+        *both(
+            "CREATE TABLE t (id INT PRIMARY KEY, s TEXT, v NUMERIC)",
+            *(f"INSERT INTO t VALUES ({at}, '{number}', {number})" for at, number in enumerate(numbers)),
+            "CREATE TABLE copied (v NUMERIC PRIMARY KEY)",
+        ),
+        "SELECT id FROM t WHERE v IN (0.3, 1) ORDER BY id",
+        "SELECT round(v, 2), floor(v) FROM t ORDER BY id",
+        "SELECT count(DISTINCT v) FROM t",
+        "SELECT a.id, b.id FROM t a JOIN t b ON a.s::numeric = b.v ORDER BY 1, 2",
+        "INSERT INTO copied SELECT DISTINCT v FROM t",
+        "DELETE FROM t WHERE v <= 0.3",
+    )
+
+
+# D-115
+
+
+@sql_case
+def a_quoted_fraction_may_stand_beside_a_sum_of_bigints():
+    """A sum of `INT`s is a `BIGINT` in PostgreSQL too, so the last one fails."""
+    values = "sum(n) IS DISTINCT FROM '0.5'", "sum(n) > '0.5'", "sum(n) IN ('0.5', '125')", "sum(n) * '0.5'", "sum(n) / 2 > '62.4'"
+    agree(*both(LARGE), *(f"SELECT {value} FROM t GROUP BY id ORDER BY id" for value in (*values, "sum(id) > '0.5'")))
+
+
 # D-104
 
 
@@ -154,6 +234,21 @@ def a_large_value_in_a_wide_numeric_is_compared_with_a_constant():
 @sql_case
 def a_large_value_in_a_wide_numeric_is_compared_with_a_column():
     agree(*both(LARGE), "SELECT count(*) FROM t WHERE n::numeric(65, 30) * 2 > id")
+
+
+@sql_case
+def a_large_value_in_a_wide_numeric_is_shown_totalled_and_grouped():
+    agree(
+        *both(LARGE, "CREATE VIEW v AS SELECT id, n, n::numeric(65, 30) + 0.25 AS x FROM t"),
+        "SELECT x, x / 7, -x * 1.5, round(x / 7, 2), x::float8, x::bigint FROM v ORDER BY v.x DESC",
+        "SELECT sum(x), avg(x), max(x), sum(x) FILTER (WHERE id > 2) FROM v",
+        "SELECT x, count(*) FROM v GROUP BY x ORDER BY x",
+        "SELECT DISTINCT x FROM v ORDER BY x",
+        "SELECT id FROM v WHERE x = n + 0.25::float8 ORDER BY id",
+        "SELECT id FROM v WHERE x - 0.25 IN (SELECT n FROM t) ORDER BY id",
+        "SELECT id FROM t WHERE (n * 10)::numeric(40, 30) > id",
+        "UPDATE t SET n = n WHERE n::numeric(65, 30) / 7 > id * 100",
+    )
 
 
 # D-74

@@ -110,11 +110,13 @@ pub struct ResultColumn {
     pub(crate) is_declared: bool,
     /// Whether a `NUMERIC` has more places than a plain one, and may have got them from arithmetic.
     pub is_computed: bool,
+    /// Whether a `NUMERIC` comes as a text, and each value has a scale of its own.
+    pub is_unbounded: bool,
 }
 
 impl ResultColumn {
     pub fn new(name: impl Into<String>, ty: PgType) -> Self {
-        Self { name: name.into(), ty, is_declared: true, is_computed: false }
+        Self { name: name.into(), ty, is_declared: true, is_computed: false, is_unbounded: false }
     }
 
     /// What the catalog shows after the name of its type, if it is a view's column. A tool may cast other values to

@@ -122,6 +122,9 @@ pub struct QuerySettings {
     /// Whether the query's rows are to be written. Only planning reads it.
     #[serde(skip)]
     pub is_stored: bool,
+    /// Whether they go to a client, who can be shown a `NUMERIC` with a scale for each value. Only planning reads it.
+    #[serde(skip)]
+    pub is_shown: bool,
     /// Present if they are written to a table that was there before.
     #[serde(skip)]
     pub write_demands: Option<WriteDemands>,
@@ -268,6 +271,7 @@ impl Default for QuerySettings {
             statement: Weak::new(),
             changes: None,
             is_stored: false,
+            is_shown: false,
             write_demands: None,
         }
     }

@@ -81,7 +81,8 @@ impl Session {
     pub(super) async fn query_request(&mut self, sql: impl Into<Sql>, parameters: &[Parameter]) -> Result<Query> {
         let sql = sql.into();
         let scope = Box::pin(self.scope(&sql)).await?;
-        let settings = self.statement_settings();
+        let mut settings = self.statement_settings();
+        Arc::make_mut(&mut settings).is_shown = true;
         Ok(Query { sql, parameters: parameters.to_vec(), settings, scope })
     }
 

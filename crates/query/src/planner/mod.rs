@@ -204,10 +204,11 @@ fn finish(
             ty: PgType { base: text_type.and_then(Nominal::shown_as).unwrap_or(ty.base), ..ty },
             is_declared,
             is_computed: adds_places && !is_declared && has_more_places(field.data_type()),
+            is_unbounded: false,
         }
     });
-    let columns = columns.collect();
-    let plan = unbounded::apply(plan, relations.settings.is_stored).map_err(from_datafusion)?;
+    let mut columns: Vec<_> = columns.collect();
+    let plan = unbounded::apply(plan, relations.settings, &mut columns).map_err(from_datafusion)?;
     let plan = match &relations.settings.write_demands {
         Some(demands) => rounding::apply(plan, demands).map_err(from_datafusion)?,
         None => plan,

@@ -23,7 +23,7 @@ use crate::types::convert::nearest_float;
 /// The step that takes the next operand.
 pub const OPERAND: &str = "v";
 /// A step that has fewer digits than this at its scale is small.
-const MIN_DIGITS: i8 = 13;
+pub const MIN_DIGITS: i8 = 13;
 /// A small step gets more places until it has this many digits, which is the most that PostgreSQL adds to a quotient.
 const SMALL_DIGITS: i8 = 20;
 /// With this many more places, any other operand still fits in 256 bits.

@@ -40,7 +40,7 @@ use crate::system::OID_ALIASES;
 const MAX_FLOAT_DIGITS: usize = 17;
 
 pub(crate) fn respell(query: &mut ast::Query, session: &SessionInputs<'_>) -> Result<()> {
-    outcome(walk_mut(query, &mut Dialect { session, windows: Vec::new(), has_wide_key: false }))
+    outcome(walk_mut(query, &mut Dialect { session, windows: Vec::new() }))
 }
 
 /// What a query may ask of its session and the clock. Having been asked, its plan is of no use to another.
@@ -73,8 +73,6 @@ struct Dialect<'a> {
     session: &'a SessionInputs<'a>,
     /// The `WINDOW` clause of each enclosing query, innermost last. It outlasts its `SELECT`, for `ORDER BY` to use.
     windows: Vec<NamedWindows>,
-    /// A key of groups must be spelled alike wherever it stands, so after a wide cast has been one, none is spared.
-    has_wide_key: bool,
 }
 
 impl VisitorMut for Dialect<'_> {
@@ -95,7 +93,6 @@ impl VisitorMut for Dialect<'_> {
             return ControlFlow::Break(Error::unsupported("SELECT INTO is not allowed inside another statement"));
         }
         flow(select.selection.as_mut().map_or(Ok(()), row_in::respell))?;
-        self.has_wide_key |= wide_casts::is_key_of(select);
         quoted_conditions::read_in_clauses(select);
         flow(set_returning::list_columns(select))?;
         names::name_columns(select);
@@ -123,15 +120,16 @@ impl VisitorMut for Dialect<'_> {
             None => {}
         }
         if let Expr::Cast { data_type, .. } = expr {
+            wide_casts::spare(data_type);
             flow(normalise_type(data_type))?;
         }
         containers::cast_each_element(expr);
-        if !self.has_wide_key {
-            wide_casts::spare(expr);
-        }
         // A cast that gives the digits to keep may round a number that has more than any `NUMERIC`.
         if let Expr::Cast { expr: value, data_type, .. } = expr
-            && matches!(column_type(data_type), Ok(ColumnType::Numeric { .. } | ColumnType::Real | ColumnType::Double))
+            && (matches!(
+                column_type(data_type),
+                Ok(ColumnType::Numeric { .. } | ColumnType::Real | ColumnType::Double)
+            ) || matches!(data_type, DataType::BigNumeric(_)))
             && let Some(digits) = number_in(value).filter(|it| Decimal::from_exact_text(it.as_bytes()).is_err())
         {
             **value = string(digits);
@@ -215,6 +213,7 @@ impl Dialect<'_> {
                 None
             }
             Expr::Cast { expr: value, data_type, .. } => {
+                let precision = wide_casts::restore(data_type).map(number);
                 let respelled = respell_cast(value, data_type)?;
                 // Arrow's type does not say that these were declared, so `typing/text_types.rs` reads it from the name.
                 let declares = matches!(
@@ -223,7 +222,10 @@ impl Dialect<'_> {
                 );
                 if declares || respelled.is_none() && literal(value).is_none() {
                     let name = string(data_type.to_string());
-                    Some(call("named_cast", [respelled.unwrap_or_else(|| take(expr)), name]))
+                    Some(call(
+                        "named_cast",
+                        [respelled.unwrap_or_else(|| take(expr)), name].into_iter().chain(precision),
+                    ))
                 } else {
                     respelled
                 }
@@ -533,7 +535,6 @@ fn item_type(ty: &DataType) -> Option<ColumnType> {
 /// Casts to types that Arrow cannot tell from others become calls.
 fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<Expr>> {
     normalise_type(ty)?;
-    wide_casts::restore(ty);
     let alias = oid_alias(ty);
     Ok(match ty {
         // The number of dimensions is no part of an array's type.

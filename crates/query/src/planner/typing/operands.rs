@@ -214,6 +214,7 @@ pub(crate) fn align_all(plan: LogicalPlan, unnester: Unnester) -> Result<Logical
         let aligned = rewrite::each_expr(node, |expr| {
             let mut expr = listed::resolve(expr, &schema)?;
             align_list(&mut expr, &schema)?;
+            is_stale |= read_quoted_fractions(&mut expr, &inputs, &outer, &schema, is_stale);
             match structure::repair(expr, &schema)? {
                 // The type of a branch may have changed, so each `CASE` is declared afresh.
                 case @ Expr::Case(_) => case_types::declare_type(case, &schema),
@@ -250,6 +251,44 @@ pub(crate) fn align_all(plan: LogicalPlan, unnester: Unnester) -> Result<Logical
         Ok(minded)
     })?;
     Ok(aligned.data)
+}
+
+/// A quoted literal beside an integer that is a `NUMERIC` in PostgreSQL, such as `sum(bigint)`, may have a fraction.
+/// Returns whether one has been given another type.
+fn read_quoted_fractions(
+    expr: &mut Expr,
+    inputs: &[LogicalPlan],
+    outer: &OuterWidths,
+    schema: &DFSchema,
+    is_stale: bool,
+) -> bool {
+    let mut operands: Vec<&mut Expr> = match expr {
+        Expr::BinaryExpr(it) if it.op != Operator::StringConcat => vec![&mut it.left, &mut it.right],
+        Expr::Between(it) => vec![&mut it.expr, &mut it.low, &mut it.high],
+        Expr::InList(it) => std::iter::once(&mut *it.expr).chain(&mut it.list).collect(),
+        _ => return false,
+    };
+    let as_decimal = |operand: &Expr| {
+        let Expr::Cast(it) = operand else { return None };
+        let text = quoted(&it.expr).filter(|_| it.field.data_type().is_integer())?;
+        let known = [DataType::Decimal128(38, 0)];
+        let ty = target(&DataType::Utf8, Some(text), &known, Use::Compared).ok()??;
+        text.trim().parse::<i64>().is_err().then(|| cast(lit(text), ty))
+    };
+    let is_numeric = |it: &Expr| {
+        // A quotient of such integers has become a decimal since the literal was cast.
+        is_stale && it.get_type(schema).is_ok_and(|ty| ty.is_decimal())
+            || quotients::keeps_fraction([it, it], &Vec::from_iter(inputs), outer, schema) == Some(true)
+    };
+    if !operands.iter().any(|it| as_decimal(it).is_some()) || !operands.iter().any(|it| is_numeric(it)) {
+        return false;
+    }
+    for operand in &mut operands {
+        if let Some(decimal) = as_decimal(operand) {
+            **operand = decimal;
+        }
+    }
+    true
 }
 
 /// Keeps the fraction of a quotient if PostgreSQL would, and then settles again the operators that may be above one.

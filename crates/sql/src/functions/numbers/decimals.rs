@@ -46,6 +46,10 @@ fn rounded_type(arguments: &[Argument<'_>]) -> DataType {
         Some(Some(&ScalarValue::Int64(Some(places)))) => places.clamp(0, own_scale.max(MAX_PADDED_SCALE).into()) as i8,
         Some(_) => own_scale,
     };
+    // It may stand for a cast to more digits, such as `numeric(65,30)`.
+    if precision as i8 == MAX_DIGITS && own_scale > MAX_PADDED_SCALE {
+        return DataType::Decimal128(precision, scale);
+    }
     // Rounding up can add a digit.
     DataType::Decimal128((precision as i8 - own_scale + 1 + scale).min(MAX_DIGITS) as u8, scale)
 }

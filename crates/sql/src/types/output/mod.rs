@@ -4,6 +4,7 @@
 //! a row is never left half written.
 
 mod record;
+mod unbounded;
 
 use std::io::Write;
 
@@ -82,6 +83,9 @@ impl Printer {
             BaseType::Column(BigInt) | BaseType::Oid => integer(values.as_primitive::<Int64Type>().value(row), out),
             BaseType::Column(Real) => float(values.as_primitive::<Float32Type>().value(row), 1e6, out),
             BaseType::Column(Double) => float(values.as_primitive::<Float64Type>().value(row), 1e15, out),
+            BaseType::Column(Numeric { .. }) if let Some(texts) = values.as_string_view_opt() => {
+                unbounded::text(texts.value(row), out);
+            }
             BaseType::Column(Numeric { scale, .. }) => {
                 decimal(values.as_primitive::<Decimal128Type>().value(row), scale, out);
             }
@@ -135,6 +139,9 @@ impl Printer {
             BaseType::Char => out.push(values.as_string_view().value(row).bytes().next().unwrap_or(0)),
             BaseType::Column(Real) => out.put_f32(values.as_primitive::<Float32Type>().value(row)),
             BaseType::Column(Double) => out.put_f64(values.as_primitive::<Float64Type>().value(row)),
+            BaseType::Column(Numeric { .. }) if let Some(texts) = values.as_string_view_opt() => {
+                unbounded::binary(texts.value(row), out);
+            }
             BaseType::Column(Numeric { scale, .. }) => {
                 decimal_binary(values.as_primitive::<Decimal128Type>().value(row), scale, out);
             }
@@ -276,6 +283,9 @@ fn conform(values: &ArrayRef, ty: PgType) -> Result<ArrayRef, ArrowError> {
     let strict = CastOptions { safe: false, ..CastOptions::default() };
     match values.data_type() {
         DataType::Duration(_) => cast_with_options(values, &DataType::Duration(TimeUnit::Microsecond), &strict),
+        DataType::Utf8View if matches!(ty.as_column(), Some(ColumnType::Numeric { .. })) => {
+            Ok(std::sync::Arc::clone(values))
+        }
         // Each further dimension has a printer of its own.
         DataType::List(item) if is_list(item.data_type()) => Ok(std::sync::Arc::clone(values)),
         // PostgreSQL has nothing like Arrow's structs and maps.
@@ -323,7 +333,6 @@ fn decimal(unscaled: i128, scale: u8, out: &mut Vec<u8>) {
     }
 }
 
-/// Digits in base 10,000, aligned on the decimal point, with no zeros at either end.
 fn decimal_binary(unscaled: i128, scale: u8, out: &mut Vec<u8>) {
     let mut rest = unscaled.unsigned_abs();
     let mut digits = Vec::with_capacity(11);
@@ -336,12 +345,17 @@ fn decimal_binary(unscaled: i128, scale: u8, out: &mut Vec<u8>) {
         digits.push((rest % 10_000) as u16);
         rest /= 10_000;
     }
-    let weight = digits.len() as i16 - i16::from(scale.div_ceil(4)) - 1;
+    put_groups(&digits, unscaled < 0, scale.into(), out);
+}
+
+/// Writes digits in base 10,000, with no zeros at either end. They are given from the last, and aligned on the decimal point.
+fn put_groups(digits: &[u16], is_negative: bool, scale: u16, out: &mut Vec<u8>) {
+    let weight = digits.len() as i16 - scale.div_ceil(4) as i16 - 1;
     let digits = &digits[digits.iter().take_while(|&&digit| digit == 0).count()..];
     out.put_u16(digits.len() as u16);
     out.put_i16(if digits.is_empty() { 0 } else { weight });
-    out.put_u16(if unscaled < 0 { 0x4000 } else { 0 });
-    out.put_u16(scale.into());
+    out.put_u16(if is_negative { 0x4000 } else { 0 });
+    out.put_u16(scale);
     digits.iter().rev().for_each(|&digit| out.put_u16(digit));
 }
 

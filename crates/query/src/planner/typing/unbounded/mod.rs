@@ -5,44 +5,99 @@
 //!
 //! A number in a table may have been rounded when it was stored, and equals its source only if that is rounded alike. So whatever
 //! meets such an [opaque](trace::Provenance) number is left as it is, and [`super::rounding`] keeps that from choosing a key.
+//!
+//! The same trace gives their digits to [small] quotients that later arithmetic enlarges, to [wide] casts, and to what a client is [shown].
 
+mod shown;
+mod small;
 mod trace;
 
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, Result, ScalarValue, internal_datafusion_err};
+use datafusion::common::{DFSchema, DataFusionError, Result, ScalarValue, internal_datafusion_err};
 use datafusion::logical_expr::{
     Case, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, WindowFrameBound, WindowFrameUnits, lit,
 };
-use silt_sql::functions::arithmetic::{QUOTIENT_SCALE, exact_scale};
+use silt_sql::functions::arithmetic::{NUMERIC_DIV, QUOTIENT_SCALE, exact_scale};
 use silt_sql::functions::array_order::WITH_ONE_ZERO;
 use silt_sql::functions::unbounded::{BOUNDED, MIN_SHOWN_DIGITS, UNBOUNDED};
 use silt_sql::types::input::Decimal;
 
+use self::trace::wide::{self, WideCast};
 use self::trace::{TracePass, TracedNumber, Tracer, bare_name, rounds, step, with_columns, with_inputs};
 use super::rounding::{compare_text, is_constant, is_repeatable};
 use super::targets::quoted;
 use crate::planner::rewrite;
+use crate::request::ResultColumn;
+use crate::settings::QuerySettings;
 
-/// `is_stored` says whether the result goes into a table.
-pub(crate) fn apply(plan: LogicalPlan, is_stored: bool) -> Result<LogicalPlan> {
-    if !has(&plan, rounds)? {
+/// Notes in `columns` which of them have become texts.
+pub(crate) fn apply(plan: LogicalPlan, settings: &QuerySettings, columns: &mut [ResultColumn]) -> Result<LogicalPlan> {
+    let has_wide_cast = has(&plan, |expr| WideCast::of(expr).is_some())?;
+    if !has_wide_cast && !has(&plan, rounds)? {
         return Ok(plan);
     }
     let run = |plan: LogicalPlan, pass: &TracePass| {
-        Ok(plan.transform_up_with_subqueries(|node| use_keys(node, pass).map(Transformed::yes))?.data)
+        let regroup = |node: LogicalPlan| {
+            let groups = wide::regroup(&node, Tracer::new(&node.inputs(), pass));
+            Ok(Transformed::yes(groups.unwrap_or(node)))
+        };
+        let plan = if has_wide_cast { plan.transform_up_with_subqueries(regroup)?.data } else { plan };
+        plan.transform_up_with_subqueries(|node| use_keys(node, pass).map(Transformed::yes)).map(|it| it.data)
     };
+    let keys_of_page = shown::keys_of_page(&plan);
     // Two groups whose numbers round alike would both match one rounded number, here or in a later query, and so double its row.
-    let stores_numbers = is_stored && plan.schema().columns().into_iter().any(|it| is_long(&it.into(), plan.schema()));
-    if !stores_numbers {
-        let pass = TracePass::new(true);
-        let split = run(plan.clone(), &pass);
-        if !pass.matches_rounded.get() {
-            return split;
-        }
+    let stores_numbers =
+        settings.is_stored && plan.schema().columns().into_iter().any(|it| is_long(&it.into(), plan.schema()));
+    let mut pass = TracePass::new(!stores_numbers, has_wide_cast);
+    let mut keyed = run(plan.clone(), &pass);
+    if pass.splits_groups && pass.matches_rounded.get() {
+        pass = TracePass::new(false, has_wide_cast);
+        keyed = run(plan, &pass);
     }
-    run(plan, &TracePass::new(false))
+    let mut plan = keyed?;
+    if settings.is_shown {
+        plan = shown::apply(&plan, &keys_of_page, &pass, columns).unwrap_or(plan);
+    }
+    match has(&plan, |expr| matches!(expr, Expr::ScalarFunction(call) if call.func == *NUMERIC_DIV))? {
+        true => refine_small_quotients(plan, &pass.keeping_groups()),
+        false => Ok(plan),
+    }
+}
+
+/// It goes from the root down, so that each number is traced before the arithmetic below it has changed.
+fn refine_small_quotients(original: LogicalPlan, pass: &TracePass) -> Result<LogicalPlan> {
+    let below = |plan| refine_small_quotients(plan, pass).map(Transformed::yes);
+    let original = original.map_subqueries(below)?.data;
+    let inputs = original.inputs();
+    if inputs.is_empty() {
+        return Ok(original);
+    }
+    let (mut tracer, mut has_changed) = (Tracer::new(&inputs, pass), false);
+    let changed = rewrite::each_root(original.clone(), |root| {
+        let refined = small::refine(root, &inputs, &mut tracer)?;
+        has_changed |= refined.transformed;
+        Ok(refined.data)
+    })?;
+    if !has_changed {
+        return Ok(original.map_children(below)?.data);
+    }
+    let inputs = tracer.inputs.into_iter().map(|input| refine_small_quotients(input, pass));
+    rebuilt(&original, changed.data, inputs.collect::<Result<_>>()?)
+}
+
+/// A changed node over its wider inputs, with the columns that it had.
+fn rebuilt(original: &LogicalPlan, node: LogicalPlan, inputs: Vec<LogicalPlan>) -> Result<LogicalPlan> {
+    let node = with_inputs(node, inputs).ok_or_else(failed)?;
+    if node.schema().fields().len() == original.schema().fields().len() {
+        return Ok(node);
+    }
+    with_columns(original, Vec::new(), node).ok_or_else(failed)
+}
+
+fn failed() -> DataFusionError {
+    internal_datafusion_err!("a plan could not be given the keys of its numbers")
 }
 
 /// Whether a subquery has come to compare the key of a number or of a row that belongs to an outer query.
@@ -76,7 +131,6 @@ fn use_keys(original: LogicalPlan, pass: &TracePass) -> Result<LogicalPlan> {
             values.iter().filter(|value| is_repeatable(value)).filter_map(|value| tracer.recompute([value])?.pop());
         Vec::from_iter(keys.map(|traced| traced.key().alias(pass.new_name())))
     };
-    let failed = || internal_datafusion_err!("a plan could not be given the keys of its numbers");
     match &mut node {
         LogicalPlan::Aggregate(_) | LogicalPlan::Distinct(_) if !pass.splits_groups => {}
         LogicalPlan::Aggregate(totals) if !matches!(totals.group_expr[..], [Expr::GroupingSet(_)]) => {
@@ -105,14 +159,7 @@ fn use_keys(original: LogicalPlan, pass: &TracePass) -> Result<LogicalPlan> {
         }
         _ => {}
     }
-    if !has_changed {
-        return Ok(original);
-    }
-    let node = with_inputs(node, tracer.inputs).ok_or_else(failed)?;
-    if node.schema().fields().len() == original.schema().fields().len() {
-        return Ok(node);
-    }
-    with_columns(&original, Vec::new(), node).ok_or_else(failed)
+    if has_changed { rebuilt(&original, node, tracer.inputs) } else { Ok(original) }
 }
 
 /// Returns whether it has changed the expression.
@@ -121,6 +168,10 @@ fn use_keys_in(expr: &mut Expr, tracer: &mut Tracer<'_>, orders_windows: bool) -
     let (schema, splits_groups) = (Arc::clone(&tracer.schema), tracer.pass.splits_groups);
     if compare_text(expr, &schema).is_some() {
         return false;
+    }
+    if let Some(narrowed) = wide::narrowed(expr, tracer) {
+        *expr = narrowed;
+        return true;
     }
     match expr {
         Expr::BinaryExpr(it)
@@ -178,16 +229,37 @@ fn use_keys_in(expr: &mut Expr, tracer: &mut Tracer<'_>, orders_windows: bool) -
 /// Replaces numbers that are compared with each other.
 fn use_common_keys(numbers: Vec<&mut Expr>, tracer: &mut Tracer<'_>) -> bool {
     let schema = Arc::clone(&tracer.schema);
-    if !numbers.first().is_some_and(|number| is_long(number, &schema)) || has_shown_number(&numbers, &schema) {
+    if !numbers.first().is_some_and(|number| is_long(number, &schema)) {
         return false;
     }
-    let Some(traced) = tracer.recompute(numbers.iter().map(|number| &**number)) else {
+    let wide = wide::recompute(numbers.iter().map(|number| &**number), tracer);
+    if wide.is_none() && has_shown_number(&numbers, &schema) {
+        return match_in_full(numbers, tracer);
+    }
+    let Some(traced) = wide.or_else(|| tracer.recompute(numbers.iter().map(|number| &**number))) else {
         let varying = numbers.iter().filter(|number| !is_constant(number)).count();
         tracer.pass.matches_rounded.update(|matches| matches || varying > 1);
-        return false;
+        return match_in_full(numbers, tracer);
     };
     numbers.into_iter().zip(traced).for_each(|(number, traced)| *number = traced.key());
     true
+}
+
+/// Lets a number that is compared as it is rounded also equal a long constant that has all its digits. A client that was
+/// [shown] those may have dropped the zeros by which they are told from a rounded number.
+fn match_in_full(numbers: Vec<&mut Expr>, tracer: &mut Tracer<'_>) -> bool {
+    let (constants, mut varying): (Vec<_>, Vec<_>) = numbers.into_iter().partition(|number| is_constant(number));
+    if let ([number], [constant]) = (&mut varying[..], &constants[..])
+        && is_repeatable(number)
+        && uncast(constant).as_literal().is_some()
+        && let Some(traced) = tracer.recompute([&**number]).and_then(|mut traced| traced.pop())
+    {
+        let is_equal = traced.key().eq(step("key", [Expr::clone(constant)]));
+        let rounded = Some(std::mem::take(*number).into());
+        **number = Expr::Case(Case::new(None, vec![(is_equal.into(), Expr::clone(constant).into())], rounded));
+        return true;
+    }
+    false
 }
 
 /// Replaces numbers that are each compared with their own values in other rows.

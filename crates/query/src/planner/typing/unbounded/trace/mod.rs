@@ -2,6 +2,8 @@
 //!
 //! If that was below the node that needs it, each node on the way up gets one more column.
 
+pub(super) mod wide;
+
 use std::cell::Cell;
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -17,6 +19,7 @@ use silt_sql::functions::arithmetic::{NUMERIC_DIV, NUMERIC_MUL, QUOTIENT_SCALE, 
 use silt_sql::functions::casts::{NAMED_CAST, TO_NUMERIC, TYPED_CASE};
 use silt_sql::functions::unbounded::{BOUNDED, UNBOUNDED};
 
+use self::wide::WideCast;
 use super::is_shown;
 use crate::materialized::as_marked;
 use crate::planner::typing::rounding::is_repeatable;
@@ -41,19 +44,23 @@ pub(super) enum Provenance {
     FromOpaque,
     /// It is computed again from a product of numbers of two origins.
     FromBoth,
+    /// It is computed from a [cast to over 38 digits](wide), which has no rounded copy, and may meet any number.
+    Wide,
 }
 
 impl Provenance {
     pub fn with(self, other: Self) -> Option<Self> {
         match (self, other) {
+            (Self::Wide, _) | (_, Self::Wide) => Some(Self::Wide),
             (Self::Exact, origin) | (origin, Self::Exact) => Some(origin),
             _ => (self == other).then_some(self),
         }
     }
 
     /// That of a group of numbers.
-    fn common<'a>(numbers: impl IntoIterator<Item = &'a TracedNumber>) -> Option<Self> {
-        numbers.into_iter().try_fold(Self::Exact, |origin, number| origin.with(number.origin))
+    fn common(numbers: &[TracedNumber]) -> Option<Self> {
+        let mut origins = numbers.iter().map(|number| number.origin);
+        origins.clone().find(|&it| it == Self::Wide).or_else(|| origins.try_fold(Self::Exact, Self::with))
     }
 
     /// That of a result. A cast may be added to a quotient, though it is not compared with one.
@@ -105,13 +112,22 @@ pub(super) struct TracePass {
     pub splits_groups: bool,
     /// Whether two varying numbers are still compared as they are rounded.
     pub matches_rounded: Cell<bool>,
+    /// Whether the plan has a cast to over 38 digits.
+    pub has_wide_cast: bool,
+    /// How many quotients have been traced.
+    pub quotients: Cell<usize>,
     columns: Cell<usize>,
     steps: Cell<usize>,
 }
 
 impl TracePass {
-    pub fn new(splits_groups: bool) -> Self {
-        Self { splits_groups, ..Self::default() }
+    pub fn new(splits_groups: bool, has_wide_cast: bool) -> Self {
+        Self { splits_groups, has_wide_cast, ..Self::default() }
+    }
+
+    /// A later pass over the same plan, which parts no more groups.
+    pub fn keeping_groups(&self) -> Self {
+        Self { columns: self.columns.clone(), ..Self::new(false, self.has_wide_cast) }
     }
 
     pub fn new_name(&self) -> String {
@@ -179,6 +195,9 @@ impl<'a> Tracer<'a> {
         if ty.is_null() {
             return unchanged(Provenance::Exact);
         }
+        if let Some(cast) = WideCast::of(expr) {
+            return cast.trace(self);
+        }
         if exact_scale(&ty).is_some() && is_shown(expr, QUOTIENT_SCALE) {
             return unchanged(Provenance::Opaque);
         }
@@ -240,6 +259,7 @@ impl<'a> Tracer<'a> {
             _ => return unchanged(Provenance::Opaque),
         };
         let operands = operands.into_iter().map(|operand| self.number(operand)).collect::<Option<Vec<_>>>()?;
+        self.pass.quotients.update(|count| count + usize::from(name == "/"));
         // A number may be divided by its own rounded copy, or subtracted from it, but their product is of no interest.
         let origin = match Provenance::of_operands(&operands).or((name == "*").then_some(Provenance::FromBoth))? {
             Provenance::Exact if rounds(expr) => Provenance::FromExact,
@@ -301,12 +321,17 @@ impl<'a> Tracer<'a> {
         let source: Expr = match plan {
             LogicalPlan::Union(union) => return self.output_of_union(union, index, name),
             LogicalPlan::Projection(it) => it.expr[index].clone(),
-            LogicalPlan::Aggregate(it) if matches!(it.group_expr[..], [Expr::GroupingSet(_)]) => return None,
+            LogicalPlan::Aggregate(it) if matches!(it.group_expr[..], [Expr::GroupingSet(_)]) => {
+                let call = &it.aggr_expr[(index + it.aggr_expr.len()).checked_sub(plan.schema().fields().len())?];
+                let Expr::AggregateFunction(call) = call.clone().unalias() else { return None };
+                return wide::total(it, &call, below, name);
+            }
             LogicalPlan::Aggregate(it) => match it.group_expr.iter().chain(&it.aggr_expr).nth(index)?.clone().unalias()
             {
                 Expr::AggregateFunction(mut call) if ["min", "max"].contains(&call.func.name()) => {
                     is_repeatable(&Expr::AggregateFunction(call.clone())).then_some(call.params.args.swap_remove(0))?
                 }
+                Expr::AggregateFunction(call) => return wide::total(it, &call, below, name),
                 key => self.pass.splits_groups.then_some(key)?,
             },
             LogicalPlan::Distinct(_) if !self.pass.splits_groups => return None,
@@ -320,7 +345,11 @@ impl<'a> Tracer<'a> {
             | LogicalPlan::Distinct(Distinct::All(_)) => Column::from(plan.schema().qualified_field(index)).into(),
             _ => return None,
         };
-        let traced = below.number(&source)?;
+        let mut traced = below.number(&source)?;
+        // A column that is cast to match a wide one, as in a union, has as little room.
+        if self.pass.has_wide_cast && !traced.origin.is_recomputed() && wide::is_widened(&source) {
+            traced = TracedNumber { value: traced.text(), origin: Provenance::Wide };
+        }
         let origin = traced.origin;
         if !origin.is_recomputed() || !is_repeatable(&source) {
             return (origin == Provenance::Exact).then_some(TracedColumn::Exact);
@@ -384,7 +413,7 @@ enum TracedColumn {
     Added { plan: Box<LogicalPlan>, name: String, origin: Provenance },
 }
 
-fn project(items: Vec<Expr>, input: LogicalPlan) -> Option<LogicalPlan> {
+pub(super) fn project(items: Vec<Expr>, input: LogicalPlan) -> Option<LogicalPlan> {
     Projection::try_new(items, Arc::new(input)).ok().map(LogicalPlan::Projection)
 }
 
