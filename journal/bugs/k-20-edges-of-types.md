@@ -12,7 +12,7 @@ A quotient that is multiplied, divided or cast to more digits is computed togeth
 at its scale gets 20. Any other is rounded as before, so that an everyday ratio still equals the same ratio in a subquery or in a stored row.
 
 A small quotient that such steps read as a column, from a view or a subquery, is traced as by D-85 (`unbounded/small.rs`). In the rows where it has lost digits, the arithmetic is done with all of them.
-That quotient is then computed twice for every row, once in big integers.
+That quotient is then computed twice for every row, once in big integers. Over 200,000 rows, `sum(q * b)` took 0.6 s in an unoptimized build, where the optimized one before had taken 13 ms.
 
 **Test.** The cases of K-20, `common_types.slt`, `plain_numeric.slt`, `aggregates.slt`, and the edge cases, which have two exemptions fewer.
 
