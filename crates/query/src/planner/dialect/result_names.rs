@@ -163,6 +163,10 @@ impl ResultNameResolver<'_> {
         let has_set = values_of(&select.projection).any(returns_set);
         let beside_set = names_in(values_of(&select.projection).filter(|_| has_set));
 
+        let results = Vec::from_iter(select.projection.iter().filter_map(names::of_item));
+        let is_result = |key: &Expr| literal(key).is_some() || bare_name(key).is_some_and(|it| results.contains(&it));
+        let sorts_by_tables = !sort_keys.iter().all(|key| is_result(key));
+
         let mut hidden = Vec::new();
         for (index, item) in select.projection.iter_mut().enumerate() {
             let SelectItem::ExprWithAlias { alias, expr } = item else { continue };
@@ -170,6 +174,7 @@ impl ResultNameResolver<'_> {
             if (beside_set.contains(&name) && is_own(&name) && !returns_set(expr))
                 || (in_sort_keys.contains(&name) && (is_own(&name) || is_outer(&name)))
                 || (in_grouping.contains(&name) && !is_own(&name) && is_outer(&name))
+                || (sorts_by_tables && poses_as_key(&name, expr, own.unwrap_or_default()))
             {
                 *alias = quoted(names::repeated(&name, index));
                 let keys = sort_keys.iter_mut().chain(group_keys.iter_mut().filter(|_| !is_own(&name)));
@@ -210,6 +215,15 @@ impl ResultNameResolver<'_> {
         };
         Ok(self.columns.of_select(select)?.into_iter().enumerate().map(restore).collect())
     }
+}
+
+/// Whether an alias, such as `"t.x"` or `"sum(t.x)"`, may be the name that DataFusion gives to another value.
+fn poses_as_key(alias: &str, item: &Expr, own: &[Visible]) -> bool {
+    let is_posed_as = |column: &Visible| {
+        let name = column.table.as_ref().map(|table| format!("{table}.{}", column.name));
+        name.is_some_and(|name| alias.contains(&name) && (alias != name || with_tables(item, own) != column.expr))
+    };
+    alias.contains('.') && names::shown(alias) == alias && own.iter().any(is_posed_as)
 }
 
 /// The keys of `DISTINCT ON` may be in any order, and `ORDER BY` may stop short of them. DataFusion wants it to begin with them all.
