@@ -9,4 +9,4 @@ transaction. Before that committed, the other role made a view further down unpl
 
 **Test.** The case of X-90.
 
-**Cost.** A `CREATE VIEW` gets `40001` if one of those is altered or replaced before it commits, even harmlessly. A role that owns all of them sees no change.
+**Cost.** A `CREATE VIEW` gets `40001` if one of those is altered or replaced before it commits, even harmlessly. A role that owns all of them sees no change, unless it [replaces a view](x-95-a-blind-change-under-a-replaced-view.md).

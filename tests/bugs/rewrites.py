@@ -256,6 +256,32 @@ def a_blind_change_stops_a_view_that_has_yet_to_commit():
         assert found == ["40001", []], f"over {middle}, it gave {found}"
 
 
+#
+
+BLIND_CHANGE = f"{BREAK_W}; CREATE OR REPLACE VIEW w AS SELECT 1.5 AS x, true AS ok"
+
+
+@case
+def a_blind_change_stops_a_replacement_under_another_roles_view():
+    setup = "CREATE VIEW low AS SELECT * FROM w AS \"as altered\"; CREATE VIEW middle AS SELECT 1.5 AS x"
+    admin, client = owner_under_a_view("EXISTS (SELECT 1 FROM middle WHERE ok)", setup)
+    client.execute("BEGIN; CREATE OR REPLACE VIEW middle AS SELECT * FROM low")
+    admin.execute(f"SET ROLE {client.execute('SELECT current_user').fetchone()[0]}; {BLIND_CHANGE}")
+    found = [outcome(client, "COMMIT"), outcome(client, "SELECT * FROM v")]
+    assert found == ["40001", []], f"it gave {found}"
+
+
+@case
+def a_view_that_gets_another_owner_stops_a_blind_change():
+    view = "CREATE VIEW top AS SELECT secret FROM secrets WHERE EXISTS (SELECT 1 FROM w WHERE ok)"
+    for takeover in [f"DROP VIEW top; {view}", "ALTER VIEW top OWNER TO silt"]:
+        admin, client = owner_under_a_view("ok", view)
+        client.execute(f"BEGIN; {BLIND_CHANGE}")
+        admin.execute(takeover)
+        found = [outcome(client, "COMMIT"), outcome(admin, "SELECT * FROM top")]
+        assert found == ["40001", []], f"after {takeover}, it gave {found}"
+
+
 # W-105
 
 
@@ -432,3 +458,62 @@ def a_delete_in_a_copy_does_not_read_the_default_of_the_row_before():
     found = copy_in(client, "COPY t (id, _deleted) FROM STDIN (FORMAT csv)", "1,f\n1,t\n2,f\n")
     assert found == "COPY 3", f"the COPY gave {found}"
     assert (found := outcome(client, "SELECT id, wait::text FROM t")) == [(2, "1 mon 10 days")], f"the table has {found}"
+
+
+# W-120
+
+
+@case
+def a_portal_that_has_run_acknowledges_nothing_again():
+    def check(server):
+        [client] = sessions(server, "CREATE TABLE t (id INT PRIMARY KEY)", count=1)
+        for statement, between in [("INSERT INTO t VALUES (1)", "ROLLBACK TO s"), ("COMMIT", "BEGIN")]:
+            parse, execute = parse_bind_execute(statement)[0], message(b"E", b"p\0" + bytes(4))
+            client.execute("BEGIN")
+            assert not exchange(client, [parse, message(b"B", b"p\0" + bytes(7)), message(b"S")])
+            client.execute("SAVEPOINT s")
+            assert not exchange(client, [execute, *parse_bind_execute(between), message(b"S")])
+            assert exchange(client, [execute, message(b"S")]), f"{statement} was acknowledged again after {between}"
+            client.execute("ROLLBACK")
+
+    on_both(check)
+
+
+# W-121
+
+
+@case
+def a_column_is_dropped_before_one_of_its_name_is_added():
+    def check(server):
+        for alterations in ["ADD c INT DEFAULT 2, DROP IF EXISTS c, DROP b", "ADD IF NOT EXISTS b INT DEFAULT 2, DROP b"]:
+            [client] = sessions(server, "CREATE TABLE t (a INT, b INT); INSERT INTO t VALUES (1, 1)", count=1)
+            found = [outcome(client, f"ALTER TABLE t {alterations}"), outcome(client, "SELECT * FROM t")]
+            assert found == ["ALTER TABLE", [(1, 2)]], f"{alterations} gave {found}"
+
+    on_both(check)
+
+
+# W-122
+
+
+@case
+def the_copy_of_a_new_serial_column_goes_on_from_its_values():
+    def check(server):
+        setup = "CREATE TABLE t (id SERIAL, n INT); INSERT INTO t (n) VALUES (1), (2); CREATE TABLE u (LIKE t INCLUDING ALL)"
+        [client] = sessions(server, setup, count=1)
+        assert (found := outcome(client, "INSERT INTO u (n) VALUES (3) RETURNING id")) == [(3,)], f"it gave {found}"
+
+    on_both(check)
+
+
+# W-123
+
+
+@case
+def execute_spells_a_boolean_out_for_a_text_parameter():
+    def check(server):
+        [client] = sessions(server, "CREATE TABLE t (s TEXT)", count=1)
+        client.execute("PREPARE p (text, varchar, boolean) AS INSERT INTO t VALUES ($1 || $2 || $3::text) RETURNING s")
+        assert (found := outcome(client, "EXECUTE p(true, 1 > 2, true)")) == [("truefalsetrue",)], f"it gave {found}"
+
+    on_both(check)

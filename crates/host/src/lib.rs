@@ -23,7 +23,7 @@ pub mod watch;
 use std::path::Path;
 use std::sync::Arc;
 
-pub use self::budget::{ByteBudget, Reservation};
+pub use self::budget::{ByteBudget, Reservation, RoleShares};
 pub use self::clock::Clock;
 pub use self::cores::Cores;
 pub use self::disk::Disk;

@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hashbrown::HashSet;
+use silt_core::access::RoleId;
 use silt_core::change::{Batch, Footprint, KeyHashes};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_host::disk::DiskFile;
-use silt_host::{ByteBudget, Cores, Host, Reservation};
+use silt_host::{ByteBudget, Cores, Host, Reservation, RoleShares};
 
 use super::TxnSettings;
 
@@ -19,21 +20,32 @@ const BATCH_OVERHEAD_BYTES: u64 = 256;
 const MAP_ENTRY_BYTES: u64 = 48;
 
 /// The node's bounds on what all its open transactions hold.
+#[derive(Clone)]
 pub(crate) struct Budgets {
     memory: ByteBudget,
     disk: ByteBudget,
     working: ByteBudget,
     counting: ByteBudget,
+    /// A write fails without `disk` or `working`, so one role must not take all of either.
+    disk_shares: RoleShares,
+    working_shares: RoleShares,
 }
 
 impl Budgets {
     pub fn new(settings: &TxnSettings) -> Self {
+        let [disk, working] = [settings.spill_bytes, settings.working_bytes].map(ByteBudget::new);
         Self {
             memory: ByteBudget::new(settings.buffer_bytes),
-            disk: ByteBudget::new(settings.spill_bytes),
-            working: ByteBudget::new(settings.working_bytes),
+            disk_shares: RoleShares::new(disk.clone()),
+            working_shares: RoleShares::new(working.clone()),
+            disk,
+            working,
             counting: ByteBudget::new(settings.working_bytes / 3),
         }
+    }
+
+    pub fn of_role(&self, role: RoleId) -> Self {
+        Self { disk: self.disk_shares.of(role), working: self.working_shares.of(role), ..self.clone() }
     }
 
     /// An empty reservation, for what cannot spill.

@@ -96,7 +96,7 @@ impl TransactionManager {
         Self(Arc::new(Resources {
             engine,
             host,
-            sequences: NodeSequences::new(),
+            sequences: Arc::new(NodeSequences::new()),
             stored_versions: Default::default(),
             budgets: Budgets::new(&settings),
             settings,

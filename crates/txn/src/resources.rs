@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use silt_core::access::RoleId;
 use silt_fold::load::TableLoader;
 use silt_host::Host;
 use silt_query::Engine;
@@ -12,15 +13,26 @@ use crate::buffer::Budgets;
 use crate::sequences::NodeSequences;
 use crate::stored_versions::StoredVersions;
 
+#[derive(Clone)]
 pub(crate) struct Resources {
     pub engine: Engine,
     pub host: Host,
     pub settings: TxnSettings,
     pub budgets: Budgets,
-    pub sequences: NodeSequences,
-    pub stored_versions: StoredVersions,
+    pub sequences: Arc<NodeSequences>,
+    pub stored_versions: Arc<StoredVersions>,
     /// Without it, `COPY` can use no object storage.
-    pub objects: OnceLock<ObjectAccess>,
+    pub objects: Arc<OnceLock<ObjectAccess>>,
+}
+
+impl Resources {
+    /// The same, with only a role's share of the budgets.
+    pub fn of_role(self: Arc<Self>, role: RoleId) -> Arc<Self> {
+        if role == RoleId::ADMIN {
+            return self;
+        }
+        Arc::new(Self { budgets: self.budgets.of_role(role), ..Self::clone(&self) })
+    }
 }
 
 /// What `COPY` needs to read and write objects.

@@ -183,6 +183,11 @@ impl PrivateSequences {
         range.lend(sequence, wanted).expect("no transaction uses 2^64 values")
     }
 
+    /// How many values of a sequence have been used, if it is one of these.
+    pub fn used(&self, table: TableId, sequence: SequenceId) -> Option<u64> {
+        Some(self.0.get(&(table, sequence))?.ordinals.lock().start)
+    }
+
     /// What the commit must end with.
     pub fn ops(&self) -> impl Iterator<Item = Op> {
         self.0.iter().map(|(&(table, sequence), range)| Op::UsedValues {

@@ -83,6 +83,7 @@ pub(crate) trait Redo: Send + Sync {
 
 impl Workspace {
     pub fn new(resources: Arc<Resources>, role: RoleId, commit_delay: CommitDelay) -> Self {
+        let resources = resources.of_role(role);
         Self {
             began_micros: resources.host.clock.now_micros(),
             writes: WriteSet::new(&resources),

@@ -104,7 +104,8 @@ impl Premise {
         Self::Role { name: name.to_owned(), id: catalog.access.find(name).map(|(id, _)| id) }
     }
 
-    fn owner(catalog: &Catalog, object: Object) -> Self {
+    /// That an object still has the same owner.
+    pub fn owner(catalog: &Catalog, object: Object) -> Self {
         Self::Owner { owner: catalog.access.acl(&object).owner, object }
     }
 

@@ -248,7 +248,7 @@ impl Session {
                 let statement = match sql {
                     #[expect(clippy::disallowed_methods, reason = "the text is the client's own")]
                     Sql::Text(text) => {
-                        _permit = self.client.watch(self.server.engine.admit(text)).await?;
+                        _permit = self.client.watch(self.server.engine.admit(self.variables.query.role, text)).await?;
                         &silt_query::parse(text)?
                     }
                     Sql::Parsed(statement) | Sql::Within(statement, _) => &**statement,

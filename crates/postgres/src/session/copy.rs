@@ -42,7 +42,7 @@ impl Session {
             }
         }
         if stage == Stage::Unannounced {
-            let _permit = self.client.watch(self.server.engine.admit(sql)).await?;
+            let _permit = self.client.watch(self.server.engine.admit(self.variables.query.role, sql)).await?;
             let (is_binary, columns) = self.server.sql_writer.copy_format(sql)?;
             self.client.replies.begin_copy_in(is_binary, columns);
         }
@@ -112,7 +112,7 @@ impl Session {
         words.next();
         let options = words.rest();
         let head = &sql[..sql.len() - options.len()];
-        let permit = self.client.watch(self.server.engine.admit(sql)).await?;
+        let permit = self.client.watch(self.server.engine.admit(self.variables.query.role, sql)).await?;
         #[expect(clippy::disallowed_methods, reason = "the text is the client's own")]
         let ast::Statement::Copy { source, target, .. } = silt_query::parse(head)? else {
             return Err(Error::internal("a COPY was parsed as something else"));

@@ -16,7 +16,7 @@ use super::block::BlockState;
 use super::cursor::{ExpectedResult, check_width};
 use super::diagnosis::{chars_before, with_position};
 use super::perform::StatementPosition;
-use super::portal::Portal;
+use super::portal::{Portal, StatementOutcome};
 use super::prepared::{Described, Prepared};
 use super::statement::Statement;
 use super::words::{StatementWords, split};
@@ -212,6 +212,10 @@ impl Session {
 
     pub(super) async fn execute(&mut self, name: String, max_rows: u64) -> Result<()> {
         let mut portal = self.take_portal(&name)?;
+        // Its tag would acknowledge a write or a commit that has not been made again, and may have been rolled back.
+        if matches!(&portal.outcome, Some(StatementOutcome::Done(tag)) if !tag.is_empty()) {
+            return Err(Error::invalid(SqlState::OUT_OF_SEQUENCE, format!("portal \"{name}\" cannot be run")));
+        }
         self.begin_statement();
         self.start(&mut portal).await?;
         if let Some(outcome) = &mut portal.outcome {

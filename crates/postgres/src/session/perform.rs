@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use datafusion::arrow::array::AsArray;
 use futures::TryStreamExt;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
@@ -215,14 +216,18 @@ impl Session {
             let printer = Printer::new(column.ty, value, &self.variables.query.time_zone)?;
             bytes_so_far += printer.size_bytes(0);
             self.client.budgets.check_row(bytes_so_far)?;
+            let ty = prepared.parameter_type(index).unwrap_or(column.ty);
             let bytes = if printer.is_null(0) {
                 None
+            } else if let Some(truths) = value.as_boolean_opt() {
+                // A cast to a text spells it out, and a boolean is read in that form too.
+                Some(Bytes::from(truths.value(0).to_string()))
             } else {
                 let mut text = Vec::new();
                 printer.text(0, &mut text);
                 Some(Bytes::from(text))
             };
-            Ok(Parameter { bytes, ..Parameter::unbound(prepared.parameter_type(index).or(Some(column.ty))) })
+            Ok(Parameter { bytes, ..Parameter::unbound(Some(ty)) })
         });
         arguments.collect()
     }

@@ -55,7 +55,8 @@ impl Session {
         for text in words::split(sql).skip_while(|text| !is_commit(text)).skip(1) {
             let parsed = match Statement::classify(text) {
                 Ok(Statement::Query(sql) | Statement::Write(sql)) => {
-                    let parse = self.server.sql_writer.check_syntax(&self.server.transactions, &sql);
+                    let parse =
+                        self.server.sql_writer.check_syntax(&self.server.transactions, self.variables.query.role, &sql);
                     self.client.watch(parse).await
                 }
                 other => other.map(drop),

@@ -62,8 +62,8 @@ pub(super) struct Execution {
 
 impl Execution {
     pub(super) fn new(engine: Engine, state: SessionState) -> Self {
-        let context = sessions::context(state.config().clone(), engine.0.memory.for_query());
-        let settings = state.config().get_extension().expect("a query's session has its settings");
+        let settings: Arc<QuerySettings> = state.config().get_extension().expect("a query's session has its settings");
+        let context = sessions::context(state.config().clone(), engine.0.memory.for_query(settings.role));
         let cpu = CpuAccount::of(&context).expect("a query's session has its account");
         Self { engine, settings, state, context, cpu, id: Arc::default(), subquery_values: Arc::default() }
     }

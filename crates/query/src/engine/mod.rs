@@ -22,6 +22,7 @@ use async_trait::async_trait;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast;
+use silt_core::access::RoleId;
 use silt_core::catalog::Member;
 use silt_core::{NodeName, Result};
 use silt_delta::DeltaClient;
@@ -136,21 +137,21 @@ impl Engine {
         Sources { reader: &self.0.reader, functions: self.0.sessions.functions(), system: Arc::new(self.clone()) }
     }
 
-    /// Waits until the node has memory for a statement with this text. Keep the permit for as long as its syntax tree.
-    pub async fn admit(&self, sql: &str) -> Result<ParsePermit> {
-        self.admit_with(sql, &[]).await
+    /// Waits until the node has memory for a role's statement with this text. Keep the permit for as long as its syntax tree.
+    pub async fn admit(&self, role: RoleId, sql: &str) -> Result<ParsePermit> {
+        self.admit_with(role, sql, &[]).await
     }
 
     /// The same for a statement with these parameters, which are copied to each place that names them.
-    pub async fn admit_with(&self, sql: &str, parameters: &[Parameter]) -> Result<ParsePermit> {
+    pub async fn admit_with(&self, role: RoleId, sql: &str, parameters: &[Parameter]) -> Result<ParsePermit> {
         silt_host::memory::admit().await?;
-        self.0.parsing.reserve(sql, parameters).await
+        self.0.parsing.reserve(role, sql, parameters).await
     }
 
     /// A query that is already parsed is part of a write statement, which has been admitted.
     async fn admit_query(&self, query: &Query) -> Result<Option<ParsePermit>> {
         let Sql::Text(text) = &query.sql else { return Ok(None) };
-        self.admit_with(text, &query.parameters).await.map(Some)
+        self.admit_with(query.settings.role, text, &query.parameters).await.map(Some)
     }
 
     /// Returns once the query is planned and its columns are known. Dropping the future or the rows stops it.

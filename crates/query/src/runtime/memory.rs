@@ -6,6 +6,9 @@
 //! it can, and otherwise fails its query: with `53000` if it would have had the memory but for other queries, and else
 //! with `53200`.
 //!
+//! A cursor holds its memory for as long as its client likes. So the large queries of any role but `silt` stop at three quarters
+//! of what other roles have left, and its small ones at a sixteenth more.
+//!
 //! A query has one pool on each node. All of its tasks there draw on it, whichever stage, subquery or attempt they
 //! belong to, and on its coordinator so do the operators that run in place.
 //!
@@ -29,9 +32,10 @@ use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use silt_core::Result;
+use silt_core::access::RoleId;
 use silt_host::memory::MemoryAccount;
 use silt_host::stall::note_progress;
-use silt_host::{ByteBudget, Reservation};
+use silt_host::{ByteBudget, Reservation, RoleShares};
 use silt_scan::fused::{LayoutCache, SummaryCache};
 use silt_sql::batch_rows::BatchRowLimit;
 use silt_sql::error::{CROWDED_OUT, from_datafusion, to_datafusion};
@@ -61,7 +65,7 @@ pub struct QueryId(pub u64);
 /// The node's memory budget for queries, and the pools that draw on it. It is cheap to clone.
 #[derive(Clone)]
 pub(crate) struct QueryMemory {
-    node: ByteBudget,
+    node: RoleShares,
     shortage: BudgetShortage,
     account_limit_bytes: u64,
     /// The most partitions that a query has on this node.
@@ -94,7 +98,7 @@ impl QueryMemory {
         // for the summaries and layouts that it leaves behind.
         let account_limit_bytes = node.limit_bytes() + settings.reuse_bytes + settings.layout_bytes + BATCHES_BYTES;
         Ok(Self {
-            node,
+            node: RoleShares::new(node),
             shortage: BudgetShortage::default(),
             account_limit_bytes,
             partitions: settings.thread_count()?,
@@ -110,8 +114,8 @@ impl QueryMemory {
     }
 
     /// An environment with a new pool, for the query that this node coordinates and this task is running.
-    pub(crate) fn for_query(&self) -> Arc<RuntimeEnv> {
-        self.environment(self.new_pool(MemoryAccount::current().unwrap_or_else(|| self.new_account())))
+    pub(crate) fn for_query(&self, role: RoleId) -> Arc<RuntimeEnv> {
+        self.environment(self.new_pool(role, MemoryAccount::current().unwrap_or_else(|| self.new_account())))
     }
 
     /// Makes a query's pool, on its coordinator, the one that its tasks on this node will be given.
@@ -120,8 +124,8 @@ impl QueryMemory {
     }
 
     /// An environment for one task of a distributed query, with that query's pool on this node.
-    pub(crate) fn for_task(&self, query: QueryId) -> Arc<RuntimeEnv> {
-        self.environment(self.pool_of(query, || self.new_pool(self.new_account())))
+    pub(crate) fn for_task(&self, query: QueryId, role: RoleId) -> Arc<RuntimeEnv> {
+        self.environment(self.pool_of(query, || self.new_pool(role, self.new_account())))
     }
 
     pub(super) fn progress_of(&self, query: QueryId) -> Option<Arc<QueryProgress>> {
@@ -143,8 +147,9 @@ impl QueryMemory {
         pool
     }
 
-    fn new_pool(&self, account: MemoryAccount) -> Arc<dyn MemoryPool> {
-        let reservation = Arc::new(self.node.reserve(0));
+    fn new_pool(&self, role: RoleId, account: MemoryAccount) -> Arc<dyn MemoryPool> {
+        let node = self.node.of(role);
+        let reservation = Arc::new(node.reserve(0));
         Arc::new(QueryPool {
             progress: Arc::new(QueryProgress::new(
                 account.clone(),
@@ -152,7 +157,7 @@ impl QueryMemory {
                 self.shortage.clone(),
             )),
             account,
-            batch_rows: Arc::new(BatchRowLimit::new(self.node.limit_bytes() as usize / 2, self.partitions)),
+            batch_rows: Arc::new(BatchRowLimit::new(node.limit_bytes() as usize / 2, self.partitions)),
             cpu: OnceLock::new(),
             reservation,
             understated_bytes: 0.into(),
@@ -238,6 +243,8 @@ struct PoolTotals {
     query_bytes: usize,
     understated_bytes: usize,
     node_bytes: usize,
+    /// Absent if its role may take the whole budget.
+    role_bytes: Option<usize>,
 }
 
 impl QueryPool {
@@ -255,7 +262,7 @@ impl QueryPool {
 
     /// Whether the totals, which already include what is asked for, are within bounds.
     fn allows(&self, reservation: &MemoryReservation, additional: usize, totals: PoolTotals) -> bool {
-        let PoolTotals { query_bytes, understated_bytes, node_bytes } = totals;
+        let PoolTotals { query_bytes, understated_bytes, node_bytes, role_bytes } = totals;
 
         // The last eighth of the node's budget is only for small queries, and the one before it is not for demoted ones.
         let is_small = query_bytes <= self.node_limit_bytes() / 128;
@@ -265,6 +272,10 @@ impl QueryPool {
             _ => 7,
         };
         let node_limit = self.node_limit_bytes() / 8 * eighths;
+        let leaves_room = role_bytes.is_none_or(|own| {
+            let left_by_others = self.node_limit_bytes().saturating_sub(node_bytes.saturating_sub(own));
+            own <= left_by_others / 16 * if is_small { 13 } else { 12 }
+        });
 
         // Operators that can spill are made to do so well below the limit, the largest first. That leaves room for the
         // operators that cannot spill, and for merging what was spilled. A sort starts earlier still, because what it
@@ -284,7 +295,7 @@ impl QueryPool {
         // An understated operator may grow only while there is room for all such operators to double what they held.
         let unreserved_bytes = if is_understated(reservation) { understated_bytes - additional } else { 0 };
 
-        query_bytes + unreserved_bytes <= self.limit_bytes() && node_bytes <= node_limit && !should_spill
+        query_bytes + unreserved_bytes <= self.limit_bytes() && node_bytes <= node_limit && leaves_room && !should_spill
     }
 }
 
@@ -325,12 +336,17 @@ impl MemoryPool for QueryPool {
             query_bytes: self.reserved(),
             understated_bytes: self.understated_bytes.load(Relaxed),
             node_bytes: self.node_used_bytes(),
+            role_bytes: self.reservation.budget().role_bytes().map(|bytes| bytes as usize),
         };
         if self.allows(reservation, additional, totals) {
             return Ok(());
         }
         let would_fit_alone = totals.node_bytes > self.limit_bytes()
-            && self.allows(reservation, additional, PoolTotals { node_bytes: totals.query_bytes, ..totals });
+            && self.allows(
+                reservation,
+                additional,
+                PoolTotals { node_bytes: totals.query_bytes, role_bytes: None, ..totals },
+            );
         self.shrink(reservation, additional);
         let can_spill_more = reservation.consumer().can_spill() && reservation.size() > 0;
         if would_fit_alone && !can_spill_more {
@@ -366,7 +382,7 @@ mod tests {
     fn a_query_may_be_retried_only_if_others_took_its_memory() {
         let memory = QueryMemory::new(&EngineSettings { memory_bytes: 100 << 20, ..<_>::default() }, None).unwrap();
         let grow = |mib: usize| {
-            let reservation = MemoryConsumer::new("test").register(&memory.for_query().memory_pool);
+            let reservation = MemoryConsumer::new("test").register(&memory.for_query(RoleId::ADMIN).memory_pool);
             reservation.try_grow(mib << 20).map(|()| reservation).map_err(|error| from_datafusion(error).sql_state())
         };
         let _others = [grow(40).unwrap(), grow(40).unwrap()];
@@ -374,9 +390,21 @@ mod tests {
     }
 
     #[test]
+    fn one_role_leaves_room_for_the_large_and_the_small_queries_of_others() {
+        let memory = QueryMemory::new(&EngineSettings { memory_bytes: 128 << 20, ..<_>::default() }, None).unwrap();
+        let grow = |role, mib: usize| {
+            let reservation = MemoryConsumer::new("test").register(&memory.for_query(RoleId(role)).memory_pool);
+            reservation.try_grow(mib << 20).ok().map(|()| reservation)
+        };
+        let [large, small] = [8, 1].map(|mib| Vec::from_iter(std::iter::from_fn(|| grow(100, mib))));
+        assert_eq!([large.len(), small.len()], [12, 8]);
+        assert!(grow(101, 8).is_some() && grow(101, 1).is_some());
+    }
+
+    #[test]
     fn an_exchange_whose_reader_is_slow_leaves_room_for_that_reader() {
         let memory = QueryMemory::new(&EngineSettings { memory_bytes: 64 << 20, ..<_>::default() }, None).unwrap();
-        let pool = memory.for_query().memory_pool.clone();
+        let pool = memory.for_query(RoleId::ADMIN).memory_pool.clone();
         let [exchange, sort] = ["RepartitionExec[0]", "ExternalSorter[0]"]
             .map(|name| MemoryConsumer::new(name).with_can_spill(true).register(&pool));
         while exchange.try_grow(512 << 10).is_ok() {}

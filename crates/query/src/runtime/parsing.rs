@@ -3,15 +3,15 @@
 //! A tree is about a hundred times the size of its text, so a few hundred clients that each send a long `VALUES` list would
 //! fill any node. Its blocks are small and nothing can interrupt the parser, so its size is estimated and reserved first.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use memchr::memmem;
+use silt_core::access::RoleId;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_host::stall::waiting_for;
+use silt_host::{ByteBudget, Reservation, RoleShares};
 use silt_sql::Parameter;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// What one token costs, in the list of tokens and in the tree together.
 const TOKEN_BYTES: u64 = 200;
@@ -21,35 +21,32 @@ const TEXT_COPIES: u64 = 3;
 const FREE_BYTES: u64 = 64 << 10;
 const MAX_WAIT: Duration = Duration::from_secs(30);
 
-pub(crate) struct ParseBudget {
-    /// Each permit is one KiB.
-    free: Arc<Semaphore>,
-    limit_kib: u32,
-}
+/// A write keeps its tree for as long as it runs, so each role has only a share.
+pub(crate) struct ParseBudget(RoleShares);
 
 /// Room for one statement's syntax tree, which is given back when this is dropped.
 pub struct ParsePermit {
-    _held: Option<OwnedSemaphorePermit>,
+    _held: Option<Reservation>,
 }
 
 impl ParseBudget {
     pub(crate) fn new(limit_bytes: u64) -> Self {
-        let limit_kib = u32::try_from(limit_bytes >> 10).unwrap_or(u32::MAX);
-        Self { free: Arc::new(Semaphore::new(limit_kib as usize)), limit_kib }
+        Self(RoleShares::new(ByteBudget::new(limit_bytes)))
     }
 
-    pub(crate) async fn reserve(&self, sql: &str, parameters: &[Parameter]) -> Result<ParsePermit> {
+    pub(crate) async fn reserve(&self, role: RoleId, sql: &str, parameters: &[Parameter]) -> Result<ParsePermit> {
         let bytes = tree_bytes(sql, parameters);
         if bytes <= FREE_BYTES {
             return Ok(ParsePermit { _held: None });
         }
-        let Some(kib) = u32::try_from(bytes >> 10).ok().filter(|&kib| kib <= self.limit_kib) else {
+        let budget = self.0.of(role);
+        if bytes > budget.room_beside(0) {
             let message = "the statement is too long for this node's memory: divide it, or use COPY";
             return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, message));
-        };
-        let acquired = waiting_for(|| "memory to parse in".to_owned(), self.free.clone().acquire_many_owned(kib));
+        }
+        let acquired = waiting_for(|| "memory to parse in".to_owned(), budget.wait_for(bytes));
         match tokio::time::timeout(MAX_WAIT, acquired).await {
-            Ok(permit) => Ok(ParsePermit { _held: permit.ok() }),
+            Ok(held) => Ok(ParsePermit { _held: Some(held) }),
             Err(_) => Err(Error::over_budget("other long statements fill this node's memory; nothing was written")),
         }
     }
@@ -146,11 +143,12 @@ mod tests {
     async fn many_tokens_wait_or_are_refused_but_one_long_string_fits() {
         let budget = ParseBudget::new(1 << 20);
         let values = |rows| format!("VALUES {}", "(1),".repeat(rows));
-        let refusal =
-            async |sql: &str| budget.reserve(sql, &[]).await.err().map(|error| format!("{:?}", error.sql_state()));
+        let refusal = async |sql: &str| {
+            budget.reserve(RoleId::ADMIN, sql, &[]).await.err().map(|error| format!("{:?}", error.sql_state()))
+        };
         assert_eq!(refusal(&format!("SELECT '{}'", values(10_000))).await, None);
         assert_eq!(refusal(&values(10_000)).await.unwrap(), "54000");
-        let _held = budget.reserve(&values(1000), &[]).await.unwrap();
+        let _held = budget.reserve(RoleId::ADMIN, &values(1000), &[]).await.unwrap();
         assert_eq!(refusal(&values(1000)).await.unwrap(), "53000");
     }
 

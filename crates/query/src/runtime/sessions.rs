@@ -7,6 +7,7 @@ use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder, SessionStateDefaults, TaskContext};
 use datafusion::logical_expr::planner::ExprPlanner;
 use datafusion::prelude::SessionConfig;
+use silt_core::access::RoleId;
 use silt_scan::fused::KeepLayouts;
 use silt_sql::functions::lazy::LazyOperator;
 use silt_sql::functions::lists::{LISTS, Registered};
@@ -102,8 +103,8 @@ pub(crate) struct Sessions {
 
 impl Sessions {
     pub(crate) fn new(threads: usize, memory: QueryMemory, ledger: Arc<CpuLedger>) -> Self {
-        let functions = Arc::new(build(threads, memory.for_query()));
-        let mut base = with_aggregates(builder(threads, memory.for_query()));
+        let functions = Arc::new(build(threads, memory.for_query(RoleId::ADMIN)));
+        let mut base = with_aggregates(builder(threads, memory.for_query(RoleId::ADMIN)));
         base.config_mut().set_extension(memory.summary_cache.clone());
         base.config_mut().set_extension(memory.layout_cache.clone());
         Self { threads, functions, base: Arc::new(base), memory, ledger }
@@ -132,7 +133,7 @@ impl Sessions {
     ) -> Arc<TaskContext> {
         let mut config = self.base.config().clone().with_extension(extension);
         self.configure(&mut config, settings);
-        context(config, self.memory.for_task(query))
+        context(config, self.memory.for_task(query, settings.role))
     }
 
     /// A whole session for the task of a stage. Of `config`, only the extensions are kept.
@@ -144,7 +145,7 @@ impl Sessions {
     ) -> SessionState {
         // It is built afresh, because the memory pool of a session cannot be replaced, and rebuilding from a copy would
         // register its functions in a random order.
-        let mut state = build(self.threads, self.memory.for_task(query));
+        let mut state = build(self.threads, self.memory.for_task(query, settings.role));
         let extensions = std::mem::take(&mut config.options_mut().extensions);
         *config.options_mut() = ConfigOptions::clone(state.config_options());
         config.options_mut().extensions = extensions;

@@ -1,5 +1,6 @@
 //! `ALTER TABLE`.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{self, AlterColumnOperation, AlterTableOperation, DataType, Expr};
@@ -54,8 +55,19 @@ pub(super) async fn alter_table(
         constraints: DeclaredConstraints::new(&name),
         drops_key: false,
     };
-    // As in PostgreSQL, a default is set after any is dropped, and after its column's type is changed.
+    let added = alter.operations.iter().filter_map(|operation| match operation {
+        AlterTableOperation::AddColumn { column_def, .. } => Some(syntax::name(&column_def.name)),
+        _ => None,
+    });
+    let added = BTreeSet::from_iter(added);
+    // As in PostgreSQL, a column is added after its namesake is dropped. A default is set after any is dropped, and after its
+    // column's type is changed.
     let pass = |operation: &&AlterTableOperation| match operation {
+        AlterTableOperation::DropColumn { column_names, .. }
+            if column_names.iter().any(|name| added.contains(&syntax::name(name))) =>
+        {
+            -1
+        }
         AlterTableOperation::RenameColumn { .. } => 2,
         AlterTableOperation::AlterColumn { op: AlterColumnOperation::SetDefault { .. }, .. } => 1,
         _ => 0,

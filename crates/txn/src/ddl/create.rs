@@ -15,6 +15,7 @@ use silt_log::{Ddl, NamingDdl, Premise};
 use silt_query::{LIKE_CLAUSE, ResultColumn, TYPE_FROM_QUERY, has_no_data};
 
 use super::{Defined, already_exists, apply, constraints, table, temporary};
+use crate::sequences::PrivateSequences;
 use crate::table_writer::{TableWriter, WriteMode};
 use crate::values::literal::Bindings;
 use crate::values::syntax::{self, refuse, syntax_error};
@@ -46,7 +47,7 @@ pub(super) async fn create_table(
         None => originals = spell_out_likes(workspace, &mut plain, bindings).await?,
     }
     let mut ddl = table::create_table(workspace, name.clone(), &plain, bindings).await?;
-    originals.iter().for_each(|original| original.copy_details(&catalog, &mut ddl));
+    originals.iter().for_each(|original| original.copy_details(&catalog, workspace.private_sequences(), &mut ddl));
     let notice = constraints::notice(&ddl);
     apply(workspace, ddl, &[], bindings).await?;
     for original in &originals {
@@ -155,7 +156,7 @@ impl Original {
 
     /// Copies what has no spelling in a list of columns. The sort key and the version column go with the primary key,
     /// unless the statement has options of its own for them.
-    fn copy_details(&self, catalog: &Catalog, ddl: &mut Ddl) {
+    fn copy_details(&self, catalog: &Catalog, private: &PrivateSequences, ddl: &mut Ddl) {
         let (Some(table), Ddl::CreateTable { schema, .. }) = (catalog.table_named(&self.name), ddl) else { return };
         let original = &table.schema;
         for column in &mut schema.columns {
@@ -167,8 +168,8 @@ impl Original {
             }
             // Two tables never share a sequence. The copy of a `SERIAL` at least begins where the original has got to.
             if let ColumnDefault::Sequence(sequence) = &mut column.default {
-                let skipped =
-                    i128::from(*table.reserved.get(&sequence.id).unwrap_or(&0)) * i128::from(sequence.increment);
+                let used = table.reserved.get(&sequence.id).copied().max(private.used(table.id, sequence.id));
+                let skipped = i128::from(used.unwrap_or(0)) * i128::from(sequence.increment);
                 sequence.first = if is_identity { sequence.start.into() } else { sequence.first + skipped };
             }
         }

@@ -70,9 +70,11 @@ pub(super) async fn create_view(
     }
     let notice = (reads_temporary && !create.temporary).then(|| format!("view \"{name}\" will be a temporary view"));
     let view = stored::view(query, described.relations)?;
-    // Until it commits, this view does not keep another role from a blind change, at whatever depth under it.
+    // Until it commits, neither this view nor those above it keep anyone from a blind change, at whatever depth under it.
     let mut under = workspace.relations_behind(&written, &catalog);
-    under.retain(|(used, _)| catalog.access.relation(used).owner != workspace.role());
+    if catalog.view_named(&name).is_none() {
+        under.retain(|(used, _)| catalog.access.relation(used).owner != workspace.role());
+    }
     workspace.rely_on(under.iter().map(|(used, _)| Premise::definition(&catalog, used)));
     let ddl = Ddl::CreateView { name: name.clone(), view, or_replace: create.or_replace };
     match kept.filter(|&kept| kept < columns.len()) {
@@ -134,6 +136,8 @@ async fn check_blind_change(workspace: &mut Workspace, view: &RelationName, alte
     let catalog = workspace.catalog().await?;
     let (access, above) = (&catalog.access, views_over(&catalog, [view]));
     workspace.rely_on(above.iter().copied().chain([view]).map(|used| Premise::views_over(&catalog, used)));
+    let owner = |name: &RelationName| Premise::owner(&catalog, Object::Relation(name.clone()));
+    workspace.rely_on(above.iter().copied().chain([view]).map(owner));
     let is_anothers = |user: &RelationName| {
         access.relation(user).owner != access.relation(view).owner
             && access.check_owner(workspace.role(), &Object::Relation(user.clone())).is_err()

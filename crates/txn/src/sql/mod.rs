@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{self, SetExpr, Statement};
 use silt_core::Result;
-use silt_core::access::Privileges;
+use silt_core::access::{Privileges, RoleId};
 use silt_log::sequence_gone;
 use silt_query::{ParsePermit, Query, QuerySettings, ResultColumn, StatementValues};
 use silt_sql::types::{Parameter, PgType};
@@ -189,7 +189,7 @@ impl SqlWriter {
         sql: &str,
         settings: &Arc<QuerySettings>,
     ) -> Result<CopyIn> {
-        let _permit = transaction.workspace().resources().engine.admit(sql).await?;
+        let _permit = transaction.workspace().resources().engine.admit(settings.role, sql).await?;
         CopyIn::begin(transaction, &self.cache.copy(sql)?, settings).await
     }
 
@@ -207,8 +207,8 @@ impl SqlWriter {
     }
 
     /// Fails if a query or a write cannot be parsed.
-    pub async fn check_syntax(&self, manager: &TransactionManager, sql: &str) -> Result<()> {
-        let _permit = manager.0.engine.admit(sql).await?;
+    pub async fn check_syntax(&self, manager: &TransactionManager, role: RoleId, sql: &str) -> Result<()> {
+        let _permit = manager.0.engine.admit(role, sql).await?;
         self.cache.statement(sql, &manager.0.host.cores).await.map(drop)
     }
 
@@ -283,7 +283,7 @@ impl SqlWriter {
         parameters: &[Parameter],
     ) -> Result<(Arc<Statement>, ParsePermit)> {
         let resources = workspace.resources();
-        let permit = resources.engine.admit_with(sql, parameters).await?;
+        let permit = resources.engine.admit_with(workspace.role(), sql, parameters).await?;
         Ok((self.cache.statement(sql, &resources.host.cores).await?, permit))
     }
 }

@@ -17,6 +17,7 @@ use silt_query::ResultColumn;
 
 use super::parameters::ParameterPlaces;
 use super::{Done, Returned};
+use crate::buffer;
 use crate::ddl::identity;
 use crate::ddl::sequence::{arguments_of, named_by};
 use crate::values::literal::{self, Bindings};
@@ -88,13 +89,18 @@ impl SequenceCalls {
     pub async fn run(self, workspace: &mut Workspace, bindings: &Bindings) -> Result<Done> {
         let mut rows = workspace.query(self.query, bindings).await?;
         let mut results = vec![Vec::new(); self.calls.len()];
+        let memory = workspace.resources().budgets.working_memory();
         while let Some(batch) = rows.try_next().await? {
             if results[0].len() + batch.num_rows() > MAX_ROWS {
                 let message = format!("a SELECT of a function on sequences may have at most {MAX_ROWS} rows");
                 return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, message));
             }
+            // A vector may have twice the room that it uses.
+            buffer::reserve(&memory, (2 * size_of::<Option<i64>>() * results.len() * batch.num_rows()) as u64)?;
             let outputs = assign::outputs(&batch, bindings.zone())?;
             for row in 0..batch.num_rows() {
+                // Few calls have to wait, and other connections need this thread too.
+                tokio::task::coop::consume_budget().await;
                 let mut outputs = outputs.iter();
                 for ((function, arguments), results) in self.calls.iter().zip(&mut results) {
                     let typed = ARGUMENT_TYPES[..arguments.len()].iter().zip(&mut outputs);
@@ -106,6 +112,7 @@ impl SequenceCalls {
         }
         let arrays = results.into_iter().map(|values| ("value", Arc::new(Int64Array::from(values)) as ArrayRef));
         let batch = RecordBatch::try_from_iter(arrays).map_err(Error::internal)?;
+        drop(memory);
         let done = Done::counted("SELECT", batch.num_rows() as u64);
         Ok(Done { returned: Some(Returned::new(workspace, self.columns, batch)?), ..done })
     }

@@ -41,7 +41,7 @@ pub(crate) async fn load(
 ) -> Result<WriteCount> {
     let resources = workspace.resources().clone();
     let statement = {
-        let _permit = resources.engine.admit(sql).await?;
+        let _permit = resources.engine.admit(workspace.role(), sql).await?;
         CopyStatement::parse(sql)?
     };
     let location = statement.location.as_ref().ok_or_else(|| syntax::syntax_error("COPY needs a location here"))?;

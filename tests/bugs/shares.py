@@ -1,0 +1,89 @@
+"""A role with no privilege takes something that all of a node's clients need (X)."""
+
+import struct
+import threading
+
+from harness import case, happens, outcome, until
+from security import Guarded, send
+from writes import exchange, failed, message
+
+# X-97
+
+
+def sequence_calls(columns, rows):
+    """It counts as a write, and needs no privilege."""
+    return f"SELECT {', '.join(['currval(NULL)'] * columns)} FROM generate_series(1, {rows})"
+
+
+@case
+def results_that_one_role_does_not_read_leave_room_for_the_writes_of_others():
+    with Guarded("--set", "txn.working_bytes=4MiB") as cluster:
+        sessions, rows = [], 8192
+        while rows:
+            sessions.append(cluster.ann())
+            sessions[-1].execute("BEGIN")
+            for portal in (b"p%d\0" % number for number in range(60)):
+                parse = message(b"P", b"\0" + sequence_calls(1, rows).encode() + b"\0\0\0")
+                bind, first_row = message(b"B", portal + bytes(7)), message(b"E", portal + struct.pack("!I", 1))
+                # An error would end the transaction, and so close its portals.
+                if exchange(sessions[-1], [message(b"Q", b"SAVEPOINT s\0")]) + exchange(
+                    sessions[-1], [parse, bind, first_row, message(b"S")]
+                ):
+                    rows //= 2
+                    break
+        found = outcome(cluster.admin, "INSERT INTO secrets SELECT i, 'w' FROM generate_series(2, 1001) i")
+        assert found == "INSERT 0 1000", f"it gave {found}"
+
+
+# X-98
+
+
+@case
+def long_statements_of_one_role_do_not_keep_those_of_others_waiting():
+    with Guarded("--set", "engine.parse_bytes=16MiB") as cluster:
+        # A blank counts as about 200 bytes, so two of these take all but 50 kB.
+        endless = f"{sequence_calls(1, 10**15)} i WHERE i < 0{' ' * 41_200}"
+        running = "SELECT count(*) FROM silt.queries"
+        [(idle,)] = outcome(cluster.admin, running)
+        for session in [cluster.ann() for _ in range(3)]:
+            threading.Thread(target=outcome, args=(session, endless + "LIMIT 1"), daemon=True).start()
+        until(lambda: outcome(cluster.admin, running)[0][0] > idle)
+        # This only gives the others time to join the queue.
+        happens(lambda: False, 1)
+        values = ", ".join(f"({key}, 'w')" for key in range(2, 202))
+        cluster.admin.execute("SET statement_timeout = '20s'")
+        assert (found := outcome(cluster.admin, f"INSERT INTO secrets VALUES {values}")) == "INSERT 0 200", f"it gave {found}"
+
+
+# X-99
+
+
+@case
+def many_calls_on_sequences_stay_within_memory():
+    with Guarded() as cluster:
+        found = send(cluster.ann(), sequence_calls(1600, 100_000))
+        cluster.assert_unharmed(1)
+        assert found == b"54000", f"it gave {found}"
+
+
+# X-100
+
+
+@case
+def idle_cursors_of_one_role_leave_memory_for_the_queries_of_others():
+    def joined(rows):
+        small = f"SELECT md5(j::text) AS digest FROM generate_series(1, {rows}) j"
+        return f"SELECT i FROM ({small}) small JOIN generate_series(1, 10000000) i ON digest = md5((i % 10)::text)"
+
+    with Guarded("--set", "engine.memory_bytes=128MiB") as cluster:
+        sessions = []
+        for rows in [100_000] * 3 + [25_000, 6000, 1500]:
+            sessions.append(cluster.ann())
+            sessions[-1].execute("BEGIN")
+            for number in range(60):
+                if failed(outcome(sessions[-1], f"SAVEPOINT s; DECLARE c{number} CURSOR FOR {joined(rows)}")):
+                    break
+                if failed(outcome(sessions[-1], f"FETCH 1 FROM c{number}")):
+                    break
+        found = outcome(cluster.admin, f"SELECT count(*) FROM ({joined(50_000)} LIMIT 5) first")
+        assert found == [(5,)], f"it gave {found}"
