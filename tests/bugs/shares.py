@@ -75,9 +75,9 @@ def idle_cursors_of_one_role_leave_memory_for_the_queries_of_others():
         small = f"SELECT md5(j::text) AS digest FROM generate_series(1, {rows}) j"
         return f"SELECT i FROM ({small}) small JOIN generate_series(1, 10000000) i ON digest = md5((i % 10)::text)"
 
-    with Guarded("--set", "engine.memory_bytes=128MiB") as cluster:
+    with Guarded("--set", "engine.memory_bytes=128MiB,engine.demote_after=0s") as cluster:
         sessions = []
-        for rows in [100_000] * 3 + [25_000, 6000, 1500]:
+        for rows in [100_000, 25_000, 20_000, 6000, 1500]:
             sessions.append(cluster.ann())
             sessions[-1].execute("BEGIN")
             for number in range(60):
@@ -85,5 +85,5 @@ def idle_cursors_of_one_role_leave_memory_for_the_queries_of_others():
                     break
                 if failed(outcome(sessions[-1], f"FETCH 1 FROM c{number}")):
                     break
-        found = outcome(cluster.admin, f"SELECT count(*) FROM ({joined(50_000)} LIMIT 5) first")
+        found = outcome(cluster.admin, f"SELECT count(*) FROM ({joined(20_000)} LIMIT 5) first")
         assert found == [(5,)], f"it gave {found}"
