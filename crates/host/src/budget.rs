@@ -21,18 +21,18 @@ pub struct ByteBudget {
     limit_bytes: u64,
     used_bytes: Arc<AtomicU64>,
     /// Present if this is one role's view of the budget.
-    share: Option<Arc<RoleShare>>,
+    share: Option<Arc<RoleUsage>>,
 }
 
 /// Gives each role its view of one budget. Any role but `silt` may hold at most seven eighths of what the others have left.
 #[derive(Clone)]
 pub struct RoleShares {
     whole: ByteBudget,
-    shares: Arc<Mutex<BTreeMap<RoleId, Weak<RoleShare>>>>,
+    shares: Arc<Mutex<BTreeMap<RoleId, Weak<RoleUsage>>>>,
 }
 
 #[derive(Debug, Default)]
-struct RoleShare {
+struct RoleUsage {
     is_bounded: bool,
     used_bytes: AtomicU64,
     queue: tokio::sync::Mutex<()>,
@@ -47,7 +47,7 @@ impl RoleShares {
         let mut shares = self.shares.lock();
         let share = shares.get(&role).and_then(Weak::upgrade).unwrap_or_else(|| {
             shares.retain(|_, share| share.strong_count() > 0);
-            let share = Arc::new(RoleShare { is_bounded: role != RoleId::ADMIN, ..RoleShare::default() });
+            let share = Arc::new(RoleUsage { is_bounded: role != RoleId::ADMIN, ..RoleUsage::default() });
             shares.insert(role, Arc::downgrade(&share));
             share
         });
@@ -73,7 +73,7 @@ impl ByteBudget {
         self.bounded_share().map(|share| share.used_bytes.load(Relaxed))
     }
 
-    fn bounded_share(&self) -> Option<&RoleShare> {
+    fn bounded_share(&self) -> Option<&RoleUsage> {
         self.share.as_deref().filter(|share| share.is_bounded)
     }
 
