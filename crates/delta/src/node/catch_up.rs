@@ -95,7 +95,11 @@ async fn follow(node: &Arc<DeltaState>, log: &impl LogFeed) -> Result<Infallible
             chase =
                 scope_of_missing(&dispatcher, &damage).map(|scope| run_after(node, log, scope, relay, false).boxed());
         }
-        if chase.is_none() && damage.take_turn() {
+        if !is_retrying {
+            let answered = damage.end_turn();
+            node.served.send_if_modified(|served| std::mem::replace(&mut served.tries_answered, answered) != answered);
+        }
+        if chase.is_none() && damage.take_turn(node.tries_asked.load(Ordering::Relaxed)) {
             let set_aside = dispatcher.missing().filter(|tablet| damage.set_aside.contains_key(&tablet.id));
             chase = Some(run_after(node, log, DispatcherScope::around(set_aside), relay, true).boxed());
             is_retrying = true;

@@ -105,6 +105,7 @@ impl Dispatcher {
         purpose: Purpose,
         checkpoint: Option<&Checkpoint>,
     ) -> Result<Self> {
+        node.indexes.note_retired(&log.catalog());
         let (catalog, mailboxes) = match checkpoint {
             Some(checkpoint) => {
                 restore(node, log, checkpoint, purpose, true, |tablet| scope.holds(node, tablet)).await?
@@ -277,7 +278,7 @@ impl Dispatcher {
                 let mailbox = self.node.new_mailbox(entry, Some(tablet), self.purpose);
                 if !entry.files.is_empty() {
                     let files = Vec::from_iter(entry.files.values().cloned());
-                    let indexes = files.iter().map(|file| self.node.indexes.want(&file.index)).collect();
+                    let indexes = files.iter().map(|file| self.node.indexes.want_for(file, &table.schema)).collect();
                     dispatch.give(&mailbox, Event::Load { files, indexes });
                 }
                 self.add(mailbox);
@@ -315,12 +316,13 @@ impl Dispatcher {
     /// Starts fetching the indexes of the tablets that a bulk load will place on this node.
     fn indexes_of_load(&self, load: &Load) -> Vec<Arc<Download>> {
         let files = if self.purpose == Purpose::Following { load.files_for(&self.node.name) } else { Vec::new() };
-        files.iter().map(|file| self.node.indexes.want(&file.index)).collect()
+        let Some(table) = self.catalog.tables.get(&load.table) else { return Vec::new() };
+        files.iter().map(|file| self.node.indexes.want_for(file, &table.schema)).collect()
     }
 
     /// Starts fetching the indexes of a job's output, if it is for one of this dispatcher's tablets.
     fn indexes_of(&self, job: &Job) -> Vec<Arc<Download>> {
         let output = job.output.iter().filter(|_| self.mailboxes.contains_key(&job.tablet));
-        output.flat_map(|output| &output.files).map(|file| self.node.indexes.want(&file.index)).collect()
+        output.flat_map(|output| &output.files).map(|file| self.node.indexes.want_for(file, &job.schema)).collect()
     }
 }

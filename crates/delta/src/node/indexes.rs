@@ -3,6 +3,8 @@
 //! A local copy is never trusted. It is checked from end to end before use, so one from an earlier run is kept if it is
 //! intact, and each page is checked again whenever it is read.
 //!
+//! If the store's copy is damaged and a job has replaced its file, it is [made again](super::reindex), on local disk only.
+//!
 //! A node may hold far more indexes than it may have files open. So no reader owns a descriptor: they share a bounded
 //! cache of them, which is consulted only for a page that is not in memory.
 
@@ -16,14 +18,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use silt_core::catalog::KeyIndex;
-use silt_core::{Error, ErrorKind, Extent, Result};
+use silt_core::catalog::{Catalog, File, KeyIndex, Retired};
+use silt_core::{Error, ErrorKind, Extent, Result, Schema};
 use silt_host::{ByteBudget, Host, Reservation, disk};
 use silt_part::index::{IndexReader, PageBudget, Source};
 use silt_store::Store;
 use tokio::sync::{Semaphore, SetOnce};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::reindex::reindex;
 use crate::DeltaSettings;
 use crate::settings::RETRY_INTERVAL;
 
@@ -59,6 +62,10 @@ struct IndexContext {
     received_bytes: Arc<AtomicU64>,
     /// Counts the downloads whose last attempt the disk refused.
     refused: ByteBudget,
+    /// The objects that the log no longer referred to when the last rebuild began.
+    retired: Mutex<imbl::Vector<Retired>>,
+    /// Making an index again takes about the memory of a job, so one is made at a time.
+    reindexing: Semaphore,
 }
 
 impl IndexContext {
@@ -132,6 +139,8 @@ impl Indexes {
             next_serial: AtomicU64::new(0),
             received_bytes: Arc::default(),
             refused: ByteBudget::default(),
+            retired: Mutex::default(),
+            reindexing: Semaphore::new(1),
         };
         Self {
             shared: Arc::new(shared),
@@ -145,6 +154,20 @@ impl Indexes {
     /// Starts fetching it, unless that is done or under way. It stays for as long as the download or its reader is
     /// held.
     pub fn want(&self, index: &KeyIndex) -> Arc<Download> {
+        self.start(index, None)
+    }
+
+    /// The same, for a file that a job may have replaced by now. `schema` is any of its table's.
+    pub fn want_for(&self, file: &Arc<File>, schema: &Arc<Schema>) -> Arc<Download> {
+        self.start(&file.index, Some((file.clone(), schema.clone())))
+    }
+
+    /// A rebuild is about to begin, and this is the log's latest catalog.
+    pub fn note_retired(&self, latest: &Catalog) {
+        self.shared.retired.lock().clone_from(&latest.retired);
+    }
+
+    fn start(&self, index: &KeyIndex, origin: Option<(Arc<File>, Arc<Schema>)>) -> Arc<Download> {
         let name = format!("{PREFIX}{}", index.object.as_str().replace('/', "_"));
         let mut downloads = self.downloads.lock();
         self.note_change();
@@ -152,8 +175,14 @@ impl Indexes {
             return download.clone();
         }
         let (outcome, (damaged, setback)) = (Arc::new(SetOnce::new()), Default::default());
-        let copy =
-            LocalCopy { shared: self.shared.clone(), name: name.clone(), index: index.clone(), damaged, setback };
+        let copy = LocalCopy {
+            shared: self.shared.clone(),
+            name: name.clone(),
+            index: index.clone(),
+            origin,
+            damaged,
+            setback,
+        };
         let (damaged, setback, done) = (copy.damaged.clone(), copy.setback.clone(), outcome.clone());
         let task = tokio::spawn(async move { drop(done.set(Arc::new(copy).obtain().await.map(Arc::new))) });
         let download = Arc::new(Download { outcome, damaged, setback, _task: AbortOnDropHandle::new(task) });
@@ -252,6 +281,7 @@ struct LocalCopy {
     shared: Arc<IndexContext>,
     name: String,
     index: KeyIndex,
+    origin: Option<(Arc<File>, Arc<Schema>)>,
     damaged: Arc<AtomicBool>,
     setback: Arc<SetOnce<Error>>,
 }
@@ -277,13 +307,19 @@ impl LocalCopy {
         let permits = if self.index.size_bytes > READ_BYTES / 8 { *permits_if_large } else { 1 };
         let mut held = download_permits.acquire_many(permits).await;
         let this = self.clone();
-        let reuse = move || this.open(this.shared.with_descriptor(|disk| disk.open(&this.name)).ok()??).ok();
+        let reuse =
+            move || this.open(this.shared.with_descriptor(|disk| disk.open(&this.name)).ok()??, &this.index).ok();
         if let Some(reader) = host.cores.foreground(reuse).await {
             return Ok(reader);
         }
         let mut _refusal: Option<Reservation> = None;
         loop {
-            let attempt = self.download().await;
+            let attempt = match self.download().await {
+                Err(DownloadFailure::Object(damage)) if damage.kind == ErrorKind::Corrupt => {
+                    self.make_again(damage).await
+                }
+                attempt => attempt,
+            };
             _refusal = matches!(attempt, Err(DownloadFailure::Disk(_))).then(|| self.shared.refused.reserve(1));
             match attempt.map_err(DownloadFailure::into_error) {
                 Err(error) if error.kind != ErrorKind::Corrupt => {
@@ -316,20 +352,41 @@ impl LocalCopy {
         }
         metrics::counter!("silt_delta_index_fetched_bytes_total").increment(*size_bytes);
         let this = self.clone();
-        host.cores.foreground(move || this.open(file)).await.map_err(DownloadFailure::Object)
+        host.cores.foreground(move || this.open(file, &this.index)).await.map_err(DownloadFailure::Object)
     }
 
-    fn open(&self, file: Arc<dyn disk::DiskFile>) -> Result<IndexReader> {
+    /// It fails with the `damage` if that cannot be done. An index that is still in use is not made again, so that its loss shows.
+    async fn make_again(self: &Arc<Self>, damage: Error) -> Result<IndexReader, DownloadFailure> {
+        let IndexContext { host, store, retired, reindexing, received_bytes, .. } = &*self.shared;
+        let is_retired = retired.lock().iter().any(|retired| retired.object == self.index.object);
+        let Some((file, schema)) = self.origin.as_ref().filter(|_| is_retired) else {
+            return Err(DownloadFailure::Object(damage));
+        };
+        let _turn = reindexing.acquire().await;
+        let made = reindex(&store.counting(received_bytes.clone()), &host.cores, file, schema).await;
+        let (bytes, index) =
+            made.map_err(|error| DownloadFailure::Object(if error.is_retry() { error } else { damage }))?;
+        tracing::warn!(object = %index.object, "a replaced file's key index is damaged, and has been made again");
+        let this = self.clone();
+        let keep = move || {
+            let file = this.shared.with_descriptor(|disk| disk.create(&this.name)).map_err(DownloadFailure::Disk)?;
+            file.write_at(0, &bytes).map_err(DownloadFailure::Disk)?;
+            this.open(file, &index).map_err(DownloadFailure::Object)
+        };
+        host.cores.foreground(keep).await
+    }
+
+    fn open(&self, file: Arc<dyn disk::DiskFile>, index: &KeyIndex) -> Result<IndexReader> {
         let serial = self.shared.next_serial.fetch_add(1, Ordering::Relaxed);
         self.shared.open_files.insert(serial, file);
         let source =
             OnDisk { shared: self.shared.clone(), serial, name: self.name.clone(), damaged: self.damaged.clone() };
-        if let Some(digest) = self.index.digest
-            && digest != KeyIndex::digest_of(self.index.size_bytes, |bytes| source.read(bytes))?
+        if let Some(digest) = index.digest
+            && digest != KeyIndex::digest_of(index.size_bytes, |bytes| source.read(bytes))?
         {
             return Err(Error::corrupt("the key index is damaged, or is another file's"));
         }
-        let reader = IndexReader::open(source, self.index.size_bytes, self.shared.room.clone())?;
+        let reader = IndexReader::open(source, index.size_bytes, self.shared.room.clone())?;
         reader.verify().map(|()| reader)
     }
 }

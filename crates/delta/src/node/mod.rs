@@ -19,6 +19,7 @@ mod mailbox;
 mod pack_writer;
 mod progress;
 mod rehydrations;
+mod reindex;
 mod replies;
 mod rest;
 mod restore;
@@ -33,7 +34,7 @@ mod workers;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -205,6 +206,8 @@ pub(crate) struct DeltaState {
     dirty: Arc<DirtySet>,
     /// Some tablet has failed since the dispatcher last looked.
     may_lack_tablets: AtomicBool,
+    /// How many queries have asked for a tablet that is [set aside](damage) to be tried again.
+    tries_asked: AtomicU64,
     /// Where the log truly ended when the node started. A log node that is itself replaying knows less.
     first_end: OnceLock<Lsn>,
     pub read_progress: ReadProgress,
@@ -222,6 +225,8 @@ struct Served {
     mailboxes: BTreeMap<TabletId, Arc<Mailbox>>,
     /// Why each of the tablets that are [set aside](damage) cannot be read.
     damaged: BTreeMap<TabletId, Error>,
+    /// How many of [`DeltaState::tries_asked`] have had their try.
+    tries_answered: u64,
     /// Why no tablet can be read, if the last checkpoint's manifest is missing or damaged.
     lost_manifest: Option<Error>,
     horizon: Lsn,
@@ -236,6 +241,7 @@ impl Served {
         through: Lsn::ZERO,
         mailboxes: BTreeMap::new(),
         damaged: BTreeMap::new(),
+        tries_answered: 0,
         lost_manifest: None,
         horizon: Lsn::ZERO,
         up_at: None,
@@ -286,6 +292,7 @@ impl DeltaState {
             status: Mutex::new(DeltaStatus { is_up: false, is_in_step: false, cannot_spill: false, report }),
             health: watch::Sender::new(DeltaHealth::Working(Lsn::ZERO)),
             disk_calls,
+            tries_asked: AtomicU64::new(0),
             is_retiring: AtomicBool::new(false),
             lacks_store: watch::Sender::new(false),
             store,

@@ -3,8 +3,8 @@
 //! Spans are read some tens of megabytes at a time, into tablets that the node's upkeep can already spill. So a delta
 //! far bigger than memory can be restored. While the disk refuses them, the restore waits.
 //!
-//! A tablet that needs a missing or damaged object fails alone: its mailbox has the error. Only a bitmap may have a
-//! [substitute].
+//! A tablet that needs a missing or damaged object fails alone: its mailbox has the error. But a bitmap may have a
+//! [substitute], and the key index of a file that has been replaced is [made again](super::reindex).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -55,7 +55,9 @@ pub async fn restore(
     let held = state.catalog.tablets.values().filter(|tablet| holds(tablet)).collect_vec();
 
     let files = held.iter().flat_map(|tablet| tablet.files.values()).collect_vec();
-    let downloads = files.iter().map(|file| node.indexes.want(&file.index)).collect_vec();
+    let schemas =
+        held.iter().flat_map(|tablet| tablet.files.values().map(|_| &state.catalog.tables[&tablet.table].schema));
+    let downloads = files.iter().zip(schemas).map(|(file, schema)| node.indexes.want_for(file, schema)).collect_vec();
     let mut published = published(node, &files).await?.into_iter();
     let mut opened = BTreeMap::new();
     let owners = held.iter().flat_map(|tablet| tablet.files.values().map(|_| &tablets[&tablet.id])).collect_vec();

@@ -7,9 +7,8 @@ use silt_host::grpc::{caller, keep_until_sent};
 use silt_host::rpc::Routes;
 use tokio::time::Instant;
 
-use super::pack_writer;
 use super::replies::RoomToSend;
-use super::{DeltaState, Mailbox};
+use super::{DeltaState, Mailbox, damage, pack_writer};
 use crate::Want;
 use crate::checkpoint::StoredTablet;
 use crate::checkpoint::pack::Pack;
@@ -36,7 +35,7 @@ pub fn add_routes(node: &Arc<DeltaState>, routes: &mut Routes) {
 }
 
 trait ReadRequest: TabletRequest {
-    /// Whether a query may ask it of a pinned snapshot.
+    /// Whether queries ask it, which they may of a pinned snapshot.
     const MAY_REHYDRATE: bool = false;
     /// Whether its answers can be megabytes, for each of many readers.
     const HAS_ROWS: bool = false;
@@ -49,7 +48,11 @@ async fn answer<Q: ReadRequest>(
     Ask { at, may_replay, questions }: Ask<Q>,
 ) -> Result<Vec<Result<Q::Answer>>> {
     let asked = Instant::now();
-    let mailboxes = node.reach(at, questions.iter().map(|(tablet, _)| *tablet).collect()).await;
+    let tablets = Vec::from_iter(questions.iter().map(|(tablet, _)| *tablet));
+    if Q::MAY_REHYDRATE {
+        damage::try_again(&node, &tablets).await;
+    }
+    let mailboxes = node.reach(at, tablets).await;
     metrics::histogram!("silt_delta_read_wait_seconds", "method" => Q::METHOD).record(asked.elapsed());
     let mailboxes = mailboxes?;
     let reached = Instant::now();
