@@ -246,12 +246,15 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [L-111: No checkpoint finishes in a store that is slow to show new objects](bugs/l-111-a-checkpoint-looks-only-once.md)
 - [L-112: A leader that moves to a copy leaves behind delta nodes that have yet to write](bugs/l-112-a-witness-that-has-not-written.md)
 - [L-113: A leader whose endpoint moves while its witnesses are silent leaves the original behind](bugs/l-113-a-move-with-no-witness.md)
-- [L-114: A restore needs a damaged key index or bitmap that a job has replaced (open)](bugs/l-114-a-restore-needs-replaced-objects.md)
+- [L-114: A restore needs a damaged bitmap or key index that a job has replaced (open)](bugs/l-114-a-restore-needs-replaced-objects.md)
 - [L-120: A runner whose endpoint moves while the leader is silent folds rows into the copy](bugs/l-120-a-runner-with-no-witness.md)
 - [L-121: One file that is lost before its first checkpoint stops every table's writes](bugs/l-121-a-lost-file-stops-all-checkpoints.md)
 - [L-122: One mark that lands in an empty store makes it pass for the cluster's](bugs/l-122-a-stray-mark-in-an-empty-store.md)
-- [L-130: A leader whose endpoint moves can still leave the original behind (open)](bugs/l-130-a-copy-still-wins.md)
-- [L-131: One delta node whose endpoint has moved stops a leader that has the original (open)](bugs/l-131-one-stray-writer-stops-a-leader.md)
+- [L-130: A leader whose endpoint moves can still leave the original behind](bugs/l-130-a-copy-still-wins.md)
+- [L-131: One delta node whose endpoint has moved stops a leader that has the original](bugs/l-131-one-stray-writer-stops-a-leader.md)
+- [L-140: Two marks that land in an empty store make it pass for the cluster's](bugs/l-140-two-marks-in-an-empty-store.md)
+- [L-141: A load says that its input has changed when an endpoint leads to a copy](bugs/l-141-a-load-blames-its-input-for-a-copy.md)
+- [L-142: A table gives `XX001` for seconds after its damaged object has been put back](bugs/l-142-damage-outlasts-its-repair.md)
 - [N-1: `price % 1` was always 0](bugs/n-1-remainder-of-a-decimal.md)
 - [N-2: `t.user` was the session's user](bugs/n-2-keyword-after-a-dot.md)
 - [N-3: The rows of a set shared one `gen_random_uuid()`](bugs/n-3-one-uuid-for-a-set.md)

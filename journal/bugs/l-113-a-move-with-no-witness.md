@@ -8,11 +8,9 @@ they refused it as an old copy, for good. An independent audit met the same at r
 **Fix.** Marks still go on, but those that follow a mark which no delta node has seen are counted in the catalog, and no store is an old copy for lacking them. The count goes back to zero once a delta node sees the last mark, and
 falls when one reports its store's last mark for a checkpoint. A checkpoint ends only once a delta node has seen its manifest, so the original lacks nothing but marks. Back on the original, the leader puts its last mark there and goes on.
 
-A new leader whose store has another address than the last mark, and is whole, needs no witness. That is the operator's move, which must [shut out nodes that slept through it](k-30-leader-on-a-copy.md).
-
 **What was rejected.** To make no mark until the last has been seen. The line would then stand still while the delta nodes are away, and could not show that the log had gone back over those writes.
 
-**What is left.** Log nodes that spell the store's address differently make a change of leader look like such a move. If one comes during a visit to a copy with no witness, the original is still refused, until its `line/` is removed. No row is lost by that. It is part of [L-130](l-130-a-copy-still-wins.md).
+**What was left.** A new leader whose store had another address than the last mark needed no witness, since that was taken for the operator's move. That was part of [L-130](l-130-a-copy-still-wins.md).
 
 **Tests.** The cases of L-113. The simulation's nodes now answer as witnesses.
 

@@ -1,9 +1,13 @@
-# L-114: A restore needs a damaged key index or bitmap that a job has replaced (open)
+# L-114: A restore needs a damaged bitmap or key index that a job has replaced (open)
 
 **How it showed.** It is what the fix of [A-38](a-38-restore-needs-a-replaced-bitmap.md) left. After a restart, a table fails with `XX001` for an object that no query needs.
 
 **Cause.** A restore begins at the last checkpoint, and must know which row each later write replaced. So it needs the key index of each file of that checkpoint, and its bitmap. A later bitmap stands in only if no more of the file's rows have died.
 
-**Considered, but not built.** An index could be made again from its Parquet file, except for its markers. For a bitmap, the restore would have to begin at the swap, which gives chunks other names and positions than the other replica's.
+**Fixed for key indexes.** If a replaced file's index is missing or damaged, the delta node [makes it again](../../crates/delta/src/node/reindex.rs) from the Parquet file, which is kept for just as long. That is so too for a file that was both written
+and replaced since the checkpoint. It costs a read of the key and version columns, and about the memory of a job, for one file at a time.
 
-**Tests.** The two cases of L-114, which are expected to fail.
+**What is left.** An index that has markers, which only a table with a `version_column` can have, since its file lacks them. And the bitmap: a later one shows which rows are dead, but not which of them a replayed write found alive.
+The restore would have to begin at the swap, which gives chunks other names and positions than the other replica's. A second copy of each bitmap would only make the loss rarer.
+
+**Tests.** The cases of L-114. That of the bitmap is expected to fail.

@@ -7,7 +7,7 @@ A case that puts such a mark by hand ends in the same way.
 
 **Fix.** It takes two records of the line to stand in for that object. The leader keeps two, and puts no second one beside a lone record unless `cluster` is there.
 
-**What is left.** Two puts of different records, from the lease and the collector, could be under way at that moment.
+**What was left.** Two puts of different records could be under way at that moment. That was [L-140](l-140-two-marks-in-an-empty-store.md).
 
 **Test.** The case of L-122.
 

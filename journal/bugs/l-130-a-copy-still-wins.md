@@ -1,4 +1,4 @@
-# L-130: A leader whose endpoint moves can still leave the original behind (open)
+# L-130: A leader whose endpoint moves can still leave the original behind
 
 **How it showed.** An independent review of [L-113](l-113-a-move-with-no-witness.md) found the first of these ways, and confirmed the second. After either, nodes that are given the original again stop, since it is an old copy.
 
@@ -9,7 +9,20 @@
 
 In the first, the leader need not warn, and `CHECKPOINT` can succeed. No row was lost: with every node on the copy, the table was whole. But whoever throws that copy away loses what was folded into it.
 
-**What a fix needs.** For the first, a witness that has had the cluster's store and misses an object must outweigh one that finds it. That means waiting for all of them, and one stray delta node would stop all checkpoints.
-For the second, the last mark's address must be compared with that node's own former one. Neither has been tried.
+**Fix.** One rule, in [`witness.rs`](../../crates/fold/src/witness.rs), replaces both exceptions: *no node is outvoted*. Before a swap, the commit of a bulk load, the end of a checkpoint or a mark, every log node and delta node is asked.
+If one misses the objects, the step fails with that node's name, however many find them.
+
+- A node counts if it has written, has seen the line move, or has the address at which its store's last mark was put. So one that was started on a plain copy still holds up nobody.
+- Whoever has heard an objection keeps to it until that node agrees, or is down and has not repeated it for a minute. The leader starts no job meanwhile. So neither a lost reply nor a restart of that node ends the wait.
+- A mark leaves other stores behind only if every node that is not down has answered. Otherwise the next checkpoint does that.
+- An operator's move is no longer a special case, since all its nodes agree. A node that was forgotten holds it up, and is named.
+
+**What no fix can do.** If every log node and delta node that answers has the copy, it becomes the store. They get the same replies as on the original with the others down, where they must go on. The original is then refused as an old copy. A new leader does not know of earlier objections, so a node that is silent from then on counts as down.
+
+**What was rejected.** To remember a node's objection for good. An operator could then not end the wait by stopping a stray node.
 
 **Tests.** The cases of L-130.
+
+**Cost.** One node with another store stops all folds, bulk loads, checkpoints, marks and collection, until it is mended or stopped. Reads and writes go on within the budgets. Each job and bulk load takes four requests, and one for each object,
+on every log node and delta node, where it took them on the leader. Each mark and checkpoint now asks the followers too. While a node is silent but not down, as when it has lost the store, a job waits two seconds longer, a checkpoint five,
+and a mark half a second. A field of the reply to `fold.look_for` has a wider meaning.

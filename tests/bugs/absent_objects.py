@@ -5,6 +5,7 @@ import contextlib
 import glob
 import itertools
 import os
+import pathlib
 import shutil
 import signal
 import socket
@@ -257,6 +258,49 @@ def a_leader_that_moves_with_one_delta_node_does_not_leave_the_other_behind():
         check_back_on_the_original(cluster)
 
 
+def check_that_one_node_holds_up_a_copy(role):
+    """Every other node's endpoint comes to lead there. A delta node then falls silent, and restarts. Folds go on once they are back."""
+    with network.Cluster(queries=1, settings=["fold.checkpoint_interval=2s"]) as cluster:
+        sound = cluster.of(role)[-1]
+        others = [node for node in cluster.nodes if node is not sound]
+        proxy = StoreProxy(cluster, *others)
+        until(lambda: attempt(cluster, "CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)") == [])
+        until(lambda: attempt(cluster, "CHECKPOINT") == [] and all(node.is_up() for node in cluster.nodes))
+        said = lambda: "".join((cluster.dir / f"{node}.log").read_text() for node in cluster.of("log"))
+        time.sleep(8)
+        leaders, mark = said().count("the scheduler starts"), last_mark(cluster)
+        proxy.target = running_copy_of_the_store(cluster).ip
+        if last_mark(cluster) > mark:
+            raise RuntimeError("the cluster was not yet idle, so the copy is not fresh")
+        until(lambda: attempt(cluster, "INSERT INTO t SELECT generate_series(2, 1000)") == [])
+        is_named = happens(lambda: f"is not seen by {sound}" in said() or f"what {sound} puts" in said(), 60)
+        attempt(cluster, "CHECKPOINT", 10)
+        if role == "delta":
+            with cluster.rules_in_force(network.both_ways([sound], [cluster.store])):
+                attempt(cluster, "CHECKPOINT", 15)
+            sound.kill()
+            attempt(cluster, "CHECKPOINT", 10)
+            sound.start()
+        if said().count("the scheduler starts") > leaders:
+            raise RuntimeError("the machine is so busy that the leader has changed, and the new one has not heard the objection")
+        assert is_named, f"no leader names {sound}"
+        proxy.target = cluster.store.ip
+        check_folds_with(cluster, cluster.nodes)
+        check_whole(cluster, "s3://silt")
+
+
+@case
+def one_delta_node_on_the_original_keeps_rows_from_being_folded_into_a_copy():
+    """L-130."""
+    check_that_one_node_holds_up_a_copy("delta")
+
+
+@case
+def one_log_node_on_the_original_keeps_rows_from_being_folded_into_a_copy():
+    """L-130."""
+    check_that_one_node_holds_up_a_copy("log")
+
+
 @case
 def nodes_that_restart_on_the_original_do_not_stop_for_one_whose_endpoint_has_moved():
     """L-131. It is then the only one that has written."""
@@ -274,6 +318,8 @@ def nodes_that_restart_on_the_original_do_not_stop_for_one_whose_endpoint_has_mo
             node.start()
         stopped = lambda: [node for node in others if not node.is_running()]
         assert not happens(stopped, 40), f"{stopped()} stopped, although it has the original"
+        proxy.target = cluster.store.ip
+        check_folds_with(cluster, others)
 
 
 @case
@@ -308,18 +354,18 @@ def a_file_that_is_lost_before_its_first_checkpoint_does_not_stop_the_writes_of_
         assert found in ["XX001", [(1,)]], f"the damaged table gives {found}"
 
 
-@case
-def a_mark_that_lands_in_an_empty_store_does_not_make_it_the_clusters():
-    """L-122. The case puts it there, as a put that the leader had begun just before the store lost its disk would."""
+def check_marks_that_land_in_an_empty_store(how_many):
+    """They are put there by hand, as puts that the leader had begun just before the store lost its disk would be."""
     with cluster_that_has_folded() as cluster:
         until(lambda: attempt(cluster, "INSERT INTO t SELECT generate_series(2, 1000)") == attempt(cluster, "CHECKPOINT") == [])
         for node in cluster.of("log"):
             node.signal(signal.SIGSTOP)
-        disk, head = cluster.store.dir, max(name for name in cluster.objects() if name.startswith("line/"))
-        mark = cluster.s3.get_object(Bucket="silt", Key=head)["Body"].read()
+        disk, names = cluster.store.dir, sorted(name for name in cluster.objects() if name.startswith("line/"))[-how_many:]
+        marks = {name: cluster.s3.get_object(Bucket="silt", Key=name)["Body"].read() for name in names}
         restart_the_store(cluster, disk.with_name("empty"))
         until(lambda: socket.socket().connect_ex((cluster.store.ip, 9000)) == 0, what="the store")
-        cluster.s3.put_object(Bucket="silt", Key=head, Body=mark)
+        for name, mark in marks.items():
+            cluster.s3.put_object(Bucket="silt", Key=name, Body=mark)
         for node in cluster.of("log"):
             node.signal(signal.SIGCONT)
         for _ in range(15):
@@ -327,6 +373,95 @@ def a_mark_that_lands_in_an_empty_store_does_not_make_it_the_clusters():
             time.sleep(1)
         restart_the_store(cluster, disk)
         check_back_on_the_original(cluster)
+
+
+@case
+def a_mark_that_lands_in_an_empty_store_does_not_make_it_the_clusters():
+    """L-122."""
+    check_marks_that_land_in_an_empty_store(1)
+
+
+@case
+def two_marks_that_land_in_an_empty_store_do_not_make_it_the_clusters():
+    """L-140."""
+    check_marks_that_land_in_an_empty_store(2)
+
+
+@case
+def a_store_that_has_lost_its_object_cluster_is_still_the_clusters():
+    """L-140. The last manifest vouches for it."""
+    with cluster_that_has_folded() as cluster:
+        until(lambda: attempt(cluster, "INSERT INTO t SELECT generate_series(2, 1000)") == attempt(cluster, "CHECKPOINT") == [])
+        cluster.s3.delete_object(Bucket="silt", Key="cluster")
+        check_back_on_the_original(cluster)
+
+
+@case
+def a_load_can_be_retried_if_another_nodes_endpoint_leads_to_a_copy_without_its_input():
+    """L-141. There are enough objects for each query node to be given some."""
+    with network.Cluster(queries=2) as cluster:
+        proxy = StoreProxy(cluster, cluster.of("query")[1])
+        until(lambda: attempt(cluster, "CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY)") == [])
+        until(lambda: cluster.of("query")[1].is_up() and attempt(cluster, "SELECT count(*) FROM silt.nodes WHERE state <> 'up'") == [["0"]])
+        proxy.target = running_copy_of_the_store(cluster).ip
+        for id in range(100):
+            cluster.s3.put_object(Bucket="audit", Key=f"rows/{id}.csv", Body=f"{id}\n")
+        load = lambda: attempt(cluster, "COPY t FROM 's3://audit/rows' (FORMAT csv)", 150)
+        found = load()
+        assert found in ["40001", []], f"the load gave {found}"
+        proxy.target = cluster.store.ip
+        until(lambda: load() == [], what="the load")
+        until(lambda: attempt(cluster, "SELECT sum(id) FROM t") == [["4950"]], what="its rows")
+
+
+class ProxyThatMovesAfterAListing(StoreProxy):
+    """Once it has passed on a listing of `rows/`, it leads to `later`."""
+
+    later = None
+
+    def relay(self, source, sink, target, is_reply):
+        def send(data):
+            if self.later and is_reply and b"<Key>rows/" in data:
+                self.target, self.later = self.later, None
+            sink.sendall(data)
+
+        super().relay(source, types.SimpleNamespace(sendall=send, shutdown=sink.shutdown), target, is_reply)
+
+
+@case
+def a_load_can_be_retried_if_its_own_nodes_endpoint_comes_to_lead_to_a_copy_without_its_input():
+    """L-141. The node has written before. It rightly stops if the log makes two more marks meanwhile."""
+    with network.Cluster(queries=1, settings=["fold.lease_interval=1h"]) as cluster:
+        proxy = ProxyThatMovesAfterAListing(cluster, *cluster.of("query"))
+        until(lambda: attempt(cluster, "CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY)") == [])
+        cluster.s3.put_object(Bucket="audit", Key="first.csv", Body="0\n")
+        until(lambda: attempt(cluster, "COPY t FROM 's3://audit/first.csv' (FORMAT csv)") == [])
+        proxy.later = running_copy_of_the_store(cluster).ip
+        cluster.s3.put_object(Bucket="audit", Key="rows/1.csv", Body="1\n")
+        found = attempt(cluster, "COPY t FROM 's3://audit/rows' (FORMAT csv)", 150)
+        assert found in ["40001", "broken"], f"the load gave {found}"
+
+
+@case
+def a_table_answers_as_soon_as_its_damaged_bitmap_has_been_put_back():
+    """L-142. Its rebuild has been tried so often by then that the next try is far off."""
+    with Cluster("--query-nodes", 1, "--set=fold.small_tablet_bytes=0,fold.checkpoint_interval=200ms") as cluster:
+        objects, db = lambda kind: sorted(glob.glob(f"{cluster.dir}/store/**/*.{kind}", recursive=True)), cluster.connect()
+        disks.run(db, "CREATE TABLE t (k INT PRIMARY KEY) WITH (tablets = 1)", "INSERT INTO t SELECT generate_series(1, 1000)", "CHECKPOINT")
+        disks.run(db, "DELETE FROM t WHERE k <= 100", "CHECKPOINT")
+        wait_for_checkpoints(db, objects)
+        cluster.silt("down")
+        sound = {path: pathlib.Path(path).read_bytes() for path in objects("bitmaps")}
+        for path in sound:
+            os.truncate(path, 1)
+        cluster.silt("up")
+        count = lambda: disks.answer(cluster, "SELECT count(*) FROM t")
+        until(lambda: count() == "XX001", what="the damage to show")
+        time.sleep(17)
+        for path, body in sound.items():
+            pathlib.Path(path).write_bytes(body)
+        found = count()
+        assert found == [(900,)], f"the table gave {found}"
 
 
 def check_back_on_the_original(cluster):
@@ -341,6 +476,13 @@ def check_folds_with(cluster, nodes):
     assert not has_stopped(), "nodes have refused the original"
 
 
+def wait_for_checkpoints(db, objects):
+    for number in range(3):
+        last = objects("manifest")[-1:]
+        db.execute(f"CREATE TABLE news_{number} (k INT PRIMARY KEY)")
+        until(lambda: objects("manifest")[-1:] > last, what="a checkpoint")
+
+
 def check_restart_without_replaced(kind, small_tablet_bytes):
     """The last checkpoint names objects of this kind, which a job then replaces. They are damaged while the cluster is down."""
     options = f"fold.small_tablet_bytes={small_tablet_bytes},fold.scheduler_interval=50ms,fold.horizon_lag=100ms"
@@ -348,10 +490,7 @@ def check_restart_without_replaced(kind, small_tablet_bytes):
         objects, db = lambda kind: sorted(glob.glob(f"{cluster.dir}/store/**/*.{kind}", recursive=True)), cluster.connect()
         disks.run(db, "CREATE TABLE t (k INT PRIMARY KEY) WITH (tablets = 1)", "INSERT INTO t SELECT generate_series(1, 1000)", "CHECKPOINT")
         disks.run(db, "DELETE FROM t WHERE k <= 100", "CHECKPOINT")
-        for number in range(3):
-            last = objects("manifest")[-1:]
-            db.execute(f"CREATE TABLE news_{number} (k INT PRIMARY KEY)")
-            until(lambda: objects("manifest")[-1:] > last, what="a checkpoint")
+        wait_for_checkpoints(db, objects)
         cluster.silt("down")
         old, last = objects(kind), objects("manifest")[-1]
         cluster.silt("up", f"--set={options},fold.checkpoint_interval=3600s")
@@ -377,3 +516,32 @@ def a_restart_does_without_a_replaced_bitmap_although_more_rows_have_died():
 def a_restart_does_without_the_key_index_of_a_file_that_has_been_rewritten():
     """L-114."""
     check_restart_without_replaced("index", "16MiB")
+
+
+@case
+def key_indexes_that_are_made_again_find_the_same_rows_and_versions():
+    """L-114. The files have several blocks, which are not in the order of their keys. One of them is from after the checkpoint."""
+    options = "--set=fold.scheduler_interval=50ms,fold.horizon_lag=100ms,fold.checkpoint_interval="
+    with Cluster("--query-nodes", 1, options + "200ms") as cluster:
+        objects, db = lambda kind: sorted(glob.glob(f"{cluster.dir}/store/**/*.{kind}", recursive=True)), cluster.connect()
+        db.execute("CREATE TABLE t (s TEXT, k INT, v INT, x INT, PRIMARY KEY (s, k)) WITH (tablets = 1, order_by = 'x', version_column = 'v')")
+        write = "INSERT INTO t SELECT 'key ' || k % 7, k, {}, k * 7919 % 1000 + {} FROM generate_series(1, 140000, {}) AS g (k)".format
+        disks.run(db, write("k % 10", 0, 1), "CHECKPOINT")
+        wait_for_checkpoints(db, objects)
+        cluster.silt("down")
+        last = objects("manifest")[-1]
+        cluster.silt("up", options + "3600s")
+        disks.run(cluster.connect(), write(5, 1000, 3), "CHECKPOINT")
+        old = objects("index")
+        disks.run(cluster.connect(), write(7, 2000, 2), "CHECKPOINT", write(8, 3000, 11))
+        query = "SELECT count(*), sum(v), sum(x::bigint * k) FROM t"
+        expected = disks.answer(cluster, query)
+        cluster.silt("down")
+        assert len(old) > 1 and objects("manifest")[-1] == last and expected[0][0] == 140000
+        for path in old:
+            os.truncate(path, 1)
+        for node in cluster.nodes("delta"):
+            shutil.rmtree(f"{cluster.dir}/{node['name']}/disk")
+        cluster.silt("up")
+        found = disks.answer(cluster, query)
+        assert found == expected, f"the table gave {found}, and not {expected}"

@@ -2,17 +2,17 @@
 //!
 //! A put that has returned shows only that some store took the object. That store may have been without its disk, or the
 //! node's endpoint may have come to lead to a copy. So the objects are looked for again, as late as possible, by whoever is
-//! about to tell the log and by a [witness] of another role.
+//! about to tell the log, and by every [witness]. One of another role must find them, and none may miss them.
 //!
-//! | before | which | what is looked for | by whom |
+//! | before | which | what is looked for | who must find it |
 //! |---|---|---|---|
-//! | a swap | lets the delta forget rows | the job's output | the runner, and the leader or else another log node |
-//! | the commit of a bulk load | is acknowledged | its files | the coordinator, and the same |
+//! | a swap | lets the delta forget rows | the job's output | the runner, and a log node |
+//! | the commit of a bulk load | is acknowledged | its files | the coordinator, and a log node |
 //! | the end of a checkpoint | truncates the log, and lets retired objects go | all that the last one did not need | the leader, and for the manifest a delta node |
 //! | a mark of the [line](crate::line) | leaves other stores behind | the mark before it | the leader, and a delta node |
 //!
-//! If one is missing, the step fails and is tried again. So while the leader and the delta nodes have different stores, the log
-//! keeps everything. Only a mark is made although no witness answers, and it then leaves no store behind.
+//! Otherwise the step fails and is tried again. So while any two nodes have different stores, the log keeps everything. Only a
+//! mark is made although no witness answers. It leaves no store behind unless all of them have.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -26,7 +26,11 @@ use tokio::time::sleep;
 
 use crate::Context;
 use crate::line::Line;
-use crate::witness::{self, SECOND_LOOK_AFTER, Sighting};
+use crate::witness::{self, SECOND_LOOK_AFTER, Sighting, Testimony};
+
+/// How much longer a job waits for the other witnesses, once a log node has seen its output. A checkpoint gives them all the
+/// time, since only its end makes the log forget.
+const JOB_GRACE: Duration = Duration::from_secs(2);
 
 /// Confirms what a job or a bulk load has written.
 pub(crate) async fn confirm_output(context: &Context, objects: BTreeSet<&ObjectName>) -> Result<()> {
@@ -34,14 +38,7 @@ pub(crate) async fn confirm_output(context: &Context, objects: BTreeSet<&ObjectN
     if let Some(name) = first_missing(context, &objects).await? {
         return Err(Error::retry(format!("the object store does not have {name}, which was just put there")));
     }
-    let objects = &objects;
-    let ask = |allowed| async move {
-        match witness::ask_leader(context, objects).await? {
-            None => witness::ask_all(context, Role::Log, objects, allowed).await,
-            found => Ok(found),
-        }
-    };
-    ask_twice(context, "log", ask).await.map(drop)
+    ask_twice(context, Role::Log, &objects, JOB_GRACE).await.map(drop)
 }
 
 /// Confirms a checkpoint that is to follow `last`. What that one needed too is not looked for: the log could not bring it back,
@@ -63,12 +60,15 @@ pub(crate) async fn confirm_checkpoint(
         }
     }
     let own = BTreeSet::from_iter(manifest.packs().filter(|name| is_own(name)).chain([&checkpoint.manifest]));
+    let (shown, patience) = (std::slice::from_ref(&checkpoint.manifest), context.settings.reply_timeout);
     // Its own objects come first, so a file is named only if they are all there.
     match first_missing(context, &Vec::from_iter(own.into_iter().chain(files).cloned())).await? {
         Some(name) if is_urgent && !is_own(&name) => {
             tracing::warn!("the object store does not have {name}, but the log needs room and no longer waits for it");
         }
         Some(name) => {
+            // If that is because some node has another store, it is named instead.
+            witness::ask(context, Role::Delta, shown, patience, patience).await?;
             return Err(Error::retry(format!(
                 "the object store does not have {name}, so the log is not truncated. If this goes on, see \"A damaged object\" in \
                  docs/deploy.md"
@@ -76,8 +76,7 @@ pub(crate) async fn confirm_checkpoint(
         }
         None => {}
     }
-    let ask = |allowed| witness::ask_all(context, Role::Delta, std::slice::from_ref(&checkpoint.manifest), allowed);
-    let sighting = ask_twice(context, "delta", ask).await?;
+    let sighting = ask_twice(context, Role::Delta, shown, patience).await?;
     // A witness that is too slow for each mark still vouches for them here, so that a store from before is an old copy.
     if context.log.latest().catalog.unwitnessed_marks > 0 {
         context.log.propose(Maintenance::WitnessMark(sighting.last_mark)).await?;
@@ -86,18 +85,15 @@ pub(crate) async fn confirm_checkpoint(
 }
 
 /// A step that is tried again has new objects, so it would never get by in a store that is slow to show them, or with
-/// witnesses whose links are slow. `ask` is given the time that they have.
-async fn ask_twice<F>(context: &Context, role: &str, ask: impl Fn(Duration) -> F) -> Result<Sighting>
-where
-    F: Future<Output = Result<Option<Sighting>>>,
-{
-    if let Ok(Some(sighting)) = ask(context.settings.reply_timeout).await {
+/// witnesses whose links are slow.
+async fn ask_twice(context: &Context, role: Role, objects: &[ObjectName], grace: Duration) -> Result<Sighting> {
+    let ask = |allowed| witness::ask(context, role, objects, allowed, grace);
+    if let Ok(Testimony { found: Some(sighting), .. }) = ask(context.settings.reply_timeout).await {
         return Ok(sighting);
     }
     sleep(SECOND_LOOK_AFTER).await;
-    let sighting = ask(context.settings.reply_timeout + context.store.request_timeout()).await?;
-    sighting.ok_or_else(|| {
-        Error::retry(format!("no {role} node has seen what {} has put in the object store", context.name))
+    ask(context.settings.reply_timeout + context.store.request_timeout()).await?.found.ok_or_else(|| {
+        Error::retry(format!("no {} node has seen what {} has put in the object store", role.as_str(), context.name))
     })
 }
 

@@ -50,4 +50,5 @@ pub struct Context {
     pub local: Option<DeltaNode>,
     pub store: Store,
     pub settings: Arc<FoldSettings>,
+    pub objectors: witness::Objectors,
 }

@@ -17,8 +17,10 @@
 //! The leader also *renews* the head, by putting it again under a further name. That is a lease, which only decides who
 //! wins: a copy that starts beside a live cluster sees the renewals, and stops before it has written anything.
 //!
-//! A store that lacks the last two marks is an old copy. But marks go on while no delta node can see them, and the leader may
-//! then be putting them in a copy. So those are not held against any store, until a [witness] has vouched for them.
+//! A store that lacks the last two marks is an old copy. But marks go on while some [witness] cannot look, and the leader may
+//! then be putting them in a copy. So those are not held against any store, until all have vouched for them, or a checkpoint has.
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Catalog, LineMark, Role};
@@ -28,7 +30,8 @@ use silt_core::{Epoch, Error, ErrorKind, Lsn, ObjectName, Result};
 use silt_log::{LogClient, Maintenance};
 use silt_store::Store;
 
-use crate::{Context, witness};
+use crate::Context;
+use crate::witness::{self, Testimony};
 
 pub(crate) const MARK: Format = Format { name: "a mark of the line", magic: *b"SMRK" };
 /// One more than is needed, so that a lost record is harmless.
@@ -37,6 +40,8 @@ const RECORDS_KEPT: usize = 2;
 const MAX_ROUNDS: usize = 6;
 /// A listing may be cut short, so this many in a row must show that the store is behind the log.
 const LISTINGS_BELIEVED: usize = 3;
+/// How much longer a mark waits for the other witnesses, once a delta node has seen the one before.
+const MARK_GRACE: Duration = Duration::from_millis(500);
 
 /// A [`LineMark`], as the bucket holds it.
 #[derive(Serialize, Deserialize)]
@@ -91,13 +96,13 @@ impl Line {
             Some(theirs) if theirs != epoch => {
                 return Err(mismatch("it belongs to another cluster than the log does. Check --store and --join"));
             }
-            // Marks are put only in the right store, so they stand in for an object `cluster` that is lost or damaged.
             None if !Self::is_established(&line.records) => {
                 return Err(mismatch(
                     "it does not hold this cluster: its object `cluster` is absent or damaged. Check --store, \
                      AWS_ENDPOINT_URL, and that a shared folder is mounted",
                 ));
             }
+            None => Self::check_not_new(store, catalog).await?,
             _ => {}
         }
         for _ in 0..LISTINGS_BELIEVED {
@@ -110,6 +115,18 @@ impl Line {
             Self::check_recent(line.place().0, catalog)?;
         }
         Ok(line)
+    }
+
+    /// Marks stand in for an object `cluster` that is lost or damaged, but any number of puts may have been under way when the
+    /// store restarted without its disk. So it must also have an object that was there before: that one, or the last manifest.
+    async fn check_not_new(store: &Store, catalog: &Catalog) -> Result<()> {
+        let manifest = catalog.checkpoint.as_ref().map(|checkpoint| checkpoint.manifest.clone());
+        for name in manifest.into_iter().chain([ObjectName::cluster()]) {
+            if store.first_missing(&[name]).await?.is_none() {
+                return Ok(());
+            }
+        }
+        Err(Error::retry("the object store has neither `cluster` nor the last manifest; has it lost its disk?"))
     }
 
     /// Fails as if the store were away, unless it still holds the cluster and its recent marks. One that restarts without its
@@ -196,6 +213,11 @@ impl Line {
             .filter(|&address| !address.is_empty() && address != store.address())
     }
 
+    /// Whether the head is known to have been put at this store's address.
+    pub fn was_put_here(&self, store: &Store) -> bool {
+        self.head.as_ref().is_some_and(|head| !head.address.is_empty() && head.address == store.address())
+    }
+
     pub fn is_empty(&self) -> bool {
         self.records.is_empty()
     }
@@ -224,7 +246,10 @@ impl Line {
                 // The lease is not renewed meanwhile, and a copy of the cluster takes over after four intervals.
                 let allowed = settings.reply_timeout.min(2 * settings.lease_interval);
                 let (after, token) = (ours.number, host.random.next_u64());
-                if line.is_empty() || witness::ask_all(context, Role::Delta, &[head], allowed).await?.is_some() {
+                let is_vouched = |testimony: Testimony| testimony.is_complete && testimony.found.is_some();
+                if line.is_empty()
+                    || is_vouched(witness::ask(context, Role::Delta, &[head], allowed, MARK_GRACE).await?)
+                {
                     log.propose(Maintenance::ExtendLine { after, token }).await?;
                 } else {
                     log.propose(Maintenance::ExtendLineUnwitnessed { after, token }).await?;

@@ -5,9 +5,11 @@
 //!
 //! | who answers | then |
 //! |---|---|
-//! | a writer finds the probe | The store is shared, since all writers have one store. |
-//! | a writer does not | It is not. |
+//! | a writer finds the probe | The store is shared. |
+//! | writers only miss it | It is not, but either side may have the copy, since an endpoint can move under a writer. The node waits. |
 //! | only nodes that have not written | The cluster has just started. If they disagree, it takes most of all those nodes to decide, absent ones included. |
+//!
+//! A node stops only if most of all those nodes miss its probe, and nothing shows that a leader has had its store.
 //!
 //! Those that are outvoted or absent may have the original, of which this store is a copy that came too early for some objects.
 //! So the store must also hold every object that the log refers to, unless most nodes have it, a delta node is among them, and
@@ -18,19 +20,19 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
-use silt_core::catalog::{Catalog, MemberState, Role};
+use silt_core::catalog::{Catalog, Role};
 use silt_core::object::Publisher;
 use silt_core::{Epoch, Error, Lsn, NodeName, ObjectName, Result};
 use silt_delta::checkpoint::Manifest;
 use silt_host::Host;
 use silt_host::rpc::Request;
 use silt_store::Store;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::Context;
 use crate::line::{Line, is_mismatch, mismatch};
-use crate::witness::{LookFor, SECOND_LOOK_AFTER, Sighting};
+use crate::witness::{self, LookFor, SECOND_LOOK_AFTER, Sighting};
 
 /// How long a node that may be a writer is waited for, before the others decide without it.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -59,10 +61,18 @@ async fn put(host: &Host, store: &Store, epoch: Epoch) -> Result<ObjectName> {
 }
 
 /// Succeeds if the nodes of `catalog` have the same store as this one, which is called `me` and has found `line` there.
-pub async fn check_shared(host: &Host, me: &NodeName, store: &Store, line: &Line, catalog: &Catalog) -> Result<()> {
+/// `has_had_a_leader` is what it would say of that store [as a witness](Sighting::has_had_a_leader).
+pub async fn check_shared(
+    host: &Host,
+    me: &NodeName,
+    store: &Store,
+    line: &Line,
+    catalog: &Catalog,
+    has_had_a_leader: bool,
+) -> Result<()> {
     let name = put(host, store, catalog.epoch).await?;
     let request = LookFor(vec![name.clone()]);
-    let ask = || poll(host, me, &request, catalog, store.request_timeout());
+    let ask = || poll(host, me, &request, catalog, has_had_a_leader, store.request_timeout());
     let mut verdict = ask().await;
     if verdict.as_ref().is_err_and(is_mismatch) {
         sleep(SECOND_LOOK_AFTER).await;
@@ -85,6 +95,16 @@ pub async fn check_shared(host: &Host, me: &NodeName, store: &Store, line: &Line
         Ok(()) => Ok(()),
         Err(error) => Err(undecided(format!("{why}: {error}")).await),
     }
+}
+
+/// Fails with a retryable error if some witness has another store than this running node, or if the node cannot write to its own.
+pub async fn check_still_shared(context: &Context) -> Result<()> {
+    let Context { host, log, store, settings, .. } = context;
+    let putting = timeout(store.request_timeout(), put(host, store, log.latest().catalog.epoch));
+    let probe = [putting.await.map_err(|_| Error::retry("this node cannot write to the object store"))??];
+    let testimony = witness::ask(context, Role::Log, &probe, settings.reply_timeout, settings.reply_timeout).await;
+    timeout(settings.reply_timeout, store.delete(&probe)).await.ok();
+    testimony.map(drop)
 }
 
 enum ProbeAgreement {
@@ -119,59 +139,49 @@ async fn poll(
     me: &NodeName,
     request: &LookFor,
     catalog: &Catalog,
+    has_had_a_leader: bool,
     allowed: Duration,
 ) -> Result<ProbeAgreement> {
-    let witnesses = || catalog.members_with(Role::Log).chain(catalog.members_with(Role::Delta));
-    let voters = 1 + witnesses().filter(|member| member.name != *me).count();
-    let mut answers: FuturesUnordered<_> = witnesses()
-        .filter(|member| member.name != *me && member.state != MemberState::Down)
-        .map(|member| async move { (&member.name, host.rpc.call(&member.rpc, request, allowed).await) })
-        .collect();
+    let voters = 1 + witness::others(catalog, me).count();
+    let mut answers = witness::answers(host, witness::others(catalog, me), request, allowed);
     let deadline = Instant::now() + PATIENCE;
-    let (mut sharers, mut strangers) = (vec![me], Vec::new());
+    // This node is among those that find the probe, and cannot decide alone.
+    let (mut sharers, mut strangers, mut is_missed_by_a_writer) = (vec![me], Vec::new(), false);
+    let are_most = |names: &[&NodeName]| 2 * names.len() > voters;
+    let prevail = |sharers: &[&NodeName], strangers: &[&NodeName]| {
+        sharers.len() > 1 && (strangers.is_empty() || are_most(sharers))
+    };
     loop {
-        let next = match count(catalog, &sharers, &strangers, voters) {
-            Some(_) => timeout_at(deadline, answers.next()).await.ok().flatten(),
-            None => answers.next().await,
+        let next = if is_missed_by_a_writer || prevail(&sharers, &strangers) || are_most(&strangers) {
+            timeout_at(deadline, answers.next()).await.ok().flatten()
+        } else {
+            answers.next().await
         };
         match next {
-            Some((_, Ok(Sighting { is_found: true, is_writer: true, .. }))) => return Ok(ProbeAgreement::Writer),
-            Some((name, Ok(Sighting { is_found: false, is_writer: true, .. }))) => return Err(not_shared(&[name])),
-            Some((name, Ok(Sighting { is_found: true, .. }))) => sharers.push(name),
-            Some((name, Ok(Sighting { is_found: false, .. }))) => strangers.push(name),
-            Some((name, Err(error))) => tracing::debug!(%name, ?error, "a node could not look for the probe"),
+            Some((_, Some(Sighting { is_found: true, is_writer: true, .. }))) => return Ok(ProbeAgreement::Writer),
+            Some((member, Some(Sighting { is_found: true, .. }))) => sharers.push(&member.name),
+            Some((member, Some(Sighting { is_writer, .. }))) => {
+                strangers.push(&member.name);
+                is_missed_by_a_writer |= is_writer;
+            }
+            Some((_, None)) => {}
             None => break,
         }
     }
-    if let Some(verdict) = count(catalog, &sharers, &strangers, voters) {
-        return verdict;
-    }
-    if !strangers.is_empty() {
-        return Err(undecided(format!("this node's probe is not seen by {}", itertools::join(strangers, ", "))).await);
-    }
-    Err(Error::retry("too few nodes have looked for this node's probe"))
-}
-
-/// The verdict of nodes that are not writers, if they have one. This node is among the `sharers`, and cannot decide alone.
-fn count(
-    catalog: &Catalog,
-    sharers: &[&NodeName],
-    strangers: &[&NodeName],
-    voters: usize,
-) -> Option<Result<ProbeAgreement>> {
-    let are_most = 2 * sharers.len() > voters;
-    if sharers.len() > 1 && (strangers.is_empty() || are_most) {
+    if !is_missed_by_a_writer && prevail(&sharers, &strangers) {
         // Nothing can be folded without a delta node, so waiting for one costs nothing.
         let has_delta = catalog.members_with(Role::Delta).any(|member| sharers.contains(&&member.name));
-        let is_enough = strangers.is_empty() && are_most && has_delta;
-        return Some(Ok(if is_enough { ProbeAgreement::MostNodes } else { ProbeAgreement::SomeNodes }));
+        let is_enough = strangers.is_empty() && are_most(&sharers) && has_delta;
+        return Ok(if is_enough { ProbeAgreement::MostNodes } else { ProbeAgreement::SomeNodes });
     }
-    (2 * strangers.len() > voters).then(|| Err(not_shared(strangers)))
-}
-
-fn not_shared(strangers: &[&NodeName]) -> Error {
-    mismatch(format!(
-        "it is a copy of this cluster's store: what this node puts there is not seen by {}. Give every node the same --store",
-        itertools::join(strangers, ", ")
-    ))
+    if strangers.is_empty() {
+        return Err(Error::retry("too few nodes have looked for this node's probe"));
+    }
+    let names = itertools::join(&strangers, ", ");
+    if !has_had_a_leader && are_most(&strangers) {
+        return Err(mismatch(format!(
+            "it is a copy of this cluster's store: what this node puts there is not seen by {names}. Give every node the same --store"
+        )));
+    }
+    Err(undecided(format!("this node's probe is not seen by {names}")).await)
 }

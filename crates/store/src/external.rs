@@ -20,7 +20,7 @@ use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use silt_core::error::SqlState;
-use silt_core::{Error, Result};
+use silt_core::{Error, ErrorKind, Result};
 
 use crate::location::{BucketLocation, LocationPolicy};
 use crate::request::AttemptFailure;
@@ -31,6 +31,7 @@ use crate::{PutOutcome, Store, StoreSettings};
 const READS_AT_ONCE: usize = 8;
 /// A listing is held in memory, and so is what a load knows of each object.
 const MAX_LISTED: usize = 1 << 20;
+const CHANGED: &str = "changed while it was being read; nothing was written";
 
 /// The buckets that a node lets statements use.
 pub struct ExternalStores {
@@ -193,7 +194,12 @@ impl ExternalStore {
 
     fn changed(&self, object: &ExternalObject) -> Error {
         let url = self.url_of(&object.key);
-        Error::invalid(SqlState::OUT_OF_SEQUENCE, format!("{url} changed while it was being read; nothing was written"))
+        Error::invalid(SqlState::OUT_OF_SEQUENCE, format!("{url} {CHANGED}"))
+    }
+
+    /// Whether a read has failed because its object was not as it was listed.
+    pub fn is_change(error: &Error) -> bool {
+        error.kind == ErrorKind::Invalid(SqlState::OUT_OF_SEQUENCE) && error.message.contains(CHANGED)
     }
 }
 

@@ -32,7 +32,7 @@ pub struct ClusterSettings {
 /// All nodes have one store here, so a witness does not read its line.
 async fn look_for(store: Store, LookFor(names): LookFor) -> Result<Sighting> {
     let is_found = store.first_missing(&names).await?.is_none();
-    Ok(Sighting { is_found, is_writer: false, has_seen_a_renewal: false, last_mark: 0 })
+    Ok(Sighting { is_found, is_writer: false, has_had_a_leader: false, last_mark: 0 })
 }
 
 /// What one incarnation of a node is given.
@@ -84,7 +84,16 @@ impl Equipment {
         let (name, host, settings) = (self.name.as_str().into(), self.host.clone(), self.settings.fold.clone());
         let log = LogClient::connect(&host, &join(), self.settings.log.clone()).await;
         let delta = DeltaClient::new(&host, Default::default());
-        Context { name, host, log, delta, local: None, store: self.store(), settings: Arc::new(settings) }
+        Context {
+            name,
+            host,
+            log,
+            delta,
+            local: None,
+            store: self.store(),
+            settings: Arc::new(settings),
+            objectors: Default::default(),
+        }
     }
 
     fn store(&self) -> Store {

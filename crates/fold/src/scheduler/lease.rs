@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use silt_core::object::Publisher;
 use silt_core::{Error, Lsn, ObjectName, Result};
-use silt_log::Maintenance;
 use silt_store::WritePermit;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -89,10 +88,6 @@ async fn acquire(context: &Context, mark_at_start: u64) -> Result<Lsn> {
         let snapshot = context.log.snapshot().await?;
         if snapshot.catalog.line.number >= ours.number + MARKS_OF_A_NEW_LEADER {
             context.store.until_writable().await?;
-            // The operator has moved the cluster, and the probe has found this store whole. So the move needs no witness.
-            if first.former_address(&context.store).is_some() {
-                context.log.propose(Maintenance::WitnessMark(snapshot.catalog.line.number - 1)).await?;
-            }
             return Ok(snapshot.lsn);
         }
         Line::cover(context, snapshot.lsn.next()).await?;

@@ -230,6 +230,7 @@ impl RunningNode {
             delta: self.delta_client(),
             store: self.store.background(),
             settings: Arc::new(self.settings.fold.clone()),
+            objectors: Default::default(),
         }
     }
 

@@ -11,8 +11,8 @@
 //! A delta or query node puts its probe only once it has seen the leader renew its lease, so it leaves no trace in a plain
 //! copy. It asks for that, in case renewals are rare.
 //!
-//! The last check is for a writer that was away while the others agreed on another store. Each new leader makes two marks
-//! before it has anyone write, so that writer finds out before it does harm.
+//! The last check is for a writer that was away while the others agreed on another store. If it comes back before they have left its
+//! store behind, it holds them up as a [witness](silt_fold::witness) instead.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -128,7 +128,7 @@ impl StoreCheck {
             return Err(Error::retry("the log's leader has left no mark in this store since this node started"));
         }
         line.check(log).await?;
-        probe::check_shared(&self.host, &self.name, &self.store, &line, &catalog).await?;
+        probe::check_shared(&self.host, &self.name, &self.store, &line, &catalog, self.has_had_a_leader(&line)).await?;
         Ok(catalog.line.number.max(line.place().0 + 1))
     }
 
@@ -152,6 +152,10 @@ impl StoreCheck {
         }
     }
 
+    fn has_had_a_leader(&self, line: &Line) -> bool {
+        line.was_put_here(&self.store) || self.first_head.get().is_some_and(|&first| line.place() > first)
+    }
+
     async fn put_probe(self: Arc<Self>, _: PutProbe) -> silt_core::Result<()> {
         probe::try_putting(&self.host, &self.store(), self.log.wait().await.latest().catalog.epoch).await
     }
@@ -160,8 +164,8 @@ impl StoreCheck {
         let is_writer = self.permit.was_granted();
         let catalog = self.log.wait().await.snapshot().await?.catalog;
         let (line, missing) = futures::try_join!(Line::find(&self.store, &catalog), self.store.first_missing(&names))?;
-        let has_seen_a_renewal = self.first_head.get().is_some_and(|&first| line.place() > first);
-        Ok(Sighting { is_found: missing.is_none(), is_writer, has_seen_a_renewal, last_mark: line.place().0 })
+        let has_had_a_leader = self.has_had_a_leader(&line);
+        Ok(Sighting { is_found: missing.is_none(), is_writer, has_had_a_leader, last_mark: line.place().0 })
     }
 }
 

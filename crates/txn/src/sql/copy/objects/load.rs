@@ -8,6 +8,7 @@ use silt_core::catalog::{OnCommit, Table};
 use silt_core::error::SqlState;
 use silt_core::{Column, Error, Result};
 use silt_fold::load::{ShuffleObject, TableLoader};
+use silt_fold::probe;
 use silt_log::{LoadCommand, LoadPhase, OpenLoad, Snapshot};
 use silt_store::{ExternalObject, ExternalStore};
 
@@ -39,6 +40,17 @@ pub(crate) async fn load(
     bindings: &Bindings,
     is_last: bool,
 ) -> Result<WriteCount> {
+    let outcome = Box::pin(load_objects(workspace, sql, bindings, is_last)).await;
+    // The input also seems to have changed if this node's endpoint has come to lead to a copy, which is no fault of the statement's.
+    if outcome.as_ref().is_err_and(ExternalStore::is_change)
+        && let Some(objects) = workspace.resources().objects.get()
+    {
+        probe::check_still_shared(&objects.loader.context).await?;
+    }
+    outcome
+}
+
+async fn load_objects(workspace: &mut Workspace, sql: &str, bindings: &Bindings, is_last: bool) -> Result<WriteCount> {
     let resources = workspace.resources().clone();
     let statement = {
         let _permit = resources.engine.admit(workspace.role(), sql).await?;
@@ -79,7 +91,8 @@ pub(crate) async fn load(
         (begin(rows).await?, sections, generated)
     } else {
         let open = begin(input_bytes / TEXT_ROW_BYTES).await?;
-        let sections = lines::divide(loader, &open, location, &objects, &statement.options).await?;
+        let sections = lines::divide(loader, &open, location, &objects, &statement.options).await;
+        let sections = confirm_change(&store, &objects, sections).await?;
         (open, sections, row.generated_columns())
     };
     let generates_keys = check_generated(&snapshot, &table, &generated)?;
@@ -92,7 +105,8 @@ pub(crate) async fn load(
         now_micros: bindings.now_micros,
     };
     let max_bytes = if is_bulk { u64::MAX } else { resources.settings.max_transaction_bytes };
-    let shuffled = read(loader, &open, &common, sections, max_bytes).await?;
+    let shuffled = read(loader, &open, &common, sections, max_bytes).await;
+    let shuffled = confirm_change(&store, &objects, shuffled).await?;
     let rows = shuffled.iter().map(ShuffleObject::rows).sum();
     let count = if is_bulk {
         let keys = loader.prepare(&open, &table.schema, &shuffled).await?;
@@ -238,4 +252,15 @@ async fn gather(
 async fn check_unchanged(store: &ExternalStore, objects: &[ExternalObject]) -> Result<()> {
     let checks = Vec::from_iter(objects.iter().map(|object| store.check_unchanged(object)));
     stream::iter(checks).buffer_unordered(OBJECTS_AT_ONCE).try_collect().await
+}
+
+/// A task's node may find an object changed only because its endpoint leads to another store than this node's.
+async fn confirm_change<T>(store: &ExternalStore, objects: &[ExternalObject], outcome: Result<T>) -> Result<T> {
+    if !outcome.as_ref().is_err_and(ExternalStore::is_change) {
+        return outcome;
+    }
+    check_unchanged(store, objects).await?;
+    Err(Error::retry(
+        "the query nodes do not all see the same input; nothing was written. Make every node's endpoint lead to the same store",
+    ))
 }
