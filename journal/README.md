@@ -128,7 +128,7 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [D-101: A ratio differs from its own copy](bugs/d-101-ratio-differs-from-its-copy.md)
 - [D-102: Arithmetic on long numbers goes on after its statement has ended](bugs/d-102-long-arithmetic-is-not-cancelled.md)
 - [D-103: Pages in the order of a ratio can skip a row (partly fixed)](bugs/d-103-pages-by-a-ratio-skip-a-row.md)
-- [D-104: An `inet` parameter is still compared as a text after a subquery (open)](bugs/d-104-foreign-parameter-through-a-subquery.md)
+- [D-104: An `inet` parameter was still compared as a text after a subquery](bugs/d-104-foreign-parameter-through-a-subquery.md)
 - [D-105: A cast to `numeric(65,30)` fails from 100,000,000 where it is only compared with a constant](bugs/d-105-wide-cast-overflows.md)
 - [D-106: An old view begins to overflow](bugs/d-106-old-view-overflows.md)
 - [D-107: A cast to `numeric(65,30)` fails from 100,000,000 beside a column or in arithmetic](bugs/d-107-wide-cast-beside-a-column.md)
@@ -170,7 +170,7 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [F-86: With the last manifest lost, queries wait and are not told why](bugs/f-86-queries-wait-for-a-lost-manifest.md)
 - [F-88, F-89, F-90: A key beside a `ROLLUP`, and two mistaken names](bugs/f-88-a-key-beside-a-rollup.md)
 - [F-91: Valid queries of whole rows and of keys fail (open)](bugs/f-91-names-that-a-row-forgets.md)
-- [F-92, F-93: Rows with `JSONB` that are equal differ, and a group loses the sign of its zero (open)](bugs/f-92-equal-values-with-two-spellings.md)
+- [F-92, F-93, S-110, S-111: Rows were compared by their texts, and a group lost the sign of its zero](bugs/f-92-equal-values-with-two-spellings.md)
 - [F-94: An aggregate that is ordered by a row overlooks null fields](bugs/f-94-an-aggregate-overlooks-null-fields.md)
 - [F-100, F-101, F-102: `> ALL`, `mode` and `NULLS FIRST` mistake a row's null fields](bugs/f-100-null-fields-in-any-and-mode.md)
 - [K-2: An acknowledged INSERT of a generated key adds no row](bugs/k-2-generated-key-adds-no-row.md)
@@ -293,7 +293,7 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [O-88: A `VARIANT`, a local `REAL` and a byte order mark were loaded wrongly](bugs/o-88-three-small-faults-of-loads.md)
 - [O-100: A delete that finds nothing overtakes a write in doubt](bugs/o-100-a-delete-overtakes-a-write-in-doubt.md)
 - [O-101: Four small faults of loads and exports](bugs/o-101-small-faults-of-loads-and-exports.md)
-- [O-102: A UUID or JSON inside a Parquet struct, and the sign of a key's zero (open)](bugs/o-102-fields-of-structs-and-the-sign-of-a-key.md)
+- [O-102: A UUID or JSON inside a Parquet struct, and the sign of a key's zero](bugs/o-102-fields-of-structs-and-the-sign-of-a-key.md)
 - [O-110: An exchange takes all of a query's memory, and the sort that reads it fails](bugs/o-110-an-exchange-starves-its-sort.md)
 - [O-111: A Parquet map inside a list or a struct is loaded as Arrow displays it](bugs/o-111-maps-inside-lists-and-structs.md)
 - [Q-1, S-5: A former key of a group is still taken to be unique](bugs/q-1-false-dependencies.md)
@@ -360,11 +360,11 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [S-86: A parameter beside `JSONB` is a text, and one in `date_part` fails](bugs/s-86-parameters-beside-jsonb-and-in-date-part.md)
 - [S-87: A subquery or a function in `FROM` cannot name the row of an outer table](bugs/s-87-the-row-of-an-outer-table.md)
 - [S-88: Three small faults of rows and of JSON](bugs/s-88-rows-and-unions-of-json.md)
-- [S-89: Three rare forms fail (open)](bugs/s-89-rare-ranges-and-subqueries.md)
+- [S-89: Some rare forms fail (open)](bugs/s-89-rare-ranges-and-subqueries.md)
 - [S-90: Trailing spaces are lost or ignored in five rare places (open)](bugs/s-90-trailing-spaces-in-rare-places.md)
 - [S-91: Old views of three forms cannot be read](bugs/s-91-old-views-of-refused-forms.md)
 - [S-100: More rare forms fail, and three parameters are described as text (open)](bugs/s-100-more-rare-forms-that-fail.md)
-- [S-101: Three kinds of old view are still refused (open)](bugs/s-101-old-views-that-are-still-refused.md)
+- [S-101: Some old views are still refused (open)](bugs/s-101-old-views-that-are-still-refused.md)
 - [W-1, L-1: Two copies of a migration empty a table](bugs/w-1-migration-empties-table.md)
 - [W-2: Rows are committed under another schema](bugs/w-2-rows-under-another-schema.md)
 - [W-3, A-5: A write with RETURNING commits, and then reports an error](bugs/w-3-error-after-commit.md)
@@ -407,11 +407,11 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [W-93: An empty query left a pipeline's writes uncommitted](bugs/w-93-empty-string-after-a-pipeline.md)
 - [W-94, W-95: A write took a window function, and did not take `ONLY`](bugs/w-94-windows-and-only-in-writes.md)
 - [W-96: A deep view that could not be planned never gave its error](bugs/w-96-deep-view-never-fails.md)
-- [W-105: A string with a syntax error committed its first part (open)](bugs/w-105-a-syntax-error-after-a-commit.md)
+- [W-105: A string with a syntax error committed its first part](bugs/w-105-a-syntax-error-after-a-commit.md)
 - [W-106: `RETURNING` showed the last row of a key that was given twice](bugs/w-106-returning-a-key-twice.md)
 - [W-107, W-109: `ALTER TABLE` set a default too early, and `EXECUTE` took any number of arguments](bugs/w-107-order-of-defaults.md)
-- [W-108: A default's trailing spaces differ after its column is retyped (open)](bugs/w-108-spaces-of-a-retyped-default.md)
-- [W-110: Four rare forms of statement fail (open)](bugs/w-110-rare-forms-of-writes.md)
+- [W-108: A default's trailing spaces differed after its column is retyped](bugs/w-108-spaces-of-a-retyped-default.md)
+- [W-110: Some rare forms of statement fail (open)](bugs/w-110-rare-forms-of-writes.md)
 - [W-120 to W-123: Four small faults of writes](bugs/w-120-four-small-faults-of-writes.md)
 - [X-1, W-4, K-1: A correctly quoted name or literal becomes other SQL](bugs/x-1-printed-sql-becomes-other-sql.md)
 - [X-2, L-10: A short transaction of DDL takes the cluster down, again at every restart](bugs/x-2-ddl-expands-without-bound.md)

@@ -24,6 +24,9 @@ wherever their result is read. Rows are compared by their bytes, so their fields
 The zero byte does not serve where values are tested for equality, since it would part `'a'` from `'a '`. So `mode`, `array_agg(DISTINCT …)`, `array_replace`, `array_remove` and the sort for `percentile_disc` have
 functions that go by keys, and grouping sets show the value of one of a group's rows beside its trimmed key. If nothing in a plan compares a row or takes one apart, every row is padded where it is made.
 
-**What is left** of K-55. A [key column](k-75-bpchar-column-lost-its-spaces.md), a recursive `UNION`, DataFusion's own sorted `array_agg(DISTINCT …)` and a row that is compared all go by their bytes, and have no
-room for a value beside its key. To compare padded rows by keys, their layout would have to be followed through every function. Wherever it was lost a comparison would be wrong, which is worse than lost padding, so that was not built.
-`json_agg(DISTINCT …)` has the opposite fault: it keeps two rows that differ only in the padding of a `BPCHAR`.
+A recursive `UNION` holds a `BPCHAR` with that zero byte too, and cuts it there to find its repeats. The `ORDER BY` of a `DISTINCT` aggregate may spell its argument in another way, a field of a row keeps the type `CHAR(n)`,
+and `json_agg(DISTINCT …)` [compares the rows themselves](f-92-equal-values-with-two-spellings.md).
+
+**What is left** of K-55. A [key column](k-75-bpchar-column-lost-its-spaces.md) is encoded from its row's bytes by nodes that do not know its type, so it has no room for padding. To refuse a padded key would fail loads that work.
+A row that is compared goes by its bytes too, and so does an array in a recursive `UNION`. To compare padded rows by keys, their layout would have to be followed through every function and set operation.
+Wherever it was lost a comparison would be wrong, which is worse than lost padding, so that was not built.

@@ -1,12 +1,16 @@
-# F-92, F-93: Rows with `JSONB` that are equal differ, and a group loses the sign of its zero (open)
+# F-92, F-93, S-110, S-111: Rows were compared by their texts, and a group lost the sign of its zero
 
 **How it showed.** An independent review of [F-75](f-75-a-row-loses-the-sign-of-a-zero.md) compared rows whose `JSONB` fields were `1.0` and `1`. They were equal for `=`, joins and groups, but not for `IN`, `nullif`, `CASE` or inside arrays (F-92).
-And `SELECT v … GROUP BY v` gives `0` for a group whose only value is `-0`, as it does for a column that depends on a grouped key (F-93).
+`array_agg(DISTINCT …)` sorted such rows by the texts of those fields (S-110). `json_agg(DISTINCT t)` sorted any rows by the text of their JSON, and so put 12 before 4 (S-111).
+And `SELECT v … GROUP BY v` gave `0` for a group whose only value is `-0`, as it did for a column that depends on a grouped key (F-93).
 
-**Cause.** The planner forgets which fields of a row are `JSONB` once the row has passed through a function or into an array. DataFusion groups a float with its sign dropped, and shows that key.
+**Cause.** The planner forgot which fields of a row are `JSONB` once the row had passed through a function or into an array. `json_agg` turned each row into JSON before it collected them.
+DataFusion groups a float with its sign dropped, and shows that key.
 
-**What is fixed.** `IN` compares such rows by their keys.
+**Fix.** In [`jsonb_rows.rs`](../../crates/query/src/planner/typing/jsonb_rows.rs), whatever gives a row that it was given passes its type on, and that type covers inner rows. `json_agg(DISTINCT …)` collects each row beside its JSON.
+A grouping by a float also finds the greatest value of each group, and shows that. So only a group in which every value is `-0` has changed.
 
-**Not fixed.** `array_agg(DISTINCT …)` also sorts such rows by the texts of those fields. The rest of F-92 needs that knowledge in every function that passes a row on. No fix of F-93 was built: every grouping by a float would have to keep a first value beside each key.
+**Tests.** The cases of these ids.
 
-**Tests.** The cases of F-92 and F-93.
+**Cost.** A grouping or `DISTINCT` of floats keeps one more aggregate for each such key, and a filter on that key is no longer pushed below it. `json_agg(DISTINCT …)` holds each distinct row twice.
+`array_remove`, `array_replace` and `mode` of rows that hold `JSONB` get `0A000`. So does such a row as a key of grouping sets or of a recursive `UNION`, now also after a function.

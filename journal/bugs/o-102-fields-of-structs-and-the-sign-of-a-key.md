@@ -1,8 +1,14 @@
-# O-102: A UUID or JSON inside a Parquet struct, and the sign of a key's zero (open)
+# O-102: A UUID or JSON inside a Parquet struct, and the sign of a key's zero
 
-An independent review found these. No fix has been tried.
+**How it showed.** An independent review found these.
 
-- When a Parquet struct is loaded as JSON, a UUID in it is 32 digits with no hyphens, and JSON in it is a string. Arrow's encoder does not see their logical types. No information is lost.
-- `ON CONFLICT DO UPDATE` of a row whose key is `-0`, by one whose key is `0`, stores `0`. PostgreSQL keeps the old key. The two are equal.
+- When a Parquet struct was loaded as JSON, a UUID in it was 32 digits with no hyphens, and JSON in it was a string.
+- `ON CONFLICT DO UPDATE` of a row whose key is `-0`, by one whose key is `0`, stored `0`. PostgreSQL keeps the old key.
+
+**Cause.** Arrow's encoder does not see Parquet's logical types. And an update that only copies columns is a blind write of the proposed row, key and all.
+
+**Fix.** The footer marks such fields, and the encoder spells them as `to_json` does. A statement that proposes a key with a float of zero reads the stored rows, as any other `DO UPDATE` does.
 
 **Tests.** The two cases.
+
+**Cost.** A field that is marked as JSON and is not valid fails its load. Such an upsert is no longer blind: inside `BEGIN` it can get `40001`, and it gets `21000` if it has a key twice, as in PostgreSQL.

@@ -10,6 +10,13 @@
 **Cause.** In the first two, a row value holds its fields trimmed, and one layout for each column pads them. The third follows from letting a text parameter take its type from its place, which drivers need for dates.
 In the last, the actions run as they are written, and PostgreSQL changes types first.
 
-**What was tried.** The first two are [fixed](d-37-char-has-one-set-of-rules.md), but for a query that compares its rows, which is K-55. Nothing has been tried for the others.
+**Fix, in part.** The first two are [fixed](d-37-char-has-one-set-of-rules.md), but for a query that compares its rows, which is K-55. A new default is set after its column is retyped.
+A parameter that the client declares as `text`, and that ends in a space, is cast to `text` where it is compared. The right join under such a `GROUP BY` is refused with `0A000`, unless it is in a stored view.
 
-**Test.** The cases of S-90, which are expected to fail.
+**What is left.** A parameter with no declared type is described as `text` both where PostgreSQL would make it one and beside a `CHAR(n)`. Drivers that ask for that description send padded values back, and they must match.
+To tell the two apart, every place of a parameter would have to be typed in PostgreSQL's order, and each that was missed would lose rows of an everyday query. So that was not built.
+A merged `TEXT` and `VARCHAR` have the right values under the wrong name of a type.
+
+**Test.** The cases of S-90. That of a parameter with no declared type is expected to fail.
+
+**Cost.** That refusal. A query with such a parameter is not cached, and is planned twice if the parameter is meant as another type.

@@ -15,5 +15,5 @@ The third is [S-88](s-88-rows-and-unions-of-json.md).
 
 **Test.** The case of S-91, on a cluster that `d69194e` left.
 
-**Cost.** None. A stored view that reads the `JSON` field itself, or shows the `regproc` of a built-in that Silt lacks, is still refused. Both gave a wrong type or text before.
+**Cost.** None. A stored view that shows the `regproc` of a built-in that Silt lacks is still refused. It gave a wrong text before.
 One view of the 335 from `d69194e` is still refused, for a name that two tables of a subquery have. Another, which reads a name that its subquery has twice, takes the other column. PostgreSQL calls both ambiguous.

@@ -1,4 +1,4 @@
-# W-105: A string with a syntax error committed its first part (open)
+# W-105: A string with a syntax error committed its first part
 
 **How it showed.** `UPDATE …; COMMIT; SELEC 1` committed. PostgreSQL parses the whole string first, and runs none of it.
 
@@ -6,8 +6,8 @@
 
 **Fix.** The statements after a string's first `COMMIT` are parsed before anything runs.
 
-**What is left.** `COPY`, `LOCK`, the query of a `PREPARE` or `DECLARE`, and the statements about roles, privileges, schemas, sequences, names and comments are still read in full only as they run, some
-of them against the catalog. A mistake in one of those leaves the earlier `COMMIT` in force. The client is sent that commit's tag.
+The first fix left out `COPY`, `LOCK`, `PREPARE`, `DECLARE`, `EXECUTE`, and the statements about roles, privileges, schemas, sequences, names and comments. They are now parsed too.
+The parser of privileges looks names up as it reads, so it can now run without a catalog.
 
 **Tests.** The cases of W-105. `a_string_of_statements_is_one_transaction` had expected the commit. Its string now fails on an unknown column, and it has a second one with the syntax error.
 

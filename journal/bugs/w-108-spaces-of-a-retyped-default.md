@@ -1,4 +1,4 @@
-# W-108: A default's trailing spaces differ after its column is retyped (open)
+# W-108: A default's trailing spaces differed after its column is retyped
 
 **How it showed.** `CHAR(3) DEFAULT 'a'` gave `'a  '` once the column was a `BPCHAR`, where PostgreSQL gives `'a'`.
 
@@ -6,8 +6,8 @@
 
 **Fix.** The padding is removed when the column becomes a `BPCHAR`.
 
-**What is left.** Spaces that were *written* at the end of a default cannot be told from padding, so they are lost when the column stops being a `CHAR(n)`. Keeping such a default as an expression would
-mend new tables only, and would send every `CHAR(1) DEFAULT ' '` through the engine. That was not tried.
+A default that is *written* with spaces at its end is kept as a cast, such as `'a '::bpchar`, if its column is a `CHAR(n)` or is retyped. It is still a literal, and needs no query.
+An earlier version did not store those spaces, so nothing can bring them back to a default that it made.
 
 **Tests.** The cases of W-108.
 

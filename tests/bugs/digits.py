@@ -211,9 +211,29 @@ def a_quoted_fraction_may_stand_beside_a_sum_of_bigints():
 
 @sql_case
 def a_parameter_of_a_type_that_silt_lacks_is_not_compared_as_a_text_after_a_subquery():
-    query = b"SELECT a < b FROM (SELECT $1 AS a, $2 AS b) s"
-    found = servers()[0].connect().pgconn.exec_params(query, [b"9.0.0.1", b"10.0.0.1"], [869, 869])
-    assert found.error_message or found.get_value(0, 0) == b"t", "they were compared as text"
+    db = servers()[0].connect()
+    db.execute("CREATE TABLE t (id INT PRIMARY KEY, ip TEXT); INSERT INTO t VALUES (1, '9.0.0.1')")
+
+    def state(query):
+        return db.pgconn.exec_params(query.encode(), [b"9.0.0.1", b"10.0.0.1"], [869, 869]).error_field(ord("C"))
+
+    for query in [
+        "SELECT a < b FROM (SELECT $1 AS a, $2 AS b) s",
+        "SELECT coalesce($1, $2) < $2",
+        "VALUES ($1), ($2) ORDER BY 1",
+        "SELECT max(a) FROM (SELECT $1 AS a UNION ALL SELECT $2) s",
+        "SELECT rank() OVER (ORDER BY a) FROM unnest(ARRAY[$1, $2]) a",
+        "WITH s (a) AS (SELECT $1) SELECT (SELECT a < $2) FROM s",
+    ]:
+        assert state(query) == b"0A000", f"{query} compared them as text"
+    for query in [
+        "SELECT $1, coalesce($2, ip) FROM t WHERE ip IN ($1, $2) ORDER BY id, ip",
+        "SELECT id FROM t JOIN (VALUES ($1), ($2)) s (ip) ON t.ip = s.ip ORDER BY t.ip",
+        "MERGE INTO t USING (VALUES (1, $1), (2, $2)) s (id, ip) ON t.ip = s.ip WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.ip)",
+        "INSERT INTO t SELECT 3, $1 WHERE NOT EXISTS (SELECT 1 FROM t WHERE ip = $2)",
+        "UPDATE t SET ip = coalesce($1, ip) WHERE ip <> $2",
+    ]:
+        assert state(query) is None, f"{query} was refused"
 
 
 # D-105 and D-107

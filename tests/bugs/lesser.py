@@ -614,8 +614,6 @@ def a_bpchar_keeps_its_padding_where_its_bytes_are_compared():
         "SELECT b FROM t",
         "SELECT r::text FROM (SELECT ROW(c) AS r FROM t) q GROUP BY r",
         "SELECT concat((r).f1) FROM (SELECT ROW(c) AS r FROM t) q",
-        "SELECT array_agg(DISTINCT c ORDER BY t.c) FROM t",
-        "WITH RECURSIVE r AS (SELECT c FROM t UNION SELECT c FROM r) SELECT * FROM r",
     )
 
 

@@ -564,3 +564,10 @@ def an_update_on_conflict_keeps_the_sign_of_its_key():
         c.execute("INSERT INTO t VALUES (0, 2) ON CONFLICT (k) DO UPDATE SET n = excluded.n")
         rows = outcome(c, "SELECT k::text, n FROM t")
         assert rows == [("-0", 2)], rows
+        c.execute("CREATE TABLE u (a INT, k REAL, n INT, m INT, PRIMARY KEY (a, k)); INSERT INTO u VALUES (1, 0, 1, 1)")
+        c.execute("INSERT INTO u SELECT 1, k::real, 2 FROM (VALUES ('-0'), ('1')) s (k) ON CONFLICT (a, k) DO UPDATE SET n = excluded.n")
+        rows = outcome(c, "SELECT k::text, n, m FROM u ORDER BY u.k")
+        assert rows == [("0", 2, 1), ("1", 2, None)], rows
+        c.execute("INSERT INTO t VALUES (0, 3) ON CONFLICT (k) DO UPDATE SET k = excluded.k, n = excluded.n")
+        rows = outcome(c, "SELECT k::text, n FROM t")
+        assert rows == [("0", 3)], f"a key that is assigned gave {rows}"

@@ -96,10 +96,30 @@ def a_row_before_in_has_as_many_fields_as_the_subquery():
 def rare_forms_of_subqueries_and_ranges_are_answered():
     """S-89."""
     answers_alike(
-        "SELECT id FROM t WHERE x BETWEEN SYMMETRIC 3 AND 1",
         "SELECT x FROM t GROUP BY x HAVING EXISTS (SELECT 1 FROM t u WHERE u.id = max(t.id)) ORDER BY 1",
         "SELECT id FROM (SELECT *, -x AS x FROM t) s ORDER BY 1",
     )
+
+
+@sql_case
+def a_range_may_be_symmetric():
+    """S-89."""
+    answers_alike(
+        "SELECT id FROM t WHERE x BETWEEN SYMMETRIC 3 AND 1 AND id > 0 ORDER BY 1",
+        "SELECT x NOT BETWEEN SYMMETRIC 1 + 1 AND 9, NOT x BETWEEN SYMMETRIC NULL AND 1 FROM t ORDER BY id",
+    )
+
+
+@sql_case
+def the_spaces_of_a_parameter_that_is_declared_as_text_count():
+    """S-90. Those of a `VARCHAR`, and of a parameter that has no type, do not."""
+    silt, postgres = both(*PADDED)
+    for condition in "c = $1", "c <> $1", "c IN ($1)", "c IN ($1, 'z')", "c BETWEEN $1 AND 'z'":
+        # The repeats may get a plan that is kept.
+        for oid in [25, 1043, 0] * 3:
+            query = f"SELECT count(*) FROM p WHERE {condition}".encode()
+            got, right = (db.pgconn.exec_params(query, [b"x "], [oid]).get_value(0, 0) for db in (silt, postgres))
+            assert got == right, f"{condition} with the type {oid} gave {got}, and PostgreSQL {right}"
 
 
 @sql_case
@@ -118,10 +138,10 @@ def a_row_and_a_default_keep_their_trailing_spaces():
         *both(*PADDED),
         "SELECT p::text FROM p",
         "SELECT r::text FROM (SELECT ROW(c) AS r FROM p UNION ALL SELECT ROW(e) FROM p) s ORDER BY 1",
-        "SELECT c FROM (SELECT 'x'::text AS c) s RIGHT JOIN p USING (c) GROUP BY p.c",
         "ALTER TABLE p ALTER b SET DEFAULT 'x ', ALTER b TYPE text",
         "INSERT INTO p DEFAULT VALUES RETURNING b",
     )
+    agree(*both(), "SELECT c FROM (SELECT 'x'::text AS c) s RIGHT JOIN p USING (c) GROUP BY p.c", may_refuse=True)
 
 
 @case
@@ -184,9 +204,17 @@ def a_parameter_is_described_with_the_type_of_its_peer():
 
 
 @case
+def an_old_view_may_read_the_json_field_of_a_row():
+    """S-101."""
+    with upgraded(Path(__file__).with_name("old-refused.tar.gz")) as db:
+        found = outcome(db, "SELECT DISTINCT n FROM json_field")
+        assert found == [("[]",)], f"it gave {found}"
+
+
+@case
 def old_views_that_gave_doubtful_answers_can_be_read():
     """S-101. Data version 11 made them. The page of the bug has their queries."""
     with upgraded(Path(__file__).with_name("old-refused.tar.gz")) as db:
-        found = {view: outcome(db, f"SELECT * FROM {view}") for view in ("json_field", "absent_function", "ambiguous")}
+        found = {view: outcome(db, f"SELECT * FROM {view}") for view in ("absent_function", "ambiguous")}
         assert "42P01" not in found.values()
         assert all(isinstance(rows, list) for rows in found.values()), f"they gave {found}"

@@ -302,8 +302,21 @@ def a_string_with_a_syntax_error_commits_nothing():
 def a_mistake_in_a_grant_after_a_commit_commits_nothing():
     def check(server):
         [client] = sessions(server, "CREATE TABLE t (id INT PRIMARY KEY)", count=1)
-        found = [outcome(client, "INSERT INTO t VALUES (1); COMMIT; GRANT SELECT t"), outcome(client, "SELECT * FROM t")]
-        assert found == ["42601", []], f"it gave {found}"
+        mistakes = """GRANT SELECT t; GRANT SELECT ON absent TO; REVOKE ALL ON SCHEMA absent FROM r r; CREATE ROLE r LOGIN 1
+            DROP OWNED BY absent r; COPY t FROM STDIN (; COPY (SELECT 1 +) TO STDOUT; LOCK t IN ACCESS SHARE MODE t; LOCK t IN MODE
+            PREPARE p AS SELECT 1 +; DECLARE c CURSOR FOR SELECT 1 +; EXECUTE p (1 +); CREATE SEQUENCE s START; DROP SCHEMA s s
+            COMMENT ON TABLE t 'x'; ALTER TABLE t RENAME TO"""
+        for mistake in mistakes.replace("\n", ";").split(";"):
+            found = [outcome(client, f"INSERT INTO t VALUES (1); COMMIT; {mistake}"), outcome(client, "SELECT * FROM t")]
+            assert found == ["42601", []], f"{mistake} gave {found}"
+        # Names are looked up only in their turn.
+        sound = """CREATE ROLE w105; CREATE SCHEMA w105; CREATE TABLE w105.u (id INT); GRANT SELECT ON w105.u TO w105, CURRENT_USER;
+            GRANT USAGE ON SCHEMA w105 TO w105; REVOKE ALL ON ALL TABLES IN SCHEMA w105 FROM w105; LOCK w105.u IN ACCESS SHARE MODE;
+            LOCK w105.u IN SHARE ROW EXCLUSIVE MODE NOWAIT; PREPARE p AS SELECT $1::int; EXECUTE p (1); DECLARE c CURSOR FOR TABLE t;
+            REASSIGN OWNED BY w105 TO CURRENT_USER; DROP OWNED BY w105; DROP ROLE w105; DROP SCHEMA w105 CASCADE"""
+        assert not failed(found := outcome(client, f"BEGIN; COMMIT; {sound}")), f"a sound string gave {found}"
+        found = [outcome(client, "INSERT INTO t VALUES (1); COMMIT; GRANT SELECT ON absent TO PUBLIC"), outcome(client, "TABLE t")]
+        assert found == ["42P01", [(1,)]], f"another error gave {found}"
 
     on_both(check)
 
@@ -351,6 +364,19 @@ def a_retyped_default_gains_no_padding():
 def a_retyped_default_keeps_the_spaces_that_were_written():
     check_default("TEXT DEFAULT 'a '", ["ALTER c TYPE CHAR(3)", "ALTER c TYPE TEXT"], "a ")
     check_default("CHAR(3) DEFAULT 'a '", ["ALTER c TYPE BPCHAR"], "a ")
+    check_default("CHAR(3) DEFAULT 'a '", ["ALTER c TYPE TEXT"], "a")
+    check_default("CHAR(3) DEFAULT 'a '", ["ALTER c TYPE TEXT", "ALTER c TYPE BPCHAR"], "a ")
+    check_default("CHAR(3) DEFAULT 'a '::text", ["ALTER c TYPE TEXT"], "a ")
+    check_default("CHAR(3) DEFAULT 'a'::char(2)", ["ALTER c TYPE BPCHAR"], "a ")
+    check_default("CHAR(1) DEFAULT '   '", [], " ")
+    check_default("BPCHAR DEFAULT 'a'' '", ["ALTER c TYPE TEXT", "ALTER c TYPE BPCHAR"], "a' ")
+    check_default("VARCHAR(4) DEFAULT 'a   '", ["ALTER c TYPE CHAR(2)"], "a ")
+
+
+@case
+def a_default_that_is_set_beside_a_new_type_keeps_its_spaces():
+    check_default("BPCHAR", ["ALTER c SET DEFAULT 'x ', ALTER c TYPE TEXT"], "x ")
+    check_default("CHAR(3) DEFAULT 'abc'", ["ALTER c TYPE CHAR(2), ALTER c SET DEFAULT 'x'"], "x ")
 
 
 # W-109

@@ -50,7 +50,27 @@ def rows_are_equal_whatever_the_signs_of_their_zeros_and_the_units_of_their_inte
 @case
 def rows_are_equal_however_their_jsonb_spells_a_number():
     """F-92."""
-    compare_rows("ROW(j, 1)")
+    passed_on = "coalesce(ROW(j), NULL)", "CASE WHEN k > 0 THEN ROW(j, 1) END", "(ARRAY[ROW(1, j)])[1]", "lag(ROW(j), 0) OVER ()"
+    compare_rows("ROW(j, 1)", "ROW(ROW(1, j), 'x'::text, j)", *passed_on)
+
+
+@case
+def arrays_of_rows_are_equal_however_their_jsonb_spells_a_number():
+    """F-92."""
+    # No array of rows can be an element, or be matched to that of an outer row.
+    compare_rows("ARRAY[ROW(j)]", queries=[query for query in COMPARISONS if "array_" not in query and "q.x = p.x" not in query])
+
+
+@case
+def distinct_rows_are_sorted_by_the_values_of_their_jsonb():
+    """S-110."""
+    numbers = "(VALUES ('10'::jsonb), ('9'), ('9'), ('\"a\"'), ('true'), (NULL)) v (j)"
+    agree(
+        *both(),
+        f"SELECT array_agg(DISTINCT ROW(j))::text FROM {numbers}",
+        f"SELECT array_agg(DISTINCT v ORDER BY v DESC)::text FROM {numbers}",
+        f"SELECT (percentile_disc(0.3) WITHIN GROUP (ORDER BY ROW(j)))::text FROM {numbers}",
+    )
 
 
 @case
@@ -62,7 +82,16 @@ def in_finds_a_row_however_its_jsonb_spells_a_number():
 @case
 def a_group_keeps_the_sign_of_its_zero():
     """F-93."""
-    agree(*both(ZEROS), "SELECT v::text FROM z WHERE k = 2 GROUP BY v", "SELECT v::text FROM z GROUP BY k ORDER BY k")
+    agree(
+        *both(ZEROS),
+        "SELECT v::text FROM z WHERE k = 2 GROUP BY v",
+        "SELECT v::text FROM z GROUP BY k ORDER BY k",
+        "SELECT DISTINCT k, r FROM z ORDER BY k",
+        "SELECT v FROM z WHERE k = 2 UNION SELECT v FROM z WHERE k > 2 ORDER BY 1",
+        "SELECT v, count(*) FROM z WHERE k IN (2, 5) GROUP BY v, i HAVING v = 0",
+        "SELECT v, grouping(v), count(*) FROM z WHERE k > 1 GROUP BY ROLLUP (v) ORDER BY 2, 1",
+        "SELECT v * 'Infinity', count(*) FROM z GROUP BY 1 ORDER BY 1",
+    )
 
 
 @case
@@ -152,3 +181,32 @@ def nulls_first_does_not_move_the_nulls_inside_a_value():
     calls = ["percentile_disc(0) WITHIN GROUP (ORDER BY x NULLS FIRST)", "percentile_disc(0) WITHIN GROUP (ORDER BY x DESC NULLS LAST)"]
     queries = [f"SELECT {call}::text FROM {{p}}" for call in calls]
     compare_rows("ARRAY[nullif(k, 3)]", "ARRAY['a' || nullif(k, 3)]", "ROW(nullif(k, 3), 1)", queries=queries)
+
+
+@case
+def padding_outlasts_a_recursion_a_distinct_array_and_a_field():
+    """K-55."""
+    rounds = "WITH RECURSIVE r (b) AS ({}) SELECT b, octet_length(b), b = 'a' FROM r ORDER BY b"
+    agree(
+        *both("CREATE TABLE t (b BPCHAR, c CHAR(3), s TEXT); INSERT INTO t VALUES ('a ', 'a', 'b ')"),
+        "SELECT array_agg(DISTINCT b ORDER BY t.b), array_agg(DISTINCT coalesce(t.c, B) ORDER BY (coalesce(c, b))) FROM t",
+        "SELECT concat((r).f1, (r).f2) FROM (SELECT ROW(c, s) AS r FROM t) q",
+        rounds.format("SELECT b FROM t UNION SELECT b FROM r"),
+        rounds.format("SELECT b FROM t UNION SELECT c::bpchar FROM t, r WHERE r.b = c"),
+        rounds.format("VALUES ('a  '::bpchar), ('a') UNION SELECT 'b '::bpchar FROM r"),
+        rounds.format("SELECT 'a '::bpchar UNION SELECT coalesce(c, 'x') FROM r LEFT JOIN t ON c = r.b"),
+        rounds.format("SELECT b FROM t UNION SELECT * FROM r"),
+    )
+
+
+@case
+def the_json_of_distinct_rows_is_in_the_order_of_the_rows():
+    """S-111."""
+    fours = "(SELECT k * 4 AS n, k % 2 AS g, i, a FROM z, generate_series(1, 2) WHERE k <> 2) s"
+    agree(
+        *both(ZEROS),
+        f"SELECT json_agg(DISTINCT s), jsonb_agg(DISTINCT s.*), jsonb_agg(DISTINCT s ORDER BY s DESC) FROM {fours}",
+        f"SELECT g, to_json(array_agg(DISTINCT (n, g))), json_agg(DISTINCT s) FILTER (WHERE n = 4) FROM {fours} GROUP BY g ORDER BY g",
+        f"SELECT json_agg(DISTINCT s) FROM z LEFT JOIN {fours} ON n = k",
+        "SELECT json_array_length(json_agg(DISTINCT s)) FROM (SELECT j FROM z) s",
+    )

@@ -28,6 +28,37 @@ enum Stage {
     Received,
 }
 
+pub(super) enum CopyDestination {
+    Client(CopyOptions),
+    Objects(String),
+}
+
+/// The query of a `COPY … TO`, and where its rows go.
+pub(super) fn parse_copy_out(sql: &str) -> Result<(Sql, CopyDestination)> {
+    // The options are read as they are for `COPY … FROM`, so only the text before them goes to the SQL parser.
+    let mut words = StatementWords::new(sql);
+    words.find_outermost(&["to"]);
+    words.eat("program");
+    words.next();
+    let options = words.rest();
+    let head = &sql[..sql.len() - options.len()];
+    #[expect(clippy::disallowed_methods, reason = "the text is the client's own")]
+    let ast::Statement::Copy { source, target, .. } = silt_query::parse(head)? else {
+        return Err(Error::internal("a COPY was parsed as something else"));
+    };
+    let query = Sql::Within(ast::Statement::Query(silt_query::copied_query(source)?).into(), head.into());
+    match target {
+        CopyTarget::Stdout => Ok((query, CopyDestination::Client(CopyOptions::for_copy_to(options)?))),
+        CopyTarget::File { filename } if filename.contains("://") => {
+            CopyOptions::check_for_export(options).map(|()| (query, CopyDestination::Objects(filename)))
+        }
+        _ => {
+            let message = "COPY writes only to STDOUT or to s3://…; psql's \\copy writes a file";
+            Err(Error::invalid(SqlState::NOT_ALLOWED, message))
+        }
+    }
+}
+
 impl Session {
     /// After an error the client may still send data, which the session's main loop drops.
     pub(super) async fn copy_in(&mut self, sql: &str) -> Result<u64> {
@@ -105,29 +136,10 @@ impl Session {
     }
 
     pub(super) async fn copy_out(&mut self, sql: &str) -> Result<u64> {
-        // The options are read as they are for `COPY … FROM`, so only the text before them goes to the SQL parser.
-        let mut words = StatementWords::new(sql);
-        words.find_outermost(&["to"]);
-        words.eat("program");
-        words.next();
-        let options = words.rest();
-        let head = &sql[..sql.len() - options.len()];
         let permit = self.client.watch(self.server.engine.admit(self.variables.query.role, sql)).await?;
-        #[expect(clippy::disallowed_methods, reason = "the text is the client's own")]
-        let ast::Statement::Copy { source, target, .. } = silt_query::parse(head)? else {
-            return Err(Error::internal("a COPY was parsed as something else"));
-        };
-        let query = Sql::Within(ast::Statement::Query(silt_query::copied_query(source)?).into(), head.into());
-        match target {
-            CopyTarget::Stdout => self.send_copy(query, permit, CopyOptions::for_copy_to(options)?).await,
-            CopyTarget::File { filename } if filename.contains("://") => {
-                CopyOptions::check_for_export(options)?;
-                self.export(query, permit, &filename).await
-            }
-            _ => {
-                let message = "COPY writes only to STDOUT or to s3://…; psql's \\copy writes a file";
-                Err(Error::invalid(SqlState::NOT_ALLOWED, message))
-            }
+        match parse_copy_out(sql)? {
+            (query, CopyDestination::Client(options)) => self.send_copy(query, permit, options).await,
+            (query, CopyDestination::Objects(url)) => self.export(query, permit, &url).await,
         }
     }
 

@@ -70,6 +70,7 @@ impl Session {
         let parameters = bind.parameters.into_iter().enumerate().map(|(index, bytes)| Parameter {
             ty: prepared.parameter_type(index),
             is_foreign: prepared.declared_oids.get(index).copied().is_some_and(is_foreign),
+            is_declared_text: prepared.declares_text(index),
             binary: bind.parameter_formats.is_binary(index),
             bytes,
         });

@@ -8,6 +8,7 @@ use futures::TryStreamExt;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_sql::Parameter;
+use silt_sql::types::convert;
 use silt_sql::types::output::Printer;
 
 use super::Session;
@@ -213,10 +214,14 @@ impl Session {
         let row = self.client.watch(rows.try_next()).await?.ok_or_else(|| Error::internal("VALUES gave no row"))?;
         let mut bytes_so_far = 0;
         let arguments = rows.columns().iter().zip(row.columns()).enumerate().map(|(index, (column, value))| {
-            let printer = Printer::new(column.ty, value, &self.variables.query.time_zone)?;
+            let (ty, zone) = (prepared.parameter_type(index).unwrap_or(column.ty), &self.variables.query.time_zone);
+            // The text of a fraction is no integer, but the number is rounded to one.
+            let is_rounded = ty.arrow().is_integer() && value.data_type().is_numeric();
+            let (given, value) =
+                if is_rounded { (ty, convert::cast(value, &ty.arrow(), zone)?) } else { (column.ty, value.clone()) };
+            let printer = Printer::new(given, &value, zone)?;
             bytes_so_far += printer.size_bytes(0);
             self.client.budgets.check_row(bytes_so_far)?;
-            let ty = prepared.parameter_type(index).unwrap_or(column.ty);
             let bytes = if printer.is_null(0) {
                 None
             } else if let Some(truths) = value.as_boolean_opt() {
@@ -227,7 +232,7 @@ impl Session {
                 printer.text(0, &mut text);
                 Some(Bytes::from(text))
             };
-            Ok(Parameter { bytes, ..Parameter::unbound(Some(ty)) })
+            Ok(Parameter { bytes, is_declared_text: prepared.declares_text(index), ..Parameter::unbound(Some(ty)) })
         });
         arguments.collect()
     }

@@ -72,6 +72,10 @@ impl Prepared {
         numbers.fold(self.declared_oids.len(), usize::max)
     }
 
+    pub fn declares_text(&self, index: usize) -> bool {
+        self.declared_oids.get(index) == Some(&PgType::TEXT.oid())
+    }
+
     /// The type that the client declared for a parameter, or else the one that planning has found, if any.
     pub fn parameter_type(&self, index: usize) -> Option<PgType> {
         let declared = self.declared_oids.get(index).and_then(|&oid| PgType::from_oid(oid));

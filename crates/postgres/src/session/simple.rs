@@ -2,7 +2,9 @@
 
 use silt_core::Result;
 use silt_core::error::SqlState;
+use silt_txn::SqlWriter;
 
+use super::copy::parse_copy_out;
 use super::cursor::ExpectedResult;
 use super::diagnosis::{chars_before, with_position};
 use super::perform::StatementPosition;
@@ -54,12 +56,9 @@ impl Session {
         let is_commit = |text: &str| words::StatementWords::new(text).eat_any(&["commit", "end"]);
         for text in words::split(sql).skip_while(|text| !is_commit(text)).skip(1) {
             let parsed = match Statement::classify(text) {
-                Ok(Statement::Query(sql) | Statement::Write(sql)) => {
-                    let parse =
-                        self.server.sql_writer.check_syntax(&self.server.transactions, self.variables.query.role, &sql);
-                    self.client.watch(parse).await
-                }
-                other => other.map(drop),
+                Ok(Statement::Prepare { statement, .. }) => self.check_syntax(&statement).await,
+                Ok(statement) => self.check_syntax(&statement).await,
+                Err(error) => Err(error),
             };
             // What is only unsupported fails in its turn.
             if let Err(error) = parsed
@@ -69,5 +68,31 @@ impl Session {
             }
         }
         Ok(())
+    }
+
+    /// Parses what [`Statement::classify`] has left as text.
+    async fn check_syntax(&mut self, statement: &Statement) -> Result<()> {
+        let writer = &self.server.sql_writer;
+        let (sql, parse): (_, fn(&SqlWriter, &str) -> Result<()>) = match statement {
+            Statement::Query(sql)
+            | Statement::Write(sql)
+            | Statement::Declare { query: sql, .. }
+            | Statement::Execute { arguments: Some(sql), .. } => {
+                return self
+                    .client
+                    .watch(writer.check_syntax(&self.server.transactions, self.variables.query.role, sql))
+                    .await;
+            }
+            Statement::Command(sql) | Statement::Lock { sql, .. } => {
+                (sql, |_, sql| SqlWriter::check_command_syntax(sql))
+            }
+            Statement::CopyIn(sql) | Statement::Load(sql) => (sql, |writer, sql| writer.copy_format(sql).map(drop)),
+            Statement::CopyOut(sql) => (sql, |_, sql| parse_copy_out(sql).map(drop)),
+            _ => return Ok(()),
+        };
+        let _permit = self.client.watch(self.server.engine.admit(self.variables.query.role, sql)).await?;
+        // These parsers also check values, which PostgreSQL does only when it runs the statement.
+        parse(writer, sql)
+            .or_else(|error| if error.sql_state() == SqlState::SYNTAX_ERROR { Err(error) } else { Ok(()) })
     }
 }

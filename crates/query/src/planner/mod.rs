@@ -33,6 +33,8 @@ mod tree;
 mod typing;
 pub(crate) mod workarounds;
 
+use std::collections::HashSet;
+
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::Transformed;
 use datafusion::execution::SessionState;
@@ -122,14 +124,26 @@ pub(crate) fn query_of(statement: ast::Statement) -> Result<(Box<ast::Query>, Wa
 
 /// Plans a query up to, but not including, the optimiser.
 pub(crate) fn plan(
-    mut query: Box<ast::Query>,
+    query: Box<ast::Query>,
     parameters: &[Parameter],
     relations: &Relations<'_>,
 ) -> Result<(LogicalPlan, Vec<ResultColumn>)> {
-    stoppable(|| {
+    let plan = |mut query: Box<ast::Query>| {
         let parameters = parameters::with_one_type(&query, parameters, relations);
         parameters::bind(&mut query, &parameters, &relations.settings.time_zone)?;
-        analyse(relations.plan(query)?, relations)
+        let plan = relations.plan(query)?;
+        let foreign = parameters.iter().filter(|it| it.is_foreign).flat_map(|it| &it.bytes);
+        let foreign = HashSet::from_iter(foreign.map(|text| String::from_utf8_lossy(text).into_owned()));
+        if !foreign.is_empty() {
+            allow::check(&plan)?;
+            checks::foreign::check(&plan, foreign).map_err(from_datafusion)?;
+        }
+        analyse(plan, relations)
+    };
+    // Drivers also declare a date as text, and beside a date the cast to text is an error.
+    stoppable(|| match parameters::with_spaced_texts(&query, parameters).map(plan) {
+        Some(Ok(planned)) => Ok(planned),
+        _ => plan(query),
     })
 }
 

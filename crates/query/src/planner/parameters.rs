@@ -77,6 +77,30 @@ pub(super) fn bind(query: &mut ast::Query, parameters: &[Parameter], zone: &Time
     })
 }
 
+/// The query with a cast of each compared parameter [whose spaces count](Parameter::has_significant_spaces), if it has any.
+pub(super) fn with_spaced_texts(query: &ast::Query, parameters: &[Parameter]) -> Option<Box<ast::Query>> {
+    use BinaryOperator::*;
+    let mut query = parameters.iter().any(Parameter::has_significant_spaces).then(|| Box::new(query.clone()))?;
+    let _ = walk_expressions_mut(&mut query, |expr| {
+        let operands: Vec<&mut Expr> = match expr {
+            Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right }
+            | Expr::IsDistinctFrom(left, right)
+            | Expr::IsNotDistinctFrom(left, right) => vec![left, right],
+            Expr::Between { expr, low, high, .. } => vec![expr, low, high],
+            // The items of a longer list take the type of its subject.
+            Expr::InList { expr, list, .. } if list.len() == 1 => vec![expr, &mut list[0]],
+            _ => Vec::new(),
+        };
+        for operand in operands {
+            if index_of(operand).and_then(|at| parameters.get(at)).is_some_and(Parameter::has_significant_spaces) {
+                *operand = cast(take(operand), ast::DataType::Text);
+            }
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    Some(query)
+}
+
 /// A parameter of a type that Silt lacks takes the type of a column that it is compared with. Beside only other parameters and
 /// literals it would be compared as a text, which orders addresses otherwise than `inet` does.
 fn check_foreign(query: &mut ast::Query, parameters: &[Parameter]) -> Result<()> {
@@ -108,7 +132,7 @@ fn check_foreign(query: &mut ast::Query, parameters: &[Parameter]) -> Result<()>
         let has_foreign =
             operands.iter().any(|it| index_of(bare(it)).and_then(|at| parameters.get(at)).is_some_and(is_foreign));
         let is_refused = has_foreign && operands.iter().all(|it| literal(bare(it)).is_some());
-        let refusal = || Error::unsupported("a parameter of a type that Silt lacks can be compared only with a column");
+        let refusal = || Error::unsupported(super::checks::foreign::REFUSAL);
         flow(if is_refused { Err(refusal()) } else { Ok(()) })
     }))
 }

@@ -225,6 +225,11 @@ impl<'a> Relations<'a> {
             {
                 let widened = finish(query.clone(), merged_type);
                 if !widened.as_ref().is_err_and(is_misspelled) {
+                    if has_chars && merged_type != MergedType::OfLeftString && !is_view {
+                        let message =
+                            "this GROUP BY must have the column that the right join merges, or ON in place of USING";
+                        return Err(Error::unsupported(message));
+                    }
                     plan = widened;
                     break;
                 }

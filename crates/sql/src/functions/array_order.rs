@@ -98,12 +98,12 @@ pub(super) fn keys(arrays: &ArrayRef) -> Result<BinaryArray> {
     Ok(rows.iter().enumerate().map(|(index, row)| is_valid(index).then(|| row.data())).collect())
 }
 
-fn first(types: &[&DataType]) -> Option<DataType> {
+pub(super) fn first(types: &[&DataType]) -> Option<DataType> {
     types.first().copied().cloned()
 }
 
 /// The first argument, or null where the second has the same key.
-pub(super) fn unless_equal(call: &Call, keys: KeyMaker) -> Result<ArrayRef> {
+pub(super) fn unless_equal(call: &Call, keys: impl Fn(&ArrayRef) -> Result<BinaryArray>) -> Result<ArrayRef> {
     let (values, others) = (call.array_as(0, call.result_type())?, call.array_as(1, call.result_type())?);
     let are_equal: BooleanArray = keys(&values)?.iter().zip(&keys(&others)?).map(|(a, b)| Some(a == b)).collect();
     nullif(&values, &are_equal).map_err(|error| from_arrow(&error))

@@ -3,6 +3,7 @@
 
 use std::sync::{Arc, LazyLock};
 
+use datafusion::arrow::compute::{is_null, nullif};
 use datafusion::arrow::datatypes::{ArrowNativeTypeOp, ArrowPrimitiveType, DataType, Float32Type, Float64Type};
 use datafusion::common::Result;
 use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
@@ -10,8 +11,20 @@ use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, GroupsAccumulator, Signature, Volatility};
 use datafusion_functions_aggregate_common::aggregate::groups_accumulator::prim_op::PrimitiveGroupsAccumulator;
 
+use super::{Function, LazyUdf, Nulls};
+use crate::error::from_arrow;
+
 pub static FLOAT_MIN: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Extreme::udaf(false));
 pub static FLOAT_MAX: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Extreme::udaf(true));
+
+/// `signed_key(key, greatest)` is the greatest value of a group, unless a grouping set has left its key out.
+pub static SIGNED_KEY: LazyUdf = LazyUdf::new(|| {
+    let returns = |types: &[&DataType]| types.first().copied().cloned();
+    Function::udf("signed_key", Nulls::IfFirstArgumentIs, returns, |call| {
+        let greatest = call.array_as(1, call.result_type())?;
+        is_null(&call.array(0)?).and_then(|is_left_out| nullif(&greatest, &is_left_out)).map_err(|it| from_arrow(&it))
+    })
+});
 
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Extreme {

@@ -20,6 +20,8 @@ pub struct Parameter {
     pub ty: Option<PgType>,
     /// Whether the client declared a type that Silt lacks, such as `inet`. It is then read as if it had declared none.
     pub is_foreign: bool,
+    /// Whether the client itself declared it as `text`.
+    pub is_declared_text: bool,
     pub binary: bool,
     /// `None` is null.
     pub bytes: Option<Bytes>,
@@ -28,7 +30,12 @@ pub struct Parameter {
 impl Parameter {
     /// A parameter whose value is not known yet, for describing a statement.
     pub fn unbound(ty: Option<PgType>) -> Self {
-        Self { ty, is_foreign: false, binary: false, bytes: None }
+        Self { ty, is_foreign: false, is_declared_text: false, binary: false, bytes: None }
+    }
+
+    /// Whether it ends in spaces that count even beside a `CHAR(n)`, where those of a quoted literal do not.
+    pub fn has_significant_spaces(&self) -> bool {
+        self.is_declared_text && self.bytes.as_ref().is_some_and(|text| text.ends_with(b" "))
     }
 
     pub fn text(&self, zone: &TimeZone) -> Result<Option<Cow<'_, str>>> {

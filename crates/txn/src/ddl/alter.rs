@@ -52,6 +52,7 @@ pub(super) async fn alter_table(
         not_null: Vec::new(),
         numbered: Vec::new(),
         retyped: Vec::new(),
+        retyped_defaults: Vec::new(),
         constraints: DeclaredConstraints::new(&name),
         drops_key: false,
     };
@@ -89,6 +90,7 @@ struct AlterPlanner<'a> {
     /// The new columns that have sequences.
     numbered: Vec<String>,
     retyped: Vec<(String, ColumnType)>,
+    retyped_defaults: Vec<Alteration>,
     constraints: DeclaredConstraints,
     drops_key: bool,
 }
@@ -155,9 +157,8 @@ impl AlterPlanner<'_> {
         let table = self.altered().await?;
         let mut column = table.schema.columns[syntax::column(&table, &name)?].clone();
         // The table gets such a type only when it is rewritten, but a new default has to fit it already.
-        if let Some((_, ty)) = self.retyped.iter().find(|(retyped, _)| *retyped == name) {
-            column.ty = *ty;
-        }
+        let new_type = self.retyped.iter().find(|(retyped, _)| *retyped == name).map(|&(_, ty)| ty);
+        column.ty = new_type.unwrap_or(column.ty);
         let column = &column;
         let is_identity = column.sequence().is_some_and(|sequence| sequence.kind != SequenceKind::Serial);
         let alteration = match operation {
@@ -173,7 +174,12 @@ impl AlterPlanner<'_> {
                     Some(sequence) => sequence,
                     None => define_default(self.workspace, &table.name, column, value, self.bindings).await?,
                 };
-                Alteration::SetDefault { name, default }
+                if new_type.is_none() {
+                    Alteration::SetDefault { name, default }
+                } else {
+                    self.retyped_defaults.push(Alteration::SetDefault { name: name.clone(), default });
+                    Alteration::SetDefault { name, default: ColumnDefault::Constant(Value::Null) }
+                }
             }
             DropDefault => Alteration::SetDefault { name, default: ColumnDefault::Constant(Value::Null) },
             DropNotNull => Alteration::DropNotNull { name },
@@ -276,6 +282,7 @@ impl AlterPlanner<'_> {
             key,
             numbered: self.numbered,
             retyped: self.retyped,
+            defaults: self.retyped_defaults,
             constraints,
         });
         let ddl = Ddl::AlterTable { name, if_exists, alterations: self.alterations };

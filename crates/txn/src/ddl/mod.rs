@@ -152,6 +152,15 @@ pub(crate) async fn define_from_text(workspace: &mut Workspace, sql: &str, bindi
     }
 }
 
+/// Reads a statement as [`define_from_text`] does, but looks up none of its names.
+pub(crate) fn check_syntax(sql: &str) -> Result<()> {
+    let mut tokens = Tokens::of(sql)?;
+    if sequence::parse(&mut tokens)?.is_none() && naming::parse(&mut tokens)?.is_none() {
+        access::parser::parse(tokens, None)?;
+    }
+    Ok(())
+}
+
 /// The query whose result a statement makes into a table.
 pub(crate) fn query_in(statement: &Statement) -> Option<ast::Query> {
     match statement {

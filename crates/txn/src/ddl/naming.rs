@@ -108,13 +108,10 @@ pub(super) fn parse(tokens: &mut Tokens) -> Result<Option<NamingRequest>> {
             tokens.eat("only");
             tokens.relation()
         })?;
-        // The session answers the weaker modes itself, since they keep no writer out.
-        tokens.eat_any(&[
-            "in share mode",
-            "in share row exclusive mode",
-            "in exclusive mode",
-            "in access exclusive mode",
-        ]);
+        // The session runs the weak modes itself, since they keep no writer out.
+        let weak = ["access share", "row share", "row exclusive", "share update exclusive"];
+        let strong = ["share", "share row exclusive", "exclusive", "access exclusive"];
+        _ = weak.iter().chain(&strong).any(|mode| tokens.eat(&format!("in {mode} mode")));
         tokens.eat("nowait");
         NamingRequest::Lock(names)
     } else if tokens.eat("drop index") {

@@ -8,7 +8,7 @@
 use futures::TryStreamExt;
 use itertools::Itertools;
 use silt_core::error::SqlState;
-use silt_core::{Column, ColumnDefault, ColumnType, Constraint, Error, RelationName, Result};
+use silt_core::{Column, ColumnDefault, ColumnType, Constraint, Error, RelationName, Result, Value};
 use silt_log::{Alteration, Ddl};
 
 use super::table::check_new_key;
@@ -18,7 +18,7 @@ use crate::defaults::refill;
 use crate::table_write::TableWrite;
 use crate::values::literal::Bindings;
 use crate::values::rows::RowWriter;
-use crate::values::{assign, syntax};
+use crate::values::{assign, stored, syntax};
 use crate::workspace::Workspace;
 
 pub(super) struct Rekeying {
@@ -29,12 +29,14 @@ pub(super) struct Rekeying {
     pub numbered: Vec<String>,
     /// Columns whose values are converted to these types.
     pub retyped: Vec<(String, ColumnType)>,
+    /// The new defaults of those columns, which are set once they have their types.
+    pub defaults: Vec<Alteration>,
     /// The constraints that hold once the key is set.
     pub constraints: Vec<Constraint>,
 }
 
 pub(super) async fn rekey(workspace: &mut Workspace, rekeying: Rekeying, bindings: &Bindings) -> Result<()> {
-    let Rekeying { table: name, key, numbered, retyped, constraints } = rekeying;
+    let Rekeying { table: name, key, numbered, retyped, defaults, constraints } = rekeying;
     let old = syntax::table(&*workspace.fresh_catalog().await?, &name)?;
     let is_new_in_key = |column: &&Column| key.contains(&column.name) && !old.schema.key.contains(&column.id);
     check_new_key(&name, old.schema.columns.iter().filter(is_new_in_key))?;
@@ -58,10 +60,17 @@ pub(super) async fn rekey(workspace: &mut Workspace, rekeying: Rekeying, binding
             let keeps_spaces = column.ty == column.ty.item() && *to == ColumnType::BPCHAR;
             let from = if keeps_spaces { ColumnType::Text } else { column.ty };
             let value = bindings.assign(column.ty, value.as_datum(), from)?;
-            let default = ColumnDefault::Constant(bindings.assign(from, value.as_datum(), *to)?);
+            let converted = bindings.assign(from, value.as_datum(), *to)?;
+            let default = match &value {
+                Value::Bytes(text) if from == from.item() && text.ends_with(b" ") => {
+                    stored::spaced_default(text, column.ty)?
+                }
+                _ => ColumnDefault::Constant(converted),
+            };
             alterations.push(Alteration::SetDefault { name: name.clone(), default });
         }
     }
+    alterations.extend(defaults);
     alterations.extend(constraints.into_iter().map(Alteration::AddConstraint));
     // A view may use a retyped column, or rely on the key to select a column that it does not group by.
     let alter = Ddl::AlterTable { name: name.clone(), if_exists: false, alterations };

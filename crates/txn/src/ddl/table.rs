@@ -141,7 +141,14 @@ pub(super) async fn define_default(
     if let Some(value) = bindings.literal(expr, column.ty).map_err(located)?.filter(|_| !has(literal::is_now))
         && !depends_on_conversion(expr, &value, column.ty, bindings)
     {
-        return Ok(ColumnDefault::Constant(value));
+        return match bindings.literal(expr, ColumnType::BPCHAR) {
+            // The value has lost these spaces, but they come back if the column is retyped.
+            Ok(Some(Value::Bytes(text))) if is_padded(column.ty) && text.ends_with(b" ") => {
+                let is_typed = matches!(expr, Expr::Cast { .. } | Expr::TypedString(_));
+                if is_typed { stored::default(expr.clone()) } else { stored::spaced_default(&text, column.ty) }
+            }
+            _ => Ok(ColumnDefault::Constant(value)),
+        };
     }
     let mut query = syntax::select(vec![expr.clone()], vec![], None);
     super::instants::add_offsets(workspace, &mut query, bindings).await.map_err(located)?;
@@ -154,6 +161,10 @@ pub(super) async fn define_default(
     let column = Column { default: stored::default(expr)?, ..column.clone() };
     draw_defaults(workspace, &column, 1, bindings).await.map_err(located)?;
     Ok(column.default)
+}
+
+fn is_padded(ty: ColumnType) -> bool {
+    matches!(ty, ColumnType::Char { .. }) && ty != ColumnType::BPCHAR
 }
 
 /// Whether a literal could give another value than this in another time zone, or once its column has been widened. It must

@@ -122,7 +122,7 @@ pub(super) fn places(
             places.queries.push((**query).clone());
         }
     }
-    if let OnConflict::Update(request) = OnConflict::read(&target.table, insert, with)? {
+    if let OnConflict::Update(request) = OnConflict::read(&target.table, insert, with, false)? {
         request.add_places(&mut places)?;
         places.substitutes.push(on_conflict::no_proposed_rows(&target.table)?);
     }
@@ -136,7 +136,7 @@ pub(super) async fn insert(
     bindings: &Bindings,
 ) -> Result<Done> {
     let target = InsertTarget::read(&*workspace.fresh_catalog().await?, insert, with, bindings)?;
-    let on_conflict = OnConflict::read(&target.table, insert, with)?;
+    let mut on_conflict = OnConflict::read(&target.table, insert, with, false)?;
     workspace.authorize(&target.table, privileges_for(insert)).await?;
     let mut write = TableWrite::new(&target.table, None);
     let resources = workspace.resources().clone();
@@ -200,6 +200,10 @@ pub(super) async fn insert(
     workspace.keep(&mut write, writer.take_batch()).await?;
     if insert.on.is_none() {
         generated_keys::require_new(workspace, &mut writer, &mut write).await?;
+    }
+    // The stored key may have the other zero.
+    if writer.has_zero_in_key {
+        on_conflict = OnConflict::read(&target.table, insert, with, true)?;
     }
     let is_blind = !matches!(on_conflict, OnConflict::Nothing | OnConflict::Update(_));
     let write = apply_on_conflict(workspace, on_conflict, write, missing, bindings).await?;

@@ -212,6 +212,11 @@ impl SqlWriter {
         self.cache.statement(sql, &manager.0.host.cores).await.map(drop)
     }
 
+    /// Fails if a statement for [`Self::execute_command`] cannot be parsed.
+    pub fn check_command_syntax(sql: &str) -> Result<()> {
+        ddl::check_syntax(sql)
+    }
+
     /// Whether a `COPY` is binary, and how many columns it names. Its table need not exist.
     pub fn copy_format(&self, sql: &str) -> Result<(bool, usize)> {
         Ok(self.cache.copy(sql)?.outline())

@@ -45,8 +45,9 @@ pub(super) enum OnConflict<'a> {
 }
 
 impl<'a> OnConflict<'a> {
-    /// `with` stands before the `INSERT`. One inside it belongs to its source alone.
-    pub fn read(table: &Arc<Table>, insert: &'a Insert, with: Option<&'a With>) -> Result<Self> {
+    /// `with` stands before the `INSERT`. One inside it belongs to its source alone. `keeps_key` asks for an update that
+    /// reads the stored key, where a blind write would put the proposed one in its place.
+    pub fn read(table: &Arc<Table>, insert: &'a Insert, with: Option<&'a With>, keeps_key: bool) -> Result<Self> {
         let clause = match &insert.on {
             None => return Ok(Self::Replace),
             Some(OnInsert::OnConflict(clause)) => clause,
@@ -64,10 +65,11 @@ impl<'a> OnConflict<'a> {
             _ => false,
         };
         let mut assignments = syntax::assignments(table, &update.assignments)?;
+        let keeps_key = keeps_key && !assignments.iter().any(|&(index, _)| is_key(index));
         assignments.retain(|pair| !(is_key(pair.0) && is_copy(pair)));
         syntax::refuse(assignments.iter().any(|&(index, _)| is_key(index)), "changing the key in ON CONFLICT")?;
 
-        if update.selection.is_none() && assignments.iter().all(is_copy) {
+        if update.selection.is_none() && assignments.iter().all(is_copy) && !keeps_key {
             let named = partial_update::named_columns(schema, |index| {
                 assignments.iter().any(|&(assigned, _)| assigned == index)
             });

@@ -37,6 +37,8 @@ pub(crate) struct RowWriter {
     generated_keys: Option<KeySelection>,
     /// The columns that round seconds, each with its decimal places.
     rounded: Vec<(usize, u8)>,
+    /// Whether some row's key has had a float that is `0` or `-0`.
+    pub has_zero_in_key: bool,
     /// The `BPCHAR`s of the key. They lose their padding, since two values that are equal must be one key.
     trimmed: Vec<usize>,
 
@@ -160,6 +162,7 @@ impl RowWriter {
             zone: zone.clone(),
             trimmed: key.iter().copied().filter(|&index| schema.columns[index].ty == ColumnType::BPCHAR).collect(),
             key,
+            has_zero_in_key: false,
             version: schema.version_column.and_then(|id| schema.index_of(id)),
             left_out_identity: (schema.key.iter().chain(&schema.version_column))
                 .filter_map(|&id| schema.index_of(id))
@@ -320,6 +323,7 @@ impl RowWriter {
             let rounded = rounded.map_err(|error| self.at(Some(column), error))?;
             self.current.set(column, rounded.as_datum());
         }
+        self.has_zero_in_key |= self.key.iter().any(|&column| matches!(self.current.get(column), Datum::Float(0.0)));
         for &column in &self.trimmed {
             if let RowValue::Bytes { start, end } = &mut self.current.values[column] {
                 *end = *start + input::unpadded(&self.current.bytes[*start..*end]).len();

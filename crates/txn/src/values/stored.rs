@@ -11,7 +11,7 @@ use datafusion::sql::sqlparser::ast::{self, Expr, SelectItem, SetExpr, Statement
 use silt_core::catalog::View;
 use silt_core::error::SqlState;
 use silt_core::names::WrittenName;
-use silt_core::{ColumnDefault, Error, RelationName, Result};
+use silt_core::{ColumnDefault, ColumnType, Error, RelationName, Result};
 use silt_sql::print::print;
 use silt_sql::types::declared::MAX_VARCHAR;
 use silt_sql::walk::{walk, walk_expressions_mut};
@@ -29,6 +29,17 @@ pub(crate) fn default(expr: Expr) -> Result<ColumnDefault> {
         return Err(Error::invalid(SqlState::INVALID_PARAMETER, "a cast in the default has a bad length or precision"));
     }
     print(expr, expression_in).map(ColumnDefault::Expression)
+}
+
+/// A default that ends in spaces, which keeps the kind of string that it was written for. That decides whether a column of
+/// another type gets the spaces.
+pub(crate) fn spaced_default(text: &[u8], written_for: ColumnType) -> Result<ColumnDefault> {
+    let mut cast =
+        expression_in(if matches!(written_for, ColumnType::Char { .. }) { "''::bpchar" } else { "''::text" })?;
+    if let Expr::Cast { expr, .. } = &mut cast {
+        **expr = Expr::value(ast::Value::SingleQuotedString(String::from_utf8_lossy(text).into_owned()));
+    }
+    default(cast)
 }
 
 /// Parses the text of a [`ColumnDefault::Expression`]. A default is computed with the names and the rights of whoever

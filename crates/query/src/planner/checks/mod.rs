@@ -2,6 +2,7 @@
 
 pub(crate) mod allow;
 pub(crate) mod constants;
+pub(crate) mod foreign;
 pub(crate) mod growth;
 pub(crate) mod listed;
 pub(crate) mod zone_use;

@@ -18,7 +18,8 @@ use silt_sql::functions::records::RECORD;
 use silt_sql::walk::{walk_expressions, walk_expressions_mut};
 
 use crate::planner::tree::syntax::{
-    arguments, call, case_when, derived, last_name, literal, narrow, quoted, select_from, string, string_in, take,
+    arguments, call, case_when, derived, last_name, literal, name_of, narrow, quoted, select_from, string, string_in,
+    take,
 };
 
 pub(crate) fn respell(function: &mut Function) -> Option<Expr> {
@@ -32,8 +33,11 @@ pub(crate) fn respell(function: &mut Function) -> Option<Expr> {
         _ => return None,
     };
     let (name, filter) = (last_name(&function.name), function.filter.clone().map(|filter| *filter));
+    if is_distinct && name == "array_agg" {
+        super::whole_rows::spell_tables_in(function);
+    }
     let sorted = |value: &Expr, filter| sorted_array(value, is_distinct, filter, order.as_ref());
-    let is_by = |value: &Expr| is_distinct && order.as_ref().is_none_or(|key| key.expr == *value);
+    let is_by = |value: &Expr| is_distinct && order.as_ref().is_none_or(|key| are_alike(&key.expr, value));
     Some(match (&*name, &arguments(function).collect::<Vec<_>>()[..]) {
         ("array_agg", [value]) if is_by(value) => sorted(value, filter),
         ("string_agg", [value, separator]) if is_by(value) => {
@@ -48,6 +52,29 @@ pub(crate) fn respell(function: &mut Function) -> Option<Expr> {
         }
         _ => return None,
     })
+}
+
+/// Whether two expressions differ only in parentheses, in how their names are quoted, and in tables that one leaves out.
+fn are_alike(a: &Expr, b: &Expr) -> bool {
+    let [(a, a_tables), (b, b_tables)] = [a, b].map(|expr| {
+        let (mut bare, mut tables) = (expr.clone(), Vec::new());
+        let _ = walk_expressions_mut(&mut bare, |part| {
+            let names = match part {
+                Expr::Identifier(name) => std::slice::from_ref(name),
+                Expr::CompoundIdentifier(names) => &names[..],
+                _ => &[],
+            };
+            if let [before @ .., name] = names {
+                tables.push(before.last().map(name_of));
+                *part = Expr::Identifier(quoted(name_of(name)));
+            } else if let Expr::Nested(inner) = part {
+                *part = take(inner);
+            }
+            ControlFlow::<()>::Continue(())
+        });
+        (bare, tables)
+    });
+    a == b && a_tables.iter().zip(&b_tables).all(|(a, b)| a.is_none() || b.is_none() || a == b)
 }
 
 /// A number in an aggregate's `ORDER BY` is a constant, which sorts nothing. DataFusion would take it for the position of a table's column.

@@ -19,9 +19,9 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
-    Distinct, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr,
-    OrderByKind, Query, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, TableAlias, TableFactor,
-    TableWithJoins, Value, Visitor, VisitorMut,
+    DataType, Distinct, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments,
+    GroupByExpr, OrderByKind, Query, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, TableAlias,
+    TableFactor, TableWithJoins, Value, Visitor, VisitorMut,
 };
 use itertools::Itertools;
 use silt_core::{Error, HIDDEN_KEY, Result};
@@ -34,7 +34,7 @@ use crate::planner::tree::columns::{NameLookup, Visible, VisibleColumns, columns
 use crate::planner::tree::names;
 use crate::planner::tree::scopes::Scopes;
 use crate::planner::tree::syntax::{
-    arguments, call, flow, last_name, name_of, outcome, quoted, select_from, string, string_in, take,
+    arguments, call, cast, flow, is_volatile, last_name, name_of, outcome, quoted, select_from, string, string_in, take,
 };
 
 const ROW_COLUMN: &str = "whole row";
@@ -268,6 +268,20 @@ impl References<'_, '_> {
     fn replace_with_json(&mut self, argument: &mut Expr) -> bool {
         const COLLECTORS: [&str; 4] = ["array_agg", "array_sort", "rectangular", "named_cast"];
         spell_table_arguments(argument);
+        // Distinct rows are told apart and sorted as rows, and not by the texts of their JSON.
+        if let Some(json) =
+            collected_if_distinct(argument).filter(|it| !is_volatile(it) && !matches!(it, Expr::Array(_)))
+        {
+            let row = json.clone();
+            if !self.replace_with_json(json) {
+                return false;
+            }
+            *json = call("record", [row, cast(take(json), DataType::Text)]);
+            let sort = first_argument(argument, "named_cast").map(take);
+            let Some(Expr::Function(mut sort)) = sort else { unreachable!("it was matched above") };
+            *argument = call("json_of_distinct_rows", arguments(&mut sort).map(take).chain([string("DISTINCT")]));
+            return true;
+        }
         match argument {
             _ if self.scalar_named_by(argument).is_some() => false,
             _ if self.table_named_by(argument).is_some() => {
@@ -337,9 +351,27 @@ impl References<'_, '_> {
     }
 }
 
+/// The `x` of what `collectors.rs` has made of `array_agg(DISTINCT x)`.
+fn collected_if_distinct(expr: &mut Expr) -> Option<&mut Expr> {
+    first_argument(first_argument(first_argument(expr, "named_cast")?, "array_sort")?, "array_agg")
+}
+
+fn first_argument<'a>(expr: &'a mut Expr, function: &str) -> Option<&'a mut Expr> {
+    match expr {
+        Expr::Function(call) if last_name(&call.name) == function => arguments(call).next(),
+        _ => None,
+    }
+}
+
 /// The parser has another form for `t.*` as an argument. This gives it the usual one.
 fn spell_table_arguments(expr: &mut Expr) {
-    let Expr::Function(Function { args: FunctionArguments::List(list), .. }) = expr else { return };
+    if let Expr::Function(function) = expr {
+        spell_tables_in(function);
+    }
+}
+
+pub(super) fn spell_tables_in(function: &mut Function) {
+    let FunctionArguments::List(list) = &mut function.args else { return };
     for argument in &mut list.args {
         if let FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(table)) = argument {
             let wildcard = Expr::QualifiedWildcard(table.clone(), AttachedToken::empty());

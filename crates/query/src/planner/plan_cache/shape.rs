@@ -130,6 +130,9 @@ impl QueryShape {
                     if may_be_open_time(parameter) && !open_times.insert(name) {
                         return None;
                     }
+                    if parameter.has_significant_spaces() {
+                        return None;
+                    }
                     let text = parameter.text(zone).ok()??.into_owned();
                     (ValueSpelling::of_parameter(parameter.ty, &text)?, text, lead)
                 }

@@ -11,7 +11,7 @@ use std::any::TypeId;
 use std::cell::Cell;
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{Expr, Statement, UnaryOperator, Visitor};
+use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, Statement, UnaryOperator, Visitor};
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
@@ -19,7 +19,7 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use silt_sql::walk::walk;
 
 use super::rare_clauses::hidden_subqueries;
-use super::syntax::cast;
+use super::syntax::{MAX_COPIED_BYTES, binary, cast};
 use super::writes::parse_merge;
 
 const POSTGRES: PostgreSqlDialect = PostgreSqlDialect {};
@@ -165,6 +165,28 @@ fn list_after_in(parser: &mut Parser, left: &Expr) -> Option<Result<Expr, Parser
     })
 }
 
+/// The parser lacks `BETWEEN SYMMETRIC`. As in PostgreSQL, it is two tests, with the bounds in either order.
+fn symmetric_range(parser: &mut Parser, value: &Expr) -> Option<Result<Expr, ParserError>> {
+    use Keyword::{AND, BETWEEN, NOT, SYMMETRIC};
+    let negated = parser.parse_keywords(&[NOT, BETWEEN, SYMMETRIC]);
+    (negated || parser.parse_keywords(&[BETWEEN, SYMMETRIC])).then(|| {
+        let precedence = POSTGRES.prec_value(Precedence::Between);
+        let a = parser.parse_subexpr(precedence)?;
+        parser.expect_keyword_is(AND)?;
+        let b = parser.parse_subexpr(precedence)?;
+        let [one, other] = [(&a, &b), (&b, &a)].map(|(low, high)| Expr::Between {
+            expr: value.clone().into(),
+            negated,
+            low: low.clone().into(),
+            high: high.clone().into(),
+        });
+        if one.to_string().len() > MAX_COPIED_BYTES {
+            return Err(ParserError::RecursionLimitExceeded);
+        }
+        Ok(Expr::Nested(binary(one, if negated { BinaryOperator::And } else { BinaryOperator::Or }, other).into()))
+    })
+}
+
 /// The test that `ISNULL` or `NOTNULL` stands for. The parser would take either for an alias.
 pub(super) fn null_test(token: &Token) -> Option<fn(Box<Expr>) -> Expr> {
     match token {
@@ -235,6 +257,11 @@ impl Dialect for Grammar {
         }
         if let Some(list) = list_after_in(parser, left) {
             return Some(list);
+        }
+        if self.origin == Origin::Client
+            && let Some(range) = symmetric_range(parser, left)
+        {
+            return Some(range);
         }
         let is_distinct = parser.parse_keywords(&[IS, DISTINCT, FROM]);
         (is_distinct || parser.parse_keywords(&[IS, NOT, DISTINCT, FROM])).then(|| {

@@ -8,6 +8,7 @@
 //! | `THEN DO NOTHING` in a `MERGE` | an `UPDATE` with no assignments |
 //! | `THEN INSERT DEFAULT VALUES` | one row with no values |
 //! | `ALTER COLUMN c RESTART WITH 5` | `ADD GENERATED AS IDENTITY (START WITH 5)`, with neither `ALWAYS` nor `BY DEFAULT` |
+//! | `ON CONFLICT (k) WHERE …` | no condition, since a primary key satisfies any |
 //! | a join as the source of a `MERGE` | the join in parentheses |
 
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
@@ -75,6 +76,7 @@ pub(super) fn respell(tokens: &mut Vec<TokenWithSpan>) {
     if is_word(first, "insert") || is_word(first, "with") {
         overriding_as_hint(tokens);
         unwrap_inserted_rows(tokens);
+        drop_index_condition(tokens);
     } else if is_word(first, "create") || is_word(first, "alter") {
         sort_identity_options(tokens);
         restart_as_identity(tokens);
@@ -101,6 +103,23 @@ fn overriding_as_hint(tokens: &mut Vec<TokenWithSpan>) {
     let hint = Token::Whitespace(Whitespace::MultiLineComment(format!("{OVERRIDING}+{whose}")));
     tokens.drain(start..=end);
     tokens.insert(verb + 1, TokenWithSpan::wrap(hint));
+}
+
+/// The condition after `ON CONFLICT (k)` only lets a partial index be chosen, and is never computed.
+fn drop_index_condition(tokens: &mut Vec<TokenWithSpan>) {
+    let mut depth = 0;
+    let outermost = solid(tokens).filter(|(_, token)| {
+        depth += i32::from(token.token == Token::LParen) - i32::from(token.token == Token::RParen);
+        depth == 0
+    });
+    let mut words = outermost.tuple_windows().skip_while(|((_, on), (_, conflict), (_, target), (_, next))| {
+        !(is_word(on, "on") && is_word(conflict, "conflict") && target.token == Token::RParen && is_word(next, "where"))
+    });
+    let Some((.., (start, _))) = words.next() else { return };
+    let action = words.skip(1).find(|(.., (_, word))| is_word(word, "do"));
+    if let Some((.., (end, _))) = action {
+        tokens.drain(start..end);
+    }
 }
 
 /// The parser would take the parentheses of `INSERT INTO t (VALUES …)` for a list of columns. They are dropped if they hold the

@@ -12,9 +12,11 @@ use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{Aggregate, Distinct, Expr, ExprSchemable, LogicalPlan, Projection, lit, when};
 use silt_sql::functions::array_order::{ARRAY_KEY, WITH_ONE_ZERO, has_floats};
+use silt_sql::functions::extremes::{FLOAT_MAX, SIGNED_KEY};
 use silt_sql::functions::intervals::{INTERVAL_KEY, has_interval};
-use silt_sql::functions::json::order::{JSONB_KEY, JSONB_ROW_KEY};
+use silt_sql::functions::json::order::JSONB_KEY;
 
+use super::jsonb_rows;
 use super::nominal::Nominal;
 use super::padding::{self, BPCHAR};
 use super::system_types::listed_call;
@@ -28,7 +30,7 @@ pub(super) fn use_key(value: &mut Expr) {
 pub(super) fn has_key(nominal: Option<Nominal>, ty: &DataType) -> bool {
     // A row of `json_each` is marked with the type of its JSON field, but it is not JSON itself.
     match (nominal, ty) {
-        (Some(Nominal::RowWithJsonb { .. }), DataType::Struct(_)) => true,
+        (Some(Nominal::RowWithJsonb { .. }), DataType::Struct(_) | DataType::List(_)) => true,
         (_, DataType::Struct(_)) => false,
         _ => nominal == Some(Nominal::Jsonb),
     }
@@ -38,14 +40,12 @@ pub(super) fn has_key(nominal: Option<Nominal>, ty: &DataType) -> bool {
 pub(super) fn use_any_key(value: &mut Expr, nominal: Option<Nominal>, schema: &DFSchema) {
     match nominal {
         Some(Nominal::Jsonb) if !is_row(value, schema) => use_key(value),
-        Some(Nominal::RowWithJsonb { fields }) if is_row(value, schema) => use_row_key(value, fields),
+        Some(Nominal::RowWithJsonb { .. }) if jsonb_rows::holds_rows(value, schema) => {
+            jsonb_rows::use_key(value, nominal)
+        }
         Some(BPCHAR) => padding::use_key(value, value.get_type(schema).is_ok_and(|ty| ty.is_list())),
         _ => {}
     }
-}
-
-fn use_row_key(row: &mut Expr, fields: i128) {
-    *row = JSONB_ROW_KEY.call(vec![std::mem::take(row).unalias(), lit(ScalarValue::Decimal128(Some(fields), 38, 0))]);
 }
 
 /// The keys of a plan's first column.
@@ -58,7 +58,7 @@ pub(super) fn keys_of_rows(rows: Arc<LogicalPlan>, use_key: impl Fn(&mut Expr, &
 /// Changes a call that sorts an array, or that says that a sorted one is to be distinct, if the elements have keys. `first` is
 /// the type of its first argument. Returns whether it was such a call.
 pub(super) fn sort_by_keys(expr: &mut Expr, first: Option<Nominal>, schema: &DFSchema) -> bool {
-    let Expr::ScalarFunction(call) = expr else { return false };
+    let (Expr::ScalarFunction(call), false) = (&mut *expr, jsonb_rows::is_row(first)) else { return false };
     let has_intervals = |array: &Expr| array.get_type(schema).is_ok_and(|ty| has_interval(&ty));
     let is_nested =
         |array: &Expr| matches!(array.get_type(schema), Ok(DataType::List(item)) if item.data_type().is_nested());
@@ -108,7 +108,7 @@ pub(super) fn group_by_nominal_keys(node: LogicalPlan, types: &[Option<Nominal>]
         "JSONB",
         |index, ty| has_key(types[index], ty) || (types[index] == Some(BPCHAR) && !is_trimmed),
         |index, value| match types[index] {
-            Some(Nominal::RowWithJsonb { fields }) => use_row_key(value, fields),
+            ty @ Some(Nominal::RowWithJsonb { .. }) => jsonb_rows::use_key(value, ty),
             Some(BPCHAR) => padding::use_key(value, node.schema().field(index).data_type().is_list()),
             _ => use_key(value),
         },
@@ -135,23 +135,65 @@ fn with_padded_keys(node: LogicalPlan, types: &[Option<Nominal>]) -> Result<Logi
     if calls.len() == totals.aggr_expr.len() {
         return Ok(node);
     }
-    // The number of the set comes after the keys. Nothing above reads it, and DataFusion drops it where `grouping` is called.
-    let set_number = columns.len() - totals.aggr_expr.len() - 1;
-    columns[set_number] =
-        lit(ScalarValue::new_zero(schema.field(set_number).data_type())?).alias(Aggregate::INTERNAL_GROUPING_ID);
-    let groups = Aggregate::try_new(Arc::clone(&totals.input), totals.group_expr.clone(), calls)?;
+    regrouped(&totals.input, totals.group_expr.clone(), calls, totals.aggr_expr.len(), columns)
+}
+
+/// A grouping that has gained calls after its first `own_calls`, and shows these columns in place of those that it had.
+fn regrouped(
+    input: &Arc<LogicalPlan>,
+    keys: Vec<Expr>,
+    calls: Vec<Expr>,
+    own_calls: usize,
+    mut columns: Vec<Expr>,
+) -> Result<LogicalPlan> {
+    let groups = Aggregate::try_new(Arc::clone(input), keys, calls)?;
+    if matches!(groups.group_expr[..], [Expr::GroupingSet(_)]) {
+        // The number of the set comes after the keys. Nothing above reads it, and DataFusion drops it where `grouping` is called.
+        let set_number = columns.len() - own_calls - 1;
+        let zero = ScalarValue::new_zero(groups.schema.field(set_number).data_type())?;
+        columns[set_number] = lit(zero).alias(Aggregate::INTERNAL_GROUPING_ID);
+    }
     Projection::try_new(columns, Arc::new(LogicalPlan::Aggregate(groups))).map(LogicalPlan::Projection)
 }
 
+/// The same node, if it groups by intervals or floats, in a form that tells them apart and shows them as PostgreSQL does.
+pub(super) fn with_exact_groups(node: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+    let Some(signed) = with_signs_of_zeros(node)? else { return group_by_lengths(node) };
+    let regroup = |groups| Ok(Transformed::yes(group_by_lengths(&groups)?.unwrap_or(groups)));
+    Ok(Some(signed.map_children(regroup)?.data))
+}
+
+/// DataFusion shows the key of a group of zeros as 0. This shows the greatest of them, which is -0 if they all are.
+fn with_signs_of_zeros(node: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+    let schema = node.schema();
+    let columns = || Vec::from_iter(schema.columns().into_iter().map(Expr::Column));
+    let (input, keys, mut calls) = match node {
+        _ if !schema.fields().iter().any(|field| field.data_type().is_floating()) => return Ok(None),
+        LogicalPlan::Distinct(Distinct::All(input)) => (input, columns(), Vec::new()),
+        LogicalPlan::Aggregate(totals) => (&totals.input, totals.group_expr.clone(), totals.aggr_expr.clone()),
+        _ => return Ok(None),
+    };
+    let (mut columns, own_calls) = (columns(), calls.len());
+    for (index, key) in grouping_set_to_exprlist(&keys)?.into_iter().enumerate() {
+        let (name, (table, field)) = (format!("__signed zero {index}"), schema.qualified_field(index));
+        if field.data_type().is_floating() && !key.is_volatile() {
+            calls.push(FLOAT_MAX.call(vec![key.clone().unalias()]).alias(&name));
+            let shown = SIGNED_KEY.call(vec![columns[index].clone(), Expr::Column(Column::new_unqualified(name))]);
+            columns[index] = shown.alias_qualified(table.cloned(), field.name());
+        }
+    }
+    (calls.len() > own_calls).then(|| regrouped(input, keys, calls, own_calls, columns)).transpose()
+}
+
 /// The same node, grouped by the keys of intervals, and of arrays and rows of floats. Returns `None` unless it groups by some.
-pub(super) fn group_by_lengths(node: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+fn group_by_lengths(node: &LogicalPlan) -> Result<Option<LogicalPlan>> {
     let use_key = |index, value: &mut Expr| {
         let key = if has_floats(node.schema().field(index).data_type()) { &ARRAY_KEY } else { &INTERVAL_KEY };
         *value = key.call(vec![std::mem::take(value).unalias()]);
     };
     let is_of_floats = node.schema().fields().iter().all(|field| !has_interval(field.data_type()));
     let has_float_arrays = node.schema().fields().iter().any(|field| has_floats(field.data_type()));
-    // These cannot show a value beside its key. So an array shows 0 for -0, as a lone float does in any group.
+    // These cannot show a value beside its key. So an array shows 0 for -0.
     match node {
         LogicalPlan::Aggregate(totals)
             if has_float_arrays && let [sets @ Expr::GroupingSet(_)] = &totals.group_expr[..] =>

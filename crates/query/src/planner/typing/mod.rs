@@ -3,7 +3,9 @@
 pub(crate) mod calls;
 mod formulas;
 pub(crate) mod instants;
+mod json_rules;
 mod json_sides;
+mod jsonb_rows;
 mod keys;
 pub(crate) mod limits;
 pub(crate) mod nominal;

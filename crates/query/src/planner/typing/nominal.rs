@@ -5,6 +5,9 @@ use silt_sql::types::BaseType;
 
 use crate::system::SystemType;
 
+/// `None` if the Arrow type says everything.
+pub(crate) type TextType = Option<Nominal>;
+
 /// A type that Arrow cannot tell from another.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Nominal {
@@ -15,16 +18,16 @@ pub(crate) enum Nominal {
     Char {
         max_chars: Option<u32>,
     },
-    /// A `BPCHAR` in the form in which `min` and `max` can compare it. It is a `BPCHAR` again wherever its column is read.
+    /// A `BPCHAR` in the form in which `min`, `max` and a recursive `UNION` can compare it. It is a `BPCHAR` again wherever its column is read.
     RankedChar,
     /// A row value that has no `JSONB`, and whose fields of `CHAR(n)` are trimmed until it is printed. `layout` is the number
-    /// under which the walk has noted their lengths.
+    /// under which the walk has noted their lengths, and which fields are `JSON`.
     RowWithChars {
         layout: usize,
     },
     Json,
     Jsonb,
-    /// A row value. It has a bit for each field, which is set for those of `JSONB`.
+    /// A row value, with [a bit for each field](super::jsonb_rows) that is `JSONB`.
     RowWithJsonb {
         fields: i128,
     },
@@ -70,20 +73,6 @@ impl Nominal {
             Self::Numeric { precision, scale } => actual == BaseType::Column(ColumnType::Numeric { precision, scale }),
             other => other.system().is_none(),
         }
-    }
-
-    /// The type of a row that has fields of these types. Only its first 126 fields count.
-    pub(super) fn of_row(fields: &[Option<Self>]) -> Option<Self> {
-        let fields =
-            (0..126).zip(fields).filter(|(_, ty)| **ty == Some(Self::Jsonb)).map(|(index, _)| 1 << index).sum();
-        (fields != 0).then_some(Self::RowWithJsonb { fields })
-    }
-
-    /// The type of the field of a row that has this name, such as `f1`.
-    pub(super) fn of_field(self, name: &str) -> Option<Self> {
-        let Self::RowWithJsonb { fields, .. } = self else { return None };
-        let index = name.strip_prefix('f')?.parse::<u32>().ok()?.checked_sub(1)?;
-        (fields.checked_shr(index)? & 1 == 1).then_some(Self::Jsonb)
     }
 
     pub(super) fn system(self) -> Option<SystemType> {

@@ -232,7 +232,7 @@ pub(crate) fn align_all(plan: LogicalPlan, unnester: Unnester) -> Result<Logical
         })?;
         let aligned = aligned.map_data(grouping::match_arguments_to_keys)?;
         let aligned = if is_stale { aligned.map_data(LogicalPlan::recompute_schema)? } else { aligned };
-        if let Some(grouped) = keys::group_by_lengths(&aligned.data)? {
+        if let Some(grouped) = keys::with_exact_groups(&aligned.data)? {
             is_stale = true;
             return Ok(Transformed::yes(grouped));
         }

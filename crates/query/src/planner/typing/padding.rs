@@ -12,7 +12,7 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, DFSchemaRef, NullEquality, Result, ScalarValue};
 use datafusion::logical_expr::Operator::{self, *};
@@ -74,6 +74,8 @@ enum Respacing {
     None,
     Trim,
     Pad(u32),
+    /// To the form of [`Nominal::RankedChar`].
+    Rank,
 }
 
 /// Pads and trims an expression's operands, and returns its type if that is a `CHAR(n)` or a `VARCHAR`. `types` are those of
@@ -237,31 +239,38 @@ fn passes_row_on(expr: &Expr, index: usize) -> bool {
     }
 }
 
-/// For each kind of [row](Nominal::RowWithChars), the length of each field, which is 0 unless it is a `CHAR(n)`.
+/// For each kind of [row](Nominal::RowWithChars), the types of those of its fields that are `CHAR(n)` or `JSON`.
 #[derive(Default)]
-pub(super) struct RowLayouts(Vec<Vec<i32>>);
+pub(super) struct RowLayouts(Vec<Vec<Option<Nominal>>>);
 
 impl RowLayouts {
-    /// The type of a row whose fields have these types, if some are to be padded.
+    /// The type of a row whose fields have these types, if it has any such field.
     pub(super) fn type_of(&mut self, fields: &[Option<Nominal>]) -> Option<Nominal> {
-        let length = |field: &Option<Nominal>| match field {
-            Some(Nominal::Char { max_chars: Some(length) }) => *length as i32,
-            _ => 0,
-        };
-        fields.iter().any(|field| length(field) > 0).then(|| {
-            let lengths = Vec::from_iter(fields.iter().map(length));
-            let layout = self.0.iter().position(|known| *known == lengths).unwrap_or_else(|| {
-                self.0.push(lengths);
+        let is_noted = |ty: &Nominal| matches!(ty, Nominal::Char { max_chars: Some(_) } | Nominal::Json);
+        let fields = Vec::from_iter(fields.iter().map(|field| field.filter(is_noted)));
+        fields.iter().any(Option::is_some).then(|| {
+            let layout = self.0.iter().position(|known| *known == fields).unwrap_or_else(|| {
+                self.0.push(fields);
                 self.0.len() - 1
             });
             Nominal::RowWithChars { layout }
         })
     }
 
+    /// The type of a row's field that has this name, such as `f1`, if its layout has one.
+    pub(super) fn of_field(&self, row: Option<Nominal>, name: &str) -> Option<Nominal> {
+        let Nominal::RowWithChars { layout } = row? else { return None };
+        *self.0[layout].get(name.strip_prefix('f')?.parse::<usize>().ok()?.checked_sub(1)?)?
+    }
+
     /// A value as it is printed.
     pub(super) fn padded(&self, value: Expr, ty: Option<Nominal>) -> Expr {
         let Some(Nominal::RowWithChars { layout }) = ty else { return value };
-        bpchar::PADDED_FIELDS.call(std::iter::once(value).chain(self.0[layout].iter().copied().map(lit)).collect())
+        let length = |field: &Option<Nominal>| match field {
+            Some(Nominal::Char { max_chars: Some(length) }) => lit(*length as i32),
+            _ => lit(0),
+        };
+        bpchar::PADDED_FIELDS.call(std::iter::once(value).chain(self.0[layout].iter().map(length)).collect())
     }
 }
 
@@ -393,12 +402,25 @@ pub(super) fn apply_to_sides(node: &mut LogicalPlan, sides: &[(DFSchemaRef, Vec<
             let is_compared = are_compared && is_char(common);
             // The keys of a join have been trimmed already, so its left side can keep its padding.
             let is_key = is_compared && !is_recursive && own.ty == Some(BPCHAR);
-            if !is_key {
+            if is_compared && is_recursive && common == Some(BPCHAR) && !own.is_array && sides[0].1[index] == common {
+                own.converted_to(common).apply_to_column(plan, index)?;
+                Respacing::Rank.apply_to_column(plan, index)?;
+            } else if !is_key {
                 if is_compared { own.trimmed() } else { own.converted_to(common) }.apply_to_column(plan, index)?;
             }
         }
     }
     Ok(())
+}
+
+/// The types of a recursive query's columns, given those of its first term. To find its repeated rows, it holds a `BPCHAR` in a
+/// form that shows where the padding starts.
+pub(super) fn of_rounds(schema: &DFSchema, first: &[Option<Nominal>], is_distinct: bool) -> Vec<Option<Nominal>> {
+    let held = |(&ty, field): (&Option<Nominal>, &FieldRef)| match ty {
+        Some(BPCHAR) if is_distinct && !field.data_type().is_list() => Some(Nominal::RankedChar),
+        _ => ty,
+    };
+    first.iter().zip(schema.fields()).map(held).collect()
 }
 
 /// The type of a union's column, if it is a `CHAR(n)` or a `VARCHAR`.
@@ -456,6 +478,7 @@ impl Respacing {
         match (self, &mut *value) {
             (Self::None, _) => {}
             (_, Expr::Alias(alias)) => self.apply(&mut alias.expr, is_array),
+            (Self::Rank, _) => *value = bpchar::RANKED.call(vec![std::mem::take(value)]),
             (Self::Pad(length), _) => *value = padded(std::mem::take(value), length),
             (_, Expr::Literal(ScalarValue::Utf8(_), _) | Expr::Placeholder(_)) if is_array => {
                 *value = padded(cast(std::mem::take(value), DataType::new_list(DataType::Utf8View, true)), 0);

@@ -6,7 +6,7 @@
 //! were declared, by a column or a cast, because a table that is made from the result keeps the digits of only those.
 //!
 //! The invariant is that JSON never turns into text unnoticed. An expression may take JSON only if there is a rule for
-//! it here, or a signature in the lists, that also gives the type of its result. Anything else is refused. In the other
+//! it in [`json_rules`](super::json_rules), or a signature in the lists, that also gives the type of its result. Anything else is refused. In the other
 //! direction, a quoted literal that meets JSON is checked and, for `JSONB`, put into normal form. Wherever values of
 //! `JSONB` are compared, sorted or grouped, their [keys](super::keys) take their place.
 //!
@@ -15,40 +15,33 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::{DataType, SchemaRef};
+use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Column, DFSchema, DFSchemaRef, DataFusionError, Result, ScalarValue, not_impl_err};
+use datafusion::common::{Column, DFSchema, DFSchemaRef, Result, not_impl_err};
 use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::{MemTable, TableType, source_as_provider};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{
-    BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, TableScan, cast,
-    lit,
-};
+use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, LogicalPlanBuilder, Subquery, TableScan};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::sql::sqlparser::ast;
-use silt_core::error::SqlState;
-use silt_core::{ColumnType, Error};
+use silt_core::ColumnType;
 
 use silt_scan::leaf::SiltTable;
-use silt_sql::error::to_datafusion;
 use silt_sql::functions::bpchar::UNRANKED;
 use silt_sql::functions::casts::{NAMED_CAST, TO_JSON, TO_JSONB};
-use silt_sql::functions::json::build::EMBEDDED;
-use silt_sql::functions::lists::{Kind, LISTS};
 use silt_sql::functions::overloads::Overloads;
-use silt_sql::functions::signature::Type;
 use silt_sql::types::declared::column_type;
-use silt_sql::types::{TimeZone, convert};
 
+use super::json_rules::{by_signature, common_column_type, is_json, over_json, refusal, require, unify};
 use super::json_sides;
+use super::jsonb_rows::{self, is_row};
 use super::keys::{group_by_nominal_keys, keys_of_rows, sort_by_keys, use_any_key, use_key};
-use super::nominal::Nominal;
+use super::nominal::{Nominal, TextType};
 use super::padding::{self, BPCHAR, RowLayouts};
-use super::system_types::{self, OidNames, listed_call};
+use super::system_types::{self, OidNames};
 use crate::planner::tree::syntax::data_type;
 use crate::system::SystemType;
 
@@ -79,9 +72,6 @@ impl TableProvider for TypedRows {
         self.rows.scan(session, projection, filters, limit).await
     }
 }
-
-/// `None` if the Arrow type says everything.
-pub(crate) type TextType = Option<Nominal>;
 
 /// Returns the plan with its JSON operations settled, and the types of its columns.
 pub(crate) fn resolve(plan: LogicalPlan, oid_names: OidNames<'_>) -> Result<(LogicalPlan, Vec<TextType>)> {
@@ -119,7 +109,7 @@ struct Resolver<'a> {
     row_layouts: RowLayouts,
     pads_all_rows: bool,
     asks_catalog: bool,
-    /// A row value does not say which of its fields are `JSON`. These names, such as `f1`, are so in some row of the query.
+    /// A row that has passed through a function does not say which of its fields are `JSON`. These names, such as `f1`, are so in some row of the query.
     json_fields: HashSet<String>,
 }
 
@@ -134,13 +124,13 @@ impl Resolver<'_> {
             return Ok((node, types));
         }
         let (outer_scopes, mut inputs) = (self.scopes.len(), Vec::new());
-        let recursive_name =
-            if let LogicalPlan::RecursiveQuery(query) = &node { Some(query.name.clone()) } else { None };
+        let recursion =
+            if let LogicalPlan::RecursiveQuery(it) = &node { Some((it.name.clone(), it.is_distinct)) } else { None };
         let is_join = matches!(node, LogicalPlan::Join(_));
         let mut node = node.map_children(|input| {
             let (input, types) = self.plan(input)?;
-            if let Some(name) = &recursive_name {
-                self.work_tables.insert(name.clone(), types.clone());
+            if let Some((name, is_distinct)) = &recursion {
+                self.work_tables.insert(name.clone(), padding::of_rounds(input.schema(), &types, *is_distinct));
             }
             // A lateral subquery sees the other side of its join.
             if is_join { &mut self.scopes } else { &mut inputs }.push((Arc::clone(input.schema()), types));
@@ -200,19 +190,20 @@ impl Resolver<'_> {
                     let cells = values.values.iter_mut().map(|row| &mut row[index]);
                     let alias =
                         types.clone().flatten().find(|ty| matches!(ty, Nominal::System(SystemType::OidAlias(_))));
-                    Ok(unify(cells.zip(types))?.or(alias).or(string))
+                    Ok(unify(cells.zip(types.clone()))?.or(jsonb_rows::common_type(types)).or(alias).or(string))
                 };
                 (0..width).map(column).collect::<Result<_>>()?
             }
             LogicalPlan::Union(_) => {
                 (0..width).map(|index| common_column_type(inputs, index)).collect::<Result<_>>()?
             }
-            LogicalPlan::RecursiveQuery(_) => {
+            LogicalPlan::RecursiveQuery(query) => {
                 let column = |(index, &first): (usize, &TextType)| match common_column_type(inputs, index)? {
                     _ if padding::is_char(first) => Ok(first),
                     common => Ok(common.filter(|&ty| !padding::is_char(Some(ty)))),
                 };
-                inputs[0].1.iter().enumerate().map(column).collect::<Result<_>>()?
+                let types = inputs[0].1.iter().enumerate().map(column).collect::<Result<Vec<_>>>()?;
+                padding::of_rounds(&inputs[0].0, &types, query.is_distinct)
             }
             _ => {
                 let of_column = |column: Column| {
@@ -284,32 +275,37 @@ impl Resolver<'_> {
             Expr::SetComparison(set) => self.compare_with_rows((&mut set.expr, types[0]), &mut set.subquery, schema)?,
             Expr::ScalarFunction(call) if call.func == *TO_JSON => Some(Nominal::Json),
             Expr::ScalarFunction(call) if call.func == *TO_JSONB => Some(Nominal::Jsonb),
-            Expr::ScalarFunction(call) if Overloads::of(&call.func).is_some() => by_signature(call, &types, schema)?,
+            Expr::ScalarFunction(call) if Overloads::of(&call.func).is_some() => {
+                match by_signature(call, &types, schema)? {
+                    None if types.iter().any(|&ty| is_row(ty)) => jsonb_rows::apply(&mut expr, &types, schema)?,
+                    ty => ty,
+                }
+            }
+            Expr::ScalarFunction(call) if call.name() == "json_of_distinct_rows" => {
+                call.args.push(jsonb_rows::as_argument(types[0]));
+                Some(Nominal::Json)
+            }
             Expr::ScalarFunction(call) if call.name() == "record" => {
                 let json_fields = (1..).zip(&types).filter(|(_, ty)| **ty == Some(Nominal::Json));
                 self.json_fields.extend(json_fields.map(|(number, _)| format!("f{number}")));
-                Nominal::of_row(&types).or_else(|| self.row_layouts.type_of(&types))
+                jsonb_rows::of_fields(&call.args, &types, schema).or_else(|| self.row_layouts.type_of(&types))
+            }
+            Expr::ScalarFunction(call)
+                if let Some(ty) = field_name(call).and_then(|name| self.row_layouts.of_field(types[0], name)) =>
+            {
+                Some(ty)
             }
             Expr::ScalarFunction(call) if field_name(call).is_some_and(|name| self.json_fields.contains(name)) => {
                 return not_impl_err!("a field cannot be read from a row value that may hold JSON: use JSONB");
             }
-            Expr::ScalarFunction(call) if call.name() == "get_field" && is_row(types[0]) => {
-                types[0].and_then(|row| row.of_field(field_name(call)?))
+            Expr::ScalarFunction(call) if let Some(name) = field_name(call).filter(|_| !is_json(types[0])) => {
+                jsonb_rows::of_field(&call.args[0], types[0], name, schema)
             }
             _ if types.iter().any(|&ty| is_json(ty)) => over_json(&mut expr, &types, schema)?,
             Expr::AggregateFunction(_) | Expr::WindowFunction(_) if types.iter().any(|&ty| is_row(ty)) => {
                 over_json(&mut expr, &types, schema)?
             }
-            Expr::BinaryExpr(BinaryExpr { left, op, right })
-                if op.supports_propagation() && types.iter().all(|&ty| is_row(ty)) =>
-            {
-                use_keys([&mut **left, &mut **right].into_iter(), &types, schema);
-                None
-            }
-            Expr::InList(within) if types.iter().all(|&ty| is_row(ty)) => {
-                use_keys([&mut *within.expr].into_iter().chain(&mut within.list), &types, schema);
-                None
-            }
+            _ if types.iter().any(|&ty| is_row(ty)) => jsonb_rows::apply(&mut expr, &types, schema)?,
             Expr::ScalarFunction(call) if call.func == *NAMED_CAST && is_numbered(&call.args) => types[0],
             Expr::ScalarFunction(call) if call.func == *NAMED_CAST => declared_by_cast(&call.args),
             _ => None,
@@ -370,231 +366,4 @@ fn declared_by_cast(arguments: &[Expr]) -> TextType {
         Nominal::Numeric { .. } => !is_array,
         _ => matches!(ty, Nominal::Varchar { .. } | Nominal::Char { .. }),
     })
-}
-
-fn is_json(ty: TextType) -> bool {
-    matches!(ty, Some(Nominal::Json | Nominal::Jsonb))
-}
-
-fn is_row(ty: TextType) -> bool {
-    matches!(ty, Some(Nominal::RowWithJsonb { .. }))
-}
-
-fn refusal(what: impl std::fmt::Display) -> DataFusionError {
-    let message = format!("{what} does not exist for these types: JSON, JSONB and text need casts between them");
-    to_datafusion(Error::invalid(SqlState::UNDEFINED_FUNCTION, message))
-}
-
-fn is_untyped(expr: &Expr) -> bool {
-    match expr {
-        Expr::Literal(value, _) => matches!(value, ScalarValue::Utf8(_) | ScalarValue::Null),
-        _ => matches!(expr, Expr::Placeholder(_)),
-    }
-}
-
-fn is_null(expr: &Expr) -> bool {
-    expr.as_literal().is_some_and(ScalarValue::is_null)
-}
-
-/// Checks that an expression is of the wanted type, or reads it as that type if it has none yet.
-fn require(expr: &mut Expr, ty: TextType, wanted: Nominal) -> Result<()> {
-    match expr {
-        _ if ty == Some(wanted) => {}
-        Expr::Literal(value, _) if value.is_null() => {}
-        Expr::Literal(text @ ScalarValue::Utf8(_), _) => {
-            let wanted = wanted.shown_as().expect("it is a kind of JSON");
-            let json = convert(&text.to_array()?, wanted.into(), &TimeZone::utc()).map_err(to_datafusion)?;
-            *text = ScalarValue::try_from_array(&json, 0)?.cast_to(&DataType::Utf8)?;
-        }
-        Expr::Placeholder(_) => *expr = cast_to_json(std::mem::take(expr), wanted),
-        // DataFusion casts the literals of `VALUES` to the type of their column.
-        Expr::Cast(implicit) if is_untyped(&implicit.expr) && implicit.field.data_type().is_string() => {
-            require(&mut implicit.expr, None, wanted)?;
-        }
-        _ => return Err(refusal("this function or operator")),
-    }
-    Ok(())
-}
-
-fn cast_to_json(expr: Expr, ty: Nominal) -> Expr {
-    if ty == Nominal::Json { &TO_JSON } else { &TO_JSONB }.call(vec![expr])
-}
-
-/// The common type of values of which any may be the result.
-fn unify<'a>(values: impl Iterator<Item = (&'a mut Expr, TextType)>) -> Result<TextType> {
-    let values: Vec<_> = values.collect();
-    let Some(json) = values.iter().find_map(|&(_, ty)| ty.filter(|_| is_json(ty))) else { return Ok(None) };
-    values.into_iter().try_for_each(|(value, ty)| require(value, ty, json))?;
-    Ok(Some(json))
-}
-
-/// Prepares values that are compared with each other. The type `JSON` has no comparisons.
-fn compare<'a>(values: impl Iterator<Item = (&'a mut Expr, TextType)>) -> Result<TextType> {
-    let mut values: Vec<_> = values.collect();
-    match unify(values.iter_mut().map(|(value, ty)| (&mut **value, *ty)))? {
-        Some(Nominal::Jsonb) => values.into_iter().for_each(|(value, _)| use_key(value)),
-        Some(_) => return Err(refusal("this comparison")),
-        None => {}
-    }
-    Ok(None)
-}
-
-fn common_column_type(sides: &[(DFSchemaRef, Vec<TextType>)], index: usize) -> Result<TextType> {
-    let typed = sides.iter().filter(|(schema, _)| !schema.field(index).data_type().is_null());
-    let types: Vec<_> = typed.map(|(_, types)| types[index]).collect();
-    match types[..] {
-        [first, ..] if types.iter().all(|&ty| ty == first) => Ok(first),
-        _ if types.iter().any(|&ty| is_json(ty)) => Err(refusal("UNION")),
-        _ => Ok(padding::of_union(sides, index)),
-    }
-}
-
-/// For a function or an operator that has PostgreSQL's signatures.
-fn by_signature(call: &mut ScalarFunction, types: &[TextType], schema: &DFSchema) -> Result<TextType> {
-    let overloads = Overloads::of(&call.func).expect("it was checked");
-    if !overloads.mentions_json() && !types.iter().any(|&ty| is_json(ty)) {
-        return Ok(None);
-    }
-    let (parameters, returns) = overloads.signature_for(&call.args, schema)?;
-    let as_json =
-        |ty: Type| ty.concrete().and_then(|ty| ty.as_column()).and_then(Nominal::of).filter(|&ty| is_json(Some(ty)));
-    // These four are listed for JSONB, and do the same for JSON.
-    let reads_json = ["->", "->>", "#>", "#>>"].contains(&call.func.name()) && types[0] == Some(Nominal::Json);
-    let as_json = |ty: Type| as_json(if reads_json && ty == Type::Jsonb { Type::Json } else { ty });
-    let parameters_are_index = parameters.get(1) == Some(&Type::Int4);
-    let mut elements = Vec::new();
-    for ((argument, &ty), parameter) in call.args.iter_mut().zip(types).zip(parameters) {
-        match (parameter, as_json(parameter)) {
-            (_, Some(wanted)) => require(argument, ty, wanted)?,
-            (Type::Array | Type::Element, _) => elements.push((argument, ty)),
-            _ if !is_json(ty) => {}
-            (Type::Any, _) if as_json(returns).is_some() => {
-                let embedded = match argument.get_type(schema)? {
-                    DataType::List(_) => DataType::new_list(EMBEDDED, true),
-                    _ => EMBEDDED,
-                };
-                *argument = cast(std::mem::take(argument), embedded);
-            }
-            (Type::Any, _) => {}
-            _ => return Err(refusal(call.func.name())),
-        }
-    }
-    let element = match call.func.name() {
-        "<" | "<=" | ">" | ">=" | "@>" | "<@" | "&&" | "compare_with_any" | "array_position" | "array_positions" => {
-            compare(elements.into_iter())?
-        }
-        // `array_remove(a, NULL)` compares no two values.
-        name @ ("array_remove" | "array_replace") if is_json(types[0]) && !is_null(elements[1].0) => {
-            return Err(to_datafusion(Error::unsupported(format!("{name} can look only for NULL among JSON values"))));
-        }
-        _ => unify(elements.into_iter())?,
-    };
-    // Unlike `JSON`, a scalar of `JSONB` is its own first element.
-    if reads_json && parameters_are_index {
-        let name = if call.func.name() == "->" { "json_array_element" } else { "json_array_element_text" };
-        call.func = LISTS.overloaded(Kind::Function, name).expect("it is listed");
-    }
-    Ok(match returns {
-        Type::Array | Type::Element => element,
-        _ => as_json(returns),
-    })
-}
-
-/// For any other expression that has a JSON operand. `types` are those of its children, in order.
-fn over_json(expr: &mut Expr, types: &[TextType], schema: &DFSchema) -> Result<TextType> {
-    use Operator::*;
-    let each = types.iter().copied();
-    let by_name = |name: &str| match name {
-        "array_agg" | "any_value" | "first_value" | "last_value" | "nth_value" => Ok(types[0]),
-        "count" | "grouping" => Ok(None),
-        // The JSON is only a key to sort or partition by.
-        _ if !is_json(types[0]) => Ok(None),
-        _ => Err(refusal(name)),
-    };
-    match expr {
-        Expr::IsNull(_) | Expr::IsNotNull(_) => Ok(None),
-        Expr::BinaryExpr(BinaryExpr { left, op: StringConcat, right }) => {
-            // Beside text, JSON is joined as text.
-            let is_jsonb = |operand: &Expr, ty| ty == Some(Nominal::Jsonb) || is_untyped(operand);
-            if !is_jsonb(left, types[0]) || !is_jsonb(right, types[1]) {
-                return Ok(None);
-            }
-            let ty = unify([&mut **left, &mut **right].into_iter().zip(each))?;
-            *expr = listed_call("jsonb_concat", vec![std::mem::take(left), std::mem::take(right)]);
-            Ok(ty)
-        }
-        Expr::BinaryExpr(BinaryExpr { left, right, .. }) => compare([&mut **left, &mut **right].into_iter().zip(each)),
-        Expr::InList(within) => compare([&mut *within.expr].into_iter().chain(&mut within.list).zip(each)),
-        Expr::Between(range) => compare([&mut *range.expr, &mut *range.low, &mut *range.high].into_iter().zip(each)),
-        Expr::Case(case) => {
-            let mut each = each;
-            let mut typed = |operand| (operand, each.next().flatten());
-            let mut tests: Vec<(&mut Expr, _)> = case.expr.as_deref_mut().map(&mut typed).into_iter().collect();
-            let mut results = Vec::new();
-            for (when, then) in &mut case.when_then_expr {
-                tests.push(typed(when));
-                results.push(typed(then));
-            }
-            results.extend(case.else_expr.as_deref_mut().map(typed));
-            compare(tests.into_iter())?;
-            unify(results.into_iter())
-        }
-        Expr::Cast(explicit) => {
-            let to = explicit.field.data_type();
-            let wanted = match to {
-                _ if to.is_string() || to.is_nested() => return Ok(None),
-                DataType::Boolean if types[0] == Some(Nominal::Jsonb) => "boolean",
-                _ if to.is_numeric() && types[0] == Some(Nominal::Jsonb) => "number",
-                _ => return Err(refusal("this cast")),
-            };
-            let scalar = listed_call("jsonb_of_type", vec![std::mem::take(&mut explicit.expr), lit(wanted)]);
-            *explicit.expr = if to.is_integer() { cast(scalar, DataType::Decimal128(38, 0)) } else { scalar };
-            Ok(None)
-        }
-        Expr::ScalarFunction(call) => match call.func.name() {
-            "nullif" if types.contains(&Some(Nominal::Jsonb)) => {
-                let ty = unify(call.args.iter_mut().zip(each))?;
-                *expr = listed_call("jsonb_nullif", std::mem::take(&mut call.args));
-                Ok(ty)
-            }
-            // The only rows with named fields that hold JSON are those of `json_each` and its like.
-            "named_struct" => Ok(types[types.len() - 1]),
-            "get_field" => Ok(types[0].filter(|_| call.args[1] == lit("value"))),
-            "coalesce" | "make_array" => unify(call.args.iter_mut().zip(each)),
-            "pg_typeof" => {
-                let is_array = call.args[0].get_type(schema)?.is_nested();
-                let name = if types[0] == Some(Nominal::Json) { "json" } else { "jsonb" };
-                *expr = lit(ScalarValue::Utf8View(Some(format!("{name}{}", if is_array { "[]" } else { "" }))));
-                Ok(None)
-            }
-            "numeric" if types[0] == Some(Nominal::Jsonb) => Ok(None),
-            "named_cast" | "typed_case" | "rectangular" | "array_sort" => Ok(types[0]),
-            "ordinals" => Ok(None),
-            name => Err(refusal(name)),
-        },
-        Expr::AggregateFunction(call) => {
-            let params = &mut call.params;
-            let keys = params.order_by.iter_mut().map(|key| &mut key.expr);
-            use_keys(keys, &types[params.args.len() + usize::from(params.filter.is_some())..], schema);
-            if params.distinct && call.func.name() == "count" {
-                use_keys(params.args.iter_mut(), types, schema);
-            }
-            by_name(call.func.name())
-        }
-        Expr::WindowFunction(call) => {
-            let params = &mut call.params;
-            let keys = params.partition_by.iter_mut().chain(params.order_by.iter_mut().map(|key| &mut key.expr));
-            use_keys(keys, &types[params.args.len()..], schema);
-            match call.fun.name() {
-                "lag" | "lead" => unify(params.args.iter_mut().zip(each).step_by(2)),
-                _ if params.args.is_empty() => Ok(None),
-                name => by_name(name),
-            }
-        }
-        _ => Err(refusal("this operator")),
-    }
-}
-
-fn use_keys<'a>(values: impl Iterator<Item = &'a mut Expr>, types: &[TextType], schema: &DFSchema) {
-    values.zip(types).for_each(|(value, &ty)| use_any_key(value, ty, schema));
 }

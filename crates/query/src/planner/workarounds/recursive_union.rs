@@ -7,7 +7,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use datafusion::arrow::array::{BooleanArray, RecordBatch};
+use datafusion::arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, StringViewArray};
 use datafusion::arrow::compute::filter_record_batch;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
@@ -53,12 +53,18 @@ struct SeenRows {
 impl SeenRows {
     fn keep_new(&mut self, batch: &RecordBatch) -> Result<RecordBatch> {
         let (known, mut numbers) = (self.numbers.len(), Vec::new());
-        self.numbers.intern(batch.columns(), &mut numbers)?;
+        self.numbers.intern(&Vec::from_iter(batch.columns().iter().map(without_padding)), &mut numbers)?;
         self.memory.try_resize(self.numbers.size())?;
         let mut is_unseen = vec![true; self.numbers.len() - known];
         let is_new = |number: usize| number.checked_sub(known).is_some_and(|new| std::mem::take(&mut is_unseen[new]));
         Ok(filter_record_batch(batch, &BooleanArray::from(Vec::from_iter(numbers.into_iter().map(is_new))))?)
     }
+}
+
+/// A `BPCHAR` comes with a zero byte before its padding, and no other text has one.
+fn without_padding(values: &ArrayRef) -> ArrayRef {
+    let Some(texts) = values.as_string_view_opt() else { return Arc::clone(values) };
+    Arc::new(texts.iter().map(|text| text?.split('\0').next()).collect::<StringViewArray>())
 }
 
 impl ExecutionPlan for NewRowsExec {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, BinaryArray, ListArray, StructArray, UInt32Array};
 use datafusion::arrow::buffer::OffsetBuffer;
 use datafusion::arrow::compute::take;
-use datafusion::arrow::datatypes::{DataType, Decimal128Type, Field, FieldRef, Fields};
+use datafusion::arrow::datatypes::{DataType, Decimal128Type, Field, Fields};
 use itertools::Itertools;
 use silt_core::Result;
 
@@ -26,35 +26,94 @@ pub static JSONB_KEY: LazyUdf = LazyUdf::new(|| {
     Function::udf("jsonb_key", Nulls::IfFirstArgumentIs, returns, |call| keys(&call.array(0)?))
 });
 
-/// `jsonb_row_key(row, fields)`: the same row with keys for its texts. `fields` has a bit for each field, and those that are
-/// not marked there as `JSONB` have their own bytes for a key.
+/// `jsonb_row_key(row, marks)`: the same row, or array of rows, with keys for its texts. `marks` has a bit for each of its
+/// [leaves](count_leaves), and those that are not marked there as `JSONB` have their own bytes for a key.
 pub static JSONB_ROW_KEY: LazyUdf = LazyUdf::new(|| {
     let returns = |types: &[&DataType]| match types {
-        [DataType::Struct(fields), DataType::Decimal128(..)] => Some(DataType::Struct(key_fields(fields))),
+        [rows, DataType::Decimal128(..)] => Some(row_key_type(rows)),
         _ => None,
     };
-    Function::udf("jsonb_row_key", Nulls::IfFirstArgumentIs, returns, |call| {
-        let (rows, marks) = (call.array(0)?, call.array(1)?);
-        let (rows, marks) = (rows.as_struct(), marks.as_primitive::<Decimal128Type>().iter().flatten().next());
-        let fields = key_fields(rows.fields());
-        let key = |(index, (values, field)): (u32, (&ArrayRef, &FieldRef))| match marks
-            .and_then(|it| it.checked_shr(index))
-        {
-            Some(marks) if marks & 1 == 1 => keys(values),
-            _ => plain(values, field.data_type()),
-        };
-        let columns = (0..).zip(rows.columns().iter().zip(&fields)).map(key).collect::<Result<_>>()?;
-        Ok(Arc::new(StructArray::new(fields, columns, rows.nulls().cloned())))
+    Function::udf("jsonb_row_key", Nulls::IfFirstArgumentIs, returns, |call| row_keys(&call.array(0)?, marks(call)?))
+});
+
+/// `nullif_row(row, other, marks)`.
+pub static NULLIF_ROW: LazyUdf = LazyUdf::new(|| {
+    Function::udf("nullif_row", Nulls::Whenever, array_order::first, |call| {
+        array_order::unless_equal(call, |rows| array_order::keys(&row_keys(rows, marks(call)?)?))
     })
 });
 
-fn key_fields(fields: &Fields) -> Fields {
-    let key_field = |field: &FieldRef| {
-        let ty = field.data_type();
-        let is_text = if let DataType::List(item) = ty { item.data_type().is_string() } else { ty.is_string() };
-        Field::new(field.name(), if is_text { key_type(ty) } else { ty.clone() }, true)
-    };
-    fields.iter().map(key_field).collect()
+/// [`sort`] for arrays of rows, with their marks as a last argument.
+pub static SORT_ROWS: LazyUdf = LazyUdf::new(|| {
+    Function::udf("sort_rows", Nulls::IfFirstArgumentIs, array_order::first, |call| {
+        let arrays = call.array(0)?;
+        let keys = array_order::keys(&row_keys(arrays.as_list::<i32>().values(), marks(call)?)?)?;
+        sort_by(call, arrays.as_list(), &keys)
+    })
+});
+
+/// [`SORT_ROWS`] for arrays of pairs, each of a row and its JSON. It sorts by the rows, and gives the JSON.
+pub static JSON_OF_DISTINCT_ROWS: LazyUdf = LazyUdf::new(|| {
+    let returns = |_: &[&DataType]| Some(DataType::new_list(DataType::Utf8View, true));
+    Function::udf("json_of_distinct_rows", Nulls::IfFirstArgumentIs, returns, |call| {
+        let (_, offsets, pairs, nulls) = call.array(0)?.as_list::<i32>().clone().into_parts();
+        let keys = array_order::keys(&row_keys(pairs.as_struct().column(0), marks(call)?)?)?;
+        let texts = plain(pairs.as_struct().column(1), &DataType::Utf8View)?;
+        sort_by(
+            call,
+            &ListArray::new(Field::new_list_field(DataType::Utf8View, true).into(), offsets, texts, nulls),
+            &keys,
+        )
+    })
+});
+
+fn marks(call: &Call) -> Result<i128> {
+    let marks = call.array(call.argument_count() - 1)?;
+    Ok(marks.as_primitive::<Decimal128Type>().iter().flatten().next().unwrap_or(0))
+}
+
+/// The fields of a row, or of the rows in an array.
+pub fn fields_of_rows(ty: &DataType) -> Option<&Fields> {
+    match ty {
+        DataType::List(item) => fields_of_rows(item.data_type()),
+        DataType::Struct(fields) => Some(fields),
+        _ => None,
+    }
+}
+
+/// How many fields a row has, if those of each inner row are counted in its place. Any other value is one.
+pub fn count_leaves(ty: &DataType) -> u32 {
+    fields_of_rows(ty).map_or(1, |fields| fields.iter().map(|field| count_leaves(field.data_type())).sum())
+}
+
+fn row_key_type(ty: &DataType) -> DataType {
+    match ty {
+        DataType::List(item) => DataType::new_list(row_key_type(item.data_type()), true),
+        DataType::Struct(fields) => DataType::Struct(
+            fields.iter().map(|it| Field::new(it.name(), row_key_type(it.data_type()), true)).collect(),
+        ),
+        _ if ty.is_string() => DataType::Binary,
+        _ => ty.clone(),
+    }
+}
+
+fn row_keys(values: &ArrayRef, mut marks: i128) -> Result<ArrayRef> {
+    Ok(match row_key_type(values.data_type()) {
+        DataType::List(item) => {
+            let (_, offsets, items, nulls) = values.as_list::<i32>().clone().into_parts();
+            Arc::new(ListArray::new(item, offsets, row_keys(&items, marks)?, nulls))
+        }
+        DataType::Struct(fields) => {
+            let key = |field: &ArrayRef| {
+                let rest = marks.checked_shr(count_leaves(field.data_type())).unwrap_or(0);
+                row_keys(field, std::mem::replace(&mut marks, rest))
+            };
+            let columns = values.as_struct().columns().iter().map(key).try_collect()?;
+            Arc::new(StructArray::new(fields, columns, values.nulls().cloned()))
+        }
+        _ if values.data_type().is_string() && marks & 1 == 1 => keys(values)?,
+        ty => plain(values, &ty)?,
+    })
 }
 
 /// The first byte of the key of each kind of value.
@@ -162,7 +221,7 @@ pub(crate) fn sort_nested(call: &Call) -> Result<ArrayRef> {
 pub(crate) fn sort_by(call: &Call, arrays: &ListArray, keys: &BinaryArray) -> Result<ArrayRef> {
     let (keys, mut picked, mut lengths) = (Vec::from_iter(keys), Vec::new(), Vec::new());
     let says = |argument, word: &str| -> Result<bool> {
-        let words = call.array(argument)?;
+        let words = call.array_as(argument, &DataType::Utf8View)?;
         Ok(words.as_string_view().iter().flatten().next().is_some_and(|it| it.eq_ignore_ascii_case(word)))
     };
     let (descends, nulls_first, is_distinct) = (says(1, "DESC")?, says(2, "NULLS FIRST")?, says(3, "DISTINCT")?);

@@ -26,6 +26,7 @@ pub(super) fn list(list: &mut List) {
         .aggregates([digest::approx_percentile_cont()]);
     list.internal("float_min float_max")
         .aggregates([&extremes::FLOAT_MIN, &extremes::FLOAT_MAX].map(|it| Arc::clone(it)));
+    list.internal("signed_key").scalars([extremes::SIGNED_KEY.clone()]);
     list.internal("bitmap_word bitmap_bit bitmap_count").scalars(bitmaps::all());
     list.internal("interval_key").scalars([intervals::INTERVAL_KEY.clone()]);
     list.internal("average_of").scalars([sum::AVERAGE_OF.clone()]);

@@ -20,8 +20,10 @@ pub(super) fn list(list: &mut List) {
     list.casts(&[Json, Jsonb], &[Text]);
     list.internal("json jsonb");
     list.internal("jsonb_of_type").kernel(&[Text, Text], Text, |call| call.map2(json::require_type));
-    list.internal("jsonb_key jsonb_row_key")
-        .scalars([&order::JSONB_KEY, &order::JSONB_ROW_KEY].map(|it| Arc::clone(it)));
+    list.internal("jsonb_key jsonb_row_key nullif_row sort_rows").scalars(
+        [&order::JSONB_KEY, &order::JSONB_ROW_KEY, &order::NULLIF_ROW, &order::SORT_ROWS].map(|it| Arc::clone(it)),
+    );
+    list.internal("json_of_distinct_rows").scalars([order::JSON_OF_DISTINCT_ROWS.clone()]);
     list.internal("sort_by_keys").kernel(&[Array, Text, Text, Text], Array, order::sort);
     list.internal("sort_nested").kernel(&[Array, Text, Text, Text], Array, order::sort_nested);
     list.internal("jsonb_nullif")

@@ -1,6 +1,6 @@
 //! `CREATE ROLE`, `GRANT` and the like, from their text to the write set. They are transactional, like other DDL.
 
-mod parser;
+pub(super) mod parser;
 mod password;
 
 use silt_core::Result;
@@ -16,7 +16,7 @@ use crate::workspace::Workspace;
 /// Runs a statement about roles or privileges.
 pub(super) async fn define(workspace: &mut Workspace, tokens: Tokens, bindings: &Bindings) -> Result<Defined> {
     let catalog = workspace.fresh_catalog().await?;
-    let (verb, changes) = parser::parse(tokens, &catalog, bindings)?;
+    let (verb, changes) = parser::parse(tokens, Some((&catalog, bindings)))?;
     let mut notice = None;
     for change in changes {
         if let AccessDdl::DropRole { name, if_exists: true } = &change

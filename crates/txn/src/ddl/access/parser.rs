@@ -24,17 +24,19 @@ const MAX_CHANGES: usize = 50_000;
 /// It must fit among a session's settings, or the role could not log in.
 const MAX_SEARCH_PATH_BYTES: usize = 4_000;
 
-/// Returns the statement's command tag, and what it asks of the log.
-pub(super) fn parse(tokens: Tokens, catalog: &Catalog, bindings: &Bindings) -> Result<(&'static str, Vec<AccessDdl>)> {
-    let mut parser = AccessParser { tokens, catalog, bindings };
+/// Returns the statement's command tag, and what it asks of the log. Without a scope it only checks the syntax.
+pub(in crate::ddl) fn parse(tokens: Tokens, scope: Option<GrantScope<'_>>) -> Result<(&'static str, Vec<AccessDdl>)> {
+    let mut parser = AccessParser { tokens, scope };
     let statement = parser.statement()?;
     if parser.tokens.is_at_end() { Ok(statement) } else { Err(parser.tokens.expected("the end of the statement")) }
 }
 
+/// Where names are looked up.
+type GrantScope<'a> = (&'a Catalog, &'a Bindings);
+
 struct AccessParser<'a> {
     tokens: Tokens,
-    catalog: &'a Catalog,
-    bindings: &'a Bindings,
+    scope: Option<GrantScope<'a>>,
 }
 
 impl AccessParser<'_> {
@@ -63,9 +65,15 @@ impl AccessParser<'_> {
         })
     }
 
+    fn look_up<T: Default>(&self, find: impl FnOnce(GrantScope<'_>) -> Result<T>) -> Result<T> {
+        self.scope.map_or_else(|| Ok(T::default()), find)
+    }
+
     fn role(&mut self) -> Result<String> {
-        let current = || Ok(self.catalog.access.acting(self.bindings.settings.role)?.name.clone());
-        self.tokens.role()?.map_or_else(current, Ok)
+        match self.tokens.role()? {
+            Some(name) => Ok(name),
+            None => self.look_up(|(catalog, bindings)| Ok(catalog.access.acting(bindings.settings.role)?.name.clone())),
+        }
     }
 
     fn roles(&mut self) -> Result<Vec<String>> {
@@ -222,7 +230,9 @@ impl AccessParser<'_> {
     fn objects(&mut self) -> Result<Vec<Object>> {
         Ok(if self.tokens.eat("all tables in schema") {
             let schemas = self.schemas()?;
-            schemas.iter().flat_map(|schema| self.catalog.names_in(schema)).cloned().map(Object::Relation).collect()
+            self.look_up(|(catalog, _)| {
+                Ok(schemas.iter().flat_map(|schema| catalog.names_in(schema)).cloned().map(Object::Relation).collect())
+            })?
         } else if self.tokens.eat("schema") {
             self.schemas()?.into_iter().map(Object::Namespace).collect()
         } else if self.tokens.eat("database") {
@@ -231,57 +241,62 @@ impl AccessParser<'_> {
             self.schemas().map(|_| Vec::new())?
         } else {
             self.tokens.eat("table");
-            self.tokens
-                .list(|tokens| self.bindings.existing(self.catalog, &tokens.relation()?).map(Object::Relation))?
+            let names = self.tokens.list(Tokens::relation)?;
+            self.look_up(|(catalog, bindings)| {
+                names.iter().map(|name| bindings.existing(catalog, name).map(Object::Relation)).collect()
+            })?
         })
     }
 
     fn schemas(&mut self) -> Result<Vec<String>> {
         let schemas = self.tokens.list(Tokens::name)?;
-        let path = &self.bindings.settings.search_path;
-        let missing = schemas.iter().find(|schema| !self.catalog.namespaces.contains(schema) || path.hides(schema));
+        let Some((catalog, bindings)) = self.scope else { return Ok(schemas) };
+        let path = &bindings.settings.search_path;
+        let missing = schemas.iter().find(|schema| !catalog.namespaces.contains(schema) || path.hides(schema));
         missing.map_or(Ok(()), |schema| Err(no_such_schema(schema)))?;
         Ok(schemas)
     }
 
     fn database(&mut self) -> Result<()> {
-        if self.tokens.name()? == silt_query::DATABASE {
+        if self.tokens.name()? == silt_query::DATABASE || self.scope.is_none() {
             return Ok(());
         }
         Err(Error::invalid(SqlState::UNDEFINED_OBJECT, format!("the only database is {}", silt_query::DATABASE)))
     }
 
     fn role_ids(&mut self) -> Result<Vec<RoleId>> {
-        self.roles()?.iter().unique().map(|name| self.catalog.access.id_of(name)).collect()
+        let names = self.roles()?;
+        self.look_up(|(catalog, _)| names.iter().unique().map(|name| catalog.access.id_of(name)).collect())
     }
 
     fn reassign_owned(&mut self) -> Result<Vec<AccessDdl>> {
         let old_owners = self.role_ids()?;
         self.tokens.expect("to")?;
         let owner = self.role()?;
-        let access = &self.catalog.access;
-        let is_owned = |object: &Object| old_owners.contains(&access.acl(object).owner);
+        let Some((catalog, _)) = self.scope else { return Ok(Vec::new()) };
+        let is_owned = |object: &Object| old_owners.contains(&catalog.access.acl(object).owner);
         let reassign = |object| match object {
             Object::Relation(relation) => Some(AccessDdl::SetOwner { relation, owner: owner.clone() }),
             Object::Namespace(schema) => Some(AccessDdl::SetSchemaOwner { schema, owner: owner.clone() }),
             Object::PublicSchema | Object::Database => None,
         };
-        Ok(self.all_objects().into_iter().filter(is_owned).filter_map(reassign).collect())
+        Ok(Self::all_objects(catalog).into_iter().filter(is_owned).filter_map(reassign).collect())
     }
 
-    fn all_objects(&self) -> Vec<Object> {
-        let schemas = self.catalog.namespaces.by_name.iter().filter(|(_, it)| it.session_node.is_none());
+    fn all_objects(catalog: &Catalog) -> Vec<Object> {
+        let schemas = catalog.namespaces.by_name.iter().filter(|(_, it)| it.session_node.is_none());
         let schemas = schemas.map(|(name, _)| Object::Namespace(name.clone()));
-        self.catalog.names.keys().cloned().map(Object::Relation).chain(schemas).chain([Object::Database]).collect()
+        catalog.names.keys().cloned().map(Object::Relation).chain(schemas).chain([Object::Database]).collect()
     }
 
     /// Revokes all that the roles were granted. PostgreSQL would also drop what they own, which is refused here.
     fn drop_owned(&mut self) -> Result<Vec<AccessDdl>> {
-        let access = &self.catalog.access;
         let roles = self.role_ids()?;
         self.tokens.eat_any(&["cascade", "restrict"]);
+        let Some((catalog, _)) = self.scope else { return Ok(Vec::new()) };
+        let access = &catalog.access;
         let mut changes = Vec::new();
-        for (object, role) in itertools::iproduct!(self.all_objects(), roles) {
+        for (object, role) in itertools::iproduct!(Self::all_objects(catalog), roles) {
             let (acl, grantee) = (access.acl(&object), access.roles[&role].name.clone());
             if acl.owner == role {
                 let message = format!("role \"{grantee}\" owns {object}; drop that, or use REASSIGN OWNED first");
@@ -327,7 +342,10 @@ mod tests {
         let settings = std::sync::Arc::<silt_query::QuerySettings>::default().with_role(RoleId::ADMIN);
         let bindings = Bindings { parameters: Vec::new(), settings, now_micros: 0, statement: Default::default() };
         silt_fuzz::fuzz(&examples.map(Vec::from), |input| {
-            drop(Tokens::of(&String::from_utf8_lossy(input)).and_then(|tokens| parse(tokens, &catalog, &bindings)));
+            drop(
+                Tokens::of(&String::from_utf8_lossy(input))
+                    .and_then(|tokens| parse(tokens, Some((&catalog, &bindings)))),
+            );
         });
     }
 }

@@ -7,6 +7,7 @@
 //! | `INT96`, which Spark and Hive write | nanoseconds, which wrap outside 1677 to 2262 | microseconds |
 //! | `INTERVAL` | drops the months | all twelve bytes |
 //! | an infinity or a far date inside a struct | null, or the text of an error | a string, or an error |
+//! | a UUID or JSON inside a struct | bare digits, or a string | as `to_json` gives them |
 //! | `VARIANT` | a struct of its encoded bytes | an error |
 
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use parquet::basic::{ConvertedType, LogicalType, Type as PhysicalType};
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{FileMetaData, ParquetMetaData};
 use parquet::schema::types::{ColumnDescPtr, SchemaDescriptor, Type, TypePtr};
+use serde_json::value::RawValue;
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result};
 use silt_sql::types::PgType;
@@ -33,6 +35,10 @@ const INTERVAL_MARK: &str = "silt:interval";
 const INTERVAL_BYTES: i32 = 12;
 /// The key which says that a column is a `VARIANT`, or has one inside.
 const VARIANT_MARK: &str = "silt:variant";
+
+/// The keys which say that a field inside a column is a UUID, or JSON.
+const UUID_MARK: &str = "silt:uuid";
+const JSON_MARK: &str = "silt:json";
 
 /// A footer under which the library changes no value. The columns that it gives must then go through [`parquet_values`].
 pub fn exact_footer(metadata: ParquetMetaData) -> Result<ArrowReaderMetadata> {
@@ -81,6 +87,14 @@ fn exact_field(field: &FieldRef, leaves: &mut std::slice::Iter<'_, ColumnDescPtr
             Some(leaf) if leaf.converted_type() == ConvertedType::INTERVAL => {
                 exact.metadata_mut().insert(INTERVAL_MARK.into(), String::new());
                 DataType::FixedSizeBinary(INTERVAL_BYTES)
+            }
+            Some(leaf) if leaf.logical_type_ref() == Some(&LogicalType::Uuid) => {
+                exact.metadata_mut().insert(UUID_MARK.into(), String::new());
+                ty.clone()
+            }
+            Some(leaf) if leaf.converted_type() == ConvertedType::JSON => {
+                exact.metadata_mut().insert(JSON_MARK.into(), String::new());
+                ty.clone()
             }
             _ => ty.clone(),
         },
@@ -212,13 +226,25 @@ struct ExactJson;
 impl EncoderFactory for ExactJson {
     fn make_default_encoder<'a>(
         &self,
-        _: &'a FieldRef,
+        field: &'a FieldRef,
         values: &'a dyn Array,
         _: &'a EncoderOptions,
     ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
         let formatter = || ArrayFormatter::try_new(values, &FormatOptions::new().with_display_error(false));
+        let spelled =
+            |spell| Ok(Some(NullableEncoder::new(Box::new(TextEncoder(formatter()?, spell)), values.logical_nulls())));
         if values.data_type().is_floating() {
-            return Ok(Some(NullableEncoder::new(Box::new(FloatEncoder(formatter()?)), values.nulls().cloned())));
+            return spelled(float_as_json);
+        } else if field.metadata().contains_key(UUID_MARK) && *values.data_type() == DataType::FixedSizeBinary(16) {
+            return spelled(uuid_as_json);
+        } else if field.metadata().contains_key(JSON_MARK) {
+            // Text that is not one whole value could add members to the object around it.
+            let formatter = formatter()?;
+            for row in (0..values.len()).filter(|&row| values.is_valid(row)) {
+                serde_json::from_str::<&RawValue>(&formatter.value(row).try_to_string()?)
+                    .map_err(|error| ArrowError::JsonError(error.to_string()))?;
+            }
+            return spelled(|json| json);
         } else if values.data_type().is_temporal() {
             let formatter = formatter()?;
             (0..values.len()).try_for_each(|row| formatter.value(row).try_to_string().map(drop))?;
@@ -227,17 +253,25 @@ impl EncoderFactory for ExactJson {
     }
 }
 
-/// JSON has no numbers that are not finite, so those become strings, as in `to_json`.
-struct FloatEncoder<'a>(ArrayFormatter<'a>);
+/// Makes JSON of the text that Arrow has for each value.
+struct TextEncoder<'a>(ArrayFormatter<'a>, fn(String) -> String);
 
-impl Encoder for FloatEncoder<'_> {
+impl Encoder for TextEncoder<'_> {
     fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
-        let text = self.0.value(row).to_string();
-        out.extend_from_slice(match &*text {
-            "inf" => b"\"Infinity\"",
-            "-inf" => b"\"-Infinity\"",
-            "NaN" => b"\"NaN\"",
-            number => number.as_bytes(),
-        });
+        out.extend_from_slice(self.1(self.0.value(row).to_string()).as_bytes());
     }
+}
+
+/// JSON has no numbers that are not finite, so those become strings, as in `to_json`.
+fn float_as_json(text: String) -> String {
+    match &*text {
+        "inf" => "\"Infinity\"".into(),
+        "-inf" => "\"-Infinity\"".into(),
+        "NaN" => "\"NaN\"".into(),
+        _ => text,
+    }
+}
+
+fn uuid_as_json(digits: String) -> String {
+    format!("\"{}\"", [0..8, 8..12, 12..16, 16..20, 20..32].map(|group| &digits[group]).join("-"))
 }
