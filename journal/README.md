@@ -215,6 +215,10 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [K-121: A stored view with `lag` of a text and a number fails](bugs/k-121-old-view-with-lag-fails.md)
 - [K-122: An old default with `float(64)` refuses every insert](bugs/k-122-old-default-refuses-writes.md)
 - [K-123: A wide cast that is a key of groups cannot be compared](bugs/k-123-wide-cast-as-a-key.md)
+- [K-130, K-131: A frame of days is wrong where the clocks change](bugs/k-130-frames-where-the-clocks-change.md)
+- [K-132, K-133: An array of differences loses its days, and intervals have no median](bugs/k-132-arrays-and-medians-of-intervals.md)
+- [K-134, K-135: Values of two types meet in the narrower one](bugs/k-134-values-of-two-types.md)
+- [K-136, K-137: Four rare calls are wrong, and a subquery of arrays fails](bugs/k-136-rare-calls.md)
 - [L-2: One commit of many upserts stops the log for a minute](bugs/l-2-many-read-sets-stall-the-log.md)
 - [L-3, D-3, A-8: A node with the wrong store joins, and takes rows with it](bugs/l-3-wrong-store.md)
 - [L-4, A-3: A log that has gone back starts without a word](bugs/l-4-log-goes-back.md)

@@ -10,7 +10,9 @@
 //!   divided into groups of whole window partitions, and the operator is run on one group at a time.
 //!
 //! An aggregate such as `array_agg` can return far more than it reads, so its [`results`] are counted as well.
+//! And a copy can find [`calendar_frames`], which DataFusion cannot.
 
+mod calendar_frames;
 mod copied_texts;
 mod results;
 
@@ -95,7 +97,8 @@ impl WindowRunner {
         let input_memory = MemoryConsumer::new("a window").register(context.memory_pool());
         let string_memory = input_memory.new_empty();
         let result_memory = Arc::new(input_memory.new_empty());
-        let calls = calls.iter().map(|call| results::counted(call, &input_schema, &result_memory)).try_collect()?;
+        let counted = calls.iter().map(|call| results::counted(call, &input_schema, &result_memory));
+        let calls = counted.map(|call| calendar_frames::with_own_frames(call?, &input_schema)).try_collect()?;
         Ok(Self { calls, sorted_keys, input_schema, context, input_memory, string_memory, result_memory })
     }
 
@@ -269,12 +272,16 @@ impl ExecutionPlan for CountedWindowExec {
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         let output = if let Some(bounded) = self.window.downcast_ref::<BoundedWindowAggExec>() {
             let mut input = bounded.input().execute(partition, context.clone())?;
-            if context.session_config().batch_size() < MAX_BATCH_ROWS {
-                input = copy_texts(input, bounded.window_expr());
+            let (calls, order, schema) = (bounded.window_expr(), bounded.input_order_mode.clone(), self.schema());
+            if calls.iter().any(|call| calendar_frames::zone_of(&**call, &schema).is_some()) {
+                WindowRunner::new(calls, &order, input.schema(), context)?.run_by_partitions(input)
+            } else {
+                if context.session_config().batch_size() < MAX_BATCH_ROWS {
+                    input = copy_texts(input, calls);
+                }
+                let runner = WindowRunner::new(calls, &order, input.schema(), context)?;
+                runner.run_bounded(input, order)?.map(move |batch| with_types(batch?, &schema)).boxed()
             }
-            let (order, schema) = (bounded.input_order_mode.clone(), self.schema());
-            let runner = WindowRunner::new(bounded.window_expr(), &order, input.schema(), context)?;
-            runner.run_bounded(input, order)?.map(move |batch| with_types(batch?, &schema)).boxed()
         } else if let Some(whole) = self.window.downcast_ref::<WindowAggExec>() {
             let input = whole.input().execute(partition, context.clone())?;
             WindowRunner::new(whole.window_expr(), &InputOrderMode::Sorted, input.schema(), context)?

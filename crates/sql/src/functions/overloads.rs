@@ -290,10 +290,18 @@ fn common_element(parameters: &[Type], arguments: &[Argument<'_>]) -> Option<Dat
         },
         _ => None,
     };
-    let elements = parameters.iter().zip(arguments).filter_map(element).filter(|ty| !ty.is_null()).collect_vec();
+    common_type(parameters.iter().zip(arguments).filter_map(element).collect())
+}
+
+fn common_type(mut elements: Vec<DataType>) -> Option<DataType> {
+    elements.retain(|ty| !ty.is_null());
+    let item_of = |ty: &DataType| if let DataType::List(item) = ty { Some(item.data_type().clone()) } else { None };
     let Some(widest) = elements.iter().map(Type::of).max() else { return Some(PgType::TEXT.arrow()) };
     match widest {
         _ if !elements.iter().all(|ty| Type::of(ty).converts_to(widest)) => None,
+        Type::Array if !elements.iter().all_equal() => {
+            Some(DataType::new_list(common_type(elements.iter().map(item_of).collect::<Option<_>>()?)?, true))
+        }
         Type::Numeric | Type::Array | Type::Record => type_union_resolution(&elements),
         _ => widest.concrete().map(PgType::arrow),
     }

@@ -348,6 +348,10 @@ fn nullif_of_unlike_types(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>
     let are_unlike = match (value.get_type(schema), other.get_type(schema)) {
         (Ok(Date32), Ok(Timestamp(..))) | (Ok(Timestamp(_, None)), Ok(Timestamp(_, Some(_)))) => true,
         (Ok(Float32), Ok(other)) => other.is_numeric() && other != Float32,
+        // Here `=` does cast the first, but not to a `REAL`.
+        (Ok(own), Ok(Float32)) if exact_scale(&own).is_some() => {
+            return Ok(Some(call.func.call([value, other].map(|it| cast(it.clone(), Float64)).into())));
+        }
         _ => false,
     };
     if !are_unlike {

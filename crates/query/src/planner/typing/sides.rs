@@ -5,17 +5,18 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::{DataType, Field};
+use datafusion::arrow::datatypes::{DataType, Field, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, NullEquality, Result, TableReference, not_impl_err};
 use datafusion::logical_expr::type_coercion::binary::binary_numeric_coercion;
 use datafusion::logical_expr::{
-    Distinct, Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, RecursiveQuery, Union, cast,
+    Distinct, Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, RecursiveQuery, Union, cast, lit,
 };
 use silt_sql::functions::arithmetic::QUOTIENT_SCALE;
 
 use super::targets::{Use, quoted, target};
 use crate::planner::checks::listed;
+use crate::planner::workarounds::structure;
 
 /// Gives the set operation that an item of `FROM` or a subquery stands for, if any, the types of all its sides.
 pub(crate) fn settle_item(item: LogicalPlan) -> Result<LogicalPlan> {
@@ -27,6 +28,7 @@ pub(crate) fn settle_item(item: LogicalPlan) -> Result<LogicalPlan> {
 /// Below a union, whatever has a name has already been settled as an item.
 fn settle(node: LogicalPlan, is_above_union: bool) -> Result<Transformed<LogicalPlan>> {
     let is_column = |expr: &Expr| expr.clone().unalias().try_as_col().is_some();
+    let has_nanoseconds = |ty: &DataType| matches!(ty, DataType::Timestamp(TimeUnit::Nanosecond, _));
     let passes_columns_on = match &node {
         LogicalPlan::Union(_) => {
             let LogicalPlan::Union(union) = node.map_children(|side| settle(side, false))?.data else {
@@ -42,6 +44,12 @@ fn settle(node: LogicalPlan, is_above_union: bool) -> Result<Transformed<Logical
         LogicalPlan::Join(Join { null_equality: NullEquality::NullEqualsNull, .. }) => {
             let join = node.map_children(|side| settle(side, false))?.map_data(LogicalPlan::recompute_schema)?;
             return Ok(align_matched(&join.data)?.map_or(join, Transformed::yes));
+        }
+        // DataFusion has made these of dates and timestamps.
+        LogicalPlan::Values(values)
+            if values.schema.fields().iter().any(|field| has_nanoseconds(field.data_type())) =>
+        {
+            return Ok(structure::with_wider_cells(values)?.map_or(Transformed::no(node), Transformed::yes));
         }
         LogicalPlan::Distinct(Distinct::All(_)) | LogicalPlan::Sort(_) | LogicalPlan::Limit(_) => true,
         LogicalPlan::SubqueryAlias(_) | LogicalPlan::Subquery(_) => is_above_union,
@@ -86,7 +94,9 @@ fn align(sides: Vec<Arc<LogicalPlan>>) -> Result<Vec<Arc<LogicalPlan>>> {
             let ty = side.schema().field(index).data_type();
             if let Some(target) = target(ty, literal_in(side, index), &known, Use::Chosen)?.filter(|it| it != ty) {
                 let (table, name) = row[index].qualified_name();
-                row[index] = cast(row[index].clone(), target).alias_qualified(table, name);
+                // `strict` refuses to round the numbers of a quoted array, but it must see them.
+                let value = literal_in(side, index).filter(|_| target.is_list()).map_or(row[index].clone(), lit);
+                row[index] = cast(value, target).alias_qualified(table, name);
             }
         }
     }

@@ -172,6 +172,8 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
             // DataFusion believes that times of day are in the order of their timestamps.
             let wraps_around = matches!((&from, to), (DataType::Timestamp(..), DataType::Time64(_)));
             match *cast.expr {
+                // Two keys of a join that differ only by a cast would be given one name.
+                _ if from == *to && from.is_list() => *cast.expr,
                 _ if !convert::differs_from_arrow(&from, to, zone) && !wraps_around => Expr::Cast(cast),
                 // At once, so that a bad literal is an error even if no row reaches it.
                 Expr::Literal(value, _) => {

@@ -36,6 +36,13 @@ pub(super) fn target(ty: &DataType, quoted: Option<&str>, known: &[DataType], us
         Decimal128(..) if usage == Use::Chosen && !any(|ty| *ty == Float64) && any(|ty| *ty == Float32) => Float32,
         Decimal128(..) if any(DataType::is_floating) => Float64,
         Float32 if usage != Use::Chosen && any(|ty| exact_scale(ty).is_some()) => Float64,
+        Float32 if usage == Use::Chosen && any(|ty| *ty == Float64) => Float64,
+        List(item) if usage == Use::Chosen => {
+            let items =
+                known.iter().filter_map(|ty| if let List(it) = ty { Some(it.data_type().clone()) } else { None });
+            let wider = target(item.data_type(), None, &Vec::from_iter(items), usage)?;
+            wider.filter(|it| it != item.data_type()).map_or_else(|| ty.clone(), |it| DataType::new_list(it, true))
+        }
         // DataFusion finds no common type for a null and bytes.
         Null if usage == Use::Chosen
             && let Some(bytes) = known.iter().find(|ty| matches!(ty, Binary | BinaryView | FixedSizeBinary(_))) =>

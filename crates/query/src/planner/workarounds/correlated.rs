@@ -80,7 +80,18 @@ pub(crate) fn recast(expr: Expr, schema: &DFSchema, is_in_filter: bool) -> Resul
     }
 }
 
-/// Makes `IN` and `ANY` compare intervals by their whole lengths, and arrays and rows by their keys.
+/// The type in which `=` compares these two, if DataFusion would choose another for a subquery. It rounds a number to a decimal or
+/// to a `REAL`, and it makes nanoseconds of a date, which end in 2262.
+fn compared_as(a: &DataType, b: &DataType) -> Option<DataType> {
+    match (a, b) {
+        (DataType::Float32 | DataType::Float64, DataType::Decimal128(..)) => Some(DataType::Float64),
+        (DataType::Float32, _) if b.is_integer() => Some(DataType::Float64),
+        (DataType::Timestamp(..), DataType::Date32) => Some(a.clone()),
+        _ => None,
+    }
+}
+
+/// Makes `IN` and `ANY` compare intervals by their whole lengths, arrays and rows by their keys, and unlike types as `=` does.
 pub(crate) fn by_length(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     // Arrow would take a null field for the least value, and PostgreSQL takes it for the greatest.
     let orders_rows = matches!(&expr, Expr::SetComparison(set)
@@ -90,12 +101,15 @@ pub(crate) fn by_length(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         && let Ok(ty) = needle.get_type(schema)
         && let [item] = &subquery.subquery.schema().columns()[..]
         && let item_type = subquery.subquery.schema().field(0).data_type()
+        && let wider = compared_as(&ty, item_type).or_else(|| compared_as(item_type, &ty))
         && (orders_rows
+            || wider.is_some()
             || matches!(ty, DataType::Interval(_) | DataType::Duration(_) | DataType::List(_))
             || [&ty, item_type].into_iter().any(is_row_with_key))
     {
         let common = comparison_coercion(&ty, item_type).unwrap_or(ty);
         let length = |value| match common {
+            _ if let Some(wider) = &wider => cast(value, wider.clone()),
             DataType::Struct(_) if !orders_rows => INTERVAL_KEY.call(vec![WITH_ONE_ZERO.call(vec![value])]),
             DataType::Struct(_) | DataType::List(_) => ARRAY_KEY.call(vec![cast(value, common.clone())]),
             _ => cast(value, DataType::Duration(TimeUnit::Microsecond)),

@@ -120,7 +120,9 @@ fn settle_node(node: LogicalPlan, zone: &TimeZone) -> Result<LogicalPlan> {
         let offsets = offsets_of(&call.params.window_frame);
         let Some(key) = call.params.order_by.first().filter(|_| !offsets.is_empty()) else { continue };
         match widened.iter_mut().find(|(known, _)| *known == key.expr) {
-            Some((_, ty @ DataType::Decimal128(..))) => *ty = wide_type(ty, &offsets, zone)?,
+            Some((_, ty @ (DataType::Decimal128(..) | DataType::Timestamp(..)))) => {
+                *ty = wide_type(ty, &offsets, zone)?
+            }
             Some(_) => {}
             None => widened.push((key.expr.clone(), wide_type(&key.expr.get_type(&schema)?, &offsets, zone)?)),
         }
@@ -169,14 +171,20 @@ fn offsets_of(frame: &WindowFrame) -> Vec<&str> {
 fn wide_type(key: &DataType, offsets: &[&str], zone: &TimeZone) -> Result<DataType> {
     let places = |text: &&str| Decimal::from_text(text.as_bytes()).map_or(0, |offset| offset.scale as i8);
     let places = offsets.iter().map(places).max().unwrap_or(0);
+    let has_days = |text: &&str| {
+        let offset = read_offset(&ScalarValue::from(*text), key);
+        matches!(offset, Ok(ScalarValue::IntervalMonthDayNano(Some(it))) if it.months != 0 || it.days != 0)
+    };
     Ok(match key {
         DataType::Int16 | DataType::Int32 if places == 0 => DataType::Int64,
         DataType::Int64 if places == 0 => DataType::Decimal128(38, 0),
         DataType::Decimal128(_, scale) => DataType::Decimal128(38, places.max(*scale)),
         DataType::Float32 | DataType::Float64 => DataType::Float64,
         DataType::Date32 | DataType::Timestamp(_, None) => DataType::Timestamp(TimeUnit::Microsecond, None),
-        // Arrow counts days and months in the zone that the type names.
-        DataType::Timestamp(unit, Some(_)) if !zone.is_utc() => DataType::Timestamp(*unit, Some(zone.name().into())),
+        // `windows/calendar_frames.rs` counts days and months in the zone that the type names.
+        DataType::Timestamp(unit, Some(_)) if !zone.is_utc() && offsets.iter().any(has_days) => {
+            DataType::Timestamp(*unit, Some(zone.name().into()))
+        }
         DataType::Timestamp(..) => key.clone(),
         _ => return not_impl_err!("RANGE with this offset is not supported for a key of type {}", PgType::of(key)),
     })

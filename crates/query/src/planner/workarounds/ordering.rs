@@ -153,6 +153,7 @@ pub(crate) fn by_lengths<'a>(values: impl IntoIterator<Item = &'a mut Expr>, sch
 pub(crate) fn compare_by_keys(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     let first_type = |arguments: &[Expr]| arguments.first().and_then(|first| first.get_type(schema).ok());
     let of_intervals = |arguments: &[Expr]| matches!(first_type(arguments), Some(DataType::Interval(_)));
+    let hold_intervals = |arguments: &[Expr]| first_type(arguments).is_some_and(|ty| has_interval(&ty));
     match &mut expr {
         Expr::BinaryExpr(binary) if binary.op.supports_propagation() => {
             by_lengths([&mut *binary.left, &mut *binary.right], schema)?;
@@ -187,7 +188,7 @@ pub(crate) fn compare_by_keys(mut expr: Expr, schema: &DFSchema) -> Result<Expr>
                 // It makes no difference, and for some types DataFusion then miscounts the columns of a partial result.
                 params.order_by.clear();
             }
-            if ["min", "max"].contains(&call.func.name()) && of_intervals(&params.args) {
+            if ["min", "max"].contains(&call.func.name()) && hold_intervals(&params.args) {
                 params.order_by = vec![params.args[0].clone().sort(call.func.name() == "min", false)];
                 (call.func, params.distinct) = (first_value_udaf(), false);
             }
@@ -206,7 +207,7 @@ pub(crate) fn compare_by_keys(mut expr: Expr, schema: &DFSchema) -> Result<Expr>
             }
         }
         Expr::WindowFunction(call) => {
-            if ["min", "max"].contains(&call.fun.name()) && of_intervals(&call.params.args) {
+            if ["min", "max"].contains(&call.fun.name()) && hold_intervals(&call.params.args) {
                 return not_impl_err!("min and max of intervals are not supported in a window");
             }
             let params = &mut call.params;

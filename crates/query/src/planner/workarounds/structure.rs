@@ -1,7 +1,7 @@
 //! Repairs and refusals for the nodes of a plan that DataFusion would get wrong. `structure.slt` and `rows.slt` have a
 //! test of each, which shows when it can go.
 
-use datafusion::arrow::datatypes::{DataType, FieldRef};
+use datafusion::arrow::datatypes::{DataType, FieldRef, TimeUnit};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, NullEquality, Result, ScalarValue, TableReference, not_impl_err};
 use datafusion::logical_expr::expr::ScalarFunction;
@@ -42,7 +42,7 @@ fn is_row(value: &Expr, schema: &DFSchema) -> bool {
 /// The same node with wider columns, if DataFusion has given it narrower ones than PostgreSQL would.
 pub(crate) fn widened(node: &LogicalPlan) -> Result<Option<LogicalPlan>> {
     match node {
-        LogicalPlan::Values(values) => match values_as_floats(values)? {
+        LogicalPlan::Values(values) => match with_wider_cells(values)? {
             Some(LogicalPlan::Values(wider)) => Ok(with_whole_literals(&wider)?.or(Some(LogicalPlan::Values(wider)))),
             _ => with_whole_literals(values),
         },
@@ -55,13 +55,7 @@ pub(crate) fn widened(node: &LogicalPlan) -> Result<Option<LogicalPlan>> {
 fn with_common_types(join: &Join) -> Result<Option<LogicalPlan>> {
     let widen = |((table, left), right): ((Option<&TableReference>, &FieldRef), &FieldRef)| {
         let column = Expr::from((table, left));
-        let (narrow, other) = (left.data_type(), right.data_type());
-        let common = match (narrow, other) {
-            (_, DataType::Decimal128(..)) if narrow.is_integer() => type_union_coercion(narrow, other),
-            (_, DataType::Float32 | DataType::Float64) if exact_scale(narrow).is_some() => Some(other.clone()),
-            (DataType::Date32, DataType::Timestamp(..)) => Some(other.clone()),
-            _ => None,
-        };
+        let common = common_type(left.data_type(), right.data_type());
         common.map_or(column.clone(), |ty| cast(column, ty).alias_qualified(table.cloned(), left.name()))
     };
     let columns = join.left.schema().iter().zip(join.right.schema().fields()).map(widen).collect_vec();
@@ -72,27 +66,57 @@ fn with_common_types(join: &Join) -> Result<Option<LogicalPlan>> {
     LogicalPlan::Join(Join { left: left.into(), ..join.clone() }).recompute_schema().map(Some)
 }
 
-/// DataFusion makes a column of `VALUES` a decimal if it has both decimals and floats. It should be a float.
-fn values_as_floats(values: &Values) -> Result<Option<LogicalPlan>> {
-    let was_float = |value: &Expr| matches!(value, Expr::Cast(cast) if cast.expr.get_type(&DFSchema::empty()).is_ok_and(|ty| ty.is_floating()));
-    let decimals = values.schema.fields().iter().positions(|field| field.data_type().is_decimal());
-    let mixed = decimals.filter(|&column| values.values.iter().any(|row| was_float(&row[column]))).collect_vec();
-    if mixed.is_empty() {
-        return Ok(None);
+/// The type that the left side of such a join should have, if it is not its own.
+fn common_type(narrow: &DataType, other: &DataType) -> Option<DataType> {
+    match (narrow, other) {
+        (_, DataType::Decimal128(..)) if narrow.is_integer() => type_union_coercion(narrow, other),
+        (_, DataType::Float32 | DataType::Float64) if exact_scale(narrow).is_some() => Some(other.clone()),
+        (DataType::Date32, DataType::Timestamp(..)) => Some(other.clone()),
+        (DataType::List(a), DataType::List(b)) => {
+            Some(DataType::new_list(common_type(a.data_type(), b.data_type())?, true))
+        }
+        _ => None,
     }
-    let mut rows = values.values.clone();
-    for &column in &mixed {
-        let was_double = |value: &Expr| matches!(value, Expr::Cast(cast) if matches!(cast.expr.get_type(&DFSchema::empty()), Ok(DataType::Float64)));
-        let float = if rows.iter().any(|row| was_double(&row[column])) { DataType::Float64 } else { DataType::Float32 };
-        for row in &mut rows {
+}
+
+/// The type that a column of `VALUES` should have, if DataFusion has `given` it a narrower one than that of some of its cells. It
+/// makes decimals of floats beside decimals, and local times in nanoseconds of any timestamps beside dates.
+fn wider_type(given: &DataType, cells: &[DataType]) -> Option<DataType> {
+    let find = |test: fn(&DataType) -> bool| cells.iter().find(|ty| test(ty)).cloned();
+    match given {
+        DataType::List(item) => {
+            let item_of = |ty: &DataType| if let DataType::List(it) = ty { Some(it.data_type().clone()) } else { None };
+            let wider = wider_type(item.data_type(), &cells.iter().filter_map(item_of).collect_vec())?;
+            Some(DataType::new_list(wider, true))
+        }
+        DataType::Timestamp(TimeUnit::Nanosecond, _) => find(|ty| matches!(ty, DataType::Timestamp(_, Some(_))))
+            .or_else(|| find(|ty| matches!(ty, DataType::Timestamp(..)))),
+        _ if given.is_decimal() => find(|ty| *ty == DataType::Float64).or_else(|| find(DataType::is_floating)),
+        _ => None,
+    }
+}
+
+/// The same `VALUES`, with the [wider types](wider_type) of its columns. Returns `None` if there are none.
+pub(crate) fn with_wider_cells(values: &Values) -> Result<Option<LogicalPlan>> {
+    let mut rows = None;
+    for (column, field) in values.schema.fields().iter().enumerate() {
+        let cast_from = |row: &Vec<Expr>| match &row[column] {
+            Expr::Cast(cast) if cast.field.data_type() == field.data_type() => {
+                cast.expr.get_type(&DFSchema::empty()).ok()
+            }
+            _ => None,
+        };
+        let cells = values.values.iter().filter_map(cast_from).dedup().collect_vec();
+        let Some(wider) = wider_type(field.data_type(), &cells) else { continue };
+        for row in rows.get_or_insert_with(|| values.values.clone()) {
             let written = match std::mem::take(&mut row[column]) {
-                Expr::Cast(cast) if cast.field.data_type() == values.schema.field(column).data_type() => *cast.expr,
+                Expr::Cast(cast) if cast.field.data_type() == field.data_type() => *cast.expr,
                 other => other,
             };
-            row[column] = cast(written, float.clone());
+            row[column] = cast(written, wider.clone());
         }
     }
-    LogicalPlanBuilder::values(rows)?.build().map(Some)
+    rows.map(|rows| LogicalPlanBuilder::values(rows)?.build()).transpose()
 }
 
 /// DataFusion reads a quoted literal in `VALUES` as the decimal type of the other rows, which may round it.
@@ -180,6 +204,10 @@ pub(crate) fn repair(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         // With `GROUP BY`, DataFusion would ignore the word.
         Expr::AggregateFunction(call) if call.params.distinct && call.func.name() == "bit_xor" => {
             not_impl_err!("DISTINCT is not supported for bit_xor")
+        }
+        // It would give 0 once only nulls are left in the frame.
+        Expr::WindowFunction(call) if call.fun.name() == "bit_xor" && !call.params.window_frame.is_ever_expanding() => {
+            not_impl_err!("bit_xor is supported only in a frame that starts at UNBOUNDED PRECEDING")
         }
         // They would be told apart by their fields, and not by their lengths.
         Expr::AggregateFunction(call)

@@ -3,10 +3,14 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, BinaryBuilder, Float64Array, ListArray, UInt64Array};
+use datafusion::arrow::array::{
+    Array, ArrayRef, AsArray, BinaryBuilder, Float64Array, ListArray, PrimitiveArray, UInt64Array,
+};
 use datafusion::arrow::buffer::OffsetBuffer;
 use datafusion::arrow::compute::{partition, take};
-use datafusion::arrow::datatypes::{DataType, Field, Float64Type};
+use datafusion::arrow::datatypes::{
+    ArrowPrimitiveType, DataType, Field, Float64Type, IntervalMonthDayNanoType, IntervalUnit,
+};
 use datafusion::logical_expr::ScalarUDF;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
@@ -16,9 +20,12 @@ use crate::functions::array_order::comparable;
 use crate::functions::float_sum::checked_add;
 use crate::functions::{Call, Function, LazyUdf, Nulls};
 use crate::types::convert::plain;
+use crate::types::interval::Interval;
 
 /// The most that the results of one batch may hold. It is PostgreSQL's limit for one value.
 const MAX_JOINED_BYTES: usize = 1 << 30;
+
+const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 
 /// `joined(values, separator)`, or `joined(pairs)` of rows that hold a value and the separator that goes before it.
 pub static JOINED: LazyUdf = LazyUdf::new(|| {
@@ -67,14 +74,15 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
             _ => None,
         }
     }
-    let float = |types: &[&DataType]| {
-        for_fractions(types, DataType::Float64).filter(|_| item_type(types).is_some_and(|ty| ty.is_numeric()))
+    let between = |types: &[&DataType]| match item_type(types)? {
+        DataType::Interval(_) | DataType::Duration(_) => for_fractions(types, INTERVAL),
+        ty => for_fractions(types, DataType::Float64).filter(|_| ty.is_numeric()),
     };
     let item = |types: &[&DataType]| for_fractions(types, item_type(types)?);
     vec![
         Arc::clone(&JOINED),
         Arc::clone(&TOTAL_IN_ORDER),
-        Function::udf("percentile_of", Nulls::Whenever, float, continuous_percentile),
+        Function::udf("percentile_of", Nulls::Whenever, between, continuous_percentile),
         Function::udf("discrete_percentile_of", Nulls::Whenever, item, discrete_percentile),
         Function::udf("mode_of", Nulls::Whenever, item_type, |call| mode(call, comparable)),
     ]
@@ -154,16 +162,33 @@ fn percentiles(call: &Call, compute: impl Fn(&[(usize, Option<f64>)]) -> Result<
 
 /// `percentile_of(sorted array, fraction)`. DataFusion's `percentile_cont` interpolates to only six digits.
 fn continuous_percentile(call: &Call) -> Result<ArrayRef> {
+    if item_type(&[call.borrowed_array(0)?.data_type()]).is_some_and(|ty| ty.is_numeric()) {
+        return interpolate::<Float64Type>(call, |low, high, share| Ok(low + (high - low) * share));
+    }
+    interpolate::<IntervalMonthDayNanoType>(call, |low, high, share| {
+        let distance = Interval::from(high).plus(Interval::from(low).negated())?;
+        Ok(distance.scaled(|part| part * share)?.plus(low.into())?.into())
+    })
+}
+
+/// `between` finds the value that is a share of the way from one item to the next.
+fn interpolate<T: ArrowPrimitiveType>(
+    call: &Call,
+    between: fn(T::Native, T::Native, f64) -> Result<T::Native>,
+) -> Result<ArrayRef> {
     let arrays = call.array(0)?;
-    let arrays = arrays.as_list::<i32>();
+    let (arrays, zone) = (arrays.as_list::<i32>(), call.zone()?);
     let of = |&(row, fraction): &(usize, Option<f64>)| {
         let Some(fraction) = fraction.filter(|_| arrays.is_valid(row)) else { return Ok(None) };
-        let values = floats(&arrays.value(row))?;
+        let values = crate::types::convert::cast(&arrays.value(row), &T::DATA_TYPE, &zone)?;
+        let values = Vec::from_iter(values.as_primitive::<T>().iter().flatten());
         let rank = fraction * values.len().saturating_sub(1) as f64;
         let around = values.get(rank as usize).zip(values.get(rank.ceil() as usize));
-        Ok(around.map(|(&low, &high)| if rank.fract() == 0.0 { low } else { low + (high - low) * rank.fract() }))
+        around
+            .map(|(&low, &high)| if rank.fract() == 0.0 { Ok(low) } else { between(low, high, rank.fract()) })
+            .transpose()
     };
-    percentiles(call, |wanted| Ok(Arc::new(wanted.iter().map(of).collect::<Result<Float64Array>>()?)))
+    percentiles(call, |wanted| Ok(Arc::new(wanted.iter().map(of).collect::<Result<PrimitiveArray<T>>>()?)))
 }
 
 /// `discrete_percentile_of(sorted array, fraction)`: the first item at or past that fraction of them.

@@ -61,6 +61,12 @@ fn common_type(value: &DataType, default: &DataType) -> Option<DataType> {
     match (value, default) {
         (DataType::Null, other) | (other, DataType::Utf8) => Some(other.clone()),
         (float, exact) | (exact, float) if float.is_floating() && exact.is_decimal() => Some(float.clone()),
+        (DataType::Date32, time @ DataType::Timestamp(..)) | (time @ DataType::Timestamp(..), DataType::Date32) => {
+            Some(time.clone())
+        }
+        (DataType::List(a), DataType::List(b)) if a.data_type() != b.data_type() => {
+            Some(DataType::new_list(common_type(a.data_type(), b.data_type())?, true))
+        }
         _ => type_union_coercion(value, default),
     }
 }

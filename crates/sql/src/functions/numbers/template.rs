@@ -113,6 +113,9 @@ impl NumberTemplate {
             return Err(invalid("it may have only one point, or V"));
         } else if count(&[Sign]) + count(&[Brackets]).min(1) + fixed_signs > 1 {
             return Err(invalid("it may show the sign in only one way"));
+        } else if patterns.iter().skip_while(|&&it| it != Shift).any(|&it| it == Zero) {
+            // In PostgreSQL such a digit does not multiply the number.
+            return Err(Error::unsupported("a number template cannot have 0 after V: write 9"));
         } else if digits_after(Brackets) > 0 {
             return Err(invalid("PR must come after all the digits"));
         } else if count(&[Exponent]) > 0 && count(&[Sign, Minus, Plus, PlusOrMinus, Brackets, Fill, Shift]) > 0 {

@@ -56,6 +56,11 @@ pub fn divide() -> Kernels {
     Kernels::default().of2(divide)
 }
 
+/// `TIMESTAMPTZ + INTERVAL`, for one value.
+pub fn instant_plus(micros: i64, interval: Interval, zone: &TimeZone) -> Result<i64> {
+    Ok(Instant(micros).plus(interval, zone)?.0)
+}
+
 /// Turns an instant into a local time, and a local time into an instant.
 pub(crate) fn at_time_zone() -> Kernels {
     Kernels::default()

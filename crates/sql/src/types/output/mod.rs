@@ -286,8 +286,10 @@ fn conform(values: &ArrayRef, ty: PgType) -> Result<ArrayRef, ArrowError> {
         DataType::Utf8View if matches!(ty.as_column(), Some(ColumnType::Numeric { .. })) => {
             Ok(std::sync::Arc::clone(values))
         }
-        // Each further dimension has a printer of its own.
-        DataType::List(item) if is_list(item.data_type()) => Ok(std::sync::Arc::clone(values)),
+        // The items have a printer of their own. Arrow's cast would turn the days of a duration into hours.
+        DataType::List(item) if matches!(item.data_type(), DataType::List(_) | DataType::Duration(_)) => {
+            Ok(std::sync::Arc::clone(values))
+        }
         // PostgreSQL has nothing like Arrow's structs and maps.
         nested if nested.is_nested() && !ty.is_array => {
             let formatter = ArrayFormatter::try_new(values, &strict.format_options)?;
