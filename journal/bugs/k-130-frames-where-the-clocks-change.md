@@ -7,6 +7,6 @@ a frame was a local time that the zone skips or repeats. With `FOLLOWING`, all t
 
 **Fix.** [`calendar_frames.rs`](../../crates/query/src/windows/calendar_frames.rs) finds these frames, with the arithmetic of `+`. A key in local time would have been simpler, but it is out of order in the repeated hour.
 
-**Tests.** The two cases of `values.py` that name them.
+**Tests.** The two cases of `calls.py` that name them.
 
 **Cost.** Such a window holds a whole partition in memory, and gets `53200` if that does not fit. Other frames in UTC, and those of hours in any zone, still stream.

@@ -6,6 +6,6 @@
 
 **Fix.** The items of such an array are printed as a lone difference is. The percentile interpolates between intervals too.
 
-**Tests.** The two cases of `values.py` that name them.
+**Tests.** The two cases of `calls.py` that name them.
 
 **Cost.** None.

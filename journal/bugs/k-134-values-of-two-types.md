@@ -9,6 +9,6 @@
 
 **Fix.** A subquery compares in the type that `=` would use. The rules for a common type now reach into arrays, and cover the other pairs.
 
-**Tests.** The two cases of `values.py` that name them.
+**Tests.** The two cases of `calls.py` that name them.
 
 **Cost.** A stored view with such a column gets the wider type too.

@@ -13,6 +13,6 @@ And in DuckDB's tests, `a IN (SELECT m.a FROM l m WHERE m.a = l.a)` failed with 
 
 **Fix.** Those arrays are compared by their lengths. The cast is dropped. The rest is refused.
 
-**Tests.** The two cases of `values.py` that name them.
+**Tests.** The two cases of `calls.py` that name them.
 
 **Cost.** Four rare forms get `0A000`: those three, and such a `min` or `max` in a window.

@@ -1,0 +1,126 @@
+"""What random calls of functions, aggregates and windows showed, when they were compared with PostgreSQL (K-130 to K-137)."""
+
+from known import agree, both, sql_case
+
+# One row for every half hour of three days around each change of the clocks in New York, and two rows without a time.
+READINGS = (
+    "SET TimeZone = 'America/New_York'",
+    "CREATE TABLE r (id INT PRIMARY KEY, at TIMESTAMPTZ, n INT)",
+    """INSERT INTO r SELECT d * 1000 + g, TIMESTAMPTZ '2021-03-13 00:00+00' + d * INTERVAL '5712 hours' + g * INTERVAL '30 minutes', nullif(g % 7, 3)
+       FROM generate_series(0, 1) d, generate_series(1, 144) g""",
+    "INSERT INTO r VALUES (-1, NULL, 1), (-2, NULL, 2)",
+)
+TRIPS = (
+    "CREATE TABLE t (id INT PRIMARY KEY, began TIMESTAMP, ended TIMESTAMP, stay INTERVAL)",
+    """INSERT INTO t VALUES (1, '2020-01-01', '2020-01-03 04:00', '1 mon'), (2, '2020-01-01', '2020-01-01 05:00', '40 days'),
+       (3, NULL, NULL, NULL), (4, '2020-03-01', '2020-01-01 01:00', '36 hours'), (5, '2020-01-01', '2020-02-01', '1 day')""",
+)
+
+
+def answers_alike(set_up, *queries):
+    silt, postgres = both(*set_up)
+    for query in queries:
+        postgres.execute(query)  # The control: the query is valid.
+    agree(silt, postgres, *queries)
+
+
+@sql_case
+def a_frame_of_days_holds_where_the_clocks_change():
+    """K-130."""
+    frames = (
+        "ORDER BY at RANGE '1 day' PRECEDING",
+        "ORDER BY at RANGE BETWEEN UNBOUNDED PRECEDING AND '1 day' FOLLOWING",
+        "ORDER BY at DESC RANGE BETWEEN '1 day 2 hours' PRECEDING AND '2 hours' PRECEDING",
+        "PARTITION BY id % 2 ORDER BY at NULLS FIRST RANGE BETWEEN '1 day' FOLLOWING AND UNBOUNDED FOLLOWING",
+        "ORDER BY at RANGE BETWEEN '90 minutes' PRECEDING AND '1 hour' FOLLOWING",
+    )
+    calls = "count(*) OVER w, sum(n) OVER w, min(at::text) OVER w, first_value(at::text) OVER w, rank() OVER w"
+    rows = (f"(SELECT id, {calls} FROM r WINDOW w AS ({frame})) q (id, a, b, c, d, e)" for frame in frames)
+    answers_alike(READINGS, *(f"SELECT md5(string_agg(q::text, ' ' ORDER BY id)) FROM {it}" for it in rows))
+
+
+@sql_case
+def a_frame_that_ends_before_it_starts_in_some_months_is_empty():
+    """K-131."""
+    days = "(SELECT DATE '2021-01-01' + g AS day FROM generate_series(0, 100) g) d"
+    frames = ("'1 month' PRECEDING AND '30 days' PRECEDING", "'1 day' PRECEDING AND '72 hours' PRECEDING")
+    answers_alike((), *(f"SELECT count(*) OVER (ORDER BY day RANGE BETWEEN {frame}) FROM {days} ORDER BY day" for frame in frames))
+
+
+@sql_case
+def an_array_of_differences_keeps_their_days():
+    """K-132."""
+    answers_alike(
+        TRIPS,
+        "SELECT array_agg(ended - began ORDER BY id)::text FROM t",
+        "SELECT concat(ARRAY[ended - began]), ARRAY[ARRAY[ended - began]]::text FROM t ORDER BY id",
+    )
+
+
+@sql_case
+def intervals_have_a_median():
+    """K-133."""
+    answers_alike(
+        TRIPS,
+        "SELECT (percentile_cont(0.5) WITHIN GROUP (ORDER BY ended - began))::text FROM t",
+        "SELECT (percentile_cont(ARRAY[0, 0.3, NULL, 0.9]) WITHIN GROUP (ORDER BY stay DESC))::text FROM t",
+        "SELECT (percentile_cont(0.5) WITHIN GROUP (ORDER BY stay))::text FROM t GROUP BY id / 2, id = 3 ORDER BY min(id)",
+    )
+
+
+@sql_case
+def a_subquery_compares_unlike_types_as_an_operator_does():
+    """K-134."""
+    set_up = (
+        "CREATE TABLE n (id INT PRIMARY KEY, f FLOAT8, r REAL, d NUMERIC(12, 2), i INT)",
+        "INSERT INTO n VALUES (1, 0.30000000000000004, 0.1, 0.1, 16777217), (2, 1e-20, 16777216, 0.3, 2), (3, 0.1, 2, 0, 0), (4, 1e20, 0.5, 0.5, 1)",
+        "ALTER TABLE n ADD day DATE DEFAULT '9999-12-31', ADD at TIMESTAMP DEFAULT '9999-12-31 01:00'",
+        "UPDATE n SET day = '2020-01-01', at = '2020-01-01' WHERE id = 1",
+    )
+    pairs = (("f", "d"), ("d", "f"), ("r", "d"), ("d", "r"), ("r", "i"), ("i", "r"), ("day", "at"), ("at", "day"))
+    tests = ("{} IN (SELECT {} FROM n m)", "{} NOT IN (SELECT {} FROM n m)", "{} <= ALL (SELECT {} FROM n m WHERE m.id = n.id)")
+    conditions = [test.format(*pair) for pair in pairs for test in tests]
+    answers_alike(set_up, *(f"SELECT id FROM n WHERE {it} ORDER BY id" for it in conditions), f"SELECT {', '.join(conditions)} FROM n ORDER BY id")
+
+
+@sql_case
+def values_of_two_types_take_the_wider():
+    """K-135."""
+    day, instant = "DATE '2021-03-14'", "TIMESTAMPTZ '2021-11-07 05:30+00'"
+    answers_alike(
+        ("SET TimeZone = 'America/New_York'",),
+        f"SELECT x::text, x = {instant} FROM (VALUES (1, {day}), (2, {instant})) v (i, x) ORDER BY i",
+        f"SELECT x > '2021-03-14 01:00+00', (SELECT x > {day}) FROM (VALUES ({day}), ({instant})) v (x) ORDER BY x",
+        f"SELECT x::text FROM (VALUES (1, ARRAY[{instant}]), (2, ARRAY[{day}])) v (i, x) ORDER BY i",
+        f"SELECT (lag({day}, 1, {instant}) OVER ())::text, (lag(ARRAY[{instant}], 0, ARRAY[{day}]) OVER ())::text",
+        f"SELECT coalesce(ARRAY[{instant}], ARRAY[{day}])::text, coalesce(ARRAY[1e-20::float8], ARRAY[1.25])::text",
+        f"SELECT (ARRAY[ARRAY[{instant}]] || ARRAY[ARRAY[{day}]])::text",
+        "SELECT x::text FROM (VALUES (DATE '9999-12-31'), (TIMESTAMP '2020-01-01')) v (x) ORDER BY 1",
+        "SELECT x::text FROM (SELECT 0.1::real EXCEPT SELECT 0.1::float8) q (x)",
+        "SELECT x::text FROM (SELECT ARRAY[9007199254740993] EXCEPT SELECT ARRAY[0.1::float8]) q (x)",
+        "SELECT x::text FROM (SELECT ARRAY[1.25] UNION ALL SELECT ARRAY[1e-20::float8]) q (x) ORDER BY 1",
+        "SELECT nullif(16777217, 0.1::real)::text",
+    )
+
+
+@sql_case
+def rare_calls_are_right_or_refused():
+    """K-136."""
+    silt, postgres = both(*TRIPS, "CREATE TABLE a (id INT PRIMARY KEY, d NUMERIC(6, 2)[])", "INSERT INTO a VALUES (1, '{1.25}')")
+    agree(silt, postgres, "SELECT min(ARRAY[stay])::text, max(ARRAY[stay])::text FROM t WHERE id < 3")
+    agree(
+        silt,
+        postgres,
+        "SELECT (max(ARRAY[stay]) OVER ())::text FROM t WHERE id < 3",
+        "SELECT bit_xor(nullif(id, 2)) OVER (ORDER BY id ROWS CURRENT ROW) FROM t ORDER BY id",
+        "SELECT to_char(12.4, '99V00')",
+        "SELECT x[1]::float8 FROM (SELECT d FROM a UNION ALL SELECT '{0.123}') q (x) ORDER BY 1",
+        may_refuse=True,
+    )
+
+
+@sql_case
+def an_array_is_sought_in_a_subquery_that_refers_to_it():
+    """K-137."""
+    set_up = ("CREATE TABLE l (id INT PRIMARY KEY, a INT[])", "INSERT INTO l VALUES (1, '{1}'), (2, '{2,NULL}'), (3, NULL)")
+    answers_alike(set_up, "SELECT a IN (SELECT m.a FROM l m WHERE m.a = l.a) FROM l ORDER BY id")
