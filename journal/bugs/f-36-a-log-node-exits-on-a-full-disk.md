@@ -8,6 +8,6 @@
 crash. To retry the write in place would have left a node that is `up` and does nothing. After a failed sync it exits, as before.
 
 **Test.** `log_disks::a_log_node_with_a_full_disk_acknowledges_nothing_and_comes_back_once_it_has_room`. It replaces a test that waited for the exit and then started the node.
-The case `disks.a_cluster_whose_only_disk_has_filled_comes_back_by_itself` stops all three.
+The case `full_disks.a_cluster_whose_only_disk_has_filled_comes_back_by_itself` stops all three.
 
 **Cost.** A supervisor no longer sees an exit. The node answers no probe meanwhile. A log node that is first started on a full disk waits too, and says so in its log.

@@ -6,6 +6,6 @@
 
 **Fix.** It exits with any other error, as it did before, and can then be started.
 
-**Test.** `disks.a_log_node_that_waits_for_room_can_be_emptied_and_started`.
+**Test.** `full_disks.a_log_node_that_waits_for_room_can_be_emptied_and_started`.
 
 **Cost.** None.

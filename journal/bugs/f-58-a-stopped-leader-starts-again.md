@@ -6,6 +6,6 @@
 
 **Fix.** A node that has been told to stop does not restart.
 
-**Test.** `disks.a_leader_that_is_told_to_stop_does_so_although_its_disk_is_full`.
+**Test.** `full_disks.a_leader_that_is_told_to_stop_does_so_although_its_disk_is_full`.
 
 **Cost.** None.

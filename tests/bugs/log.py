@@ -13,6 +13,7 @@ import time
 from decimal import Decimal
 
 import psycopg
+from disks import comes_up
 from harness import SILT, Cluster, case, happens, outcome, until
 
 # These only make checkpoints and the collector come sooner.
@@ -30,15 +31,6 @@ def named(c, name):
 def run(connection, *statements):
     for statement in statements:
         connection.execute(statement)
-
-
-def comes_up(c, seconds=30):
-    """False if the cluster refuses to start, whether its nodes stop or only wait."""
-    try:
-        c.silt("up", timeout=seconds)
-        return True
-    except (RuntimeError, subprocess.TimeoutExpired):
-        return False
 
 
 def objects(c):

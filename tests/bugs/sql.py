@@ -1,10 +1,9 @@
 """Queries that Silt answers differently from PostgreSQL, or with an internal error (Q)."""
 
 import functools
-import math
-from decimal import Decimal
 
 from harness import Cluster, Postgres, at_the_end, case, outcome
+from planner import same
 
 TABLES = """
 CREATE TABLE p (id INT PRIMARY KEY, x INT, y INT);
@@ -25,14 +24,6 @@ def servers():
     for connection in connections:
         connection.execute(TABLES)
     return connections
-
-
-def same(a, b):
-    if isinstance(a, (list, tuple)) and isinstance(b, (list, tuple)):
-        return len(a) == len(b) and all(map(same, a, b))
-    if isinstance(a, (float, Decimal)) and isinstance(b, (float, Decimal, int)):
-        return math.isclose(a, b, rel_tol=1e-12)
-    return a == b
 
 
 def agree(*queries, or_refused=False):

@@ -1,0 +1,126 @@
+"""The trailing spaces of `CHAR(n)` and `BPCHAR`."""
+
+from harness import case, outcome
+from known import agree, both, is_refusal, servers, sql_case
+from lesser import answers_alike, upgraded
+
+
+@sql_case
+def a_column_that_is_altered_to_char_ignores_trailing_spaces():
+    """D-37."""
+    db = servers()[0].connect()
+    db.execute("CREATE TABLE d37 (code VARCHAR(3)); INSERT INTO d37 VALUES ('US ')")
+    if not is_refusal(outcome(db, "ALTER TABLE d37 ALTER code TYPE CHAR(4)")):
+        found = outcome(db, "SELECT count(*) FROM d37 WHERE code = 'US'")
+        assert found == [(1,)], f"it gave {found}"
+
+
+@sql_case
+def a_char_ignores_the_trailing_spaces_of_a_computed_array():
+    """D-37."""
+    agree(*both(), "SELECT 'US'::char(3) = ANY(ARRAY(SELECT 'US '::varchar))")
+
+
+@sql_case
+def a_bpchar_parameter_ignores_the_padding_of_a_varchar():
+    """X-55. PostgreSQL compares the two as `bpchar`."""
+    db = servers()[0].connect()
+    db.execute("CREATE TABLE t (v VARCHAR(3)); INSERT INTO t VALUES ('a ')")
+    found = db.pgconn.exec_params(b"SELECT v FROM t WHERE v = $1", [b"a"], [1042])
+    assert found.ntuples == 1, "the row was missed"
+
+
+@case
+def an_old_char_column_ignores_trailing_spaces():
+    """K-42. The column was declared as CHAR(3)."""
+    with upgraded() as db:
+        assert outcome(db, "SELECT count(*) FROM orders_folded WHERE code = 'US '") == [(1,)]
+        found = db.execute("SELECT count(*) FROM orders_folded WHERE code = 'US'").fetchall()
+        assert found == [(1,)], f"it gave {found}"
+
+
+@case
+def an_old_char_column_can_be_altered_to_char():
+    """K-42. This is the way out."""
+    with upgraded() as db:
+        db.execute("ALTER TABLE orders_folded ALTER code TYPE CHAR(3)")
+        found = db.execute("SELECT code FROM orders_folded WHERE code = 'US'").fetchall()
+        assert found == [("US ",)], f"it gave {found}"
+
+
+@sql_case
+def a_char_keeps_its_padding_in_a_row_and_in_a_choice_by_order():
+    """K-55."""
+    agree(
+        *both("CREATE TABLE t (c CHAR(3), d CHAR(5))", "INSERT INTO t VALUES ('US', 'DE')"),
+        "SELECT t::text FROM t",
+        "SELECT greatest(c, d) FROM t",
+        "SELECT max(coalesce(c, d)) FROM t",
+        "SELECT coalesce(c, d) FROM t GROUP BY ROLLUP (1) ORDER BY 1",
+        "SELECT array_agg(DISTINCT coalesce(c, d)) FROM t",
+        "SELECT mode() WITHIN GROUP (ORDER BY coalesce(c, d)) FROM t",
+        "SELECT r::text FROM (SELECT c, '1'::jsonb FROM t) r",
+        "SELECT r::text FROM (SELECT coalesce(c, d) FROM t) r",
+        "SELECT r::text FROM (SELECT ROW(c) AS r FROM t UNION ALL SELECT ROW(d) FROM t) q ORDER BY 1",
+        "SELECT CASE WHEN c = 'US' THEN ROW(c) ELSE ROW(d) END::text FROM t",
+        "SELECT coalesce(c, d), grouping(coalesce(c, d)) FROM t GROUP BY ROLLUP (1) ORDER BY 2",
+        "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY coalesce(c, d)) FROM t",
+        "SELECT array_replace(ARRAY[c, d], 'US', 'x '), array_remove(ARRAY[c, d], 'US') FROM t",
+        # Values that differ only in their padding are still equal.
+        "SELECT cardinality(array_agg(DISTINCT b)), count(DISTINCT r) FROM (VALUES ('a'::bpchar), ('a '::bpchar)) r (b)",
+    )
+
+
+@sql_case
+def rows_that_differ_in_padding_are_one_distinct_value_of_json():
+    """K-55."""
+    agree(
+        *both("CREATE TABLE t (b BPCHAR)", "INSERT INTO t VALUES ('a'), ('a ')"),
+        "SELECT json_array_length(json_agg(DISTINCT r)) FROM (SELECT b FROM t) r",
+    )
+
+
+@sql_case
+def a_bpchar_keeps_its_padding_where_its_bytes_are_compared():
+    """K-55."""
+    agree(
+        *both("CREATE TABLE t (b BPCHAR PRIMARY KEY, c BPCHAR)", "INSERT INTO t VALUES ('a ', 'a ')"),
+        "SELECT b FROM t",
+        "SELECT r::text FROM (SELECT ROW(c) AS r FROM t) q GROUP BY r",
+        "SELECT concat((r).f1) FROM (SELECT ROW(c) AS r FROM t) q",
+    )
+
+
+@sql_case
+def some_rare_forms_of_strings_and_arrays_have_the_answers_of_postgresql():
+    """K-59."""
+    answers_alike(
+        """SELECT '5'::"char"::int""",
+        "SELECT 'a'::char(2) IN ('a '::text, 'b')",
+        "SELECT ARRAY[NULL::int[]] = ARRAY['{}'::int[]]",
+        "SELECT to_char(12, '999.MI')",
+        r"SELECT ('a' || chr(769)) ~ 'a\M'",
+    )
+
+
+@sql_case
+def a_char_is_padded_for_patterns_and_keeps_its_type_in_the_catalog():
+    """K-43. `pg_dump` takes a column's type from `format_type`."""
+    agree(
+        *both("CREATE TABLE t (c CHAR(3))", "INSERT INTO t VALUES ('US')"),
+        "SELECT c LIKE 'US_', c LIKE 'US' FROM t",
+        "SELECT c ~ ' $' FROM t",
+        "SELECT c FROM t",
+        "SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 't'::regclass AND attname = 'c'",
+    )
+
+
+@sql_case
+def a_char_from_unnest_or_from_a_cast_ignores_trailing_spaces():
+    """K-44."""
+    agree(
+        *both("CREATE TABLE t (c CHAR(3), s TEXT, a CHAR(3)[])", "INSERT INTO t VALUES ('US', 'US ', ARRAY['US '])"),
+        "SELECT u = 'US ' FROM t, unnest(a) u",
+        "SELECT s::bpchar = 'US' FROM t",
+        "SELECT c = ANY(ARRAY['US ']::bpchar[]) FROM t",
+    )
