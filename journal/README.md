@@ -173,6 +173,12 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [F-92, F-93, S-110, S-111: Rows were compared by their texts, and a group lost the sign of its zero](bugs/f-92-equal-values-with-two-spellings.md)
 - [F-94: An aggregate that is ordered by a row overlooks null fields](bugs/f-94-an-aggregate-overlooks-null-fields.md)
 - [F-100, F-101, F-102: `> ALL`, `mode` and `NULLS FIRST` mistake a row's null fields](bugs/f-100-null-fields-in-any-and-mode.md)
+- [F-110: Thirty nested subqueries keep a thread for ever](bugs/f-110-nested-subqueries-never-end.md)
+- [F-111: `GROUP BY 1, 1, 1, …` takes a node far past its memory](bugs/f-111-copies-of-a-named-item.md)
+- [F-112: The planning of an absurd query goes on after its cancel (open)](bugs/f-112-planning-that-goes-on.md)
+- [F-113, F-114: `median`, `strpos` and `concat` go on after their cancel](bugs/f-113-median-and-strpos.md)
+- [F-115, F-117: A deep or a large plan fails in stages](bugs/f-115-deep-and-large-plans-in-stages.md)
+- [F-116: Nanoseconds before 1970, and list views, are loaded with other values](bugs/f-116-nanoseconds-and-list-views.md)
 - [K-2: An acknowledged INSERT of a generated key adds no row](bugs/k-2-generated-key-adds-no-row.md)
 - [K-3, W-24: A plain `NUMERIC` dropped digits, and merged keys](bugs/k-3-plain-numeric-rounds.md)
 - [K-4: A cancelled join keeps the node's threads](bugs/k-4-cancelled-join-keeps-threads.md)

@@ -27,6 +27,7 @@ use itertools::Itertools;
 use metrics::counter;
 use parking_lot::Mutex;
 use silt_core::catalog::Member;
+use silt_core::error::SqlState;
 use silt_core::{Error, NodeName, Result};
 use silt_host::stall::waiting_for;
 use silt_sql::batch_rows::bytes_of_rows;
@@ -338,6 +339,10 @@ impl EnteredAttempt {
         let state = &self.attempt.state;
         if let Some(cause) = state.delivery_error.get().filter(|cause| !cause.is_retry()) {
             return FailedAttempt::Unsendable(cause.clone());
+        }
+        // That a worker cannot decode so deep a plan may also be heard first from whatever asks it for rows.
+        if error.sql_state() == SqlState::TOO_COMPLEX {
+            return FailedAttempt::Unsendable(error);
         }
         if !error.is_retry() {
             return FailedAttempt::Final(error);

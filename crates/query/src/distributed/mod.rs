@@ -337,6 +337,9 @@ impl Distribution {
         if plan.exists(|node| Ok(node.is::<RecursiveQueryExec>())).map_err(from_datafusion)? {
             return Ok(None);
         }
+        if stages::is_too_large(&plan, context.memory_pool().memory_limit()).map_err(from_datafusion)? {
+            return Ok(None);
+        }
         // The library does not say when a task ends, so every worker counts as busy for the whole attempt.
         for worker in workers.others() {
             let task = attempt.new_task_id();

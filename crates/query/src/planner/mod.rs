@@ -153,6 +153,7 @@ pub(crate) fn stoppable<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
 }
 
 pub(crate) fn optimise(plan: LogicalPlan, state: &SessionState) -> datafusion::common::Result<LogicalPlan> {
+    growth::check_subqueries(&plan)?;
     stoppable(|| Ok(state.optimizer().optimize(plan, state, |_, _| {}).and_then(short_circuits::apply)))
         .map_err(to_datafusion)?
 }
@@ -243,6 +244,7 @@ fn coerce(plan: LogicalPlan, state: &SessionState, unnester: Unnester) -> datafu
     if unnester == Unnester::Silt {
         return analyzer.rules.iter().try_fold(plan, |plan, rule| rule.analyze(plan, options));
     }
+    growth::check_subqueries(&plan)?;
     let plan = analyzer.execute_and_check(plan, options, |_, _| {})?;
     correlated::check_outer_types(&plan).map(|()| plan)
 }

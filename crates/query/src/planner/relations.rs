@@ -197,6 +197,7 @@ impl<'a> Relations<'a> {
             rows::spell_out(&mut query)?;
             let is_alias = |name: &str| self.get_function_meta(name).is_some_and(|function| function.name() != name);
             growth::check_aliases(&query, is_alias).map_err(from_datafusion)?;
+            growth::check_named_items(&query).map_err(from_datafusion)?;
             let plan =
                 SqlToRel::new(self).sql_statement_to_plan(ast::Statement::Query(query)).map_err(from_datafusion)?;
             // The copies of nested `WITH` queries can make a huge plan of a short text, and what follows walks them all.
@@ -487,7 +488,9 @@ impl ContextProvider for Relations<'_> {
         Ok(provider_as_source(Arc::new(CteWorkTable::new(name, schema))))
     }
 
+    /// DataFusion asks at each operator, whose type it then works out from all that lies below.
     fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
+        silt_host::memory::stop_point();
         self.state.expr_planners()
     }
 

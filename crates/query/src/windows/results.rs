@@ -2,7 +2,7 @@
 //!
 //! `array_agg(x) OVER (ORDER BY x)` returns a longer array for each row, so its results grow with the square of its
 //! input, and DataFusion makes all the results of a window partition in one call. The only place to stop it is the
-//! accumulator, so that is wrapped.
+//! accumulator, so that is wrapped. It is also the only place to cancel a `median`, which goes through its whole frame for each row.
 
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
@@ -15,18 +15,20 @@ use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::{Accumulator, AggregateUDFImpl, Signature};
 use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
 use datafusion::physical_expr::window::{PlainAggregateWindowExpr, SlidingAggregateWindowExpr, WindowExpr};
+use silt_sql::error::to_datafusion;
 
 /// A result exists as a scalar, in its window partition's array, and in the batch.
 const COPIES: usize = 3;
 
-/// The same call, but one that adds each of its results to `memory`, if their size can vary.
+/// The same call, but one that adds each of its results to `memory`, if their size can vary, and that can be cancelled.
 pub(super) fn counted(
     call: &Arc<dyn WindowExpr>,
     input: &SchemaRef,
     memory: &Arc<MemoryReservation>,
 ) -> Result<Arc<dyn WindowExpr>> {
     let result = call.field()?;
-    if result.data_type().is_primitive() || *result.data_type() == DataType::Boolean {
+    let has_fixed_size = result.data_type().is_primitive() || *result.data_type() == DataType::Boolean;
+    if has_fixed_size && !is_median(call) {
         return Ok(call.clone());
     }
     let counted = |aggregate: &AggregateFunctionExpr| {
@@ -44,6 +46,12 @@ pub(super) fn counted(
     } else {
         call.clone()
     })
+}
+
+fn is_median(call: &Arc<dyn WindowExpr>) -> bool {
+    let plain = call.as_any().downcast_ref().map(PlainAggregateWindowExpr::get_aggregate_expr);
+    let sliding = call.as_any().downcast_ref().map(SlidingAggregateWindowExpr::get_aggregate_expr);
+    plain.or(sliding).is_some_and(|aggregate| aggregate.fun().name() == "median")
 }
 
 #[derive(Debug)]
@@ -122,6 +130,7 @@ impl Accumulator for CountedAccumulator {
 
     /// A frame that is the whole partition is evaluated once, and the result is then repeated for each of its rows.
     fn evaluate(&mut self) -> Result<ScalarValue> {
+        silt_sql::cancel::check().map_err(to_datafusion)?;
         let result = self.accumulator.evaluate()?;
         let rows = std::mem::take(&mut self.new_rows).max(1);
         let bytes = result.size().saturating_sub(size_of::<ScalarValue>());

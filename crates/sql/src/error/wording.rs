@@ -8,7 +8,8 @@ use silt_core::error::SqlState;
 
 /// A part of one of DataFusion's messages, and the error that it stands for.
 #[rustfmt::skip]
-const KNOWN: [(&str, SqlState, &str); 21] = [
+const KNOWN: [(&str, SqlState, &str); 22] = [
+    ("recursion limit reached", SqlState::TOO_COMPLEX, "the plan is too deep to be sent to another node"),
     ("Aggregate functions are not allowed in the WHERE", SqlState::GROUPING_ERROR, "aggregate functions are not allowed in WHERE"),
     ("Aggregate function calls cannot be nested", SqlState::GROUPING_ERROR, "aggregate function calls cannot be nested"),
     ("logical expression AggregateFunction", SqlState::GROUPING_ERROR, "aggregate functions are not allowed here"),

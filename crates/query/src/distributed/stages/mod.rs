@@ -18,6 +18,7 @@ use datafusion::catalog::Session;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::context::QueryPlanner;
+use datafusion::execution::memory_pool::MemoryLimit;
 use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
@@ -42,6 +43,9 @@ use url::Url;
 use super::task_root::TaskRootExec;
 use super::worker_set::WorkerSet;
 use crate::Plan;
+
+/// Each node of an expression counts for this much of its query's memory, if it is to be sent in stages.
+const SENT_NODE_BYTES: usize = 1500;
 
 pub struct StagePlanner(Arc<dyn QueryPlanner + Send + Sync>);
 
@@ -86,6 +90,17 @@ pub fn sends_unknown_function(plan: &Plan, tasks: usize, known: &SessionState) -
     };
     (tasks > 1 && matches!(plan.apply_expressions(&mut search), Ok(TreeNodeRecursion::Stop)))
         || plan.children().into_iter().any(|input| sends_unknown_function(input, tasks, known))
+}
+
+/// Whether a plan's expressions are too many to be encoded for each task and decoded there, which no budget counts.
+pub fn is_too_large(plan: &Plan, memory: MemoryLimit) -> Result<bool> {
+    let mut nodes = 0;
+    let mut count = |_: &Arc<dyn PhysicalExpr>| {
+        nodes += 1;
+        Ok(TreeNodeRecursion::Continue)
+    };
+    plan.apply(|operator| operator.apply_expressions(&mut |root| root.apply(&mut count)))?;
+    Ok(matches!(memory, MemoryLimit::Finite(bytes) if nodes * SENT_NODE_BYTES > bytes))
 }
 
 pub fn url_of(member: &Member) -> Result<Url> {

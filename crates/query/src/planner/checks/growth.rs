@@ -5,6 +5,7 @@
 //! nesting are then [hidden from it](crate::planner::workarounds::copies), and the rest are refused.
 
 use std::cell::LazyCell;
+use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use datafusion::arrow::datatypes::DataType;
@@ -13,11 +14,13 @@ use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Case, Expr, ExprSchemable, LogicalPlan};
 use datafusion::sql::sqlparser::ast;
+use itertools::Itertools;
 use silt_sql::error::to_datafusion;
-use silt_sql::walk::walk;
+use silt_sql::walk::{Tree, walk, walk_expressions};
 
+use crate::planner::tree::names;
 use crate::planner::tree::parse::too_complex;
-use crate::planner::tree::syntax::last_name;
+use crate::planner::tree::syntax::{integer_in, last_name, name_of};
 
 /// A plan's expressions may grow to this many times their size, and by this many nodes besides.
 const MAX_GROWTH: u64 = 8;
@@ -28,6 +31,8 @@ const NODE_BYTES: u64 = 100;
 const MAX_ADDED_NODES: u64 = 50;
 /// A condition is not moved if that would add more nodes to it than this.
 const MAX_MOVED_NODES: u64 = 500;
+/// DataFusion checks this many nodes of a plan in a few seconds.
+const MAX_CHECKED_NODES: u64 = 1 << 25;
 
 /// Refuses a plan whose expressions would grow too much.
 pub(crate) fn check(plan: &LogicalPlan) -> Result<()> {
@@ -69,8 +74,7 @@ pub(crate) fn check_aliases(query: &ast::Query, is_alias: impl Fn(&str) -> bool)
 
         fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<()> {
             let copies = self.open.last().copied().unwrap_or(1);
-            let weight =
-                if let ast::Expr::Value(value) = expr { 1 + value.to_string().len() as u64 / NODE_BYTES } else { 1 };
+            let weight = weight_of(expr);
             self.before += weight;
             self.after = self.after.saturating_add(copies.saturating_mul(weight));
             let doubles = matches!(expr, ast::Expr::Function(call) if (self.is_alias)(&last_name(&call.name)));
@@ -87,6 +91,95 @@ pub(crate) fn check_aliases(query: &ast::Query, is_alias: impl Fn(&str) -> bool)
     let mut sizes = AliasCounter { is_alias, open: Vec::new(), before: 0, after: 0 };
     let _ = walk(query, &mut sizes);
     check_sizes(sizes.before, sizes.after)
+}
+
+/// Refuses a `GROUP BY` or a `HAVING` that names large items of its select list too often. DataFusion copies an item for each
+/// mention of its alias or its position.
+pub(crate) fn check_named_items(query: &ast::Query) -> Result<()> {
+    #[derive(Default)]
+    struct CopyCounter {
+        before: u64,
+        after: u64,
+    }
+
+    impl ast::Visitor for CopyCounter {
+        type Break = ();
+
+        fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<()> {
+            self.before += weight_of(expr);
+            ControlFlow::Continue(())
+        }
+
+        fn pre_visit_select(&mut self, select: &ast::Select) -> ControlFlow<()> {
+            self.after = self.after.saturating_add(copied_size(select));
+            ControlFlow::Continue(())
+        }
+    }
+
+    let mut sizes = CopyCounter::default();
+    let _ = walk(query, &mut sizes);
+    check_sizes(sizes.before, sizes.after)
+}
+
+fn copied_size(select: &ast::Select) -> u64 {
+    let keys = if let ast::GroupByExpr::Expressions(keys, _) = &select.group_by { &keys[..] } else { &[] };
+    let positions = keys.iter().filter_map(integer_in).counts();
+    let mut mentions = HashMap::<String, usize>::new();
+    for clause in keys.iter().chain(&select.having).chain(&select.qualify) {
+        each_name(clause, |name| *mentions.entry(name).or_default() += 1);
+    }
+    // A name that the select list reads is a column's, which an alias does not hide.
+    each_name(&select.projection, |name| _ = mentions.remove(&name));
+    // After a wildcard, any position may mean any item.
+    let has_wildcard = select.projection.iter().any(|item| names::of_item(item).is_none());
+    let all_positions = has_wildcard.then(|| positions.values().max().copied().unwrap_or(0));
+    let mut size = 0_u64;
+    for (position, item) in (1..).zip(&select.projection) {
+        let by_position = all_positions.or(positions.get(&position).copied());
+        let by_alias = names::of_item(item).and_then(|name| mentions.get(&name).copied());
+        let copies = (by_position.unwrap_or(0) + by_alias.unwrap_or(0)) as u64;
+        if copies > 0 {
+            let _ = walk_expressions(item, |expr| {
+                size = size.saturating_add(copies * weight_of(expr));
+                ControlFlow::<()>::Continue(())
+            });
+        }
+    }
+    size
+}
+
+fn each_name(tree: &impl Tree, mut look: impl FnMut(String)) {
+    let _ = walk_expressions(tree, |expr| {
+        if let ast::Expr::Identifier(name) = expr {
+            look(name_of(name));
+        }
+        ControlFlow::<()>::Continue(())
+    });
+}
+
+fn weight_of(expr: &ast::Expr) -> u64 {
+    if let ast::Expr::Value(value) = expr { 1 + value.to_string().len() as u64 / NODE_BYTES } else { 1 }
+}
+
+/// Refuses subqueries that are nested too deeply for DataFusion to check a plan that has them. It goes through each subquery
+/// twice for each one that encloses it, and cannot be stopped meanwhile.
+pub(crate) fn check_subqueries(plan: &LogicalPlan) -> Result<()> {
+    if checked_nodes(plan)? > MAX_CHECKED_NODES { Err(to_datafusion(too_complex())) } else { Ok(()) }
+}
+
+fn checked_nodes(plan: &LogicalPlan) -> Result<u64> {
+    let mut nodes = 0_u64;
+    plan.apply(|node| {
+        node.apply_expressions(|root| {
+            nodes = nodes.saturating_add(plain_size(root));
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        node.apply_subqueries(|subquery| {
+            nodes = nodes.saturating_add(checked_nodes(subquery)?.saturating_add(1).saturating_mul(2));
+            Ok(TreeNodeRecursion::Continue)
+        })
+    })?;
+    Ok(nodes)
 }
 
 fn check_sizes(before: u64, after: u64) -> Result<()> {

@@ -136,14 +136,14 @@ impl Resolver<'_> {
             if is_join { &mut self.scopes } else { &mut inputs }.push((Arc::clone(input.schema()), types));
             Ok(Transformed::yes(input))
         })?;
+        silt_host::memory::stop_point();
         self.scopes.extend(inputs);
         json_sides::read_literals(&mut node.data, &mut self.scopes[outer_scopes..], |text, ty| {
             require(text, None, ty)
         })?;
 
         let schema = merge_schema(&node.data.inputs());
-        let names = NamePreserver::new(&node.data);
-        let mut computed = Vec::new();
+        let (names, mut computed) = (NamePreserver::new(&node.data), Vec::new());
         // The expressions of a node are keys to sort or join by, except for those in this range.
         let results = match &node.data {
             LogicalPlan::Sort(_) | LogicalPlan::Join(_) => 0..0,

@@ -101,7 +101,7 @@ fn lookalike_keys(select: &Select) -> Vec<Expr> {
     reordered_operations(select).into_iter().chain(namesakes).unique().collect()
 }
 
-/// The keys of `GROUP BY` and `DISTINCT ON`. One that may name an item is listed as that item too.
+/// The keys of `GROUP BY` and `DISTINCT ON`. One that may name an item is listed as that item too, once.
 fn keys_of(select: &Select) -> Vec<Expr> {
     let mut elements = Vec::new();
     if let GroupByExpr::Expressions(keys, _) = &select.group_by {
@@ -112,13 +112,13 @@ fn keys_of(select: &Select) -> Vec<Expr> {
     }
     let mut written = Vec::new();
     elements.iter_mut().for_each(|element| list_group_keys(element, &mut written));
-    let mut keys = Vec::new();
+    let (mut keys, mut listed_items) = (Vec::new(), HashSet::new());
     for key in written {
         let position = literal(key).and_then(|value| value.to_string().parse::<usize>().ok());
         let name = if let Expr::Identifier(name) = key { Some(name_of(name)) } else { None };
         keys.extend((1..).zip(&select.projection).filter_map(|(at, item)| match item {
             SelectItem::ExprWithAlias { expr, alias } if position == Some(at) || name == Some(name_of(alias)) => {
-                Some(expr.clone())
+                listed_items.insert(at).then(|| expr.clone())
             }
             _ => None,
         }));

@@ -10,6 +10,7 @@ use datafusion::arrow::datatypes::DataType;
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result};
+use silt_host::memory::MemoryAccount;
 
 use super::document::string;
 use crate::functions::Call;
@@ -99,8 +100,12 @@ fn or_null(json: &StringViewArray, row: usize) -> &str {
 
 fn encode(values: &ArrayRef, separator: &str, zone: &TimeZone) -> Result<StringViewArray> {
     use ColumnType::*;
-    let each =
-        |spell: &dyn Fn(&str) -> String| Ok(output_text(values, zone)?.iter().map(|text| text.map(spell)).collect());
+    let each = |spell: &dyn Fn(&str) -> String| {
+        let texts = output_text(values, zone)?;
+        // Texts may share their bytes, and so be far longer together than their array.
+        MemoryAccount::check_room(texts.lengths().map(u64::from).sum())?;
+        Ok(texts.iter().map(|text| text.map(spell)).collect())
+    };
     if let Some(arrays) = values.as_list_opt::<i32>() {
         let elements = encode(arrays.values(), ",", zone)?;
         let array = |(row, bounds): (usize, &[i32])| {

@@ -62,10 +62,12 @@ fn measuring(list: &mut List) {
     list.postgres("bit_length")
         .delegate(&[Text], Int4, string::bit_length())
         .kernel(&[Bytea], Int4, |call| call.map1(|bytes: &[u8]| int(bytes.len() * 8)));
-    list.postgres("strpos").delegate(&[Text, Text], Int4, unicode::strpos());
-    list.postgres("position")
-        .delegate(&[Text, Text], Int4, unicode::strpos())
-        .kernel(&[Bytea, Bytea], Int4, |call| call.map2(text::position_in_bytes));
+    list.postgres("strpos").kernel(&[Text, Text], Int4, |call| call.map2(text::position));
+    list.postgres("position").kernel(&[Text, Text], Int4, |call| call.map2(text::position)).kernel(
+        &[Bytea, Bytea],
+        Int4,
+        |call| call.map2(text::position_in_bytes),
+    );
     list.postgres("starts_with").delegate(&[Text, Text], Bool, string::starts_with());
     list.postgres("ascii").delegate(&[Text], Int4, string::ascii());
     list.postgres("get_byte").kernel(&[Bytea, Int4], Int4, |call| call.map2(text::get_byte));

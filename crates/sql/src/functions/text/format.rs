@@ -31,11 +31,18 @@ pub const KEYWORDS: &str = "\
     xmlnamespaces xmlparse xmlpi xmlroot xmlserialize xmltable";
 
 pub fn concat(call: &Call) -> Result<ArrayRef> {
-    build_each(call, |values| Ok(Some(values.iter().flatten().copied().collect())))
+    build_each(call, |values| joined(values, "").map(Some))
 }
 
 pub(crate) fn concat_with_separator(call: &Call) -> Result<ArrayRef> {
-    build_each(call, |values| Ok(values[0].map(|separator| values[1..].iter().flatten().join(separator))))
+    build_each(call, |values| values[0].map(|separator| joined(&values[1..], separator)).transpose())
+}
+
+/// One long value may be given thousands of times, so the result is measured before it is built.
+fn joined(values: &[Option<&str>], separator: &str) -> Result<String> {
+    let bytes: usize = values.iter().flatten().map(|value| value.len() + separator.len()).sum();
+    check_size(bytes.saturating_sub(separator.len()))?;
+    Ok(values.iter().flatten().join(separator))
 }
 
 pub fn format(call: &Call) -> Result<ArrayRef> {

@@ -37,6 +37,11 @@ pub(super) fn int(count: usize) -> Result<i32> {
     i32::try_from(count).map_err(|_| Error::invalid(SqlState::OUT_OF_RANGE, "integer out of range"))
 }
 
+/// DataFusion's takes as long as the text times what is wanted, and cannot be cancelled.
+pub(super) fn position(text: &str, wanted: &str) -> Result<i32> {
+    int(memchr::memmem::find(text.as_bytes(), wanted.as_bytes()).map_or(0, |start| text[..start].chars().count() + 1))
+}
+
 pub(super) fn position_in_bytes(bytes: &[u8], wanted: &[u8]) -> Result<i32> {
     int(memchr::memmem::find(bytes, wanted).map_or(0, |start| start + 1))
 }

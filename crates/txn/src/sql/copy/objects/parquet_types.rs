@@ -12,8 +12,12 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, StringBuilder};
-use datafusion::arrow::datatypes::{DataType, Field, FieldRef, IntervalMonthDayNano, Schema as ArrowSchema, TimeUnit};
+use datafusion::arrow::array::{
+    Array, ArrayData, ArrayRef, AsArray, IntervalMonthDayNanoArray, StringBuilder, make_array,
+};
+use datafusion::arrow::datatypes::{
+    DataType, Field, FieldRef, IntervalMonthDayNano, Schema as ArrowSchema, TimeUnit, TimestampNanosecondType,
+};
 use datafusion::arrow::error::ArrowError;
 use datafusion::arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
 use datafusion::arrow::util::display::{ArrayFormatter, FormatOptions};
@@ -124,19 +128,25 @@ fn with_intervals_as_bytes(ty: &TypePtr) -> Result<TypePtr, ParquetError> {
 /// A file's column, in an Arrow type that says what it stands for in a column of the type `to`.
 pub fn parquet_values(field: &Field, values: &ArrayRef, to: ColumnType) -> Result<ArrayRef> {
     let is_json = matches!(to, ColumnType::Json | ColumnType::Jsonb);
-    // SQL has no spelling of a map, so the text of whatever holds one is JSON.
-    let has_map = has_map(values.data_type());
+    // SQL has no spelling of a map or of a list view, so the text of whatever holds one is JSON.
+    let lacks_spelling = lacks_spelling(values.data_type());
     if is_interval(field) {
         return intervals(values);
     } else if leaves_of(field).into_iter().any(is_interval) {
         return Err(Error::unsupported("an interval inside a Parquet list, struct or map is not supported"));
     } else if field.metadata().contains_key(VARIANT_MARK) {
         return Err(Error::unsupported("a Parquet VARIANT is not supported; write it as JSON"));
-    } else if is_json && values.data_type().is_nested() || has_map && assign::is_text(to) {
+    } else if is_json && values.data_type().is_nested() || lacks_spelling && assign::is_text(to) {
         return nested_as_json(values);
-    } else if has_map && assign::is_text(to.item()) {
-        return Err(Error::unsupported("Parquet maps cannot be loaded into an array; use JSONB"));
+    } else if lacks_spelling && assign::is_text(to.item()) {
+        return Err(Error::unsupported("Parquet maps and list views cannot be loaded into an array; use JSONB"));
     }
+    let is_in_nanoseconds = |leaf: &Field| match leaf.data_type() {
+        DataType::Dictionary(_, ty) => matches!(**ty, DataType::Timestamp(TimeUnit::Nanosecond, _)),
+        ty => matches!(ty, DataType::Timestamp(TimeUnit::Nanosecond, _)),
+    };
+    let cut = leaves_of(field).into_iter().any(is_in_nanoseconds).then(|| with_whole_microseconds(values));
+    let values = &cut.unwrap_or_else(|| Ok(values.clone()))?;
     let from = PgType::of(values.data_type());
     let [leaf] = leaves_of(field)[..] else { return Ok(values.clone()) };
     if from.is_array != matches!(to, ColumnType::Array(_)) {
@@ -166,14 +176,30 @@ fn is_interval(field: &Field) -> bool {
     field.metadata().contains_key(INTERVAL_MARK) && *field.data_type() == DataType::FixedSizeBinary(INTERVAL_BYTES)
 }
 
-fn has_map(ty: &DataType) -> bool {
+fn lacks_spelling(ty: &DataType) -> bool {
     use DataType::*;
     match ty {
-        List(item) | LargeList(item) | ListView(item) | LargeListView(item) | FixedSizeList(item, _) => {
-            has_map(item.data_type())
+        List(item) | LargeList(item) | FixedSizeList(item, _) => lacks_spelling(item.data_type()),
+        Struct(fields) => fields.iter().any(|field| lacks_spelling(field.data_type())),
+        _ => matches!(ty, Map(..) | ListView(_) | LargeListView(_)),
+    }
+}
+
+/// Drops the nanoseconds of timestamps. A cast would move those before 1970 to the next microsecond, which may be in the next day.
+fn with_whole_microseconds(values: &ArrayRef) -> Result<ArrayRef> {
+    match values.data_type() {
+        DataType::Timestamp(TimeUnit::Nanosecond, zone) => {
+            let times = values.as_primitive::<TimestampNanosecondType>();
+            let cut = times.unary::<_, TimestampNanosecondType>(|nanos| nanos.saturating_sub(nanos.rem_euclid(1000)));
+            Ok(Arc::new(cut.with_timezone_opt(zone.clone())))
         }
-        Struct(fields) => fields.iter().any(|field| has_map(field.data_type())),
-        _ => matches!(ty, Map(..)),
+        ty if ty.is_nested() || matches!(ty, DataType::Dictionary(..)) => {
+            let data = values.to_data();
+            let cut = |child: &ArrayData| Ok(with_whole_microseconds(&make_array(child.clone()))?.to_data());
+            let children = data.child_data().iter().map(cut).collect::<Result<_>>()?;
+            data.into_builder().child_data(children).build().map(make_array).map_err(Error::internal)
+        }
+        _ => Ok(values.clone()),
     }
 }
 

@@ -1,0 +1,17 @@
+# F-112: The planning of an absurd query goes on after its cancel (open)
+
+**How it showed.** Each of these kept a thread for more than 25 seconds after its timeout, on an optimised build:
+
+- Forty `WITH` queries of 1,900 additions each, and a cross join of 900 tables.
+- 1,600 different windows, or 10,000 aggregates, in one `SELECT`.
+- 20,000 keys in `ORDER BY` that name one item of 20,000 arguments, and 5,000 wildcards of 5,000 columns each.
+- Arrays that are nested 90 deep in each of 300 `WITH` queries.
+
+**Cause.** Those steps of DataFusion's planner are quadratic or cubic, and call nothing of Silt's that could be a stop point.
+
+**Fix, in part.** Each operator is now a stop point while the plan is built, and so is each node while the types of texts are found. That mends the first line.
+
+**Still open.** The others end in time, and stay within memory. A limit for each would be a list without an end. DataFusion's walks all pass through the crate `recursive`, so a patched copy
+of that with a stop point would mend most at once. That has not been tried.
+
+**Tests.** The cases of F-112.

@@ -1,0 +1,118 @@
+"""Statements that went on after their timeout or took a node past its memory, and two faults that were found beside them (F)."""
+
+import pyarrow as pa
+from harness import Cluster, case, happens, outcome
+from loads import loaded
+from memory import nested
+from security import Guarded, cpu_seconds, resident_mib, send
+from storage import parquet
+
+
+def listed(form, count, separator=", "):
+    return separator.join(form.replace("#", str(i)) for i in range(count))
+
+
+def assert_stops(*statements):
+    """Work is measured in processor time, so that a busy machine does not fail it."""
+    with Guarded() as cluster:
+        for statement in statements:
+            before = cpu_seconds(cluster.pid)
+            spent = lambda: cpu_seconds(cluster.pid) - before
+            with cluster.connect() as c:
+                c.execute("SET statement_timeout = '2s'")
+                send(c, statement)
+            happens(lambda: cluster.over or spent() > 20 or cluster.busy_cores() < 0.05, 120)
+            cluster.assert_unharmed(0)
+            assert spent() <= 20, f"it goes on after its timeout: {statement[:80]}"
+
+
+@case
+def deeply_nested_subqueries_end():
+    """DataFusion's check of a plan took twice as long for each level."""
+    query = lambda depth: f"SELECT {nested('(SELECT @ FROM secrets)', depth, 'id')} FROM secrets"
+    assert_stops(query(36))
+    with Guarded() as cluster:
+        assert outcome(cluster.admin, query(12)) == [(1,)], "twelve levels are not answered"
+
+
+@case
+def naming_a_large_item_many_times_stays_within_memory():
+    """Each mention of its position or its alias is a copy: two megabytes of SQL took six gigabytes."""
+    text = "'" + "a" * 10_000 + "'"
+    select = f"SELECT concat({listed(text, 200)}, id) AS x FROM secrets GROUP BY "
+    assert_stops(select + listed("1", 3000), select + listed("x", 3000), select + f"1 HAVING concat({listed('x', 3000)}) = ''")
+    with Guarded() as cluster:
+        assert len(outcome(cluster.admin, select + "1, x HAVING x <> ''")) == 1, "a few mentions are refused"
+        bins = f"CASE {listed('WHEN id = # THEN 1', 600, ' ')} END"
+        result = outcome(cluster.admin, f"SELECT {bins} AS id FROM secrets GROUP BY {bins}")
+        assert result == [(1,)], f"a column that an alias is named after gave {result}"
+
+
+@case
+def planning_long_chains_of_operators_stops():
+    tables = (f"w{i + 1} AS (SELECT x{' + 1' * 1900} AS x FROM w{i})" for i in range(40))
+    assert_stops(f"WITH w0 AS (SELECT id AS x FROM secrets), {', '.join(tables)} SELECT x FROM w40")
+
+
+@case
+def planning_thousands_of_windows_stops():
+    assert_stops(f"SELECT concat({listed('sum(id) OVER (ORDER BY id + #)', 3000)}), {listed('id + #', 1600)} FROM secrets")
+
+
+@case
+def a_median_over_a_long_frame_stops():
+    frame = "ORDER BY g ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING"
+    assert_stops(f"SELECT max(m) FROM (SELECT median(g) OVER ({frame}) AS m FROM generate_series(1, 300000) g) t")
+
+
+@case
+def searching_for_a_long_text_stops():
+    assert_stops("SELECT strpos(repeat('a', 8000000 + id), repeat('a', 2000000 + id) || 'b') FROM secrets")
+
+
+@case
+def concat_measures_its_result_before_it_builds_it():
+    """It built all of it first, on the disk if need be. These results would have 300 MB."""
+    with Guarded() as cluster:
+        length = lambda call: outcome(cluster.admin, f"SELECT length({call}) FROM (SELECT repeat('a', 3000000 + id) AS x FROM secrets) t")
+        assert length("concat(x, x)") == [(6000002,)]
+        before = resident_mib(cluster.pid, "VmHWM")
+        results = [length(f"concat({listed('x', 100)})"), length(f"concat_ws(x, {listed('1', 100)})")]
+        grown = resident_mib(cluster.pid, "VmHWM") - before
+        assert results == ["54000"] * 2 and grown < 200, f"they gave {results}, after the node had grown by {grown} MiB"
+
+
+@case
+def a_long_list_of_rows_in_stages_stays_within_memory():
+    """Its plan was encoded for each task at once."""
+    with Guarded(query_nodes=5) as cluster:
+        cluster.admin.execute("SET silt.distribute = shuffle")
+        result = outcome(cluster.admin, f"SELECT id FROM secrets WHERE (id, length(word) * 0 + id) IN ({listed('(#, #)', 20000)})")
+        cluster.assert_unharmed(0)
+        assert result == [(1,)], f"it gave {result}"
+
+
+@case
+def a_long_sum_is_answered_in_stages():
+    """Workers cannot decode so deep a plan. It then ran on one node only if the coordinator heard of that in one of two ways."""
+    with Cluster("--query-nodes", 3) as cluster:
+        c = cluster.connect()
+        c.execute("CREATE TABLE t (k INT PRIMARY KEY); INSERT INTO t VALUES (1)")
+        c.execute("SET silt.distribute = shuffle")
+        results = [outcome(c, f"SELECT sum(k{' + k' * 59}) FROM t") for _ in range(150)]
+        assert results == [[(60,)]] * 150, f"it gave {set(map(str, results))}"
+
+
+@case
+def nanoseconds_before_1970_are_cut_as_later_ones_are():
+    body = parquet(pa.table({"id": [1, 2, 3], "v": pa.array([-1, -1999, 1999], pa.timestamp("ns"))}))
+    result = loaded(body, "id INT PRIMARY KEY, v TIMESTAMP")
+    wanted = ["1969-12-31 23:59:59.999999", "1969-12-31 23:59:59.999998", "1970-01-01 00:00:00.000001"]
+    assert result == [(it,) for it in wanted], f"they were loaded as {result}"
+
+
+@case
+def a_list_view_is_loaded_into_text_with_its_nulls():
+    body = parquet(pa.table({"id": [1], "v": pa.array([["", None, "a, b"]], pa.list_view(pa.string()))}))
+    result = loaded(body, "id INT PRIMARY KEY, v TEXT")
+    assert result == [('["",null,"a, b"]',)], f"it was loaded as {result}"
