@@ -174,7 +174,7 @@ fn continuous_percentile(call: &Call) -> Result<ArrayRef> {
 /// `between` finds the value that is a share of the way from one item to the next.
 fn interpolate<T: ArrowPrimitiveType>(
     call: &Call,
-    between: fn(T::Native, T::Native, f64) -> Result<T::Native>,
+    between: impl Fn(T::Native, T::Native, f64) -> Result<T::Native>,
 ) -> Result<ArrayRef> {
     let arrays = call.array(0)?;
     let (arrays, zone) = (arrays.as_list::<i32>(), call.zone()?);
