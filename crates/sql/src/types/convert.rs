@@ -191,7 +191,7 @@ fn floats_as_decimals(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     let ty @ ColumnType::Numeric { precision, scale } = PgType::of(to).stored() else {
         unreachable!("it is a route to a decimal")
     };
-    let read = |float: f64| input::approximate_decimal(format!("{float:.places$e}").as_bytes(), precision, scale);
+    let read = |float: f64| input::rounded_decimal(format!("{float:.places$e}").as_bytes(), precision, scale);
     let floats = plain(values, &DataType::Float64)?;
     let decimals = floats.as_primitive::<Float64Type>().iter().map(|float| float.map(read).transpose());
     Ok(Arc::new(decimals.collect::<Result<Decimal128Array>>()?.with_data_type(silt_part::arrow_type(ty))))

@@ -77,7 +77,7 @@ pub(crate) fn value<'a>(
         | (Datum::Bytes(text), Json | Jsonb, Json | Jsonb) => input::text(to, text, zone, scratch)?,
         (Datum::Float(_), _, Numeric { precision, scale }) => {
             let digits = spell_number(from, datum, to)?;
-            Datum::Decimal(input::approximate_decimal(&digits, precision, scale).map_err(|_| too_large(&digits, to))?)
+            Datum::Decimal(input::rounded_decimal(&digits, precision, scale).map_err(|_| too_large(&digits, to))?)
         }
         _ if is_number(from) && is_number(to) => number(&spell_number(from, datum, to)?, to, zone)?,
         (Datum::Bytes(array), Array(_), Array(_)) => {
@@ -215,8 +215,7 @@ impl OutputColumn {
     pub fn value_for(&self, row: usize, to: &Column, is_plain_key: bool, zone: &TimeZone) -> Result<Value> {
         let datum = self.values.get(row);
         if self.is_computed && !is_plain_key && to.ty == PLAIN_NUMERIC && matches!(datum, Datum::Decimal(_)) {
-            return input::approximate_decimal(&spell_number(self.ty, datum, to.ty)?, 38, PLAIN_SCALE)
-                .map(Value::Decimal);
+            return input::rounded_decimal(&spell_number(self.ty, datum, to.ty)?, 38, PLAIN_SCALE).map(Value::Decimal);
         }
         let stored = value(self.ty, datum, to.ty, zone, &mut Vec::new())?.to_value();
         if is_plain_key {

@@ -20,8 +20,7 @@ pub use self::array::array_items;
 pub(super) use self::array::{binary_items, several_dimensions};
 pub(crate) use self::number::Spelling;
 pub use self::number::{
-    Decimal, approximate_decimal, binary_as_text, check_int, is_printed_float, is_rounded_at, rounded_decimal,
-    too_many_places,
+    Decimal, binary_as_text, check_int, is_printed_float, is_rounded_at, rounded_decimal, too_many_places,
 };
 use super::calendar::{DAY_MICROS, POSTGRES_EPOCH_DAYS, overflow};
 pub use super::calendar::{check_date, check_timestamp};

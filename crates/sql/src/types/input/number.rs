@@ -16,8 +16,6 @@ const FLOAT_DIGITS: std::ops::RangeInclusive<usize> = 12..=17;
 const MAX_EXACT_PLACES: i64 = 18;
 /// PostgreSQL gives a quotient at least this many digits.
 const MIN_QUOTIENT_DIGITS: usize = 16;
-/// A plain `NUMERIC` that is a multiple of this is short: it has at most 8 places, which a quotient hardly ever has by chance.
-const SHORT_UNIT: i128 = 100_000_000;
 const ANY_NUMERIC: ColumnType = ColumnType::Numeric { precision: MAX_DIGITS, scale: 0 };
 
 #[inline]
@@ -152,19 +150,7 @@ pub(super) fn written_decimal(input: &[u8], precision: u8, scale: u8) -> Result<
     {
         return Err(too_many_places(quoted(input)));
     }
-    approximate_decimal(input, precision, scale)
-}
-
-/// Like [`rounded_decimal`], but a plain `NUMERIC` takes the neighbour on the number's own side instead of a short one other than zero.
-///
-/// As with rounding to odd, the result then compares with any short number as the number itself does, and can be rounded again.
-/// So `0.30000000000000004` stays above `0.3`, and `0.11499999999999999` still rounds to `0.11`.
-pub fn approximate_decimal(input: &[u8], precision: u8, scale: u8) -> Result<i128> {
-    let unscaled = rounded_decimal(input, precision, scale)?;
-    if (ColumnType::Numeric { precision, scale }) != PLAIN_NUMERIC || unscaled == 0 || unscaled % SHORT_UNIT != 0 {
-        return Ok(unscaled);
-    }
-    Ok(unscaled + Decimal { unscaled, scale }.compare_text(input)? as i128)
+    rounded_decimal(input, precision, scale)
 }
 
 #[cold]
