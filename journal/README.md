@@ -108,7 +108,7 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [D-20: A date in a view or a default changed with its reader](bugs/d-20-dates-in-views.md)
 - [D-21: `silt load --create` took floats for text](bugs/d-21-floats-guessed-as-text.md)
 - [D-22: `-0.0` was stored as a float's negative zero](bugs/d-22-minus-zero-literal.md)
-- [D-23: A long number was stored as the short one beside it (partly fixed)](bugs/d-23-long-number-stored-as-a-short-one.md)
+- [D-23: A long number is stored as the short one beside it (open)](bugs/d-23-long-number-stored-as-a-short-one.md)
 - [D-24: A window that is ordered by a constant fails if its query reads no column](bugs/d-24-window-of-no-columns.md)
 - [D-35: A plain `NUMERIC` refused the quotients of other programs](bugs/d-35-quotients-of-other-programs.md)
 - [D-36: A `CHAR(n)` missed padded values in set operations and arrays](bugs/d-36-char-beside-varchar.md)
@@ -127,12 +127,17 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [D-100: A write that compares a ratio with a rounded constant is refused](bugs/d-100-rounded-constant-refuses-a-write.md)
 - [D-101: A ratio differs from its own copy](bugs/d-101-ratio-differs-from-its-copy.md)
 - [D-102: Arithmetic on long numbers goes on after its statement has ended](bugs/d-102-long-arithmetic-is-not-cancelled.md)
-- [D-103: Pages in the order of a ratio can skip a row (partly fixed)](bugs/d-103-pages-by-a-ratio-skip-a-row.md)
+- [D-103: Pages in the order of a ratio can skip a row (open)](bugs/d-103-pages-by-a-ratio-skip-a-row.md)
 - [D-104: An `inet` parameter was still compared as a text after a subquery](bugs/d-104-foreign-parameter-through-a-subquery.md)
 - [D-105: A cast to `numeric(65,30)` fails from 100,000,000 where it is only compared with a constant](bugs/d-105-wide-cast-overflows.md)
 - [D-106: An old view begins to overflow](bugs/d-106-old-view-overflows.md)
 - [D-107: A cast to `numeric(65,30)` fails from 100,000,000 beside a column or in arithmetic](bugs/d-107-wide-cast-beside-a-column.md)
 - [D-115: A quoted fraction beside `sum(bigint)` is refused](bugs/d-115-quoted-fraction-beside-a-sum.md)
+- [D-125: A declared `NUMERIC(38,16)` did not round to the nearest](bugs/d-125-declared-scale-rounds-away.md)
+- [D-126: A ratio from a ranking no longer found its stored copy](bugs/d-126-ratio-of-a-page-misses-its-copy.md)
+- [D-127: A quotient with a wide cast differed from its stored copy](bugs/d-127-wide-number-differs-from-its-copy.md)
+- [D-128: A quotient of a wide number ended in zeros](bugs/d-128-wide-quotient-loses-places.md)
+- [D-129: A quotient of a wide cast could not be exported](bugs/d-129-wide-quotient-is-not-exported.md)
 - [F-1: A failed sync is believed after a restart](bugs/f-1-failed-sync-believed.md)
 - [F-2: A copy of a cluster, with its own addresses and store, takes the original over](bugs/f-2-copy-takes-the-original-over.md)
 - [F-3: A copy of a cluster deletes the original's objects](bugs/f-3-copy-on-the-same-bucket.md)

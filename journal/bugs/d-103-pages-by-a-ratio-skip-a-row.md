@@ -1,19 +1,14 @@
-# D-103: Pages in the order of a ratio can skip a row (partly fixed)
+# D-103: Pages in the order of a ratio can skip a row (open)
 
-**How it showed.** In an independent review of [D-85](d-85-rounded-numbers-decide.md). PostgreSQL gives `15000 / 11000` four more places than `15 / 11`, and sorts it later. Silt sorted them so too, but showed both as
+**How it showed.** In an independent review of [D-85](d-85-rounded-numbers-decide.md). PostgreSQL gives `15000 / 11000` four more places than `15 / 11`, and sorts it later. Silt now sorts them so too, but shows both as
 `1.3636363636363636`. A client that asks for the rows after the ratio and the id that it read last can therefore miss the other row, or get it twice.
 
 **Cause.** The sort sees all the digits, and the client only 16 places.
 
-**Fix.** If a query with a `LIMIT` sorts by such a number ahead of another key, the client is shown PostgreSQL's digits, in text and in binary. They are padded to at least four more places than usual, because a constant
-of 16 places is taken for a rounded copy ([D-101](d-101-ratio-differs-from-its-copy.md)). Pages by a tiny ratio or by a cast text, which could go round for ever, are mended too.
-The first attempt stopped there, and broke the pages of clients that drop zeros: PostgreSQL's `333333.333333333333` was taken for a rounded copy, and matched no row. So such a constant now also equals a number that has just those digits.
+**Why it is open.** The two rows give the client one number, so no rule of comparison can tell which of them it has read. Sorting by 16 places would mend it, and bring back the wrong order of all tiny or
+nearly equal quotients, which is the wider bug. The fix is to show every digit, which needs a scale for each value, as D-23 and K-20 do.
 
-**Tests.** The cases of D-103.
+**An attempt that failed.** A query with a `LIMIT` that sorted by a ratio ahead of another key showed it with PostgreSQL's digits, padded with zeros so that it was not taken for a rounded copy when it came back.
+That mended the pages of clients that keep those zeros. But it changed the numbers of every such ranking, and was undone as [D-126](d-126-ratio-of-a-page-misses-its-copy.md). Showing every quotient in full would break the same statements.
 
-**Cost.** That column is longer than the same ratio in another query, or in a table, and a stored ratio does not equal it. A tiny number with over 38 places is refused with `22003` when it is sent back.
-A comparison with a long constant is now slow too. A worker of an earlier release lacks the function that pads.
-
-**What is left.** A client that drops the zeros sends `1.3636363636363636`, which is both all of one ratio and the rounded copy of the other. Reading it always as the first would make `a / b = $1` miss the row of a ratio
-that was read from a table, from JSON or from another query. Showing every quotient in full would not help with the first two, and would give clients numbers that a plain `NUMERIC` cannot store. That needs a stored scale for each value.
-`digits.pages_skip_no_row_if_the_client_drops_zeros` shows it, and is expected to fail.
+**Test.** `digits.pages_in_the_order_of_a_ratio_skip_no_row`, which is expected to fail.

@@ -10,7 +10,8 @@ a float were wrong, as they had been before K-91. The cast is narrowed before ty
 **Fix.** The cast is still narrowed, but keeps a note of its precision. Once types are known, it is traced as a quotient is by [D-85](d-85-rounded-numbers-decide.md), and computed without bounds for whatever compares, sorts, groups, sums,
 averages, rounds, casts or shows it. The optimiser then drops the narrow decimal. This replaces the fix of D-105, so no decimal of 256 bits is left. A view is planned from its text, so old ones work too.
 
-**Tests.** `digits.a_large_value_in_a_wide_numeric_is_compared_with_a_column`, and `…_is_shown_totalled_and_grouped`. Some 1,500 generated statements were compared with PostgreSQL, before and after. None that was right changed for the worse.
+**Tests.** `digits.a_large_value_in_a_wide_numeric_is_compared_with_a_column`, and `…_is_shown_totalled_and_grouped`. Some 1,500 generated statements were compared with PostgreSQL, before and after.
+An independent review then found three regressions: [D-127](d-127-wide-number-differs-from-its-copy.md), [D-128](d-128-wide-quotient-loses-places.md) and [D-129](d-129-wide-quotient-is-not-exported.md).
 
 **Cost.** Those uses are computed row by row, and prune no scan. A worker of an earlier release lacks two of the steps, and fails such a query. The [other uses](../../docs/sql.md#digits-that-decide) still have 38 digits, and fail with `22003` beyond them.
 Over 200,000 rows, `sum(a::numeric(65,30) / 1000)` took 7 s in an unoptimized build, where the optimized one before had taken 18 ms.

@@ -24,7 +24,7 @@ An independent review measured these over a million rows of `NUMERIC(12, 2)`. Ea
 | `WHERE id = 100 / 2.0`, or `id = $1::numeric` of a float, which now read every row | 10 ms | 240 to 290 ms |
 | `EXCEPT` of 300 quotients, over only 40 rows | 140 ms | 7,000 ms |
 
-It also found [D-100](d-100-rounded-constant-refuses-a-write.md), [D-101](d-101-ratio-differs-from-its-copy.md) and [D-102](d-102-long-arithmetic-is-not-cancelled.md). [D-103](d-103-pages-by-a-ratio-skip-a-row.md), which this fix caused too, is mended for most clients.
+It also found [D-100](d-100-rounded-constant-refuses-a-write.md), [D-101](d-101-ratio-differs-from-its-copy.md) and [D-102](d-102-long-arithmetic-is-not-cancelled.md). [D-103](d-103-pages-by-a-ratio-skip-a-row.md), which this fix caused too, is open.
 
 **Attempts that failed.**
 
@@ -37,4 +37,4 @@ Two more were rejected by reasoning alone. Comparing all the digits with a *stor
 would make it differ from the same product wherever `q` cannot be traced.
 
 **What is left** is D-23 and K-20. A stored `0.3` may have come from `0.3` or from `0.30000000000000004`. The table is the same either way, and PostgreSQL's answers to `text::numeric = v` differ. So no rule of
-comparison is right for both, and refusing was [D-70](d-70-floats-of-a-feed-refused.md). [D-23](d-23-long-number-stored-as-a-short-one.md) has since kept those two apart when they are stored. The rest needs a stored type with a scale for each value. [The SQL reference](../../docs/sql.md#digits-that-decide) lists the other places that still see 16 places.
+comparison is right for both, and refusing was [D-70](d-70-floats-of-a-feed-refused.md). [Keeping the two apart when they are stored](d-23-long-number-stored-as-a-short-one.md) failed too. That needs a stored type with a scale for each value. [The SQL reference](../../docs/sql.md#digits-that-decide) lists the other places that still see 16 places.

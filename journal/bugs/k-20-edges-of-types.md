@@ -17,6 +17,7 @@ That quotient is then computed twice for every row, once in big integers. Over 2
 **Test.** The cases of K-20, `common_types.slt`, `plain_numeric.slt`, `aggregates.slt`, and the edge cases, which have two exemptions fewer.
 
 **Cost.** All are slower, and `a / b * c` is computed row by row in 256 bits. Since arithmetic on floats may now fail, a filter that has some is moved less freely.
+Arithmetic on a traced quotient below 0.0001 now differs from the same arithmetic on its 16 places, as in a table or in a key of groups, and from what an earlier release stored.
 
 **What is left.** A quotient that is compared, sorted or grouped now has [all its digits](d-85-rounded-numbers-decide.md). Otherwise, a small one that is shown or stored, that passes through `DISTINCT` or a key of groups, or that is the argument of a function or an aggregate, has 16 places. That agrees with PostgreSQL to those
 places, but a later product enlarges the error. All values of a column share a scale, and these ways round that were weighed and rejected:

@@ -12,6 +12,10 @@ AMOUNTS = (
         (4, 1000000000000000000, '0.33333333333333333332'), (5, 1000000000000000001, '0.30'), (6, 999999999999999999, NULL)""",
     "CREATE VIEW v AS SELECT id, wei / 1e18 AS eth, s::numeric AS price FROM t",
 )
+RATIOS = (
+    "CREATE TABLE t (id INT PRIMARY KEY, a NUMERIC(9, 2), b INT)",
+    "INSERT INTO t VALUES (1, 1, 3), (2, 15, 11), (3, 1000000, 3), (4, 15000, 7)",
+)
 
 # D-85
 
@@ -126,34 +130,15 @@ def pages_in_the_order_of_a_ratio_skip_no_row():
         assert rest == [(3 - last[1],)], f"the page after {last} has {rest}"
 
 
-@sql_case
-def pages_by_tiny_large_or_cast_numbers_give_each_row_once():
-    """The client sends back what it has read, in either format, and perhaps without the zeros at its end."""
-    rows = "(1, 15000, 11000), (2, 15, 11), (3, 1000000, 3), (4, 2000000, 6), (5, -1, 3), (6, 0, 7), (7, 2, 3), (8, 1, 3)"
-    silt, postgres = both(
-        f"CREATE TABLE t (id INT PRIMARY KEY, a NUMERIC(9, 2), b INT); INSERT INTO t VALUES {rows}",
-        "CREATE VIEW v AS SELECT *, a / b AS ratio, '0.3333333333333333333' || 9 - id AS s FROM t",
-    )
-    for key in "ratio", "a / b * 1.05", "a / 1e18", "s::numeric":
-        page = f"SELECT {key}, id FROM v {{}} ORDER BY 1, 2 LIMIT 1"
-        right = postgres.execute(f"SELECT {key}, id FROM v ORDER BY 1, 2").fetchall()
-        for binary in False, True:
-            found = silt.execute(page.format(""), binary=binary).fetchall()
-            for _ in right:
-                found += silt.execute(page.format(f"WHERE ({key}, id) > (%s, %s)"), found[-1], binary=binary).fetchall()
-            assert found == right, f"the pages by {key} have {found}"
-    [(large, _)] = silt.execute("SELECT ratio, id FROM v ORDER BY 1 DESC, 2 LIMIT 1").fetchall()
-    found = outcome(silt, "SELECT id FROM v WHERE ratio = %s ORDER BY id", [large.normalize()])
-    assert found == [(3,), (4,)], f"{large} found {found}"
+# D-126
 
 
 @sql_case
-def pages_skip_no_row_if_the_client_drops_zeros():
-    """It cannot then be told from the rounded copy of the other row's ratio."""
-    db = both("CREATE TABLE t (id INT PRIMARY KEY, a NUMERIC(9, 2), b INT); INSERT INTO t VALUES (1, 15000, 11000), (2, 15, 11)")[0]
-    [(ratio, key)] = outcome(db, "SELECT a / b, id FROM t ORDER BY 1, 2 LIMIT 1")
-    rest = outcome(db, "SELECT id FROM t WHERE (a / b, id) > (%s, %s)", [ratio.normalize(), key])
-    assert rest == [(3 - key,)], f"the page after {ratio} has {rest}"
+def a_ratio_from_a_page_finds_its_stored_copy():
+    db = both(*RATIOS, "CREATE TABLE copied AS SELECT id, a / b AS ratio FROM t")[0]
+    for ratio, key in db.execute("SELECT a / b, id FROM t ORDER BY 1, 2 LIMIT 10").fetchall():
+        found = outcome(db, "DELETE FROM copied WHERE ratio = %s RETURNING id", [ratio])
+        assert found == [(key,)], f"{ratio} found {found}"
 
 
 # K-20
@@ -193,6 +178,19 @@ def a_long_number_is_not_stored_as_the_short_one_beside_it():
         "SELECT a.id, b.id FROM t a JOIN t b ON a.s::numeric = b.v ORDER BY 1, 2",
         "INSERT INTO copied SELECT DISTINCT v FROM t",
         "DELETE FROM t WHERE v <= 0.3",
+    )
+
+
+# D-125
+
+
+@sql_case
+def a_declared_scale_of_16_rounds_to_the_nearest():
+    rows = "INSERT INTO t VALUES (1, 0.30000000000000004), (2, 0.99999999999999999999)"
+    agree(
+        *both("CREATE TABLE t (id INT PRIMARY KEY, v NUMERIC(38, 16))", rows),
+        "SELECT v FROM t ORDER BY id",
+        "SELECT '0.30000000000000004'::numeric(38, 16)",
     )
 
 
@@ -269,6 +267,39 @@ def a_large_value_in_a_wide_numeric_is_shown_totalled_and_grouped():
         "SELECT id FROM t WHERE (n * 10)::numeric(40, 30) > id",
         "UPDATE t SET n = n WHERE n::numeric(65, 30) / 7 > id * 100",
     )
+
+
+# D-127
+
+
+@sql_case
+def a_rounded_wide_number_equals_its_stored_copy():
+    numbers = "a::numeric(40, 18) / b", "(a / b)::numeric(65, 30)", "a::numeric(65, 30) + a / b", "a::numeric(65, 30) / b * 1.5"
+    silt, postgres = both(*RATIOS, *(f"CREATE TABLE c{at} AS SELECT id, {it} AS x FROM t" for at, it in enumerate(numbers)))
+    for at, number in enumerate(numbers):
+        rows = f"SELECT id, {number} AS x FROM t"
+        agree(silt, postgres, *(f"SELECT count(*) FROM ({it}) s JOIN c{at} USING (id, x)" for it in (rows, f"{rows} GROUP BY 1, 2")))
+
+
+# D-128
+
+
+@sql_case
+def a_quotient_of_a_wide_number_has_all_its_places():
+    wide = "a::numeric(65, 30)"
+    agree(*both(*RATIOS), f"SELECT max({wide}) / 7 FROM t", f"SELECT nullif({wide}, 0) / b FROM t ORDER BY id")
+
+
+# D-129
+
+
+@case
+def a_quotient_of_a_wide_number_can_be_exported():
+    with Bucket(), Cluster(*ALLOW, *SMALL) as cluster:
+        db = cluster.connect()
+        db.execute("; ".join(RATIOS))
+        told = outcome(db, "COPY (SELECT a / b::numeric(40, 18) AS x FROM t) TO 's3://data/out'")
+        assert told == "COPY 4", f"it gave {told}"
 
 
 # D-74

@@ -138,7 +138,7 @@ def an_exact_number_that_looks_like_a_float_is_kept_or_refused():
 
 @sql_case
 def rounding_does_not_choose_the_rows_of_a_write():
-    """D-23, K-20. Each number is rounded onto the one that it is compared with, where no key and no constant shows it."""
+    """D-23, K-20. Each number is rounded onto the one that it is compared with, where no key and no constant shows it. The last two are fixed."""
     silt, postgres = both(
         "CREATE TABLE t (id INT PRIMARY KEY, s TEXT, v NUMERIC, wei BIGINT)",
         "INSERT INTO t VALUES (1, '0.30000000000000004', 0.3, 1000000000000000001)",

@@ -2,6 +2,8 @@
 //!
 //! A `COPY` from or to object storage needs neither, and is only handed to the transaction manager.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use datafusion::sql::sqlparser::ast::{self, CopyTarget};
 use itertools::Itertools;
@@ -146,7 +148,9 @@ impl Session {
     async fn export(&mut self, query: Sql, permit: ParsePermit, url: &str) -> Result<u64> {
         let role = self.confirmed_role().await?;
         let export = self.client.watch(self.server.transactions.export(role, url)).await?;
-        let query = self.query_request(query, &[]).await?;
+        let mut query = self.query_request(query, &[]).await?;
+        // A column of Parquet has one scale.
+        Arc::make_mut(&mut query.settings).is_shown = false;
         let rows = self.client.watch(self.server.engine.run(query)).await?;
         drop(permit);
         self.client.watch(export.write(rows, &self.variables.query.time_zone)).await

@@ -29,8 +29,6 @@ const LONG_TEXT_BYTES: usize = 100;
 const MAX_DIGITS: i64 = 2_000;
 /// PostgreSQL gives a quotient no more places.
 const MAX_QUOTIENT_SCALE: i64 = 1_000;
-/// PostgreSQL adds places to a quotient in groups of this many.
-const MORE_PLACES: i64 = 4;
 /// A key has its number's magnitude plus this, which makes four digits of it.
 const MAGNITUDE_BIAS: i64 = 5_000;
 
@@ -62,28 +60,6 @@ pub static UNBOUNDED: LazyUdf = LazyUdf::new(|| {
 pub static BOUNDED: LazyUdf = LazyUdf::new(|| {
     Function::udf("bounded", Nulls::IfFirstArgumentIs, |types| types.get(1).copied().cloned(), to_decimals)
 });
-
-/// `in_full(step, decimal)` is what a client is shown of a number that has both forms.
-///
-/// It has some more places than the decimal, even if they are zeros, so that it is not taken for that when it comes back.
-/// If it has too many digits to come back at all, it is the decimal, unless that has too few to tell rows apart.
-pub static IN_FULL: LazyUdf =
-    LazyUdf::new(|| Function::udf("in_full", Nulls::IfAnyArgumentIs, |_| Some(DataType::Utf8View), in_full));
-
-fn in_full(call: &Call) -> Result<ArrayRef> {
-    let scale = exact_scale(call.arguments.arg_fields[1].data_type()).map_or(0, i64::from);
-    let show = |(full, rounded): (Number, Number)| {
-        let rounded = rounded.at(scale);
-        let is_too_long = input::Decimal::from_exact_text(full.text()?.as_bytes()).is_err();
-        match is_too_long && rounded.digits().0.len() >= MIN_SHOWN_DIGITS as usize {
-            true => rounded.text(),
-            false => full.at(full.scale.max(scale + MORE_PLACES)).text(),
-        }
-    };
-    let pairs = numbers(call, 0, true)?.into_iter().zip(numbers(call, 1, true)?);
-    let texts: Result<StringViewArray> = pairs.map(|(full, rounded)| full.zip(rounded).map(show).transpose()).collect();
-    Ok(Arc::new(texts?))
-}
 
 fn to_decimals(call: &Call) -> Result<ArrayRef> {
     let DataType::Decimal128(precision, scale) = *call.result_type() else { return Err(overflow()) };

@@ -11,7 +11,7 @@ use crate::functions::numbers::decimals::{self, COMMON_SCALE, LIKE_ARGUMENT, ROU
 use crate::functions::numbers::{floats, integers, powers};
 use crate::functions::overloads::Returns;
 use crate::functions::signature::Type::{self, *};
-use crate::functions::unbounded::{BOUNDED, IN_FULL, UNBOUNDED};
+use crate::functions::unbounded::{BOUNDED, UNBOUNDED};
 
 pub(super) fn list(list: &mut List) {
     list.type_names(&["bool", "boolean", "smallint", "int2", "int", "integer", "int4", "bigint", "int8"]);
@@ -61,11 +61,10 @@ fn arithmetic(list: &mut List) {
          unrounded_div unrounded_mul",
     )
     .scalars(arithmetic::all());
-    list.internal("numeric_formula unbounded bounded in_full").scalars([
+    list.internal("numeric_formula unbounded bounded").scalars([
         NUMERIC_FORMULA.clone(),
         UNBOUNDED.clone(),
         BOUNDED.clone(),
-        IN_FULL.clone(),
     ]);
 
     let abs = list.postgres("abs").delegate(&[Numeric], LIKE_ARGUMENT, math::abs());

@@ -6,7 +6,7 @@
 //! A number in a table may have been rounded when it was stored, and equals its source only if that is rounded alike. So whatever
 //! meets such an [opaque](trace::Provenance) number is left as it is, and [`super::rounding`] keeps that from choosing a key.
 //!
-//! The same trace gives their digits to [small] quotients that later arithmetic enlarges, to [wide] casts, and to what a client is [shown].
+//! The same trace gives their digits to [small] quotients that later arithmetic enlarges, and to [wide] casts, also where those are [shown].
 
 mod shown;
 mod small;
@@ -46,7 +46,6 @@ pub(crate) fn apply(plan: LogicalPlan, settings: &QuerySettings, columns: &mut [
         let plan = if has_wide_cast { plan.transform_up_with_subqueries(regroup)?.data } else { plan };
         plan.transform_up_with_subqueries(|node| use_keys(node, pass).map(Transformed::yes)).map(|it| it.data)
     };
-    let keys_of_page = shown::keys_of_page(&plan);
     // Two groups whose numbers round alike would both match one rounded number, here or in a later query, and so double its row.
     let stores_numbers =
         settings.is_stored && plan.schema().columns().into_iter().any(|it| is_long(&it.into(), plan.schema()));
@@ -58,7 +57,7 @@ pub(crate) fn apply(plan: LogicalPlan, settings: &QuerySettings, columns: &mut [
     }
     let mut plan = keyed?;
     if settings.is_shown {
-        plan = shown::apply(&plan, &keys_of_page, &pass, columns).unwrap_or(plan);
+        plan = shown::apply(&plan, &pass, columns).unwrap_or(plan);
     }
     match has(&plan, |expr| matches!(expr, Expr::ScalarFunction(call) if call.func == *NUMERIC_DIV))? {
         true => refine_small_quotients(plan, &pass.keeping_groups()),
@@ -234,32 +233,15 @@ fn use_common_keys(numbers: Vec<&mut Expr>, tracer: &mut Tracer<'_>) -> bool {
     }
     let wide = wide::recompute(numbers.iter().map(|number| &**number), tracer);
     if wide.is_none() && has_shown_number(&numbers, &schema) {
-        return match_in_full(numbers, tracer);
+        return false;
     }
     let Some(traced) = wide.or_else(|| tracer.recompute(numbers.iter().map(|number| &**number))) else {
         let varying = numbers.iter().filter(|number| !is_constant(number)).count();
         tracer.pass.matches_rounded.update(|matches| matches || varying > 1);
-        return match_in_full(numbers, tracer);
+        return false;
     };
     numbers.into_iter().zip(traced).for_each(|(number, traced)| *number = traced.key());
     true
-}
-
-/// Lets a number that is compared as it is rounded also equal a long constant that has all its digits. A client that was
-/// [shown] those may have dropped the zeros by which they are told from a rounded number.
-fn match_in_full(numbers: Vec<&mut Expr>, tracer: &mut Tracer<'_>) -> bool {
-    let (constants, mut varying): (Vec<_>, Vec<_>) = numbers.into_iter().partition(|number| is_constant(number));
-    if let ([number], [constant]) = (&mut varying[..], &constants[..])
-        && is_repeatable(number)
-        && uncast(constant).as_literal().is_some()
-        && let Some(traced) = tracer.recompute([&**number]).and_then(|mut traced| traced.pop())
-    {
-        let is_equal = traced.key().eq(step("key", [Expr::clone(constant)]));
-        let rounded = Some(std::mem::take(*number).into());
-        **number = Expr::Case(Case::new(None, vec![(is_equal.into(), Expr::clone(constant).into())], rounded));
-        return true;
-    }
-    false
 }
 
 /// Replaces numbers that are each compared with their own values in other rows.

@@ -20,7 +20,7 @@ use silt_sql::functions::casts::{NAMED_CAST, TO_NUMERIC, TYPED_CASE};
 use silt_sql::functions::unbounded::{BOUNDED, UNBOUNDED};
 
 use self::wide::WideCast;
-use super::is_shown;
+use super::{is_shown, scale_of};
 use crate::materialized::as_marked;
 use crate::planner::typing::rounding::is_repeatable;
 
@@ -44,29 +44,36 @@ pub(super) enum Provenance {
     FromOpaque,
     /// It is computed again from a product of numbers of two origins.
     FromBoth,
-    /// It is computed from a [cast to over 38 digits](wide), which has no rounded copy, and may meet any number.
+    /// It is computed from a [cast to over 38 digits](wide), with no rounding, and may meet any number.
     Wide,
+    /// It is wide, but also divided or otherwise rounded, so that its copy in a table may have other digits.
+    FromWide,
 }
 
 impl Provenance {
     pub fn with(self, other: Self) -> Option<Self> {
         match (self, other) {
-            (Self::Wide, _) | (_, Self::Wide) => Some(Self::Wide),
             (Self::Exact, origin) | (origin, Self::Exact) => Some(origin),
+            (Self::Wide, Self::Wide | Self::Opaque) | (Self::Opaque, Self::Wide) => Some(Self::Wide),
+            (Self::FromWide, Self::Opaque) | (Self::Opaque, Self::FromWide) => None,
+            _ if self.is_wide() || other.is_wide() => Some(Self::FromWide),
             _ => (self == other).then_some(self),
         }
     }
 
     /// That of a group of numbers.
     fn common(numbers: &[TracedNumber]) -> Option<Self> {
-        let mut origins = numbers.iter().map(|number| number.origin);
-        origins.clone().find(|&it| it == Self::Wide).or_else(|| origins.try_fold(Self::Exact, Self::with))
+        numbers.iter().map(|number| number.origin).try_fold(Self::Exact, Self::with)
     }
 
     /// That of a result. A cast may be added to a quotient, though it is not compared with one.
     fn of_operands(operands: &[TracedNumber]) -> Option<Self> {
         let is_true = |it: &TracedNumber| matches!(it.origin, Self::Exact | Self::FromExact | Self::FromCast);
         Self::common(operands).or(operands.iter().all(is_true).then_some(Self::FromExact))
+    }
+
+    fn is_wide(self) -> bool {
+        matches!(self, Self::Wide | Self::FromWide)
     }
 
     pub fn is_recomputed(self) -> bool {
@@ -258,12 +265,23 @@ impl<'a> Tracer<'a> {
             },
             _ => return unchanged(Provenance::Opaque),
         };
-        let operands = operands.into_iter().map(|operand| self.number(operand)).collect::<Option<Vec<_>>>()?;
+        let places = operands.iter().filter_map(|it| scale_of(it, &self.schema)).map(i64::from).sum::<i64>();
+        let loses_places = name == "/" || name == "*" && places > exact_scale(&ty)?.into();
+        let trace = |operand: &Expr| {
+            let mut traced = self.number(operand)?;
+            // A quotient has at least the places of its operands.
+            if name == "/" && traced.origin.is_wide() {
+                traced.value = wide::with_places(traced.value, operand, &self.schema)?;
+            }
+            Some(traced)
+        };
+        let operands = operands.into_iter().map(trace).collect::<Option<Vec<_>>>()?;
         self.pass.quotients.update(|count| count + usize::from(name == "/"));
         // A number may be divided by its own rounded copy, or subtracted from it, but their product is of no interest.
         let origin = match Provenance::of_operands(&operands).or((name == "*").then_some(Provenance::FromBoth))? {
             Provenance::Exact if rounds(expr) => Provenance::FromExact,
             Provenance::Opaque if rounds(expr) => Provenance::FromOpaque,
+            Provenance::Wide if loses_places => Provenance::FromWide,
             origin @ (Provenance::Exact | Provenance::Opaque) => return unchanged(origin),
             origin => origin,
         };

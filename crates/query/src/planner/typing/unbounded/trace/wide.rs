@@ -6,14 +6,14 @@
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::ScalarValue;
+use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Aggregate, Distinct, Expr, ExprSchemable, LogicalPlan, cast, ident, lit};
 use silt_sql::functions::arithmetic::{QUOTIENT_SCALE, exact_scale};
 use silt_sql::functions::casts::NAMED_CAST;
 use silt_sql::functions::sum::EXACT_SUM;
-use silt_sql::functions::unbounded::BOUNDED;
+use silt_sql::functions::unbounded::{BOUNDED, UNBOUNDED};
 
 use super::{Provenance, TracedColumn, TracedNumber, Tracer, bare_name, project, step, with_columns};
 use crate::planner::typing::rounding::is_repeatable;
@@ -39,14 +39,25 @@ impl<'a> WideCast<'a> {
 
     pub(super) fn trace(self, tracer: &mut Tracer<'_>) -> Option<TracedNumber> {
         let ty = self.operand.get_type(&tracer.schema).ok()?;
-        let value = match exact_scale(&ty) {
-            Some(_) => tracer.attempt(|it| it.number(self.operand)).map_or_else(|| self.operand.clone(), |it| it.value),
-            None if ty.is_string() || ty.is_floating() || ty.is_null() => step("cast", [self.operand.clone()]),
+        let traced = match exact_scale(&ty) {
+            Some(_) => tracer.attempt(|it| it.number(self.operand)),
+            None if ty.is_string() || ty.is_floating() || ty.is_null() => {
+                // A key that has been regrouped may have been rounded before that.
+                let is_key = matches!(self.operand, Expr::ScalarFunction(call) if call.func == *UNBOUNDED);
+                let origin = if is_key { Provenance::FromWide } else { Provenance::Wide };
+                Some(TracedNumber { value: step("cast", [self.operand.clone()]), origin })
+            }
             None => return None,
         };
+        let (value, origin) = traced.map_or((self.operand.clone(), Provenance::Opaque), |it| (it.value, it.origin));
         let value = step("limit", [step("round", [value, lit(self.scale)]), lit(self.precision - self.scale)]);
-        Some(TracedNumber { value, origin: Provenance::Wide })
+        Some(TracedNumber { value, origin: Provenance::Wide.with(origin)? })
     }
+}
+
+/// The traced `value` of a number, with at least the places of its type. A key has lost the zeros at its end.
+pub fn with_places(value: Expr, number: &Expr, schema: &DFSchema) -> Option<Expr> {
+    Some(step("+", [value, lit(ScalarValue::new_zero(&number.get_type(schema).ok()?).ok()?)]))
 }
 
 /// The numbers, if one of them is computed from such a cast.
@@ -54,7 +65,7 @@ pub fn recompute<'e>(
     numbers: impl IntoIterator<Item = &'e Expr>,
     tracer: &mut Tracer<'_>,
 ) -> Option<Vec<TracedNumber>> {
-    let is_wide = |numbers: &Vec<TracedNumber>| numbers.iter().any(|number| number.origin == Provenance::Wide);
+    let is_wide = |numbers: &Vec<TracedNumber>| numbers.iter().any(|number| number.origin.is_wide());
     tracer.pass.has_wide_cast.then(|| tracer.attempt(|tracer| tracer.recompute(numbers).filter(is_wide)))?
 }
 
@@ -106,7 +117,7 @@ pub(super) fn total(
     let number =
         call.params.args.first().filter(|_| is_total && is_repeatable(&Expr::AggregateFunction(call.clone())))?;
     let scale = exact_scale(&number.get_type(&below.schema).ok()?)?;
-    let value = recompute([number], &mut below)?.pop()?.value;
+    let TracedNumber { value, mut origin } = recompute([number], &mut below)?.pop()?;
     let whole = step("trunc", [value.clone()]);
     let fraction = step("-", [value.clone(), whole.clone()]);
     let parts =
@@ -118,12 +129,14 @@ pub(super) fn total(
         calls.push(Expr::AggregateFunction(part).alias(&name));
         ident(name)
     });
-    let sum = step("+", [whole, fraction]);
-    let total = if call.func.name() == "avg" { step("/", [sum, count]) } else { sum };
+    let mut total = step("+", [whole, fraction]);
+    if call.func.name() == "avg" {
+        (total, origin) = (step("/", [total, count]), Provenance::FromWide);
+    }
     let wider = Aggregate::try_new(Arc::new(below.inputs.pop()?), node.group_expr.clone(), calls).ok()?;
     let plan =
         with_columns(&LogicalPlan::Aggregate(node.clone()), vec![total.alias(&name)], LogicalPlan::Aggregate(wider))?;
-    Some(TracedColumn::Added { plan: Box::new(plan), name, origin: Provenance::Wide })
+    Some(TracedColumn::Added { plan: Box::new(plan), name, origin })
 }
 
 /// Whether it is an item that DataFusion has cast to more places than a plain `NUMERIC` has.
@@ -143,11 +156,12 @@ pub fn regroup(node: &LogicalPlan, mut tracer: Tracer<'_>) -> Option<LogicalPlan
         LogicalPlan::Distinct(Distinct::All(_)) => items.clone(),
         _ => return None,
     };
-    let mut has_changed = false;
+    let (pass, mut has_changed) = (tracer.pass, false);
     for (index, key) in keys.iter_mut().enumerate() {
-        let Some(mut traced) = recompute([&*key], &mut tracer) else { continue };
-        let (name, (table, field)) = (tracer.pass.new_name(), node.schema().qualified_field(index));
-        *key = traced.pop()?.key().alias(&name);
+        let may_regroup = |it: &TracedNumber| it.origin == Provenance::Wide || pass.splits_groups;
+        let Some(traced) = tracer.attempt(|it| recompute([&*key], it)?.pop().filter(may_regroup)) else { continue };
+        let (name, (table, field)) = (pass.new_name(), node.schema().qualified_field(index));
+        *key = traced.key().alias(&name);
         let decimal = cast(step("text", [ident(&name)]), field.data_type().clone());
         items[index] =
             NAMED_CAST.call(vec![decimal, lit(name), lit(MAX_PRECISION)]).alias_qualified(table.cloned(), field.name());
