@@ -76,7 +76,7 @@ def run(options):
     cluster = Cluster(settings=ALWAYS + settings + options.set, **shape)
     spares = [cluster.node("query", f"query-{i + 1}") for i in range(shape["queries"], most_queries)]
     ips = [node.ip for node in cluster.of("query") + spares]
-    nemesis, workload = Nemesis(cluster, rng, spares), Workload(cluster, ips, options.seed, options.floods, options.keepers, options.sorters, options.rewriters)
+    nemesis, workload = Nemesis(cluster, rng, spares), Workload(cluster, ips, options.seed, options.floods, options.keepers, options.sorters, options.rewriters, options.hoarders)
     python, recorder = [sys.executable, "-B"], None
     if not options.no_recorder:
         # It cannot be told to stop, so the faults end early enough for its last reads to come after them.
@@ -158,6 +158,7 @@ def main():
     parser.add_argument("--keepers", type=int, default=0, help="how many clients keep snapshots open, which holds back garbage collection")
     parser.add_argument("--sorters", type=int, default=0, help="how many clients sort more than a query's memory holds")
     parser.add_argument("--rewriters", type=int, default=0, help="how many clients have a table rewritten under its writers, and how many read it in snapshots")
+    parser.add_argument("--hoarders", type=int, default=0, help="how many clients of an ordinary role fill one node with suspended portals")
     parser.add_argument("--upgrade-from", metavar="BINARY", help="an older build, which runs for the first 25 s")
     parser.add_argument("--sabotage", action="store_true")
     options = parser.parse_args()

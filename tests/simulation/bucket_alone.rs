@@ -8,23 +8,25 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use object_store::ObjectStoreExt;
+use object_store::memory::InMemory;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use silt_core::catalog::{Catalog, Checkpoint, Role};
+use silt_core::catalog::{Catalog, Checkpoint, Member, Role};
 use silt_core::object::Publisher;
-use silt_core::{Epoch, Lsn, ObjectName, Result};
+use silt_core::{Epoch, Lsn, ObjectName, Result, TableId};
 use silt_delta::checkpoint::Manifest;
 use silt_delta::{DeltaClient, DeltaNode, LogFeed};
 use silt_fold::Context;
 use silt_host::simulated::World;
-use silt_log::{Feed, Report};
+use silt_log::{CheckpointState, Feed, Report};
 use silt_store::Store;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::harness::{
-    Cluster, ClusterSettings, Model, Table, eventually, key_of, member, random_alteration, random_write, read_table,
-    simulate,
+    Cluster, ClusterSettings, Model, Rows, Table, eventually, key_of, member, random_alteration, random_write,
+    read_table, simulate,
 };
 use crate::histories::{fault, hasty_folds, seeds, tiny_delta, tiny_files};
 
@@ -79,15 +81,53 @@ async fn copy_during_a_history(seed: u64, settings: ClusterSettings) -> BTreeSet
     found
 }
 
-/// Reads every table from a copy of the bucket, in a world of its own. Returns the LSN that the copy is of.
+/// Returns the LSN that the copy is of.
 async fn check_copy(cluster: &Cluster, models: &ModelsBySequence) -> Lsn {
+    let epoch = cluster.client.log.latest().catalog.epoch;
+    let (state, tables) = read_copy(&cluster.client, cluster.machines.bucket.contents(), epoch).await;
+    assert_eq!(state.sources.len(), tables.len());
+    for source in &state.sources {
+        let table = state.catalog.table_named(source.0.as_str()).unwrap();
+        assert_eq!(table.schema, models[source].schema);
+        models[source].assert_has(&tables[&table.id], state.lsn);
+    }
+    state.lsn
+}
+
+/// Prints the sequences and the rows that a real cluster's bucket holds. `SILT_BUCKET` is a folder that has one epoch's objects,
+/// with a space for each slash in their names.
+#[test]
+#[ignore = "a probe of the audit runs it"]
+fn print_a_real_bucket() {
+    let Ok(folder) = std::env::var("SILT_BUCKET") else { return };
+    simulate(async {
+        let (objects, mut epoch) = (InMemory::new(), Epoch(0));
+        for file in std::fs::read_dir(folder).unwrap().map(|file| file.unwrap()) {
+            let name = file.file_name().into_string().unwrap().replace(' ', "/");
+            epoch = Epoch(u64::from_str_radix(name.split_once('/').unwrap().0, 16).unwrap());
+            objects.put(&name.into(), std::fs::read(file.path()).unwrap().into()).await.unwrap();
+        }
+        let (state, tables) = read_copy(&Cluster::start(0, <_>::default()).await.client, objects, epoch).await;
+        println!("\nsources {:?}", state.sources);
+        for (table, rows) in tables {
+            for row in rows.values() {
+                println!("row {} {:?}", state.catalog.tables[&table].name.name(), Vec::from_iter(row.values()));
+            }
+        }
+    });
+}
+
+/// Reads every table from a copy of the bucket, in a world of its own. Nothing is asked of the log of `client`.
+async fn read_copy(client: &Context, objects: InMemory, epoch: Epoch) -> (CheckpointState, BTreeMap<TableId, Rows>) {
     let world = World::new(0);
-    let store = Store::new(Arc::new(cluster.machines.bucket.contents()), world.random.clone());
-    let (checkpoint, manifest) = last_whole_checkpoint(&store, cluster.client.log.latest().catalog.epoch).await;
-    let lsn = checkpoint.lsn;
-    let catalog =
-        Catalog { checkpoint: Some(checkpoint), open_checkpoint: None, ..Catalog::clone(&manifest.state.catalog) };
-    let log = EndedLog(Arc::new(catalog), lsn);
+    let store = Store::new(Arc::new(objects), world.random.clone());
+    let (checkpoint, manifest) = last_whole_checkpoint(&store, epoch).await;
+    let (lsn, saved) = (checkpoint.lsn, Catalog::clone(&manifest.state.catalog));
+    // In a simulated network, a node's address is its name.
+    let moved = |it: &Member| (it.name.clone(), Arc::new(Member { rpc: it.name.to_string(), ..it.clone() }));
+    let members = saved.members.values().map(|it| moved(it)).collect();
+    let log =
+        EndedLog(Arc::new(Catalog { checkpoint: Some(checkpoint), open_checkpoint: None, members, ..saved }), lsn);
 
     let _nodes = ["delta-1", "delta-2"].map(|name| {
         let host = world.host(name, &world.disk());
@@ -96,15 +136,12 @@ async fn check_copy(cluster: &Cluster, models: &ModelsBySequence) -> Lsn {
         (node, world.network.serve(name, routes), AbortOnDropHandle::new(tokio::spawn(run)))
     });
     let delta = DeltaClient::new(&world.host("reader", &world.disk()), <_>::default());
-    let reader = Context { delta, store, ..cluster.client.clone() };
-    assert_eq!(manifest.state.sources.len(), log.0.tables.len());
-    for source in &manifest.state.sources {
-        let table = log.0.table_named(source.0.as_str()).unwrap();
-        let rows = eventually("a scan of the copy", async || read_table(&reader, &log.0, table.id, lsn).await).await;
-        assert_eq!(table.schema, models[source].schema);
-        models[source].assert_has(&rows.into_iter().map(|(_, row)| (key_of(&row), row)).collect(), lsn);
+    let (reader, mut tables) = (Context { delta, store, ..client.clone() }, BTreeMap::new());
+    for &table in log.0.tables.keys() {
+        let rows = eventually("a scan of the copy", async || read_table(&reader, &log.0, table, lsn).await).await;
+        tables.insert(table, rows.into_iter().map(|(_, row)| (key_of(&row), row)).collect());
     }
-    lsn
+    (manifest.state, tables)
 }
 
 /// A later manifest may be a pin's, or that of an abandoned checkpoint whose objects are being collected.

@@ -13,7 +13,7 @@ from types import SimpleNamespace as Op
 import history
 from network import PATIENCE_S, Failed, Session, ask
 
-from . import migrations
+from . import migrations, rivals
 
 WIDE_ROWS, LOAD_ROWS, FLOOD_ROWS, FLOOD_PARTS = 60_000, 30_000, 50_000, 12
 TABLES = f"""
@@ -91,11 +91,12 @@ class Client:
 
 
 class Workload:
-    def __init__(self, cluster, ips, seed, floods, keepers, sorters, rewriters):
+    def __init__(self, cluster, ips, seed, floods, keepers, sorters, rewriters, hoarders):
         self.cluster, self.seed, self.ops, self.writes, self.over = cluster, seed, [], [], threading.Event()
         self.ips, self.ids, self.generation = ips, itertools.count(1), 1
         ask(ips[0], TABLES)
         ask(ips[0], migrations.TABLES)
+        ask(ips[0], rivals.TABLES)
         for format, line in [("csv", '{0},"a,\n{0}"\n'), ("json", '{{"k": {0}, "pad": "a{0}"}}\n')]:
             for part in range(3):
                 body = "".join(line.format(k) for k in range(part, LOAD_ROWS, 3))
@@ -109,6 +110,7 @@ class Workload:
         actors += [(self.keep, ips, "silt", 2)] * keepers + [(self.sort, ips, "silt", 2)] * sorters
         actors += [(self.outrank, ips, "silt", 0.2), (self.report, ips, "guest", 1)]
         actors += [(actor, ips, user, pause_s) for actor, user, pause_s in migrations.REWRITERS] * rewriters
+        actors += [(actor, ips, user, pause_s) for actor, user, pause_s in rivals.ACTORS] + [(rivals.hoard, ips[:1], "guest", 1)] * hoarders
         # An older build has bugs of its own, so two checks apply only from the upgrade on.
         self.ranked, self.upgraded = [], 0
         self.threads = [threading.Thread(target=self.act, args=(i, *actor), daemon=True) for i, actor in enumerate(actors)]
@@ -369,6 +371,7 @@ class Workload:
                 yield "P25", f"a lone statement failed because of another: {op}"
         with contextlib.closing(Session(ip)) as session:
             yield from migrations.check(ops, session)
+            yield from rivals.check(ops, session)
             left = self.traces(session)
             for op in ops["pour"]:
                 if op.at_stake:

@@ -143,6 +143,8 @@ def sabotage(cluster, workload):
     ask(ip, "GRANT pg_read_all_data TO guest")  # P74
     ask(ip, "DELETE FROM own.rebuilt WHERE id % 5 = 1; INSERT INTO own.prices (id, price) SELECT id, id FROM own.prices")  # P36
     ask(ip, "INSERT INTO own.graves VALUES (1, 1000000)")  # P33
+    ask(ip, "UPDATE own.refilled SET n = n + 1 WHERE k = 1")  # P24
+    ask(ip, "INSERT INTO own.contested VALUES (0, 1e18, 0)")  # P33, and P39
     cluster.s3.put_object(Bucket="silt", Key="stray.parquet", Body=b"")  # P59
     cluster.of("query")[-1].signal(signal.SIGKILL)  # P66
     time.sleep(5)

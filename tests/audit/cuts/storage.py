@@ -1,4 +1,4 @@
-"""Faults of storage: disks that lose power, stall or fail, endpoints that move to a copy of the store, and damaged bitmaps."""
+"""Faults of storage: disks that lose power, stall or fail, endpoints that move to a copy of the store, and damaged objects."""
 
 import contextlib
 import fcntl
@@ -10,11 +10,12 @@ import socket
 import struct
 import subprocess
 
+from doubts import hung_log_disks
 from harness import happens
 from network import Failed, ask, sh
 
 # These need each node to have a file system of its own.
-ON_DEVICES = ["power_loss", "stalled_disk", "failed_disk"]
+ON_DEVICES = ["power_loss", "stalled_disk", "stalled_log", "failed_disk"]
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING, LOOP_MAJOR = 0x8004587D, 2, 7
 
 
@@ -83,6 +84,15 @@ class StorageFaults:
                 stalls.enter_context(node.device.frozen())
             yield nodes
 
+    def stalled_log(self):
+        """Every log node's syncs hang, or all of its writes do. Held for over 10 s, that leaves commits in doubt."""
+        with self.holding(logs := self.cluster.of("log")) as nodes, contextlib.ExitStack() as stalls:
+            if only_syncs := nodes == logs and all(node.is_running() for node in logs) and self.rng.random() < 0.7:
+                stalls.enter_context(hung_log_disks(self.cluster))
+            for node in [] if only_syncs else nodes:
+                stalls.enter_context(node.device.frozen())
+            yield f"the {'syncs' if only_syncs else 'writes'} of {nodes}"
+
     def failed_disk(self):
         """Every read, write and sync fails under a running node. Only a log node may stop for that."""
         with self.holding([self.victim()]) as nodes, self.excusing("58030"):
@@ -130,12 +140,16 @@ class StorageFaults:
                 node.start()
                 node.may_exit = False
 
-    def damaged_bitmaps(self):
+    def damaged_objects(self):
+        """The same as for bitmaps, with every object of some other kind."""
+        yield from self.damaged_bitmaps(self.rng.choice([".parquet", ".index", ".pack", ".manifest"]))
+
+    def damaged_bitmaps(self, kind=".bitmaps"):
         """Every bitmap is damaged. Nodes that have no cache meet that, a fold may replace them, and the delta nodes restart. Then they are put right."""
         cluster = self.cluster
         with self.holding([cluster.store]) as held, self.excusing("XX001"), contextlib.ExitStack() as stack:
             files = []
-            for name in [name for name in (cluster.objects() if held else []) if name.endswith(".bitmaps")]:
+            for name in [name for name in (cluster.objects() if held else []) if name.endswith(kind)]:
                 with contextlib.suppress(FileNotFoundError):
                     file = stack.enter_context(open(cluster.store.dir / "silt" / hashlib.sha256(name.encode()).hexdigest(), "r+b", 0))
                     contents = file.read()
@@ -151,6 +165,6 @@ class StorageFaults:
                     happens(lambda: all(node.is_up() for node in nodes), 5)
                 with contextlib.suppress(Failed):
                     ask(cluster.of("query")[0].ip, "CHECKPOINT", 5)
-            yield f"{len(files)} objects"
+            yield f"{len(files)} objects of {kind}"
             for file, contents in files:
                 os.pwrite(file.fileno(), contents, 0)

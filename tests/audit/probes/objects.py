@@ -83,7 +83,7 @@ def a_load_reads_one_version_of_an_object(cluster):
 
 
 class Redirector(BaseHTTPRequestHandler):
-    """Stands before the store, and answers each request for the bucket `audit` with a redirect to `/elsewhere`."""
+    """Stands before the store, and answers each request that its server `diverts` with its `status`, and a redirect to `/elsewhere`."""
 
     def log_message(self, *_):
         pass
@@ -91,7 +91,7 @@ class Redirector(BaseHTTPRequestHandler):
     def do_GET(self):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         self.server.paths.append(self.path)
-        if self.path.startswith("/audit"):
+        if self.server.diverts(self.path):
             status, headers, data = self.server.status, [("Location", f"http://{self.headers['Host']}/elsewhere"), ("Content-Length", "0")], b""
         else:
             with contextlib.closing(HTTPConnection(self.server.store)) as store:
@@ -108,20 +108,29 @@ class Redirector(BaseHTTPRequestHandler):
     do_HEAD = do_PUT = do_POST = do_DELETE = do_GET
 
 
-@probe()
-def no_redirect_is_followed(cluster):
+@contextlib.contextmanager
+def node_behind_proxy(cluster, diverts, status=None):
+    """Yields the proxy and the node's SQL port."""
     with ThreadingHTTPServer(("127.0.0.1", 0), Redirector) as proxy:
         proxy.store, proxy.paths = cluster.status()["emulator"]["url"].removeprefix("http://"), []
+        proxy.diverts, proxy.status = diverts, status
         threading.Thread(target=proxy.serve_forever, daemon=True).start()
-        with added_query_node(cluster, "--allow-location", "s3://audit", AWS_ENDPOINT_URL=f"http://127.0.0.1:{proxy.server_port}") as (_, port):
-            until(lambda: not socket.socket().connect_ex(("127.0.0.1", port)))
-            db = connect(f"127.0.0.1:{port}")
-            db.execute("CREATE TABLE t AS SELECT 1 AS k")
-            for proxy.status in (301, 302, 307, 308):
-                for way in ("FROM", "TO"):
-                    expect(answer(db, f"COPY t {way} 's3://audit/a/' (FORMAT parquet)"), "!58030")
+        options = ["--allow-location", "s3://audit", "--set", "engine.warming.peer_lanes=0"]
+        with added_query_node(cluster, *options, AWS_ENDPOINT_URL=f"http://127.0.0.1:{proxy.server_port}") as (_, port):
+            yield proxy, port
         proxy.shutdown()
-        assert any(path.startswith("/audit") for path in proxy.paths) and not any("elsewhere" in path for path in proxy.paths)
+
+
+@probe()
+def no_redirect_is_followed(cluster):
+    with node_behind_proxy(cluster, lambda path: path.startswith("/audit")) as (proxy, port):
+        until(lambda: not socket.socket().connect_ex(("127.0.0.1", port)))
+        db = connect(f"127.0.0.1:{port}")
+        db.execute("CREATE TABLE t AS SELECT 1 AS k")
+        for proxy.status in (301, 302, 307, 308):
+            for way in ("FROM", "TO"):
+                expect(answer(db, f"COPY t {way} 's3://audit/a/' (FORMAT parquet)"), "!58030")
+    assert any(path.startswith("/audit") for path in proxy.paths) and not any("elsewhere" in path for path in proxy.paths)
 
 
 @probe()

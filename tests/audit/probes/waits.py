@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import json
 import os
 import re
 import signal
@@ -16,6 +17,7 @@ from cluster import http, until
 
 from .common import answer, expect, fill, probe
 from .limits import patiently
+from .objects import node_behind_proxy
 
 
 @contextlib.contextmanager
@@ -128,8 +130,8 @@ def counter(node, name):
     return sum(map(float, re.findall(rf"^silt_{name}_total\S* (\S+)", http(f"http://{node['http']}/metrics"), re.M)))
 
 
-@probe("--set", "engine.warming.peer_lanes=0,rosters.second_copy_ratio=0")
-def a_joiner_is_warm_a_late_worker_is_hedged_and_a_leaver_leaves(cluster):
+def hot_table(cluster):
+    """Returns a function that scans it on all the nodes that serve."""
     db = cluster.connect()
     fill(db, 2_000_000)
     db.execute("CHECKPOINT")
@@ -142,6 +144,12 @@ def a_joiner_is_warm_a_late_worker_is_hedged_and_a_leaver_leaves(cluster):
     for _ in range(20):
         scan()
         time.sleep(0.3)
+    return scan
+
+
+@probe("--set", "engine.warming.peer_lanes=0,rosters.second_copy_ratio=0")
+def a_joiner_is_warm_a_late_worker_is_hedged_and_a_leaver_leaves(cluster):
+    scan = hot_table(cluster)
     cluster.silt("scale", 3)
     coordinator, _, joiner = cluster.nodes("query")
     read = []
@@ -170,3 +178,32 @@ def a_joiner_is_warm_a_late_worker_is_hedged_and_a_leaver_leaves(cluster):
     until(lambda: cluster.nodes("query")[1]["state"] == "down", 120)
     print(f"        the leaver exited after {time.monotonic() - start:.0f} s")
     cluster.store_faults()
+
+
+@contextlib.contextmanager
+def joiner_that_cannot_load(cluster, scan):
+    """The store refuses it every file. It is yielded, with its proxy, once it has asked for one."""
+    with node_behind_proxy(cluster, lambda path: ".parquet" in path, 503) as (proxy, port):
+        until(lambda: scan() and any(map(proxy.diverts, proxy.paths)))
+        yield {"http": f"127.0.0.1:{port + 2}"}, proxy
+
+
+@probe()
+def a_joiner_that_cannot_load_is_given_work_after_120_s(cluster):
+    with joiner_that_cannot_load(cluster, scan := hot_table(cluster)) as (joiner, proxy):
+        start = time.monotonic()
+        until(lambda: scan() and counter(joiner, "query_tasks") > 0, 125)
+        print(f"        it had work after {(waited_s := time.monotonic() - start):.0f} s")
+        assert waited_s > 115
+        proxy.diverts = lambda path: False
+        until(lambda: scan() and json.loads(http(f"http://{joiner['http']}/status"))["state"] == "up", 10)
+
+
+@probe()
+def a_leaver_whose_share_nobody_loads_serves_for_90_s(cluster):
+    with joiner_that_cannot_load(cluster, scan := hot_table(cluster)):
+        os.kill(cluster.nodes("query")[1]["pid"], signal.SIGTERM)
+        start = time.monotonic()
+        until(lambda: scan() and cluster.nodes("query")[1]["state"] == "down", 95)
+        print(f"        it exited after {(waited_s := time.monotonic() - start):.0f} s")
+        assert waited_s > 85, "the deadline was not reached"
