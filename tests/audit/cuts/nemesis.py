@@ -55,7 +55,8 @@ class Nemesis(StorageFaults):
     MEMBERS = "rescale rescale_deltas move swap_addresses"
     USUAL = f"{NETWORK} {NETWORK} {NODES} {MEMBERS}".split()
     # Dealt only when `--faults` names them.
-    UNUSUAL = ["twin", "trade_addresses", "store_copy", "full_log_disk", "replicas_away", "endpoint_moves", "damaged_bitmaps", "damaged_objects", *ON_DEVICES]
+    UNUSUAL = ["twin", "trade_addresses", "store_copy", "full_log_disk", "replicas_away", "endpoint_moves", "most_endpoints_move"]
+    UNUSUAL += ["damaged_bitmaps", "damaged_objects", *ON_DEVICES]
 
     def __init__(self, cluster, rng, spare_queries):
         self.cluster, self.rng, self.spare_queries = cluster, rng, spare_queries

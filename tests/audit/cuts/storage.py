@@ -117,13 +117,18 @@ class StorageFaults:
         copy.kill()
         shutil.rmtree(copy.dir)
 
-    def endpoint_moves(self):
+    def most_endpoints_move(self):
+        """The same as `endpoint_moves`, for all but one or two of the log nodes and delta nodes. Those must answer, so deal it alone."""
+        stayers = self.rng.sample(self.cluster.of("log") + self.cluster.of("delta"), self.rng.randint(1, 2))
+        yield from self.endpoint_moves([node for node in self.others(*stayers) if node.role != "query" or self.rng.random() < 0.5])
+
+    def endpoint_moves(self, some=None):
         """For some running nodes the store's address leads to a fresh copy, which is then thrown away. The copy lacks the others' new objects.
 
         A node may stop once it finds that out, as on any wrong store.
-        No log node moves with a delta node, since the two together may rightly make the copy the cluster's store."""
+        Unless `some` says so, no log node moves with a delta node, since the two together may rightly make the copy the cluster's store."""
         cluster, of = self.cluster, self.cluster.of
-        some = self.rng.choice([[self.victim()], [self.victim(("delta",))], of("log"), of("delta"), of("log") + of("query"), of("delta") + of("query")])
+        some = some or self.rng.choice([[self.victim()], [self.victim(("delta",))], of("log"), of("delta"), of("log") + of("query"), of("delta") + of("query")])
         with self.holding([cluster.store]) as held, self.holding(some * len(held)) as nodes, self.copy_of_the_store() as copy, self.excusing("XX001"):
 
             def route(rules):
