@@ -428,6 +428,7 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [W-108: A default's trailing spaces differed after its column is retyped](bugs/w-108-spaces-of-a-retyped-default.md)
 - [W-110: Some rare forms of statement fail (open)](bugs/w-110-rare-forms-of-writes.md)
 - [W-120 to W-123: Four small faults of writes](bugs/w-120-four-small-faults-of-writes.md)
+- [W-135, W-136: Statements that PostgreSQL refuses wrote surprising rows](bugs/w-135-aggregates-in-values-and-defaults.md)
 - [X-1, W-4, K-1: A correctly quoted name or literal becomes other SQL](bugs/x-1-printed-sql-becomes-other-sql.md)
 - [X-2, L-10: A short transaction of DDL takes the cluster down, again at every restart](bugs/x-2-ddl-expands-without-bound.md)
 - [X-3: `approx_percentile_cont` aborts the node](bugs/x-3-centroids-abort-node.md)
@@ -461,6 +462,8 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [X-90: A column took over a name in a view that had yet to commit](bugs/x-90-a-blind-change-under-a-new-view.md)
 - [X-95, X-96: Two more ways for a blind change to pass a view by](bugs/x-95-a-blind-change-under-a-replaced-view.md)
 - [X-97 to X-100: A role with no privilege took a node's budgets from all others](bugs/x-97-one-role-takes-a-budget.md)
+- [X-110, X-111: A change that a blind one overtook showed hidden values](bugs/x-110-a-change-that-a-blind-one-overtakes.md)
+- [X-112: A busy role's small queries failed while their memory was free](bugs/x-112-small-queries-of-a-busy-role.md)
 - [A forced shuffle is hedged, so a test waits for a retry that never comes](bugs/forced-shuffle-is-hedged.md)
 - [One call of a function goes on after its cancel (part of X-6)](bugs/long-calls-go-on-after-cancel.md)
 - [A nested-loop join counts its strings eight times](bugs/nested-loop-join-overcounts-strings.md)

@@ -10,7 +10,7 @@
 **Cause.** Only the budgets of sessions had shares for roles. The results of calls on sequences were reserved only once they were complete.
 
 **Fix.** Any `ByteBudget` can be divided into `RoleShares`. A role other than `silt` gets seven eighths of what the others have left of the memory for parsing, the working memory and the disk of transactions.
-Each role has its own queue for parsing. Of the memory for queries it gets three quarters, and small queries a sixteenth more. Calls on sequences reserve their results as they go.
+Each role has its own queue for parsing. Of the memory for queries it gets three quarters, and small queries [a little more](x-112-small-queries-of-a-busy-role.md). Calls on sequences reserve their results as they go.
 
 **Tests.** The cases of those ids, `a_role_leaves_an_eighth_of_what_it_finds` and `one_role_leaves_room_for_the_large_and_the_small_queries_of_others`.
 

@@ -32,7 +32,7 @@ pub use self::distributed::Distribution;
 pub use self::engine::{Engine, RowStream};
 pub use self::planner::{
     AS_ALTERED, LIKE_CLAUSE, MAYBE_TARGET, Naming, Overriding, TYPE_FROM_QUERY, TypedRows, copied_query, has_no_data,
-    has_own_call, narrow_aggregated, parse, parse_stored, pin_names, returns_set, table_named,
+    has_own_call, is_aggregate, narrow_aggregated, parse, parse_stored, pin_names, returns_set, table_named,
 };
 pub use self::request::{Query, QueryDescription, QueryScope, ResultColumn, Sql, arrow_schema};
 pub use self::runtime::ParsePermit;

@@ -59,7 +59,7 @@ impl EngineSettings {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct QuerySettings {
     /// The role whose rights the query has. By default it has none. Rights are checked before a plan leaves its node,
-    /// and workers use the role only to share out their cores.
+    /// and workers use the role only to share out their cores and memory.
     pub role: RoleId,
     /// The login of the query's session, which must be allowed to act as that role.
     #[serde(skip)]

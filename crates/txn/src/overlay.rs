@@ -493,13 +493,18 @@ pub(crate) fn relations_behind<'a>(
     catalog: &'a Catalog,
     find: impl Fn(&WrittenName) -> Option<RelationName>,
 ) -> Vec<(RelationName, &'a Relation)> {
-    let mut unexplored = Vec::new();
-    let mut seen = BTreeSet::new();
-    let mut relations = Vec::new();
+    let mut named = Vec::new();
     let _ = walk_relations(statement, |name| {
-        unexplored.extend(syntax::written(name).ok().and_then(|written| find(&written)));
+        named.extend(syntax::written(name).ok().and_then(|written| find(&written)));
         ControlFlow::<()>::Continue(())
     });
+    with_all_under(named, catalog)
+}
+
+/// These tables and views, and all that those views read, however indirectly.
+pub(crate) fn with_all_under(mut unexplored: Vec<RelationName>, catalog: &Catalog) -> Vec<(RelationName, &Relation)> {
+    let mut seen = BTreeSet::new();
+    let mut relations = Vec::new();
     while let Some(name) = unexplored.pop() {
         let Some(relation) = catalog.names.get(&name).filter(|_| seen.insert(name.clone())) else { continue };
         if let Relation::View(view) = relation {

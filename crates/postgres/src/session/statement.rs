@@ -353,6 +353,13 @@ fn type_name(words: &mut StatementWords<'_>) -> Result<PgType> {
 fn execute(words: &mut StatementWords<'_>) -> Result<Statement> {
     let name = words.text()?.into_owned();
     let arguments = words.peek().map(|_| format!("VALUES {}", words.rest()).into());
+    // They are evaluated as `VALUES`, which could go on with more rows, or with clauses.
+    if arguments.is_some() {
+        words.find_outermost(&[")"]);
+        if words.peek().is_some() {
+            return Err(words.unexpected());
+        }
+    }
     Ok(Statement::Execute { name, arguments })
 }
 

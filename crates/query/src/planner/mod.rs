@@ -52,6 +52,7 @@ pub use self::dialect::collectors::narrow_aggregated;
 pub use self::dialect::key_groups::AS_ALTERED;
 pub use self::dialect::namesakes::MAYBE_TARGET;
 use self::dialect::quoted_cells;
+pub use self::dialect::row_in::is_aggregate;
 pub use self::dialect::set_returning::{has_own_call, returns_set};
 pub(crate) use self::parameters::describe as describe_parameters;
 pub(crate) use self::relations::{Relations, Sources, names_a_relation};

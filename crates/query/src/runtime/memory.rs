@@ -7,7 +7,7 @@
 //! with `53200`.
 //!
 //! A cursor holds its memory for as long as its client likes. So the large queries of any role but `silt` stop at three quarters
-//! of what other roles have left, and its small ones at a sixteenth more.
+//! of what other roles have left. Its small ones stop at fifteen sixteenths of that, or thirteen of the whole budget.
 //!
 //! A query has one pool on each node. All of its tasks there draw on it, whichever stage, subquery or attempt they
 //! belong to, and on its coordinator so do the operators that run in place.
@@ -274,7 +274,9 @@ impl QueryPool {
         let node_limit = self.node_limit_bytes() / 8 * eighths;
         let leaves_room = role_bytes.is_none_or(|own| {
             let left_by_others = self.node_limit_bytes().saturating_sub(node_bytes.saturating_sub(own));
-            own <= left_by_others / 16 * if is_small { 13 } else { 12 }
+            // A small query must find room even if others have grown since the large ones of its role took theirs.
+            let for_small = (self.node_limit_bytes() / 16 * 13).min(left_by_others / 16 * 15);
+            own <= if is_small { for_small } else { left_by_others / 4 * 3 }
         });
 
         // Operators that can spill are made to do so well below the limit, the largest first. That leaves room for the
@@ -392,13 +394,22 @@ mod tests {
     #[test]
     fn one_role_leaves_room_for_the_large_and_the_small_queries_of_others() {
         let memory = QueryMemory::new(&EngineSettings { memory_bytes: 128 << 20, ..<_>::default() }, None).unwrap();
-        let grow = |role, mib: usize| {
-            let reservation = MemoryConsumer::new("test").register(&memory.for_query(RoleId(role)).memory_pool);
-            reservation.try_grow(mib << 20).ok().map(|()| reservation)
-        };
+        let grow = |role, mib| grow_as(&memory, role, mib);
         let [large, small] = [8, 1].map(|mib| Vec::from_iter(std::iter::from_fn(|| grow(100, mib))));
         assert_eq!([large.len(), small.len()], [12, 8]);
         assert!(grow(101, 8).is_some() && grow(101, 1).is_some());
+    }
+
+    #[test]
+    fn the_large_queries_of_two_roles_leave_room_for_the_small_ones_of_both() {
+        let memory = QueryMemory::new(&EngineSettings { memory_bytes: 128 << 20, ..<_>::default() }, None).unwrap();
+        let _large = [100, 101].map(|role| Vec::from_iter(std::iter::from_fn(|| grow_as(&memory, role, 8))));
+        assert!(grow_as(&memory, 100, 1).is_some() && grow_as(&memory, 101, 1).is_some());
+    }
+
+    fn grow_as(memory: &QueryMemory, role: u32, mib: usize) -> Option<MemoryReservation> {
+        let reservation = MemoryConsumer::new("test").register(&memory.for_query(RoleId(role)).memory_pool);
+        reservation.try_grow(mib << 20).ok().map(|()| reservation)
     }
 
     #[test]

@@ -138,6 +138,7 @@ pub(super) async fn define_default(
     };
     let reads = has_query(expr) || has(|part| literal::as_parameter(part).is_some());
     refuse(reads, "a subquery or parameter in a default")?;
+    syntax::require_one_row(expr, "DEFAULT expressions")?;
     if let Some(value) = bindings.literal(expr, column.ty).map_err(located)?.filter(|_| !has(literal::is_now))
         && !depends_on_conversion(expr, &value, column.ty, bindings)
     {

@@ -3,12 +3,20 @@
 //! that it might otherwise notice. A column that it uses cannot be dropped, become another kind of number, or change its padding.
 //!
 //! The names of its tables need no rewriting, because the [`View`] records what each of them means.
+//!
+//! A view runs with its owner's rights, so **no name in it may come to mean another column**. Three rules see to that:
+//!
+//! 1. A change is planned before and after, and each view directly above it must keep its columns. Those further up notice nothing.
+//! 2. If a view cannot be planned, the change is [blind](check_blind_change), and no view of another role may be above it.
+//! 3. A commit relies on whatever decided the columns that were planned, at any depth. So it conflicts with a blind change under
+//!    it, and the first two rules hold in the order of the commits.
 
 use std::ops::ControlFlow;
+use std::slice;
 
 use datafusion::sql::sqlparser::ast::{self, CreateTableOptions, Expr, TableAlias};
 use itertools::Itertools;
-use silt_core::access::{Object, Privileges};
+use silt_core::access::{Object, Privileges, RoleId};
 use silt_core::catalog::{Catalog, Table, View};
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, ErrorKind, RelationName, Result};
@@ -21,6 +29,7 @@ use silt_sql::walk::walk_expressions;
 
 use super::reshaping::{Effect, Reshaping};
 use super::{Defined, instants, temporary};
+use crate::overlay::with_all_under;
 use crate::values::literal::{self, Bindings};
 use crate::values::stored;
 use crate::values::syntax::{self, derived, quoted, refuse};
@@ -70,12 +79,13 @@ pub(super) async fn create_view(
     }
     let notice = (reads_temporary && !create.temporary).then(|| format!("view \"{name}\" will be a temporary view"));
     let view = stored::view(query, described.relations)?;
-    // Until it commits, neither this view nor those above it keep anyone from a blind change, at whatever depth under it.
-    let mut under = workspace.relations_behind(&written, &catalog);
-    if catalog.view_named(&name).is_none() {
-        under.retain(|(used, _)| catalog.access.relation(used).owner != workspace.role());
+    if catalog.view_named(&name).is_some() {
+        // The old columns were planned as well as the new ones.
+        workspace.rely_on(definitions(&catalog, [&view.depends_on[..], slice::from_ref(&name)].concat(), None));
+    } else {
+        // Nothing is above a new view, so only its own role could suffer from what that role changes.
+        workspace.rely_on(definitions(&catalog, view.depends_on.clone(), Some(workspace.role())));
     }
-    workspace.rely_on(under.iter().map(|(used, _)| Premise::definition(&catalog, used)));
     let ddl = Ddl::CreateView { name: name.clone(), view, or_replace: create.or_replace };
     match kept.filter(|&kept| kept < columns.len()) {
         Some(kept) => {
@@ -86,6 +96,19 @@ pub(super) async fn create_view(
         None => workspace.push_ddl(ddl).await?,
     };
     Ok(Defined::noting("CREATE VIEW", notice))
+}
+
+/// That these relations and all under them stay as they are, but for those of an `excused` owner.
+fn definitions(catalog: &Catalog, names: Vec<RelationName>, excused: Option<RoleId>) -> Vec<Premise> {
+    let under = with_all_under(names, catalog).into_iter().map(|(name, _)| name);
+    let under = under.filter(|name| Some(catalog.access.relation(name).owner) != excused);
+    under.map(|name| Premise::definition(catalog, &name)).collect()
+}
+
+/// Whether its columns may depend on the names in two relations at once. Otherwise, a change to one of them does the same to
+/// the view whatever columns the other has, and so need not conflict with a change to that.
+fn matches_by_name(view: &View) -> bool {
+    ["NATURAL ", " BY NAME"].iter().any(|words| view.query.contains(words))
 }
 
 /// Other views may use the old columns, so a replacement can only add more at the end. Returns how many there were,
@@ -208,6 +231,10 @@ async fn reshape_under_views(
         }
         let owner = catalog.access.relation(&name).owner;
         let view = catalog.view_named(&name).expect("it was found in this catalog");
+        if reshaping.changes_names() && matches_by_name(view) {
+            let premises = definitions(&*workspace.catalog().await?, vec![name.clone()], None);
+            workspace.rely_on(premises);
+        }
         match reshaping.effect_on(view, &catalog)? {
             Effect::Breaks => return Err(in_the_way(&name, relation)),
             // One that cannot be planned now may be later, and must then mean what it did. So it is always rewritten.

@@ -252,8 +252,9 @@ async fn evaluate(
             {
                 Assigned::Value(value) => Some(value),
                 Assigned::Generated => None,
-                Assigned::Expression(expr) => {
-                    computed.push((position, expr));
+                Assigned::Expression(value) => {
+                    syntax::refuse_aggregates(expr, "VALUES")?;
+                    computed.push((position, value));
                     None
                 }
             },

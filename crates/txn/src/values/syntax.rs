@@ -108,11 +108,21 @@ pub(crate) fn assignments<'a>(table: &Table, list: &'a [ast::Assignment]) -> Res
 /// Refuses a function that would make several rows of the one that is being written, or that would read the others. A write
 /// takes its rows a batch at a time, and computes some of them again after a conflict.
 pub(crate) fn require_one_row(value: &Expr, clause: &str) -> Result<()> {
-    if silt_query::has_own_call(value, |call| call.over.is_some()) {
-        return Err(Error::invalid(SqlState::WINDOWING_ERROR, format!("window functions are not allowed in {clause}")));
-    }
+    refuse_aggregates(value, clause)?;
     let refusal = || Error::unsupported(format!("set-returning functions are not allowed in {clause}"));
     if silt_query::returns_set(value) { Err(refusal()) } else { Ok(()) }
+}
+
+/// Refuses an aggregate or a window function, which would see whatever rows happen to be computed together.
+pub(crate) fn refuse_aggregates(value: &Expr, clause: &str) -> Result<()> {
+    let refusal = |state, kind| Err(Error::invalid(state, format!("{kind} functions are not allowed in {clause}")));
+    if silt_query::has_own_call(value, |call| call.over.is_some()) {
+        refusal(SqlState::WINDOWING_ERROR, "window")
+    } else if silt_query::has_own_call(value, silt_query::is_aggregate) {
+        refusal(SqlState::GROUPING_ERROR, "aggregate")
+    } else {
+        Ok(())
+    }
 }
 
 pub(crate) fn calls_any(expr: &Expr, functions: &[&str]) -> bool {

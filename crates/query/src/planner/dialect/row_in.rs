@@ -14,7 +14,7 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, Query, SelectItem, SetExpr, Value};
+use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, Function, Query, SelectItem, SetExpr, Value};
 use silt_core::{Error, Result};
 use silt_sql::functions::lists::LISTS;
 use silt_sql::walk::walk_expressions;
@@ -68,14 +68,19 @@ pub(crate) fn respell_value(value: &mut Expr) -> Result<()> {
 
 /// In the subquery, such a call would be taken for the subquery's own. It would then fail in `WHERE` with a puzzling message.
 fn has_aggregate(value: &Expr) -> bool {
-    let entries = || LISTS.families.iter().filter(|list| list.family == "aggregates").flat_map(|list| &list.entries);
     let found = walk_expressions(value, |expr| match expr {
-        Expr::Function(call) if entries().any(|it| it.names.contains(&&*last_name(&call.name))) => {
-            ControlFlow::Break(())
-        }
+        Expr::Function(call) if is_aggregate(call) => ControlFlow::Break(()),
         _ => ControlFlow::Continue(()),
     });
     found.is_break()
+}
+
+/// Whether it calls an aggregate or a window function.
+pub fn is_aggregate(call: &Function) -> bool {
+    let name = last_name(&call.name);
+    let mut entries = LISTS.families.iter().filter(|list| list.family == "aggregates").flat_map(|list| &list.entries);
+    // Those that build JSON are listed with its other functions.
+    entries.any(|entry| entry.names.contains(&&*name)) || (name.starts_with("json") && name.ends_with("_agg"))
 }
 
 fn field_name(index: usize) -> String {
