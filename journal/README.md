@@ -230,6 +230,8 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [K-132, K-133: An array of differences loses its days, and intervals have no median](bugs/k-132-arrays-and-medians-of-intervals.md)
 - [K-134, K-135: Values of two types meet in the narrower one](bugs/k-134-values-of-two-types.md)
 - [K-136, K-137: Four rare calls are wrong, and a subquery of arrays fails](bugs/k-136-rare-calls.md)
+- [K-150: A rolling window of days runs out of memory](bugs/k-150-a-rolling-window-runs-out-of-memory.md)
+- [K-151 to K-154: Two refusals stop old definitions, and two totals are a hair off](bugs/k-151-refusals-zeros-and-microseconds.md)
 - [L-2: One commit of many upserts stops the log for a minute](bugs/l-2-many-read-sets-stall-the-log.md)
 - [L-3, D-3, A-8: A node with the wrong store joins, and takes rows with it](bugs/l-3-wrong-store.md)
 - [L-4, A-3: A log that has gone back starts without a word](bugs/l-4-log-goes-back.md)

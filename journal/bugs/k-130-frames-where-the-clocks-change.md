@@ -9,4 +9,4 @@ a frame was a local time that the zone skips or repeats. With `FOLLOWING`, all t
 
 **Tests.** The two cases of `calls.py` that name them.
 
-**Cost.** Such a window holds a whole partition in memory, and gets `53200` if that does not fit. Other frames in UTC, and those of hours in any zone, still stream.
+**Cost.** At first such a window held a whole partition in memory. That was [K-150](k-150-a-rolling-window-runs-out-of-memory.md).

@@ -15,4 +15,4 @@ And in DuckDB's tests, `a IN (SELECT m.a FROM l m WHERE m.a = l.a)` failed with 
 
 **Tests.** The two cases of `calls.py` that name them.
 
-**Cost.** Four rare forms get `0A000`: those three, and such a `min` or `max` in a window.
+**Cost.** Two rare forms get `0A000`, in a stored view too: that quoted array, and such a `min` or `max` in a window. The other two refusals were [K-151 and K-152](k-151-refusals-zeros-and-microseconds.md).

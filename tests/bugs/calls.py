@@ -1,4 +1,4 @@
-"""What random calls of functions, aggregates and windows showed, when they were compared with PostgreSQL (K-130 to K-137)."""
+"""What random calls of functions, aggregates and windows showed, when they were compared with PostgreSQL (K-130 to K-137, K-150 to K-154)."""
 
 from known import agree, both, sql_case
 
@@ -124,3 +124,58 @@ def an_array_is_sought_in_a_subquery_that_refers_to_it():
     """K-137."""
     set_up = ("CREATE TABLE l (id INT PRIMARY KEY, a INT[])", "INSERT INTO l VALUES (1, '{1}'), (2, '{2,NULL}'), (3, NULL)")
     answers_alike(set_up, "SELECT a IN (SELECT m.a FROM l m WHERE m.a = l.a) FROM l ORDER BY id")
+
+
+@sql_case
+def a_frame_of_days_does_not_hold_its_whole_partition():
+    """K-150. The rows become wide only after their sort, and then add up to twice what a query may hold."""
+    times = "SELECT TIMESTAMPTZ '2021-01-01' + g * INTERVAL '10 minutes' AS at FROM generate_series(1, 150000) g"
+    counted = f"SELECT at, count(*) OVER (ORDER BY at RANGE '1 day' PRECEDING) AS n FROM ({times}) t"
+    wide = f"SELECT at, n, {', '.join(f'(n + {i})::numeric(30, 0) AS c{i}' for i in range(60))} FROM ({counted}) c"
+    largest = ", ".join(f"max(c{i})" for i in range(60))
+    frames = ("'7 days' PRECEDING AND '1 day' FOLLOWING", "UNBOUNDED PRECEDING AND '1 day' PRECEDING")
+    totals = (f"SELECT *, sum(n) OVER (ORDER BY at RANGE BETWEEN {frame}) AS total FROM ({wide}) w" for frame in frames)
+    answers_alike(("SET TimeZone = 'America/New_York'",), *(f"SELECT sum(total)::text, {largest} FROM ({it}) q" for it in totals))
+
+
+@sql_case
+def a_frame_of_days_counts_the_rows_that_it_has_dropped():
+    """K-150. The first rows with a time have only the rows without one in their frames."""
+    frame = "ORDER BY at NULLS FIRST RANGE BETWEEN UNBOUNDED PRECEDING AND '1 day' PRECEDING"
+    answers_alike(READINGS, f"SELECT sum(n) OVER ({frame}) FROM r WHERE id < 10 ORDER BY id")
+
+
+@sql_case
+def a_default_may_have_a_zero_after_v():
+    """K-151."""
+    table = "CREATE TABLE d (id INT PRIMARY KEY, cents TEXT DEFAULT to_char(12.4, '99V00'))"
+    templates = ("99V00", "000V00", "999V90", "999V09", "FM9990V909", "S999V0")
+    calls = (f"SELECT to_char(12.45, '{it}'), to_char(-7, '{it}'), to_char(0.26::float8, '{it}')" for it in templates)
+    agree(*both(), table, "INSERT INTO d (id) VALUES (1) RETURNING cents", *calls)
+
+
+@sql_case
+def bit_xor_takes_a_moving_frame():
+    """K-152."""
+    frames = ("ROWS 1 PRECEDING", "ROWS BETWEEN 2 FOLLOWING AND 3 FOLLOWING", "RANGE CURRENT ROW", "ROWS UNBOUNDED PRECEDING")
+    calls = "bit_xor(nullif(n / 3, 0)) OVER w, bit_xor(id::bigint) FILTER (WHERE n > 4) OVER w"
+    answers_alike(READINGS, *(f"SELECT {calls} FROM r WINDOW w AS (ORDER BY id {frame}) ORDER BY id" for frame in frames))
+
+
+@sql_case
+def a_sum_keeps_the_sign_of_its_zero():
+    """K-153."""
+    set_up = ("CREATE TABLE z (id INT PRIMARY KEY, g INT, x FLOAT8)", "INSERT INTO z VALUES (1, 1, '-0'), (2, 1, '-0'), (3, 2, '-0'), (4, 2, 0), (5, 1, NULL)")
+    answers_alike(
+        set_up,
+        "SELECT sum(x), avg(x), sum(x ORDER BY id), avg(x ORDER BY id), sum(DISTINCT x) FROM z WHERE g = 1",
+        "SELECT sum(x), avg(x) FROM z GROUP BY g ORDER BY g",
+        "SELECT sum(x) OVER (ORDER BY id), avg(x) OVER (ORDER BY id ROWS 1 PRECEDING) FROM z ORDER BY id",
+    )
+
+
+@sql_case
+def an_average_of_intervals_has_the_right_last_microsecond():
+    """K-154."""
+    one_of_many = "CASE g WHEN 1 THEN INTERVAL '126 months 318829 days' ELSE INTERVAL '0' END"
+    answers_alike((), f"SELECT avg({one_of_many})::text FROM generate_series(1, 2047) g")

@@ -2,21 +2,26 @@
 //!
 //! DataFusion has Arrow add an interval to a timestamp. That fails if the sum is a local time that the zone skips or repeats, and
 //! the frame is then taken for unbounded. DataFusion also panics if a frame ends before it starts, as one from `'1 month'` to
-//! `'30 days' PRECEDING` does in March. So such frames are found here, in a whole window partition at once.
+//! `'30 days' PRECEDING` does in March. So such frames are found here.
+//!
+//! DataFusion is given a wider frame, in plain microseconds, which holds the current row and both of the true bounds. That tells it
+//! how far to read ahead and which rows it may drop, so the window still streams.
 
 use std::any::Any;
 use std::ops::Range;
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, AsArray};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int64Array};
 use datafusion::arrow::compute::SortOptions;
-use datafusion::arrow::datatypes::{DataType, FieldRef, Schema, TimestampMicrosecondType};
+use datafusion::arrow::datatypes::{DataType, FieldRef, Int64Type, Schema, TimeUnit};
 use datafusion::common::{Result, ScalarValue, internal_err};
 use datafusion::logical_expr::{Accumulator, LimitEffect, PartitionEvaluator, WindowFrame, WindowFrameBound};
-use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
+use datafusion::physical_expr::expressions::CastExpr;
 use datafusion::physical_expr::window::{
     PlainAggregateWindowExpr, SlidingAggregateWindowExpr, StandardWindowExpr, StandardWindowFunctionExpr, WindowExpr,
 };
+use datafusion::physical_expr::{PhysicalExpr, PhysicalSortExpr};
 use itertools::Itertools;
 use silt_sql::error::to_datafusion;
 use silt_sql::functions::time::operators::instant_plus;
@@ -24,11 +29,13 @@ use silt_sql::types::TimeZone;
 use silt_sql::types::interval::Interval;
 
 /// The zone in which a call's offsets count, if its frames must be found here. The planner names that zone in the type of the key.
-pub(super) fn zone_of(call: &dyn WindowExpr, input: &Schema) -> Option<TimeZone> {
+fn zone_of(call: &dyn WindowExpr, input: &Schema) -> Option<TimeZone> {
     let WindowFrame { start_bound, end_bound, .. } = &**call.get_window_frame();
     let (start, end) = (offset_of(start_bound), offset_of(end_bound));
     start.or(end)?;
-    let DataType::Timestamp(_, name) = call.order_by().first()?.expr.data_type(input).ok()? else { return None };
+    let DataType::Timestamp(TimeUnit::Microsecond, name) = call.order_by().first()?.expr.data_type(input).ok()? else {
+        return None;
+    };
     let zone = name.map_or(Ok(TimeZone::utc()), |name| TimeZone::parse(&name)).ok()?;
     let may_cross = start.zip(end).is_some_and(|(start, end)| {
         let is_on_one_side = std::mem::discriminant(start_bound) == std::mem::discriminant(end_bound);
@@ -37,7 +44,17 @@ pub(super) fn zone_of(call: &dyn WindowExpr, input: &Schema) -> Option<TimeZone>
     (may_cross || !zone.is_utc()).then_some(zone)
 }
 
-/// The same call, but one that finds its own frames if it must. It then needs a whole window partition.
+/// Whether a call that finds its own frames can drop no row of a window partition, as `first_value` from its start cannot.
+pub(super) fn needs_whole_partition(call: &dyn WindowExpr, input: &Schema) -> bool {
+    keeps_first_row(call) && zone_of(call, input).is_some()
+}
+
+/// An aggregate needs no row again that never leaves its frame.
+fn keeps_first_row(call: &dyn WindowExpr) -> bool {
+    call.get_window_frame().start_bound.is_unbounded() && call.as_any().is::<StandardWindowExpr>()
+}
+
+/// The same call, but one that finds its own frames if it must.
 pub(super) fn with_own_frames(call: Arc<dyn WindowExpr>, input: &Schema) -> Result<Arc<dyn WindowExpr>> {
     let Some(zone) = zone_of(&*call, input) else { return Ok(call) };
     if let Some(standard) = call.as_any().downcast_ref::<StandardWindowExpr>()
@@ -45,13 +62,29 @@ pub(super) fn with_own_frames(call: Arc<dyn WindowExpr>, input: &Schema) -> Resu
     {
         return Ok(call);
     }
+    let PhysicalSortExpr { expr, options } = call.order_by()[0].clone();
+    let key = PhysicalSortExpr::new(Arc::new(CastExpr::new(expr, DataType::Int64, None)), options);
     let function = Arc::new(CalendarCall { call: call.clone(), zone });
-    Ok(Arc::new(StandardWindowExpr::new(
-        function,
-        call.partition_by(),
-        call.order_by(),
-        call.get_window_frame().clone(),
-    )))
+    Ok(Arc::new(StandardWindowExpr::new(function, call.partition_by(), &[key], Arc::new(wider_frame(&*call)))))
+}
+
+/// The frame that DataFusion is given.
+fn wider_frame(call: &dyn WindowExpr) -> WindowFrame {
+    let WindowFrame { units, start_bound, end_bound, .. } = &**call.get_window_frame();
+    let longest = |Interval { months, days, micros }| {
+        // The clocks of a zone have never been moved by as much as two days in all.
+        let days = months.abs() * 31 + days.abs() + if months == 0 && days == 0 { 0 } else { 2 };
+        i64::try_from(Interval { months: 0, days, micros: micros.abs() }.length_micros()).ok()
+    };
+    let reach = |is_before: bool| {
+        let bounds = [start_bound, end_bound].into_iter();
+        let on_this_side = bounds.filter(|bound| matches!(bound, WindowFrameBound::Preceding(_)) == is_before);
+        let lengths = on_this_side.filter_map(offset_of).map(longest);
+        ScalarValue::Int64(lengths.collect::<Option<Vec<_>>>().map(|all| all.into_iter().max().unwrap_or(0)))
+    };
+    let before = if keeps_first_row(call) { ScalarValue::Int64(None) } else { reach(true) };
+    let after = if end_bound.is_unbounded() { ScalarValue::Int64(None) } else { reach(false) };
+    WindowFrame::new_bounds(*units, WindowFrameBound::Preceding(before), WindowFrameBound::Following(after))
 }
 
 /// How far a bound is from the current row, in the direction of the sort.
@@ -63,7 +96,6 @@ fn offset_of(bound: &WindowFrameBound) -> Option<Interval> {
     }
 }
 
-/// A function of the call's arguments and then its key.
 #[derive(Clone, Debug)]
 struct CalendarCall {
     call: Arc<dyn WindowExpr>,
@@ -71,34 +103,42 @@ struct CalendarCall {
 }
 
 impl CalendarCall {
-    /// As in PostgreSQL, neither end of the frame ever moves back, even where a later row's bound is the earlier time.
-    fn frames(&self, keys: &ArrayRef) -> Result<Vec<Range<usize>>> {
+    /// A number that grows with a key in the order of the sort.
+    fn place(&self, key: Option<i64>) -> i128 {
         let SortOptions { descending, nulls_first } = self.call.order_by()[0].options;
-        let keys = Vec::from_iter(keys.as_primitive::<TimestampMicrosecondType>());
-        let place = |key: Option<i64>| match key {
+        match key {
             Some(micros) if descending => -i128::from(micros),
             Some(micros) => i128::from(micros),
             None if nulls_first => i128::MIN,
             None => i128::MAX,
-        };
-        let place_of_bound = |bound: &WindowFrameBound, key: Option<i64>| match (bound, key.zip(offset_of(bound))) {
+        }
+    }
+
+    fn place_of_bound(&self, bound: &WindowFrameBound, key: Option<i64>) -> Result<i128> {
+        match (bound, key.zip(offset_of(bound))) {
             (_, Some((micros, offset))) => {
-                let offset = if descending { offset.negated() } else { offset };
-                instant_plus(micros, offset, &self.zone).map(|moved| place(Some(moved))).map_err(to_datafusion)
+                let offset = if self.call.order_by()[0].options.descending { offset.negated() } else { offset };
+                instant_plus(micros, offset, &self.zone).map(|moved| self.place(Some(moved))).map_err(to_datafusion)
             }
             (WindowFrameBound::Preceding(_), _) if bound.is_unbounded() => Ok(i128::MIN),
             (WindowFrameBound::Following(_), _) if bound.is_unbounded() => Ok(i128::MAX),
-            _ => Ok(place(key)),
-        };
-        let (bounds, mut frame) = (self.call.get_window_frame(), 0..0);
-        let frames = keys.iter().map(|&key| {
-            let (first, last) = (place_of_bound(&bounds.start_bound, key)?, place_of_bound(&bounds.end_bound, key)?);
-            frame.start += keys[frame.start..].iter().take_while(|&&other| place(other) < first).count();
-            frame.end += keys[frame.end..].iter().take_while(|&&other| place(other) <= last).count();
-            Ok(frame.start..frame.end.max(frame.start))
-        });
-        frames.collect()
+            _ => Ok(self.place(key)),
+        }
     }
+
+    /// The first row whose place is not one that is `skipped`.
+    fn search(&self, keys: &Int64Array, skipped: impl Fn(i128) -> bool) -> usize {
+        let mut rows = 0..keys.len();
+        while !rows.is_empty() {
+            let middle = rows.start.midpoint(rows.end);
+            rows = if skipped(self.place(key_at(keys, middle))) { middle + 1..rows.end } else { rows.start..middle };
+        }
+        rows.start
+    }
+}
+
+fn key_at(keys: &Int64Array, row: usize) -> Option<i64> {
+    keys.is_valid(row).then(|| keys.value(row))
 }
 
 impl StandardWindowFunctionExpr for CalendarCall {
@@ -111,7 +151,7 @@ impl StandardWindowFunctionExpr for CalendarCall {
     }
 
     fn expressions(&self) -> Vec<Arc<dyn PhysicalExpr>> {
-        self.call.expressions().into_iter().chain([self.call.order_by()[0].expr.clone()]).collect()
+        self.call.expressions()
     }
 
     fn name(&self) -> &str {
@@ -119,7 +159,20 @@ impl StandardWindowFunctionExpr for CalendarCall {
     }
 
     fn create_evaluator(&self) -> Result<Box<dyn PartitionEvaluator>> {
-        Ok(Box::new(self.clone()))
+        let call = self.call.as_any();
+        let of_no_rows = |it: &AggregateFunctionExpr| it.default_value(it.field().data_type());
+        let function = if let Some(standard) = call.downcast_ref::<StandardWindowExpr>() {
+            OverFrame::Standard(standard.get_standard_func_expr().create_evaluator()?)
+        } else if let Some(plain) = call.downcast_ref::<PlainAggregateWindowExpr>() {
+            let aggregate = plain.get_aggregate_expr();
+            OverFrame::Aggregate(aggregate.create_accumulator()?, of_no_rows(aggregate)?)
+        } else if let Some(sliding) = call.downcast_ref::<SlidingAggregateWindowExpr>() {
+            let aggregate = sliding.get_aggregate_expr();
+            OverFrame::Aggregate(aggregate.create_sliding_accumulator()?, of_no_rows(aggregate)?)
+        } else {
+            return internal_err!("{} is an unknown kind of window function", self.call.name());
+        };
+        Ok(Box::new(CalendarEvaluator { call: self.clone(), function, peers: None, frame: 0..0, frame_rows: 0 }))
     }
 
     fn limit_effect(&self) -> LimitEffect {
@@ -127,45 +180,79 @@ impl StandardWindowFunctionExpr for CalendarCall {
     }
 }
 
-impl PartitionEvaluator for CalendarCall {
-    fn evaluate_all(&mut self, columns: &[ArrayRef], _: usize) -> Result<ArrayRef> {
-        let (keys, arguments) = columns.split_last().expect("the key comes last");
-        let (frames, call) = (self.frames(keys)?, self.call.as_any());
-        let results = if let Some(standard) = call.downcast_ref::<StandardWindowExpr>() {
-            let mut evaluator = standard.get_standard_func_expr().create_evaluator()?;
-            frames.iter().map(|frame| evaluator.evaluate(arguments, frame)).try_collect()?
-        } else {
-            let (aggregate, accumulator) = if let Some(plain) = call.downcast_ref::<PlainAggregateWindowExpr>() {
-                (plain.get_aggregate_expr(), plain.get_aggregate_expr().create_accumulator()?)
-            } else if let Some(sliding) = call.downcast_ref::<SlidingAggregateWindowExpr>() {
-                (sliding.get_aggregate_expr(), sliding.get_aggregate_expr().create_sliding_accumulator()?)
-            } else {
-                return internal_err!("{} is an unknown kind of window function", self.call.name());
-            };
-            accumulate(accumulator, &aggregate.default_value(aggregate.field().data_type())?, arguments, frames)?
-        };
-        ScalarValue::iter_to_array(results)
+#[derive(Debug)]
+enum OverFrame {
+    Standard(Box<dyn PartitionEvaluator>),
+    /// With its value for no rows. The planner has moved its `FILTER` into an argument.
+    Aggregate(Box<dyn Accumulator>, ScalarValue),
+}
+
+/// It is called once for each row of a window partition, in their order. Its rows are numbered as they were in the last call.
+#[derive(Debug)]
+struct CalendarEvaluator {
+    call: CalendarCall,
+    function: OverFrame,
+    /// The place of the last row, and the rows so far that share it.
+    peers: Option<(i128, Range<usize>)>,
+    /// The frame of the last row.
+    frame: Range<usize>,
+    /// How many rows that had, with any that have been dropped.
+    frame_rows: usize,
+}
+
+impl CalendarEvaluator {
+    /// Moves on to the next row, and returns its key. DataFusion does not say how many rows it has dropped, but it keeps the last
+    /// row's peers, so the first of those shows that.
+    fn advance(&mut self, keys: &Int64Array) -> Option<i64> {
+        let (mut first_peer, mut row) = (0, 0);
+        if let Some((place, peers)) = &self.peers {
+            first_peer = self.call.search(keys, |other| other < *place);
+            let dropped = peers.start - first_peer;
+            row = peers.end - dropped;
+            // Only a frame that starts with the window partition can have lost rows.
+            self.frame = self.frame.start.saturating_sub(dropped)..self.frame.end - dropped;
+        }
+        let key = key_at(keys, row);
+        let place = self.call.place(key);
+        let is_peer = self.peers.as_ref().is_some_and(|(last, _)| *last == place);
+        self.peers = Some((place, if is_peer { first_peer } else { row }..row + 1));
+        key
     }
 }
 
-/// The aggregate of each frame. The planner has moved its `FILTER` into an argument.
-fn accumulate(
-    mut accumulator: Box<dyn Accumulator>,
-    of_no_rows: &ScalarValue,
-    arguments: &[ArrayRef],
-    frames: Vec<Range<usize>>,
-) -> Result<Vec<ScalarValue>> {
-    let slice = |rows: Range<usize>| arguments.iter().map(|column| column.slice(rows.start, rows.len())).collect_vec();
-    let mut held = 0..0;
-    let results = frames.into_iter().map(|frame| {
-        if frame.end > held.end {
-            accumulator.update_batch(&slice(held.end..frame.end))?;
+impl PartitionEvaluator for CalendarEvaluator {
+    fn uses_window_frame(&self) -> bool {
+        true
+    }
+
+    fn supports_bounded_execution(&self) -> bool {
+        true
+    }
+
+    fn evaluate(&mut self, columns: &[ArrayRef], _: &Range<usize>) -> Result<ScalarValue> {
+        let (keys, arguments) = columns.split_last().expect("the key comes last");
+        let keys = keys.as_primitive::<Int64Type>();
+        let key = self.advance(keys);
+        let (bounds, held) = (self.call.call.get_window_frame(), self.frame.clone());
+        let (first, last) =
+            (self.call.place_of_bound(&bounds.start_bound, key)?, self.call.place_of_bound(&bounds.end_bound, key)?);
+        // As in PostgreSQL, neither end of the frame ever moves back, even where a later row's bound is the earlier time.
+        let start = self.call.search(keys, |place| place < first).max(held.start);
+        let end = self.call.search(keys, |place| place <= last).max(held.end).max(start);
+        self.frame = start..end;
+        self.frame_rows = self.frame_rows + (end - held.end) - (start - held.start);
+        match &mut self.function {
+            OverFrame::Standard(evaluator) => evaluator.evaluate(arguments, &self.frame),
+            OverFrame::Aggregate(accumulator, of_no_rows) => {
+                let slice = |from, to| arguments.iter().map(|column| column.slice(from, to - from)).collect_vec();
+                if end > held.end {
+                    accumulator.update_batch(&slice(held.end, end))?;
+                }
+                if start > held.start {
+                    accumulator.retract_batch(&slice(held.start, start))?;
+                }
+                if self.frame_rows == 0 { Ok(of_no_rows.clone()) } else { accumulator.evaluate() }
+            }
         }
-        if frame.start > held.start {
-            accumulator.retract_batch(&slice(held.start..frame.start))?;
-        }
-        held = frame;
-        if held.is_empty() { Ok(of_no_rows.clone()) } else { accumulator.evaluate() }
-    });
-    results.collect()
+    }
 }

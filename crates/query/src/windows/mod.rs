@@ -273,7 +273,7 @@ impl ExecutionPlan for CountedWindowExec {
         let output = if let Some(bounded) = self.window.downcast_ref::<BoundedWindowAggExec>() {
             let mut input = bounded.input().execute(partition, context.clone())?;
             let (calls, order, schema) = (bounded.window_expr(), bounded.input_order_mode.clone(), self.schema());
-            if calls.iter().any(|call| calendar_frames::zone_of(&**call, &schema).is_some()) {
+            if calls.iter().any(|call| calendar_frames::needs_whole_partition(&**call, &schema)) {
                 WindowRunner::new(calls, &order, input.schema(), context)?.run_by_partitions(input)
             } else {
                 if context.session_config().batch_size() < MAX_BATCH_ROWS {

@@ -26,6 +26,11 @@ pub(super) fn checked_add(sum: f64, value: f64) -> Result<f64> {
     Ok(total)
 }
 
+/// What a total starts from. As in PostgreSQL, the sum of `-0` is `-0`, and its average is `0`.
+pub(super) fn empty_total(averages: bool) -> f64 {
+    if averages { 0.0 } else { -0.0 }
+}
+
 #[cold]
 pub(super) fn overflow() -> DataFusionError {
     to_datafusion(Error::invalid(SqlState::OUT_OF_RANGE, "value out of range: overflow"))
@@ -52,7 +57,7 @@ impl FloatSums {
     }
 
     fn grow(&mut self, groups: usize) {
-        self.sums.resize(groups, 0.0);
+        self.sums.resize(groups, empty_total(self.averages));
         self.counts.resize(groups, 0);
     }
 
@@ -97,7 +102,7 @@ impl GroupsAccumulator for FloatSums {
         groups
             .iter()
             .zip(totals)
-            .try_for_each(|(&group, (sum, count))| self.add(group, sum.unwrap_or(0.0), count.unwrap_or(0)))
+            .try_for_each(|(&group, (sum, count))| self.add(group, sum.unwrap_or(-0.0), count.unwrap_or(0)))
     }
 
     fn convert_to_state(&self, values: &[ArrayRef], filter: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
@@ -143,13 +148,15 @@ impl FloatSum {
 impl Accumulator for FloatSum {
     fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
         let floats = values[0].as_primitive::<Float64Type>();
+        // Arrow's sum hides an overflow, and the sign of a zero.
         if self.distinct.is_none()
-            && let Some(sum) = compute::sum(floats).filter(|sum| sum.is_finite())
+            && let Some(sum) = compute::sum(floats).filter(|sum| sum.is_finite() && *sum != 0.0)
         {
             return self.total.add(0, sum, (floats.len() - floats.null_count()) as u64);
         }
-        // Adding zero makes one value of both zeros.
-        let is_new = |value: &f64| self.distinct.as_mut().is_none_or(|seen| seen.insert((value + 0.0).to_bits()));
+        // An average counts both zeros as one value. To a sum that makes no difference.
+        let zero = empty_total(self.total.averages);
+        let is_new = |value: &f64| self.distinct.as_mut().is_none_or(|seen| seen.insert((value + zero).to_bits()));
         floats.iter().flatten().filter(is_new).try_for_each(|value| self.total.add(0, value, 1))
     }
 

@@ -25,7 +25,7 @@ pub mod records;
 mod regex;
 mod rowwise;
 pub mod signature;
-mod sliding;
+pub mod sliding;
 pub mod sum;
 mod text;
 pub mod time;

@@ -52,7 +52,8 @@ impl Interval {
         let months = scale(self.months as f64);
         let own_days = scale(self.days as f64);
         let spare_days = to_six_places(months.fract() * MONTH_DAYS as f64);
-        let spare_seconds = to_six_places((own_days.fract() + spare_days.fract()) * DAY_SECONDS);
+        // The order of these terms decides the last microsecond, so it is PostgreSQL's.
+        let spare_seconds = to_six_places((own_days.fract() + spare_days - spare_days.trunc()) * DAY_SECONDS);
         let days = own_days.trunc() + spare_days.trunc() + (spare_seconds / DAY_SECONDS).trunc();
         let micros = (scale(self.micros as f64) + spare_seconds % DAY_SECONDS * 1e6).round_ties_even();
         if micros.is_nan() {

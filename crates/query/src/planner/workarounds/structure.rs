@@ -14,6 +14,7 @@ use itertools::Itertools;
 use silt_sql::error::to_datafusion;
 use silt_sql::functions::arithmetic::exact_scale;
 use silt_sql::functions::records::{RECORD_IS_NOT_NULL, RECORD_IS_NULL};
+use silt_sql::functions::sliding::MOVING_BIT_XOR;
 use silt_sql::types::input::Decimal;
 
 /// Refuses a node that DataFusion would answer wrongly.
@@ -205,10 +206,6 @@ pub(crate) fn repair(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         Expr::AggregateFunction(call) if call.params.distinct && call.func.name() == "bit_xor" => {
             not_impl_err!("DISTINCT is not supported for bit_xor")
         }
-        // It would give 0 once only nulls are left in the frame.
-        Expr::WindowFunction(call) if call.fun.name() == "bit_xor" && !call.params.window_frame.is_ever_expanding() => {
-            not_impl_err!("bit_xor is supported only in a frame that starts at UNBOUNDED PRECEDING")
-        }
         // They would be told apart by their fields, and not by their lengths.
         Expr::AggregateFunction(call)
             if call.params.distinct && adds_intervals(call.func.name(), &call.params.args) =>
@@ -224,6 +221,11 @@ pub(crate) fn repair(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
         Expr::WindowFunction(call) if call.params.distinct && !["count", "sum", "avg"].contains(&call.fun.name()) => {
             not_impl_err!("DISTINCT is not supported for {} in a window", call.fun.name())
+        }
+        // It would give 0 once only nulls are left in the frame.
+        Expr::WindowFunction(mut call) if call.fun.name() == "bit_xor" => {
+            call.fun = MOVING_BIT_XOR.clone().into();
+            Ok(Expr::WindowFunction(call))
         }
         other => Ok(other),
     }

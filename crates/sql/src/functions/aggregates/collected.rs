@@ -17,7 +17,7 @@ use silt_core::{Error, Result};
 
 use crate::error::{from_arrow, from_datafusion};
 use crate::functions::array_order::comparable;
-use crate::functions::float_sum::checked_add;
+use crate::functions::float_sum::{checked_add, empty_total};
 use crate::functions::{Call, Function, LazyUdf, Nulls};
 use crate::types::convert::plain;
 use crate::types::interval::Interval;
@@ -55,9 +55,8 @@ pub static TOTAL_IN_ORDER: LazyUdf = LazyUdf::new(|| {
         let total = |items: Option<ArrayRef>| {
             let mut terms = items.as_ref().map_or(Ok(Vec::new()), floats)?;
             terms.dedup_by(|a, b| is_distinct && a == b);
-            let Some((&first, rest)) = terms.split_first() else { return Ok(None) };
-            let sum = rest.iter().try_fold(first, |sum, &term| checked_add(sum, term)).map_err(from_datafusion)?;
-            Ok(Some(if averages { sum / terms.len() as f64 } else { sum }))
+            let sum = terms.iter().copied().try_fold(empty_total(averages), checked_add).map_err(from_datafusion)?;
+            Ok((!terms.is_empty()).then(|| if averages { sum / terms.len() as f64 } else { sum }))
         };
         Ok(Arc::new(call.array(0)?.as_list::<i32>().iter().map(total).collect::<Result<Float64Array>>()?))
     })

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::List;
 use crate::functions::aggregates::{buckets, collected, digest, offsets, statistics};
-use crate::functions::{bitmaps, extremes, intervals, records, sum};
+use crate::functions::{bitmaps, extremes, intervals, records, sliding, sum};
 
 pub(super) fn list(list: &mut List) {
     list.postgres("sum avg").aggregates(sum::all());
@@ -26,6 +26,7 @@ pub(super) fn list(list: &mut List) {
         .aggregates([digest::approx_percentile_cont()]);
     list.internal("float_min float_max")
         .aggregates([&extremes::FLOAT_MIN, &extremes::FLOAT_MAX].map(|it| Arc::clone(it)));
+    list.internal("moving_bit_xor").aggregates([Arc::clone(&sliding::MOVING_BIT_XOR)]);
     list.internal("signed_key").scalars([extremes::SIGNED_KEY.clone()]);
     list.internal("bitmap_word bitmap_bit bitmap_count").scalars(bitmaps::all());
     list.internal("interval_key").scalars([intervals::INTERVAL_KEY.clone()]);

@@ -95,7 +95,7 @@ fn parse(mut template: &str) -> Vec<NumberPattern> {
 /// What a template says about the number as a whole.
 struct NumberTemplate {
     patterns: Vec<NumberPattern>,
-    /// The slots before the point, those after it, and those after `V`, which also count among the first.
+    /// The slots before the point, those after it, and the `9`s after `V`, which also count among the first.
     whole: usize,
     places: usize,
     shift: usize,
@@ -106,16 +106,15 @@ impl NumberTemplate {
         use NumberPattern::*;
         let patterns = parse(template);
         let digits_after = |mark| patterns.iter().skip_while(|&&it| it != mark).filter(|it| is_digit(it)).count();
-        let (places, shift) = (digits_after(Point), digits_after(Shift));
+        let places = digits_after(Point);
+        // As in PostgreSQL, a `0` does not multiply the number.
+        let shift = patterns.iter().skip_while(|&&it| it != Shift).filter(|&&it| it == Nine).count();
         let count = |kinds: &[NumberPattern]| patterns.iter().filter(|it| kinds.contains(it)).count();
         let fixed_signs = count(&[Minus, Plus, PlusOrMinus]).min(1);
         if count(&[Point]) + count(&[Shift]).min(1) > 1 {
             return Err(invalid("it may have only one point, or V"));
         } else if count(&[Sign]) + count(&[Brackets]).min(1) + fixed_signs > 1 {
             return Err(invalid("it may show the sign in only one way"));
-        } else if patterns.iter().skip_while(|&&it| it != Shift).any(|&it| it == Zero) {
-            // In PostgreSQL such a digit does not multiply the number.
-            return Err(Error::unsupported("a number template cannot have 0 after V: write 9"));
         } else if digits_after(Brackets) > 0 {
             return Err(invalid("PR must come after all the digits"));
         } else if count(&[Exponent]) > 0 && count(&[Sign, Minus, Plus, PlusOrMinus, Brackets, Fill, Shift]) > 0 {
@@ -196,6 +195,9 @@ fn slots(whole: &str, fraction: &str, template: &NumberTemplate) -> Vec<char> {
     }
     // From the first `0` of the template to its last, zeros are shown even where they mean nothing.
     let first_zero = digits[..template.whole].iter().position(|&&it| it == NumberPattern::Zero);
+    // One after `V` counts as if it came straight after it.
+    let unshifted = template.patterns.iter().take_while(|&&it| it != NumberPattern::Shift).filter(|it| is_digit(it));
+    let first_zero = first_zero.map(|slot| slot.min(unshifted.count()));
     let forced_places =
         digits[template.whole..].iter().rposition(|&&it| it == NumberPattern::Zero).map_or(0, |last| last + 1);
     let needed_places = fraction.trim_end_matches('0').len().max(forced_places);
