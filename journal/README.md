@@ -272,6 +272,11 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [L-140: Two marks that land in an empty store make it pass for the cluster's](bugs/l-140-two-marks-in-an-empty-store.md)
 - [L-141: A load says that its input has changed when an endpoint leads to a copy](bugs/l-141-a-load-blames-its-input-for-a-copy.md)
 - [L-142: A table gives `XX001` for seconds after its damaged object has been put back](bugs/l-142-damage-outlasts-its-repair.md)
+- [L-150: A new leader forgets that a node has another store](bugs/l-150-an-objection-is-forgotten.md)
+- [L-151: A node that has missed a deleted object stops folds or loads once it loses the store](bugs/l-151-a-false-objection-stands.md)
+- [L-152: A load that begins on a copy of the store is told that its input does not exist](bugs/l-152-a-load-on-a-copy-finds-no-input.md)
+- [L-153: A table whose rebuild is slow still names damage that has been mended](bugs/l-153-a-slow-rebuild-names-mended-damage.md)
+- [L-154: Jobs fail in a store that is slow to show new marks](bugs/l-154-a-slow-mark-fails-jobs.md)
 - [N-1: `price % 1` was always 0](bugs/n-1-remainder-of-a-decimal.md)
 - [N-2: `t.user` was the session's user](bugs/n-2-keyword-after-a-dot.md)
 - [N-3: The rows of a set shared one `gen_random_uuid()`](bugs/n-3-one-uuid-for-a-set.md)

@@ -60,7 +60,7 @@ These came after `0696dfe`, and have not been timed:
 - While both replicas of a tablet are away, [all writes count against their budgets](bugs/f-35-a-checkpoint-waits-for-minutes.md). [A small disk](bugs/f-41-every-replica-has-a-small-disk.md) lowers a delta node's budget.
 - A resend [cannot read](bugs/f-85-resend-after-views-trade-names.md) a table of its own beside one that has traded its name.
 - A node that takes none of a reply's bytes for six seconds [loses that connection](bugs/f-73-a-full-socket-is-never-closed.md).
-- No checkpoint finishes, and no job or bulk load, while any two log nodes or delta nodes [have different stores](bugs/l-130-a-copy-still-wins.md). All of them are asked each time, and one that is silent delays a job by two seconds. A store that has a new address and lacks an object needs the operator's consent.
+- No checkpoint finishes, and no job or bulk load, while any two log nodes or delta nodes [have different stores](bugs/l-130-a-copy-still-wins.md). All of them are asked each time, and one that is silent delays a job by two seconds. The wait [outlasts a change of leader](bugs/l-150-an-objection-is-forgotten.md). A store that has a new address and lacks an object needs the operator's consent.
 - No checkpoint finishes [while no delta node can read the store](bugs/l-113-a-move-with-no-witness.md), and no job or bulk load [while no log node can](bugs/l-120-a-runner-with-no-witness.md).
 - No checkpoint ends while [no delta node](bugs/l-113-a-move-with-no-witness.md) can read the store, and no job or bulk load while no log node can.
 - Writers [are slowed](bugs/a-36-a-chase-never-ends-under-a-flood.md) while a delta node's rebuild does not gain on them. The autoscaler [does not shrink](bugs/a-51-the-autoscaler-ignores-silent-nodes.md) while a running node is silent.

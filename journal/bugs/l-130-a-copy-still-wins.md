@@ -13,11 +13,11 @@ In the first, the leader need not warn, and `CHECKPOINT` can succeed. No row was
 If one misses the objects, the step fails with that node's name, however many find them.
 
 - A node counts if it has written, has seen the line move, or has the address at which its store's last mark was put. So one that was started on a plain copy still holds up nobody.
-- Whoever has heard an objection keeps to it until that node agrees, or is down and has not repeated it for a minute. The leader starts no job meanwhile. So neither a lost reply nor a restart of that node ends the wait.
+- An objection [stands](l-150-an-objection-is-forgotten.md) until that node agrees, or has been down for a minute. So neither a lost reply nor a restart of that node ends the wait.
 - A mark leaves other stores behind only if every node that is not down has answered. Otherwise the next checkpoint does that.
 - An operator's move is no longer a special case, since all its nodes agree. A node that was forgotten holds it up, and is named.
 
-**What no fix can do.** If every log node and delta node that answers has the copy, it becomes the store. They get the same replies as on the original with the others down, where they must go on. The original is then refused as an old copy. A new leader does not know of earlier objections, so a node that is silent from then on counts as down.
+**What no fix can do.** If every log node and delta node that answers has the copy, it becomes the store. They get the same replies as on the original with the others down, where they must go on. The original is then refused as an old copy.
 
 **What was rejected.** To remember a node's objection for good. An operator could then not end the wait by stopping a stray node.
 

@@ -6,7 +6,7 @@
 
 **Fix.** Before it gives that error, the coordinator checks the input itself, and has the log nodes and delta nodes look for a probe. If it finds no change, or one of them misses the probe, the load gets `40001`.
 
-**What is left.** A load that begins on the copy is told that there is no such object. If every endpoint moves at once, nothing tells that from a change.
+**What is left.** A load that began on the copy was [told that there was no such object](l-152-a-load-on-a-copy-finds-no-input.md). If every endpoint moves at once, nothing tells that from a change.
 
 **Tests.** The cases of L-141.
 

@@ -6,7 +6,7 @@
 
 **Fix.** A query that meets such a tablet has it tried again, and waits for a try that began after it came. Half a second lies between tries, so that queries cannot keep checkpoints waiting.
 
-**What is left.** The query waits for ten seconds at most, and then gets the old error. So a tablet that takes longer to rebuild still gives `XX001` meanwhile. To give `40001` instead would hide real damage that takes as long to reach.
+**What was left.** The query waited for ten seconds at most, and then got the old error. That was [L-153](l-153-a-slow-rebuild-names-mended-damage.md).
 
 **Test.** The case of L-142.
 

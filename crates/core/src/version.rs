@@ -42,6 +42,7 @@ use crate::{Error, Result};
 ///     The catalog has the last privileges on the objects that have been dropped.
 /// 14. A mark in the bucket has the address at which it was put, and the catalog counts the marks that had no witness.
 /// 15. The catalog has the bounds of only some of a wide file's columns.
+///     It also names the nodes that disagree about the store.
 pub const DATA_VERSION: u16 = 15;
 
 /// The version of the messages between nodes. It need not be raised together with [`DATA_VERSION`].

@@ -6,6 +6,9 @@
 //! A witness that cannot look has no say, since one broken link must not stop all folds. But once it has objected, that stands
 //! until it agrees or is gone, or else a lost reply or a restart would end the wait. So a copy becomes the cluster's store only if every
 //! node that answers has it.
+//!
+//! Whoever hears an objection keeps to it for a minute. The leader's marks meet every disagreement, so only the leader
+//! [keeps](keep_objections) one for longer. It does so in the catalog, which binds the other nodes and the next leader.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,11 +22,12 @@ use silt_core::catalog::{Catalog, Member, MemberState, Role};
 use silt_core::{Error, NodeName, ObjectName, Result};
 use silt_host::Host;
 use silt_host::rpc::Request;
-use tokio::time::{Instant, timeout_at};
+use silt_log::Maintenance;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::Context;
 
-/// How long an objection outlasts a node that has gone down.
+/// How long an objection lasts unless it is repeated or kept. So long does it outlast a node that has gone down.
 const OBJECTION_LASTS: Duration = Duration::from_secs(60);
 /// A shared folder may be slow to show a new file on other machines, and that must not stop a node, a job or a checkpoint.
 pub(crate) const SECOND_LOOK_AFTER: Duration = Duration::from_secs(3);
@@ -50,9 +54,39 @@ impl Request for LookFor {
     type Reply = Sighting;
 }
 
-/// The witnesses whose last answer to this node was that they missed an object, and when that came. Clones share them.
+/// The witnesses whose last answer to this node was that they missed an object. Clones share them.
 #[derive(Clone, Default)]
-pub struct Objectors(Arc<Mutex<BTreeMap<NodeName, Instant>>>);
+pub struct Objectors(Arc<Mutex<BTreeMap<NodeName, Objection>>>);
+
+struct Objection {
+    began_at: Instant,
+    renewed_at: Instant,
+    /// Whether it was repeated so much later that a store which is slow to show new objects does not explain it.
+    is_firm: bool,
+}
+
+impl Objectors {
+    fn add(&self, names: &BTreeSet<NodeName>, is_firm: bool) {
+        let (mut objectors, now) = (self.0.lock(), Instant::now());
+        for name in names {
+            let began_at = objectors.get(name).map_or(now, |objection| objection.began_at);
+            let was_firm = objectors.get(name).is_some_and(|objection| objection.is_firm);
+            let is_firm = is_firm || was_firm || now - began_at >= SECOND_LOOK_AFTER;
+            objectors.insert(name.clone(), Objection { began_at, renewed_at: now, is_firm });
+        }
+    }
+
+    /// Forgets the objections that have lapsed, and names those of the rest that are `wanted`.
+    fn current(&self, wanted: impl Fn(&Objection) -> bool) -> BTreeSet<NodeName> {
+        let mut objectors = self.0.lock();
+        objectors.retain(|_, objection| objection.renewed_at.elapsed() < OBJECTION_LASTS);
+        objectors.iter().filter(|(_, objection)| wanted(objection)).map(|(name, _)| name.clone()).collect()
+    }
+
+    fn renew(&self, name: &NodeName) {
+        self.0.lock().entry(name.clone()).and_modify(|objection| objection.renewed_at = Instant::now());
+    }
+}
 
 /// What the witnesses have said, when none has missed the objects.
 pub(crate) struct Testimony {
@@ -96,47 +130,80 @@ pub(crate) async fn ask(
 ) -> Result<Testimony> {
     let (catalog, request) = (context.log.latest().catalog, LookFor(objects.to_vec()));
     let mut answers = answers(&context.host, others(&catalog, &context.name), &request, allowed);
-    let grace = if check_unopposed(context).is_ok() { grace } else { allowed };
+    let opposed = standing(context);
+    let grace = if opposed.is_empty() { grace } else { allowed };
     let mut deadline = Instant::now() + allowed;
-    // Another step may be asking too, and what it hears must not undo an objection to this one.
-    let (mut found, mut is_complete, mut strangers) = (None, true, BTreeSet::new());
+    // Another step may be asking too, so what each witness says to this one outweighs what it says to that.
+    let (mut found, mut is_complete, mut sharers, mut strangers) = (None, true, BTreeSet::new(), BTreeSet::new());
     while let Ok(Some((member, answer))) = timeout_at(deadline, answers.next()).await {
         let Some(sighting) = answer else {
             is_complete = false;
             continue;
         };
-        let mut objectors = context.objectors.0.lock();
         if sighting.is_found {
-            objectors.remove(&member.name);
+            context.objectors.0.lock().remove(&member.name);
+            sharers.insert(member.name.clone());
             if member.role == role {
                 deadline = deadline.min(Instant::now() + grace);
                 found = Some(sighting);
             }
-        } else if sighting.is_writer || sighting.has_had_a_leader || objectors.contains_key(&member.name) {
-            objectors.insert(member.name.clone(), Instant::now());
+        } else if sighting.is_writer || sighting.has_had_a_leader || opposed.contains(&member.name) {
             strangers.insert(member.name.clone());
         }
     }
-    check_none(context, &strangers)?;
-    check_unopposed(context)?;
+    if !strangers.is_empty() {
+        // An object that has been deleted since, as while this node was paused, says nothing about anybody's store.
+        if let Ok(Ok(Some(name))) = timeout(allowed, context.store.first_missing(objects)).await {
+            return Err(Error::retry(format!("the object store no longer has {name}")));
+        }
+        context.objectors.add(&strangers, false);
+    }
+    let objectors = &strangers | &(&standing(context) - &sharers);
+    if !objectors.is_empty() {
+        return Err(Error::retry(format!(
+            "what {} puts in the object store is not seen by {}. Make every node's endpoint lead to the same store",
+            context.name,
+            itertools::join(objectors, ", ")
+        )));
+    }
     Ok(Testimony { found, is_complete: is_complete && answers.is_empty() })
 }
 
-/// Fails while an objection stands.
-pub(crate) fn check_unopposed(context: &Context) -> Result<()> {
-    let (catalog, mut objectors) = (context.log.latest().catalog, context.objectors.0.lock());
-    let is_here = |name: &NodeName| catalog.members.get(name).is_some_and(|member| member.state != MemberState::Down);
-    objectors.retain(|name, at| is_here(name) || at.elapsed() < OBJECTION_LASTS);
-    check_none(context, &objectors.keys().cloned().collect())
+/// A leader takes over the objections in the catalog, and keeps those and its own firm ones there until their nodes agree or are gone.
+pub(crate) async fn keep_objections(context: &Context) {
+    let Context { log, objectors, settings, .. } = context;
+    let mut inherited = loop {
+        if !standing(context).is_empty()
+            && let Ok(snapshot) = log.snapshot().await
+        {
+            break snapshot.catalog.objectors.clone();
+        }
+        sleep(settings.scheduler_interval).await;
+    };
+    inherited.remove(&context.name);
+    objectors.add(&inherited, true);
+    loop {
+        let catalog = log.latest().catalog;
+        let mut names = objectors.current(|objection| objection.is_firm);
+        for member in others(&catalog, &context.name) {
+            if names.contains(&member.name) && member.state != MemberState::Down {
+                objectors.renew(&member.name);
+            }
+        }
+        // The leader may be the one that has the original, so its own word must outlast its term too.
+        if !names.is_empty() {
+            names.insert(context.name.clone());
+        }
+        if names != catalog.objectors {
+            log.propose(Maintenance::SetObjectors(names)).await.ok();
+        }
+        sleep(settings.scheduler_interval).await;
+    }
 }
 
-fn check_none(context: &Context, strangers: &BTreeSet<NodeName>) -> Result<()> {
-    if strangers.is_empty() {
-        return Ok(());
-    }
-    Err(Error::retry(format!(
-        "what {} puts in the object store is not seen by {}. Make every node's endpoint lead to the same store",
-        context.name,
-        itertools::join(strangers, ", ")
-    )))
+/// The other nodes whose objections bind this one.
+fn standing(context: &Context) -> BTreeSet<NodeName> {
+    let mut names = &context.objectors.current(|_| true) | &context.log.latest().catalog.objectors;
+    names.remove(&context.name);
+    names
 }

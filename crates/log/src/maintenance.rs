@@ -3,6 +3,7 @@
 //! The state machine checks every command against the current catalog, so a proposer that is stale, duplicated or long
 //! paused can do no harm. A command that is refused fails with SQLSTATE `55000`.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -98,6 +99,8 @@ pub enum Maintenance {
     },
     /// Says that the cluster's store has the mark with this number, so that one which is further behind is an old copy.
     WitnessMark(u64),
+    /// Says which nodes disagree about the store, so that the next leader knows it too.
+    SetObjectors(BTreeSet<NodeName>),
 }
 
 /// A step of a load, other than its commit. That is an [`Op::Load`](crate::Op::Load) of a transaction.
@@ -139,7 +142,7 @@ impl Maintenance {
         ) || matches!(
             self,
             Pin { .. } | SavePin { .. } | Unpin(_) | AddHeat(_) | ExtendLine { .. } | SaveDeltaUse { .. }
-        ) || matches!(self, ExtendLineUnwitnessed { .. } | WitnessMark(_))
+        ) || matches!(self, ExtendLineUnwitnessed { .. } | WitnessMark(_) | SetObjectors(_))
     }
 }
 

@@ -3,7 +3,7 @@
 //! An edit is a decision that the log has already checked and taken, so applying one cannot fail. One that names
 //! something absent is a bug, and panics: a catalog that has diverged must not go on answering.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -160,6 +160,7 @@ pub enum Edit {
         unwitnessed_marks: u64,
     },
     SetUnwitnessedMarks(u64),
+    SetObjectors(BTreeSet<NodeName>),
 }
 
 impl Catalog {
@@ -280,6 +281,7 @@ impl Catalog {
                 self.unwitnessed_marks = unwitnessed_marks;
             }
             &Edit::SetUnwitnessedMarks(count) => self.unwitnessed_marks = count,
+            Edit::SetObjectors(names) => self.objectors.clone_from(names),
             Edit::RaiseHorizon { to } => {
                 self.horizon = *to;
                 self.forget_dropped();

@@ -19,6 +19,7 @@ mod rules;
 mod search_path;
 mod tablet;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use imbl::{OrdMap, Vector};
@@ -87,6 +88,10 @@ pub struct Catalog {
     /// How many of the last marks were made with no witness of the one before. They may all have gone to a copy of the store.
     #[serde(deserialize_with = "crate::version::since::<14, _, _>")]
     pub unwitnessed_marks: u64,
+    /// The nodes that have not seen what a leader put in the store, and that leader. Nothing is given up for a new object unless
+    /// all of them see it.
+    #[serde(deserialize_with = "crate::version::since::<15, _, _>")]
+    pub objectors: BTreeSet<NodeName>,
     /// Objects that the catalog stopped referring to, oldest first. Older snapshots and recovery may still need them.
     pub retired: Vector<Retired>,
     /// Whether the scheduler may start folds.
@@ -212,6 +217,7 @@ impl Catalog {
             open_checkpoint: None,
             line: LineMark::default(),
             unwitnessed_marks: 0,
+            objectors: BTreeSet::new(),
             retired: Vector::new(),
             folding: true,
             heat: HeatMap::default(),

@@ -83,13 +83,19 @@ impl Damage {
     }
 }
 
-/// Returns once these tablets have been tried again, if any is set aside.
-pub async fn try_again(node: &DeltaState, tablets: &[TabletId]) {
+/// Returns once these tablets have been tried again, if any is set aside. If no try has ended meanwhile, their damage may be
+/// mended, so it returns a retryable error for each of those.
+pub async fn try_again(node: &DeltaState, tablets: &[TabletId]) -> BTreeMap<TabletId, Error> {
     let are_sound = |served: &Served| !tablets.iter().any(|id| served.damaged.contains_key(id));
     if are_sound(&node.served.borrow()) {
-        return;
+        return BTreeMap::new();
     }
     let turn = node.tries_asked.fetch_add(1, Ordering::Relaxed) + 1;
     let mut served = node.served.subscribe();
+    let answered_before = served.borrow().tries_answered;
     timeout(QUERY_PATIENCE, served.wait_for(|served| served.tries_answered >= turn || are_sound(served))).await.ok();
+    let served = served.borrow();
+    let unsettled = served.damaged.iter().filter(|_| served.tries_answered == answered_before);
+    let retry = |id, error| Error::retry(format!("tablet {id} is being rebuilt again, after this: {error}"));
+    unsettled.map(|(&id, error)| (id, retry(id, error))).collect()
 }

@@ -1,5 +1,6 @@
 //! Answering readers: wait until each tablet has reached the LSN, then ask it, off the async threads.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use silt_core::{JobId, Lsn, Result, TabletId};
@@ -49,12 +50,13 @@ async fn answer<Q: ReadRequest>(
 ) -> Result<Vec<Result<Q::Answer>>> {
     let asked = Instant::now();
     let tablets = Vec::from_iter(questions.iter().map(|(tablet, _)| *tablet));
-    if Q::MAY_REHYDRATE {
-        damage::try_again(&node, &tablets).await;
-    }
+    let unsettled = if Q::MAY_REHYDRATE { damage::try_again(&node, &tablets).await } else { BTreeMap::new() };
     let mailboxes = node.reach(at, tablets).await;
     metrics::histogram!("silt_delta_read_wait_seconds", "method" => Q::METHOD).record(asked.elapsed());
-    let mailboxes = mailboxes?;
+    let or_unsettled = |(mailbox, (id, _)): (Result<_>, &(TabletId, Q))| {
+        mailbox.map_err(|error| unsettled.get(id).cloned().unwrap_or(error))
+    };
+    let mailboxes = mailboxes?.into_iter().zip(&questions).map(or_unsettled).collect();
     let reached = Instant::now();
     let (mut answers, questions, room) = read_all(&node, at, mailboxes, questions).await;
     metrics::histogram!("silt_delta_answer_seconds", "method" => Q::METHOD).record(reached.elapsed());

@@ -1,4 +1,4 @@
-//! The scheduler: eight loops, in the process of the log's leader, that act on the [plans](crate::plan).
+//! The scheduler: nine loops, in the process of the log's leader, that act on the [plans](crate::plan).
 //!
 //! The loops do not wait for each other, so an unavailable store or a lagging delta node delays only the work that
 //! needs it. None keeps state that the next leader would miss.
@@ -31,7 +31,7 @@ use tokio::time::timeout;
 pub use self::checkpoints::save_pin;
 pub use self::collector::{collect_retired, sweep};
 use self::traffic::Traffic;
-use crate::{Context, FoldSettings, RosterSettings};
+use crate::{Context, FoldSettings, RosterSettings, witness};
 
 /// Every log node has one. It works only while its node leads.
 #[derive(Clone)]
@@ -75,6 +75,7 @@ impl Scheduler {
                     loads::run(&context),
                     placement::run(&context, &traffic),
                     rosters::run(&context, &roster_settings),
+                    witness::keep_objections(&context),
                 )
             };
             tokio::select! {

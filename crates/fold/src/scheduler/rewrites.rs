@@ -328,8 +328,6 @@ fn lacks_store(reports: &Reports, name: &NodeName) -> bool {
 
 /// Asks the runner to run the job, and waits until it ends, times out, or turns out to be lost.
 async fn call(context: Context, address: String, job: JobId, order: JobOrder, allowed: Duration) -> Result<()> {
-    // The runner may not have heard the objection, and the node that made it may be silent by now.
-    crate::witness::check_unopposed(&context)?;
     let request =
         RunJob { job, input_bytes: order.input_bytes, file_bytes: order.file_bytes, is_thorough: order.is_thorough() };
     let cannot_finish = |catalog: &Catalog| {

@@ -154,6 +154,7 @@ impl StateMachine {
                 let count = catalog.line.number.saturating_sub(number).saturating_sub(1);
                 (count < catalog.unwitnessed_marks).then_some(Edit::SetUnwitnessedMarks(count))
             }
+            Maintenance::SetObjectors(names) => (names != catalog.objectors).then_some(Edit::SetObjectors(names)),
             Maintenance::RaiseHorizon { to } => {
                 let in_use = catalog.jobs.values().map(|job| job.begun).chain(catalog.oldest_unsaved_pin());
                 let to = in_use.fold(to.min(self.lsn), Lsn::min);

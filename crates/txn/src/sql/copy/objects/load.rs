@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parquet::arrow::arrow_reader::ArrowReaderMetadata;
 use silt_core::catalog::{OnCommit, Table};
 use silt_core::error::SqlState;
-use silt_core::{Column, Error, Result};
+use silt_core::{Column, Error, ErrorKind, Result};
 use silt_fold::load::{ShuffleObject, TableLoader};
 use silt_fold::probe;
 use silt_log::{LoadCommand, LoadPhase, OpenLoad, Snapshot};
@@ -41,8 +41,10 @@ pub(crate) async fn load(
     is_last: bool,
 ) -> Result<WriteCount> {
     let outcome = Box::pin(load_objects(workspace, sql, bindings, is_last)).await;
-    // The input also seems to have changed if this node's endpoint has come to lead to a copy, which is no fault of the statement's.
-    if outcome.as_ref().is_err_and(ExternalStore::is_change)
+    // The input also seems to be absent or changed if this node's endpoint leads to a copy, which is no fault of the statement's.
+    let blames_input =
+        |error: &Error| ExternalStore::is_change(error) || error.kind == ErrorKind::Invalid(SqlState::UNDEFINED_FILE);
+    if outcome.as_ref().is_err_and(blames_input)
         && let Some(objects) = workspace.resources().objects.get()
     {
         probe::check_still_shared(&objects.loader.context).await?;
