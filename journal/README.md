@@ -387,6 +387,11 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [S-91: Old views of three forms cannot be read](bugs/s-91-old-views-of-refused-forms.md)
 - [S-100: More rare forms fail, and three parameters are described as text (open)](bugs/s-100-more-rare-forms-that-fail.md)
 - [S-101: Some old views are still refused (open)](bugs/s-101-old-views-that-are-still-refused.md)
+- [S-120, S-121: Grouping by a float lost its filters, and its distinct counts no longer spilled](bugs/s-120-grouping-by-a-float-lost-its-plans.md)
+- [S-122: A zero in a key let a late change overwrite newer rows](bugs/s-122-a-zero-in-a-key-let-a-late-change-win.md)
+- [S-123: A misplaced condition of `ON CONFLICT` was skipped](bugs/s-123-a-misplaced-condition-was-skipped.md)
+- [S-124: Some uses of rows with `JSONB` were refused, in old views too (open)](bugs/s-124-rows-with-jsonb-that-were-refused.md)
+- [S-125: A subquery in the select list shuffled the rows of a sorted one](bugs/s-125-a-subquery-shuffled-sorted-rows.md)
 - [W-1, L-1: Two copies of a migration empty a table](bugs/w-1-migration-empties-table.md)
 - [W-2: Rows are committed under another schema](bugs/w-2-rows-under-another-schema.md)
 - [W-3, A-5: A write with RETURNING commits, and then reports an error](bugs/w-3-error-after-commit.md)

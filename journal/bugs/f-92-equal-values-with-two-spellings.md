@@ -8,9 +8,9 @@ And `SELECT v … GROUP BY v` gave `0` for a group whose only value is `-0`, as 
 DataFusion groups a float with its sign dropped, and shows that key.
 
 **Fix.** In [`jsonb_rows.rs`](../../crates/query/src/planner/typing/jsonb_rows.rs), whatever gives a row that it was given passes its type on, and that type covers inner rows. `json_agg(DISTINCT …)` collects each row beside its JSON.
-A grouping by a float also finds the greatest value of each group, and shows that. So only a group in which every value is `-0` has changed.
+A grouping by a float also finds whether all the values of each group are negative, and then shows a zero as `-0`. So only a group in which every value is `-0` has changed.
 
 **Tests.** The cases of these ids.
 
-**Cost.** A grouping or `DISTINCT` of floats keeps one more aggregate for each such key, and a filter on that key is no longer pushed below it. `json_agg(DISTINCT …)` holds each distinct row twice.
-`array_remove`, `array_replace` and `mode` of rows that hold `JSONB` get `0A000`. So does such a row as a key of grouping sets or of a recursive `UNION`, now also after a function.
+**Cost.** A grouping or `DISTINCT` of floats keeps one more aggregate for each such key. The first form of that was [S-120](s-120-grouping-by-a-float-lost-its-plans.md). `json_agg(DISTINCT …)` holds each distinct row twice.
+A row that holds `JSONB` gets `0A000` in a recursive `UNION`, now also after a function ([S-124](s-124-rows-with-jsonb-that-were-refused.md)).

@@ -7,8 +7,8 @@
 
 **Cause.** Arrow's encoder does not see Parquet's logical types. And an update that only copies columns is a blind write of the proposed row, key and all.
 
-**Fix.** The footer marks such fields, and the encoder spells them as `to_json` does. A statement that proposes a key with a float of zero reads the stored rows, as any other `DO UPDATE` does.
+**Fix.** The footer marks such fields, and the encoder spells them as `to_json` does. A statement that proposes a key with a float of zero is a partial update that leaves that float as it is. The first attempt read the stored rows, which was [S-122](s-122-a-zero-in-a-key-let-a-late-change-win.md).
 
 **Tests.** The two cases.
 
-**Cost.** A field that is marked as JSON and is not valid fails its load. Such an upsert is no longer blind: inside `BEGIN` it can get `40001`, and it gets `21000` if it has a key twice, as in PostgreSQL.
+**Cost.** A field that is marked as JSON and is not valid fails its load.

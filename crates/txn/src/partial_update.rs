@@ -14,7 +14,7 @@ use crate::table_write::{self, ConflictRepair, KeySelection, ReadBasis, TableWri
 use crate::values::rows;
 use crate::workspace::Workspace;
 
-/// The bitmap of the columns that a partial update sets. The key is always among them. So is the version column: the
+/// The bitmap of the columns that a partial update sets. The key is among them. So is the version column: the
 /// change is ordered by the version that it carries, so the row must show that version too.
 pub(crate) fn named_columns(schema: &Schema, is_assigned: impl Fn(usize) -> bool) -> Vec<u8> {
     convert::named_bits(schema, |index, column| {

@@ -11,6 +11,7 @@
 //! | [`typing`] | PostgreSQL's rules for types, arithmetic and casts. |
 //! | [`decorrelation`] | The unnesting of correlated subqueries into joins. |
 //! | [`common_tables`] | The choice of the `WITH` queries that are computed once for all their readers. |
+//! | [`inner_order`] | The order of a sorted subquery, which the joins of other subqueries would lose. |
 //! | [`rewrites`] | Optimiser rules of our own, which make a plan cheaper. |
 //! | [`plan_cache`] | Plans that are made once for all the queries of one shape, which then skip the passes. |
 //!
@@ -22,6 +23,7 @@ mod checks;
 mod common_tables;
 mod decorrelation;
 mod dialect;
+mod inner_order;
 mod parameter_peers;
 mod parameter_places;
 mod parameters;
@@ -174,7 +176,7 @@ fn analyse(plan: LogicalPlan, relations: &Relations<'_>) -> Result<(LogicalPlan,
     allow::check(&plan)?;
     // A call that inherits the order of a sort must find all its keys, so this comes first.
     let plan = plan.transform_up_with_subqueries(beside_sets::keep_order_of_sets).map_err(from_datafusion)?.data;
-    let plan = prepare_nodes(plan).map_err(from_datafusion)?;
+    let plan = inner_order::keep(plan).and_then(prepare_nodes).map_err(from_datafusion)?;
     if let Some(changes) = &relations.settings.changes {
         changes.note_zone_use(zone_use::of(&plan).map_err(from_datafusion)?);
     }

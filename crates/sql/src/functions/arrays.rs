@@ -82,7 +82,7 @@ fn from_source(source: usize, span: Range<usize>) -> impl Iterator<Item = (usize
     span.map(move |index| (source, index))
 }
 
-fn comparator(left: &dyn Array, right: &dyn Array) -> Result<DynComparator> {
+pub(super) fn comparator(left: &dyn Array, right: &dyn Array) -> Result<DynComparator> {
     let keys = |values: &dyn Array| super::array_order::comparable(&values.slice(0, values.len()));
     make_comparator(&keys(left)?, &keys(right)?, SortOptions { descending: false, nulls_first: false })
         .map_err(|error| from_arrow(&error))
@@ -217,22 +217,23 @@ pub(super) fn concatenate(call: &Call) -> Result<ArrayRef> {
     })
 }
 
-pub(super) fn remove(call: &Call) -> Result<ArrayRef> {
-    let arrays = one_dimension(call, 0)?;
-    let compare = &comparator(arrays.values(), call.borrowed_array(1)?)?;
-    gather(call, &[arrays.values()], |row| {
-        arrays
-            .is_valid(row)
-            .then(|| from_source(0, span(arrays, row)).filter(move |&(_, index)| compare(index, row).is_ne()))
-    })
-}
-
+/// `array_replace`. Without the third argument it is `array_remove`.
 pub(super) fn replace(call: &Call) -> Result<ArrayRef> {
     let arrays = one_dimension(call, 0)?;
-    let compare = &comparator(arrays.values(), call.borrowed_array(1)?)?;
-    gather(call, &[arrays.values(), call.borrowed_array(2)?], |row| {
-        let chosen = move |index| if compare(index, row).is_eq() { (1, row) } else { (0, index) };
-        arrays.is_valid(row).then(|| span(arrays, row).map(chosen))
+    let others = (call.argument_count() > 2).then(|| call.borrowed_array(2)).transpose()?;
+    replace_equal(call, arrays, &comparator(arrays.values(), call.borrowed_array(1)?)?, others.map(|it| &**it))
+}
+
+/// Removes the elements that are equal to their row's value, or puts that row of `others` in their place.
+pub(super) fn replace_equal(
+    call: &Call,
+    arrays: &ListArray,
+    compare: &DynComparator,
+    others: Option<&dyn Array>,
+) -> Result<ArrayRef> {
+    gather(call, &Vec::from_iter([&**arrays.values()].into_iter().chain(others)), |row| {
+        let chosen = move |index| if compare(index, row).is_eq() { others.map(|_| (1, row)) } else { Some((0, index)) };
+        arrays.is_valid(row).then(|| span(arrays, row).filter_map(chosen))
     })
 }
 

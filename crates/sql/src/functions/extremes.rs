@@ -3,8 +3,11 @@
 
 use std::sync::{Arc, LazyLock};
 
-use datafusion::arrow::compute::{is_null, nullif};
-use datafusion::arrow::datatypes::{ArrowNativeTypeOp, ArrowPrimitiveType, DataType, Float32Type, Float64Type};
+use datafusion::arrow::array::AsArray;
+use datafusion::arrow::compute::{binary, cast};
+use datafusion::arrow::datatypes::{
+    ArrowNativeTypeOp, ArrowPrimitiveType, DataType, Float32Type, Float64Type, Int32Type,
+};
 use datafusion::common::Result;
 use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
 use datafusion::logical_expr::function::AccumulatorArgs;
@@ -17,12 +20,24 @@ use crate::error::from_arrow;
 pub static FLOAT_MIN: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Extreme::udaf(false));
 pub static FLOAT_MAX: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Extreme::udaf(true));
 
-/// `signed_key(key, greatest)` is the greatest value of a group, unless a grouping set has left its key out.
+/// `sign_bit(float)` is 1 or 0. The least of a group says whether all its values have that bit.
+pub static SIGN_BIT: LazyUdf = LazyUdf::new(|| {
+    let returns = |_: &[&DataType]| Some(DataType::Int32);
+    Function::udf("sign_bit", Nulls::IfFirstArgumentIs, returns, |call| {
+        let floats = call.array_as(0, &DataType::Float64)?;
+        Ok(Arc::new(floats.as_primitive::<Float64Type>().unary::<_, Int32Type>(|it| it.is_sign_negative().into())))
+    })
+});
+
+/// `signed_key(key, bit)` is the key of a group, or -0 if that is zero and the bit is set.
 pub static SIGNED_KEY: LazyUdf = LazyUdf::new(|| {
     let returns = |types: &[&DataType]| types.first().copied().cloned();
     Function::udf("signed_key", Nulls::IfFirstArgumentIs, returns, |call| {
-        let greatest = call.array_as(1, call.result_type())?;
-        is_null(&call.array(0)?).and_then(|is_left_out| nullif(&greatest, &is_left_out)).map_err(|it| from_arrow(&it))
+        let (keys, bits) = (call.array_as(0, &DataType::Float64)?, call.array_as(1, &DataType::Int32)?);
+        let signed = |key: f64, bit: i32| if key == 0.0 && bit == 1 { -0.0 } else { key };
+        binary::<_, _, _, Float64Type>(keys.as_primitive::<Float64Type>(), bits.as_primitive::<Int32Type>(), signed)
+            .and_then(|keys| cast(&keys, call.result_type()))
+            .map_err(|error| from_arrow(&error))
     })
 });
 

@@ -15,7 +15,7 @@ use itertools::Itertools;
 use silt_core::catalog::Table;
 use silt_core::change::{Action, BatchBuilder};
 use silt_core::error::SqlState;
-use silt_core::{ColumnId, Error, Result, Schema};
+use silt_core::{ColumnId, ColumnType, Error, Result, Schema};
 use silt_scan::reader::ReadSnapshot;
 use silt_sql::walk::walk_relations;
 
@@ -45,9 +45,9 @@ pub(super) enum OnConflict<'a> {
 }
 
 impl<'a> OnConflict<'a> {
-    /// `with` stands before the `INSERT`. One inside it belongs to its source alone. `keeps_key` asks for an update that
-    /// reads the stored key, where a blind write would put the proposed one in its place.
-    pub fn read(table: &Arc<Table>, insert: &'a Insert, with: Option<&'a With>, keeps_key: bool) -> Result<Self> {
+    /// `with` stands before the `INSERT`. One inside it belongs to its source alone. `keeps_zeros` asks for a merge that
+    /// leaves the floats of a stored key as they are, since `0` and `-0` are one key.
+    pub fn read(table: &Arc<Table>, insert: &'a Insert, with: Option<&'a With>, keeps_zeros: bool) -> Result<Self> {
         let clause = match &insert.on {
             None => return Ok(Self::Replace),
             Some(OnInsert::OnConflict(clause)) => clause,
@@ -65,14 +65,20 @@ impl<'a> OnConflict<'a> {
             _ => false,
         };
         let mut assignments = syntax::assignments(table, &update.assignments)?;
-        let keeps_key = keeps_key && !assignments.iter().any(|&(index, _)| is_key(index));
+        let is_kept = |index: usize| {
+            let is_float = matches!(schema.columns[index].ty, ColumnType::Real | ColumnType::Double);
+            keeps_zeros && is_key(index) && is_float && assignments.iter().all(|&(assigned, _)| assigned != index)
+        };
+        let kept = Vec::from_iter((0..schema.columns.len()).filter(|&index| is_kept(index)));
         assignments.retain(|pair| !(is_key(pair.0) && is_copy(pair)));
         syntax::refuse(assignments.iter().any(|&(index, _)| is_key(index)), "changing the key in ON CONFLICT")?;
 
-        if update.selection.is_none() && assignments.iter().all(is_copy) && !keeps_key {
+        if update.selection.is_none() && assignments.iter().all(is_copy) {
             let named = partial_update::named_columns(schema, |index| {
                 assignments.iter().any(|&(assigned, _)| assigned == index)
             });
+            let named =
+                convert::named_bits(schema, |index, _| convert::is_named(&named, index) && !kept.contains(&index));
             let is_whole = (0..schema.columns.len()).all(|index| convert::is_named(&named, index));
             return Ok(if is_whole { Self::SetAll } else { Self::Merge { named } });
         }

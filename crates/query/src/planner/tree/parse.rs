@@ -56,8 +56,8 @@ fn parse_from(origin: Origin, tokens: Vec<TokenWithSpan>) -> Result<Statement> {
         return Err(Error::unsupported("an EXCLUDE constraint is not supported"));
     }
     let is_merge = writes::is_merge(&tokens);
-    if !is_merge {
-        writes::respell(&mut tokens);
+    if !is_merge && let Some(condition) = writes::respell(&mut tokens) {
+        parse_from(origin, writes::query_of_index_condition(condition)?)?;
     }
     let tokens = rare_clauses::respell(tokens);
     let may_be_too_deep = tokens.len() > MAX_DEPTH && check_depth(&tokens, false).is_err();

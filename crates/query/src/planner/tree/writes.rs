@@ -8,7 +8,7 @@
 //! | `THEN DO NOTHING` in a `MERGE` | an `UPDATE` with no assignments |
 //! | `THEN INSERT DEFAULT VALUES` | one row with no values |
 //! | `ALTER COLUMN c RESTART WITH 5` | `ADD GENERATED AS IDENTITY (START WITH 5)`, with neither `ALWAYS` nor `BY DEFAULT` |
-//! | `ON CONFLICT (k) WHERE …` | no condition, since a primary key satisfies any |
+//! | `ON CONFLICT (k) WHERE …` | no condition, since a primary key satisfies any; only its form is checked |
 //! | a join as the source of a `MERGE` | the join in parentheses |
 
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
@@ -20,6 +20,8 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{IsOptional, Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Whitespace};
 use itertools::Itertools;
+use silt_core::Error;
+use silt_core::error::SqlState;
 
 const OVERRIDING: &str = "OVERRIDING";
 
@@ -70,17 +72,19 @@ pub(super) fn is_merge(tokens: &[TokenWithSpan]) -> bool {
     begins_with("merge") || begins_with("with") && solid(tokens).tuple_windows().any(is_verb)
 }
 
-/// Respells the tokens of a statement other than a `MERGE`, so that the parser can read them.
-pub(super) fn respell(tokens: &mut Vec<TokenWithSpan>) {
-    let Some((_, first)) = solid(tokens).next() else { return };
+/// Respells the tokens of a statement other than a `MERGE`, so that the parser can read them. Returns the condition that it
+/// has taken from `ON CONFLICT (k) WHERE …`, if any.
+pub(super) fn respell(tokens: &mut Vec<TokenWithSpan>) -> Option<Vec<TokenWithSpan>> {
+    let (_, first) = solid(tokens).next()?;
     if is_word(first, "insert") || is_word(first, "with") {
         overriding_as_hint(tokens);
         unwrap_inserted_rows(tokens);
-        drop_index_condition(tokens);
+        return take_index_condition(tokens);
     } else if is_word(first, "create") || is_word(first, "alter") {
         sort_identity_options(tokens);
         restart_as_identity(tokens);
     }
+    None
 }
 
 /// Whether a statement defines a table with an `EXCLUDE` constraint, which the parser would take for a syntax error.
@@ -106,7 +110,7 @@ fn overriding_as_hint(tokens: &mut Vec<TokenWithSpan>) {
 }
 
 /// The condition after `ON CONFLICT (k)` only lets a partial index be chosen, and is never computed.
-fn drop_index_condition(tokens: &mut Vec<TokenWithSpan>) {
+fn take_index_condition(tokens: &mut Vec<TokenWithSpan>) -> Option<Vec<TokenWithSpan>> {
     let mut depth = 0;
     let outermost = solid(tokens).filter(|(_, token)| {
         depth += i32::from(token.token == Token::LParen) - i32::from(token.token == Token::RParen);
@@ -115,11 +119,28 @@ fn drop_index_condition(tokens: &mut Vec<TokenWithSpan>) {
     let mut words = outermost.tuple_windows().skip_while(|((_, on), (_, conflict), (_, target), (_, next))| {
         !(is_word(on, "on") && is_word(conflict, "conflict") && target.token == Token::RParen && is_word(next, "where"))
     });
-    let Some((.., (start, _))) = words.next() else { return };
-    let action = words.skip(1).find(|(.., (_, word))| is_word(word, "do"));
-    if let Some((.., (end, _))) = action {
-        tokens.drain(start..end);
+    let (.., (start, _)) = words.next()?;
+    let (.., (end, _)) =
+        words.find(|(.., (_, before), (_, word))| is_word(word, "do") && before.token != Token::Period)?;
+    drop(words);
+    Some(tokens.drain(start..end).skip(1).collect())
+}
+
+/// A query of such a condition, whose syntax is still to be checked. One that reads the proposed row was surely meant for the end
+/// of `DO UPDATE`, and skipping it would overwrite the rows that it was to spare.
+pub(super) fn query_of_index_condition(condition: Vec<TokenWithSpan>) -> silt_core::Result<Vec<TokenWithSpan>> {
+    for ((_, first), (_, next)) in solid(&condition).tuple_windows() {
+        if matches!(&first.token, Token::Word(word) if word.value.eq_ignore_ascii_case("excluded"))
+            && next.token == Token::Period
+        {
+            let message = "EXCLUDED cannot be read before DO UPDATE: its condition goes after the assignments";
+            return Err(Error::invalid(SqlState::UNDEFINED_TABLE, message));
+        } else if is_word(next, "select") {
+            return Err(Error::unsupported("the condition of an index cannot have a subquery"));
+        }
     }
+    let start = [Token::make_keyword("SELECT"), Token::LParen].map(TokenWithSpan::wrap);
+    Ok(start.into_iter().chain(condition).chain([TokenWithSpan::wrap(Token::RParen)]).collect())
 }
 
 /// The parser would take the parentheses of `INSERT INTO t (VALUES …)` for a list of columns. They are dropped if they hold the

@@ -15,7 +15,7 @@ use silt_sql::functions::signature::Type;
 use silt_sql::types::{TimeZone, convert};
 
 use super::jsonb_rows::{self, is_row};
-use super::keys::{use_any_key, use_key};
+use super::keys::{use_any_key, use_key, use_key_in_sets};
 use super::nominal::{Nominal, TextType};
 use super::padding;
 use super::system_types::listed_call;
@@ -222,6 +222,9 @@ pub(super) fn over_json(expr: &mut Expr, types: &[TextType], schema: &DFSchema) 
             use_keys(keys, &types[params.args.len() + usize::from(params.filter.is_some())..], schema);
             if params.distinct && call.func.name() == "count" {
                 use_keys(params.args.iter_mut(), types, schema);
+            } else if call.func.name() == "grouping" {
+                let rows = params.args.iter_mut().zip(types).filter(|(_, ty)| is_row(**ty));
+                rows.for_each(|(row, &ty)| use_key_in_sets(row, ty, schema));
             }
             by_name(call.func.name())
         }

@@ -8,7 +8,9 @@
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err};
 use datafusion::logical_expr::{BinaryExpr, Case, Expr, ExprSchemable, lit};
-use silt_sql::functions::json::order::{JSONB_ROW_KEY, NULLIF_ROW, SORT_ROWS, count_leaves, fields_of_rows};
+use silt_sql::functions::json::order::{
+    JSONB_ROW_KEY, MODE_OF_ROWS, NULLIF_ROW, REPLACE_ROWS, SORT_ROWS, count_leaves, fields_of_rows,
+};
 
 use super::nominal::Nominal;
 
@@ -110,7 +112,11 @@ pub(super) fn apply(expr: &mut Expr, types: &[Option<Nominal>], schema: &DFSchem
             }
             // Looking for a null compares no two rows.
             ("array_remove" | "array_replace", [_, Expr::Literal(sought, _), ..]) if sought.is_null() => {}
-            ("array_remove" | "array_replace" | "mode_of" | "greatest" | "least", _) => {
+            (name @ ("array_remove" | "array_replace" | "mode_of"), _) => {
+                call.func = if name == "mode_of" { MODE_OF_ROWS.clone() } else { REPLACE_ROWS.clone() };
+                call.args.push(as_argument(common));
+            }
+            ("greatest" | "least", _) => {
                 return not_impl_err!("this function cannot compare rows that hold JSONB");
             }
             _ => {}

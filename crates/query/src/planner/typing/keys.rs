@@ -7,12 +7,12 @@ use std::sync::Arc;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue, not_impl_err};
-use datafusion::functions_aggregate::expr_fn::first_value;
+use datafusion::functions_aggregate::expr_fn::{first_value, min};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{Aggregate, Distinct, Expr, ExprSchemable, LogicalPlan, Projection, lit, when};
 use silt_sql::functions::array_order::{ARRAY_KEY, WITH_ONE_ZERO, has_floats};
-use silt_sql::functions::extremes::{FLOAT_MAX, SIGNED_KEY};
+use silt_sql::functions::extremes::{SIGN_BIT, SIGNED_KEY};
 use silt_sql::functions::intervals::{INTERVAL_KEY, has_interval};
 use silt_sql::functions::json::order::JSONB_KEY;
 
@@ -98,15 +98,16 @@ pub(super) fn sort_by_keys(expr: &mut Expr, first: Option<Nominal>, schema: &DFS
 
 /// Makes a node that groups its rows do so by the keys of `JSONB` and `BPCHAR`. `types` are those of its columns.
 pub(super) fn group_by_nominal_keys(node: LogicalPlan, types: &[Option<Nominal>]) -> Result<LogicalPlan> {
+    let has_sets = matches!(&node, LogicalPlan::Aggregate(it) if matches!(it.group_expr[..], [Expr::GroupingSet(_)]));
     // Where a group cannot show a value beside its key, a `BPCHAR` has been trimmed already.
-    let is_trimmed = match &node {
-        LogicalPlan::Aggregate(totals) => matches!(totals.group_expr[..], [Expr::GroupingSet(_)]),
-        other => matches!(other, LogicalPlan::RecursiveQuery(_)),
-    };
+    let is_trimmed = has_sets || matches!(node, LogicalPlan::RecursiveQuery(_));
     let grouped = group_by_keys(
         &node,
         "JSONB",
-        |index, ty| has_key(types[index], ty) || (types[index] == Some(BPCHAR) && !is_trimmed),
+        |index, ty| match types[index] {
+            Some(BPCHAR) => !is_trimmed,
+            nominal => has_key(nominal, ty) && !(has_sets && has_key_in_sets(nominal)),
+        },
         |index, value| match types[index] {
             ty @ Some(Nominal::RowWithJsonb { .. }) => jsonb_rows::use_key(value, ty),
             Some(BPCHAR) => padding::use_key(value, node.schema().field(index).data_type().is_list()),
@@ -115,21 +116,44 @@ pub(super) fn group_by_nominal_keys(node: LogicalPlan, types: &[Option<Nominal>]
     )?;
     match grouped {
         Some(grouped) => Ok(grouped),
-        None if is_trimmed => with_padded_keys(node, types),
+        None if has_sets => with_values_of_keys(node, types),
         None => Ok(node),
     }
 }
 
-/// Makes grouping sets show the `BPCHAR` of one of a group's rows, wherever its trimmed key is not null.
-fn with_padded_keys(node: LogicalPlan, types: &[Option<Nominal>]) -> Result<LogicalPlan> {
+/// Whether grouping sets are given the keys of such values in their place.
+pub(super) fn has_key_in_sets(nominal: Option<Nominal>) -> bool {
+    nominal == Some(BPCHAR) || jsonb_rows::is_row(nominal)
+}
+
+/// The key of a row is made one value, since a row with null fields would pass for one that its set has left out.
+pub(super) fn use_key_in_sets(value: &mut Expr, nominal: Option<Nominal>, schema: &DFSchema) {
+    use_any_key(value, nominal, schema);
+    if jsonb_rows::is_row(nominal) {
+        *value = ARRAY_KEY.call(vec![std::mem::take(value)]);
+    }
+}
+
+/// Makes grouping sets show the value of one of a group's rows, wherever [its key](has_key_in_sets) is not null.
+fn with_values_of_keys(node: LogicalPlan, types: &[Option<Nominal>]) -> Result<LogicalPlan> {
     let LogicalPlan::Aggregate(totals) = &node else { return Ok(node) };
     let (schema, mut calls) = (node.schema(), totals.aggr_expr.clone());
     let mut columns = Vec::from_iter(schema.columns().into_iter().map(Expr::Column));
     for (index, key) in grouping_set_to_exprlist(&totals.group_expr)?.into_iter().enumerate() {
-        let (Some(BPCHAR), Expr::ScalarFunction(mut trim)) = (types[index], key.clone().unalias()) else { continue };
-        let (name, (table, field)) = (format!("__padded value {index}"), schema.qualified_field(index));
-        calls.push(first_value(trim.args.swap_remove(0), Vec::new()).alias(&name));
-        let shown = when(columns[index].clone().is_not_null(), Expr::Column(Column::new_unqualified(name))).end()?;
+        if !has_key_in_sets(types[index]) {
+            continue;
+        }
+        let Expr::ScalarFunction(key) = key.clone().unalias() else { continue };
+        let value = match &key.args[0] {
+            Expr::ScalarFunction(of_fields) if key.func == *ARRAY_KEY => of_fields.args[0].clone(),
+            value => value.clone(),
+        };
+        let (name, (table, field)) = (format!("__shown value {index}"), schema.qualified_field(index));
+        // The fields of a null row must be null too, which they are only in a literal.
+        let null = lit(ScalarValue::try_new_null(&value.get_type(totals.input.schema())?)?);
+        calls.push(first_value(value, Vec::new()).alias(&name));
+        let shown =
+            when(columns[index].clone().is_null(), null).otherwise(Expr::Column(Column::new_unqualified(name)))?;
         columns[index] = shown.alias_qualified(table.cloned(), field.name());
     }
     if calls.len() == totals.aggr_expr.len() {
@@ -163,7 +187,8 @@ pub(super) fn with_exact_groups(node: &LogicalPlan) -> Result<Option<LogicalPlan
     Ok(Some(signed.map_children(regroup)?.data))
 }
 
-/// DataFusion shows the key of a group of zeros as 0. This shows the greatest of them, which is -0 if they all are.
+/// DataFusion shows the key of a group of zeros as 0. This shows -0 if they all are. It asks the `min` of an integer, which
+/// every rewrite can take in two steps. So a distinct count beside it still becomes a grouping, which can spill.
 fn with_signs_of_zeros(node: &LogicalPlan) -> Result<Option<LogicalPlan>> {
     let schema = node.schema();
     let columns = || Vec::from_iter(schema.columns().into_iter().map(Expr::Column));
@@ -177,7 +202,7 @@ fn with_signs_of_zeros(node: &LogicalPlan) -> Result<Option<LogicalPlan>> {
     for (index, key) in grouping_set_to_exprlist(&keys)?.into_iter().enumerate() {
         let (name, (table, field)) = (format!("__signed zero {index}"), schema.qualified_field(index));
         if field.data_type().is_floating() && !key.is_volatile() {
-            calls.push(FLOAT_MAX.call(vec![key.clone().unalias()]).alias(&name));
+            calls.push(min(SIGN_BIT.call(vec![key.clone().unalias()])).alias(&name));
             let shown = SIGNED_KEY.call(vec![columns[index].clone(), Expr::Column(Column::new_unqualified(name))]);
             columns[index] = shown.alias_qualified(table.cloned(), field.name());
         }

@@ -38,7 +38,9 @@ use silt_sql::types::declared::column_type;
 use super::json_rules::{by_signature, common_column_type, is_json, over_json, refusal, require, unify};
 use super::json_sides;
 use super::jsonb_rows::{self, is_row};
-use super::keys::{group_by_nominal_keys, keys_of_rows, sort_by_keys, use_any_key, use_key};
+use super::keys::{
+    group_by_nominal_keys, has_key_in_sets, keys_of_rows, sort_by_keys, use_any_key, use_key, use_key_in_sets,
+};
 use super::nominal::{Nominal, TextType};
 use super::padding::{self, BPCHAR, RowLayouts};
 use super::system_types::{self, OidNames};
@@ -154,9 +156,9 @@ impl Resolver<'_> {
         let mut resolve_root = |root: Expr| {
             let name = names.save(&root);
             let (mut root, mut ty) = self.expr(root, false, &schema)?;
-            if has_grouping_sets && ty == Some(BPCHAR) && !matches!(root.clone().unalias(), Expr::AggregateFunction(_))
+            if has_grouping_sets && has_key_in_sets(ty) && !matches!(root.clone().unalias(), Expr::AggregateFunction(_))
             {
-                use_any_key(&mut root, ty, &schema);
+                use_key_in_sets(&mut root, ty, &schema);
             }
             let mut root = name.restore(root);
             if !results.contains(&computed.len()) && ty.is_some() {

@@ -24,6 +24,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
 use silt_sql::functions::arithmetic::ONE_NAN;
+use silt_sql::functions::extremes::SIGNED_KEY;
 
 use crate::planner::checks::growth;
 
@@ -32,7 +33,7 @@ pub(super) fn push_down(
     node: LogicalPlan,
     config: &dyn OptimizerConfig,
 ) -> Result<Transformed<LogicalPlan>> {
-    let node = columns_first(node)?;
+    let node = on_unsigned_keys(columns_first(node)?)?;
     // The rule merges filters that are next to each other, and pushes them on at once.
     let mut conditions = Vec::new();
     let mut below = &node;
@@ -51,6 +52,37 @@ pub(super) fn push_down(
     }
     let lower = push(filtered(below.clone(), pushed)?)?;
     filtered(lower.data, held).map(Transformed::yes)
+}
+
+/// A group [shows the sign](SIGNED_KEY) that its zeros have. A condition on nothing but keys is tested on the rows, as in
+/// PostgreSQL, so that `HAVING f <> 0` keeps `sum(1 / f)` from failing.
+fn on_unsigned_keys(node: LogicalPlan) -> Result<LogicalPlan> {
+    let LogicalPlan::Filter(mut filter) = node else { return Ok(node) };
+    let mut below = &*filter.input;
+    while let LogicalPlan::Filter(lower) = below {
+        below = &lower.input;
+    }
+    let is_signed = |expr: &Expr| Ok(matches!(expr, Expr::ScalarFunction(call) if call.func == *SIGNED_KEY));
+    if let LogicalPlan::Aggregate(totals) = below
+        && filter.predicate.exists(is_signed)?
+    {
+        let is_key = |column: &Column| {
+            totals.schema.maybe_index_of_column(column).is_some_and(|at| at < totals.group_expr.len())
+        };
+        let mut conditions = Vec::new();
+        for condition in split_conjunction(&filter.predicate) {
+            let unsigned = condition.clone().transform_up(|expr| match expr {
+                Expr::ScalarFunction(mut call) if call.func == *SIGNED_KEY => {
+                    Ok(Transformed::yes(call.args.swap_remove(0)))
+                }
+                other => Ok(Transformed::no(other)),
+            })?;
+            let passes = may_pass(&unsigned.data, below) && unsigned.data.column_refs().into_iter().all(is_key);
+            conditions.push(if passes { unsigned.data } else { condition.clone() });
+        }
+        filter.predicate = conjunction(conditions).expect("there is a condition");
+    }
+    Ok(LogicalPlan::Filter(filter))
 }
 
 fn filtered(rows: LogicalPlan, conditions: Vec<&Expr>) -> Result<LogicalPlan> {

@@ -68,10 +68,14 @@ pub(crate) fn with_unread_sort_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
     }
 }
 
+/// The same order, by the columns that [`with_sort_keys`] has added to these rows.
+pub(crate) fn by_key_columns(rows: &LogicalPlan, order: &[SortExpr]) -> Result<Vec<SortExpr>> {
+    let column = |index| rows.schema().qualified_field_with_unqualified_name(&key_name(index)).map(Expr::from);
+    order.iter().enumerate().map(|(index, key)| Ok(key.with_expr(column(index)?))).collect()
+}
+
 fn ordered(node: &LogicalPlan, input: LogicalPlan, order: &[SortExpr]) -> Result<LogicalPlan> {
-    let column = |index| input.schema().qualified_field_with_unqualified_name(&key_name(index)).map(Expr::from);
-    let keys = order.iter().enumerate().map(|(index, key)| Ok(key.with_expr(column(index)?)));
-    let keys = keys.collect::<Result<Vec<_>>>()?;
+    let keys = by_key_columns(&input, order)?;
     let ordered = each_expr(node.clone(), |mut expr| {
         missing_order(&mut expr).into_iter().for_each(|order| order.clone_from(&keys));
         Ok(expr)
@@ -84,8 +88,12 @@ fn key_name(index: usize) -> String {
 }
 
 /// If its rows are sorted: the plan with one more column for each key, and the keys.
-fn with_sort_keys(plan: &LogicalPlan) -> Result<Option<(LogicalPlan, Vec<SortExpr>)>> {
+pub(crate) fn with_sort_keys(plan: &LogicalPlan) -> Result<Option<(LogicalPlan, Vec<SortExpr>)>> {
     let input = match plan {
+        // It has been sorted again, by the columns that it was given for that.
+        LogicalPlan::Sort(sort) if sort.expr == by_key_columns(plan, &sort.expr).unwrap_or_default() => {
+            return Ok(Some((plan.clone(), sort.expr.clone())));
+        }
         LogicalPlan::Sort(sort) => {
             let keys = sort.expr.iter().enumerate().map(|(index, key)| key.expr.clone().alias(key_name(index)));
             let columns = plan.schema().columns().into_iter().map(Expr::Column).chain(keys);

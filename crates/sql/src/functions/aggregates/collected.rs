@@ -200,7 +200,7 @@ fn discrete_percentile(call: &Call) -> Result<ArrayRef> {
 }
 
 /// `mode_of(sorted array)`: the item of the first of the longest runs.
-pub(crate) fn mode(call: &Call, comparable: fn(&ArrayRef) -> Result<ArrayRef>) -> Result<ArrayRef> {
+pub(crate) fn mode(call: &Call, comparable: impl Fn(&ArrayRef) -> Result<ArrayRef>) -> Result<ArrayRef> {
     pick_items(call, (0..call.rows()).map(|row| (row, ())), |(), items| {
         let runs = partition(&[comparable(&items)?]).map_err(|error| from_arrow(&error))?.ranges();
         Ok(runs.into_iter().rev().max_by_key(|run| run.len()).map(|run| run.start))

@@ -16,6 +16,8 @@ use silt_core::Result;
 use super::document::{Level, as_text};
 use super::without_zeros;
 use crate::error::from_arrow;
+use crate::functions::aggregates::collected::{item_type, mode};
+use crate::functions::arrays::{comparator, replace_equal};
 use crate::functions::rowwise::Row;
 use crate::functions::{Call, Function, LazyUdf, Nulls, array_order};
 use crate::types::convert::plain;
@@ -40,6 +42,25 @@ pub static JSONB_ROW_KEY: LazyUdf = LazyUdf::new(|| {
 pub static NULLIF_ROW: LazyUdf = LazyUdf::new(|| {
     Function::udf("nullif_row", Nulls::Whenever, array_order::first, |call| {
         array_order::unless_equal(call, |rows| array_order::keys(&row_keys(rows, marks(call)?)?))
+    })
+});
+
+/// `mode_of_rows(sorted array, marks)`.
+pub static MODE_OF_ROWS: LazyUdf = LazyUdf::new(|| {
+    Function::udf("mode_of_rows", Nulls::Whenever, item_type, |call| {
+        mode(call, |rows| array_order::comparable(&row_keys(rows, marks(call)?)?))
+    })
+});
+
+/// `replace_rows(array, row, other, marks)` is `array_replace`. Without the third argument it is `array_remove`.
+pub static REPLACE_ROWS: LazyUdf = LazyUdf::new(|| {
+    let returns = |types: &[&DataType]| Some(DataType::new_list(item_type(types)?, true));
+    Function::udf("replace_rows", Nulls::IfFirstArgumentIs, returns, |call| {
+        let arrays = call.array(0)?;
+        let (arrays, marks) = (arrays.as_list::<i32>(), marks(call)?);
+        let row = |argument| call.array_as(argument, &arrays.value_type());
+        let compare = comparator(&row_keys(arrays.values(), marks)?, &row_keys(&row(1)?, marks)?)?;
+        replace_equal(call, arrays, &compare, (call.argument_count() > 3).then(|| row(2)).transpose()?.as_deref())
     })
 });
 

@@ -27,7 +27,7 @@ pub(super) fn list(list: &mut List) {
     list.internal("float_min float_max")
         .aggregates([&extremes::FLOAT_MIN, &extremes::FLOAT_MAX].map(|it| Arc::clone(it)));
     list.internal("moving_bit_xor").aggregates([Arc::clone(&sliding::MOVING_BIT_XOR)]);
-    list.internal("signed_key").scalars([extremes::SIGNED_KEY.clone()]);
+    list.internal("sign_bit signed_key").scalars([extremes::SIGN_BIT.clone(), extremes::SIGNED_KEY.clone()]);
     list.internal("bitmap_word bitmap_bit bitmap_count").scalars(bitmaps::all());
     list.internal("interval_key").scalars([intervals::INTERVAL_KEY.clone()]);
     list.internal("average_of").scalars([sum::AVERAGE_OF.clone()]);

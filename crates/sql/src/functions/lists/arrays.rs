@@ -86,7 +86,7 @@ fn functions(list: &mut List) {
     list.postgres("array_append").kernel(&[Array, Element], Array, arrays::append);
     list.postgres("array_prepend").kernel(&[Element, Array], Array, arrays::prepend);
     list.postgres("array_cat").kernel(&[Array, Array], Array, arrays::concatenate);
-    list.postgres("array_remove").kernel(&[Array, Element], Array, arrays::remove);
+    list.postgres("array_remove").kernel(&[Array, Element], Array, arrays::replace);
     list.postgres("array_replace").kernel(&[Array, Element, Element], Array, arrays::replace);
     list.postgres("array_position").kernels(&[Array, Element], &[Int4], Int4, arrays::position);
     let subscripts = Returns::computed(Int4, |_| DataType::new_list(DataType::Int32, true));
