@@ -18,10 +18,12 @@ and had 1,690 MiB after 1,840. The log's leader then had 2,065 MiB.
 columns a file has. Now only a column whose id is above all that are listed counts as added later, and any other that is missing has unknown bounds.
 Three tables of those texts then folded to the end, in two runs of two. In the one that was watched, the delta nodes peaked at 922 and 958 MiB.
 
-**What is left.** Old files keep their lists until they are rewritten. The number of files [has no bound](../../docs/architecture/memory.md#what-is-not-bounded), in wide tables or narrow ones: by arithmetic, each takes up to 5 kB in each copy of the catalog.
+**What is left.** Old files keep their lists until they are rewritten. The number of files [has no bound](../../docs/architecture/memory.md#what-is-not-bounded), in wide tables or narrow ones. A file's entry has up to 5 kB, but a node holds it several times.
+In an independent review, each file with full bounds added about 12 kB to a query node's peak, 20 kB to a delta node's and 30 kB to that of the log's leader, which passed 1 GiB at some 27,000 files.
+Bounds that a filter has used take more, since they are also kept decoded.
 Only a catalog that can leave memory, or a limit on files, would end that.
 
 **Cost.** A filter on a column that did not fit prunes blocks but not files, and the planner estimates it without bounds. An older build would misread such a list, so this is data version 15.
 Storing or sending a file's entry decodes its list first. That has not been timed. A group that has been used is held in both forms.
 
-**Tests.** `file_columns::tests`, and the cases. The two of memory come too near the limit to be required to hold.
+**Tests.** `file_columns::tests`, and the cases. `many_files_keep_every_node_within_its_memory` shows what is left. The other two of memory come too near the limit to be required to hold.

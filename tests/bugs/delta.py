@@ -6,6 +6,8 @@ import signal
 import subprocess
 import time
 
+import network
+import psycopg
 from harness import SILT, Cluster, TooSlow, case, happens, outcome, until
 from overload import RETRYABLE, metric, peak_mib
 
@@ -100,6 +102,35 @@ def files_with_the_bounds_of_many_texts_fold_within_the_memory():
             assert_within_memory(cluster, f"in the CHECKPOINT of {table}")
             if inserted in RETRYABLE or not has_ended or folding.result() in RETRYABLE:
                 raise TooSlow("the files were not written in time")
+
+
+@case
+def many_files_keep_every_node_within_its_memory():
+    """F-37. Each row gets a file of its own, whose bounds are just within their budget. The log's leader is the first to pass 1 GiB."""
+    with network.Cluster(queries=1, settings=["fold.max_block_bytes=1", "fold.checkpoint_interval=2s"]) as cluster:
+        connection = psycopg.connect(f"postgresql://silt@{cluster.of('query')[0].ip}/silt", autocommit=True)
+        columns = ", ".join(f"c{number} TEXT DEFAULT '{'x' * 64}'" for number in range(29))
+
+        def peaks():
+            return {node.name: peak_mib({"pid": node.process.pid}) for node in cluster.nodes}
+
+        def is_over():
+            return max(peaks().values()) > network.MEMORY_MIB
+
+        def write_files():
+            for table in range(24):
+                patiently(connection, f"CREATE TABLE IF NOT EXISTS t{table} (k INT PRIMARY KEY, {columns}) WITH (tablets = 4)")
+                for statement in f"INSERT INTO t{table} (k) SELECT generate_series(1, 2500)", "CHECKPOINT":
+                    if (got := patiently(connection, statement)) in RETRYABLE:
+                        raise TooSlow(f"{statement} kept getting {got}")
+                    assert got in ("INSERT 0 2500", "CHECKPOINT")
+                print(2500 * (table + 1), "files:", peaks())
+
+        writing = concurrent.futures.ThreadPoolExecutor().submit(write_files)
+        if not happens(lambda: writing.done() or is_over(), 180):
+            raise TooSlow("the files were not written in time")
+        assert not is_over(), f"nodes of 1 GiB had these MiB: {peaks()}"
+        writing.result()
 
 
 @case
