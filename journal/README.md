@@ -318,6 +318,9 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [O-102: A UUID or JSON inside a Parquet struct, and the sign of a key's zero](bugs/o-102-fields-of-structs-and-the-sign-of-a-key.md)
 - [O-110: An exchange takes all of a query's memory, and the sort that reads it fails](bugs/o-110-an-exchange-starves-its-sort.md)
 - [O-111: A Parquet map inside a list or a struct is loaded as Arrow displays it](bugs/o-111-maps-inside-lists-and-structs.md)
+- [O-120: A block committed half before a `TRUNCATE` and half after it](bugs/o-120-a-block-across-a-truncate.md)
+- [O-121: `extra_float_digits = 0` was accepted and ignored](bugs/o-121-extra-float-digits.md)
+- [O-122: A lone write failed if its table was replaced more often than it could finish](bugs/o-122-a-table-that-keeps-being-replaced.md)
 - [Q-1, S-5: A former key of a group is still taken to be unique](bugs/q-1-false-dependencies.md)
 - [Q-4: A name in `ORDER BY` or `HAVING` meant the wrong column](bugs/q-4-names-in-order-by.md)
 - [Q-5: A subquery read another table's column than the one it named](bugs/q-5-outer-names-captured.md)

@@ -59,7 +59,7 @@ pub(crate) enum ConflictRepair {
     Hint { missing: Option<ColumnId> },
     /// The client has seen the statement's result, so fail if the rows really differ.
     Verify,
-    /// These whole rows have been returned, so fail, or start a lone statement over, if a higher version has overtaken one.
+    /// The client has been told which of these whole rows are written, so fail or start over if that has changed.
     VerifyVersions,
     /// Have the lone statement compute these keys again.
     Redo,

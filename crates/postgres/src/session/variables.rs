@@ -255,11 +255,15 @@ impl SessionVariables {
             "client_encoding" if ["utf8", "utf-8", "unicode", "sql_ascii"].contains(&lower.trim_matches('\'')) => {
                 "UTF8".into()
             }
+            "extra_float_digits" => match value.trim().parse::<i8>() {
+                Ok(digits @ 1..=3) => digits.to_string(),
+                Ok(-15..=0) => return Err(Error::unsupported("extra_float_digits can only be 1, 2 or 3")),
+                _ => return Err(invalid(name, value)),
+            },
             // These change no answer here, so any value will do.
             "application_name"
             | "check_function_bodies"
             | "client_min_messages"
-            | "extra_float_digits"
             | "jit"
             | "lock_timeout"
             | "row_security"

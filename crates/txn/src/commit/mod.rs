@@ -19,6 +19,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::{StreamExt, stream};
+use silt_core::catalog::Catalog;
 use silt_core::{Error, Lsn, Result};
 use silt_host::Reservation;
 use silt_log::{
@@ -137,6 +138,9 @@ impl OptimisticCommit {
             if let Some(duration) = self.retry.lose(was_too_busy)?
                 && !read_sets.is_empty()
             {
+                if was_altered && workspace.is_lone() {
+                    follow_names(&mut read_sets, workspace.writes(), &log.snapshot().await?.catalog);
+                }
                 let lock = self.lock.insert(Box::pin(log.lock_tables(read_sets, duration)).await?);
                 checked = lock.checked;
                 conflicts = std::mem::take(&mut lock.conflicts);
@@ -192,6 +196,18 @@ impl OptimisticCommit {
         };
         self.in_flight.store(true, Ordering::Release);
         workspace.resources().engine.log().commit(request).await
+    }
+}
+
+/// Has the lock cover the tables that have taken the names of dropped ones, since the statement will start over on those.
+fn follow_names(read_sets: &mut [ReadSet], writes: &WriteSet, catalog: &Catalog) {
+    for step in writes.steps() {
+        if let WriteStep::Write(TableWrite { table, .. }) = step
+            && !catalog.tables.contains_key(&table.id)
+            && let Some(namesake) = catalog.table_named(&table.name)
+        {
+            read_sets.iter_mut().filter(|read| read.table == table.id).for_each(|read| read.table = namesake.id);
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! Bringing one write up to date with what others have written since it was read.
 
-use silt_core::catalog::Catalog;
+use silt_core::catalog::{Catalog, Table};
 use silt_core::change::BatchBuilder;
 use silt_core::{Error, Lsn, Result, TableId, TabletId};
 use silt_log::{Conflict, ReadSetKind};
@@ -61,7 +61,12 @@ pub(super) async fn repair(
     let redone = match &repair {
         ConflictRepair::Hint { missing } => hint(workspace, &conflicting, &[], *missing, step).await?,
         // The statement chose its keys among rows that are all gone, and has seen none of those that have replaced them.
-        ConflictRepair::Redo if was_emptied(table.id, first_read.catalog(), now.catalog()) => return Ok(None),
+        ConflictRepair::Redo | ConflictRepair::Verify
+            if workspace.overlay().keeps_stored(table.id)
+                && was_emptied(table.id, first_read.catalog(), now.catalog()) =>
+        {
+            return overtaken(workspace, &table);
+        }
         ConflictRepair::Redo => {
             let statement = workspace.redo().expect("a statement that asks to be redone says how");
             let Some(redone) = statement.redo(workspace, step, &conflicting, &first_read).await? else {
@@ -84,14 +89,11 @@ pub(super) async fn repair(
                     let (before, after) = futures::try_join!(before.next(overlay), after.next(overlay))?;
                     let (_, change) = change?;
                     let has_changed = match repair {
-                        ConflictRepair::VerifyVersions => after.outranks(&change) && !before.outranks(&change),
+                        ConflictRepair::VerifyVersions => after.outranks(&change) != before.outranks(&change),
                         _ => before.row != after.row || after.outranks(&change),
                     };
-                    if has_changed && workspace.is_lone() {
-                        return Ok(None);
-                    } else if has_changed {
-                        let changed = format!("another transaction changed a row of {} that this one used", table.name);
-                        return Err(Error::retry(changed + "; nothing was written"));
+                    if has_changed {
+                        return overtaken(workspace, &table);
                     }
                 }
             }
@@ -112,11 +114,17 @@ pub(super) async fn repair(
     Ok(Some(dropped as u64))
 }
 
-/// Whether a table has a tablet that does not come from those that it had. Two splits in a row look the same.
+/// Has a lone statement start over, and fails any other transaction.
+fn overtaken(workspace: &Workspace, table: &Table) -> Result<Option<u64>> {
+    let changed = format!("another transaction changed a row of {} that this one used", table.name);
+    if workspace.is_lone() { Ok(None) } else { Err(Error::retry(changed + "; nothing was written")) }
+}
+
+/// Whether none of a table's tablets comes from those that it had. It looks the same if every one has been split twice.
 fn was_emptied(table: TableId, then: &Catalog, now: &Catalog) -> bool {
     let existed = |tablet: TabletId| then.tablets.contains_key(&tablet);
     let mut tablets = now.tables.get(&table).into_iter().flat_map(|table| now.tablets_of(table));
-    tablets.any(|tablet| !existed(tablet.id) && !tablet.parent.is_some_and(existed))
+    tablets.all(|tablet| !existed(tablet.id) && !tablet.parent.is_some_and(existed))
 }
 
 /// Fetches the hints of the writes that became partial updates when someone added a column.
