@@ -8,6 +8,9 @@
 and replaced since the checkpoint. It costs a read of the key and version columns, and about the memory of a job, for one file at a time.
 
 **What is left.** An index that has markers, which only a table with a `version_column` can have, since its file lacks them. And the bitmap: a later one shows which rows are dead, but not which of them a replayed write found alive.
-The restore would have to begin at the swap, which gives chunks other names and positions than the other replica's. A second copy of each bitmap would only make the loss rarer.
+The restore would have to begin at the swap, which gives chunks other names and positions than the other replica's.
+
+**An attempt that failed.** Each job stored a [repair](a-38-restore-needs-a-replaced-bitmap.md) of every bitmap that it replaced, damaged or not. The case then held. But a repair is not in the catalog, so it outlived its original, and the simulation found garbage in a cluster at rest (P59).
+To retire repairs too would take a new rule in the log. It would still cost a put for each file of each job, leave the indexes with markers, and only make the loss rarer.
 
 **Tests.** The cases of L-114. That of the bitmap is expected to fail.
