@@ -184,6 +184,10 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [F-113, F-114: `median`, `strpos` and `concat` go on after their cancel](bugs/f-113-median-and-strpos.md)
 - [F-115, F-117: A deep or a large plan fails in stages](bugs/f-115-deep-and-large-plans-in-stages.md)
 - [F-116: Nanoseconds before 1970, and list views, are loaded with other values](bugs/f-116-nanoseconds-and-list-views.md)
+- [F-130, F-131: Bytes in a Parquet struct lose their `\x`, and some dictionaries and maps are refused](bugs/f-130-parquet-bytes-dictionaries-and-maps.md)
+- [F-132: `SELECT *` fails if `USING` joins a subquery that repeats a name](bugs/f-132-using-beside-a-repeated-name.md)
+- [F-133: Calls on huge values go on after their cancel](bugs/f-133-calls-on-huge-values.md)
+- [F-134, F-135: Two new limits fail queries that the last release answered](bugs/f-134-two-limits-were-too-low.md)
 - [K-2: An acknowledged INSERT of a generated key adds no row](bugs/k-2-generated-key-adds-no-row.md)
 - [K-3, W-24: A plain `NUMERIC` dropped digits, and merged keys](bugs/k-3-plain-numeric-rounds.md)
 - [K-4: A cancelled join keeps the node's threads](bugs/k-4-cancelled-join-keeps-threads.md)

@@ -87,7 +87,8 @@ These came after `0696dfe`, and have not been timed:
 - A change of a table that would [change what a view means](bugs/w-91-rewrite-under-a-view.md), or that lies under [a view that cannot be planned](bugs/x-80-more-ways-to-take-over-a-name.md).
 - A cast to [a `NUMERIC` of over 38 digits](bugs/k-91-a-cast-to-a-wide-numeric.md) has 38, so `::numeric(65,30)` [can fail from 1e8](bugs/d-107-wide-cast-beside-a-column.md), in a stored view too.
 - Parquet's [`VARIANT`](bugs/o-88-three-small-faults-of-loads.md), and a new table's key that has [fractions of a microsecond](bugs/o-87-keys-with-nanoseconds.md).
-- Over [twenty levels of subqueries](bugs/f-110-nested-subqueries-never-end.md), and thousands of [mentions of a large item](bugs/f-111-copies-of-a-named-item.md) in `GROUP BY`.
+- Over [twenty-five levels of subqueries](bugs/f-110-nested-subqueries-never-end.md), and thousands of [mentions of a large item](bugs/f-111-copies-of-a-named-item.md) in `GROUP BY`.
+- [Hundreds of windows, or thousands of aggregates](bugs/f-112-planning-that-goes-on.md), in one `SELECT`, and [the text of an array](bugs/f-133-calls-on-huge-values.md) of over 256 MiB.
 - Absurd sizes of keys, names, defaults and DDL, and on a node of 1 GiB a result row of over 64 MiB.
 
 Stored views now have PostgreSQL's meaning where Silt's was another. Of 218 views that a review wrote to try that, ten failed after the upgrade. All ten use rare forms.

@@ -10,8 +10,10 @@
 **Cause.** Those steps of DataFusion's planner are quadratic or cubic, and call nothing of Silt's that could be a stop point.
 
 **Fix, in part.** Each operator is now a stop point while the plan is built, and so is each node while the types of texts are found. That mends the first line.
+A `SELECT` with over 500 different windows, 5,000 different aggregates, or 1,664 wildcards or sort keys is refused with `54001`, unless it is in a stored view. That mends the second and third, and is the cost.
 
-**Still open.** The others end in time, and stay within memory. A limit for each would be a list without an end. DataFusion's walks all pass through the crate `recursive`, so a patched copy
+**Still open.** A `SELECT` just below those limits takes up to a minute or so, and a query may have many. Lower limits would refuse queries that are answered now. Deep arrays have no limit.
+These end in time, and stay within memory. DataFusion's walks all pass through the crate `recursive`, so a patched copy
 of that with a stop point would mend most at once. That has not been tried.
 
 **Tests.** The cases of F-112.

@@ -6,8 +6,8 @@
 **Cause.** A worker cannot decode a plan that is nested 100 messages deep. The query then runs on one node, but only if the coordinator heard of the failure from the call that delivers the plan.
 It could hear first from a call that asks for rows. And a plan is encoded for each task, which no budget counts.
 
-**Fix.** That failure has the code `54001`, and an attempt that ends with it is run again on one node. A plan is not run in stages if its expressions, at 1,500 bytes a node, exceed its query's memory.
+**Fix.** That failure has the code `54001`, and an attempt that ends with it is run again on one node. A plan is not run in stages if its expressions, at 300 bytes a node for each of up to five workers, exceed its query's memory.
 
 **Tests.** The cases of those ids.
 
-**Cost.** On nodes of 1 GiB, a query of more than about 100,000 nodes of expressions runs on one node, unless it can be gathered.
+**Cost.** On five nodes of 1 GiB, a query of more than about 100,000 nodes of expressions runs on one node, unless it can be gathered. A large join may then lack memory ([F-135](f-134-two-limits-were-too-low.md)).

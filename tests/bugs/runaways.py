@@ -60,6 +60,46 @@ def planning_thousands_of_windows_stops():
 
 
 @case
+def planning_thousands_of_aggregates_or_sort_keys_stops():
+    item = f"concat({listed('id', 20000)}) AS x"
+    assert_stops(f"SELECT concat({listed('sum(id + #)', 10000)}) FROM secrets", f"SELECT {item} FROM secrets ORDER BY {listed('x', 20000)}")
+    with Guarded() as cluster:
+        query = f"SELECT {listed('sum(id + #) OVER (ORDER BY id ROWS # PRECEDING)', 510)} FROM secrets"
+        assert len(outcome(cluster.admin, query)) == 1, "many calls over one order are refused"
+
+
+@case
+def planning_hundreds_of_windows_stops():
+    assert_stops(f"SELECT concat({listed('sum(id) OVER (ORDER BY id + #)', 500)}), {listed('id + #', 1600)} FROM secrets")
+
+
+@case
+def a_long_list_below_many_subqueries_is_answered():
+    """The last release answered this in a few seconds."""
+    query = nested("SELECT id FROM secrets WHERE id IN (@)", 14, listed("#", 4200))
+    with Guarded() as cluster:
+        assert (result := outcome(cluster.admin, query)) == [(1,)], f"it gave {result}"
+
+
+@case
+def many_calls_on_a_long_value_stop():
+    assert_stops(f"SELECT concat({listed('md5(x || #)', 2000)}) FROM (SELECT repeat('a', 8000000 + id) AS x FROM secrets) t")
+
+
+@case
+def the_text_of_an_array_is_measured_before_it_is_built():
+    """Its items share one value, and its text would have 300 MB."""
+    with Guarded() as cluster:
+        arrays = lambda n: f"SELECT ARRAY[{listed('x', n)}] AS a FROM (SELECT repeat('a', 3000000 + id) AS x FROM secrets) t"
+        length = lambda n: outcome(cluster.admin, f"SELECT length(a::text) FROM ({arrays(n)}) u")
+        assert length(2) == [(6000005,)]
+        before = resident_mib(cluster.pid, "VmHWM")
+        result = length(100)
+        grown = resident_mib(cluster.pid, "VmHWM") - before
+        assert result == "54000" and grown < 200, f"it gave {result}, after the node had grown by {grown} MiB"
+
+
+@case
 def a_median_over_a_long_frame_stops():
     frame = "ORDER BY g ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING"
     assert_stops(f"SELECT max(m) FROM (SELECT median(g) OVER ({frame}) AS m FROM generate_series(1, 300000) g) t")
@@ -90,6 +130,16 @@ def a_long_list_of_rows_in_stages_stays_within_memory():
         result = outcome(cluster.admin, f"SELECT id FROM secrets WHERE (id, length(word) * 0 + id) IN ({listed('(#, #)', 20000)})")
         cluster.assert_unharmed(0)
         assert result == [(1,)], f"it gave {result}"
+
+
+@case
+def a_join_with_a_long_list_is_spread_over_two_nodes():
+    """Two copies of its plan fit, and the join may need the memory of both nodes."""
+    with Guarded(query_nodes=2) as cluster:
+        cluster.admin.execute("SET silt.distribute = shuffle")
+        query = f"SELECT count(*) FROM secrets a JOIN secrets b USING (word) WHERE length(a.word) IN ({listed('#', 105000)})"
+        is_spread = lambda: "DistributedExec" in str(outcome(cluster.admin, f"EXPLAIN {query}")[0])
+        assert happens(is_spread, 20), "it runs on one node"
 
 
 @case

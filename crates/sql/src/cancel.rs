@@ -28,6 +28,11 @@ pub fn check() -> Result<()> {
     }
 }
 
+/// As [`check`], but only at one in thousands of the steps of a loop. It is for short steps through a value that may be huge.
+pub(crate) fn check_at(step: usize) -> Result<()> {
+    if (step + 1).is_multiple_of(4096) { check() } else { Ok(()) }
+}
+
 impl Scope {
     /// That of the present task. A task that it spawns should run in it too.
     pub fn current() -> Self {

@@ -337,7 +337,8 @@ impl Distribution {
         if plan.exists(|node| Ok(node.is::<RecursiveQueryExec>())).map_err(from_datafusion)? {
             return Ok(None);
         }
-        if stages::is_too_large(&plan, context.memory_pool().memory_limit()).map_err(from_datafusion)? {
+        let memory = context.memory_pool().memory_limit();
+        if stages::is_too_large(&plan, workers.size(), memory).map_err(from_datafusion)? {
             return Ok(None);
         }
         // The library does not say when a task ends, so every worker counts as busy for the whole attempt.

@@ -37,7 +37,7 @@ use silt_sql::functions::lists::{Kind, LISTS};
 use silt_sql::stored_dates::check_stored_dates;
 use silt_sql::walk::{walk, walk_expressions};
 
-use super::checks::{allow, growth, listed};
+use super::checks::{allow, growth, listed, width};
 use super::decorrelation::MarksLateral;
 use super::dialect::collectors::narrow_aggregated;
 use super::dialect::spellings::SessionInputs;
@@ -169,6 +169,7 @@ impl<'a> Relations<'a> {
         self.names_table_oid.update(|earlier| earlier || names_table_oid(&query));
         // A stored view keeps the meaning and the names that it had.
         if !is_view {
+            width::check(&query, self)?;
             narrow_aggregated(&mut query);
             wildcards::name_subqueries(&mut query, self);
             repeated_names::refuse_ambiguous(&query, self)?;

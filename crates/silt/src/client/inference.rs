@@ -26,11 +26,13 @@ pub type InferredColumns = Vec<(String, String)>;
 /// The SQL type that holds every value of an Arrow type.
 pub fn type_of(ty: &DataType) -> PgType {
     let unsigned = ColumnType::Numeric { precision: 20, scale: 0 };
+    let is_unsigned = |ty: &DataType| match ty {
+        DataType::Dictionary(_, values) => **values == DataType::UInt64,
+        _ => *ty == DataType::UInt64,
+    };
     match ty {
-        DataType::UInt64 => unsigned.into(),
-        DataType::List(item) | DataType::LargeList(item) if *item.data_type() == DataType::UInt64 => {
-            unsigned.array().into()
-        }
+        _ if is_unsigned(ty) => unsigned.into(),
+        DataType::List(item) | DataType::LargeList(item) if is_unsigned(item.data_type()) => unsigned.array().into(),
         _ => PgType::of(ty),
     }
 }

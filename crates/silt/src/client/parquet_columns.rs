@@ -119,6 +119,7 @@ fn column_type(ty: &DataType) -> ColumnType {
         _ if ty.is_nested() => ColumnType::Jsonb,
         // No `NUMERIC` has so many digits.
         DataType::Decimal256(39.., _) => ColumnType::Text,
+        DataType::Dictionary(_, values) => column_type(values),
         _ => type_of(ty).stored(),
     }
 }

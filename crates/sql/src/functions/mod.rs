@@ -224,6 +224,8 @@ impl ScalarUDFImpl for Function {
     }
 
     fn invoke_with_args(&self, arguments: ScalarFunctionArgs) -> DataFusionResult<ColumnarValue> {
+        // One batch may go through thousands of calls, each of which takes a while if its values are huge.
+        crate::cancel::check().map_err(to_datafusion)?;
         let is_constant = arguments.args.iter().all(|argument| matches!(argument, ColumnarValue::Scalar(_)));
         let rows = if is_constant { 1 } else { arguments.number_rows };
         let result = (self.body)(&Call::new(arguments, rows));

@@ -27,7 +27,7 @@ pub use super::input::array_items;
 use super::input::several_dimensions;
 use super::input::time::{Qualifier, interval, time_of_day};
 use super::interval::Interval;
-use super::output::Printer;
+use super::output::{MAX_BATCH_BYTES, Printer};
 use super::{BaseType, PgType, TimeZone, input};
 use crate::error::from_arrow;
 
@@ -240,7 +240,12 @@ pub(crate) fn output_text(values: &ArrayRef, zone: &TimeZone) -> Result<StringVi
     let printer = Printer::new(PgType::of(values.data_type()), values, zone)?;
     let mut texts = StringViewBuilder::with_capacity(values.len());
     let mut text = Vec::new();
+    let is_nested = values.data_type().is_nested();
     for row in 0..values.len() {
+        // The items of an array may share one long value, and printing them cannot be cancelled.
+        if is_nested && printer.size_bytes(row) > MAX_BATCH_BYTES {
+            return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "the text of an array is too long"));
+        }
         text.clear();
         texts.append_option((!printer.is_null(row)).then(|| {
             printer.text(row, &mut text);

@@ -44,8 +44,10 @@ use super::task_root::TaskRootExec;
 use super::worker_set::WorkerSet;
 use crate::Plan;
 
-/// Each node of an expression counts for this much of its query's memory, if it is to be sent in stages.
-const SENT_NODE_BYTES: usize = 1500;
+/// Each node of an expression counts for this much of its query's memory, for each worker that it is to be sent to.
+const SENT_NODE_BYTES: usize = 300;
+/// Further workers do not count, or a large cluster would run queries with ordinary lists on one node.
+const MAX_COUNTED_WORKERS: usize = 5;
 
 pub struct StagePlanner(Arc<dyn QueryPlanner + Send + Sync>);
 
@@ -93,14 +95,15 @@ pub fn sends_unknown_function(plan: &Plan, tasks: usize, known: &SessionState) -
 }
 
 /// Whether a plan's expressions are too many to be encoded for each task and decoded there, which no budget counts.
-pub fn is_too_large(plan: &Plan, memory: MemoryLimit) -> Result<bool> {
+pub fn is_too_large(plan: &Plan, workers: usize, memory: MemoryLimit) -> Result<bool> {
     let mut nodes = 0;
     let mut count = |_: &Arc<dyn PhysicalExpr>| {
         nodes += 1;
         Ok(TreeNodeRecursion::Continue)
     };
     plan.apply(|operator| operator.apply_expressions(&mut |root| root.apply(&mut count)))?;
-    Ok(matches!(memory, MemoryLimit::Finite(bytes) if nodes * SENT_NODE_BYTES > bytes))
+    let sent_bytes = nodes * SENT_NODE_BYTES * workers.min(MAX_COUNTED_WORKERS);
+    Ok(matches!(memory, MemoryLimit::Finite(bytes) if sent_bytes > bytes))
 }
 
 pub fn url_of(member: &Member) -> Result<Url> {

@@ -31,8 +31,8 @@ const NODE_BYTES: u64 = 100;
 const MAX_ADDED_NODES: u64 = 50;
 /// A condition is not moved if that would add more nodes to it than this.
 const MAX_MOVED_NODES: u64 = 500;
-/// DataFusion checks this many nodes of a plan in a few seconds.
-const MAX_CHECKED_NODES: u64 = 1 << 25;
+/// DataFusion checks this many nodes of a plan in about a minute.
+const MAX_CHECKED_NODES: u64 = 1 << 28;
 
 /// Refuses a plan whose expressions would grow too much.
 pub(crate) fn check(plan: &LogicalPlan) -> Result<()> {

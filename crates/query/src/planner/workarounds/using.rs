@@ -12,6 +12,7 @@
 //!
 //! The tests of `USING` in `joins.slt` show when this can go.
 
+use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use datafusion::arrow::datatypes::DataType;
@@ -20,14 +21,15 @@ use datafusion::common::{Column, ExprSchema};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{self as logical, JoinType, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{
-    Distinct, Expr, GroupByExpr, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, TableFactor, TableWithJoins,
-    VisitorMut,
+    Distinct, Expr, GroupByExpr, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, TableAlias,
+    TableAliasColumnDef, TableFactor, TableWithJoins, VisitorMut,
 };
 use itertools::Itertools;
 use silt_core::{Error, Result};
 use silt_sql::walk::walk_mut;
 
-use crate::planner::tree::columns::{MergedType, NameLookup, Visible, VisibleColumns, columns_before, merging};
+use crate::planner::tree::columns::{MergedType, NameLookup, Visible, VisibleColumns, columns_before, label, merging};
+use crate::planner::tree::names::repeated;
 use crate::planner::tree::scopes::Scopes;
 use crate::planner::tree::syntax::{flow, literal, name_of, number, outcome, quoted};
 
@@ -152,8 +154,11 @@ impl VisitorMut for UsingRewriter<'_> {
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
-        flow(self.columns.of_from(&mut select.from).map(|columns| {
-            if columns.iter().any(|column| column.is_merged) {
+        flow(self.columns.of_from(&mut select.from).and_then(|mut columns| {
+            if columns.iter().any(|column| column.is_merged)
+                && select.projection.iter().any(|item| matches!(item, SelectItem::Wildcard(_)))
+            {
+                select.from.iter_mut().try_for_each(|from| self.rename_repeats(from, &mut columns))?;
                 spell_wildcards(&mut select.projection, &columns);
             }
             self.scopes.push(columns);
@@ -165,6 +170,7 @@ impl VisitorMut for UsingRewriter<'_> {
                 }
             }
             self.spell_aliases(select);
+            Ok(())
         }))
     }
 
@@ -184,6 +190,35 @@ impl VisitorMut for UsingRewriter<'_> {
 impl UsingRewriter<'_> {
     fn merged_in_scope(&self, name: &str) -> Option<Expr> {
         merged(self.scopes.iter().rev().find(|scope| scope.iter().any(|column| column.name == name))?, name)
+    }
+
+    /// Of two columns of a subquery that have one name, `*` could spell only the first. So the alias gives the other a suffix.
+    fn rename_repeats(&mut self, from: &mut TableWithJoins, columns: &mut [Visible]) -> Result<()> {
+        for factor in [&mut from.relation].into_iter().chain(from.joins.iter_mut().map(|join| &mut join.relation)) {
+            if let TableFactor::NestedJoin { table_with_joins, .. } = factor {
+                self.rename_repeats(table_with_joins, columns)?;
+            }
+            let Some(table) = label(factor) else { continue };
+            let is_own = |column: &Visible| column.table.as_ref() == Some(&table);
+            if columns.iter().filter(|column| is_own(column)).map(|column| &column.name).all_unique() {
+                continue;
+            }
+            let (mut counts, mut names) = (HashMap::new(), Vec::new());
+            for Visible { mut name, .. } in self.columns.of_factor(factor)? {
+                let earlier = *counts.entry(name.clone()).and_modify(|count| *count += 1).or_insert(0);
+                if earlier > 0
+                    && let Some(column) = columns.iter_mut().filter(|it| is_own(it) && it.name == name).nth(earlier)
+                {
+                    name = format!("{}:", repeated(&name, earlier));
+                    column.expr = Expr::CompoundIdentifier(vec![quoted(&table), quoted(&name)]);
+                }
+                names.push(TableAliasColumnDef { name: quoted(name), data_type: None });
+            }
+            if let TableFactor::Table { alias, .. } | TableFactor::Derived { alias, .. } = factor {
+                *alias = Some(TableAlias { explicit: true, name: quoted(table), columns: names, at: None });
+            }
+        }
+        Ok(())
     }
 
     /// A key of `ORDER BY` that is only a name means a result column first. After a set operation, it can mean no other.

@@ -64,7 +64,7 @@ fn invalid(message: &str) -> Error {
     Error::invalid(SqlState::SYNTAX_ERROR, format!("invalid number template: {message}"))
 }
 
-fn parse(mut template: &str) -> Vec<NumberPattern> {
+fn parse(mut template: &str) -> Result<Vec<NumberPattern>> {
     use NumberPattern::*;
     #[rustfmt::skip]
     const WORDS: [(&str, NumberPattern); 16] = [
@@ -76,6 +76,7 @@ fn parse(mut template: &str) -> Vec<NumberPattern> {
     let cased = [cased, [("RN", Roman { is_upper: true }), ("rn", Roman { is_upper: false }), ("l", Literal(' '))]];
     let (mut patterns, mut is_quoted) = (Vec::new(), false);
     while let Some(first) = template.chars().next() {
+        crate::cancel::check_at(patterns.len())?;
         let as_written = WORDS.iter().chain(cased.as_flattened()).find(|(word, _)| template.starts_with(word));
         let word = as_written.or_else(|| WORDS.iter().find(|(word, _)| template.starts_with(&word.to_lowercase())));
         let (length, pattern) = match (first, template.chars().nth(1)) {
@@ -89,7 +90,7 @@ fn parse(mut template: &str) -> Vec<NumberPattern> {
         patterns.push(pattern);
         template = &template[length..];
     }
-    patterns
+    Ok(patterns)
 }
 
 /// What a template says about the number as a whole.
@@ -104,7 +105,7 @@ struct NumberTemplate {
 impl NumberTemplate {
     fn read(template: &str) -> Result<Self> {
         use NumberPattern::*;
-        let patterns = parse(template);
+        let patterns = parse(template)?;
         let digits_after = |mark| patterns.iter().skip_while(|&&it| it != mark).filter(|it| is_digit(it)).count();
         let places = digits_after(Point);
         // As in PostgreSQL, a `0` does not multiply the number.

@@ -41,13 +41,16 @@ fn write(value: &RawValue, depth: usize, out: &mut Vec<u8>) -> Result<()> {
         crate::cancel::check()?;
     }
     let broken = |_| not_a(ColumnType::Jsonb, text.as_bytes());
-    let separate = |index, out: &mut Vec<u8>| out.extend_from_slice(if index == 0 { b"" } else { b", " });
+    let separate = |index, out: &mut Vec<u8>| {
+        out.extend_from_slice(if index == 0 { b"" } else { b", " });
+        crate::cancel::check_at(index)
+    };
     match text.as_bytes() {
         [b'{', ..] => {
             let members: BTreeMap<String, &RawValue> = serde_json::from_str(text).map_err(broken)?;
             out.push(b'{');
             for (index, (name, member)) in members.iter().sorted_by_key(|(name, _)| name.len()).enumerate() {
-                separate(index, out);
+                separate(index, out)?;
                 write_string(name, out)?;
                 out.extend_from_slice(b": ");
                 write(member, depth + 1, out)?;
@@ -57,7 +60,7 @@ fn write(value: &RawValue, depth: usize, out: &mut Vec<u8>) -> Result<()> {
         [b'[', ..] => {
             out.push(b'[');
             for (index, item) in serde_json::from_str::<Vec<&RawValue>>(text).map_err(broken)?.iter().enumerate() {
-                separate(index, out);
+                separate(index, out)?;
                 write(item, depth + 1, out)?;
             }
             out.push(b']');

@@ -21,6 +21,7 @@ use datafusion::arrow::util::display::ArrayFormatter;
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result};
 
+pub(super) use self::record::MAX_BATCH_BYTES;
 use super::calendar::DAY_MICROS;
 use super::interval::Interval;
 use super::{BaseType, PgType, TimeZone};

@@ -13,7 +13,7 @@ use crate::types::{PgType, TimeZone};
 /// Each level of nesting doubles the quotes inside it, so a short query could ask for any amount of text.
 const MAX_TEXT_BYTES: usize = 64 << 20;
 /// The limit for all the rows of a batch, which may share one long value in memory.
-const MAX_BATCH_BYTES: usize = 256 << 20;
+pub(crate) const MAX_BATCH_BYTES: usize = 256 << 20;
 
 /// Replaces rows, even those inside arrays, by their text. Other values are left as they are.
 pub(super) fn rows_as_text(values: &ArrayRef, zone: &TimeZone) -> Result<ArrayRef> {

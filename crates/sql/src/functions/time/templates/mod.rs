@@ -135,6 +135,7 @@ impl FromText for Template {
     fn from_text(mut text: &str) -> Result<Self> {
         let mut items = Vec::new();
         while !text.is_empty() {
+            crate::cancel::check_at(items.len())?;
             let is_trimmed = skip(&mut text, &["FM", "fm"]);
             // `TM` asks for translated names. Silt's are in English, so all that it does is drop their padding.
             let is_translated = !is_trimmed && skip(&mut text, &["TM", "tm"]);

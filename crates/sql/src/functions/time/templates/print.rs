@@ -60,7 +60,8 @@ impl Parts<'_> {
     /// As in PostgreSQL, an empty template gives null.
     fn print(&self, template: &Template) -> Result<Option<String>> {
         let mut out = String::new();
-        for item in template.0.iter() {
+        for (index, item) in template.0.iter().enumerate() {
+            crate::cancel::check_at(index)?;
             match item {
                 Item::Separator(letter) | Item::Literal(letter) => out.push(*letter),
                 Item::Field(pattern) => self.field(pattern, &mut Writer { pattern, out: &mut out })?,

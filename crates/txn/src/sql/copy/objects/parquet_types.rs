@@ -7,7 +7,8 @@
 //! | `INT96`, which Spark and Hive write | nanoseconds, which wrap outside 1677 to 2262 | microseconds |
 //! | `INTERVAL` | drops the months | all twelve bytes |
 //! | an infinity or a far date inside a struct | null, or the text of an error | a string, or an error |
-//! | a UUID or JSON inside a struct | bare digits, or a string | as `to_json` gives them |
+//! | a UUID, bytes or JSON inside a struct | bare digits, or a string | as `to_json` gives them |
+//! | a dictionary of other things than strings | often an error | its values |
 //! | `VARIANT` | a struct of its encoded bytes | an error |
 
 use std::sync::Arc;
@@ -83,6 +84,9 @@ fn exact_field(field: &FieldRef, leaves: &mut std::slice::Iter<'_, ColumnDescPtr
         DataType::FixedSizeList(item, len) => DataType::FixedSizeList(inner(item), *len),
         DataType::Map(entries, is_sorted) => DataType::Map(inner(entries), *is_sorted),
         DataType::Struct(fields) => DataType::Struct(fields.iter().map(inner).collect()),
+        DataType::Dictionary(_, ty) if !has_any_length(ty) => {
+            return exact_field(&Arc::new(exact.with_data_type(DataType::clone(ty))), leaves);
+        }
         ty => match leaves.next() {
             Some(leaf) if leaf.physical_type() == PhysicalType::INT96 => {
                 let zone = if let DataType::Timestamp(_, zone) = ty { zone.clone() } else { None };
@@ -104,6 +108,10 @@ fn exact_field(field: &FieldRef, leaves: &mut std::slice::Iter<'_, ColumnDescPtr
         },
     };
     exact.with_data_type(ty)
+}
+
+fn has_any_length(ty: &DataType) -> bool {
+    ty.is_string() || matches!(ty, DataType::Binary | DataType::LargeBinary | DataType::BinaryView)
 }
 
 fn has_variant(ty: &TypePtr) -> bool {
@@ -141,10 +149,7 @@ pub fn parquet_values(field: &Field, values: &ArrayRef, to: ColumnType) -> Resul
     } else if lacks_spelling && assign::is_text(to.item()) {
         return Err(Error::unsupported("Parquet maps and list views cannot be loaded into an array; use JSONB"));
     }
-    let is_in_nanoseconds = |leaf: &Field| match leaf.data_type() {
-        DataType::Dictionary(_, ty) => matches!(**ty, DataType::Timestamp(TimeUnit::Nanosecond, _)),
-        ty => matches!(ty, DataType::Timestamp(TimeUnit::Nanosecond, _)),
-    };
+    let is_in_nanoseconds = |leaf: &Field| matches!(leaf.data_type(), DataType::Timestamp(TimeUnit::Nanosecond, _));
     let cut = leaves_of(field).into_iter().any(is_in_nanoseconds).then(|| with_whole_microseconds(values));
     let values = &cut.unwrap_or_else(|| Ok(values.clone()))?;
     let from = PgType::of(values.data_type());
@@ -193,7 +198,7 @@ fn with_whole_microseconds(values: &ArrayRef) -> Result<ArrayRef> {
             let cut = times.unary::<_, TimestampNanosecondType>(|nanos| nanos.saturating_sub(nanos.rem_euclid(1000)));
             Ok(Arc::new(cut.with_timezone_opt(zone.clone())))
         }
-        ty if ty.is_nested() || matches!(ty, DataType::Dictionary(..)) => {
+        ty if ty.is_nested() => {
             let data = values.to_data();
             let cut = |child: &ArrayData| Ok(with_whole_microseconds(&make_array(child.clone()))?.to_data());
             let children = data.child_data().iter().map(cut).collect::<Result<_>>()?;
@@ -254,7 +259,7 @@ impl EncoderFactory for ExactJson {
         &self,
         field: &'a FieldRef,
         values: &'a dyn Array,
-        _: &'a EncoderOptions,
+        options: &'a EncoderOptions,
     ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
         let formatter = || ArrayFormatter::try_new(values, &FormatOptions::new().with_display_error(false));
         let spelled =
@@ -271,6 +276,18 @@ impl EncoderFactory for ExactJson {
                     .map_err(|error| ArrowError::JsonError(error.to_string()))?;
             }
             return spelled(|json| json);
+        } else if values.data_type().is_binary() {
+            return spelled(|digits| format!(r#""\\x{digits}""#));
+        } else if let Some(maps) = values.as_map_opt().filter(|maps| !maps.key_type().is_string())
+            && let DataType::Map(entries, _) = maps.data_type()
+            && let DataType::Struct(fields) = entries.data_type()
+        {
+            let encoder = MapEncoder {
+                offsets: maps.value_offsets(),
+                keys: make_encoder(&fields[0], maps.keys(), options)?,
+                values: make_encoder(&fields[1], maps.values(), options)?,
+            };
+            return Ok(Some(NullableEncoder::new(Box::new(encoder), maps.logical_nulls())));
         } else if values.data_type().is_temporal() {
             let formatter = formatter()?;
             (0..values.len()).try_for_each(|row| formatter.value(row).try_to_string().map(drop))?;
@@ -285,6 +302,34 @@ struct TextEncoder<'a>(ArrayFormatter<'a>, fn(String) -> String);
 impl Encoder for TextEncoder<'_> {
     fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
         out.extend_from_slice(self.1(self.0.value(row).to_string()).as_bytes());
+    }
+}
+
+/// Spells a map whose keys are not strings. The name of each member is the JSON of its key, in quotes if it lacks them.
+struct MapEncoder<'a> {
+    offsets: &'a [i32],
+    keys: NullableEncoder<'a>,
+    values: NullableEncoder<'a>,
+}
+
+impl Encoder for MapEncoder<'_> {
+    fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
+        let json_of = |encoder: &mut NullableEncoder<'_>, entry, out: &mut Vec<u8>| {
+            if encoder.is_null(entry) { out.extend_from_slice(b"null") } else { encoder.encode(entry, out) }
+        };
+        out.push(b'{');
+        for (index, entry) in (self.offsets[row] as usize..self.offsets[row + 1] as usize).enumerate() {
+            out.extend((index > 0).then_some(b','));
+            let mut key = Vec::new();
+            json_of(&mut self.keys, entry, &mut key);
+            if !key.starts_with(b"\"") {
+                key = serde_json::Value::from(String::from_utf8_lossy(&key)).to_string().into_bytes();
+            }
+            out.extend(key);
+            out.push(b':');
+            json_of(&mut self.values, entry, out);
+        }
+        out.push(b'}');
     }
 }
 
