@@ -160,7 +160,9 @@ class StorageFaults:
                     contents = file.read()
                     files.append((file, contents[: -4 - int.from_bytes(contents[-4:], "little")]))
             for file, contents in files:
-                os.pwrite(file.fileno(), bytes(byte ^ (i % 16 == 9) for i, byte in enumerate(contents)), 0)
+                damaged = bytearray(contents)
+                damaged[9::16] = damaged[9::16].translate(bytes(byte ^ 1 for byte in range(256)))
+                os.pwrite(file.fileno(), damaged, 0)
             for role in ["query", "delta"]:
                 with self.holding(self.rng.choice([cluster.of(role), [self.victim((role,))]])) as nodes:
                     for node in nodes:
