@@ -5,6 +5,6 @@ A column that depends on a key gives `42803` if an alias renames its table's col
 
 **Cause.** A row value has no names of fields, and the passes over the syntax tree do not know where a value has come from.
 
-**Not fixed.** No fix was built. To look the name up among the query's whole rows would read the wrong field of a row that comes from a view. [F-88](f-88-a-key-beside-a-rollup.md) has the attempt at the grouping sets.
+**Fix, in part.** A key now stands for its columns under the names that an alias gives them. For the names of fields, no fix was built. To look the name up among the query's whole rows would read the wrong field of a row that comes from a view. [F-88](f-88-a-key-beside-a-rollup.md) has the attempt at the grouping sets.
 
 **Tests.** The cases of F-91.

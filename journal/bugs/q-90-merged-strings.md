@@ -10,4 +10,4 @@ A merged column counts as like each side that it may turn out to be.
 
 **Test.** The cases of Q-90.
 
-**Cost.** Such a query is planned twice. If it selects the merged column under `GROUP BY b.k`, the `CASE` is not allowed there, and the column keeps the type of the right side ([S-90](s-90-trailing-spaces-in-rare-places.md)).
+**Cost.** Such a query is planned twice. If it selects the merged column under `GROUP BY b.k`, the `CASE` is not allowed there, and a cast takes its place ([S-90](s-90-trailing-spaces-in-rare-places.md)).

@@ -10,13 +10,19 @@
 **Cause.** In the first two, a row value holds its fields trimmed, and one layout for each column pads them. The third follows from letting a text parameter take its type from its place, which drivers need for dates.
 In the last, the actions run as they are written, and PostgreSQL changes types first.
 
-**Fix, in part.** The first two are [fixed](d-37-char-has-one-set-of-rules.md), but for a query that compares its rows, which is K-55. A new default is set after its column is retyped.
-A parameter that the client declares as `text`, and that ends in a space, is cast to `text` where it is compared. The right join under such a `GROUP BY` is refused with `0A000`, unless it is in a stored view.
+**Fix, in part.** The first two are [fixed](d-37-char-has-one-set-of-rules.md). A new default is set after its column is retyped.
+A parameter that the client declares as `text`, and that ends in a space, is cast to `text` where it is compared. One with no declared type, which ends in a space and has several places, gets the type of its first place.
+[`parameter_spaces.rs`](../../crates/query/src/planner/parameter_spaces.rs) finds that by planning the query with a probe in each place.
+A merged string has the type of the left side also for `TEXT` and `VARCHAR`. Under a `GROUP BY` of the right side it is a cast of that side's column, in old views too.
 
-**What is left.** A parameter with no declared type is described as `text` both where PostgreSQL would make it one and beside a `CHAR(n)`. Drivers that ask for that description send padded values back, and they must match.
-To tell the two apart, every place of a parameter would have to be typed in PostgreSQL's order, and each that was missed would lose rows of an everyday query. So that was not built.
-A merged `TEXT` and `VARCHAR` have the right values under the wrong name of a type.
+**What failed.** To trim the value of a parameter that is a `CHAR`, wherever it is read as a text. `c = $1 AND v = $1` then missed a padded `VARCHAR` that it had found. So it is bound as a `BPCHAR`.
+The `CASE` that types a merged string is not allowed under that `GROUP BY`, and the cast cannot tell one join from another.
 
-**Test.** The cases of S-90. That of a parameter with no declared type is expected to fail.
+**What is left.**
+- A parameter that is a `CHAR` but does not end in a space is compared with a `VARCHAR` as a text.
+- The places of a parameter are compared within one query. So it keeps its spaces as a plain value of `VALUES`, `MERGE` or `ON CONFLICT` that a condition has made a `CHAR`.
+- Under that `GROUP BY`, if the query's right joins equate several pairs of types, a merged `TEXT` and `VARCHAR` have the right values under the right side's type. With a `CHAR(n)` it is refused, unless it is in a stored view.
 
-**Cost.** That refusal. A query with such a parameter is not cached, and is planned twice if the parameter is meant as another type.
+**Test.** The cases of S-90. That of the `VARCHAR` is expected to fail.
+
+**Cost.** That refusal, and `0A000` for such a parameter if a write's values and its condition give it different types. A query with such a parameter is not cached, and is planned up to three times.

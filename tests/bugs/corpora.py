@@ -134,10 +134,18 @@ def rare_subqueries_and_clauses_are_answered():
 
 
 @sql_case
-def more_rare_syntax_is_answered():
+def fetch_may_come_before_a_computed_offset():
     """K-97."""
     answers_alike(
         "SELECT b FROM t ORDER BY b FETCH FIRST 2 ROWS ONLY OFFSET 1 + 1",
+        "SELECT * FROM (SELECT b FROM t ORDER BY b FETCH NEXT ROW ONLY OFFSET (3 - 2) ROWS) s ORDER BY 1;",
+    )
+
+
+@sql_case
+def more_rare_syntax_is_answered():
+    """K-97."""
+    answers_alike(
         "SELECT * FROM ROWS FROM (generate_series(1, 1), generate_series(3, 3))",
         "SELECT j.id FROM t JOIN u USING (id) AS j ORDER BY 1",
         "SELECT 'a' LIKE 'a' ESCAPE a::text FROM t",

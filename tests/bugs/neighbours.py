@@ -125,10 +125,53 @@ def the_spaces_of_a_parameter_that_is_declared_as_text_count():
 @sql_case
 def the_spaces_of_a_text_parameter_count_against_a_char():
     """S-90."""
-    silt, postgres = both(*PADDED)
-    query = "SELECT count(*) FROM p WHERE length($1) > 0 AND c = $1"
-    got, right = prepared(silt, query, "x "), prepared(postgres, query, "x ")
+    silt, postgres = both(*PADDED, "CREATE TABLE s (c CHAR(3), t TEXT); INSERT INTO s VALUES ('x', '')")
+    for query in (
+        "SELECT count(*) FROM p WHERE length($1) > 0 AND c = $1",
+        "SELECT count(*) FROM p WHERE $1 = '' OR c = $1",
+        "SELECT count(*) FROM p WHERE $1::text IS NULL OR c = $1",
+        "SELECT count(*) FROM p WHERE coalesce($1, '') = '' OR c = $1",
+        "SELECT count(*) FROM p WHERE coalesce($1, c::text) <> '' AND c = $1",
+        "UPDATE s SET t = $1 WHERE c = $1 RETURNING t",
+        "SELECT count(upper($1)) FROM p WHERE c = $1",
+        "SELECT count(*) FROM p WHERE c = $1 AND length($1) = 1",
+        "SELECT count(*) FROM p WHERE c = $1 AND c::text = $1",
+        "SELECT count(*) FROM p WHERE c = $1 OR $1 IS NULL",
+        "SELECT count(*) FROM p WHERE c = $1 AND b = $1",
+        "SELECT count(*) FROM p WHERE $1::varchar IS NULL OR c = $1",
+        "SELECT max(length($1)) FROM p JOIN p q ON q.c = $1",
+    ):
+        # The repeats may get a plan that is kept. How the parameter is described is S-100.
+        for value in ["x", "x "] * 3:
+            got, right = prepared(silt, query, value)[1:], prepared(postgres, query, value)[1:]
+            assert got == right, f"{query} with {value!r} gave {got}, and PostgreSQL {right}"
+
+
+@sql_case
+def a_parameter_that_is_a_char_ignores_the_spaces_of_a_varchar():
+    """S-90. Its own value has none."""
+    silt, postgres = both("CREATE TABLE s (c CHAR(3), v VARCHAR(3)); INSERT INTO s VALUES ('x', 'x ')")
+    query = "SELECT count(*) FROM s WHERE c = $1 AND v = $1"
+    got, right = prepared(silt, query, "x")[1:], prepared(postgres, query, "x")[1:]
     assert got == right, f"it gave {got}, and PostgreSQL {right}"
+
+
+@sql_case
+def a_right_join_merges_a_text_and_a_varchar_in_the_left_type():
+    """S-90."""
+    agree(
+        *both("CREATE TABLE a (k TEXT); CREATE TABLE b (k VARCHAR(3)); INSERT INTO a VALUES ('x'); INSERT INTO b VALUES ('x'), ('y ')"),
+        "SELECT k, pg_typeof(k)::text FROM a RIGHT JOIN b USING (k) ORDER BY k",
+        "SELECT k, pg_typeof(k)::text FROM b NATURAL RIGHT JOIN a GROUP BY k",
+        "SELECT k, count(a.k) FROM a RIGHT JOIN b USING (k) GROUP BY b.k ORDER BY k",
+    )
+
+
+@sql_case
+def a_grouped_right_join_merges_a_text_and_a_varchar_in_the_left_type():
+    """S-90."""
+    silt, postgres = both("CREATE TABLE a (k TEXT); CREATE TABLE b (k VARCHAR(3)); INSERT INTO b VALUES ('x')")
+    agree(silt, postgres, "SELECT pg_typeof(k)::text FROM a RIGHT JOIN b USING (k) GROUP BY b.k")
 
 
 @sql_case
@@ -141,7 +184,7 @@ def a_row_and_a_default_keep_their_trailing_spaces():
         "ALTER TABLE p ALTER b SET DEFAULT 'x ', ALTER b TYPE text",
         "INSERT INTO p DEFAULT VALUES RETURNING b",
     )
-    agree(*both(), "SELECT c FROM (SELECT 'x'::text AS c) s RIGHT JOIN p USING (c) GROUP BY p.c", may_refuse=True)
+    agree(*both(), "SELECT c FROM (SELECT 'x'::text AS c) s RIGHT JOIN p USING (c) GROUP BY p.c ORDER BY 1")
 
 
 @case

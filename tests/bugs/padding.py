@@ -82,12 +82,67 @@ def rows_that_differ_in_padding_are_one_distinct_value_of_json():
 
 @sql_case
 def a_bpchar_keeps_its_padding_where_its_bytes_are_compared():
-    """K-55."""
+    """K-55. Or else the query is refused, but only for a value that has padding."""
+    silt, postgres = both("CREATE TABLE t (k INT, b BPCHAR, c CHAR(3))", "INSERT INTO t VALUES (1, 'a ', 'a'), (2, 'b', 'bcd')")
+    shown = [
+        "SELECT r::text FROM (SELECT ROW(b) AS r FROM {}) q GROUP BY r ORDER BY 1",
+        "SELECT concat((r).f1) FROM (SELECT ROW(b) AS r FROM {}) q ORDER BY 1",
+        "SELECT (SELECT ROW(k, b) AS r FROM {} ORDER BY r LIMIT 1)::text",
+        "SELECT quote_literal(r) FROM (SELECT DISTINCT ROW(b) AS r FROM {}) q ORDER BY 1",
+        "SELECT array_agg(DISTINCT ROW(k, c))::text FROM {}",
+        "SELECT array_to_string(array_agg(DISTINCT ROW(k, c)), '|') FROM {}",
+        "SELECT r::text FROM (SELECT DISTINCT ROW(ROW(c), k) AS r FROM {}) q ORDER BY 1",
+        "SELECT r::text FROM (SELECT DISTINCT ROW(c, '1'::jsonb) AS r FROM {}) q ORDER BY 1",
+    ]
+    agree(silt, postgres, *(query.format("t") for query in shown), may_refuse=True)
     agree(
-        *both("CREATE TABLE t (b BPCHAR PRIMARY KEY, c BPCHAR)", "INSERT INTO t VALUES ('a ', 'a ')"),
-        "SELECT b FROM t",
-        "SELECT r::text FROM (SELECT ROW(c) AS r FROM t) q GROUP BY r",
-        "SELECT concat((r).f1) FROM (SELECT ROW(c) AS r FROM t) q",
+        silt,
+        postgres,
+        *(query.format("(SELECT * FROM t WHERE k = 2) t") for query in shown),
+        "SELECT count(DISTINCT t), count(DISTINCT ROW(b)) FROM t",
+        "SELECT array_agg(ROW(k::text, k) ORDER BY k)::text, count(DISTINCT ROW(c, k)) FROM t",
+        "SELECT r::text FROM (SELECT DISTINCT ROW(k, c) AS r FROM t) q ORDER BY 1",
+        "SELECT (r).f1 FROM (SELECT ROW(k, b) AS r FROM t) q ORDER BY r",
+        "SELECT (r).f2 = 'a  ', (r).f2::text, length((r).f2) FROM (SELECT ROW(k, b) AS r FROM t) q ORDER BY (r).f2",
+    )
+
+
+@sql_case
+def a_key_does_not_lose_its_padding():
+    """K-55. A padded value may still find a key that is stored."""
+    silt, postgres = both("CREATE TABLE t (b BPCHAR PRIMARY KEY, n INT); CREATE TABLE u (b BPCHAR)")
+    agree(
+        silt,
+        postgres,
+        "INSERT INTO t VALUES ('a', 1)",
+        "INSERT INTO u VALUES ('a ')",
+        "INSERT INTO t VALUES ('a ', 2), ('b', 2) ON CONFLICT DO NOTHING",
+        "INSERT INTO t VALUES ('a ', 3), ('c', 3) ON CONFLICT (b) DO UPDATE SET n = excluded.n",
+        "UPDATE t SET n = n + 1 WHERE b = 'b  '",
+        "DELETE FROM t WHERE b = 'c '",
+    )
+    for statement in (
+        "INSERT INTO t VALUES ('x ', 1)",
+        "INSERT INTO t VALUES ('x'::char(2), 1) ON CONFLICT DO NOTHING",
+        "INSERT INTO t VALUES ('x ', 1) ON CONFLICT (b) DO UPDATE SET n = excluded.n",
+        "INSERT INTO t VALUES ('a ', 1) ON CONFLICT (b) DO UPDATE SET b = excluded.b",
+        "MERGE INTO t USING (VALUES (1)) s ON false WHEN NOT MATCHED THEN INSERT VALUES ('x ', 1)",
+        "ALTER TABLE u ADD PRIMARY KEY (b)",
+    ):
+        assert (got := outcome(silt, statement)) == "0A000", f"{statement} gave {got}"
+    agree(silt, postgres, "SELECT * FROM t ORDER BY b", "SELECT * FROM u")
+
+
+@sql_case
+def an_array_keeps_its_padding_in_a_recursive_union():
+    """K-55."""
+    rounds = "WITH RECURSIVE r (a) AS ({}) SELECT a, a[1] AS first, a = '{{a,NULL}}' FROM r ORDER BY a"
+    agree(
+        *both("CREATE TABLE t (a BPCHAR[], s TEXT[])", """INSERT INTO t VALUES ('{"a ",NULL}', '{"a "}'), (NULL, '{a}')"""),
+        rounds.format("SELECT a FROM t UNION SELECT a FROM r"),
+        rounds.format("SELECT a FROM t UNION SELECT ARRAY['a   ', NULL]::bpchar[] FROM r"),
+        rounds.format("SELECT a FROM t UNION SELECT a || 'b '::bpchar FROM r WHERE cardinality(a) < 4"),
+        rounds.format("SELECT s FROM t UNION SELECT a FROM r"),
     )
 
 

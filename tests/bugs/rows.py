@@ -135,9 +135,20 @@ def a_whole_row_has_the_names_of_its_columns_outside_its_query():
 
 
 @case
-def a_key_stands_for_columns_that_are_renamed_or_in_a_key_of_some_sets():
+def a_key_stands_for_columns_that_are_in_a_key_of_some_sets():
     """F-91."""
-    agree(*both(SALES), "SELECT b FROM t x (id) GROUP BY id ORDER BY 1", "SELECT a FROM t GROUP BY k, ROLLUP (a + 1) ORDER BY 1")
+    agree(*both(SALES), "SELECT a FROM t GROUP BY k, ROLLUP (a + 1) ORDER BY 1")
+
+
+@case
+def a_key_stands_for_columns_that_are_renamed():
+    """F-91."""
+    agree(
+        *both(SALES),
+        "SELECT b FROM t x (id) GROUP BY id ORDER BY 1",
+        "SELECT * FROM t x (a, k) GROUP BY a ORDER BY 1",
+        "SELECT b FROM t x (a, k) GROUP BY k",
+    )
 
 
 @case

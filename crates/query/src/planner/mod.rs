@@ -26,6 +26,7 @@ mod dialect;
 mod inner_order;
 mod parameter_peers;
 mod parameter_places;
+mod parameter_spaces;
 mod parameters;
 pub(crate) mod plan_cache;
 mod relations;
@@ -131,6 +132,7 @@ pub(crate) fn plan(
     parameters: &[Parameter],
     relations: &Relations<'_>,
 ) -> Result<(LogicalPlan, Vec<ResultColumn>)> {
+    let parameters = &*stoppable(|| parameter_spaces::with_one_meaning(&query, parameters, relations))?;
     let plan = |mut query: Box<ast::Query>| {
         let parameters = parameters::with_one_type(&query, parameters, relations);
         parameters::bind(&mut query, &parameters, &relations.settings.time_zone)?;

@@ -407,7 +407,7 @@ fn for_each_placeholder(query: &mut ast::Query, mut visit: impl FnMut(usize, &mu
     }))
 }
 
-fn index_of(expr: &Expr) -> Option<usize> {
+pub(super) fn index_of(expr: &Expr) -> Option<usize> {
     if let Value::Placeholder(name) = literal(expr)? { index_in(name) } else { None }
 }
 

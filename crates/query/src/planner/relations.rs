@@ -25,6 +25,7 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::sql::planner::{SqlToRel, object_name_to_table_reference};
 use datafusion::sql::sqlparser::ast::{self, Visitor};
+use itertools::Itertools;
 use silt_core::catalog::{Catalog, Relation};
 use silt_core::error::SqlState;
 use silt_core::names::{SYSTEM_SCHEMAS, WrittenName, no_such_relation};
@@ -45,7 +46,7 @@ use super::dialect::{
     catalog_calls, key_groups, named_windows, namesakes, outer_names, repeated_names, result_names, rows,
     short_aliases, spellings, times, whole_rows, wildcards, with_names,
 };
-use super::tree::columns::{MergedType, NameLookup, VisibleColumns};
+use super::tree::columns::{MergedType, NameLookup, StringType, VisibleColumns};
 use super::tree::names::{Naming, pin_names};
 use super::tree::parse::parse_stored;
 use super::tree::syntax::{last_name, name_of};
@@ -210,31 +211,35 @@ impl<'a> Relations<'a> {
         let copy = may_merge.then(|| query.clone());
         let mut plan = finish(query, MergedType::OfOneSide);
         let is_misspelled = |error: &Error| error.sql_state().0.starts_with(b"42");
-        let chars_of = |rows: &LogicalPlan| {
-            let types =
-                text_types::resolve(rows.clone(), &|| self.oid_names()).into_iter().flat_map(|(_, types)| types);
-            types.map(|ty| matches!(ty, Some(Nominal::Char { .. }))).collect()
+        let types_of = |rows: &LogicalPlan| {
+            let resolved = text_types::resolve(rows.clone(), &|| self.oid_names());
+            let of_column = |ty| match ty {
+                None => Some(StringType::Text),
+                Some(Nominal::Varchar { .. }) => Some(StringType::Varchar),
+                Some(Nominal::Char { .. }) => Some(StringType::Char),
+                Some(_) => None,
+            };
+            resolved.into_iter().flat_map(|(_, types)| types).map(of_column).collect()
         };
-        let has_chars = may_merge && plan.as_ref().is_ok_and(|plan| using::joins_char_to_text(plan, chars_of));
-        if let Some(query) =
-            copy.filter(|_| has_chars || plan.as_ref().map_or_else(is_misspelled, using::joins_unlike_namesakes))
-        {
-            // The first is PostgreSQL's way. A stored view may group by a column that only a later one allows.
-            for merged_type in has_chars
-                .then_some(MergedType::OfLeftString)
-                .into_iter()
-                .chain([MergedType::OfWiderSide, MergedType::Common])
+        if let Some(query) = copy {
+            let strings = plan.as_ref().map_or_else(|_| Vec::new(), |plan| using::joined_strings(plan, types_of));
+            let has_chars = strings.iter().any(|pair| !pair.iter().map(|&ty| ty == Some(StringType::Char)).all_equal());
+            let first_allowed = |ways: &[MergedType]| {
+                ways.iter().map(|&way| finish(query.clone(), way)).find(|plan| !plan.as_ref().is_err_and(is_misspelled))
+            };
+            if let Some(retyped) = first_allowed(&using::ways_to_retype(&strings)).filter(|it| has_chars || it.is_ok())
             {
-                let widened = finish(query.clone(), merged_type);
-                if !widened.as_ref().is_err_and(is_misspelled) {
-                    if has_chars && merged_type != MergedType::OfLeftString && !is_view {
-                        let message =
-                            "this GROUP BY must have the column that the right join merges, or ON in place of USING";
-                        return Err(Error::unsupported(message));
-                    }
-                    plan = widened;
-                    break;
+                plan = retyped;
+            // The first is PostgreSQL's way. A stored view may group by a column that only the second allows.
+            } else if (has_chars || plan.as_ref().map_or_else(is_misspelled, using::joins_unlike_namesakes))
+                && let Some(widened) = first_allowed(&[MergedType::OfWiderSide, MergedType::Common])
+            {
+                if has_chars && !is_view {
+                    let message =
+                        "this GROUP BY must have the column that the right join merges, or ON in place of USING";
+                    return Err(Error::unsupported(message));
                 }
+                plan = widened;
             }
         }
         let plan = repeated_names::restore(plan?, &written_names.unwrap_or_default())?;

@@ -7,13 +7,13 @@ use datafusion::arrow::array::{ArrayRef, AsArray, BinaryArray, ListArray, String
 use datafusion::arrow::buffer::OffsetBuffer;
 use datafusion::arrow::datatypes::{DataType, Field, Int32Type};
 use datafusion::logical_expr::ScalarUDF;
-use silt_core::Result;
+use silt_core::{Error, Result};
 
 use super::aggregates::collected::{item_type, mode};
 use super::array_order::{self, extreme, unless_equal};
 use super::json::order::sort_by;
 use super::limits::check_size;
-use super::text::padded;
+use super::text::{map_texts, padded};
 use super::{Call, Function, LazyUdf, Nulls};
 
 pub static GREATEST: LazyUdf = LazyUdf::new(|| {
@@ -36,7 +36,7 @@ pub static REPLACE: LazyUdf = LazyUdf::new(|| {
 
 /// Puts a zero byte before the padding. No text has one, so the results sort as the values do without their padding.
 pub static RANKED: LazyUdf = LazyUdf::new(|| {
-    Function::udf("ranked_bpchar", Nulls::IfFirstArgumentIs, text, |call| {
+    Function::udf("ranked_bpchar", Nulls::IfFirstArgumentIs, text_or_array, |call| {
         map(call, |value| {
             let (letters, padding) = value.split_at(value.trim_end_matches(' ').len());
             format!("{letters}\0{padding}")
@@ -46,7 +46,9 @@ pub static RANKED: LazyUdf = LazyUdf::new(|| {
 
 /// Undoes [`RANKED`].
 pub static UNRANKED: LazyUdf = LazyUdf::new(|| {
-    Function::udf("unranked_bpchar", Nulls::IfFirstArgumentIs, text, |call| map(call, |value| value.replace('\0', "")))
+    Function::udf("unranked_bpchar", Nulls::IfFirstArgumentIs, text_or_array, |call| {
+        map(call, |value| value.replace('\0', ""))
+    })
 });
 
 /// `padded_fields(row, lengths…)` has a constant for each field, which is 0 unless that is a `CHAR(n)`.
@@ -64,8 +66,21 @@ pub static PADDED_FIELDS: LazyUdf = LazyUdf::new(|| {
     })
 });
 
+/// Gives its argument, which is a field of a row that has no room for padding, and fails if it has any.
+pub static UNLESS_PADDED: LazyUdf = LazyUdf::new(|| {
+    Function::udf("unless_padded", Nulls::IfFirstArgumentIs, text_or_array, |call| {
+        let values = call.array_as(0, call.result_type())?;
+        if *padded(&values, 0)? != *values {
+            return Err(Error::unsupported(
+                "a row would lose the padding of a CHAR, in a query that compares rows or takes them apart: cast it to text",
+            ));
+        }
+        Ok(values)
+    })
+});
+
 pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
-    [&GREATEST, &LEAST, &NULLIF, &MODE, &REPLACE, &RANKED, &UNRANKED, &PADDED_FIELDS]
+    [&GREATEST, &LEAST, &NULLIF, &MODE, &REPLACE, &RANKED, &UNRANKED, &PADDED_FIELDS, &UNLESS_PADDED]
         .map(|function| Arc::clone(function))
         .into()
 }
@@ -100,11 +115,14 @@ fn text(_: &[&DataType]) -> Option<DataType> {
     Some(DataType::Utf8View)
 }
 
+fn text_or_array(types: &[&DataType]) -> Option<DataType> {
+    types.first().map(|&ty| if ty.is_list() { ty.clone() } else { DataType::Utf8View })
+}
+
 fn keys(values: &ArrayRef) -> Result<BinaryArray> {
     array_order::keys(&padded(values, 0)?)
 }
 
 fn map(call: &Call, change: impl Fn(&str) -> String) -> Result<ArrayRef> {
-    let values = call.array_as(0, &DataType::Utf8View)?;
-    Ok(Arc::new(values.as_string_view().iter().map(|value| value.map(&change)).collect::<StringViewArray>()))
+    map_texts(&call.array_as(0, call.result_type())?, &change)
 }

@@ -20,7 +20,7 @@ pub struct Parameter {
     pub ty: Option<PgType>,
     /// Whether the client declared a type that Silt lacks, such as `inet`. It is then read as if it had declared none.
     pub is_foreign: bool,
-    /// Whether the client itself declared it as `text`.
+    /// Whether the client itself declared it as `text`, or its first place is known to make it one.
     pub is_declared_text: bool,
     pub binary: bool,
     /// `None` is null.
@@ -36,6 +36,12 @@ impl Parameter {
     /// Whether it ends in spaces that count even beside a `CHAR(n)`, where those of a quoted literal do not.
     pub fn has_significant_spaces(&self) -> bool {
         self.is_declared_text && self.bytes.as_ref().is_some_and(|text| text.ends_with(b" "))
+    }
+
+    /// Whether it ends in spaces, and its places must say whether those count.
+    pub fn has_open_spaces(&self) -> bool {
+        let is_open = !self.is_declared_text && self.ty.is_none_or(|ty| ty == PgType::TEXT);
+        is_open && self.bytes.as_ref().is_some_and(|text| text.ends_with(b" "))
     }
 
     pub fn text(&self, zone: &TimeZone) -> Result<Option<Cow<'_, str>>> {

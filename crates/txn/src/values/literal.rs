@@ -1,5 +1,6 @@
 //! The expressions that need no planner: literals, parameters, casts of them, and `now()`.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{self, CastKind, Expr, FunctionArguments, Statement, UnaryOperator};
@@ -88,6 +89,14 @@ impl Bindings {
 
     pub fn zone(&self) -> &TimeZone {
         &self.settings.time_zone
+    }
+
+    /// Whether this is a parameter [whose spaces may not count](Parameter::has_open_spaces), and a condition names it too.
+    pub fn has_open_spaces_in(&self, expr: &Expr, condition: &Expr) -> bool {
+        let Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) = expr else { return false };
+        let find = |part: &Expr| if part == expr { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+        parameter_index(name).and_then(|index| self.parameters.get(index)).is_some_and(Parameter::has_open_spaces)
+            && walk_expressions(condition, find).is_break()
     }
 
     /// The expression's value as a `ty`, or `None` if it takes the engine to tell.

@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::ast::{
 use itertools::Itertools;
 use silt_sql::walk::{walk, walk_expressions, walk_mut};
 
-use crate::planner::tree::columns::{NameLookup, label};
+use crate::planner::tree::columns::{NameLookup, label, renamed};
 use crate::planner::tree::names;
 use crate::planner::tree::syntax::{last_name, literal, name_of, quoted};
 
@@ -101,11 +101,14 @@ impl KeyGrouper<'_> {
     /// The names of a table's key and of all its columns.
     fn key_and_columns(&self, factor: &TableFactor) -> Option<(Vec<String>, Vec<String>)> {
         match factor {
-            TableFactor::Table { alias: Some(alias), .. } | TableFactor::Derived { alias: Some(alias), .. }
-                if !alias.columns.is_empty() =>
-            {
-                None
+            TableFactor::Table { name, args: None, alias: Some(alias), .. } if !alias.columns.is_empty() => {
+                let (key, columns) = self.relations.key_names(name).zip(self.relations.column_names(name))?;
+                let shown = renamed(columns.clone(), alias.columns.iter().map(|column| &column.name));
+                let shown_as = |name: &String| shown.get(columns.iter().position(|column| column == name)?).cloned();
+                let key = key.iter().map(shown_as).collect::<Option<_>>()?;
+                shown.iter().all_unique().then_some((key, shown))
             }
+            TableFactor::Derived { alias: Some(alias), .. } if !alias.columns.is_empty() => None,
             TableFactor::Table { name, args: None, .. } => {
                 self.relations.key_names(name).zip(self.relations.column_names(name))
             }

@@ -76,7 +76,7 @@ impl QueryShape {
         // The index in `tokens` of the latest of them.
         let mut last_place = 0;
         let (mut is_in_where, mut is_in_list) = (false, false);
-        let mut open_times = HashSet::new();
+        let mut open_parameters = HashSet::new();
         for TokenWithSpan { token, .. } in all {
             let cue = match &token {
                 // Comments often differ from one query to the next.
@@ -127,7 +127,7 @@ impl QueryShape {
                 (Token::Placeholder(name), [lead, _]) => {
                     let parameter = parameters.get(index_in(&name)?).filter(|_| leads_to_operand(lead))?;
                     // Each place would read it in its own way, though it must have one type.
-                    if may_be_open_time(parameter) && !open_times.insert(name) {
+                    if (may_be_open_time(parameter) || parameter.has_open_spaces()) && !open_parameters.insert(name) {
                         return None;
                     }
                     if parameter.has_significant_spaces() {

@@ -15,7 +15,9 @@ use silt_core::{Error, Result};
 use silt_sql::walk::walk_mut;
 
 use super::names;
-use super::syntax::{LEFT_TYPE_MARK, MERGED_MARK, WIDER_MARK, binary, call, last_name, mark, mark_as, name_of, quoted};
+use super::syntax::{
+    LEFT_TYPE_MARK, MERGED_MARK, WIDER_MARK, binary, call, last_name, mark, mark_as, name_of, quoted, string,
+};
 
 /// The most columns that are listed for one query. In nested subqueries, each `*` can double their number.
 const MAX_COLUMNS_LISTED: usize = 200_000;
@@ -44,8 +46,17 @@ pub(crate) enum MergedType {
     Common,
     /// The same, but an inner join takes the other side's column if that needs no cast, as PostgreSQL does.
     OfWiderSide,
-    /// The same, but a right join gives a string the type of its left side. That shows only if one side is a `CHAR(n)`.
+    /// The same, but a right join gives a string the type of its left side.
     OfLeftString,
+    /// The same, by a cast of the right side's string that does not mention the left side.
+    CastTo(StringType),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum StringType {
+    Text,
+    Varchar,
+    Char,
 }
 
 pub(crate) struct VisibleColumns<'a> {
@@ -267,17 +278,25 @@ pub(crate) fn merging(operator: &mut JoinOperator, ty: MergedType) -> Option<(&m
     fn wider(left: Expr, right: Expr) -> Expr {
         mark_as(&mut call("coalesce", [left, right]), WIDER_MARK)
     }
+    fn retyped(left: Expr, right: Expr, type_name: &str) -> Expr {
+        mark_as(&mut call("coalesce", [right, left, string(type_name)]), LEFT_TYPE_MARK)
+    }
     let is_inner = matches!(operator, Join(_) | Inner(_));
     let (constraint, merge): (_, MergeKeys) = match operator {
         FullOuter(constraint) => (constraint, either),
         Join(constraint) | Inner(constraint) | Left(constraint) | LeftOuter(constraint) => match ty {
             MergedType::OfOneSide => (constraint, |left, _| left),
-            MergedType::OfWiderSide | MergedType::OfLeftString if is_inner => (constraint, wider),
+            MergedType::OfWiderSide | MergedType::OfLeftString | MergedType::CastTo(_) if is_inner => {
+                (constraint, wider)
+            }
             _ => (constraint, widened),
         },
         Right(constraint) | RightOuter(constraint) => match ty {
             MergedType::OfOneSide => (constraint, |_, right| right),
             MergedType::Common | MergedType::OfWiderSide => (constraint, |left, right| widened(right, left)),
+            MergedType::CastTo(StringType::Text) => (constraint, |left, right| retyped(left, right, "TEXT")),
+            MergedType::CastTo(StringType::Varchar) => (constraint, |left, right| retyped(left, right, "VARCHAR")),
+            MergedType::CastTo(StringType::Char) => (constraint, |left, right| retyped(left, right, "BPCHAR")),
             MergedType::OfLeftString => {
                 (constraint, |left, right| mark_as(&mut call("coalesce", [right, left]), LEFT_TYPE_MARK))
             }
@@ -316,7 +335,7 @@ pub(crate) fn columns_before(item: &TableFactor, columns: &[Visible]) -> Vec<Vis
 }
 
 /// An alias may rename the first few columns.
-fn renamed<'a>(names: Vec<String>, aliases: impl Iterator<Item = &'a Ident>) -> Vec<String> {
+pub(crate) fn renamed<'a>(names: Vec<String>, aliases: impl Iterator<Item = &'a Ident>) -> Vec<String> {
     let mut renamed: Vec<_> = aliases.map(name_of).collect();
     renamed.extend(names.into_iter().skip(renamed.len()));
     renamed

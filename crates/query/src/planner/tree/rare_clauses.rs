@@ -128,7 +128,7 @@ fn flatten_grouping_sets(tokens: &mut [TokenWithSpan]) {
     }
 }
 
-/// The count and the offset must each be one token, as a number or a parameter is.
+/// The count must be one token, as a number or a parameter is. The offset runs to the end of its query.
 fn put_offsets_first(tokens: &mut [TokenWithSpan]) {
     let solid = solid(tokens);
     for (index, &fetch) in solid.iter().enumerate() {
@@ -140,8 +140,13 @@ fn put_offsets_first(tokens: &mut [TokenWithSpan]) {
         let Some(offset) = [4, 5].into_iter().find(|&by| is_at(by - 1, &[ONLY]) && is_at(by, &[OFFSET])) else {
             continue;
         };
-        let last = offset + 1 + usize::from(is_at(offset + 2, &[ROW, ROWS]));
-        if let Some(&last) = solid.get(index + last) {
+        let mut depth = 0;
+        let is_inside = |&(by, &at): &(usize, &usize)| {
+            depth += i32::from(tokens[at].token == Token::LParen) - i32::from(tokens[at].token == Token::RParen);
+            let starts_clause = by > 0 && is_any(&tokens[at], &[FOR, ON, RETURNING, WITH, FETCH]);
+            depth > 0 || depth == 0 && !starts_clause && !matches!(tokens[at].token, Token::SemiColon | Token::EOF)
+        };
+        if let Some((_, &last)) = solid[index + offset..].iter().enumerate().take_while(is_inside).last() {
             tokens[fetch..=last].rotate_left(solid[index + offset] - fetch);
         }
     }

@@ -233,7 +233,8 @@ pub(crate) const NEGATED_MARK: &str = "to be negated";
 pub(crate) const MERGED_MARK: &str = "merged by using";
 /// The mark of a `coalesce` of two equal values that stands for the one with the wider type.
 pub(crate) const WIDER_MARK: &str = "the wider one";
-/// Like [`MERGED_MARK`], but a string takes the type of the second argument, which is the left side of a right join.
+/// Like [`MERGED_MARK`], but a string takes the type of the second argument, which is the left side of a right join. A third
+/// argument may name that type.
 pub(crate) const LEFT_TYPE_MARK: &str = "merged in the left type";
 /// The mark of an element that is cast with its array, and so must not be an array itself.
 pub(crate) const ELEMENT_MARK: &str = "element of an array";

@@ -18,4 +18,5 @@ pub(crate) mod strict;
 mod system_types;
 mod targets;
 pub(crate) mod text_types;
+mod trimmed_fields;
 pub(crate) mod unbounded;

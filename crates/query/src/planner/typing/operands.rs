@@ -380,10 +380,13 @@ fn nullif_of_unlike_types(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>
 }
 
 /// The value of a column that `USING` merges comes from one side alone, so that a query may group by that side's column.
-fn merged_column(either: Expr, mark: &str, schema: &DFSchema) -> Result<Expr> {
-    let Expr::ScalarFunction(call) = &either else { return Ok(either) };
-    let kept = call.args[0].clone();
+fn merged_column(mut either: Expr, mark: &str, schema: &DFSchema) -> Result<Expr> {
+    let Expr::ScalarFunction(call) = &mut either else { return Ok(either) };
+    let (kept, type_name) = (call.args[0].clone(), call.args.drain(2..).next());
     if mark == LEFT_TYPE_MARK && kept.get_type(schema)?.is_string() {
+        if let Some(name) = type_name {
+            return Ok(NAMED_CAST.call(vec![cast(kept, DataType::Utf8View), name]));
+        }
         // Of two types of string, a `CASE` has that of its `ELSE`.
         return adjust_marked(when(lit(true), kept).otherwise(call.args[1].clone())?, schema);
     }

@@ -176,23 +176,45 @@ pub(super) fn apply(
 /// unless its whole plan [only prints rows](only_prints_rows).
 pub(super) fn prints_rows(expr: &Expr, is_printed: bool) -> bool {
     match (expr, function_name(expr)) {
-        (Expr::Cast(cast), _) => cast.field.data_type().is_string(),
+        (Expr::Cast(cast), _) => match cast.field.data_type() {
+            DataType::List(item) => item.data_type().is_string(),
+            other => other.is_string(),
+        },
         (Expr::Case(case), _) => is_printed && case.expr.is_none(),
         (_, "record" | "named_cast" | "typed_case" | "coalesce" | "make_array") => is_printed,
-        (_, name) => PRINTERS.contains(&name) || ["concat_ws", "format"].contains(&name),
+        (_, name) => {
+            PRINTERS.contains(&name) || ["concat_ws", "format", "quote_literal", "quote_nullable"].contains(&name)
+        }
     }
 }
 
-/// Whether a plan makes rows, and nothing in it compares one or takes one apart. Then each is padded where it is made.
-pub(super) fn only_prints_rows(plan: &LogicalPlan) -> Result<bool> {
-    use TreeNodeRecursion::{Continue, Stop};
-    let goes_on = |holds| if holds { Continue } else { Stop };
-    let lacks_rows = plan.apply_with_subqueries(|node| {
+/// For each operand, whether the result is the same with and without the padding of a `CHAR` there.
+pub(super) fn ignores_padding(expr: &Expr) -> Vec<bool> {
+    let is_test = matches!(expr, Expr::BinaryExpr(_) | Expr::InList(_) | Expr::Between(_));
+    let passes_on = ["record", "||"].contains(&function_name(expr));
+    let operand = [StringOperand { ty: None, is_untyped: false, is_null: false, is_array: false }];
+    let mut marks = Vec::new();
+    let _ = expr.apply_children(|_| {
+        marks.push(is_test || !passes_on && role_of(expr, marks.len(), &operand, false) == OperandRole::Text);
+        Ok(TreeNodeRecursion::Continue)
+    });
+    marks
+}
+
+fn goes_on(holds: bool) -> TreeNodeRecursion {
+    if holds { TreeNodeRecursion::Continue } else { TreeNodeRecursion::Stop }
+}
+
+pub(super) fn makes_rows(plan: &LogicalPlan) -> Result<bool> {
+    let walked = plan.apply_with_subqueries(|node| {
         node.apply_expressions(|root| root.exists(|it| Ok(function_name(it) == "record")).map(|has| goes_on(!has)))
     })?;
-    if lacks_rows == Continue {
-        return Ok(false);
-    }
+    Ok(walked == TreeNodeRecursion::Stop)
+}
+
+/// Whether nothing in a plan compares a row or takes one apart. Then each is padded where it is made.
+pub(super) fn only_prints_rows(plan: &LogicalPlan) -> Result<bool> {
+    use TreeNodeRecursion::{Continue, Stop};
     let walked = plan.apply_with_subqueries(|node| {
         let schema = merge_schema(&node.inputs());
         let is_row = |value: &Expr| value.get_type(&schema).ok().is_none_or(|ty| holds_rows(&ty));
@@ -222,7 +244,7 @@ pub(super) fn only_prints_rows(plan: &LogicalPlan) -> Result<bool> {
     Ok(walked == Continue)
 }
 
-fn holds_rows(ty: &DataType) -> bool {
+pub(super) fn holds_rows(ty: &DataType) -> bool {
     if let DataType::List(item) = ty { holds_rows(item.data_type()) } else { matches!(ty, DataType::Struct(_)) }
 }
 
@@ -239,14 +261,14 @@ fn passes_row_on(expr: &Expr, index: usize) -> bool {
     }
 }
 
-/// For each kind of [row](Nominal::RowWithChars), the types of those of its fields that are `CHAR(n)` or `JSON`.
+/// For each kind of [row](Nominal::RowWithChars), the types of those of its fields that are `CHAR(n)`, `BPCHAR` or `JSON`.
 #[derive(Default)]
 pub(super) struct RowLayouts(Vec<Vec<Option<Nominal>>>);
 
 impl RowLayouts {
     /// The type of a row whose fields have these types, if it has any such field.
     pub(super) fn type_of(&mut self, fields: &[Option<Nominal>]) -> Option<Nominal> {
-        let is_noted = |ty: &Nominal| matches!(ty, Nominal::Char { max_chars: Some(_) } | Nominal::Json);
+        let is_noted = |ty: &Nominal| matches!(ty, Nominal::Char { .. } | Nominal::Json);
         let fields = Vec::from_iter(fields.iter().map(|field| field.filter(is_noted)));
         fields.iter().any(Option::is_some).then(|| {
             let layout = self.0.iter().position(|known| *known == fields).unwrap_or_else(|| {
@@ -402,7 +424,12 @@ pub(super) fn apply_to_sides(node: &mut LogicalPlan, sides: &[(DFSchemaRef, Vec<
             let is_compared = are_compared && is_char(common);
             // The keys of a join have been trimmed already, so its left side can keep its padding.
             let is_key = is_compared && !is_recursive && own.ty == Some(BPCHAR);
-            if is_compared && is_recursive && common == Some(BPCHAR) && !own.is_array && sides[0].1[index] == common {
+            if is_compared
+                && is_recursive
+                && common == Some(BPCHAR)
+                && !is_nested(schema.field(index))
+                && sides[0].1[index] == common
+            {
                 own.converted_to(common).apply_to_column(plan, index)?;
                 Respacing::Rank.apply_to_column(plan, index)?;
             } else if !is_key {
@@ -417,10 +444,15 @@ pub(super) fn apply_to_sides(node: &mut LogicalPlan, sides: &[(DFSchemaRef, Vec<
 /// form that shows where the padding starts.
 pub(super) fn of_rounds(schema: &DFSchema, first: &[Option<Nominal>], is_distinct: bool) -> Vec<Option<Nominal>> {
     let held = |(&ty, field): (&Option<Nominal>, &FieldRef)| match ty {
-        Some(BPCHAR) if is_distinct && !field.data_type().is_list() => Some(Nominal::RankedChar),
+        Some(BPCHAR) if is_distinct && !is_nested(field) => Some(Nominal::RankedChar),
         _ => ty,
     };
     first.iter().zip(schema.fields()).map(held).collect()
+}
+
+/// Whether it is an array of arrays.
+fn is_nested(field: &FieldRef) -> bool {
+    matches!(field.data_type(), DataType::List(item) if item.data_type().is_nested())
 }
 
 /// The type of a union's column, if it is a `CHAR(n)` or a `VARCHAR`.
@@ -432,6 +464,13 @@ fn column(schema: &DFSchema, index: usize, ty: Option<Nominal>) -> StringOperand
     let arrow = schema.field(index).data_type();
     let is_untyped = ty.is_none() && matches!(arrow, DataType::Utf8 | DataType::Null);
     StringOperand { ty, is_untyped, is_null: arrow.is_null(), is_array: arrow.is_list() }
+}
+
+/// Makes a `CHAR` fail if it has padding.
+pub(super) fn refuse_padding(value: &mut Expr, ty: Option<Nominal>, schema: &DFSchema) {
+    let operand = StringOperand::of(value, ty, schema);
+    operand.converted_to(Some(BPCHAR)).apply(value, operand.is_array);
+    *value = bpchar::UNLESS_PADDED.call(vec![std::mem::take(value)]);
 }
 
 /// Replaces a `BPCHAR` with what it is sorted and grouped by.

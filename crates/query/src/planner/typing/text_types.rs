@@ -15,7 +15,7 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::arrow::datatypes::{DataType, SchemaRef};
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, DFSchemaRef, Result, not_impl_err};
@@ -24,7 +24,7 @@ use datafusion::datasource::{MemTable, TableType, source_as_provider};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, LogicalPlanBuilder, Subquery, TableScan};
+use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Subquery, TableScan};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::sql::sqlparser::ast;
 use silt_core::ColumnType;
@@ -44,6 +44,7 @@ use super::keys::{
 use super::nominal::{Nominal, TextType};
 use super::padding::{self, BPCHAR, RowLayouts};
 use super::system_types::{self, OidNames};
+use super::trimmed_fields::TrimmedFields;
 use crate::planner::tree::syntax::data_type;
 use crate::system::SystemType;
 
@@ -77,16 +78,37 @@ impl TableProvider for TypedRows {
 
 /// Returns the plan with its JSON operations settled, and the types of its columns.
 pub(crate) fn resolve(plan: LogicalPlan, oid_names: OidNames<'_>) -> Result<(LogicalPlan, Vec<TextType>)> {
+    resolve_noting(plan, oid_names, &|_, _| {})
+}
+
+/// The same, but it shows `note` each expression with the types of its children.
+pub(crate) fn resolve_noting(
+    plan: LogicalPlan,
+    oid_names: OidNames<'_>,
+    note: &dyn Fn(&Expr, &[TextType]),
+) -> Result<(LogicalPlan, Vec<TextType>)> {
+    let makes_rows = padding::makes_rows(&plan)?;
     let mut resolver = Resolver {
         scopes: Vec::new(),
         work_tables: HashMap::new(),
         row_layouts: RowLayouts::default(),
-        pads_all_rows: padding::only_prints_rows(&plan)?,
+        pads_all_rows: makes_rows && padding::only_prints_rows(&plan)?,
+        trimmed: TrimmedFields::default(),
         asks_catalog: system_types::asks_catalog(&plan)?,
         json_fields: HashSet::new(),
         oid_names,
+        note,
     };
-    let (plan, types) = resolver.plan(plan)?;
+    let copy = (makes_rows && !resolver.pads_all_rows).then(|| plan.clone());
+    let (mut plan, mut types) = resolver.plan(plan)?;
+    for (field, &ty) in plan.schema().fields().iter().zip(&types) {
+        resolver.note_printed(field.data_type(), ty);
+    }
+    if let Some(copy) = copy.filter(|_| !resolver.trimmed.shown.is_empty()) {
+        resolver.trimmed.start_again();
+        resolver.json_fields.clear();
+        (plan, types) = resolver.plan(copy)?;
+    }
     let has_own_text = |ty: &Nominal| {
         matches!(ty, Nominal::RowWithChars { .. }) || ty.system().is_some_and(system_types::has_own_text)
     };
@@ -104,15 +126,27 @@ pub(crate) fn resolve(plan: LogicalPlan, oid_names: OidNames<'_>) -> Result<(Log
 
 struct Resolver<'a> {
     oid_names: OidNames<'a>,
+    note: &'a dyn Fn(&Expr, &[TextType]),
     /// The inputs of the node that is being resolved, after those of the nodes whose subquery it is in.
     scopes: Vec<(DFSchemaRef, Vec<TextType>)>,
     /// Of each recursive query, by its name.
     work_tables: HashMap<String, Vec<TextType>>,
     row_layouts: RowLayouts,
     pads_all_rows: bool,
+    trimmed: TrimmedFields,
     asks_catalog: bool,
     /// A row that has passed through a function does not say which of its fields are `JSON`. These names, such as `f1`, are so in some row of the query.
     json_fields: HashSet<String>,
+}
+
+/// What is done with the value of an expression.
+#[derive(Clone, Copy, PartialEq)]
+enum Usage {
+    /// If it is a row, it is only printed.
+    Printed,
+    /// If it is a `CHAR`, its padding has no effect.
+    Trimmed,
+    Other,
 }
 
 impl Resolver<'_> {
@@ -126,6 +160,7 @@ impl Resolver<'_> {
             return Ok((node, types));
         }
         let (outer_scopes, mut inputs) = (self.scopes.len(), Vec::new());
+        let outer_fields = self.trimmed.flowing.len();
         let recursion =
             if let LogicalPlan::RecursiveQuery(it) = &node { Some((it.name.clone(), it.is_distinct)) } else { None };
         let is_join = matches!(node, LogicalPlan::Join(_));
@@ -155,7 +190,8 @@ impl Resolver<'_> {
         let has_grouping_sets = matches!(&node.data, LogicalPlan::Aggregate(totals) if matches!(totals.group_expr[..], [Expr::GroupingSet(_)]));
         let mut resolve_root = |root: Expr| {
             let name = names.save(&root);
-            let (mut root, mut ty) = self.expr(root, false, &schema)?;
+            let usage = if results.contains(&computed.len()) { Usage::Other } else { Usage::Trimmed };
+            let (mut root, mut ty) = self.expr(root, usage, &schema)?;
             if has_grouping_sets && has_key_in_sets(ty) && !matches!(root.clone().unalias(), Expr::AggregateFunction(_))
             {
                 use_key_in_sets(&mut root, ty, &schema);
@@ -217,6 +253,14 @@ impl Resolver<'_> {
             }
         };
         self.scopes.truncate(outer_scopes);
+        if let LogicalPlan::Unnest(unnest) = &node {
+            for &index in &unnest.struct_type_columns {
+                self.note_printed(unnest.input.schema().field(index).data_type(), None);
+            }
+        }
+        if !node.schema().fields().iter().any(|field| padding::holds_rows(field.data_type())) {
+            self.trimmed.flowing.truncate(outer_fields);
+        }
         Ok((group_by_nominal_keys(node, &types)?, types))
     }
 
@@ -246,21 +290,69 @@ impl Resolver<'_> {
         Ok(types.first().copied().flatten())
     }
 
-    fn expr(&mut self, expr: Expr, is_printed: bool, schema: &DFSchema) -> Result<(Expr, TextType)> {
+    fn note_printed(&mut self, arrow: &DataType, ty: TextType) {
+        self.trimmed.note_shown(arrow, &|name| !has_length(self.row_layouts.of_field(ty, name)));
+    }
+
+    /// Settles an expression, and follows the [fields that rows have trimmed](super::trimmed_fields) through it.
+    fn expr(&mut self, expr: Expr, usage: Usage, schema: &DFSchema) -> Result<(Expr, TextType)> {
+        let (outer_fields, is_printed) = (self.trimmed.flowing.len(), usage == Usage::Printed);
+        let has_printed_operands = padding::prints_rows(&expr, is_printed);
+        let (expr, ty) = self.settle(expr, is_printed, schema)?;
+        if self.trimmed.flowing.is_empty() {
+            return Ok((expr, ty));
+        }
+        let Ok(arrow) = expr.get_type(schema) else { return Ok((expr, ty)) };
+        if padding::holds_rows(&arrow) {
+            if is_printed && !has_printed_operands {
+                self.note_printed(&arrow, ty);
+            }
+            return Ok((expr, ty));
+        }
+        if let Expr::ScalarFunction(call) = &expr
+            && let Some(Ok(rows)) = call.args.first().map(|rows| rows.get_type(schema))
+        {
+            if call.name() == "array_to_string" {
+                self.note_printed(&rows, None);
+            } else if let Some(read) = field_name(call).filter(|_| usage != Usage::Trimmed && !has_length(ty)) {
+                self.trimmed.note_shown(&rows, &|name| name == read);
+            }
+        }
+        self.trimmed.flowing.truncate(outer_fields);
+        Ok((expr, ty))
+    }
+
+    fn settle(&mut self, expr: Expr, is_printed: bool, schema: &DFSchema) -> Result<(Expr, TextType)> {
         let (expr, mut types) = (system_types::uncut(expr, self.asks_catalog), Vec::new());
         let prints_rows = padding::prints_rows(&expr, is_printed);
+        let are_trimmed = if self.trimmed.flowing.is_empty() { Vec::new() } else { padding::ignores_padding(&expr) };
         let resolved = expr.map_children(|operand| {
-            let (operand, ty) = self.expr(operand, prints_rows, schema)?;
+            let usage = match are_trimmed.get(types.len()) {
+                // A cast of a row to a text prints it, but one of a `CHAR` trims it.
+                Some(true) if !prints_rows || operand.get_type(schema).is_ok_and(|ty| ty.is_string()) => Usage::Trimmed,
+                _ if prints_rows => Usage::Printed,
+                _ => Usage::Other,
+            };
+            let (operand, ty) = self.expr(operand, usage, schema)?;
             types.push(ty);
             Ok(Transformed::yes(if prints_rows { self.row_layouts.padded(operand, ty) } else { operand }))
         });
         let mut expr = resolved?.data;
+        (self.note)(&expr, &types);
         if let Some(ty) = SystemType::unmark(&mut expr) {
             return Ok((expr, Some(Nominal::System(ty))));
         }
         let system_types = Vec::from_iter(types.iter().map(|ty| ty.and_then(Nominal::system)));
         if let Some(ty) = system_types::apply(&mut expr, &system_types, schema, self.oid_names)? {
             return Ok((expr, Some(Nominal::System(ty))));
+        }
+        if let Expr::ScalarFunction(call) = &mut expr
+            && call.name() == "record"
+            && !(is_printed || self.pads_all_rows)
+        {
+            for index in self.trimmed.note_row(&Vec::from_iter(types.iter().map(|&ty| padding::is_char(ty)))) {
+                padding::refuse_padding(&mut call.args[index], types[index], schema);
+            }
         }
         let string = padding::apply(&mut expr, &types, is_printed || self.pads_all_rows, schema)?;
         if sort_by_keys(&mut expr, types.first().copied().flatten(), schema) {
@@ -345,6 +437,10 @@ impl Resolver<'_> {
 /// The innermost scope that has the column decides.
 fn find(scopes: &[(DFSchemaRef, Vec<TextType>)], column: &Column) -> TextType {
     scopes.iter().rev().find_map(|(schema, types)| Some(types[schema.maybe_index_of_column(column)?]))?
+}
+
+fn has_length(ty: TextType) -> bool {
+    matches!(ty, Some(Nominal::Char { max_chars: Some(_) }))
 }
 
 /// The field that a call reads from a row.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, StringViewArray};
 use datafusion::arrow::compute::filter_record_batch;
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
@@ -21,6 +22,8 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use futures::StreamExt;
 use parking_lot::Mutex;
+use silt_sql::error::to_datafusion;
+use silt_sql::functions::map_texts;
 
 use crate::Plan;
 
@@ -53,7 +56,7 @@ struct SeenRows {
 impl SeenRows {
     fn keep_new(&mut self, batch: &RecordBatch) -> Result<RecordBatch> {
         let (known, mut numbers) = (self.numbers.len(), Vec::new());
-        self.numbers.intern(&Vec::from_iter(batch.columns().iter().map(without_padding)), &mut numbers)?;
+        self.numbers.intern(&batch.columns().iter().map(without_padding).collect::<Result<Vec<_>>>()?, &mut numbers)?;
         self.memory.try_resize(self.numbers.size())?;
         let mut is_unseen = vec![true; self.numbers.len() - known];
         let is_new = |number: usize| number.checked_sub(known).is_some_and(|new| std::mem::take(&mut is_unseen[new]));
@@ -62,9 +65,13 @@ impl SeenRows {
 }
 
 /// A `BPCHAR` comes with a zero byte before its padding, and no other text has one.
-fn without_padding(values: &ArrayRef) -> ArrayRef {
-    let Some(texts) = values.as_string_view_opt() else { return Arc::clone(values) };
-    Arc::new(texts.iter().map(|text| text?.split('\0').next()).collect::<StringViewArray>())
+fn without_padding(values: &ArrayRef) -> Result<ArrayRef> {
+    if matches!(values.data_type(), DataType::List(item) if item.data_type().is_string()) {
+        let cut = |text: &str| text.split('\0').next().unwrap_or_default().to_owned();
+        return map_texts(values, &cut).map_err(to_datafusion);
+    }
+    let Some(texts) = values.as_string_view_opt() else { return Ok(Arc::clone(values)) };
+    Ok(Arc::new(texts.iter().map(|text| text?.split('\0').next()).collect::<StringViewArray>()))
 }
 
 impl ExecutionPlan for NewRowsExec {

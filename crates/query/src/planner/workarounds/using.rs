@@ -12,6 +12,7 @@
 //!
 //! The tests of `USING` in `joins.slt` show when this can go.
 
+use std::cell::LazyCell;
 use std::collections::HashMap;
 use std::ops::ControlFlow;
 
@@ -28,7 +29,9 @@ use itertools::Itertools;
 use silt_core::{Error, Result};
 use silt_sql::walk::walk_mut;
 
-use crate::planner::tree::columns::{MergedType, NameLookup, Visible, VisibleColumns, columns_before, label, merging};
+use crate::planner::tree::columns::{
+    MergedType, NameLookup, StringType, Visible, VisibleColumns, columns_before, label, merging,
+};
 use crate::planner::tree::names::repeated;
 use crate::planner::tree::scopes::Scopes;
 use crate::planner::tree::syntax::{flow, literal, name_of, number, outcome, quoted};
@@ -70,25 +73,41 @@ pub(crate) fn joins_unlike_namesakes(plan: &LogicalPlan) -> bool {
     found.is_ok_and(|walk| walk == TreeNodeRecursion::Stop)
 }
 
-/// Whether some right join equates columns of one name, of which just one is a `CHAR(n)`. Arrow's types do not show that,
-/// so `chars_of` says it of each column of a plan.
-pub(crate) fn joins_char_to_text(plan: &LogicalPlan, chars_of: impl Fn(&LogicalPlan) -> Vec<bool>) -> bool {
-    let found = plan.apply_with_subqueries(|node| {
+/// The types, left and right, of the strings of one name that right joins equate. Arrow's types do not show them, so `types_of`
+/// gives that of each column of a plan.
+pub(crate) fn joined_strings(
+    plan: &LogicalPlan,
+    types_of: impl Fn(&LogicalPlan) -> Vec<Option<StringType>>,
+) -> Vec<[Option<StringType>; 2]> {
+    let mut pairs = Vec::new();
+    let _ = plan.apply_with_subqueries(|node| {
         let LogicalPlan::Join(join @ logical::Join { join_type: JoinType::Right, .. }) = node else {
             return Ok(TreeNodeRecursion::Continue);
         };
+        let types = LazyCell::new(|| types_of(node));
         let is_string = |column: &&Column| join.schema.data_type(column).is_ok_and(DataType::is_string);
-        let is_unlike = |condition: &logical::Expr| {
-            let columns = condition.column_refs();
-            columns.iter().all(is_string) && columns.iter().map(|column| &column.name).all_equal() && {
-                let chars = chars_of(node);
-                !columns.into_iter().map(|column| chars.get(join.schema.maybe_index_of_column(column)?)).all_equal()
+        for columns in join.filter.iter().flat_map(split_conjunction).map(logical::Expr::column_refs) {
+            if columns.iter().all(is_string)
+                && columns.iter().map(|column| &column.name).all_equal()
+                && let Some(places) =
+                    columns.iter().filter_map(|it| join.schema.maybe_index_of_column(it)).sorted().collect_array()
+            {
+                pairs.push(places.map(|place| *types.get(place)?));
             }
-        };
-        let is_found = join.filter.iter().flat_map(split_conjunction).any(is_unlike);
-        Ok(if is_found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+        }
+        Ok(TreeNodeRecursion::Continue)
     });
-    found.is_ok_and(|walk| walk == TreeNodeRecursion::Stop)
+    pairs
+}
+
+/// The ways to give each merged string the type of its left side, if any lacks it. The second is allowed under a `GROUP BY` of
+/// the right side, but casts all such columns alike.
+pub(crate) fn ways_to_retype(pairs: &[[Option<StringType>; 2]]) -> Vec<MergedType> {
+    if pairs.iter().all(|[left, right]| left == right) {
+        return Vec::new();
+    }
+    let left = pairs.iter().all_equal_value().ok().and_then(|[left, right]| right.and(*left));
+    [MergedType::OfLeftString].into_iter().chain(left.map(MergedType::CastTo)).collect()
 }
 
 pub(crate) fn spell_out(query: &mut Query, merged_type: MergedType, relations: &dyn NameLookup) -> Result<()> {

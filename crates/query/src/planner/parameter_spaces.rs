@@ -1,0 +1,233 @@
+//! The trailing spaces of a parameter that has no declared type, and has several places.
+//!
+//! It is bound as a quoted literal, whose spaces are ignored beside a `CHAR(n)` and count elsewhere. But in PostgreSQL it has one
+//! type, which its first place gives it:
+//!
+//! | with `'US '` | it is | so |
+//! |---|---|---|
+//! | `length($1) > 0 AND code = $1` | a `TEXT` | the spaces count beside `code` too |
+//! | `code = $1 AND length($1) = 2` | a `BPCHAR` | they are dropped wherever it is read as a text |
+//!
+//! To find the places that are beside a `CHAR(n)`, the query is planned with a probe in each, to see which probes are trimmed.
+
+use std::borrow::Cow;
+use std::cell::RefCell;
+use std::ops::ControlFlow;
+
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::{self as logical, LogicalPlan};
+use datafusion::sql::sqlparser::ast::BinaryOperator::*;
+use datafusion::sql::sqlparser::ast::{self, Expr, Select, SelectItem, TableWithJoins, VisitorMut};
+use itertools::Itertools;
+use silt_core::{ColumnType, Error, Result};
+use silt_sql::error::from_datafusion;
+use silt_sql::functions::lists::{Kind, LISTS};
+use silt_sql::types::declared::column_type;
+use silt_sql::types::{Parameter, PgType};
+use silt_sql::walk::{walk_expressions, walk_expressions_mut, walk_mut};
+
+use super::checks::allow;
+use super::parameters::{bind, index_of};
+use super::relations::Relations;
+use super::tree::syntax::{arguments, last_name, string, string_in};
+use super::typing::nominal::{Nominal, TextType};
+use super::typing::text_types;
+
+/// No other text has a zero byte. The number of the place follows, and then a space.
+const PROBE: char = '\0';
+/// Functions that have signatures, but take a value of any type.
+const NOT_OF_TEXTS: [&str; 5] = ["array", "concat", "format", "json", "to_json"];
+
+/// The type that a place would give to a parameter.
+#[derive(Clone, Copy, PartialEq)]
+enum Wanted {
+    Text,
+    Char,
+}
+
+struct ParameterUse {
+    parameter: usize,
+    /// A `VARCHAR` counts as none, since it is read in each place as a quoted literal is.
+    wanted: Option<Wanted>,
+    is_in_select_list: bool,
+    /// Whether it is a whole item of that list, which PostgreSQL types last.
+    is_result: bool,
+}
+
+/// The parameters, with a type for each of these whose places would not read it alike.
+pub(super) fn with_one_meaning<'a>(
+    query: &ast::Query,
+    parameters: &'a [Parameter],
+    relations: &Relations<'_>,
+) -> Result<Cow<'a, [Parameter]>> {
+    let mut typed = Cow::Borrowed(parameters);
+    if !parameters.iter().any(Parameter::has_open_spaces) {
+        return Ok(typed);
+    }
+    // Any mistake in the query is reported when it is planned with its values.
+    let places = places_of(query, parameters, relations).unwrap_or_default();
+    let is_stored = relations.settings.is_stored;
+    for (index, places) in places.iter().into_group_map_by(|place| place.parameter) {
+        let first = places.iter().find(|place| !(is_stored && place.is_result));
+        let Some(&&ParameterUse { wanted: Some(wanted), is_in_select_list, .. }) = first else { continue };
+        if places.iter().map(|place| place.wanted == Some(Wanted::Char)).all_equal() {
+            continue;
+        }
+        // The select list may stand for the `SET` of an `UPDATE`, which PostgreSQL reads after its `WHERE`.
+        if is_stored && is_in_select_list && places.iter().any(|place| place.wanted.is_some_and(|it| it != wanted)) {
+            let number = index + 1;
+            return Err(Error::unsupported(format!(
+                "${number} ends in a space, and is both a text and a CHAR: cast it"
+            )));
+        }
+        match wanted {
+            Wanted::Text => typed.to_mut()[index].is_declared_text = true,
+            Wanted::Char => typed.to_mut()[index].ty = Some(PgType::of_column(ColumnType::BPCHAR)),
+        }
+    }
+    Ok(typed)
+}
+
+fn places_of(query: &ast::Query, parameters: &[Parameter], relations: &Relations<'_>) -> Result<Vec<ParameterUse>> {
+    let (mut query, mut places) = (Box::new(query.clone()), Vec::new());
+    for_each_place(&mut query, parameters, |expr, parameter| {
+        *expr = string(format!("{PROBE}{} ", places.len()));
+        places.push(ParameterUse { parameter, wanted: None, is_in_select_list: false, is_result: false });
+    });
+    if places.iter().map(|place| place.parameter).all_unique() {
+        return Ok(Vec::new());
+    }
+    let _ = walk_expressions_mut(&mut query, |expr| {
+        let is_cast_to_char = matches!(expr, Expr::Cast { data_type, .. } if matches!(column_type(data_type), Ok(ColumnType::Char { .. })));
+        let (operands, wanted) = match expr {
+            Expr::Cast { expr, .. } if is_cast_to_char => (vec![&mut **expr], Wanted::Char),
+            other => (read_as_texts(other), Wanted::Text),
+        };
+        for operand in operands {
+            place_of(string_in(operand), &mut places).into_iter().for_each(|place| place.wanted = Some(wanted));
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    for item in query.body.as_select().iter().flat_map(|select| &select.projection) {
+        if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item {
+            place_of(string_in(expr), &mut places).into_iter().for_each(|place| place.is_result = true);
+        }
+        let _ = walk_expressions(item, |expr| {
+            place_of(string_in(expr), &mut places).into_iter().for_each(|place| place.is_in_select_list = true);
+            ControlFlow::<()>::Continue(())
+        });
+    }
+    bind(&mut query, parameters, &relations.settings.time_zone)?;
+    let plan = relations.plan(query)?;
+    allow::check(&plan)?;
+    let chosen = RefCell::new(Vec::new());
+    let note_choice = |expr: &logical::Expr, types: &[TextType]| chosen.borrow_mut().extend(among_choices(expr, types));
+    let (plan, _) =
+        text_types::resolve_noting(plan, &|| relations.oid_names(), &note_choice).map_err(from_datafusion)?;
+    for (number, wanted) in chosen.into_inner() {
+        if let Some(place) = places.get_mut(number) {
+            place.wanted = Some(wanted);
+        }
+    }
+    let mut note = |node: &LogicalPlan| {
+        node.apply_expressions(|root| {
+            root.apply(|expr| {
+                let trimmed = expr.as_literal().and_then(|it| it.try_as_str()?).filter(|text| !text.ends_with(' '));
+                place_of(trimmed, &mut places).into_iter().for_each(|place| place.wanted = Some(Wanted::Char));
+                Ok(TreeNodeRecursion::Continue)
+            })
+        })
+    };
+    plan.apply_with_subqueries(&mut note).map_err(from_datafusion)?;
+    Ok(places)
+}
+
+/// The probes among values that take their common type, each with that type unless it is `VARCHAR`. `types` are those of the values.
+fn among_choices(expr: &logical::Expr, types: &[TextType]) -> Vec<(usize, Wanted)> {
+    let is_choice = match expr {
+        logical::Expr::ScalarFunction(call) => ["coalesce", "greatest", "least", "nullif"].contains(&call.name()),
+        logical::Expr::Case(case) => case.expr.is_none(),
+        other => matches!(other, logical::Expr::InList(_)),
+    };
+    let wanted = match types.iter().flatten().next() {
+        None if is_choice => Wanted::Text,
+        Some(Nominal::Char { .. }) if is_choice => Wanted::Char,
+        _ => return Vec::new(),
+    };
+    let mut probes = Vec::new();
+    let _ = expr.apply_children(|value| {
+        probes.extend(value.as_literal().and_then(|it| it.try_as_str()?).and_then(number_in).map(|it| (it, wanted)));
+        Ok(TreeNodeRecursion::Continue)
+    });
+    probes
+}
+
+fn place_of<'a>(probe: Option<&str>, places: &'a mut [ParameterUse]) -> Option<&'a mut ParameterUse> {
+    places.get_mut(number_in(probe?)?)
+}
+
+fn number_in(probe: &str) -> Option<usize> {
+    probe.strip_prefix(PROBE)?.trim_end().parse().ok()
+}
+
+/// The operands that are read as texts, unless they are compared with a `CHAR(n)`.
+fn read_as_texts(expr: &mut Expr) -> Vec<&mut Expr> {
+    match expr {
+        Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq | StringConcat, right }
+        | Expr::IsDistinctFrom(left, right)
+        | Expr::IsNotDistinctFrom(left, right) => vec![left, right],
+        Expr::BinaryOp { left, op: PGRegexMatch | PGRegexIMatch | PGRegexNotMatch | PGRegexNotIMatch, right } => {
+            vec![left, right]
+        }
+        Expr::Between { expr, low, high, .. } => vec![expr, low, high],
+        Expr::Like { expr, pattern, .. }
+        | Expr::ILike { expr, pattern, .. }
+        | Expr::SimilarTo { expr, pattern, .. } => vec![expr, pattern],
+        Expr::Cast { expr, data_type: ast::DataType::Text, .. }
+        | Expr::Trim { expr, .. }
+        | Expr::Substring { expr, .. } => vec![expr],
+        Expr::Position { expr, r#in } => vec![expr, r#in],
+        Expr::Function(call) => {
+            let name = last_name(&call.name);
+            let takes_texts = !NOT_OF_TEXTS.iter().any(|start| name.starts_with(start))
+                && LISTS.overloaded(Kind::Function, &name).is_some();
+            arguments(call).filter(|_| takes_texts).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+/// Visits the places of these parameters in PostgreSQL's order, which has `FROM` before the select list.
+fn for_each_place(query: &mut ast::Query, parameters: &[Parameter], visit: impl FnMut(&mut Expr, usize)) {
+    struct PlaceVisitor<'a, F> {
+        parameters: &'a [Parameter],
+        visit: F,
+        /// The `FROM` of each enclosing `SELECT`, which has been visited.
+        visited: Vec<Vec<TableWithJoins>>,
+    }
+    impl<F: FnMut(&mut Expr, usize)> VisitorMut for PlaceVisitor<'_, F> {
+        type Break = ();
+
+        fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+            let mut from = std::mem::take(&mut select.from);
+            let _ = walk_mut(&mut from, self);
+            self.visited.push(from);
+            ControlFlow::Continue(())
+        }
+
+        fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+            select.from = self.visited.pop().unwrap_or_default();
+            ControlFlow::Continue(())
+        }
+
+        fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+            if let (Expr::Value(_), Some(index)) = (&*expr, index_of(expr))
+                && self.parameters.get(index).is_some_and(Parameter::has_open_spaces)
+            {
+                (self.visit)(expr, index);
+            }
+            ControlFlow::Continue(())
+        }
+    }
+    let _ = walk_mut(query, &mut PlaceVisitor { parameters, visit, visited: Vec::new() });
+}
