@@ -16,6 +16,8 @@ A parameter that the client declares as `text`, and that ends in a space, is cas
 A merged string has the type of the left side also for `TEXT` and `VARCHAR`. Under a `GROUP BY` of the right side it is a cast of that side's column, in old views too.
 
 **What failed.** To trim the value of a parameter that is a `CHAR`, wherever it is read as a text. `c = $1 AND v = $1` then missed a padded `VARCHAR` that it had found. So it is bound as a `BPCHAR`.
+To type every repeated parameter so, whatever its value, was built too. It mended the `VARCHAR` below, but broke everyday statements with no space in any value: `UPDATE t SET s = upper($1) WHERE c = $1` was refused, and
+`SELECT CASE WHEN c = $1 THEN s ELSE $1 END` no longer had the type that it had been described with. It also keeps every query that repeats such a parameter out of the plan cache. To retype only beside a `VARCHAR` has not been tried.
 The `CASE` that types a merged string is not allowed under that `GROUP BY`, and the cast cannot tell one join from another.
 
 **What is left.**
@@ -25,4 +27,4 @@ The `CASE` that types a merged string is not allowed under that `GROUP BY`, and 
 
 **Test.** The cases of S-90. That of the `VARCHAR` is expected to fail.
 
-**Cost.** That refusal, and `0A000` for such a parameter if a write's values and its condition give it different types. A query with such a parameter is not cached, and is planned up to three times.
+**Cost.** That refusal, and `0A000` for such a parameter if a write's values and its condition give it different types, or if its type changes that of a result that was described. A query with such a parameter is not cached, and is planned up to three times.
