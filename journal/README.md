@@ -325,6 +325,8 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [O-120: A block committed half before a `TRUNCATE` and half after it](bugs/o-120-a-block-across-a-truncate.md)
 - [O-121: `extra_float_digits = 0` was accepted and ignored](bugs/o-121-extra-float-digits.md)
 - [O-122: A lone write failed if its table was replaced more often than it could finish](bugs/o-122-a-table-that-keeps-being-replaced.md)
+- [O-130: A UUID or JSON inside a Parquet list or map lost its form](bugs/o-130-uuids-and-json-in-parquet-lists.md)
+- [O-131: A new identity column was numbered from a `RESTART` in the same statement](bugs/o-131-restart-of-a-new-identity.md)
 - [Q-1, S-5: A former key of a group is still taken to be unique](bugs/q-1-false-dependencies.md)
 - [Q-4: A name in `ORDER BY` or `HAVING` meant the wrong column](bugs/q-4-names-in-order-by.md)
 - [Q-5: A subquery read another table's column than the one it named](bugs/q-5-outer-names-captured.md)
@@ -399,6 +401,7 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [S-123: A misplaced condition of `ON CONFLICT` was skipped](bugs/s-123-a-misplaced-condition-was-skipped.md)
 - [S-124: Some uses of rows with `JSONB` were refused, in old views too (open)](bugs/s-124-rows-with-jsonb-that-were-refused.md)
 - [S-125: A subquery in the select list shuffled the rows of a sorted one](bugs/s-125-a-subquery-shuffled-sorted-rows.md)
+- [S-145: An `inet` parameter was still compared as a text in a row, or by `DISTINCT ON`](bugs/s-145-foreign-parameters-in-rows.md)
 - [W-1, L-1: Two copies of a migration empty a table](bugs/w-1-migration-empties-table.md)
 - [W-2: Rows are committed under another schema](bugs/w-2-rows-under-another-schema.md)
 - [W-3, A-5: A write with RETURNING commits, and then reports an error](bugs/w-3-error-after-commit.md)

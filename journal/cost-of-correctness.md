@@ -67,6 +67,7 @@ These came after `0696dfe`, and have not been timed:
 - `40003` can come [up to five seconds later](bugs/a-60-a-write-in-doubt-commits-late.md). A `REPEATABLE READ` write [gets `40001`](bugs/w-92-repeatable-read-across-a-rewrite.md) if its table has been rewritten since its snapshot.
 - While a commit in doubt is undecided, [every write waits for it](bugs/o-100-a-delete-overtakes-a-write-in-doubt.md), even one that would change nothing.
 - A block that has updated or deleted rows [gets `40001`](bugs/o-120-a-block-across-a-truncate.md) if a `TRUNCATE` overtakes it, even if those rows come back. `extra_float_digits` below 1 [is refused](bugs/o-121-extra-float-digits.md).
+- The statement that adds an identity column [cannot also restart it](bugs/o-131-restart-of-a-new-identity.md).
 - An upsert with `RETURNING` [can get `40001`](bugs/k-23-ignored-upsert-is-returned.md) in a block, if its table has a `version_column`.
 - The catalog keeps [4 KiB of bounds for each new file](bugs/f-37-wide-files-fill-the-catalog.md), so a filter on a late column of a very wide table must read the files' footers.
 - Spills and the disk cache leave the last gibibyte or tenth of a disk alone.

@@ -169,6 +169,9 @@ impl AlterPlanner<'_> {
             SetDefault { .. } | DropDefault if self.numbered.contains(&name) => {
                 return Err(unsupported("changing the default of a SERIAL column in the statement that adds it"));
             }
+            AddGenerated { generated_as: None, .. } if is_identity && self.numbered.contains(&name) => {
+                return Err(unsupported("restarting an identity column in the statement that adds it"));
+            }
             SetDefault { value } => {
                 let default = match take_as_default(self.workspace, &table, column, value, self.bindings).await? {
                     Some(sequence) => sequence,

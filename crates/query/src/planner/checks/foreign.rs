@@ -11,7 +11,7 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result, not_impl_err};
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, SortExpr};
+use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, LogicalPlan, SortExpr};
 
 /// The functions that compare their arguments, or the elements of them.
 const COMPARING: &str = "min max greatest least nullif array_sort compare_with_any array_position array_positions \
@@ -45,6 +45,11 @@ struct ForeignValues {
 impl ForeignValues {
     fn visit(&mut self, node: &LogicalPlan) -> Result<()> {
         let (schema, columns) = (merge_schema(&node.inputs()), node.schema().columns());
+        if let LogicalPlan::Distinct(Distinct::On(on)) = node
+            && on.sort_expr.iter().flatten().any(|key| self.is_foreign(&key.expr, &schema).unwrap_or(true))
+        {
+            return not_impl_err!("{REFUSAL}");
+        }
         let mut found = Vec::new();
         node.apply_expressions(|root| {
             let is_foreign = self.is_foreign(root, &schema)?;
@@ -113,8 +118,13 @@ impl ForeignValues {
 }
 
 fn holds_strings(value: &Expr, schema: &DFSchema) -> bool {
-    match value.get_type(schema) {
-        Ok(DataType::List(item)) => item.data_type().is_string(),
-        ty => ty.is_ok_and(|ty| ty.is_string()),
+    value.get_type(schema).is_ok_and(|ty| has_strings(&ty))
+}
+
+fn has_strings(ty: &DataType) -> bool {
+    match ty {
+        DataType::List(item) => has_strings(item.data_type()),
+        DataType::Struct(fields) => fields.iter().any(|field| has_strings(field.data_type())),
+        _ => ty.is_string(),
     }
 }

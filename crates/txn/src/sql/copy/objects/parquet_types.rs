@@ -7,7 +7,7 @@
 //! | `INT96`, which Spark and Hive write | nanoseconds, which wrap outside 1677 to 2262 | microseconds |
 //! | `INTERVAL` | drops the months | all twelve bytes |
 //! | an infinity or a far date inside a struct | null, or the text of an error | a string, or an error |
-//! | a UUID, bytes or JSON inside a struct | bare digits, or a string | as `to_json` gives them |
+//! | a UUID, bytes or JSON inside a struct, list or map | bare digits, or a string | as `to_json` gives them |
 //! | a dictionary of other things than strings | often an error | its values |
 //! | `VARIANT` | a struct of its encoded bytes | an error |
 
@@ -261,12 +261,20 @@ impl EncoderFactory for ExactJson {
         values: &'a dyn Array,
         options: &'a EncoderOptions,
     ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
+        use DataType::*;
+        // Arrow shows the items of a list or a map with the field of the whole, which lacks their marks.
+        if let List(item) | LargeList(item) | ListView(item) | LargeListView(item) | FixedSizeList(item, _) =
+            values.data_type()
+            && !Arc::ptr_eq(item, field)
+        {
+            return make_encoder(item, values, options).map(Some);
+        }
         let formatter = || ArrayFormatter::try_new(values, &FormatOptions::new().with_display_error(false));
         let spelled =
             |spell| Ok(Some(NullableEncoder::new(Box::new(TextEncoder(formatter()?, spell)), values.logical_nulls())));
         if values.data_type().is_floating() {
             return spelled(float_as_json);
-        } else if field.metadata().contains_key(UUID_MARK) && *values.data_type() == DataType::FixedSizeBinary(16) {
+        } else if field.metadata().contains_key(UUID_MARK) && *values.data_type() == FixedSizeBinary(16) {
             return spelled(uuid_as_json);
         } else if field.metadata().contains_key(JSON_MARK) {
             // Text that is not one whole value could add members to the object around it.
@@ -278,13 +286,14 @@ impl EncoderFactory for ExactJson {
             return spelled(|json| json);
         } else if values.data_type().is_binary() {
             return spelled(|digits| format!(r#""\\x{digits}""#));
-        } else if let Some(maps) = values.as_map_opt().filter(|maps| !maps.key_type().is_string())
-            && let DataType::Map(entries, _) = maps.data_type()
-            && let DataType::Struct(fields) = entries.data_type()
+        } else if let Some(maps) = values.as_map_opt()
+            && let Map(entries, _) = maps.data_type()
+            && let Struct(fields) = entries.data_type()
         {
             let encoder = MapEncoder {
                 offsets: maps.value_offsets(),
-                keys: make_encoder(&fields[0], maps.keys(), options)?,
+                // A key that is marked as JSON keeps its own text as the name.
+                keys: make_encoder(if maps.key_type().is_string() { field } else { &fields[0] }, maps.keys(), options)?,
                 values: make_encoder(&fields[1], maps.values(), options)?,
             };
             return Ok(Some(NullableEncoder::new(Box::new(encoder), maps.logical_nulls())));
@@ -305,7 +314,7 @@ impl Encoder for TextEncoder<'_> {
     }
 }
 
-/// Spells a map whose keys are not strings. The name of each member is the JSON of its key, in quotes if it lacks them.
+/// Spells a map, whatever its keys are. The name of each member is the JSON of its key, in quotes if it lacks them.
 struct MapEncoder<'a> {
     offsets: &'a [i32],
     keys: NullableEncoder<'a>,
