@@ -43,7 +43,7 @@ use super::decorrelation::MarksLateral;
 use super::dialect::collectors::narrow_aggregated;
 use super::dialect::spellings::SessionInputs;
 use super::dialect::{
-    catalog_calls, key_groups, named_windows, namesakes, outer_names, repeated_names, result_names, rows,
+    casts, catalog_calls, key_groups, named_windows, namesakes, outer_names, repeated_names, result_names, rows,
     short_aliases, spellings, times, whole_rows, wildcards, with_names,
 };
 use super::tree::columns::{MergedType, NameLookup, StringType, VisibleColumns};
@@ -406,7 +406,7 @@ pub(crate) fn names_a_relation(query: &ast::Query) -> bool {
         /// The functions that look names up must see every acknowledged DDL too.
         fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<()> {
             let reads_catalog = match expr {
-                ast::Expr::Cast { data_type, .. } => spellings::oid_alias(data_type).is_some(),
+                ast::Expr::Cast { data_type, .. } => casts::oid_alias(data_type).is_some(),
                 ast::Expr::Function(function) => system::looks_up_names(&last_name(&function.name)),
                 ast::Expr::Identifier(word) => system::looks_up_names(&name_of(word)),
                 _ => false,

@@ -6,18 +6,19 @@ use std::sync::Arc;
 
 use chrono::DateTime;
 use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, CharacterLength, DataType, ExactNumberInfo, Expr, LimitClause, Select, SelectItem, SetExpr,
-    SetOperator, SetQuantifier, TableFactor, UnaryOperator, Value, VisitorMut,
+    self, BinaryOperator, DataType, ExactNumberInfo, Expr, LimitClause, Select, SelectItem, SetExpr, SetOperator,
+    SetQuantifier, TableFactor, UnaryOperator, Value, VisitorMut,
 };
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result};
 use silt_sql::long_numbers::{self, FoldedConstant};
 use silt_sql::types::convert::array_items;
-use silt_sql::types::declared::{MAX_NAME_BYTES, column_type, limit_precision};
+use silt_sql::types::declared::column_type;
 use silt_sql::types::input::Decimal;
 use silt_sql::walk::walk_mut;
 
+use super::casts::{item_type, normalise_type, numeric, respell_cast, uncast_varchars};
 use super::named_windows::{self, NamedWindows};
 use super::wide_casts;
 use super::{
@@ -28,13 +29,12 @@ use crate::planner::checks::listed;
 use crate::planner::tree::names;
 use crate::planner::tree::parse::too_complex;
 use crate::planner::tree::syntax::{
-    EXTREME_MARK, LIST_MARK, MAX_COPIED_BYTES, NEGATED_MARK, PADDED_MARK, arguments, binary, call, cast, data_type,
-    flow, is_volatile, last_name, literal, mark, mark_as, name_of, narrow, null, number, operator, outcome, string,
+    EXTREME_MARK, LIST_MARK, MAX_COPIED_BYTES, NEGATED_MARK, arguments, binary, call, cast, data_type, flow,
+    is_volatile, last_name, literal, mark, mark_as, name_of, narrow, null, number, operator, outcome, string,
     string_in, take,
 };
 use crate::settings::QuerySettings;
 use crate::statement::StatementValues;
-use crate::system::OID_ALIASES;
 
 /// This many digits tell any two floats apart.
 const MAX_FLOAT_DIGITS: usize = 17;
@@ -468,158 +468,6 @@ fn is_extreme_float(digits: &str) -> bool {
     let Some((mantissa, _)) = digits.split_once(['e', 'E']) else { return false };
     mantissa.replace('.', "").trim_matches('0').len() <= MAX_FLOAT_DIGITS
         && digits.parse::<f64>().is_ok_and(|value| value != 0.0 && !(1e-20..1e38).contains(&value))
-}
-
-/// A `NUMERIC` of just the precision and scale that this number has.
-fn numeric(text: &str) -> Result<Expr> {
-    let Decimal { unscaled, scale } = Decimal::from_exact_text(text.as_bytes())?;
-    let precision = (unscaled.unsigned_abs().checked_ilog10().unwrap_or(0) + 1).max(scale.into());
-    if scale > 0 {
-        // DataFusion reads this spelling as a literal of that type, whose value a function's type can depend on.
-        let digits = format!("{:01$}", unscaled.unsigned_abs(), usize::from(scale) + 1);
-        let (whole, fraction) = digits.split_at(digits.len() - usize::from(scale));
-        return Ok(number(format!("{}{whole}.{fraction}", if unscaled < 0 { "-" } else { "" })));
-    }
-    Ok(cast(string(text), DataType::Numeric(ExactNumberInfo::PrecisionAndScale(precision.into(), scale.into()))))
-}
-
-/// Gives a type the one spelling that later passes know. Every type is in `pg_catalog` or `information_schema`,
-/// and the parser knows them only by their bare names.
-fn normalise_type(ty: &mut DataType) -> Result<()> {
-    match ty {
-        // The size is no part of an array's type.
-        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, size)) => {
-            *size = None;
-            normalise_type(item)?;
-        }
-        DataType::Custom(name, modifiers)
-            if !modifiers.is_empty() && (name.0.len() > 1 || last_name(name) == "bpchar") =>
-        {
-            let name = last_name(name);
-            *ty = data_type(&format!("{}({})", if name == "bpchar" { "char" } else { &name }, modifiers.join(",")))?;
-        }
-        // Without its quotes, `"char"` would be `char(1)`.
-        DataType::Custom(name, _) if name.0.len() > 1 && last_name(name) != "char" => {
-            *ty = data_type(&last_name(name))?
-        }
-        _ => {}
-    }
-    limit_precision(ty)
-}
-
-/// The name of the type, or of its elements, if that is `regclass` or one of its like.
-pub(crate) fn oid_alias(ty: &DataType) -> Option<&'static str> {
-    match ty {
-        DataType::Regclass => Some("regclass"),
-        DataType::Custom(name, _) => OID_ALIASES.into_iter().find(|alias| *alias == last_name(name)),
-        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) => oid_alias(item),
-        _ => None,
-    }
-}
-
-fn is_name(ty: &DataType) -> bool {
-    match ty {
-        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) => is_name(item),
-        _ => matches!(ty, DataType::Custom(name, _) if last_name(name) == "name"),
-    }
-}
-
-/// The type of this name, or of its elements if it is an array.
-fn item_type(ty: &DataType) -> Option<ColumnType> {
-    match ty {
-        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) => item_type(item),
-        _ => column_type(ty).ok(),
-    }
-}
-
-/// Casts to types that Arrow cannot tell from others become calls.
-fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<Expr>> {
-    normalise_type(ty)?;
-    let alias = oid_alias(ty);
-    Ok(match ty {
-        // The number of dimensions is no part of an array's type.
-        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(element, _))
-            if matches!(**element, DataType::Array(_)) =>
-        {
-            *ty = (**element).clone();
-            respell_cast(expr, ty)?
-        }
-        _ if item_type(ty) == Some(ColumnType::BPCHAR) => {
-            if literal(expr).is_none() && !matches!(expr, Expr::Array(array) if array.elem.is_empty()) {
-                *expr = call("named_cast", [take(expr), string(PADDED_MARK)]);
-            }
-            None
-        }
-        _ if is_name(ty) && string_in(expr).is_none_or(|text| text.len() > MAX_NAME_BYTES) => {
-            Some(call("cut_name", [cast(take(expr), ty.clone())]))
-        }
-        DataType::Array(_) if let Some(alias) = alias => {
-            let names = if string_in(expr).is_some() { cast(take(expr), data_type("text[]")?) } else { take(expr) };
-            Some(call(alias, [names]))
-        }
-        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _))
-            if let Ok(ColumnType::Varchar { max_chars: Some(max_chars) } | ColumnType::Char { max_chars }) =
-                column_type(item) =>
-        {
-            let is_padded = Expr::value(Value::Boolean(matches!(column_type(item), Ok(ColumnType::Char { .. }))));
-            Some(call("cut_elements", [cast(take(expr), data_type("text[]")?), number(max_chars), is_padded]))
-        }
-        DataType::Array(_) if let Some(json @ (ColumnType::Json | ColumnType::Jsonb)) = item_type(ty) => {
-            let name = if json == ColumnType::Json { "json" } else { "jsonb" };
-            Some(call(name, [cast(take(expr), data_type("text[]")?)]))
-        }
-        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) if matches!(&**item, DataType::Custom(name, _) if last_name(name) == "char") =>
-        {
-            containers::cut_to_bytes(expr)?;
-            None
-        }
-        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) => times::respell_array_cast(expr, item)?,
-        _ if let Some(alias) = alias => Some(call(alias, [take(expr)])),
-        DataType::Custom(name, _) if last_name(name) == "oid" => Some(call("as_oid", [take(expr)])),
-        DataType::Custom(name, _) if last_name(name) == "char" && string_in(expr).is_none_or(|text| text.len() > 1) => {
-            Some(cast(call("one_byte", [take(expr)]), ty.clone()))
-        }
-        _ if column_type(ty).is_ok_and(|ty| ty == ColumnType::Int) && is_one_byte(expr) => {
-            Some(call("byte_code", [take(expr)]))
-        }
-        DataType::Timestamp(..) | DataType::Time(..) | DataType::Interval { .. } => times::respell_cast(expr, ty)?,
-        DataType::JSON => Some(call("json", [take(expr)])),
-        DataType::JSONB => Some(call("jsonb", [take(expr)])),
-        DataType::Numeric(ExactNumberInfo::None) | DataType::Decimal(ExactNumberInfo::None) => {
-            Some(string_in(expr).map(numeric).transpose()?.unwrap_or_else(|| call("numeric", [take(expr)])))
-        }
-        DataType::Varchar(Some(CharacterLength::IntegerLength { length, .. }))
-        | DataType::CharacterVarying(Some(CharacterLength::IntegerLength { length, .. })) => {
-            Some(call("left", [cast(take(expr), DataType::Text), number(length)]))
-        }
-        DataType::Char(_) | DataType::Character(_) if let ColumnType::Char { max_chars } = column_type(ty)? => {
-            Some(call("rtrim", [call("left", [cast(take(expr), DataType::Text), number(max_chars)])]))
-        }
-        _ => None,
-    })
-}
-
-/// Whether this is what a cast to `"char"` has been respelled as.
-fn is_one_byte(expr: &mut Expr) -> bool {
-    match expr {
-        Expr::Nested(inner) => is_one_byte(inner),
-        Expr::Function(call) if last_name(&call.name) == "named_cast" => {
-            arguments(call).next().is_some_and(is_one_byte)
-        }
-        Expr::Cast { data_type: DataType::Custom(name, _), .. } => last_name(name) == "char",
-        _ => false,
-    }
-}
-
-/// The cast inside the call that `'{a,b}'::varchar[]` has been respelled as. Drivers send arrays of strings in this form.
-fn uncast_varchars(array: &Expr) -> Option<&Expr> {
-    let Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. }) = array else {
-        return None;
-    };
-    let ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(inner)) = list.args.first()? else { return None };
-    let Expr::Cast { expr, data_type, .. } = inner else { return None };
-    let is_varchar = item_type(data_type) == Some(ColumnType::Varchar { max_chars: None });
-    (last_name(name) == "named_cast" && is_varchar && string_in(expr).is_some()).then_some(inner)
 }
 
 /// `x = ANY('{1,2}')` is `x IN ('1', '2')`, whose items take the type of `x`, and by which scans can prune.

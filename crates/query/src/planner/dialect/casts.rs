@@ -1,0 +1,164 @@
+//! Casts and the names of types, respelled in the syntax tree.
+
+use datafusion::sql::sqlparser::ast::{self, CharacterLength, DataType, ExactNumberInfo, Expr, Value};
+use silt_core::{ColumnType, Result};
+use silt_sql::types::declared::{MAX_NAME_BYTES, column_type, limit_precision};
+use silt_sql::types::input::Decimal;
+
+use super::{containers, times};
+use crate::planner::tree::syntax::{
+    PADDED_MARK, arguments, call, cast, data_type, last_name, literal, number, string, string_in, take,
+};
+use crate::system::OID_ALIASES;
+
+/// A `NUMERIC` of just the precision and scale that this number has.
+pub(super) fn numeric(text: &str) -> Result<Expr> {
+    let Decimal { unscaled, scale } = Decimal::from_exact_text(text.as_bytes())?;
+    let precision = (unscaled.unsigned_abs().checked_ilog10().unwrap_or(0) + 1).max(scale.into());
+    if scale > 0 {
+        // DataFusion reads this spelling as a literal of that type, whose value a function's type can depend on.
+        let digits = format!("{:01$}", unscaled.unsigned_abs(), usize::from(scale) + 1);
+        let (whole, fraction) = digits.split_at(digits.len() - usize::from(scale));
+        return Ok(number(format!("{}{whole}.{fraction}", if unscaled < 0 { "-" } else { "" })));
+    }
+    Ok(cast(string(text), DataType::Numeric(ExactNumberInfo::PrecisionAndScale(precision.into(), scale.into()))))
+}
+
+/// Gives a type the one spelling that later passes know. Every type is in `pg_catalog` or `information_schema`,
+/// and the parser knows them only by their bare names.
+pub(super) fn normalise_type(ty: &mut DataType) -> Result<()> {
+    match ty {
+        // The size is no part of an array's type.
+        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, size)) => {
+            *size = None;
+            normalise_type(item)?;
+        }
+        DataType::Custom(name, modifiers)
+            if !modifiers.is_empty() && (name.0.len() > 1 || last_name(name) == "bpchar") =>
+        {
+            let name = last_name(name);
+            *ty = data_type(&format!("{}({})", if name == "bpchar" { "char" } else { &name }, modifiers.join(",")))?;
+        }
+        // Without its quotes, `"char"` would be `char(1)`.
+        DataType::Custom(name, _) if name.0.len() > 1 && last_name(name) != "char" => {
+            *ty = data_type(&last_name(name))?
+        }
+        _ => {}
+    }
+    limit_precision(ty)
+}
+
+/// The name of the type, or of its elements, if that is `regclass` or one of its like.
+pub(crate) fn oid_alias(ty: &DataType) -> Option<&'static str> {
+    match ty {
+        DataType::Regclass => Some("regclass"),
+        DataType::Custom(name, _) => OID_ALIASES.into_iter().find(|alias| *alias == last_name(name)),
+        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) => oid_alias(item),
+        _ => None,
+    }
+}
+
+fn is_name(ty: &DataType) -> bool {
+    match ty {
+        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) => is_name(item),
+        _ => matches!(ty, DataType::Custom(name, _) if last_name(name) == "name"),
+    }
+}
+
+/// The type of this name, or of its elements if it is an array.
+pub(super) fn item_type(ty: &DataType) -> Option<ColumnType> {
+    match ty {
+        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) => item_type(item),
+        _ => column_type(ty).ok(),
+    }
+}
+
+/// Casts to types that Arrow cannot tell from others become calls.
+pub(super) fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<Expr>> {
+    normalise_type(ty)?;
+    let alias = oid_alias(ty);
+    Ok(match ty {
+        // The number of dimensions is no part of an array's type.
+        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(element, _))
+            if matches!(**element, DataType::Array(_)) =>
+        {
+            *ty = (**element).clone();
+            respell_cast(expr, ty)?
+        }
+        _ if item_type(ty) == Some(ColumnType::BPCHAR) => {
+            if literal(expr).is_none() && !matches!(expr, Expr::Array(array) if array.elem.is_empty()) {
+                *expr = call("named_cast", [take(expr), string(PADDED_MARK)]);
+            }
+            None
+        }
+        _ if is_name(ty) && string_in(expr).is_none_or(|text| text.len() > MAX_NAME_BYTES) => {
+            Some(call("cut_name", [cast(take(expr), ty.clone())]))
+        }
+        DataType::Array(_) if let Some(alias) = alias => {
+            let names = if string_in(expr).is_some() { cast(take(expr), data_type("text[]")?) } else { take(expr) };
+            Some(call(alias, [names]))
+        }
+        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _))
+            if let Ok(ColumnType::Varchar { max_chars: Some(max_chars) } | ColumnType::Char { max_chars }) =
+                column_type(item) =>
+        {
+            let is_padded = Expr::value(Value::Boolean(matches!(column_type(item), Ok(ColumnType::Char { .. }))));
+            Some(call("cut_elements", [cast(take(expr), data_type("text[]")?), number(max_chars), is_padded]))
+        }
+        DataType::Array(_) if let Some(json @ (ColumnType::Json | ColumnType::Jsonb)) = item_type(ty) => {
+            let name = if json == ColumnType::Json { "json" } else { "jsonb" };
+            Some(call(name, [cast(take(expr), data_type("text[]")?)]))
+        }
+        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) if matches!(&**item, DataType::Custom(name, _) if last_name(name) == "char") =>
+        {
+            containers::cut_to_bytes(expr)?;
+            None
+        }
+        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) => times::respell_array_cast(expr, item)?,
+        _ if let Some(alias) = alias => Some(call(alias, [take(expr)])),
+        DataType::Custom(name, _) if last_name(name) == "oid" => Some(call("as_oid", [take(expr)])),
+        DataType::Custom(name, _) if last_name(name) == "char" && string_in(expr).is_none_or(|text| text.len() > 1) => {
+            Some(cast(call("one_byte", [take(expr)]), ty.clone()))
+        }
+        _ if column_type(ty).is_ok_and(|ty| ty == ColumnType::Int) && is_one_byte(expr) => {
+            Some(call("byte_code", [take(expr)]))
+        }
+        DataType::Timestamp(..) | DataType::Time(..) | DataType::Interval { .. } => times::respell_cast(expr, ty)?,
+        DataType::JSON => Some(call("json", [take(expr)])),
+        DataType::JSONB => Some(call("jsonb", [take(expr)])),
+        DataType::Numeric(ExactNumberInfo::None) | DataType::Decimal(ExactNumberInfo::None) => {
+            Some(string_in(expr).map(numeric).transpose()?.unwrap_or_else(|| call("numeric", [take(expr)])))
+        }
+        DataType::Varchar(Some(CharacterLength::IntegerLength { length, .. }))
+        | DataType::CharacterVarying(Some(CharacterLength::IntegerLength { length, .. })) => {
+            Some(call("left", [cast(take(expr), DataType::Text), number(length)]))
+        }
+        DataType::Char(_) | DataType::Character(_) if let ColumnType::Char { max_chars } = column_type(ty)? => {
+            Some(call("rtrim", [call("left", [cast(take(expr), DataType::Text), number(max_chars)])]))
+        }
+        _ => None,
+    })
+}
+
+/// Whether this is what a cast to `"char"` has been respelled as.
+fn is_one_byte(expr: &mut Expr) -> bool {
+    match expr {
+        Expr::Nested(inner) => is_one_byte(inner),
+        Expr::Function(call) if last_name(&call.name) == "named_cast" => {
+            arguments(call).next().is_some_and(is_one_byte)
+        }
+        Expr::Cast { data_type: DataType::Custom(name, _), .. } => last_name(name) == "char",
+        _ => false,
+    }
+}
+
+/// The cast inside the call that `'{a,b}'::varchar[]` has been respelled as. Drivers send arrays of strings in this form.
+pub(super) fn uncast_varchars(array: &Expr) -> Option<&Expr> {
+    let Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. }) = array else {
+        return None;
+    };
+    let ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(inner)) = list.args.first()? else { return None };
+    let Expr::Cast { expr, data_type, .. } = inner else { return None };
+    let is_varchar = item_type(data_type) == Some(ColumnType::Varchar { max_chars: None });
+    (last_name(name) == "named_cast" && is_varchar && string_in(expr).is_some()).then_some(inner)
+}
