@@ -104,6 +104,13 @@ def a_recursive_union_may_have_an_array_of_rows_with_jsonb():
 
 
 @case
+def a_row_with_jsonb_may_be_the_argument_of_grouping():
+    """S-124."""
+    rows = "(SELECT k, CASE WHEN k <> 3 THEN ROW(v > 1, j) END AS x FROM f) s"
+    agree(*both(FLOATS), f"SELECT grouping(x), count(*) FROM {rows} GROUP BY x ORDER BY min(k)")
+
+
+@case
 def a_subquery_in_the_select_list_keeps_the_order_of_one_in_from():
     """S-125."""
     tables = """CREATE TABLE o (k INT PRIMARY KEY, g INT); INSERT INTO o SELECT n, n * 7 % 50 FROM generate_series(1, 3000) n;
