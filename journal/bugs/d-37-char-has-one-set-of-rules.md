@@ -17,7 +17,7 @@ The first form of that let an open transaction commit a value with trailing spac
 **Cost.** Clients now get padded values of the type `bpchar`, and `varchar` for some results that were `text`. `LIKE` on a `CHAR(n)` pads each value, and
 prunes no blocks. Neither does a comparison with a `BPCHAR` column. The `ALTER` must fit in one transaction, and is refused with a `version_column`.
 
-**K-55.** An independent review mended the common forms. `greatest`, `least` and `nullif` of a `BPCHAR` have functions of their own, in
+**K-55, in part.** An independent review mended the common forms. `greatest`, `least` and `nullif` of a `BPCHAR` have functions of their own, in
 [`bpchar.rs`](../../crates/sql/src/functions/bpchar.rs). `min` and `max` are given each value with a zero byte before its padding, which sorts as the value does, and the byte is taken out
 wherever their result is read. Rows are compared by their bytes, so their fields stay trimmed, but a row's type now has their lengths, and it is padded where it is printed. So `md5(t::text)` is PostgreSQL's.
 
@@ -29,10 +29,11 @@ and `json_agg(DISTINCT …)` [compares the rows themselves](f-92-equal-values-wi
 
 An array of `BPCHAR` has the zero byte in each element there.
 
-**Where K-55 is closed by a refusal.** Both are `0A000`, and come only when a value has padding.
+**What is left of K-55, which is open.** Each has a case that is expected to fail.
 
-- A [key column](k-75-bpchar-column-lost-its-spaces.md) is encoded from its row's bytes by nodes that do not know its type, so it has no room for padding. A write that would store a padded key is refused, and so is
-  `ADD PRIMARY KEY` over one. `ON CONFLICT` reads the stored keys if it is given such a value, and refuses it only if it is new. Stored keys are read and found as before.
+- A [key column](k-75-bpchar-column-lost-its-spaces.md) is encoded from its row's bytes by nodes that do not know its type, so it has no room for padding. To refuse a padded key was tried, and
+  [stopped ordinary loads](s-150-refusals-of-padding.md).
 - A row that may be compared holds its fields trimmed. [`trimmed_fields.rs`](../../crates/query/src/planner/typing/trimmed_fields.rs) finds those that are then shown with no length to pad them to: a `BPCHAR`, or a `CHAR(n)` of a row
-  that has passed through a function. Such a field fails where its row is made, even if that row would have been dropped later, and in a stored view too. The first form of this also refused `(r).f1 = 'a'`, which had been right.
+  that has passed through a function. Such a field fails with `0A000` where its row is made, if it has padding. That may refuse an answer that was right, so a query that
+  [reads a view](s-150-refusals-of-padding.md) is not checked, and still lacks the padding. The first form of this also refused `(r).f1 = 'a'`, which had been right.
   So a field is not taken to be shown where its padding is ignored.

@@ -7,8 +7,8 @@ Both are regressions of [D-37's fix](d-37-char-has-one-set-of-rules.md), which a
 
 **Cause.** The column was stored as a `CHAR(n)` is, but has no length from which to pad its values again. A column gets its new type only when its table is rewritten, after the statement's other changes.
 
-**Fix.** A `BPCHAR` is stored as it is given, and a `CHAR(n)` that is assigned to it is padded. The planner already compared it without its spaces. In a primary key it has no room for them,
-since equal values must be one key, so [such a key is refused](d-37-char-has-one-set-of-rules.md). A default is checked against the type that the statement gives its column.
+**Fix.** A `BPCHAR` is stored as it is given, and a `CHAR(n)` that is assigned to it is padded. The planner already compared it without its spaces. In a primary key it is still trimmed, as the row is
+ended, since equal values must be one key. That is part of K-55. A default is checked against the type that the statement gives its column.
 
 **Test.** `padding.slt`.
 

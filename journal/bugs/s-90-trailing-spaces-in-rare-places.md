@@ -22,9 +22,10 @@ The `CASE` that types a merged string is not allowed under that `GROUP BY`, and 
 
 **What is left.**
 - A parameter that is a `CHAR` but does not end in a space is compared with a `VARCHAR` as a text.
-- The places of a parameter are compared within one query. So it keeps its spaces as a plain value of `VALUES`, `MERGE` or `ON CONFLICT` that a condition has made a `CHAR`.
+- In `c = $1 AND v IN ($1, 'z')`, PostgreSQL trims a padded value and compares it with the `VARCHAR` as a text. Silt ignores the spaces of both.
+- The places of a parameter are compared within one query. So it keeps its spaces as a plain value of `VALUES`, `MERGE` or `ON CONFLICT` that a condition has made a `CHAR`, and a condition may make it one though `VALUES` has made it a text.
 - Under that `GROUP BY`, if the query's right joins equate several pairs of types, a merged `TEXT` and `VARCHAR` have the right values under the right side's type. With a `CHAR(n)` it is refused, unless it is in a stored view.
 
-**Test.** The cases of S-90. That of the `VARCHAR` is expected to fail.
+**Test.** The cases of S-90. One for each item that is left is expected to fail.
 
 **Cost.** That refusal, and `0A000` for such a parameter if a write's values and its condition give it different types, or if its type changes that of a result that was described. A query with such a parameter is not cached, and is planned up to three times.

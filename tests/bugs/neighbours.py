@@ -145,6 +145,8 @@ def the_spaces_of_a_text_parameter_count_against_a_char():
         for value in ["x", "x "] * 3:
             got, right = prepared(silt, query, value)[1:], prepared(postgres, query, value)[1:]
             assert got == right, f"{query} with {value!r} gave {got}, and PostgreSQL {right}"
+    got, right = (prepared(db, "SELECT count(*) FROM p WHERE length($1) > 0 AND c = $1", "x ") for db in (silt, postgres))
+    assert got == right, f"with its description it gave {got}, and PostgreSQL {right}"
 
 
 @sql_case
@@ -154,6 +156,37 @@ def a_parameter_that_is_a_char_ignores_the_spaces_of_a_varchar():
     query = "SELECT count(*) FROM s WHERE c = $1 AND v = $1"
     got, right = prepared(silt, query, "x")[1:], prepared(postgres, query, "x")[1:]
     assert got == right, f"it gave {got}, and PostgreSQL {right}"
+
+
+def have_one_type(*statements):
+    """Each has a parameter that ends in a space, and whose first place makes it a `CHAR`."""
+    sides = both("CREATE TABLE s (c CHAR(3) PRIMARY KEY, v VARCHAR(3), t TEXT); INSERT INTO s VALUES ('x', 'x ', '')")
+    for statement in statements:
+        got, right = (db.pgconn.exec_params(statement.encode(), [b"x "]) for db in sides)
+        assert got.ntuples == right.ntuples == 1
+        got, right = got.get_value(0, 0), right.get_value(0, 0)
+        assert got == right, f"{statement} gave {got}, and PostgreSQL {right}"
+
+
+@sql_case
+def a_parameter_that_is_a_char_is_one_in_a_list():
+    """S-90."""
+    have_one_type("SELECT count(*) FROM s WHERE c = $1 AND v IN ($1, 'z')")
+
+
+@sql_case
+def a_parameter_that_is_a_char_is_one_in_the_values_of_a_write():
+    """S-90."""
+    have_one_type("INSERT INTO s (c) VALUES ($1) ON CONFLICT (c) DO UPDATE SET t = $1 RETURNING t")
+
+
+@sql_case
+def a_grouped_right_join_merges_several_pairs_of_strings_in_their_left_types():
+    """S-90."""
+    agree(
+        *both("CREATE TABLE a (k TEXT, l VARCHAR(3)); CREATE TABLE b (k VARCHAR(3), l TEXT); INSERT INTO b VALUES ('x', 'y')"),
+        "SELECT pg_typeof(k)::text, pg_typeof(l)::text FROM a RIGHT JOIN b USING (k, l) GROUP BY b.k, b.l",
+    )
 
 
 @sql_case

@@ -109,28 +109,23 @@ def a_bpchar_keeps_its_padding_where_its_bytes_are_compared():
 
 @sql_case
 def a_key_does_not_lose_its_padding():
-    """K-55. A padded value may still find a key that is stored."""
-    silt, postgres = both("CREATE TABLE t (b BPCHAR PRIMARY KEY, n INT); CREATE TABLE u (b BPCHAR)")
+    """K-55."""
+    agree(*both("CREATE TABLE t (b BPCHAR PRIMARY KEY)", "INSERT INTO t VALUES ('a ')"), "SELECT b FROM t")
+
+
+@sql_case
+def a_key_that_was_computed_from_a_char_may_be_added_and_loaded():
+    """S-151. Its type is `BPCHAR`."""
     agree(
-        silt,
-        postgres,
-        "INSERT INTO t VALUES ('a', 1)",
-        "INSERT INTO u VALUES ('a ')",
-        "INSERT INTO t VALUES ('a ', 2), ('b', 2) ON CONFLICT DO NOTHING",
-        "INSERT INTO t VALUES ('a ', 3), ('c', 3) ON CONFLICT (b) DO UPDATE SET n = excluded.n",
-        "UPDATE t SET n = n + 1 WHERE b = 'b  '",
-        "DELETE FROM t WHERE b = 'c '",
+        *both("CREATE TABLE s (c CHAR(3))", "INSERT INTO s VALUES ('a'), (NULL)"),
+        "CREATE TABLE t AS SELECT coalesce(c, '?') AS c, 1 AS n FROM s",
+        "ALTER TABLE t ADD PRIMARY KEY (c)",
+        "INSERT INTO s VALUES ('b')",
+        "INSERT INTO t SELECT c, 2 FROM s WHERE c IS NOT NULL ON CONFLICT (c) DO UPDATE SET n = excluded.n",
+        "INSERT INTO t VALUES ('c ', 3)",
+        "INSERT INTO t VALUES ('a ', 4), ('d ', 4) ON CONFLICT DO NOTHING",
+        "SELECT c::text, n FROM t ORDER BY c",
     )
-    for statement in (
-        "INSERT INTO t VALUES ('x ', 1)",
-        "INSERT INTO t VALUES ('x'::char(2), 1) ON CONFLICT DO NOTHING",
-        "INSERT INTO t VALUES ('x ', 1) ON CONFLICT (b) DO UPDATE SET n = excluded.n",
-        "INSERT INTO t VALUES ('a ', 1) ON CONFLICT (b) DO UPDATE SET b = excluded.b",
-        "MERGE INTO t USING (VALUES (1)) s ON false WHEN NOT MATCHED THEN INSERT VALUES ('x ', 1)",
-        "ALTER TABLE u ADD PRIMARY KEY (b)",
-    ):
-        assert (got := outcome(silt, statement)) == "0A000", f"{statement} gave {got}"
-    agree(silt, postgres, "SELECT * FROM t ORDER BY b", "SELECT * FROM u")
 
 
 @sql_case
@@ -179,3 +174,26 @@ def a_char_from_unnest_or_from_a_cast_ignores_trailing_spaces():
         "SELECT s::bpchar = 'US' FROM t",
         "SELECT c = ANY(ARRAY['US ']::bpchar[]) FROM t",
     )
+
+
+PADDED_ROWS = "CREATE TABLE t (k INT, b BPCHAR)", "INSERT INTO t VALUES (1, 'a '), (2, 'b')"
+
+
+@sql_case
+def a_view_is_not_refused_for_padding_that_it_does_not_show():
+    """S-150."""
+    agree(
+        *both(*PADDED_ROWS),
+        "CREATE VIEW latest AS SELECT max((r).f2) AS b FROM (SELECT ROW(k, b) AS r FROM t) q",
+        "CREATE VIEW above AS SELECT b FROM latest",
+        "SELECT * FROM latest",
+        "SELECT * FROM above",
+        "INSERT INTO t SELECT 3, b FROM latest RETURNING b",
+    )
+
+
+@sql_case
+def a_row_of_a_view_keeps_its_padding():
+    """K-55."""
+    view = "CREATE VIEW v AS SELECT r::text AS shown FROM (SELECT DISTINCT ROW(k, b) AS r FROM t) q"
+    agree(*both(*PADDED_ROWS, view), "SELECT * FROM v ORDER BY 1")

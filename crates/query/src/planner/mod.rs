@@ -182,7 +182,10 @@ fn analyse(plan: LogicalPlan, relations: &Relations<'_>) -> Result<(LogicalPlan,
     if let Some(changes) = &relations.settings.changes {
         changes.note_zone_use(zone_use::of(&plan).map_err(from_datafusion)?);
     }
-    let (plan, text_types) = text_types::resolve(plan, &|| relations.oid_names()).map_err(from_datafusion)?;
+    // A stored view must stay usable, and the check of rows may refuse an answer that is right.
+    let (plan, text_types) =
+        text_types::resolve_noting(plan, &|| relations.oid_names(), &|_, _| {}, !relations.reads_view())
+            .map_err(from_datafusion)?;
     let finish = |plan, unnester| finish(plan, &text_types, unnester, relations);
     if !decorrelation::simple::are_all_simple(&plan) {
         return finish(plan, Unnester::Silt);

@@ -145,6 +145,12 @@ impl<'a> Relations<'a> {
         self.named.borrow().clone()
     }
 
+    /// Whether what was planned reads a view of the user's.
+    pub(super) fn reads_view(&self) -> bool {
+        let is_view = |name| matches!(self.catalog().and_then(|it| it.names.get(name)), Some(Relation::View(_)));
+        self.named.borrow().all.iter().any(is_view)
+    }
+
     /// Whether what was planned depends on more than the user's tables and views.
     pub(super) fn depends_on_session(&self) -> bool {
         self.session.was_asked.get()

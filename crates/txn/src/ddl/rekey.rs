@@ -5,8 +5,6 @@
 //! changes the key and writes the rows back. The whole table is in its read set, so no write that commits meanwhile is lost. A
 //! transaction that is still open meets the new key at its own commit, and has to start again.
 
-use std::collections::HashSet;
-
 use futures::TryStreamExt;
 use itertools::Itertools;
 use silt_core::error::SqlState;
@@ -19,7 +17,7 @@ use crate::buffer::KeySet;
 use crate::defaults::refill;
 use crate::table_write::TableWrite;
 use crate::values::literal::Bindings;
-use crate::values::rows::{RowWriter, padded_key};
+use crate::values::rows::RowWriter;
 use crate::values::{assign, stored, syntax};
 use crate::workspace::Workspace;
 
@@ -81,8 +79,6 @@ pub(super) async fn rekey(workspace: &mut Workspace, rekeying: Rekeying, binding
     let table = syntax::table(&*workspace.catalog().await?, &name)?;
     let given = kept.iter().map(|(index, _)| *index).collect_vec();
     let mut writer = RowWriter::new(&table, &given, bindings.zone(), &workspace.resources().settings);
-    // A padded key is refused last, so that one that repeats another is reported as that.
-    writer.padded_keys = Some(HashSet::new());
     let mut write = TableWrite::new(&table, None);
     let mut keys = KeySet::new(&workspace.resources().budgets);
     while let Some(batch) = rows.try_next().await? {
@@ -104,9 +100,6 @@ pub(super) async fn rekey(workspace: &mut Workspace, rekeying: Rekeying, binding
                 return Err(Error::invalid(SqlState::UNIQUE_VIOLATION, message));
             }
         }
-    }
-    if writer.padded_keys.as_ref().is_some_and(|keys| !keys.is_empty()) {
-        return Err(padded_key());
     }
     workspace.keep(&mut write, writer.take_batch()).await?;
     workspace.writes_mut().push(write);

@@ -1,7 +1,6 @@
 //! `INSERT`: rows from `VALUES` or a query, as upserts. [`on_conflict`](super::on_conflict) may then turn them into
 //! something else.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{
@@ -14,7 +13,7 @@ use silt_core::{Column, Error, Result, Value};
 use silt_query::{Overriding, WriteDemands};
 
 use super::Done;
-use super::on_conflict::{self, OddKeys, OnConflict, apply_on_conflict};
+use super::on_conflict::{self, OnConflict, apply_on_conflict};
 use super::parameters::ParameterPlaces;
 use crate::defaults::{Assigned, inserted, is_overridden, refill};
 use crate::table_write::TableWrite;
@@ -123,7 +122,7 @@ pub(super) fn places(
             places.queries.push((**query).clone());
         }
     }
-    if let OnConflict::Update(request) = OnConflict::read(&target.table, insert, with, OddKeys::default())? {
+    if let OnConflict::Update(request) = OnConflict::read(&target.table, insert, with, false)? {
         request.add_places(&mut places)?;
         places.substitutes.push(on_conflict::no_proposed_rows(&target.table)?);
     }
@@ -137,7 +136,7 @@ pub(super) async fn insert(
     bindings: &Bindings,
 ) -> Result<Done> {
     let target = InsertTarget::read(&*workspace.fresh_catalog().await?, insert, with, bindings)?;
-    let mut on_conflict = OnConflict::read(&target.table, insert, with, OddKeys::default())?;
+    let mut on_conflict = OnConflict::read(&target.table, insert, with, false)?;
     workspace.authorize(&target.table, privileges_for(insert)).await?;
     let mut write = TableWrite::new(&target.table, None);
     let resources = workspace.resources().clone();
@@ -146,7 +145,6 @@ pub(super) async fn insert(
         let mut writer = RowWriter::new(&target.table, given, bindings.zone(), &resources.settings);
         let missing = on_conflict.may_leave_out(&target.table.schema, given);
         writer.excuse(&missing);
-        writer.padded_keys = on_conflict::ignores_padding(&target.table, insert).then(HashSet::new);
         Ok((writer, given, missing.first().map(|&index| target.table.schema.columns[index].id)))
     };
     let overriding = Overriding::of_insert(insert);
@@ -203,14 +201,12 @@ pub(super) async fn insert(
     if insert.on.is_none() {
         generated_keys::require_new(workspace, &mut writer, &mut write).await?;
     }
-    // The stored key may have the other zero, and a padded key must be among the stored ones.
-    let padded_keys = writer.padded_keys.take().unwrap_or_default();
-    let keys = OddKeys { has_zero: writer.has_zero_in_key, has_padding: !padded_keys.is_empty() };
-    if keys.has_zero || keys.has_padding {
-        on_conflict = OnConflict::read(&target.table, insert, with, keys)?;
+    // The stored key may have the other zero.
+    if writer.has_zero_in_key {
+        on_conflict = OnConflict::read(&target.table, insert, with, true)?;
     }
     let is_blind = !matches!(on_conflict, OnConflict::Nothing | OnConflict::Update(_));
-    let write = apply_on_conflict(workspace, on_conflict, write, missing, padded_keys, bindings).await?;
+    let write = apply_on_conflict(workspace, on_conflict, write, missing, bindings).await?;
     // `RETURNING` reads the rows, and counts those that it returns.
     if is_blind && insert.returning.is_none() {
         return Ok(Done::of_blind_write("INSERT 0", workspace.push_and_count(write).await));

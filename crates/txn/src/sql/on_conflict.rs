@@ -6,7 +6,6 @@
 //! | some `c = EXCLUDED.c`          | merges, done by apply    | hints, which a racing write cannot spoil |
 //! | `DO NOTHING`, or anything else | upserts of the final rows | the present rows, in a read set         |
 
-use std::collections::HashSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -16,9 +15,9 @@ use itertools::Itertools;
 use silt_core::catalog::Table;
 use silt_core::change::{Action, BatchBuilder};
 use silt_core::error::SqlState;
-use silt_core::{ColumnId, ColumnType, Error, KeyHash, Result, Schema};
+use silt_core::{ColumnId, ColumnType, Error, Result, Schema};
 use silt_scan::reader::ReadSnapshot;
-use silt_sql::walk::{walk_expressions, walk_relations};
+use silt_sql::walk::walk_relations;
 
 use super::request::UpdateRequest;
 use super::update::{PreparedUpdate, prepare, update_rows};
@@ -45,18 +44,10 @@ pub(super) enum OnConflict<'a> {
     Update(Box<UpdateRequest<'a>>),
 }
 
-/// What the proposed rows have had in their keys, that an equal stored key may lack.
-#[derive(Clone, Copy, Default)]
-pub(super) struct OddKeys {
-    /// `0` and `-0` are one key, so a merge must leave the floats of a stored key as they are.
-    pub has_zero: bool,
-    /// A padded `BPCHAR` cannot be stored, so the stored keys must be read.
-    pub has_padding: bool,
-}
-
 impl<'a> OnConflict<'a> {
-    /// `with` stands before the `INSERT`. One inside it belongs to its source alone.
-    pub fn read(table: &Arc<Table>, insert: &'a Insert, with: Option<&'a With>, keys: OddKeys) -> Result<Self> {
+    /// `with` stands before the `INSERT`. One inside it belongs to its source alone. `keeps_zeros` asks for a merge that
+    /// leaves the floats of a stored key as they are, since `0` and `-0` are one key.
+    pub fn read(table: &Arc<Table>, insert: &'a Insert, with: Option<&'a With>, keeps_zeros: bool) -> Result<Self> {
         let clause = match &insert.on {
             None => return Ok(Self::Replace),
             Some(OnInsert::OnConflict(clause)) => clause,
@@ -76,14 +67,13 @@ impl<'a> OnConflict<'a> {
         let mut assignments = syntax::assignments(table, &update.assignments)?;
         let is_kept = |index: usize| {
             let is_float = matches!(schema.columns[index].ty, ColumnType::Real | ColumnType::Double);
-            keys.has_zero && is_key(index) && is_float && assignments.iter().all(|&(assigned, _)| assigned != index)
+            keeps_zeros && is_key(index) && is_float && assignments.iter().all(|&(assigned, _)| assigned != index)
         };
         let kept = Vec::from_iter((0..schema.columns.len()).filter(|&index| is_kept(index)));
         assignments.retain(|pair| !(is_key(pair.0) && is_copy(pair)));
         syntax::refuse(assignments.iter().any(|&(index, _)| is_key(index)), "changing the key in ON CONFLICT")?;
 
-        let is_blind = update.selection.is_none() && assignments.iter().all(is_copy);
-        if is_blind && !keys.has_padding {
+        if update.selection.is_none() && assignments.iter().all(is_copy) {
             let named = partial_update::named_columns(schema, |index| {
                 assignments.iter().any(|&(assigned, _)| assigned == index)
             });
@@ -91,11 +81,6 @@ impl<'a> OnConflict<'a> {
                 convert::named_bits(schema, |index, _| convert::is_named(&named, index) && !kept.contains(&index));
             let is_whole = (0..schema.columns.len()).all(|index| convert::is_named(&named, index));
             return Ok(if is_whole { Self::SetAll } else { Self::Merge { named } });
-        }
-
-        // Unlike the merge that was asked for, an update would not heed the versions.
-        if is_blind && schema.version_column.is_some() {
-            return Err(rows::padded_key());
         }
 
         let alias = insert
@@ -139,25 +124,6 @@ impl<'a> OnConflict<'a> {
     }
 }
 
-/// Whether the padding of a proposed key has no effect, if that key is stored already.
-pub(super) fn ignores_padding(table: &Table, insert: &Insert) -> bool {
-    let Some(OnInsert::OnConflict(clause)) = &insert.on else { return false };
-    let OnConflictAction::DoUpdate(update) = &clause.action else { return true };
-    let key = Vec::from_iter(table.schema.key.iter().filter_map(|&id| table.schema.column(id)));
-    let find_key = |expr: &Expr| {
-        let may_read_key = match expr {
-            Expr::CompoundIdentifier(path) if let [row, name] = &path[..] => {
-                syntax::name(row) == "excluded" && key.iter().any(|column| column.name == syntax::name(name))
-            }
-            Expr::Identifier(name) => syntax::name(name) == "excluded",
-            other => matches!(other, Expr::QualifiedWildcard(..)),
-        };
-        if may_read_key { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-    };
-    let mut computed = update.assignments.iter().map(|assignment| &assignment.value).chain(&update.selection);
-    computed.all(|expr| walk_expressions(expr, find_key).is_continue())
-}
-
 fn check_target(table: &Table, target: &ConflictTarget) -> Result<()> {
     let is_key = match target {
         ConflictTarget::OnConstraint(name) => table.key_name().is_some_and(|key| syntax::parts(name) == [key]),
@@ -178,8 +144,6 @@ pub(super) struct Resolution {
     /// Absent for `DO NOTHING`.
     update: Option<PreparedUpdate>,
     missing: Option<ColumnId>,
-    /// These cannot be inserted, since they came with padding that a key has no room for.
-    padded_keys: HashSet<KeyHash>,
 }
 
 /// `missing` is a column for lack of which the proposed rows cannot be inserted.
@@ -188,7 +152,6 @@ pub(super) async fn apply_on_conflict(
     on_conflict: OnConflict<'_>,
     mut proposed: TableWrite,
     missing: Option<ColumnId>,
-    padded_keys: HashSet<KeyHash>,
     bindings: &Bindings,
 ) -> Result<TableWrite> {
     let end = workspace.writes().len();
@@ -202,7 +165,7 @@ pub(super) async fn apply_on_conflict(
         OnConflict::Nothing => None,
         OnConflict::Update(request) => Some(prepare(workspace, &request, bindings).await?),
     };
-    let resolution = Arc::new(Resolution { proposed, update, missing, padded_keys });
+    let resolution = Arc::new(Resolution { proposed, update, missing });
     if workspace.is_lone() {
         workspace.set_redo(resolution.clone());
     }
@@ -216,7 +179,7 @@ pub(super) async fn resolve(
     keys: &KeySelection,
     steps: usize,
 ) -> Result<TableWrite> {
-    let Resolution { proposed, update, missing, padded_keys } = resolution;
+    let Resolution { proposed, update, missing } = resolution;
     let table = &proposed.table;
     let snapshot = workspace.snapshot().await?;
     let repair = if workspace.is_lone() { ConflictRepair::Redo } else { ConflictRepair::Verify };
@@ -243,9 +206,6 @@ pub(super) async fn resolve(
                         let error =
                             Error::invalid(SqlState::CARDINALITY_VIOLATION, "ON CONFLICT cannot update a key twice");
                         return Err(rows::locate(&table.name, None, row_number, error));
-                    }
-                    (true, None, _) if !padded_keys.is_empty() && padded_keys.contains(&KeyHash::of(change.key)) => {
-                        return Err(rows::locate(&table.name, None, row_number, rows::padded_key()));
                     }
                     (true, None, _) => match missing {
                         Some(missing) => return Err(cannot_insert(table, *missing, row_number)),

@@ -2,7 +2,6 @@
 //!
 //! Set each given column, then end the row. This is the loop under `COPY`, so it reuses all its buffers.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use silt_core::catalog::Table;
@@ -40,10 +39,8 @@ pub(crate) struct RowWriter {
     rounded: Vec<(usize, u8)>,
     /// Whether some row's key has had a float that is `0` or `-0`.
     pub has_zero_in_key: bool,
-    /// The `BPCHAR`s of the key. They have no room for padding, since two values that are equal must be one key.
+    /// The `BPCHAR`s of the key. They lose their padding, since two values that are equal must be one key.
     trimmed: Vec<usize>,
-    /// The keys that came with padding, if the caller will judge them. Otherwise such a row is refused.
-    pub padded_keys: Option<HashSet<KeyHash>>,
 
     current: PartialRow,
     /// The values of constant defaults are set once, and their bytes stay at the front.
@@ -166,7 +163,6 @@ impl RowWriter {
             trimmed: key.iter().copied().filter(|&index| schema.columns[index].ty == ColumnType::BPCHAR).collect(),
             key,
             has_zero_in_key: false,
-            padded_keys: None,
             version: schema.version_column.and_then(|id| schema.index_of(id)),
             left_out_identity: (schema.key.iter().chain(&schema.version_column))
                 .filter_map(|&id| schema.index_of(id))
@@ -271,19 +267,11 @@ impl RowWriter {
             self.current.set(*column, values.pop().expect("defaults are drawn before each row").as_datum());
         }
         let is_key_generated = !self.generators.is_empty() && self.fill_generated()?;
-        let is_padded = |&column: &usize| matches!(self.current.get(column), Datum::Bytes([.., b' ']));
-        let has_padded_key = self.trimmed.iter().any(is_padded);
-        if has_padded_key && self.padded_keys.is_none() {
-            return Err(self.at(None, padded_key()));
-        }
         self.round()?;
         self.refuse_nulls(self.required.iter().copied())?;
         self.row_bytes.clear();
         row::encode((0..self.current.values.len()).map(|column| self.current.get(column)), &mut self.row_bytes);
         self.end_row(false)?;
-        if has_padded_key && let Some(hashes) = &mut self.padded_keys {
-            hashes.insert(KeyHash::of(&self.key_bytes));
-        }
         if is_key_generated
             && let KeySelection::Only(hashes) = self.generated_keys.get_or_insert_with(|| KeySelection::Only([].into()))
         {
@@ -433,12 +421,6 @@ impl RowWriter {
 
 pub(crate) fn too_long(max_row_bytes: usize) -> Error {
     Error::invalid(SqlState::LIMIT_EXCEEDED, format!("a row may have at most {max_row_bytes} bytes"))
-}
-
-pub(crate) fn padded_key() -> Error {
-    Error::unsupported(
-        "a BPCHAR in a primary key cannot keep trailing spaces: declare it as CHAR(n), or trim the value",
-    )
 }
 
 pub(crate) fn locate(table: &RelationName, column: Option<&str>, row: u64, error: Error) -> Error {

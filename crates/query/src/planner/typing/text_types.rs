@@ -78,14 +78,16 @@ impl TableProvider for TypedRows {
 
 /// Returns the plan with its JSON operations settled, and the types of its columns.
 pub(crate) fn resolve(plan: LogicalPlan, oid_names: OidNames<'_>) -> Result<(LogicalPlan, Vec<TextType>)> {
-    resolve_noting(plan, oid_names, &|_, _| {})
+    resolve_noting(plan, oid_names, &|_, _| {}, false)
 }
 
-/// The same, but it shows `note` each expression with the types of its children.
+/// The same, but it shows `note` each expression with the types of its children. If `refuses_lost_padding`, a row fails
+/// rather than be [shown without its padding](super::trimmed_fields).
 pub(crate) fn resolve_noting(
     plan: LogicalPlan,
     oid_names: OidNames<'_>,
     note: &dyn Fn(&Expr, &[TextType]),
+    refuses_lost_padding: bool,
 ) -> Result<(LogicalPlan, Vec<TextType>)> {
     let makes_rows = padding::makes_rows(&plan)?;
     let mut resolver = Resolver {
@@ -99,7 +101,7 @@ pub(crate) fn resolve_noting(
         oid_names,
         note,
     };
-    let copy = (makes_rows && !resolver.pads_all_rows).then(|| plan.clone());
+    let copy = (refuses_lost_padding && makes_rows && !resolver.pads_all_rows).then(|| plan.clone());
     let (mut plan, mut types) = resolver.plan(plan)?;
     for (field, &ty) in plan.schema().fields().iter().zip(&types) {
         resolver.note_printed(field.data_type(), ty);

@@ -1,0 +1,16 @@
+# S-150, S-151: Refusals of padding stopped stored views and ordinary loads
+
+Both are regressions of [K-55's fix](d-37-char-has-one-set-of-rules.md), which an independent review found before it was released.
+
+**How it showed.** Both gave `0A000`.
+- S-150: a view with `max((r).f2)` of a row that holds a `BPCHAR` could not be read, though its answer had been right.
+- S-151: after `CREATE TABLE t AS SELECT coalesce(c, '?') AS c …` of a `CHAR(3)`, or a `UNION` with a literal, `c` could not become the key. If it was one already, no new value shorter than three could be loaded.
+
+**Cause.** The check of rows fails where a row is made, and knows a row only by its number of fields. So it also fails for a row that is dropped later, and in `SELECT (s, n) FROM t ORDER BY (c, n)`,
+where another row is shown. A computed column is a `BPCHAR` though nobody has declared one, and a padded key of that type was refused.
+
+**Fix.** A query that reads a view is not checked. The refusal of a padded key is undone, since its spaces have no effect on which row it names.
+
+**Test.** The cases of these ids, and `padding.slt`.
+
+**Cost.** K-55 is open again for keys and for views. A query that reads no view can still be refused by the check of rows, though its answer would have been right.
