@@ -28,4 +28,7 @@ places, but a later product enlarges the error. All values of a column share a s
 | Give quotients more places. | Each place comes off the 22 digits before the point. With 20, the quotient of a large `BIGINT` no longer fits, and `1 / 3e18` still has only two digits. |
 | Refuse the product of a tiny and a huge number. | A quotient that was rounded to zero cannot be told from zero, so the worst case would stay. |
 
+A quotient below 0.0001 less its stored copy is shown as zero, but `a / b - stored <> 0` is true, because a comparison with zero gives the quotient 20 digits. Leaving it 16 beside a stored number
+was weighed too. That would make `a / b + stored > 0` false for a tiny quotient and a stored zero, where it is now right.
+
 Only a type with a scale for each value closes it.

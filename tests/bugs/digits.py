@@ -160,6 +160,15 @@ def a_total_of_small_quotients_keeps_its_digits():
     agree(*both(*AMOUNTS), "SELECT round(sum(eth) * 1e17, 3) FROM v WHERE id < 4")
 
 
+@sql_case
+def a_small_quotient_less_its_stored_copy_is_zero():
+    table = "CREATE TABLE t (id INT PRIMARY KEY, a NUMERIC(9, 2), b INT); INSERT INTO t VALUES (1, 7, 190921), (2, 1, 3)"
+    agree(
+        *both(table, "CREATE TABLE copied AS SELECT id, a / b AS ratio FROM t"),
+        "SELECT id FROM t JOIN copied USING (id) WHERE a / b - ratio <> 0",
+    )
+
+
 # D-23
 
 

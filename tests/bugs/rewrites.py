@@ -519,6 +519,22 @@ def a_column_is_dropped_before_one_of_its_name_is_added():
     on_both(check)
 
 
+# D-135
+
+
+@case
+def a_replaced_column_may_first_lose_its_default_or_its_constraint():
+    def check(server):
+        for first in ["DROP DEFAULT", "DROP NOT NULL"]:
+            table = "CREATE TABLE t (a INT, b INT NOT NULL DEFAULT 1); INSERT INTO t VALUES (1, 1)"
+            [client] = sessions(server, table, count=1)
+            altered = outcome(client, f"ALTER TABLE t ALTER b {first}, DROP b, ADD b INT NOT NULL DEFAULT 2")
+            inserts = [outcome(client, f"INSERT INTO t VALUES (2, {b}) RETURNING b") for b in ("DEFAULT", "NULL")]
+            assert [altered, *inserts] == ["ALTER TABLE", [(2,)], "23502"], f"{first} gave {altered} and {inserts}"
+
+    on_both(check)
+
+
 # W-122
 
 

@@ -61,14 +61,20 @@ pub(super) async fn alter_table(
         _ => None,
     });
     let added = BTreeSet::from_iter(added);
-    // As in PostgreSQL, a column is added after its namesake is dropped. A default is set after any is dropped, and after its
-    // column's type is changed.
+    let dropped = alter.operations.iter().flat_map(|operation| match operation {
+        AlterTableOperation::DropColumn { column_names, .. } => &column_names[..],
+        _ => &[],
+    });
+    let replaced = BTreeSet::from_iter(dropped.map(syntax::name).filter(|name| added.contains(name)));
+    let is_replaced = |name: &ast::Ident| replaced.contains(&syntax::name(name));
+    // As in PostgreSQL, a column is added after its namesake is dropped, or anything of that. A default is set after any is
+    // dropped, and after its column's type is changed.
     let pass = |operation: &&AlterTableOperation| match operation {
-        AlterTableOperation::DropColumn { column_names, .. }
-            if column_names.iter().any(|name| added.contains(&syntax::name(name))) =>
-        {
-            -1
-        }
+        AlterTableOperation::DropColumn { column_names, .. } if column_names.iter().any(is_replaced) => -1,
+        AlterTableOperation::AlterColumn {
+            column_name,
+            op: AlterColumnOperation::DropDefault | AlterColumnOperation::DropNotNull,
+        } if is_replaced(column_name) => -1,
         AlterTableOperation::RenameColumn { .. } => 2,
         AlterTableOperation::AlterColumn { op: AlterColumnOperation::SetDefault { .. }, .. } => 1,
         _ => 0,
