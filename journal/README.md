@@ -138,6 +138,7 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [D-127: A quotient with a wide cast differed from its stored copy](bugs/d-127-wide-number-differs-from-its-copy.md)
 - [D-128: A quotient of a wide number ended in zeros](bugs/d-128-wide-quotient-loses-places.md)
 - [D-129: A quotient of a wide cast could not be exported](bugs/d-129-wide-quotient-is-not-exported.md)
+- [D-135: A replaced column was dropped before its default](bugs/d-135-a-replaced-column-is-dropped-too-early.md)
 - [F-1: A failed sync is believed after a restart](bugs/f-1-failed-sync-believed.md)
 - [F-2: A copy of a cluster, with its own addresses and store, takes the original over](bugs/f-2-copy-takes-the-original-over.md)
 - [F-3: A copy of a cluster deletes the original's objects](bugs/f-3-copy-on-the-same-bucket.md)
@@ -236,6 +237,7 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [K-136, K-137: Four rare calls are wrong, and a subquery of arrays fails](bugs/k-136-rare-calls.md)
 - [K-150: A rolling window of days runs out of memory](bugs/k-150-a-rolling-window-runs-out-of-memory.md)
 - [K-151 to K-154: Two refusals stop old definitions, and two totals are a hair off](bugs/k-151-refusals-zeros-and-microseconds.md)
+- [K-165: A frame that ends `PRECEDING` lost rows whose key is null](bugs/k-165-a-frame-loses-peers-without-a-key.md)
 - [L-2: One commit of many upserts stops the log for a minute](bugs/l-2-many-read-sets-stall-the-log.md)
 - [L-3, D-3, A-8: A node with the wrong store joins, and takes rows with it](bugs/l-3-wrong-store.md)
 - [L-4, A-3: A log that has gone back starts without a word](bugs/l-4-log-goes-back.md)

@@ -179,3 +179,16 @@ def an_average_of_intervals_has_the_right_last_microsecond():
     """K-154."""
     one_of_many = "CASE g WHEN 1 THEN INTERVAL '126 months 318829 days' ELSE INTERVAL '0' END"
     answers_alike((), f"SELECT avg({one_of_many})::text FROM generate_series(1, 2047) g")
+
+
+@sql_case
+def a_frame_that_ends_before_a_null_has_all_its_peers():
+    """K-165. The rows without a key, or with an infinite one, are more than a batch holds."""
+    keys = "nullif(g % 2, 1) * g AS n, DATE '2021-01-01' + nullif(g % 2, 1) * g AS d, coalesce(nullif(g % 2, 1)::float8, 'Infinity') AS f"
+    table = f"CREATE TABLE t AS SELECT g, {keys} FROM generate_series(1, 100000) g"
+    calls = (
+        "count(*) OVER (ORDER BY n RANGE BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)",
+        "sum(g) OVER (PARTITION BY g % 3 ORDER BY d NULLS FIRST RANGE BETWEEN '7 days' PRECEDING AND '1 day' PRECEDING)",
+        "count(*) OVER (ORDER BY f RANGE BETWEEN 2 PRECEDING AND 1 PRECEDING)",
+    )
+    answers_alike((table,), *(f"SELECT DISTINCT {call} FROM t ORDER BY 1" for call in calls))

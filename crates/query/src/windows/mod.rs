@@ -10,10 +10,11 @@
 //!   divided into groups of whole window partitions, and the operator is run on one group at a time.
 //!
 //! An aggregate such as `array_agg` can return far more than it reads, so its [`results`] are counted as well.
-//! And a copy can find [`calendar_frames`], which DataFusion cannot.
+//! And a copy can find [`calendar_frames`], which DataFusion cannot, and be given some [`peers`] in one batch.
 
 mod calendar_frames;
 mod copied_texts;
+mod peers;
 mod results;
 
 use std::collections::VecDeque;
@@ -177,7 +178,7 @@ impl WindowRunner {
             window.input_memory.free();
             window.string_memory.free();
             window.result_memory.free();
-            let complete = partitions.next(&window).await?;
+            let complete = partitions.next(&window, |_| Ok(false)).await?;
             if complete.is_empty() {
                 return Ok::<_, DataFusionError>(None);
             }
@@ -222,7 +223,12 @@ struct PartitionBatches {
 
 impl PartitionBatches {
     /// The next few whole partitions, which are counted in the window's memory. It is empty at the end of the input.
-    async fn next(&mut self, window: &WindowRunner) -> Result<Vec<RecordBatch>> {
+    /// A batch that `may_be_last` is not cut, even if a partition goes on after it.
+    async fn next(
+        &mut self,
+        window: &WindowRunner,
+        may_be_last: impl Fn(&RecordBatch) -> Result<bool>,
+    ) -> Result<Vec<RecordBatch>> {
         let mut complete = Vec::new();
         if let Some(carried) = self.carried.take() {
             window.admit(&carried)?;
@@ -230,6 +236,10 @@ impl PartitionBatches {
         }
         while let Some(batch) = self.input.try_next().await? {
             window.admit(&batch)?;
+            if may_be_last(&batch)? {
+                complete.push(batch);
+                break;
+            }
             let partitions = window.partitions_of(&batch)?;
             if let [_, .., last] = &partitions[..] {
                 complete.push(batch.slice(0, last.start));
@@ -279,6 +289,7 @@ impl ExecutionPlan for CountedWindowExec {
                 if context.session_config().batch_size() < MAX_BATCH_ROWS {
                     input = copy_texts(input, calls);
                 }
+                input = peers::keep_together(input, calls, &order, &context)?;
                 let runner = WindowRunner::new(calls, &order, input.schema(), context)?;
                 runner.run_bounded(input, order)?.map(move |batch| with_types(batch?, &schema)).boxed()
             }
