@@ -43,7 +43,9 @@ These came after `0696dfe`, and have not been timed:
   `a / b * c` is [computed in 256 bits](bugs/k-20-edges-of-types.md).
 - **A write to a table with a `version_column`** takes [two more round trips for each batch](bugs/k-23-ignored-upsert-is-returned.md), to count its rows.
   A bulk load into one reads its rows again if a key is repeated.
-- **Each job, load and checkpoint** [looks for its new objects again](bugs/l-78-an-endpoint-that-moves.md), on two nodes. Once a minute, a node [sends a commit twice](bugs/a-60-a-write-in-doubt-commits-late.md).
+- **Each job, load and checkpoint** [looks for its new objects again](bugs/l-78-an-endpoint-that-moves.md), on [every log node and delta node](bugs/l-130-a-copy-still-wins.md). Once a minute, a node [sends a commit twice](bugs/a-60-a-write-in-doubt-commits-late.md).
+- **Groups and orders.** A group by a float [keeps one more aggregate](bugs/s-120-grouping-by-a-float-lost-its-plans.md), and a query with a subquery over a sorted one [sorts again](bugs/s-125-a-subquery-shuffled-sorted-rows.md).
+- **Arithmetic on a subquery's quotient,** and on [a wide cast](bugs/d-107-wide-cast-beside-a-column.md), keeps all its digits. In an unoptimized build, sums of those over 200,000 rows took 0.6 s and 7 s, against under 20 ms in an optimized one before.
 - **A delta node** of 1 GiB [builds three replies at once](bugs/f-39-replies-fill-a-delta-node.md), where it built sixteen. A look-up in [an old snapshot](bugs/f-40-one-old-snapshot-passes-the-memory.md) of a million rows took 46 ms, against 5.
 - **A node that writes** [lists the store's marks](bugs/k-30-leader-on-a-copy.md) every four seconds, and each job, checkpoint and load makes one more read.
 
@@ -62,7 +64,6 @@ These came after `0696dfe`, and have not been timed:
 - A node that takes none of a reply's bytes for six seconds [loses that connection](bugs/f-73-a-full-socket-is-never-closed.md).
 - No checkpoint finishes, and no job or bulk load, while any two log nodes or delta nodes [have different stores](bugs/l-130-a-copy-still-wins.md). All of them are asked each time, and one that is silent delays a job by two seconds. The wait [outlasts a change of leader](bugs/l-150-an-objection-is-forgotten.md). A store that has a new address and lacks an object needs the operator's consent.
 - No checkpoint finishes [while no delta node can read the store](bugs/l-113-a-move-with-no-witness.md), and no job or bulk load [while no log node can](bugs/l-120-a-runner-with-no-witness.md).
-- No checkpoint ends while [no delta node](bugs/l-113-a-move-with-no-witness.md) can read the store, and no job or bulk load while no log node can.
 - Writers [are slowed](bugs/a-36-a-chase-never-ends-under-a-flood.md) while a delta node's rebuild does not gain on them. The autoscaler [does not shrink](bugs/a-51-the-autoscaler-ignores-silent-nodes.md) while a running node is silent.
 - `40003` can come [up to five seconds later](bugs/a-60-a-write-in-doubt-commits-late.md). A `REPEATABLE READ` write [gets `40001`](bugs/w-92-repeatable-read-across-a-rewrite.md) if its table has been rewritten since its snapshot.
 - While a commit in doubt is undecided, [every write waits for it](bugs/o-100-a-delete-overtakes-a-write-in-doubt.md), even one that would change nothing.
@@ -70,6 +71,9 @@ These came after `0696dfe`, and have not been timed:
 - The statement that adds an identity column [cannot also restart it](bugs/o-131-restart-of-a-new-identity.md).
 - An upsert with `RETURNING` [can get `40001`](bugs/k-23-ignored-upsert-is-returned.md) in a block, if its table has a `version_column`.
 - The catalog keeps [4 KiB of bounds for each new file](bugs/f-37-wide-files-fill-the-catalog.md), so a filter on a late column of a very wide table must read the files' footers.
+- A role other than `silt` has [only a share](bugs/x-97-one-role-takes-a-budget.md) of each budget, so its longest statement and largest transaction are an eighth smaller.
+- A transaction that replaces a view gets `40001` if [anything under the view changes](bugs/x-110-a-change-that-a-blind-one-overtakes.md) before it commits.
+- A `RANGE` frame of days [holds two more days of rows](bugs/k-150-a-rolling-window-runs-out-of-memory.md), and one that ends before its row [holds all the rows whose key is null](bugs/k-165-a-frame-loses-peers-without-a-key.md).
 - Spills and the disk cache leave the last gibibyte or tenth of a disk alone.
 
 ## Refusals and limits
@@ -90,14 +94,17 @@ These came after `0696dfe`, and have not been timed:
 - Parquet's [`VARIANT`](bugs/o-88-three-small-faults-of-loads.md), and a new table's key that has [fractions of a microsecond](bugs/o-87-keys-with-nanoseconds.md).
 - Over [twenty-five levels of subqueries](bugs/f-110-nested-subqueries-never-end.md), and thousands of [mentions of a large item](bugs/f-111-copies-of-a-named-item.md) in `GROUP BY`.
 - [Hundreds of windows, or thousands of aggregates](bugs/f-112-planning-that-goes-on.md), in one `SELECT`, and [the text of an array](bugs/f-133-calls-on-huge-values.md) of over 256 MiB.
+- A row that [would be shown without its padding](bugs/s-150-refusals-of-padding.md), a comparison of [a parameter of a type that Silt lacks](bugs/s-145-foreign-parameters-in-rows.md), and a recursive `UNION` of [rows that hold `JSONB`](bugs/s-124-rows-with-jsonb-that-were-refused.md).
 - Absurd sizes of keys, names, defaults and DDL, and on a node of 1 GiB a result row of over 64 MiB.
 
 Stored views now have PostgreSQL's meaning where Silt's was another. Of 218 views that a review wrote to try that, ten failed after the upgrade. All ten use rare forms.
 Of 959 in a later trial, 30 failed, by the refusals above and their like. None of those was restored.
 
+A Parquet timestamp from before 1970 that has nanoseconds [loads a microsecond earlier](bugs/f-116-nanoseconds-and-list-views.md) than it did. If it is a key, loading the file again adds a row.
+
 Clients now get a `CHAR(n)` [with its padding](bugs/d-37-char-has-one-set-of-rules.md), as the type `bpchar`.
 
 ## Formats
 
-The data and protocol versions are both 14, so old and new nodes cannot run together, and there is no way back to `d69194e` after an upgrade.
+The data and protocol versions are both 15, so old and new nodes cannot run together, and there is no way back to `d69194e` after an upgrade.
 [`version.rs`](../crates/core/src/version.rs) lists the new fields. The store has a new prefix, `line/`, and a new kind of object, [a bitmap's repair](bugs/a-38-restore-needs-a-replaced-bitmap.md), and an export's objects have new names.

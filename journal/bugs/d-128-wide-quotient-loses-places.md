@@ -7,3 +7,5 @@
 **Fix.** A wide operand of a division gets the places of its type back.
 
 **Test.** `digits.a_quotient_of_a_wide_number_has_all_its_places`.
+
+**Cost.** None that is known.

@@ -7,3 +7,5 @@
 **Fix.** An export is planned with one scale for each column, as it was before.
 
 **Test.** `digits.a_quotient_of_a_wide_number_can_be_exported`.
+
+**Cost.** None that is known.

@@ -98,8 +98,9 @@ async fn check_copy(cluster: &Cluster, models: &ModelsBySequence) -> Lsn {
 /// with a space for each slash in their names.
 #[test]
 #[ignore = "a probe of the audit runs it"]
+#[expect(clippy::disallowed_methods, reason = "the objects are real files")]
 fn print_a_real_bucket() {
-    let Ok(folder) = std::env::var("SILT_BUCKET") else { return };
+    let folder = std::env::var("SILT_BUCKET").expect("SILT_BUCKET names the folder");
     simulate(async {
         let (objects, mut epoch) = (InMemory::new(), Epoch(0));
         for file in std::fs::read_dir(folder).unwrap().map(|file| file.unwrap()) {
