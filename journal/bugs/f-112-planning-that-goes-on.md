@@ -16,4 +16,6 @@ A `SELECT` with over 500 different windows, 5,000 different aggregates, or 1,664
 These end in time, and stay within memory. DataFusion's walks all pass through the crate `recursive`, so a patched copy
 of that with a stop point would mend most at once. That has not been tried.
 
+One call that is linear in a huge value also runs to its end ([F-133](f-133-calls-on-huge-values.md)). A cast of 48 MB to `TIMESTAMPTZ[]` takes five seconds. Each such loop would need a stop point of its own.
+
 **Tests.** The cases of F-112.

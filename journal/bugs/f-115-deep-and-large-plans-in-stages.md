@@ -6,7 +6,7 @@
 **Cause.** A worker cannot decode a plan that is nested 100 messages deep. The query then runs on one node, but only if the coordinator heard of the failure from the call that delivers the plan.
 It could hear first from a call that asks for rows. And a plan is encoded for each task, which no budget counts.
 
-**Fix.** That failure has the code `54001`, and an attempt that ends with it is run again on one node. A plan is not run in stages if its expressions, at 300 bytes a node for each of up to five workers, exceed its query's memory.
+**Fix.** That failure has the code `54001`, and an attempt that ends with it is run again on one node, unless it has sent rows ([F-140](f-140-a-deep-plan-after-other-rows.md)). A plan is not run in stages if its expressions, at 300 bytes a node for each of up to five workers, exceed its query's memory.
 
 **Tests.** The cases of those ids.
 

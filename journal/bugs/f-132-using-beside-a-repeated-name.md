@@ -8,4 +8,4 @@
 
 **Test.** The case of F-132.
 
-**Cost.** None. `SELECT *, s.*` of such a join is still refused.
+**Cost.** None. `SELECT *, s.*` of such a join is still refused, which is part of [S-100](s-100-more-rare-forms-that-fail.md).

@@ -5,7 +5,7 @@
 **Cause.** Only loops that can be more than linear asked whether they had been cancelled. Functions that DataFusion provides never asked.
 
 **Fix.** Each call of a function asks first. The loops through a template and through the members of `JSONB` ask every few thousand steps. An array is measured before it is cast to text.
-Any other single call still runs to its end, which is in linear time.
+Any other single call still runs to its end, which is in linear time. That is part of [F-112](f-112-planning-that-goes-on.md).
 
 **Tests.** The cases of F-133. The loops through templates and `JSONB` have none.
 

@@ -239,6 +239,12 @@ def a_subquery_may_repeat_the_name_of_a_result():
 
 
 @sql_case
+def two_wildcards_may_list_a_subquery_that_repeats_a_name():
+    """S-100. It is what F-132 has left."""
+    answers_alike("SELECT *, s.* FROM (SELECT * FROM t JOIN t b USING (id)) s JOIN t USING (id) ORDER BY 1")
+
+
+@sql_case
 def a_union_of_three_sides_is_answered():
     """S-100."""
     answers_alike(

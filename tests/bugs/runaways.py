@@ -1,7 +1,7 @@
 """Statements that went on after their timeout or took a node past its memory, and two faults that were found beside them (F)."""
 
 import pyarrow as pa
-from harness import Cluster, case, happens, outcome
+from harness import Cluster, case, happens, outcome, until
 from loads import loaded
 from memory import nested
 from security import Guarded, cpu_seconds, resident_mib, send
@@ -87,6 +87,24 @@ def many_calls_on_a_long_value_stop():
 
 
 @case
+def one_call_on_a_huge_value_stops():
+    """The cast takes five seconds. It is cancelled at several points of its processor time, in case the first is before its start."""
+    items = "repeat('2020-01-01 Europe/Paris,', 2000000 + id)"
+    statement = f"SELECT cardinality(('{{' || {items} || 'NULL}}')::timestamptz[]) FROM secrets"
+    with Guarded() as cluster:
+        for cancel_at in (0.2, 0.4, 0.8):
+            before = cpu_seconds(cluster.pid)
+            spent = lambda: cpu_seconds(cluster.pid) - before
+            with cluster.connect() as c:
+                c.pgconn.send_query(statement.encode())
+                until(lambda: spent() > cancel_at, 120, "the start of the cast")
+                c.cancel()
+                goes_on = lambda: spent() > cancel_at + 0.8
+                happens(lambda: goes_on() or cluster.busy_cores() < 0.02, 120)
+                assert not goes_on(), "it goes on after its cancel"
+
+
+@case
 def the_text_of_an_array_is_measured_before_it_is_built():
     """Its items share one value, and its text would have 300 MB."""
     with Guarded() as cluster:
@@ -151,6 +169,18 @@ def a_long_sum_is_answered_in_stages():
         c.execute("SET silt.distribute = shuffle")
         results = [outcome(c, f"SELECT sum(k{' + k' * 59}) FROM t") for _ in range(150)]
         assert results == [[(60,)]] * 150, f"it gave {set(map(str, results))}"
+
+
+@case
+def a_long_sum_is_answered_in_stages_after_other_rows():
+    """The client may have the rows of the second side before a worker fails to decode the first."""
+    query = f"SELECT sum(k{' + k' * 70}) FROM t GROUP BY k UNION ALL SELECT g FROM generate_series(1, 30000) g"
+    with Cluster("--query-nodes", 3) as cluster:
+        c = cluster.connect()
+        c.execute("CREATE TABLE t (k INT PRIMARY KEY); INSERT INTO t VALUES (1)")
+        c.execute("SET silt.distribute = shuffle")
+        for _ in range(30):
+            assert len(result := outcome(c, query)) == 30001, f"it gave {result[:5]}"
 
 
 @case
