@@ -13,6 +13,7 @@
 A `SELECT` with over 500 different windows, 5,000 different aggregates, or 1,664 wildcards or sort keys is refused with `54001`, unless it is in a stored view. That mends the second and third, and is the cost.
 
 **Still open.** A `SELECT` just below those limits takes up to a minute or so, and a query may have many. Lower limits would refuse queries that are answered now. Deep arrays have no limit.
+Nor have the calls over one window, whose work can be cubic too: 100 calls of `max`, each of its own column, took 0.8 seconds, and 200 took 5.8. At that rate, 1,600 would take most of an hour.
 These end in time, and stay within memory. DataFusion's walks all pass through the crate `recursive`, so a patched copy
 of that with a stop point would mend most at once. That has not been tried.
 

@@ -5,7 +5,7 @@
 | Form | Outcome | Another way |
 |---|---|---|
 | A sorted subquery with `*` beside another result of the same name | `42000` | Give each result its own name. |
-| `SELECT *, s.*`, where `USING` joins a subquery `s` that repeats a name ([F-132](f-132-using-beside-a-repeated-name.md)) | `42000` | Give each result its own name. |
+| `SELECT *, s.*` or `SELECT *, *`, where `USING` joins a subquery `s` that repeats a name ([F-132](f-132-using-beside-a-repeated-name.md)) | `42000` | Give each result its own name. |
 | `GROUP BY` of the same `IN (SELECT …)` twice | `42701` | Group by it once. |
 | A recursive query that starts with a `UNION` of two types | `42000` | Cast both sides. |
 | `INSERT INTO t ((…) UNION …) LIMIT 1` | `42601` | Select from the union. |

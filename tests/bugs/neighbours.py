@@ -245,6 +245,12 @@ def two_wildcards_may_list_a_subquery_that_repeats_a_name():
 
 
 @sql_case
+def a_wildcard_may_list_a_merged_column_beside_its_namesake():
+    """F-142."""
+    answers_alike("SELECT * FROM t a FULL JOIN t b USING (id) JOIN t c ON c.x = a.x ORDER BY 1")
+
+
+@sql_case
 def a_union_of_three_sides_is_answered():
     """S-100."""
     answers_alike(

@@ -35,6 +35,14 @@ def a_parquet_dictionary_of_any_type_is_loaded():
 
 
 @case
+def a_time_with_nanoseconds_is_the_same_from_a_file_and_from_a_bucket():
+    body = parquet({"v": pa.array([1999, 24 * 3600 * 10**9 - 1], pa.time64("ns"))})
+    with Bucket() as bucket, Cluster(*ALLOW) as cluster:
+        local, remote = loaded_both_ways(cluster, bucket, "t", "parquet", [body])
+        assert local and local == remote, f"a file gave {local}, and an object {remote}"
+
+
+@case
 def a_parquet_map_may_have_keys_of_any_type():
     assert_loaded(
         (pa.array([[(1, "a"), (2, None)], None, []], pa.map_(pa.int32(), pa.string())), ['{"1": "a", "2": null}', "{}"]),

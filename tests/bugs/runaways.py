@@ -74,6 +74,12 @@ def planning_hundreds_of_windows_stops():
 
 
 @case
+def planning_hundreds_of_calls_over_one_window_stops():
+    wide = f"SELECT id, {listed('id + # AS c#', 600)} FROM secrets"
+    assert_stops(f"SELECT {listed('max(c#) OVER (PARTITION BY word)', 600)} FROM ({wide}) t JOIN secrets USING (id)")
+
+
+@case
 def a_long_list_below_many_subqueries_is_answered():
     """The last release answered this in a few seconds."""
     query = nested("SELECT id FROM secrets WHERE id IN (@)", 14, listed("#", 4200))
@@ -99,9 +105,7 @@ def one_call_on_a_huge_value_stops():
                 c.pgconn.send_query(statement.encode())
                 until(lambda: spent() > cancel_at, 120, "the start of the cast")
                 c.cancel()
-                goes_on = lambda: spent() > cancel_at + 0.8
-                happens(lambda: goes_on() or cluster.busy_cores() < 0.02, 120)
-                assert not goes_on(), "it goes on after its cancel"
+                assert not happens(lambda: spent() > cancel_at + 0.8, 30), "it goes on after its cancel"
 
 
 @case
