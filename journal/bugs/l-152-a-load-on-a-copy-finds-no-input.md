@@ -8,4 +8,4 @@
 
 **Test.** The case of L-152.
 
-**Cost.** A load with a wrong name takes a few more requests to fail, and five seconds more while a log node or delta node is silent. It gets `40001` if its node cannot write to the store.
+**Cost.** A load with a wrong name takes a few more requests to fail, and five seconds more while a log node or delta node is silent. It gets `40001` if its node cannot write to the store. Just after a restart of everything it takes eight seconds.
