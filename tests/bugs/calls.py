@@ -1,4 +1,4 @@
-"""What random calls of functions, aggregates and windows showed, when they were compared with PostgreSQL (K-130 to K-137, K-150 to K-154)."""
+"""What random calls of functions, aggregates and windows showed, when they were compared with PostgreSQL (K-130 to K-137, and later)."""
 
 from known import agree, both, sql_case
 
@@ -192,3 +192,22 @@ def a_frame_that_ends_before_a_null_has_all_its_peers():
         "count(*) OVER (ORDER BY f RANGE BETWEEN 2 PRECEDING AND 1 PRECEDING)",
     )
     answers_alike((table,), *(f"SELECT DISTINCT {call} FROM t ORDER BY 1" for call in calls))
+
+
+@sql_case
+def an_aggregate_of_distinct_floats_keeps_the_sign_of_its_zero():
+    """K-170."""
+    set_up = ("CREATE TABLE z (g INT, x FLOAT8)", "INSERT INTO z VALUES (1, '-0'), (1, '-0')")
+    answers_alike(set_up, "SELECT sum(DISTINCT x) FROM z GROUP BY g", "SELECT array_agg(DISTINCT x) FROM z GROUP BY g")
+
+
+@sql_case
+def an_undeclared_parameter_of_prepare_has_the_type_of_its_place():
+    """K-171."""
+    set_up = (
+        "CREATE TABLE t (n INT); INSERT INTO t VALUES (7)",
+        "PREPARE shown AS SELECT $1",
+        "PREPARE divided AS SELECT n / $1 FROM t",
+        "PREPARE found AS SELECT n FROM t WHERE n = $1",
+    )
+    answers_alike(set_up, "EXECUTE shown(true)", "EXECUTE divided(2.5)", "EXECUTE found(7.2)")

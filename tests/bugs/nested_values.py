@@ -1,4 +1,4 @@
-"""Values inside lists, maps and rows that earlier fixes had missed, and a new identity column (O-130, O-131, S-145)."""
+"""Values inside lists, maps and rows that earlier fixes had missed, and a new identity column (O-130, O-131, S-145, K-172)."""
 
 import json
 import tempfile
@@ -11,9 +11,21 @@ from loads import loaded_both_ways
 from storage import ALLOW, Bucket
 
 
+def load_as_json(values):
+    """DuckDB writes each to a file, and its `to_json` is the judge."""
+    with Bucket() as bucket, Cluster(*ALLOW) as cluster, tempfile.NamedTemporaryFile() as file:
+        for n, value in enumerate(values):
+            duckdb.sql(f"COPY (SELECT {value} AS v UNION ALL SELECT NULL) TO '{file.name}' (FORMAT parquet, USE_TMP_FILE false)")
+            file.seek(0)
+            [(expected,)] = duckdb.sql(f"SELECT to_json({value})").fetchall()
+            cluster.connect().execute(f"CREATE TABLE t{n} (v JSONB); CREATE TABLE t{n}_local (v JSONB)")
+            for texts in loaded_both_ways(cluster, bucket, f"t{n}", "parquet", [file.read()]):
+                assert list(map(json.loads, texts or [])) == [json.loads(expected)], f"{value} gave {texts}"
+
+
 @case
 def a_uuid_and_json_inside_a_parquet_list_or_map_keep_their_forms():
-    """O-130. DuckDB writes the file, and its `to_json` is the judge."""
+    """O-130."""
     uuid, document = "'00000000-0000-0000-0000-000000000001'::UUID", "'[1]'::JSON"
     values = [
         f"[{uuid}, NULL]",
@@ -23,14 +35,13 @@ def a_uuid_and_json_inside_a_parquet_list_or_map_keep_their_forms():
         f"MAP {{{document}: 'x'}}",
         f"[MAP {{'a': [{uuid}]}}, NULL, MAP {{}}, MAP {{'b': [], 'c': [{uuid}]}}]",
     ]
-    with Bucket() as bucket, Cluster(*ALLOW) as cluster, tempfile.NamedTemporaryFile() as file:
-        for n, value in enumerate(values):
-            duckdb.sql(f"COPY (SELECT {value} AS v UNION ALL SELECT NULL) TO '{file.name}' (FORMAT parquet, USE_TMP_FILE false)")
-            file.seek(0)
-            [(expected,)] = duckdb.sql(f"SELECT to_json({value})").fetchall()
-            cluster.connect().execute(f"CREATE TABLE t{n} (v JSONB); CREATE TABLE t{n}_local (v JSONB)")
-            for texts in loaded_both_ways(cluster, bucket, f"t{n}", "parquet", [file.read()]):
-                assert list(map(json.loads, texts or [])) == [json.loads(expected)], f"{value} gave {texts}"
+    load_as_json(values)
+
+
+@case
+def a_null_in_a_parquet_list_of_json_is_kept():
+    """K-172."""
+    load_as_json(["[NULL::JSON]", "[[NULL::JSON]]", "[NULL, '[1]'::JSON, 'null'::JSON]", "MAP {'a': ['1'::JSON, NULL]}"])
 
 
 @case

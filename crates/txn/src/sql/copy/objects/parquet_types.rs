@@ -263,6 +263,7 @@ impl EncoderFactory for ExactJson {
     ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
         use DataType::*;
         // Arrow shows the items of a list or a map with the field of the whole, which lacks their marks.
+        // So a list comes here again with the field of its items, whose marks are not its own.
         if let List(item) | LargeList(item) | ListView(item) | LargeListView(item) | FixedSizeList(item, _) =
             values.data_type()
             && !Arc::ptr_eq(item, field)
@@ -276,7 +277,7 @@ impl EncoderFactory for ExactJson {
             return spelled(float_as_json);
         } else if field.metadata().contains_key(UUID_MARK) && *values.data_type() == FixedSizeBinary(16) {
             return spelled(uuid_as_json);
-        } else if field.metadata().contains_key(JSON_MARK) {
+        } else if field.metadata().contains_key(JSON_MARK) && !values.data_type().is_nested() {
             // Text that is not one whole value could add members to the object around it.
             let formatter = formatter()?;
             for row in (0..values.len()).filter(|&row| values.is_valid(row)) {
