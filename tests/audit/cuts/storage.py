@@ -110,11 +110,12 @@ class StorageFaults:
     def copy_of_the_store(self):
         cluster = self.cluster
         copy = cluster.node("store", f"copy-{len(cluster.everyone)}")
-        subprocess.run(["cp", "-al", cluster.store.dir / "silt", cluster.store.dir / "audit", copy.dir], capture_output=True)
+        subprocess.run(["cp", "-a" if os.path.ismount(copy.dir) else "-al", cluster.store.dir / "silt", cluster.store.dir / "audit", copy.dir], capture_output=True)
         copy.start()
         happens(lambda: socket.socket().connect_ex((copy.ip, 9000)) == 0, 10)
         yield copy
         copy.kill()
+        subprocess.run(["umount", copy.dir], capture_output=True)
         shutil.rmtree(copy.dir)
 
     def most_endpoints_move(self):
