@@ -190,9 +190,11 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [F-132: `SELECT *` fails if `USING` joins a subquery that repeats a name](bugs/f-132-using-beside-a-repeated-name.md)
 - [F-133: Calls on huge values go on after their cancel](bugs/f-133-calls-on-huge-values.md)
 - [F-134, F-135: Two new limits fail queries that the last release answered](bugs/f-134-two-limits-were-too-low.md)
-- [F-140: A deep plan still fails on several nodes once rows have been sent (open)](bugs/f-140-a-deep-plan-after-other-rows.md)
-- [F-141: A Parquet `TIME` is cut from a file, but rounded from a bucket (open)](bugs/f-141-nanoseconds-of-a-time.md)
-- [F-142: `SELECT *` of a full join with `USING` fails beside a namesake (open)](bugs/f-142-a-merged-column-beside-its-namesake.md)
+- [F-140: A deep plan still fails on several nodes once rows have been sent](bugs/f-140-a-deep-plan-after-other-rows.md)
+- [F-141: A Parquet `TIME` is cut from a file, but rounded from a bucket](bugs/f-141-nanoseconds-of-a-time.md)
+- [F-142: `SELECT *` of a full join with `USING` fails beside a namesake](bugs/f-142-a-merged-column-beside-its-namesake.md)
+- [F-145: A side of a union cannot list a merged column beside its namesake](bugs/f-145-a-merged-column-in-a-union.md)
+- [F-146: A key that `GROUP BY` has twice splits groups of equal values](bugs/f-146-a-key-that-is-written-twice.md)
 - [K-2: An acknowledged INSERT of a generated key adds no row](bugs/k-2-generated-key-adds-no-row.md)
 - [K-3, W-24: A plain `NUMERIC` dropped digits, and merged keys](bugs/k-3-plain-numeric-rounds.md)
 - [K-4: A cancelled join keeps the node's threads](bugs/k-4-cancelled-join-keeps-threads.md)

@@ -1,9 +1,11 @@
-# F-141: A Parquet `TIME` is cut from a file, but rounded from a bucket (open)
+# F-141: A Parquet `TIME` is cut from a file, but rounded from a bucket
 
 **How it showed.** An independent review loaded each type of Parquet column in both ways. `23:59:59.999999999` became `23:59:59.999999` from a local file, and `24:00:00` from a bucket. The last release does the same.
 
-**Cause.** `parquet_values` cuts the nanoseconds of timestamps for both ways, but leaves those of a time to the conversion that follows, which differs.
+**Cause.** `parquet_values` cut the nanoseconds of timestamps for both ways, but left those of a time to the conversion that follows, which differs.
 
-**What was tried.** Nothing. Cutting times there too should mend it, but a key that was rounded by an earlier load would then no longer be replaced by the next.
+**Fix.** It cuts times too, in arrays as well.
 
-**Test.** The case of F-141, which is expected to fail.
+**Test.** The case of F-141.
+
+**Cost.** A time that an earlier load from a bucket rounded up is now one microsecond earlier. If it is a key, loading the file again adds a row, as after F-116.

@@ -4,10 +4,9 @@
 An independent review found that this stopped stored views whose answers had been right, since no number in them had two spellings.
 
 **Fix, in part.** The three functions and grouping sets now compare the keys of such rows.
+`grouping` of such a row got `42803` under a plain `GROUP BY`, since its argument was not the key that the group had been given. Now it gets that key too.
 
 **What is left.** A recursive `UNION` of them gets `0A000`, as one of plain `JSONB` always has. It finds repeats in the physical plan, which does not know which texts are `JSONB`. To lift the refusal would keep both `1.0` and `1`.
 Write `UNION ALL`, or cast the rows to text.
 
-`grouping` of such a row gets `42803` under a plain `GROUP BY`, where it could only be 0. Its argument is given the key that grouping sets use, which a plain group does not have. No fix has been tried.
-
-**Tests.** The cases of S-124. Those of the recursion and of `grouping` are expected to fail.
+**Tests.** The cases of S-124. That of the recursion is expected to fail.

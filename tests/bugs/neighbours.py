@@ -247,7 +247,26 @@ def two_wildcards_may_list_a_subquery_that_repeats_a_name():
 @sql_case
 def a_wildcard_may_list_a_merged_column_beside_its_namesake():
     """F-142."""
-    answers_alike("SELECT * FROM t a FULL JOIN t b USING (id) JOIN t c ON c.x = a.x ORDER BY 1")
+    joined = "t a FULL JOIN t b USING (id) JOIN t c ON c.x = a.x"
+    answers_alike(
+        f"SELECT * FROM {joined} ORDER BY 1",
+        f"SELECT DISTINCT * FROM {joined} ORDER BY c.id DESC, 1",
+        f"SELECT n, id FROM (SELECT * FROM {joined}) s (n, x1, x2) ORDER BY 1, 2",
+    )
+
+
+@sql_case
+def a_side_of_a_union_may_list_a_merged_column_beside_its_namesake():
+    """F-145."""
+    sides = (f"SELECT * FROM t a {kind} JOIN t b USING (id) JOIN t c ON c.x = a.x" for kind in ("LEFT", "FULL"))
+    answers_alike(" UNION ALL ".join(sides) + " ORDER BY 1")
+
+
+@sql_case
+def a_key_that_is_written_twice_makes_the_same_groups():
+    """F-146."""
+    rows = "(VALUES ('1'::jsonb, INTERVAL '1 day', 1), ('1.0', INTERVAL '24 hours', 1)) v (j, i, n)"
+    answers_alike(*(f"SELECT count(*) FROM {rows} GROUP BY {keys}" for keys in ("j, j", "i, i", "n, n, j", "i, j, i, j")))
 
 
 @sql_case

@@ -8,7 +8,8 @@
 //! - [`balancing`] chooses the replica group for one attempt, and [`worker_set`] chooses the nodes within it.
 //! - [`gather`] runs the common kind of plan, with one request to each worker for its [`assignment`].
 //!   [`top_groups`] spares it most of the groups of an aggregate that is sorted and limited.
-//! - [`stages`] runs any other plan, shuffling rows between workers. [`codec`] encodes plans of both kinds.
+//! - [`stages`] runs any other plan, shuffling rows between workers. [`codec`] encodes plans of both kinds,
+//!   and [`depth`] finds those that could not be decoded.
 //! - [`attempt`] lets the coordinator notice a lost worker. [`lease`] and [`task_root`] stop a worker that has lost its
 //!   coordinator.
 //! - [`hedging`] runs late work again on other nodes, so that a query does not wait for a slow or stopped worker.
@@ -20,6 +21,7 @@ mod assignment;
 mod attempt;
 mod balancing;
 mod codec;
+mod depth;
 #[cfg(test)]
 mod formats;
 mod gather;
@@ -46,7 +48,8 @@ use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::prelude::SessionConfig;
 use datafusion_distributed::{
-    DistributedExec, DistributedExt, DistributedMetricsFormat, Worker, rewrite_distributed_plan_with_metrics,
+    DistributedCodec, DistributedExec, DistributedExt, DistributedMetricsFormat, Worker,
+    rewrite_distributed_plan_with_metrics,
 };
 use http::HeaderMap;
 use parking_lot::Mutex;
@@ -285,7 +288,7 @@ impl Distribution {
         }
         let workers = Arc::new(workers);
         let attempt = self.new_attempt(query, context, Some(workers.clone()), with_metrics);
-        // An error here means that the plan cannot be encoded. Stages will meet the same error, and report it in a way
+        // An error here means that the plan cannot be sent. Stages will meet the same error, and report it in a way
         // that makes the query run on this node alone.
         if workers.may_gather()
             && let Ok(Some(gathered)) = gather::distribute(&plan, &workers, &attempt)
@@ -356,6 +359,9 @@ impl Distribution {
         self.configure_stages(state.config_mut(), &attempt, header.to_headers()?).map_err(from_datafusion)?;
         let plan = self.0.stage_planner.distribute(plan, workers, &mut state).await.map_err(from_datafusion)?;
         if !plan.is::<DistributedExec>() || stages::sends_unknown_function(&plan, 1, self.0.sessions.functions()) {
+            return Ok(None);
+        }
+        if depth::has_too_deep_stage(&plan, &DistributedCodec::new_combined_with_user(state.config())) {
             return Ok(None);
         }
         let context = TaskContext::from(&state).with_runtime(context.runtime_env());

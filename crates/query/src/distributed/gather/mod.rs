@@ -62,6 +62,7 @@ pub(super) use self::worker::PendingPages;
 use super::assignment::Assignment;
 use super::attempt::AttemptState;
 use super::codec::DividedScan;
+use super::depth;
 use super::hedging::Pace;
 use super::stages::is_identical_on_every_node;
 use super::top_groups::{HeadsExec, Ranking, ThresholdExec};
@@ -224,6 +225,7 @@ impl GatherExec {
         let properties = Arc::new(PlanProperties::clone(fragment.properties()).with_partitioning(partitioning));
         let codec = attempt.distribution.codec(DividedScan::Encoding(scan.clone()));
         let encoded = physical_plan_to_bytes_with_extension_codec(fragment.clone(), &codec)?;
+        depth::check_fragment(&fragment, &encoded)?;
         let pace = Arc::new(Mutex::new(Pace::new(tasks.len())));
         Ok(Arc::new(Self { fragment, encoded, tasks, pace, attempt: attempt.clone(), properties }))
     }

@@ -23,7 +23,7 @@ use silt_core::{HIDDEN_KEY, Result};
 use silt_sql::walk::{walk, walk_mut};
 
 use super::set_returning;
-use crate::planner::tree::columns::{NameLookup, Visible, VisibleColumns, label};
+use crate::planner::tree::columns::{MergedType, NameLookup, Visible, VisibleColumns, label};
 use crate::planner::tree::names;
 use crate::planner::tree::scopes::Scopes;
 use crate::planner::tree::syntax::{last_name, quoted, take};
@@ -34,7 +34,8 @@ pub(crate) fn spell_out(query: &mut Query, is_view: bool, relations: &dyn NameLo
     let _ = walk(query, &mut survey);
     let minds_sides = survey.has_wildcard && survey.has_set_operation && !is_view;
     if survey.has_neighbour || survey.has_outer || minds_sides {
-        let (columns, has_outer) = (VisibleColumns::new(relations), survey.has_outer);
+        let (mut columns, has_outer) = (VisibleColumns::new(relations), survey.has_outer);
+        columns.merged_type = MergedType::Common;
         let mut speller =
             WildcardSpeller { columns, scopes: Scopes::new(), has_outer, minds_sides, holds_sides: Vec::new() };
         let _ = walk_mut(query, &mut speller);
@@ -189,9 +190,10 @@ impl WildcardSpeller<'_> {
                 select.projection.push(item);
                 continue;
             };
+            let repeated: HashSet<_> = columns.iter().map(|it| it.name.clone()).duplicates().collect();
             for Visible { name, expr, is_merged, .. } in columns.into_iter().filter(|it| it.name != HIDDEN_KEY) {
-                // The pass for `USING` comes later, and chooses the type of a merged column.
-                let expr = if is_merged { Expr::Identifier(quoted(&name)) } else { expr };
+                // The pass for `USING` comes later, and chooses the type of a merged column, if its name can find it.
+                let expr = if is_merged && !repeated.contains(&name) { Expr::Identifier(quoted(&name)) } else { expr };
                 // The other items have suffixes for the positions that they had before.
                 let alias = format!("{}*", names::repeated(&name, select.projection.len()));
                 select.projection.push(SelectItem::ExprWithAlias { expr, alias: quoted(alias) });

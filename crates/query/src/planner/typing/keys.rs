@@ -297,16 +297,39 @@ fn group_by_keys(
     if matches!(keys[..], [Expr::GroupingSet(_)]) {
         return not_impl_err!("grouping sets cannot have {kind} keys: cast them to text");
     }
+    // A key that is written twice has only one column.
+    keys = grouping_set_to_exprlist(&keys)?.into_iter().cloned().collect();
     let mut columns = columns();
     for (index, key) in keys.iter_mut().enumerate().filter(|(index, _)| has_key(*index)) {
         let (name, (table, field)) = (format!("__{kind} value {index}"), schema.qualified_field(index));
         totals.push(first_value(key.clone().unalias(), Vec::new()).alias(&name));
         columns[index] = Expr::Column(Column::new_unqualified(name)).alias_qualified(table.cloned(), field.name());
+        let value = key.clone().unalias();
         use_key(index, key);
+        // The argument of `grouping` is the value, or for a row [the key that grouping sets have](use_key_in_sets).
+        let spellings = [value, ARRAY_KEY.call(vec![key.clone().unalias()])];
         *key = std::mem::take(key).alias(format!("__{kind} key {index}"));
+        for total in &mut totals {
+            let name = NamePreserver::new(node).save(total);
+            *total = name.restore(with_grouping_of(std::mem::take(total), &spellings, key)?);
+        }
     }
     let groups = LogicalPlan::Aggregate(Aggregate::try_new(Arc::clone(input), keys, totals)?);
     Projection::try_new(columns, Arc::new(groups)).map(LogicalPlan::Projection).map(Some)
+}
+
+/// Gives `grouping` the key in place of each argument that stands for it, since DataFusion looks for those among the keys.
+fn with_grouping_of(total: Expr, spellings: &[Expr], key: &Expr) -> Result<Expr> {
+    let changed = total.transform_up(|mut part| {
+        if let Expr::AggregateFunction(call) = &mut part
+            && call.func.name() == "grouping"
+        {
+            let arguments = call.params.args.iter_mut().filter(|it| spellings.contains(&Expr::clone(it).unalias()));
+            arguments.for_each(|argument| *argument = key.clone());
+        }
+        Ok(Transformed::yes(part))
+    });
+    Ok(changed?.data)
 }
 
 fn is_row(value: &Expr, schema: &DFSchema) -> bool {

@@ -13,7 +13,7 @@
 //! The tests of `USING` in `joins.slt` show when this can go.
 
 use std::cell::LazyCell;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 
 use datafusion::arrow::datatypes::DataType;
@@ -303,11 +303,24 @@ fn named(column: Expr, name: &str) -> SelectItem {
     }
 }
 
+/// DataFusion refuses an alias beside a column of the same name. So all of those get suffixes, and the name stays of no use.
 fn spell_wildcards(items: &mut Vec<SelectItem>, columns: &[Visible]) {
+    let counts = columns.iter().map(|column| &column.name).counts();
+    let computed = columns.iter().filter(|column| matches!(column.expr, Expr::Nested(_)));
+    let contested: HashSet<_> = computed.map(|column| &column.name).filter(|name| counts[name] > 1).collect();
     for old in std::mem::take(items) {
-        match old {
-            SelectItem::Wildcard(_) => items.extend(columns.iter().map(|it| named(it.expr.clone(), &it.name))),
-            _ => items.push(old),
+        if !matches!(old, SelectItem::Wildcard(_)) {
+            items.push(old);
+            continue;
+        }
+        for Visible { name, expr, .. } in columns {
+            items.push(if contested.contains(name) {
+                // The other items have suffixes for the positions that they had before.
+                let alias = quoted(format!("{}=", repeated(name, items.len())));
+                SelectItem::ExprWithAlias { expr: expr.clone(), alias }
+            } else {
+                named(expr.clone(), name)
+            });
         }
     }
 }

@@ -17,7 +17,8 @@ use datafusion::arrow::array::{
     Array, ArrayData, ArrayRef, AsArray, IntervalMonthDayNanoArray, StringBuilder, make_array,
 };
 use datafusion::arrow::datatypes::{
-    DataType, Field, FieldRef, IntervalMonthDayNano, Schema as ArrowSchema, TimeUnit, TimestampNanosecondType,
+    DataType, Field, FieldRef, IntervalMonthDayNano, Schema as ArrowSchema, Time64NanosecondType, TimeUnit,
+    TimestampNanosecondType,
 };
 use datafusion::arrow::error::ArrowError;
 use datafusion::arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
@@ -149,7 +150,12 @@ pub fn parquet_values(field: &Field, values: &ArrayRef, to: ColumnType) -> Resul
     } else if lacks_spelling && assign::is_text(to.item()) {
         return Err(Error::unsupported("Parquet maps and list views cannot be loaded into an array; use JSONB"));
     }
-    let is_in_nanoseconds = |leaf: &Field| matches!(leaf.data_type(), DataType::Timestamp(TimeUnit::Nanosecond, _));
+    let is_in_nanoseconds = |leaf: &Field| {
+        matches!(
+            leaf.data_type(),
+            DataType::Timestamp(TimeUnit::Nanosecond, _) | DataType::Time64(TimeUnit::Nanosecond)
+        )
+    };
     let cut = leaves_of(field).into_iter().any(is_in_nanoseconds).then(|| with_whole_microseconds(values));
     let values = &cut.unwrap_or_else(|| Ok(values.clone()))?;
     let from = PgType::of(values.data_type());
@@ -190,12 +196,16 @@ fn lacks_spelling(ty: &DataType) -> bool {
     }
 }
 
-/// Drops the nanoseconds of timestamps. A cast would move those before 1970 to the next microsecond, which may be in the next day.
+/// Drops the nanoseconds of times and timestamps. A cast would move some to the next microsecond, which may be in the next day.
 fn with_whole_microseconds(values: &ArrayRef) -> Result<ArrayRef> {
+    let whole = |nanos: i64| nanos.saturating_sub(nanos.rem_euclid(1000));
     match values.data_type() {
+        DataType::Time64(TimeUnit::Nanosecond) => {
+            Ok(Arc::new(values.as_primitive::<Time64NanosecondType>().unary::<_, Time64NanosecondType>(whole)))
+        }
         DataType::Timestamp(TimeUnit::Nanosecond, zone) => {
             let times = values.as_primitive::<TimestampNanosecondType>();
-            let cut = times.unary::<_, TimestampNanosecondType>(|nanos| nanos.saturating_sub(nanos.rem_euclid(1000)));
+            let cut = times.unary::<_, TimestampNanosecondType>(whole);
             Ok(Arc::new(cut.with_timezone_opt(zone.clone())))
         }
         ty if ty.is_nested() => {
