@@ -57,7 +57,8 @@ pub fn run_on(threads: ThreadCounts, main: impl Future<Output = Result<()>>) -> 
     let runtime = runtime.thread_stack_size(STACK_BYTES).enable_all().build()?;
     let outcome = runtime.block_on(main);
     // Everything is safe to crash, so nothing that is still running is worth waiting for.
-    runtime.shutdown_background();
+    // A shutdown that does not wait would detach threads as they exit, and glibc can crash on that.
+    std::mem::forget(runtime);
     outcome
 }
 

@@ -122,8 +122,8 @@ SQL_BUGS = {
     # A transaction commits although another has changed a row that it read.
     "conflict-not-verified": (
         "txn/src/commit/repair.rs",
-        "if before.row != after.row || after.outranks(&change?.1) {",
-        "if before.row.is_some() != after.row.is_some() || after.outranks(&change?.1) {",
+        "_ => before.row != after.row || after.outranks(&change),",
+        "_ => before.row.is_some() != after.row.is_some() || after.outranks(&change),",
     ),
 }
 

@@ -152,6 +152,7 @@ fn until_interrupted<T>(cores: &Cores, work: impl Future<Output = T>) -> anyhow:
             _ = hangup.recv() => Ok(None),
         }
     });
-    runtime.shutdown_background();
+    // The process is about to exit. A shutdown that does not wait would detach threads as they end, and glibc can crash on that.
+    std::mem::forget(runtime);
     outcome
 }

@@ -200,8 +200,9 @@ impl ThreadPool {
 
 impl Drop for ThreadPool {
     fn drop(&mut self) {
-        if let Some(runtime) = self.owned.take() {
-            runtime.shutdown_background();
-        }
+        // An async task may not wait for the threads, and glibc can crash if they are detached as they exit.
+        // So another thread joins them, and is never detached itself.
+        let runtime = self.owned.take();
+        std::mem::forget(std::thread::spawn(move || drop(runtime)));
     }
 }

@@ -41,7 +41,7 @@ pub(super) fn list(list: &mut List) {
     );
     list.internal(
         "greatest_bpchar least_bpchar nullif_bpchar mode_of_bpchars replace_bpchars ranked_bpchar unranked_bpchar
-         padded_fields",
+         padded_fields unless_padded",
     )
     .scalars(bpchar::all());
     list.internal("sort_bpchars").kernel(&[Array, Text, Text, Text], Array, bpchar::sort);
