@@ -105,13 +105,18 @@ def exotic_forms_are_refused_as_unsupported():
     silt, postgres = both(*TABLE)
     for query in (
         "SELECT '1178'::regproc::text",
-        "SELECT to_json((r).f1)::text FROM (SELECT ROW('[1]'::json) AS r) s",
         "SELECT sum(x) OVER (ORDER BY id ROWS BETWEEN 1 PRECEDING AND 2 PRECEDING) FROM t",
         "SELECT id FROM t ORDER BY unnest(ARRAY[x]), id",
         "SELECT (min(id), 3) IN (SELECT id, x FROM t) FROM t",
     ):
         postgres.execute(query)  # The control: the query is valid.
         assert (got := outcome(silt, query)) == "0A000", f"{query} gave {got}"
+
+
+@sql_case
+def a_json_field_of_a_row_keeps_its_type():
+    """S-50. It was refused until S-101."""
+    answers_alike("SELECT to_json((r).f1)::text FROM (SELECT ROW('[1]'::json) AS r) s")
 
 
 @sql_case
