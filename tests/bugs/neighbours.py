@@ -325,3 +325,15 @@ def old_views_that_gave_doubtful_answers_can_be_read():
         found = {view: outcome(db, f"SELECT * FROM {view}") for view in ("absent_function", "ambiguous")}
         assert "42P01" not in found.values()
         assert all(isinstance(rows, list) for rows in found.values()), f"they gave {found}"
+
+
+@sql_case
+def a_name_that_an_outer_subquery_has_twice_is_ambiguous():
+    """F-150."""
+    silt, postgres = both(*TABLE)
+    queries = (
+        "SELECT (SELECT k) FROM (SELECT 1 AS k, 2 AS k) s",
+        "SELECT (SELECT s.x) FROM (SELECT * FROM t a JOIN t b ON b.id = a.id + 1) s",
+    )
+    assert all(outcome(postgres, query) == "42702" for query in queries)
+    agree(silt, postgres, *queries)
