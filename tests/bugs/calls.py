@@ -201,13 +201,34 @@ def an_aggregate_of_distinct_floats_keeps_the_sign_of_its_zero():
     answers_alike(set_up, "SELECT sum(DISTINCT x) FROM z GROUP BY g", "SELECT array_agg(DISTINCT x) FROM z GROUP BY g")
 
 
+def executions_alike(*pairs):
+    """Each pair is a statement and its arguments. The row has an integer 7, a bigint 5, a real 0.1 and a date."""
+    table = "CREATE TABLE t (n INT, b BIGINT, r REAL, d DATE); INSERT INTO t VALUES (7, 5, 0.1, '2020-01-02')"
+    prepared = (f"PREPARE p{at} AS {statement}" for at, (statement, _) in enumerate(pairs))
+    answers_alike((table, *prepared), *(f"EXECUTE p{at}({arguments})" for at, (_, arguments) in enumerate(pairs)))
+
+
+@sql_case
+def an_argument_of_execute_is_assigned_to_the_type_of_its_place():
+    """K-171. The places of the last five are wider than they are described."""
+    executions_alike(
+        ("SELECT n / $1 FROM t", "2.5"),
+        ("SELECT n FROM t WHERE n = $1", "7.2"),
+        ("SELECT n FROM t WHERE r = $1", "0.1"),
+        ("SELECT n FROM t WHERE d = $1", "TIMESTAMP '2020-01-02 10:00'"),
+        ("SELECT sum(b) < $1 FROM t", "5.4"),
+        ("SELECT extract(day FROM d) < $1 FROM t", "2.4"),
+        ("SELECT n IN ($1, 2.5) FROM t", "7.2"),
+        ("SELECT n = ANY (ARRAY[$1, 2.5]) FROM t", "7.2"),
+        ("SELECT n < $1 FROM t JOIN (VALUES (9.5)) v (x) ON x > $1", "7.2"),
+    )
+
+
 @sql_case
 def an_undeclared_parameter_of_prepare_has_the_type_of_its_place():
-    """K-171."""
-    set_up = (
-        "CREATE TABLE t (n INT); INSERT INTO t VALUES (7)",
-        "PREPARE shown AS SELECT $1",
-        "PREPARE divided AS SELECT n / $1 FROM t",
-        "PREPARE found AS SELECT n FROM t WHERE n = $1",
+    """K-175."""
+    executions_alike(
+        ("SELECT $1", "true"),
+        ("SELECT n IN ($1, 2) FROM t", "7.2"),
+        ("UPDATE t SET b = n / $1 RETURNING b", "2.5"),
     )
-    answers_alike(set_up, "EXECUTE shown(true)", "EXECUTE divided(2.5)", "EXECUTE found(7.2)")

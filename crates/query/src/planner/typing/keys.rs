@@ -7,12 +7,11 @@ use std::sync::Arc;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue, not_impl_err};
-use datafusion::functions_aggregate::expr_fn::{first_value, min};
+use datafusion::functions_aggregate::expr_fn::first_value;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{Aggregate, Distinct, Expr, ExprSchemable, LogicalPlan, Projection, lit, when};
 use silt_sql::functions::array_order::{ARRAY_KEY, WITH_ONE_ZERO, has_floats};
-use silt_sql::functions::extremes::{SIGN_BIT, SIGNED_KEY};
 use silt_sql::functions::intervals::{INTERVAL_KEY, has_interval};
 use silt_sql::functions::json::order::JSONB_KEY;
 
@@ -20,6 +19,7 @@ use super::jsonb_rows;
 use super::nominal::Nominal;
 use super::padding::{self, BPCHAR};
 use super::system_types::listed_call;
+use crate::planner::workarounds::signed_zeros::{regrouped, with_signs_of_zeros};
 
 /// Replaces a value with its key.
 pub(super) fn use_key(value: &mut Expr) {
@@ -162,52 +162,11 @@ fn with_values_of_keys(node: LogicalPlan, types: &[Option<Nominal>]) -> Result<L
     regrouped(&totals.input, totals.group_expr.clone(), calls, totals.aggr_expr.len(), columns)
 }
 
-/// A grouping that has gained calls after its first `own_calls`, and shows these columns in place of those that it had.
-fn regrouped(
-    input: &Arc<LogicalPlan>,
-    keys: Vec<Expr>,
-    calls: Vec<Expr>,
-    own_calls: usize,
-    mut columns: Vec<Expr>,
-) -> Result<LogicalPlan> {
-    let groups = Aggregate::try_new(Arc::clone(input), keys, calls)?;
-    if matches!(groups.group_expr[..], [Expr::GroupingSet(_)]) {
-        // The number of the set comes after the keys. Nothing above reads it, and DataFusion drops it where `grouping` is called.
-        let set_number = columns.len() - own_calls - 1;
-        let zero = ScalarValue::new_zero(groups.schema.field(set_number).data_type())?;
-        columns[set_number] = lit(zero).alias(Aggregate::INTERNAL_GROUPING_ID);
-    }
-    Projection::try_new(columns, Arc::new(LogicalPlan::Aggregate(groups))).map(LogicalPlan::Projection)
-}
-
 /// The same node, if it groups by intervals or floats, in a form that tells them apart and shows them as PostgreSQL does.
 pub(super) fn with_exact_groups(node: &LogicalPlan) -> Result<Option<LogicalPlan>> {
     let Some(signed) = with_signs_of_zeros(node)? else { return group_by_lengths(node) };
     let regroup = |groups| Ok(Transformed::yes(group_by_lengths(&groups)?.unwrap_or(groups)));
     Ok(Some(signed.map_children(regroup)?.data))
-}
-
-/// DataFusion shows the key of a group of zeros as 0. This shows -0 if they all are. It asks the `min` of an integer, which
-/// every rewrite can take in two steps. So a distinct count beside it still becomes a grouping, which can spill.
-fn with_signs_of_zeros(node: &LogicalPlan) -> Result<Option<LogicalPlan>> {
-    let schema = node.schema();
-    let columns = || Vec::from_iter(schema.columns().into_iter().map(Expr::Column));
-    let (input, keys, mut calls) = match node {
-        _ if !schema.fields().iter().any(|field| field.data_type().is_floating()) => return Ok(None),
-        LogicalPlan::Distinct(Distinct::All(input)) => (input, columns(), Vec::new()),
-        LogicalPlan::Aggregate(totals) => (&totals.input, totals.group_expr.clone(), totals.aggr_expr.clone()),
-        _ => return Ok(None),
-    };
-    let (mut columns, own_calls) = (columns(), calls.len());
-    for (index, key) in grouping_set_to_exprlist(&keys)?.into_iter().enumerate() {
-        let (name, (table, field)) = (format!("__signed zero {index}"), schema.qualified_field(index));
-        if field.data_type().is_floating() && !key.is_volatile() {
-            calls.push(min(SIGN_BIT.call(vec![key.clone().unalias()])).alias(&name));
-            let shown = SIGNED_KEY.call(vec![columns[index].clone(), Expr::Column(Column::new_unqualified(name))]);
-            columns[index] = shown.alias_qualified(table.cloned(), field.name());
-        }
-    }
-    (calls.len() > own_calls).then(|| regrouped(input, keys, calls, own_calls, columns)).transpose()
 }
 
 /// The same node, grouped by the keys of intervals, and of arrays and rows of floats. Returns `None` unless it groups by some.

@@ -22,6 +22,7 @@
 //! | [`requirements`], [`limits`] | `limits.slt`, `orderings.slt` |
 //! | [`scalar_nulls`] | `correlated.slt` |
 //! | [`series`] | `lookalikes.slt` |
+//! | [`signed_zeros`] | K-153 and K-170 in `tests/bugs` |
 //! | [`structure`] | `structure.slt`, `rows.slt` |
 //! | [`union_nulls`] | `random_finds.slt` |
 //! | [`union_sides`] | `union_sides.slt` |
@@ -53,6 +54,7 @@ mod requirements;
 pub(crate) mod scalar_nulls;
 pub(crate) mod series;
 pub(crate) mod short_circuits;
+pub(crate) mod signed_zeros;
 pub(crate) mod structure;
 mod union_nulls;
 mod union_sides;

@@ -29,6 +29,7 @@ use super::correlated_casts::ComputeCorrelatedCasts;
 use super::dependencies::ForgetDependencies;
 use super::filters::{self, has_sets};
 use super::ordering::{DropRepeatedKeys, SkipEmptySorts};
+use super::signed_zeros::with_signs_of_zeros;
 use super::union_nulls::RefreshUnionNulls;
 use super::union_sides;
 use super::window_keys::ComputeWindowKeys;
@@ -180,7 +181,23 @@ fn propagate_emptiness(
 }
 
 fn count_distinct(rule: &Rule, node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    rule.rewrite(node, config)?.transform_data(super::distinct_texts::rewrite)
+    // A count is the same whichever zero it is given.
+    let shows_values = |call: &Expr| {
+        call.exists(|part| {
+            Ok(matches!(part, Expr::AggregateFunction(it) if it.params.distinct && it.func.name() != "count"))
+        })
+    };
+    let needs_signs = match &node {
+        LogicalPlan::Aggregate(totals) => totals.aggr_expr.iter().map(shows_values).fold_ok(false, |a, b| a || b)?,
+        _ => false,
+    };
+    let mut grouped = rule.rewrite(node, config)?;
+    if grouped.transformed && needs_signs {
+        // The rule makes a projection of the totals of a grouping, which would show each distinct zero as 0.
+        let signed = |groups| Ok(Transformed::yes(with_signs_of_zeros(&groups)?.unwrap_or(groups)));
+        grouped.data = grouped.data.map_children(|totals| totals.map_children(signed))?.data;
+    }
+    grouped.transform_data(super::distinct_texts::rewrite)
 }
 
 /// It is given the whole plan.
