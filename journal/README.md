@@ -245,9 +245,9 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [K-150: A rolling window of days runs out of memory](bugs/k-150-a-rolling-window-runs-out-of-memory.md)
 - [K-151 to K-154: Two refusals stop old definitions, and two totals are a hair off](bugs/k-151-refusals-zeros-and-microseconds.md)
 - [K-165: A frame that ends `PRECEDING` lost rows whose key is null](bugs/k-165-a-frame-loses-peers-without-a-key.md)
-- [K-170, K-171: A distinct zero lost its sign, and `EXECUTE` typed a parameter by its argument](bugs/k-170-a-zero-and-an-undeclared-parameter.md)
+- [K-170: A distinct zero lost its sign](bugs/k-170-a-distinct-zero-loses-its-sign.md)
+- [K-171: The arguments of `EXECUTE` keep their own types (open)](bugs/k-171-arguments-keep-their-types.md)
 - [K-172: A null in a Parquet list of JSON was lost](bugs/k-172-a-null-in-a-list-of-json-is-lost.md)
-- [K-175: Some arguments of `EXECUTE` keep their own types (open)](bugs/k-175-some-arguments-keep-their-types.md)
 - [L-2: One commit of many upserts stops the log for a minute](bugs/l-2-many-read-sets-stall-the-log.md)
 - [L-3, D-3, A-8: A node with the wrong store joins, and takes rows with it](bugs/l-3-wrong-store.md)
 - [L-4, A-3: A log that has gone back starts without a word](bugs/l-4-log-goes-back.md)

@@ -210,12 +210,20 @@ def executions_alike(*pairs):
 
 @sql_case
 def an_argument_of_execute_is_assigned_to_the_type_of_its_place():
-    """K-171. The places of the last five are wider than they are described."""
+    """K-171."""
     executions_alike(
         ("SELECT n / $1 FROM t", "2.5"),
         ("SELECT n FROM t WHERE n = $1", "7.2"),
         ("SELECT n FROM t WHERE r = $1", "0.1"),
         ("SELECT n FROM t WHERE d = $1", "TIMESTAMP '2020-01-02 10:00'"),
+    )
+
+
+@sql_case
+def an_argument_of_execute_is_not_rounded_for_a_wide_place():
+    """K-171. These places are wider than they are described."""
+    executions_alike(
+        ("SELECT least(sum(b), $1) FROM t", "2.4"),
         ("SELECT sum(b) < $1 FROM t", "5.4"),
         ("SELECT extract(day FROM d) < $1 FROM t", "2.4"),
         ("SELECT n IN ($1, 2.5) FROM t", "7.2"),
@@ -226,7 +234,7 @@ def an_argument_of_execute_is_assigned_to_the_type_of_its_place():
 
 @sql_case
 def an_undeclared_parameter_of_prepare_has_the_type_of_its_place():
-    """K-175."""
+    """K-171."""
     executions_alike(
         ("SELECT $1", "true"),
         ("SELECT n IN ($1, 2) FROM t", "7.2"),

@@ -18,7 +18,6 @@
 //!
 //! So a `SELECT` goes from `Session::simple_query` through `perform` to `query`, and `send` writes out its rows.
 
-mod argument_types;
 mod block;
 mod copy;
 mod cursor;

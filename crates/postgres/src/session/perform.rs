@@ -212,16 +212,11 @@ impl Session {
         let query = self.query_request(sql, parameters).await?;
         let mut rows = self.client.watch(self.server.engine.run(query)).await?;
         let row = self.client.watch(rows.try_next()).await?.ok_or_else(|| Error::internal("VALUES gave no row"))?;
-        let columns = rows.columns().to_vec();
-        // The query's memory and its turn are given back before another statement is planned.
-        drop(rows);
-        let types = self.argument_types(prepared, &columns).await?;
         let mut bytes_so_far = 0;
-        let arguments = columns.iter().zip(row.columns()).enumerate().map(|(index, (column, value))| {
-            let (ty, zone) = (types[index], &self.variables.query.time_zone);
-            // The text of a fraction is no integer, but the number is rounded to one. That of a `REAL` lacks digits.
-            let is_rounded = ty.arrow().is_integer() && value.data_type().is_numeric()
-                || ty.arrow().is_floating() && value.data_type().is_floating();
+        let arguments = rows.columns().iter().zip(row.columns()).enumerate().map(|(index, (column, value))| {
+            let (ty, zone) = (prepared.parameter_type(index).unwrap_or(column.ty), &self.variables.query.time_zone);
+            // The text of a fraction is no integer, but the number is rounded to one.
+            let is_rounded = ty.arrow().is_integer() && value.data_type().is_numeric();
             let (given, value) =
                 if is_rounded { (ty, convert::cast(value, &ty.arrow(), zone)?) } else { (column.ty, value.clone()) };
             let printer = Printer::new(given, &value, zone)?;

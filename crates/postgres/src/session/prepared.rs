@@ -14,7 +14,7 @@ use silt_sql::PgType;
 use super::Session;
 use super::diagnosis::with_position;
 use super::statement::Statement;
-use super::words::{StatementWords, parameter_number};
+use super::words::StatementWords;
 use crate::wire::{HeldMemory, ProtocolStep};
 
 const MAX_STATEMENTS: usize = 10_000;
@@ -68,7 +68,7 @@ impl Prepared {
     /// How many parameters it declares or uses.
     pub fn parameter_count(&self) -> usize {
         let (Statement::Query(sql) | Statement::Write(sql)) = &self.statement else { return self.declared_oids.len() };
-        let numbers = StatementWords::new(sql).filter_map(parameter_number);
+        let numbers = StatementWords::new(sql).filter_map(|word| word.strip_prefix('$')?.parse().ok());
         numbers.fold(self.declared_oids.len(), usize::max)
     }
 

@@ -108,11 +108,6 @@ impl<'a> Iterator for StatementWords<'a> {
     }
 }
 
-/// The `n` of a word that is `$n`.
-pub(super) fn parameter_number(word: &str) -> Option<usize> {
-    word.strip_prefix('$')?.parse().ok()
-}
-
 fn is_word_byte(byte: u8) -> bool {
     byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'$' | 0x80..)
 }
