@@ -1,4 +1,4 @@
-"""What a second run of other projects' test files showed (K-90 to K-98)."""
+"""What later runs of other projects' test files showed (K-90 to K-98, K-180 and K-181)."""
 
 from harness import outcome
 from known import agree, both, sql_case
@@ -224,3 +224,23 @@ def a_wide_cast_that_is_a_key_of_groups_is_compared():
         f"SELECT count(*) FROM (SELECT {key} FROM t GROUP BY 1 HAVING {key} > 1) q",
         f"SELECT count(*) FROM (SELECT {key} AS x FROM t GROUP BY x HAVING t.{key} > 1) q",
     )
+
+
+@sql_case
+def a_with_query_reads_an_outer_column_past_a_table_of_the_same_name():
+    """K-180."""
+    answers_alike(
+        "SELECT (WITH w AS (SELECT c + b AS n FROM u t) SELECT max(n) FROM w) FROM t ORDER BY id",
+        "SELECT (WITH w AS (SELECT a + b AS n FROM u t WHERE t.id = 1) SELECT n FROM w) FROM t ORDER BY id",
+        "SELECT (WITH RECURSIVE t (n) AS (SELECT 1 UNION SELECT n + 1 FROM t WHERE n < b) SELECT max(n) FROM t) FROM t ORDER BY id",
+        # The name has an alias for the sake of the first `b`, and the second is in a LATERAL subquery.
+        "SELECT (WITH w AS (SELECT b) SELECT * FROM w), n FROM t, LATERAL (SELECT c + b AS n FROM u t) s ORDER BY 1, 2",
+    )
+
+
+@sql_case
+def a_bit_string_is_refused_as_unsupported():
+    """K-181."""
+    silt, _ = both(*TABLES)
+    for query in ("SELECT B'1010'", "SELECT b'1' = b'0'", "SELECT X'41'"):
+        assert (got := outcome(silt, query)) == "0A000", f"{query} gave {got}"

@@ -198,8 +198,7 @@ impl<'a> Relations<'a> {
                 result_names::resolve(&mut query, is_view, self)?;
             }
             whole_rows::spell_out(&mut query, self)?;
-            let contested = outer_names::qualify(&mut query, self);
-            namesakes::give_aliases(&mut query, contested, &schema_of)?;
+            outer_names::qualify(&mut query, self, &schema_of)?;
             grouping::spell_out(&mut query, is_view)?;
             key_groups::spell_out(&mut query, self);
             rows::spell_out(&mut query)?;

@@ -43,7 +43,7 @@ pub(crate) fn tell_apart(query: &mut ast::Query, schema_of: &dyn Fn(&WrittenName
 }
 
 /// Gives an alias of its own to each `FROM` item that has one of these names.
-pub(crate) fn give_aliases(
+pub(super) fn give_aliases(
     query: &mut ast::Query,
     contested: BTreeSet<String>,
     schema_of: &dyn Fn(&WrittenName) -> Option<String>,

@@ -15,27 +15,41 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{AccessExpr, Expr, GroupByExpr, OrderBy, Query, Select, TableFactor, VisitorMut};
 use itertools::Itertools;
+use silt_core::Result;
+use silt_core::names::WrittenName;
 use silt_sql::walk::walk_mut;
 
+use super::namesakes::give_aliases;
 use crate::planner::tree::columns::{NameLookup, Visible, VisibleColumns, label};
 use crate::planner::tree::names;
 use crate::planner::tree::syntax::name_of;
 
-/// Returns the names of the tables that need aliases of their own.
-pub(crate) fn qualify(query: &mut Query, relations: &dyn NameLookup) -> BTreeSet<String> {
+/// Writes those names with their tables, and gives an alias to each table that needs one. `schema_of` finds the schema of a
+/// table that is written without one.
+pub(crate) fn qualify(
+    query: &mut Query,
+    relations: &dyn NameLookup,
+    schema_of: &dyn Fn(&WrittenName) -> Option<String>,
+) -> Result<()> {
     let mut survey = NestingSurvey::default();
     let _ = walk_mut(query, &mut survey);
-    let mut contested =
-        if survey.is_at_risk { qualify_at_risk(query, survey.tables, relations) } else { BTreeSet::new() };
-    if survey.has_subquery {
-        let mut finder =
-            HiddenTableFinder { columns: VisibleColumns::new(relations), scopes: Vec::new(), found: &mut contested };
-        let _ = walk_mut(query, &mut finder);
+    if !survey.is_at_risk {
+        let hidden = if survey.has_subquery { hidden_tables(query, relations) } else { BTreeSet::new() };
+        return give_aliases(query, hidden, schema_of);
     }
-    contested
+    // The aliases must come first, or a nearer table of the same name would take a name that has been written with its table.
+    // So a copy shows which tables need one.
+    let mut copy = query.clone();
+    let referred_to = qualify_at_risk(&mut copy, relations);
+    let mut contested = hidden_tables(&mut copy, relations);
+    contested.extend(survey.tables.into_iter().duplicates().filter(|table| referred_to.contains(table)));
+    give_aliases(query, contested, schema_of)?;
+    qualify_at_risk(query, relations);
+    Ok(())
 }
 
-fn qualify_at_risk(query: &mut Query, tables: Vec<String>, relations: &dyn NameLookup) -> BTreeSet<String> {
+/// Returns the tables that DataFusion could take for others of their names.
+fn qualify_at_risk(query: &mut Query, relations: &dyn NameLookup) -> BTreeSet<String> {
     let mut qualifier = OuterNameQualifier {
         columns: VisibleColumns::new(relations),
         scopes: Vec::new(),
@@ -43,7 +57,14 @@ fn qualify_at_risk(query: &mut Query, tables: Vec<String>, relations: &dyn NameL
         tables: BTreeSet::new(),
     };
     let _ = walk_mut(query, &mut qualifier);
-    tables.into_iter().duplicates().filter(|table| qualifier.tables.contains(table)).collect()
+    qualifier.tables
+}
+
+fn hidden_tables(query: &mut Query, relations: &dyn NameLookup) -> BTreeSet<String> {
+    let mut finder =
+        HiddenTableFinder { columns: VisibleColumns::new(relations), scopes: Vec::new(), found: BTreeSet::new() };
+    let _ = walk_mut(query, &mut finder);
+    finder.found
 }
 
 /// Most queries have neither place, and are spared the listing of their columns.
@@ -224,7 +245,7 @@ struct HiddenTableFinder<'a> {
     columns: VisibleColumns<'a>,
     /// The columns of the `FROM` clause of each enclosing query, innermost last. They outlast a `SELECT`, for `ORDER BY` to use.
     scopes: Vec<Vec<Visible>>,
-    found: &'a mut BTreeSet<String>,
+    found: BTreeSet<String>,
 }
 
 impl VisitorMut for HiddenTableFinder<'_> {

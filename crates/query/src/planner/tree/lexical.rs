@@ -19,7 +19,7 @@ pub(super) fn retokenize(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan
             Token::CustomBinaryOperator(symbols) if let Some(parts) = without_signs(symbols) => {
                 result.extend(parts.into_iter().map(|token| TokenWithSpan { token, span }));
             }
-            Token::HexStringLiteral(_) => {
+            Token::HexStringLiteral(_) | Token::SingleQuotedByteStringLiteral(_) => {
                 let refusal = Error::unsupported("bit strings such as X'41' are not supported");
                 return Err(refusal.with_hint(r"Write bytes as '\x41'::bytea."));
             }
