@@ -248,6 +248,8 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [K-170: A distinct zero lost its sign](bugs/k-170-a-distinct-zero-loses-its-sign.md)
 - [K-171: The arguments of `EXECUTE` keep their own types (open)](bugs/k-171-arguments-keep-their-types.md)
 - [K-172: A null in a Parquet list of JSON was lost](bugs/k-172-a-null-in-a-list-of-json-is-lost.md)
+- [K-180: A nearer table of the same name hid an outer column from a `WITH` query](bugs/k-180-a-nearer-table-took-an-outer-name.md)
+- [K-181: The refusal of `B'1010'` showed the parser's insides](bugs/k-181-a-bit-string-showed-the-parser.md)
 - [L-2: One commit of many upserts stops the log for a minute](bugs/l-2-many-read-sets-stall-the-log.md)
 - [L-3, D-3, A-8: A node with the wrong store joins, and takes rows with it](bugs/l-3-wrong-store.md)
 - [L-4, A-3: A log that has gone back starts without a word](bugs/l-4-log-goes-back.md)
