@@ -8,6 +8,6 @@
 **Fix.** A window's `median` asks at each row whether it has been cancelled. `strpos` and `position` use a linear search. `concat` and `concat_ws` measure first.
 The functions that make JSON also ask for room before they copy the texts of an argument.
 
-**Tests.** The cases of those ids. The check for JSON has none.
+**Tests.** The cases of those ids. The check for JSON has a unit test, `texts_that_share_their_bytes_are_measured_before_they_are_copied`.
 
 **Cost.** None is known.

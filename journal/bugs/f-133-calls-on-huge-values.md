@@ -7,6 +7,6 @@
 **Fix.** Each call of a function asks first. The loops through a template and through the members of `JSONB` ask every few thousand steps. An array is measured before it is cast to text.
 Any other single call still runs to its end, which is in linear time. That is part of [F-112](f-112-planning-that-goes-on.md).
 
-**Tests.** The cases of F-133. The loops through templates and `JSONB` have none.
+**Tests.** The cases of F-133. The loops through templates and `JSONB` have unit tests, whose names end in `stops_once_it_is_cancelled`.
 
 **Cost.** One array of more than 256 MiB cannot be cast to text (`54000`). No other function builds so long a text either.

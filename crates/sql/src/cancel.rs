@@ -33,6 +33,15 @@ pub(crate) fn check_at(step: usize) -> Result<()> {
     if (step + 1).is_multiple_of(4096) { check() } else { Ok(()) }
 }
 
+/// Asserts that work which otherwise succeeds fails if it is cancelled just after it has first asked.
+#[cfg(test)]
+pub(crate) fn assert_stops_midway<T>(work: impl Fn() -> Result<T>) {
+    assert!(work().is_ok());
+    let has_asked = AtomicBool::new(false);
+    let scope = Scope::default().or_when(move || has_asked.swap(true, Relaxed));
+    assert!(scope.enter(work).is_err(), "it has run to its end");
+}
+
 impl Scope {
     /// That of the present task. A task that it spawns should run in it too.
     pub fn current() -> Self {

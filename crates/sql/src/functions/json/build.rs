@@ -137,3 +137,19 @@ fn iso_8601(timestamp: &str) -> String {
     let lacks_minutes = time.find(['+', '-']).is_some_and(|sign| time.len() - sign == "+01".len());
     format!("{date}T{time}{}{era}", if lacks_minutes { ":00" } else { "" })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn texts_that_share_their_bytes_are_measured_before_they_are_copied() {
+        let encoded = |copies: usize| {
+            let text = datafusion::common::ScalarValue::Utf8View(Some("a".repeat(100_000)));
+            let texts = text.to_array_of_size(copies).unwrap();
+            MemoryAccount::new(1 << 20).charge(|| encode(&texts, ",", &TimeZone::utc()).map(|json| json.len()))
+        };
+        assert_eq!(encoded(2).unwrap(), 2);
+        assert!(encoded(20).unwrap_err().to_string().contains("out of memory"));
+    }
+}

@@ -303,3 +303,11 @@ fn scientific(number: Printed, places: usize) -> String {
     };
     format!("{}{mantissa}e{exponent:+03}", if is_negative { '-' } else { ' ' })
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn reading_a_long_template_stops_once_it_is_cancelled() {
+        crate::cancel::assert_stops_midway(|| super::parse(&"9".repeat(20_000)));
+    }
+}

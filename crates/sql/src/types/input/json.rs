@@ -93,3 +93,18 @@ fn write_number(text: &[u8], out: &mut Vec<u8>) -> Result<()> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cancel::assert_stops_midway;
+
+    #[test]
+    fn a_long_array_or_object_stops_once_it_is_cancelled() {
+        let array = format!("[{}]", (0..20_000).format(","));
+        let object = format!("{{{}}}", (0..20_000).map(|name| format!("\"{name}\":1")).format(","));
+        for json in [array, object] {
+            assert_stops_midway(|| normalise(json.as_bytes(), &mut Vec::new()).map(drop));
+        }
+    }
+}

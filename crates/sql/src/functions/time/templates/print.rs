@@ -203,3 +203,18 @@ impl Writer<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cancel::assert_stops_midway;
+    use crate::functions::time::values::FromText;
+
+    #[test]
+    fn reading_or_printing_a_long_template_stops_once_it_is_cancelled() {
+        let text = "YYYY-".repeat(10_000);
+        assert_stops_midway(|| Template::from_text(&text));
+        let template = Template::from_text(&text).unwrap();
+        assert_stops_midway(|| timestamp(Timestamp(0), &template));
+    }
+}
