@@ -28,7 +28,16 @@ places, but a later product enlarges the error. All values of a column share a s
 | Give quotients more places. | Each place comes off the 22 digits before the point. With 20, the quotient of a large `BIGINT` no longer fits, and `1 / 3e18` still has only two digits. |
 | Refuse the product of a tiny and a huge number. | A quotient that was rounded to zero cannot be told from zero, so the worst case would stay. |
 
-A quotient below 0.0001 less its stored copy is shown as zero, but `a / b - stored <> 0` is true, because a comparison with zero gives the quotient 20 digits. Leaving it 16 beside a stored number
-was weighed too. That would make `a / b + stored > 0` false for a tiny quotient and a stored zero, where it is now right.
+A quotient below 0.0001 less its stored copy is shown as zero, but `a / b - stored <> 0` is true, because a comparison with zero gives the quotient 20 digits. That had been right before this fix.
 
-Only a type with a scale for each value closes it.
+**Attempts that failed.** Each was built, and compared with PostgreSQL over 400 ratios, of which 300 were small. The first two gave 2,000 answers beside each of five stored columns.
+
+| attempt | mended | made wrong |
+|---|---|---|
+| A small quotient cancels a number of 16 places that it rounds to. | 707 beside its copy in a plain `NUMERIC` | 98 there, 805 beside its copy in a `NUMERIC(38,16)`, 805 beside `round(a / b, 16)`, 496 beside `round(a / b, 6)`, and 294 beside zero |
+| The same, only if that number has more than 8 places. | 309 beside the plain copy | 309 beside the `NUMERIC(38,16)`, and 309 beside `round(a / b, 16)` |
+| Arithmetic on a small `sum` or `avg` of quotients traces them, and adds up what rounding took from each. | 58 of 66 wrong totals | 80 of 360 answers beside a stored total, such as `total * 100 = stored * 100`. `avg(a / b) * 100` took 14 times as long. |
+| The same, but not in a statement that stores numbers or compares rounded ones. | the same 58 | 100 of those 360, such as `total * 100 - stored = 0` |
+
+No rule of arithmetic can mend the difference. The plain copy and the `NUMERIC(38,16)` have one type and the same values in Silt, and PostgreSQL's answers beside the two are opposite.
+Undoing the fix would make more answers wrong than right: over all five columns, the build before it had 3,196 wrong where this one has 1,139. Only a type with a scale for each value closes it.
