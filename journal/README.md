@@ -140,6 +140,9 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [D-128: A quotient of a wide number ended in zeros](bugs/d-128-wide-quotient-loses-places.md)
 - [D-129: A quotient of a wide cast could not be exported](bugs/d-129-wide-quotient-is-not-exported.md)
 - [D-135: A replaced column was dropped before its default](bugs/d-135-a-replaced-column-is-dropped-too-early.md)
+- [D-140: A path missed a value under a repeated name](bugs/d-140-a-path-through-a-repeated-name.md)
+- [D-141: An array lost the sign of its zero in a recursion and in grouping sets](bugs/d-141-an-array-loses-the-sign-of-its-zero.md)
+- [D-142 to D-145: Four wrong answers were only listed as differences (open)](bugs/d-142-wrong-answers-listed-as-differences.md)
 - [F-1: A failed sync is believed after a restart](bugs/f-1-failed-sync-believed.md)
 - [F-2: A copy of a cluster, with its own addresses and store, takes the original over](bugs/f-2-copy-takes-the-original-over.md)
 - [F-3: A copy of a cluster deletes the original's objects](bugs/f-3-copy-on-the-same-bucket.md)
@@ -413,7 +416,7 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [S-120, S-121: Grouping by a float lost its filters, and its distinct counts no longer spilled](bugs/s-120-grouping-by-a-float-lost-its-plans.md)
 - [S-122: A zero in a key let a late change overwrite newer rows](bugs/s-122-a-zero-in-a-key-let-a-late-change-win.md)
 - [S-123: A misplaced condition of `ON CONFLICT` was skipped](bugs/s-123-a-misplaced-condition-was-skipped.md)
-- [S-124: Some uses of rows with `JSONB` were refused, in old views too (open)](bugs/s-124-rows-with-jsonb-that-were-refused.md)
+- [S-124: Some uses of rows with `JSONB` were refused, in old views too](bugs/s-124-rows-with-jsonb-that-were-refused.md)
 - [S-125: A subquery in the select list shuffled the rows of a sorted one](bugs/s-125-a-subquery-shuffled-sorted-rows.md)
 - [S-145: An `inet` parameter was still compared as a text in a row, or by `DISTINCT ON`](bugs/s-145-foreign-parameters-in-rows.md)
 - [S-150, S-151: Refusals of padding stopped stored views and ordinary loads](bugs/s-150-refusals-of-padding.md)

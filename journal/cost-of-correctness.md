@@ -94,7 +94,7 @@ These came after `0696dfe`, and have not been timed:
 - Parquet's [`VARIANT`](bugs/o-88-three-small-faults-of-loads.md), and a new table's key that has [fractions of a microsecond](bugs/o-87-keys-with-nanoseconds.md).
 - Over [twenty-five levels of subqueries](bugs/f-110-nested-subqueries-never-end.md), and thousands of [mentions of a large item](bugs/f-111-copies-of-a-named-item.md) in `GROUP BY`.
 - [Hundreds of windows, or thousands of aggregates](bugs/f-112-planning-that-goes-on.md), in one `SELECT`, and [the text of an array](bugs/f-133-calls-on-huge-values.md) of over 256 MiB.
-- A row that [would be shown without its padding](bugs/s-150-refusals-of-padding.md), a comparison of [a parameter of a type that Silt lacks](bugs/s-145-foreign-parameters-in-rows.md), and a recursive `UNION` of [rows that hold `JSONB`](bugs/s-124-rows-with-jsonb-that-were-refused.md).
+- A row that [would be shown without its padding](bugs/s-150-refusals-of-padding.md), and a comparison of [a parameter of a type that Silt lacks](bugs/s-145-foreign-parameters-in-rows.md).
 - Absurd sizes of keys, names, defaults and DDL, and on a node of 1 GiB a result row of over 64 MiB.
 
 Stored views now have PostgreSQL's meaning where Silt's was another. Of 218 views that a review wrote to try that, ten failed after the upgrade. All ten use rare forms.

@@ -13,4 +13,4 @@ A grouping by a float also finds whether all the values of each group are negati
 **Tests.** The cases of these ids.
 
 **Cost.** A grouping or `DISTINCT` of floats keeps one more aggregate for each such key. The first form of that was [S-120](s-120-grouping-by-a-float-lost-its-plans.md). `json_agg(DISTINCT …)` holds each distinct row twice.
-A row that holds `JSONB` gets `0A000` in a recursive `UNION`, now also after a function ([S-124](s-124-rows-with-jsonb-that-were-refused.md)).
+A row that holds `JSONB` got `0A000` in a recursive `UNION`, until that was mended ([S-124](s-124-rows-with-jsonb-that-were-refused.md)).

@@ -18,5 +18,4 @@ It also followed up what earlier comparisons with PostgreSQL had left.
 
 **Cost.** A batch of floats that add up to zero is added a second time.
 
-**Not bugs.** Two more differences are now in [the table](../../docs/sql.md#where-silt-differs-from-postgresql). PostgreSQL's `#>` may go through a member that a later one of the same name replaces,
-though its manual says that the last counts. And `EST5EDT` is `America/New_York` in IANA's main files, but not in Debian's build of them.
+**Two more.** A path through a repeated name of `JSON` ([D-140](d-140-a-path-through-a-repeated-name.md)) and the offsets of some zones before 1970 ([D-142](d-142-wrong-answers-listed-as-differences.md)) were first taken for mere differences.

@@ -25,7 +25,7 @@ pub static ARRAY_KEY: LazyUdf = LazyUdf::new(|| {
     Function::udf("array_key", Nulls::IfFirstArgumentIs, returns, |call| Ok(Arc::new(keys(&call.array(0)?)?)))
 });
 
-/// `array_with_one_zero(array)`, for the places that group arrays and cannot show a value beside its key. It is also the key of a row.
+/// `array_with_one_zero(array)`, which is the key of an array in grouping sets, and of a row.
 pub static WITH_ONE_ZERO: LazyUdf = LazyUdf::new(|| {
     Function::udf("array_with_one_zero", Nulls::IfFirstArgumentIs, first, |call| with_one_zero(&call.array(0)?))
 });
@@ -68,7 +68,7 @@ pub(super) fn comparable(values: &ArrayRef) -> Result<ArrayRef> {
 }
 
 /// Turns -0 into 0, at any depth.
-fn with_one_zero(values: &ArrayRef) -> Result<ArrayRef> {
+pub fn with_one_zero(values: &ArrayRef) -> Result<ArrayRef> {
     Ok(match values.data_type() {
         ty @ DataType::List(_) if has_floats(ty) => {
             let (field, offsets, items, nulls) = values.as_list::<i32>().clone().into_parts();

@@ -47,7 +47,7 @@ use silt_core::{Error, Result};
 
 use self::signature::Type;
 pub use self::text::format::{KEYWORDS, quote_identifier};
-pub use self::text::{map_texts, padded};
+pub use self::text::padded;
 use crate::error::{from_datafusion, to_datafusion};
 use crate::types::TimeZone;
 

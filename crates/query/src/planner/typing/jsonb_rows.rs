@@ -28,6 +28,11 @@ fn marks_of(ty: Option<Nominal>) -> i128 {
     if let Some(Nominal::RowWithJsonb { fields }) = ty { fields } else { 0 }
 }
 
+/// A plain `JSONB` is like a row that has only it.
+pub(super) fn as_row(ty: Option<Nominal>) -> Option<Nominal> {
+    if ty == Some(Nominal::Jsonb) { with_marks(1) } else { ty }
+}
+
 /// The type of a value that may be any of several. A null field has no mark, so the marks are put together.
 pub(super) fn common_type(types: impl IntoIterator<Item = Option<Nominal>>) -> Option<Nominal> {
     with_marks(types.into_iter().fold(0, |all, ty| all | marks_of(ty)))

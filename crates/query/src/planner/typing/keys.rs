@@ -10,9 +10,12 @@ use datafusion::common::{Column, DFSchema, Result, ScalarValue, not_impl_err};
 use datafusion::functions_aggregate::expr_fn::first_value;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
-use datafusion::logical_expr::{Aggregate, Distinct, Expr, ExprSchemable, LogicalPlan, Projection, lit, when};
+use datafusion::logical_expr::{
+    Aggregate, Distinct, Expr, ExprSchemable, LogicalPlan, Projection, RecursiveQuery, lit, when,
+};
 use silt_sql::functions::array_order::{ARRAY_KEY, WITH_ONE_ZERO, has_floats};
 use silt_sql::functions::intervals::{INTERVAL_KEY, has_interval};
+use silt_sql::functions::json::marked::MARK_JSONB;
 use silt_sql::functions::json::order::JSONB_KEY;
 
 use super::jsonb_rows;
@@ -98,14 +101,16 @@ pub(super) fn sort_by_keys(expr: &mut Expr, first: Option<Nominal>, schema: &DFS
 
 /// Makes a node that groups its rows do so by the keys of `JSONB` and `BPCHAR`. `types` are those of its columns.
 pub(super) fn group_by_nominal_keys(node: LogicalPlan, types: &[Option<Nominal>]) -> Result<LogicalPlan> {
+    if let LogicalPlan::RecursiveQuery(query) = node {
+        return with_marked_jsonb(query, types);
+    }
     let has_sets = matches!(&node, LogicalPlan::Aggregate(it) if matches!(it.group_expr[..], [Expr::GroupingSet(_)]));
-    // Where a group cannot show a value beside its key, a `BPCHAR` has been trimmed already.
-    let is_trimmed = has_sets || matches!(node, LogicalPlan::RecursiveQuery(_));
     let grouped = group_by_keys(
         &node,
         "JSONB",
         |index, ty| match types[index] {
-            Some(BPCHAR) => !is_trimmed,
+            // In grouping sets, it has been trimmed already.
+            Some(BPCHAR) => !has_sets,
             nominal => has_key(nominal, ty) && !(has_sets && has_key_in_sets(nominal)),
         },
         |index, value| match types[index] {
@@ -116,8 +121,35 @@ pub(super) fn group_by_nominal_keys(node: LogicalPlan, types: &[Option<Nominal>]
     )?;
     match grouped {
         Some(grouped) => Ok(grouped),
-        None if has_sets => with_values_of_keys(node, types),
+        None if has_sets => with_values_of_keys(node, |index, _| has_key_in_sets(types[index])),
         None => Ok(node),
+    }
+}
+
+/// Has the terms of a recursive `UNION` [mark](silt_sql::functions::json::marked) their `JSONB`, so that it finds its repeats by keys.
+fn with_marked_jsonb(mut query: RecursiveQuery, types: &[Option<Nominal>]) -> Result<LogicalPlan> {
+    let is_jsonb = |index: usize| has_key(types[index], query.schema.field(index).data_type());
+    if query.is_distinct && (0..types.len()).any(is_jsonb) {
+        let item = |(index, column): (usize, Column)| {
+            let (value, leaves) = (column.clone().into(), jsonb_rows::as_argument(jsonb_rows::as_row(types[index])));
+            let value = if is_jsonb(index) { MARK_JSONB.call(vec![value, leaves]) } else { value };
+            value.alias_qualified(column.relation, column.name)
+        };
+        for term in [&mut query.static_term, &mut query.recursive_term] {
+            let items = term.schema().columns().into_iter().enumerate().map(item).collect();
+            *term = Arc::new(LogicalPlan::Projection(Projection::try_new(items, Arc::clone(term))?));
+        }
+    }
+    Ok(LogicalPlan::RecursiveQuery(query))
+}
+
+/// A term of a recursive query as it was before [its `JSONB` was marked](with_marked_jsonb).
+pub(super) fn unmarked_term(term: &LogicalPlan) -> &LogicalPlan {
+    let is_marked =
+        |item: &Expr| matches!(item.clone().unalias(), Expr::ScalarFunction(call) if call.func == *MARK_JSONB);
+    match term {
+        LogicalPlan::Projection(marks) if marks.expr.iter().any(is_marked) => unmarked_term(&marks.input),
+        _ => term,
     }
 }
 
@@ -134,13 +166,13 @@ pub(super) fn use_key_in_sets(value: &mut Expr, nominal: Option<Nominal>, schema
     }
 }
 
-/// Makes grouping sets show the value of one of a group's rows, wherever [its key](has_key_in_sets) is not null.
-fn with_values_of_keys(node: LogicalPlan, types: &[Option<Nominal>]) -> Result<LogicalPlan> {
+/// Makes grouping sets show the value of one of a group's rows, wherever the key that has taken its place is not null.
+fn with_values_of_keys(node: LogicalPlan, has_key: impl Fn(usize, &Expr) -> bool) -> Result<LogicalPlan> {
     let LogicalPlan::Aggregate(totals) = &node else { return Ok(node) };
     let (schema, mut calls) = (node.schema(), totals.aggr_expr.clone());
     let mut columns = Vec::from_iter(schema.columns().into_iter().map(Expr::Column));
     for (index, key) in grouping_set_to_exprlist(&totals.group_expr)?.into_iter().enumerate() {
-        if !has_key_in_sets(types[index]) {
+        if !has_key(index, key) {
             continue;
         }
         let Expr::ScalarFunction(key) = key.clone().unalias() else { continue };
@@ -177,7 +209,6 @@ fn group_by_lengths(node: &LogicalPlan) -> Result<Option<LogicalPlan>> {
     };
     let is_of_floats = node.schema().fields().iter().all(|field| !has_interval(field.data_type()));
     let has_float_arrays = node.schema().fields().iter().any(|field| has_floats(field.data_type()));
-    // These cannot show a value beside its key. So an array shows 0 for -0.
     match node {
         LogicalPlan::Aggregate(totals)
             if has_float_arrays && let [sets @ Expr::GroupingSet(_)] = &totals.group_expr[..] =>
@@ -201,19 +232,11 @@ fn group_by_lengths(node: &LogicalPlan) -> Result<Option<LogicalPlan>> {
             let grouped = LogicalPlan::Aggregate(totals);
             // This refuses any intervals among the keys.
             group_by_keys(&grouped, "interval", |_, ty| has_interval(ty), use_key)?;
-            return Ok(Some(grouped));
+            let has_key = |index, key: &Expr| has_floats(node.schema().field(index).data_type()) && !key.is_volatile();
+            return with_values_of_keys(grouped, has_key).map(Some);
         }
-        LogicalPlan::RecursiveQuery(query) if query.is_distinct && has_float_arrays && is_of_floats => {
-            let mut query = query.clone();
-            for term in [&mut query.static_term, &mut query.recursive_term] {
-                let item = |column: Column| {
-                    with_one_zero(column.clone().into(), term.schema()).alias_qualified(column.relation, column.name)
-                };
-                let items = term.schema().columns().into_iter().map(item).collect();
-                *term = Arc::new(LogicalPlan::Projection(Projection::try_new(items, Arc::clone(term))?));
-            }
-            return Ok(Some(LogicalPlan::RecursiveQuery(query)));
-        }
+        // It takes the two zeros for one by itself.
+        LogicalPlan::RecursiveQuery(_) if is_of_floats => return Ok(None),
         _ => {}
     }
     group_by_keys(

@@ -151,7 +151,7 @@ fn with_common_types(union: &DFSchema, sides: &[Arc<LogicalPlan>]) -> Result<DFS
 /// is inside a `named_cast`, so a bare one here is DataFusion's.
 pub(super) fn check_rounds(query: &RecursiveQuery) -> Result<()> {
     for (index, first) in query.static_term.schema().fields().iter().enumerate() {
-        let later = match &*query.recursive_term {
+        let later = match super::keys::unmarked_term(&query.recursive_term) {
             LogicalPlan::Projection(projection) if let Expr::Cast(cast) = unaliased(&projection.expr[index]) => {
                 cast.expr.get_type(projection.input.schema())?
             }

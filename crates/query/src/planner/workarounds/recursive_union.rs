@@ -2,14 +2,15 @@
 //!
 //! DataFusion takes a row to be new if its group's number is the highest so far. But groups whose hashes collide are numbered
 //! after the rest of their batch, and `(1, NULL, 2)` has the hash of `(1, 2, NULL)`. So it drops rows that are new.
-//! `random_finds.slt` shows when this can go.
+//! `random_finds.slt` shows when that has been mended. It also compares `JSONB`, `BPCHAR` and arrays of floats by their bytes.
 
+use std::borrow::Cow;
+use std::cell::Cell;
 use std::fmt;
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, StringViewArray};
+use datafusion::arrow::array::{ArrayRef, BooleanArray, RecordBatch};
 use datafusion::arrow::compute::filter_record_batch;
-use datafusion::arrow::datatypes::DataType;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
@@ -23,7 +24,8 @@ use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Pla
 use futures::StreamExt;
 use parking_lot::Mutex;
 use silt_sql::error::to_datafusion;
-use silt_sql::functions::map_texts;
+use silt_sql::functions::array_order::with_one_zero;
+use silt_sql::functions::json::marked::{ALL_LEAVES, key_text, map_leaves, unmarked};
 
 use crate::Plan;
 
@@ -56,22 +58,27 @@ struct SeenRows {
 impl SeenRows {
     fn keep_new(&mut self, batch: &RecordBatch) -> Result<RecordBatch> {
         let (known, mut numbers) = (self.numbers.len(), Vec::new());
-        self.numbers.intern(&batch.columns().iter().map(without_padding).collect::<Result<Vec<_>>>()?, &mut numbers)?;
+        // `JSONB` comes with a mark, and a `BPCHAR` with a zero byte before its padding. No other text has one.
+        let has_marks = Cell::new(false);
+        let keys = map_texts(batch, &|text| {
+            let key = key_text(text)?.inspect(|_| has_marks.set(true));
+            Ok(key.map_or_else(|| text.split('\0').next().unwrap_or_default().into(), Cow::Owned))
+        })?;
+        let keys: silt_core::Result<Vec<_>> = keys.iter().map(with_one_zero).collect();
+        self.numbers.intern(&keys.map_err(to_datafusion)?, &mut numbers)?;
         self.memory.try_resize(self.numbers.size())?;
         let mut is_unseen = vec![true; self.numbers.len() - known];
         let is_new = |number: usize| number.checked_sub(known).is_some_and(|new| std::mem::take(&mut is_unseen[new]));
-        Ok(filter_record_batch(batch, &BooleanArray::from(Vec::from_iter(numbers.into_iter().map(is_new))))?)
+        let new = filter_record_batch(batch, &BooleanArray::from(Vec::from_iter(numbers.into_iter().map(is_new))))?;
+        if !has_marks.get() {
+            return Ok(new);
+        }
+        Ok(RecordBatch::try_new(new.schema(), map_texts(&new, &|text| Ok(unmarked(text).into()))?)?)
     }
 }
 
-/// A `BPCHAR` comes with a zero byte before its padding, and no other text has one.
-fn without_padding(values: &ArrayRef) -> Result<ArrayRef> {
-    if matches!(values.data_type(), DataType::List(item) if item.data_type().is_string()) {
-        let cut = |text: &str| text.split('\0').next().unwrap_or_default().to_owned();
-        return map_texts(values, &cut).map_err(to_datafusion);
-    }
-    let Some(texts) = values.as_string_view_opt() else { return Ok(Arc::clone(values)) };
-    Ok(Arc::new(texts.iter().map(|text| text?.split('\0').next()).collect::<StringViewArray>()))
+fn map_texts(batch: &RecordBatch, change: &dyn Fn(&str) -> silt_core::Result<Cow<'_, str>>) -> Result<Vec<ArrayRef>> {
+    batch.columns().iter().map(|values| map_leaves(values, ALL_LEAVES, change).map_err(to_datafusion)).collect()
 }
 
 impl ExecutionPlan for NewRowsExec {

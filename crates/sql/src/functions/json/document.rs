@@ -24,7 +24,7 @@ pub(super) fn unreadable(error: serde_json::Error) -> Error {
 
 impl<'a> Level<'a> {
     pub(super) fn read(json: &'a str) -> Result<Self> {
-        // Whatever goes over a document more than once does so through this.
+        // Whatever goes over a document more than once does so through this, or through its members in order.
         crate::cancel::check()?;
         let json = json.trim_ascii();
         Ok(match json.as_bytes().first() {
@@ -38,15 +38,6 @@ impl<'a> Level<'a> {
             }
             _ => Self::Scalar(json),
         })
-    }
-
-    /// One step of a path: the name of a member, or the index of an element.
-    pub(super) fn step(&self, step: &str) -> Option<&'a str> {
-        match self {
-            Self::Object(members) => members.get(step).copied(),
-            Self::Array(elements) => Some(elements[place(step.trim_ascii_start().parse().ok()?, elements.len())?]),
-            Self::Scalar(_) => None,
-        }
     }
 }
 

@@ -17,7 +17,7 @@ use crate::functions::text::invalid_argument;
 /// Bounds the stack. A value of the type `JSON` is not checked for its depth when it is read.
 const MAX_DEPTH: usize = 128;
 
-fn members(json: &str) -> Result<Vec<(String, &str)>> {
+pub(super) fn members(json: &str) -> Result<Vec<(String, &str)>> {
     struct InOrder;
     impl<'a> Visitor<'a> for InOrder {
         type Value = Vec<(String, &'a str)>;
@@ -31,6 +31,7 @@ fn members(json: &str) -> Result<Vec<(String, &str)>> {
             entries.map_ok(|(name, value)| (name, value.get())).collect()
         }
     }
+    crate::cancel::check()?;
     match type_name(json)? {
         "object" => serde_json::Deserializer::from_str(json).deserialize_map(InOrder).map_err(unreadable),
         other => Err(invalid_argument(format!("a JSON {other} has no keys"))),

@@ -5,6 +5,7 @@
 
 pub mod build;
 mod document;
+pub mod marked;
 pub(super) mod members;
 pub mod order;
 
@@ -50,14 +51,20 @@ pub(super) fn subscript(call: &Call) -> Result<ArrayRef> {
     })
 }
 
+/// Where `JSON` repeats a name, the last member from which the whole path can be followed counts.
 pub(super) fn at_path<'a>(json: &'a str, path: TextArray) -> Result<Option<&'a str>> {
-    let mut json = json.trim_ascii();
-    for step in path {
-        let level = Level::read(json)?;
-        let Some(inner) = step.and_then(|step| level.step(step)) else { return Ok(None) };
-        json = inner;
+    let mut pending = vec![(json.trim_ascii(), &path[..])];
+    while let Some((json, path)) = pending.pop() {
+        let [step, rest @ ..] = path else { return Ok(Some(json)) };
+        let Some(step) = step else { break };
+        if json.starts_with('{') {
+            let named = members::members(json)?.into_iter().filter(|(name, _)| name == step);
+            pending.extend(named.map(|(_, member)| (member, rest)));
+        } else if let Ok(index) = step.trim_ascii_start().parse() {
+            pending.extend(element(json, index)?.map(|element| (element, rest)));
+        }
     }
-    Ok(Some(json))
+    Ok(None)
 }
 
 /// The path is the rest of the arguments.

@@ -88,7 +88,7 @@ pub static JSON_OF_DISTINCT_ROWS: LazyUdf = LazyUdf::new(|| {
     })
 });
 
-fn marks(call: &Call) -> Result<i128> {
+pub(super) fn marks(call: &Call) -> Result<i128> {
     let marks = call.array(call.argument_count() - 1)?;
     Ok(marks.as_primitive::<Decimal128Type>().iter().flatten().next().unwrap_or(0))
 }
@@ -166,7 +166,7 @@ fn keys(values: &ArrayRef) -> Result<ArrayRef> {
     Ok(Arc::new(keys.collect::<Result<BinaryArray>>()?))
 }
 
-fn key(json: &str) -> Result<Vec<u8>> {
+pub(super) fn key(json: &str) -> Result<Vec<u8>> {
     if json == "[]" {
         return Ok(vec![Rank::LoneEmptyArray as u8]);
     }

@@ -23,6 +23,7 @@ pub(super) fn list(list: &mut List) {
     list.internal("jsonb_key jsonb_row_key nullif_row sort_rows").scalars(
         [&order::JSONB_KEY, &order::JSONB_ROW_KEY, &order::NULLIF_ROW, &order::SORT_ROWS].map(|it| Arc::clone(it)),
     );
+    list.internal("mark_jsonb").scalars([json::marked::MARK_JSONB.clone()]);
     list.internal("mode_of_rows replace_rows").scalars([order::MODE_OF_ROWS.clone(), order::REPLACE_ROWS.clone()]);
     list.internal("json_of_distinct_rows").scalars([order::JSON_OF_DISTINCT_ROWS.clone()]);
     list.internal("sort_by_keys").kernel(&[Array, Text, Text, Text], Array, order::sort);

@@ -320,7 +320,7 @@ pub fn padded(values: &ArrayRef, length: usize) -> Result<ArrayRef> {
 }
 
 /// Changes each text, or each element of arrays of them.
-pub fn map_texts(values: &ArrayRef, change: &dyn Fn(&str) -> String) -> Result<ArrayRef> {
+pub(super) fn map_texts(values: &ArrayRef, change: &dyn Fn(&str) -> String) -> Result<ArrayRef> {
     if let Some(arrays) = values.as_list_opt::<i32>() {
         let (field, offsets, items, nulls) = arrays.clone().into_parts();
         return Ok(Arc::new(ListArray::new(field, offsets, map_texts(&items, change)?, nulls)));
