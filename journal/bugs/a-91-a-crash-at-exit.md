@@ -8,6 +8,6 @@ the thread as detached. If the thread exits in between, its stack, which holds t
 **Fix.** A process exits without shutting its runtime down. The threads of a query node's pools are joined, by a thread of their own.
 
 **Test.** The case of A-91 makes that gap wider, with a wrapper of `pthread_detach`. Without it, 1,597 calls did not crash.
-It runs a command, and no node.
+It runs a command, and no node. For the pools there is `dropping_a_pool_neither_waits_for_its_threads_nor_detaches_them`.
 
 **Cost.** None.

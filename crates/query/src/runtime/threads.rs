@@ -206,3 +206,40 @@ impl Drop for ThreadPool {
         std::mem::forget(std::thread::spawn(move || drop(runtime)));
     }
 }
+
+#[cfg(all(test, target_os = "linux", target_env = "gnu"))]
+mod tests {
+    use std::ffi::{c_int, c_ulong, c_void};
+    use std::io::{Error, ErrorKind};
+    use std::sync::mpsc::channel;
+
+    use super::*;
+
+    unsafe extern "C" {
+        safe fn pthread_self() -> c_ulong;
+        fn pthread_join(thread: c_ulong, result: *mut *mut c_void) -> c_int;
+    }
+
+    /// A thread that joins itself is told of a deadlock, unless it is detached: glibc checks that first.
+    fn is_joinable() -> bool {
+        // SAFETY: This thread is running, so its handle is valid. The call fails at once, and changes nothing.
+        let code = unsafe { pthread_join(pthread_self(), std::ptr::null_mut()) };
+        Error::from_raw_os_error(code).kind() == ErrorKind::Deadlock
+    }
+
+    #[test]
+    fn dropping_a_pool_neither_waits_for_its_threads_nor_detaches_them() {
+        let runtime = Builder::new_multi_thread().worker_threads(1).build().unwrap();
+        let pool = ThreadPool { handle: runtime.handle().clone(), owned: Some(runtime) };
+        let ((report, reports), (release, released)) = (channel(), channel());
+        pool.handle.spawn(async move {
+            report.send(is_joinable()).unwrap();
+            released.recv().unwrap();
+            report.send(is_joinable()).unwrap();
+        });
+        assert!(reports.recv().unwrap());
+        drop(pool);
+        release.send(()).unwrap();
+        assert!(reports.recv().unwrap(), "the thread was detached");
+    }
+}
