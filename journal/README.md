@@ -63,6 +63,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [Two billion rows, and two hundred nodes](two-hundred-nodes.md), and [the cost of a larger fleet](cost-of-a-larger-fleet.md)
 - [The morning rush: 8 to 200 query nodes and back](morning-rush.md), in two rounds, and [why its changes were noticed](unnoticed-changes.md)
 - [Look-ups by key, idle nodes and the autoscaler](look-ups.md)
+- [Loose ends](loose-ends.md): things that were seen once, run again
 - [The cost of a build](build-time.md)
 - [The baseline](baseline.md), [checking every answer](checking-every-answer.md), and [the peers](peers.md)
 
@@ -344,6 +345,8 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [O-122: A lone write failed if its table was replaced more often than it could finish](bugs/o-122-a-table-that-keeps-being-replaced.md)
 - [O-130: A UUID or JSON inside a Parquet list or map lost its form](bugs/o-130-uuids-and-json-in-parquet-lists.md)
 - [O-131: A new identity column was numbered from a `RESTART` in the same statement](bugs/o-131-restart-of-a-new-identity.md)
+- [O-135: Two query nodes that pause at once hold up the queries of the others (open)](bugs/o-135-two-paused-readers.md)
+- [O-136: One call that outgrows the overflow takes a node past its memory (open)](bugs/o-136-a-call-outgrows-the-overflow.md)
 - [Q-1, S-5: A former key of a group is still taken to be unique](bugs/q-1-false-dependencies.md)
 - [Q-4: A name in `ORDER BY` or `HAVING` meant the wrong column](bugs/q-4-names-in-order-by.md)
 - [Q-5: A subquery read another table's column than the one it named](bugs/q-5-outer-names-captured.md)

@@ -75,4 +75,4 @@ Five bugs were planted, one at a time, and the default 80 seeds caught each. The
 - Two nodes of `--memory 1GiB` loaded 1.9 GB of rows of 32 KB each, from CSV and from Parquet, with a peak of 910 MiB. But an export straight after the first
   load failed with `53000`, because its node was full. It passed when it was run again, and the cause was not found.
   It has since been run again on such nodes, with rows of that size, straight after loads from CSV and from Parquet: four exports at `0696dfe` and four after [O-31](bugs/o-31-wide-rows-do-not-spill.md).
-  All passed, and the peak was 919 MiB. O-31 showed that a node can count as full while its threads keep hundreds of megabytes that have been freed. That would fit, but is not proved.
+  All passed, and the peak was 919 MiB. O-31 showed that a node can count as full while its threads keep hundreds of megabytes that have been freed. That would fit, and [a later run](loose-ends.md#the-export-that-got-53000) showed the failure on the old build only.

@@ -55,7 +55,7 @@ On a VM of 6 cores we read each node's live allocations and resident size once a
 | a log node: live; resident | 172; 436 | 197; 469 | 230; 590 | 241; 612 | 248; 621 |
 | a delta node: live; resident | 319; 671 | 309; 651 | 333; 706 | 366; 790 | 346; 805 |
 
-We found no leak, but eighteen minutes cannot rule out a slow one. A log node grows by 7 MiB a minute for ten minutes, and then by about two. That fits its remembered replies,
+We found no leak, but eighteen minutes cannot rule out a slow one. [A longer run](loose-ends.md#log-nodes-that-gained-2-mib-a-minute) levelled off. A log node grows by 7 MiB a minute for ten minutes, and then by about two. That fits its remembered replies,
 which are kept for five to ten minutes, although we did not confirm it with a profile. A delta node's caches of index pages and dead rows were full after the first minute here, but on a large node
 they take 1.25 GiB and fill as the table grows. **More than half of the resident size is not live,** and is mostly freed memory that the allocator keeps until the node is near its limit.
 

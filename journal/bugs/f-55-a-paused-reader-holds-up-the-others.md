@@ -10,4 +10,4 @@ Before [F-39](f-39-replies-fill-a-delta-node.md) was fixed, it took 0.1 s.
 **Test.** `delta.a_query_node_that_pauses_in_cold_scans_holds_up_no_other`, and `replies::tests`.
 
 **Cost.** One caller's replies are built by half as many threads. Two replies may each be larger than half of the memory. Two callers that stop at once, each with its whole
-share of the same node, still delay the others for up to 20 s. Until [F-73](f-73-a-full-socket-is-never-closed.md) they did so for as long as they stayed paused.
+share of the same node, still delay the others for up to 20 s ([O-135](o-135-two-paused-readers.md)). Until [F-73](f-73-a-full-socket-is-never-closed.md) they did so for as long as they stayed paused.

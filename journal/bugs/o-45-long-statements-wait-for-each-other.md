@@ -9,4 +9,4 @@ also held the budget for messages, which the others needed for their `Bind`.
 
 **Test.** `long_statements_that_come_at_once_do_not_wait_for_each_other`.
 
-**Cost.** Half as many long unnamed statements are held at once. A single `Bind` of more than half a share can still wait for the statements of others until the timeout, and get `53000`.
+**Cost.** Half as many long unnamed statements are held at once. A single `Bind` of more than half a share can still wait for the statements of others until the timeout, and get `53000`. That has since [been run](../loose-ends.md).

@@ -281,6 +281,34 @@ def a_query_node_that_pauses_in_cold_scans_holds_up_no_other():
 
 
 @case
+def two_query_nodes_that_pause_in_cold_scans_hold_up_no_other():
+    """O-135. As in F-55, but the setting makes a caller's share so small that less data will do."""
+    with Cluster("--query-nodes", 3, "--query-memory", "16GiB", "--set", "delta.job_memory_bytes=16MiB") as cluster:
+        other, paused, deltas = cluster.connect(2), cluster.nodes("query")[:2], cluster.nodes("delta")
+        other.execute("ALTER SYSTEM SET folding = off")
+        other.execute("SET silt.distribute = never")
+        other.execute("CREATE TABLE small (k INT PRIMARY KEY)")
+        for table in (tables := [f"t{number}" for number in range(8)]):
+            other.execute(f"CREATE TABLE {table} (k INT PRIMARY KEY, pad TEXT) WITH (tablets = 2)")
+            patiently(other, f"INSERT INTO {table} SELECT k, repeat(md5(k::text), 32) FROM generate_series(1, 30000) k")
+        scans = [(cluster.connect(number), table) for table in tables for number in (0, 1)]
+        sent_bytes = lambda: sum(metric(node, "silt_delta_sent_bytes_total") for node in deltas)
+        before = sent_bytes()
+        for scanner, table in scans:
+            scanner.pgconn.send_query(f"SET silt.distribute = never; SELECT sum(octet_length(pad)) FROM {table}".encode())
+        until(lambda: sent_bytes() > before + 10_000_000)
+        for node in paused:
+            cluster.signal(node, signal.SIGSTOP)
+        time.sleep(1)  # The replies that they have asked for are built meanwhile.
+        began = time.monotonic()
+        for rows in range(1, 5):
+            other.execute(f"INSERT INTO small VALUES ({rows})")
+            assert patiently(other, "SELECT count(DISTINCT k) FROM small") == [(rows,)]
+        seconds = time.monotonic() - began
+        assert seconds < 3, f"four small queries of the third node took {seconds:.0f} s"
+
+
+@case
 def a_table_that_grew_a_column_at_a_time_is_not_charged_for_chunks_that_it_never_begins():
     """F-57. The delta nodes are paused, so that only the log's estimate counts. The rows take about 40 MB."""
     with Cluster("--query-nodes", 1, *SMALL) as cluster:

@@ -130,6 +130,15 @@ def a_projection_larger_than_the_overflow_stays_within_memory():
 
 
 @case
+def one_call_larger_than_the_overflow_stays_within_memory():
+    """O-136. The join repeats an array of 200 kB for each row of one batch. The setting stands for a disk with little room."""
+    with Guarded("--set", "engine.spill_bytes=64MiB") as cluster:
+        array = "(SELECT array_agg(i ORDER BY i) AS a FROM generate_series(1, 25000) i) one"
+        send(cluster.ann(), f"SELECT max(a[j]) FROM {array}, generate_series(1, 8000) j")
+        cluster.assert_unharmed(10)
+
+
+@case
 def names_of_savepoints_stay_within_memory():
     """One connection may keep 10,000 names of any length."""
     with Guarded() as cluster:

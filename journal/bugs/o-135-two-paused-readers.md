@@ -1,0 +1,11 @@
+# O-135: Two query nodes that pause at once hold up the queries of the others (open)
+
+**How it showed.** Two of three query nodes were paused during cold scans of the delta. A query of a table of two rows on the third then took 6.1 s (P54). Its answer was right, and no write waited.
+
+**Cause.** A delta node bounds the memory of its unsent replies ([F-39](f-39-replies-fill-a-delta-node.md)), and one caller may have half of it ([F-55](f-55-a-paused-reader-holds-up-the-others.md)). So two can have it all,
+and every turn to build a reply, until their connections are closed. On Linux that takes six seconds ([F-73](f-73-a-full-socket-is-never-closed.md)), and elsewhere up to 20.
+
+**Why it is open.** Smaller shares would only raise the number of callers that it takes. Small replies cannot pass by, because a reply's size is known only once it is built.
+A fix must take memory back from a caller that has stopped, and that memory is by then inside the HTTP/2 library. None has been tried.
+
+**Test.** The case of O-135. The pause must fall inside the scans, so it is marked `race`. It showed the bug in three runs of three.
