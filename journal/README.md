@@ -199,7 +199,10 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [F-142: `SELECT *` of a full join with `USING` fails beside a namesake](bugs/f-142-a-merged-column-beside-its-namesake.md)
 - [F-145: A side of a union cannot list a merged column beside its namesake](bugs/f-145-a-merged-column-in-a-union.md)
 - [F-146: A key that `GROUP BY` has twice splits groups of equal values](bugs/f-146-a-key-that-is-written-twice.md)
-- [F-150: An ambiguous outer name takes the first column (open)](bugs/f-150-an-ambiguous-outer-name.md)
+- [F-150: An ambiguous outer name takes the first column](bugs/f-150-an-ambiguous-outer-name.md)
+- [F-155: A `LATERAL` subquery saw the items after it](bugs/f-155-a-lateral-subquery-saw-later-items.md)
+- [F-156: In a union, `*` gave a merged string the right side's type](bugs/f-156-a-merged-string-in-a-wildcard.md)
+- [F-157 to F-161: Five rare forms failed](bugs/f-157-rare-keys-and-clauses-failed.md)
 - [K-2: An acknowledged INSERT of a generated key adds no row](bugs/k-2-generated-key-adds-no-row.md)
 - [K-3, W-24: A plain `NUMERIC` dropped digits, and merged keys](bugs/k-3-plain-numeric-rounds.md)
 - [K-4: A cancelled join keeps the node's threads](bugs/k-4-cancelled-join-keeps-threads.md)

@@ -1,10 +1,14 @@
-# F-150: An ambiguous outer name takes the first column (open)
+# F-150: An ambiguous outer name takes the first column
 
-**How it showed.** In a comparison with PostgreSQL around [F-145](f-145-a-merged-column-in-a-union.md). `SELECT (SELECT k) FROM (SELECT 1 AS k, 2 AS k) s` gives `1`, where PostgreSQL gives `42702`.
-The same holds for `s.k`, and where the two columns come from `SELECT *` over a join. The last release has the bug too.
+**How it showed.** In a comparison with PostgreSQL around [F-145](f-145-a-merged-column-in-a-union.md). `SELECT (SELECT k) FROM (SELECT 1 AS k, 2 AS k) s` gave `1`, where PostgreSQL gives `42702`.
+So did such a name in a `LATERAL` subquery, an `ON`, a named window, a subscript, and the subqueries of `UPDATE`, `DELETE` and `MERGE`. `ORDER BY` and `GROUP BY` took the first of two results of one name.
+In the `ON` of a nested query, a name that two of its tables have was taken for the outer query's.
 
-**Cause.** It has not been traced. The fix of [K-93](k-93-a-subquery-has-a-name-twice.md) refuses such a name in the query that reads `s`, but evidently not in a subquery of that query.
+**Cause.** The check of [K-93](k-93-a-subquery-has-a-name-twice.md) knew no scopes. So it looked only at the clauses in which a name is sure to mean a column of the query's own tables.
 
-**Not fixed.** No fix has been tried. One must keep stored views with such a name readable, as [S-91](s-91-old-views-of-refused-forms.md) showed.
+**Fix.** [`ambiguous_names.rs`](../../crates/query/src/planner/dialect/ambiguous_names.rs) takes its place, and looks every name up by PostgreSQL's rules.
+A stored view is not checked, so it stays readable and keeps its meaning, as [S-91](s-91-old-views-of-refused-forms.md) demands.
 
-**Test.** `neighbours.a_name_that_an_outer_subquery_has_twice_is_ambiguous` is expected to fail.
+**Tests.** The cases of F-150. One of them checks that a nearer name still hides an ambiguous one.
+
+**Cost.** Queries that relied on the first column are refused, as in PostgreSQL. Two ambiguous names are still taken: in `RETURNING` for the target's column, and in the outermost `HAVING` for the result of that name.

@@ -10,4 +10,4 @@ operations that differed in their parentheses. Among grouping sets, the parser t
 
 **Test.** `lookalike_keys.slt`.
 
-**Cost.** None. A subquery that is a key of several grouping sets still gets `42701`: compute it in `FROM`.
+**Cost.** None. A subquery that is a key of several grouping sets still got `42701`, until [F-157](f-157-rare-keys-and-clauses-failed.md).

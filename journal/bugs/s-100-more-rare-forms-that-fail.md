@@ -5,8 +5,9 @@
 | Form | Outcome | Another way |
 |---|---|---|
 | A sorted subquery with `*` beside another result of the same name | `42000` | Give each result its own name. |
-| `SELECT *, s.*` or `SELECT *, *`, where `USING` joins a subquery `s` that repeats a name ([F-132](f-132-using-beside-a-repeated-name.md)) | `42000` | Give each result its own name. |
+| `SELECT *, s.*` or `SELECT *, *`, where a subquery `s` repeats a name ([F-132](f-132-using-beside-a-repeated-name.md)) | `42000` | Give each result its own name. |
 | `GROUP BY` of the same `IN (SELECT …)` twice | `42701` | Group by it once. |
+| An alias such as `"t.x"` beside the column `t.x` itself | `42000` | Give that column an alias too. |
 | A recursive query that starts with a `UNION` of two types | `42000` | Cast both sides. |
 | `INSERT INTO t ((…) UNION …) LIMIT 1` | `42601` | Select from the union. |
 | `RIGHT JOIN (t CROSS JOIN f()) j` | `0A000` | Turn it into a `LEFT JOIN`. |

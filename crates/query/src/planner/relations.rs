@@ -43,8 +43,8 @@ use super::decorrelation::MarksLateral;
 use super::dialect::collectors::narrow_aggregated;
 use super::dialect::spellings::SessionInputs;
 use super::dialect::{
-    casts, catalog_calls, key_groups, named_windows, namesakes, outer_names, repeated_names, result_names, rows,
-    short_aliases, spellings, times, whole_rows, wildcards, with_names,
+    ambiguous_names, casts, catalog_calls, key_groups, named_windows, namesakes, outer_names, repeated_names,
+    result_names, rows, short_aliases, spellings, times, whole_rows, wildcards, with_names,
 };
 use super::tree::columns::{MergedType, NameLookup, StringType, VisibleColumns};
 use super::tree::names::{Naming, pin_names};
@@ -179,7 +179,7 @@ impl<'a> Relations<'a> {
             width::check(&query, self)?;
             narrow_aggregated(&mut query);
             wildcards::name_subqueries(&mut query, self);
-            repeated_names::refuse_ambiguous(&query, self)?;
+            ambiguous_names::refuse(&query, self)?;
         }
         catalog_calls::spell_out(&mut query)?;
         named_windows::keep_aggregation(&mut query, self);

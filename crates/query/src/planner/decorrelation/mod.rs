@@ -158,7 +158,19 @@ impl Decorrelator {
             [input] => LogicalPlan::clone(input),
             _ => return not_impl_err!("a subquery is not supported in this place"),
         };
-        let node = each_root(node, |root| self.attach(root, &mut rows, None))?.data;
+        // A key of several grouping sets is written in each of them, and must stay one key.
+        let is_grouping = matches!(node, LogicalPlan::Aggregate(_));
+        let mut keys: Vec<(Expr, Expr)> = Vec::new();
+        let attach_once = |root: Expr| {
+            if let Some((_, attached)) = keys.iter().find(|(key, _)| *key == root) {
+                return Ok(attached.clone());
+            }
+            let key = (is_grouping && needs_unnesting(&root)).then(|| root.clone());
+            let attached = self.attach(root, &mut rows, None)?;
+            keys.extend(key.map(|key| (key, attached.clone())));
+            Ok(attached)
+        };
+        let node = each_root(node, attach_once)?.data;
         let node = node.map_children(|_| Ok(Transformed::yes(rows.clone())))?.data.recompute_schema()?;
         projected(self.rewrite_within_subqueries(node)?, columns)
     }

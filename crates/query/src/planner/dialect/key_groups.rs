@@ -10,6 +10,7 @@ use datafusion::sql::sqlparser::ast::{
     TableFactor, TableWithJoins, Value, Visitor, VisitorMut,
 };
 use itertools::Itertools;
+use silt_core::HIDDEN_KEY;
 use silt_sql::walk::{walk, walk_expressions, walk_mut};
 
 use crate::planner::tree::columns::{NameLookup, label, renamed};
@@ -65,8 +66,9 @@ impl KeyGrouper<'_> {
             [Expr::GroupingSets(sets)] => &sets[..],
             _ => std::slice::from_ref(keys),
         };
+        let items = self.with_wildcards_listed(select);
         let columns_of = |set: &[Expr], column_of: fn(&Expr, &[SelectItem]) -> Option<Mention>| {
-            Vec::from_iter(set.iter().filter_map(|key| column_of(key, &select.projection)))
+            Vec::from_iter(set.iter().filter_map(|key| column_of(key, &items)))
         };
         let grouped = Vec::from_iter(sets.iter().map(|set| columns_of(set, grouped_column)));
         let aliased = Vec::from_iter(sets.iter().map(|set| columns_of(set, aliased_column)));
@@ -96,6 +98,27 @@ impl KeyGrouper<'_> {
                 _ => keys.extend(added),
             }
         }
+    }
+
+    /// The items, with its columns in place of each wildcard of tables that have keys, so that a position can count them.
+    fn with_wildcards_listed(&self, select: &Select) -> Vec<SelectItem> {
+        let of_factor = |factor: &TableFactor| {
+            let (table, (_, columns)) = label(factor).zip(self.key_and_columns(factor))?;
+            let item = |name| SelectItem::UnnamedExpr(Expr::CompoundIdentifier(vec![quoted(&table), quoted(name)]));
+            let are_shown = columns.iter().all(|name| name != HIDDEN_KEY && name != PRESENCE_COLUMN);
+            are_shown.then(|| columns.into_iter().map(item).collect_vec())
+        };
+        let listed = |item: &SelectItem| {
+            let mut factors = select.from.iter().flat_map(factors_of);
+            match item {
+                SelectItem::Wildcard(_) => factors.map(of_factor).collect::<Option<Vec<_>>>().map(|it| it.concat()),
+                SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), _) => {
+                    of_factor(factors.find(|factor| label(factor) == Some(last_name(table)))?)
+                }
+                _ => None,
+            }
+        };
+        select.projection.iter().flat_map(|item| listed(item).unwrap_or_else(|| vec![item.clone()])).collect()
     }
 
     /// The names of a table's key and of all its columns.

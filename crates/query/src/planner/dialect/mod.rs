@@ -1,6 +1,7 @@
 //! Passes over the syntax tree that rewrite PostgreSQL's syntax as something that DataFusion reads with the same
 //! meaning. They run before anything has a type. [`spellings`] walks the tree, and calls most of the others.
 
+pub(crate) mod ambiguous_names;
 pub(crate) mod casts;
 pub(crate) mod catalog_calls;
 pub(crate) mod collectors;

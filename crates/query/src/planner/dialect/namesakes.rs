@@ -117,6 +117,8 @@ struct Namesake {
     /// The schema that it is in, if it is a table that had no alias.
     schema: Option<String>,
     alias: Ident,
+    /// Whether the walk is past it, so that a `LATERAL` subquery sees it.
+    is_passed: bool,
 }
 
 struct Aliasing<'a> {
@@ -151,7 +153,7 @@ impl Aliasing<'_> {
             let columns = alias.take().map(|old| old.columns).unwrap_or_default();
             *alias = Some(TableAlias { explicit: true, name: name.clone(), columns, at: None });
             let schema = written.schema.clone().or_else(|| (self.schema_of)(&written)).filter(|_| !is_alias);
-            scope.push(Namesake { written, schema, alias: name });
+            scope.push(Namesake { written, schema, alias: name, is_passed: false });
         }
     }
 
@@ -271,12 +273,16 @@ impl VisitorMut for Aliasing<'_> {
     }
 
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
-        self.scopes.enter_item(factor, Vec::clone);
+        self.scopes.enter_item(factor, |scope| scope.iter().filter(|it| it.is_passed).cloned().collect());
         ControlFlow::Continue(())
     }
 
     fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
         self.scopes.leave_item(factor);
+        let name = exposed_name(factor).map(|(written, _)| written.name);
+        for namesake in self.scopes.last_mut().into_iter().flatten() {
+            namesake.is_passed |= name.as_ref() == Some(&namesake.alias.value);
+        }
         ControlFlow::Continue(())
     }
 

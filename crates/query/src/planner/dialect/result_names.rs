@@ -343,7 +343,7 @@ fn name_outer_column(item: &mut SelectItem, own: &[Visible], is_outer: &dyn Fn(&
 }
 
 /// The `SELECT`s that a query's set operations combine, but for those in parentheses, which are queries themselves.
-fn selects_of(body: &mut SetExpr) -> Vec<&mut SetExpr> {
+pub(super) fn selects_of(body: &mut SetExpr) -> Vec<&mut SetExpr> {
     let (mut pending, mut selects) = (vec![body], Vec::new());
     while let Some(body) = pending.pop() {
         match body {
@@ -372,7 +372,7 @@ fn values_of(items: &[SelectItem]) -> impl Iterator<Item = &Expr> {
     })
 }
 
-fn bare_name(expr: &Expr) -> Option<String> {
+pub(super) fn bare_name(expr: &Expr) -> Option<String> {
     match expr {
         Expr::Identifier(ident) => Some(name_of(ident)),
         Expr::Nested(inner) => bare_name(inner),

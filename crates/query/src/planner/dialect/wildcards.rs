@@ -15,8 +15,8 @@ use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, Query, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, TableFactor, TableWithJoins, Visitor,
-    VisitorMut,
+    Expr, GroupByExpr, Query, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, TableFactor,
+    TableWithJoins, Visitor, VisitorMut,
 };
 use itertools::Itertools;
 use silt_core::{HIDDEN_KEY, Result};
@@ -34,8 +34,7 @@ pub(crate) fn spell_out(query: &mut Query, is_view: bool, relations: &dyn NameLo
     let _ = walk(query, &mut survey);
     let minds_sides = survey.has_wildcard && survey.has_set_operation && !is_view;
     if survey.has_neighbour || survey.has_outer || minds_sides {
-        let (mut columns, has_outer) = (VisibleColumns::new(relations), survey.has_outer);
-        columns.merged_type = MergedType::Common;
+        let (columns, has_outer) = (VisibleColumns::new(relations), survey.has_outer);
         let mut speller =
             WildcardSpeller { columns, scopes: Scopes::new(), has_outer, minds_sides, holds_sides: Vec::new() };
         let _ = walk_mut(query, &mut speller);
@@ -175,6 +174,9 @@ impl VisitorMut for WildcardSpeller<'_> {
 impl WildcardSpeller<'_> {
     /// Every column that it spells out has a suffix.
     fn expand(&mut self, select: &mut Select, expands_all: bool) {
+        // A string that has the left side's type mentions that side, which a `GROUP BY` may lack.
+        let is_grouped = !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty());
+        self.columns.merged_type = if is_grouped { MergedType::Common } else { MergedType::OfLeftString };
         let has_star = select.projection.iter().any(|item| table_of(item) == Some(None));
         let mut seen = HashSet::new();
         for item in std::mem::take(&mut select.projection) {

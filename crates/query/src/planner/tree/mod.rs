@@ -5,6 +5,7 @@ pub(crate) mod create_table;
 pub(crate) mod grammar;
 mod lexical;
 pub(crate) mod names;
+pub(crate) mod outlines;
 pub(crate) mod parse;
 mod rare_clauses;
 pub(crate) mod scopes;

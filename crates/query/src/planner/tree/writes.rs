@@ -201,7 +201,6 @@ fn sort_identity_options(tokens: &mut [TokenWithSpan]) {
     }
 }
 
-/// It respells only a `RESTART` that is the statement's last alteration.
 fn restart_as_identity(tokens: &mut Vec<TokenWithSpan>) {
     let words = solid(tokens).collect_vec();
     let is_it = |&at: &usize| {
@@ -210,14 +209,17 @@ fn restart_as_identity(tokens: &mut Vec<TokenWithSpan>) {
             before(2, "column") && before(3, "alter") || at > 2 && before(2, "alter") && !before(1, "column");
         follows_name && is_word(words[at].1, "restart")
     };
-    let Some(at) = (0..words.len()).find(is_it).map(|at| words[at].0) else { return };
-    let mut value = tokens.split_off(at).split_off(1);
-    value.retain(|token| !matches!(token.token, Token::Whitespace(_) | Token::SemiColon));
+    let places = (0..words.len()).filter(is_it).map(|at| words[at].0).collect_vec();
     let keyword = |word| TokenWithSpan::wrap(Token::make_keyword(word));
-    tokens.extend(["ADD", "GENERATED", "AS", "IDENTITY"].map(keyword));
-    if !value.is_empty() {
-        tokens.extend([TokenWithSpan::wrap(Token::LParen), keyword("START")]);
-        tokens.extend(value.into_iter().chain([TokenWithSpan::wrap(Token::RParen)]));
+    for at in places.into_iter().rev() {
+        let rest = tokens[at + 1..].iter().take_while(|it| !matches!(it.token, Token::Comma | Token::SemiColon));
+        let mut value = rest.cloned().collect_vec();
+        let end = at + 1 + value.len();
+        if solid(&value).next().is_some() {
+            value.splice(..0, [TokenWithSpan::wrap(Token::LParen), keyword("START")]);
+            value.push(TokenWithSpan::wrap(Token::RParen));
+        }
+        tokens.splice(at..end, ["ADD", "GENERATED", "AS", "IDENTITY"].map(keyword).into_iter().chain(value));
     }
 }
 

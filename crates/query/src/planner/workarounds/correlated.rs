@@ -81,12 +81,14 @@ pub(crate) fn recast(expr: Expr, schema: &DFSchema, is_in_filter: bool) -> Resul
 }
 
 /// The type in which `=` compares these two, if DataFusion would choose another for a subquery. It rounds a number to a decimal or
-/// to a `REAL`, and it makes nanoseconds of a date, which end in 2262.
+/// to a `REAL`, and it makes nanoseconds of a date, which end in 2262. It cannot unnest a subquery whose local times are put in a
+/// zone only as they are compared.
 fn compared_as(a: &DataType, b: &DataType) -> Option<DataType> {
     match (a, b) {
         (DataType::Float32 | DataType::Float64, DataType::Decimal128(..)) => Some(DataType::Float64),
         (DataType::Float32, _) if b.is_integer() => Some(DataType::Float64),
         (DataType::Timestamp(..), DataType::Date32) => Some(a.clone()),
+        (DataType::Timestamp(_, Some(_)), DataType::Timestamp(_, None)) => Some(a.clone()),
         _ => None,
     }
 }

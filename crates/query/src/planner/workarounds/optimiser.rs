@@ -191,7 +191,10 @@ fn count_distinct(rule: &Rule, node: LogicalPlan, config: &dyn OptimizerConfig) 
         LogicalPlan::Aggregate(totals) => totals.aggr_expr.iter().map(shows_values).fold_ok(false, |a, b| a || b)?,
         _ => false,
     };
-    let mut grouped = rule.rewrite(node, config)?;
+    // The rule gives its own columns names such as `alias1` and `group_alias_0`, whether or not a key has one of them.
+    let is_taken = |name: &str| name.trim_start_matches("group_").starts_with("alias");
+    let may_clash = node.schema().fields().iter().any(|field| is_taken(field.name()));
+    let mut grouped = if may_clash { Transformed::no(node) } else { rule.rewrite(node, config)? };
     if grouped.transformed && needs_signs {
         // The rule makes a projection of the totals of a grouping, which would show each distinct zero as 0.
         let signed = |groups| Ok(Transformed::yes(with_signs_of_zeros(&groups)?.unwrap_or(groups)));

@@ -13,7 +13,7 @@
 //! The tests of `USING` in `joins.slt` show when this can go.
 
 use std::cell::LazyCell;
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::ops::ControlFlow;
 
 use datafusion::arrow::datatypes::DataType;
@@ -117,8 +117,17 @@ pub(crate) fn spell_out(query: &mut Query, merged_type: MergedType, relations: &
     let mut columns = VisibleColumns::new(relations);
     columns.merged_type = merged_type;
     columns.spells_conditions = true;
-    let mut rewriter = UsingRewriter { columns, scopes: Scopes::new(), orders: Vec::new() };
+    let mut rewriter = UsingRewriter { columns, scopes: Scopes::new(), orders: Vec::new(), laterals: Vec::new() };
     outcome(walk_mut(query, &mut rewriter))
+}
+
+fn merges(from: &mut TableWithJoins) -> bool {
+    let nested = |factor: &mut TableFactor| matches!(factor, TableFactor::NestedJoin { .. });
+    nested(&mut from.relation)
+        || from
+            .joins
+            .iter_mut()
+            .any(|join| nested(&mut join.relation) || merging(&mut join.join_operator, MergedType::OfOneSide).is_some())
 }
 
 struct FindsUsing;
@@ -127,13 +136,6 @@ impl VisitorMut for FindsUsing {
     type Break = ();
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
-        fn merges(from: &mut TableWithJoins) -> bool {
-            let nested = |factor: &mut TableFactor| matches!(factor, TableFactor::NestedJoin { .. });
-            nested(&mut from.relation)
-                || from.joins.iter_mut().any(|join| {
-                    nested(&mut join.relation) || merging(&mut join.join_operator, MergedType::OfOneSide).is_some()
-                })
-        }
         if select.from.iter_mut().any(merges) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     }
 }
@@ -145,6 +147,8 @@ struct UsingRewriter<'a> {
     /// The `ORDER BY` of each enclosing query. It lies outside its `SELECT` in the tree, where its names would be taken for
     /// those of an outer query. So it is spelled out first, and kept here until its query has been visited.
     orders: Vec<Option<OrderBy>>,
+    /// For each enclosing `SELECT`: the columns that each of its `LATERAL` subqueries sees, until the walk comes to that.
+    laterals: Vec<VecDeque<Vec<Visible>>>,
 }
 
 impl VisitorMut for UsingRewriter<'_> {
@@ -163,7 +167,8 @@ impl VisitorMut for UsingRewriter<'_> {
     }
 
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
-        self.scopes.enter_item(factor, |columns| columns_before(factor, columns));
+        let noted = self.laterals.last_mut().expect("an item is in a SELECT");
+        self.scopes.enter_item(factor, |columns| noted.pop_front().unwrap_or_else(|| columns_before(factor, columns)));
         ControlFlow::Continue(())
     }
 
@@ -173,6 +178,11 @@ impl VisitorMut for UsingRewriter<'_> {
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
+        let mut laterals = VecDeque::new();
+        if select.from.iter_mut().any(merges) {
+            flow(self.note_laterals(&select.from, &mut Vec::new(), &mut laterals))?;
+        }
+        self.laterals.push(laterals);
         flow(self.columns.of_from(&mut select.from).and_then(|mut columns| {
             if columns.iter().any(|column| column.is_merged)
                 && select.projection.iter().any(|item| matches!(item, SelectItem::Wildcard(_)))
@@ -195,6 +205,7 @@ impl VisitorMut for UsingRewriter<'_> {
 
     fn post_visit_select(&mut self, _: &mut Select) -> ControlFlow<Error> {
         self.scopes.pop();
+        self.laterals.pop();
         ControlFlow::Continue(())
     }
 
@@ -209,6 +220,42 @@ impl VisitorMut for UsingRewriter<'_> {
 impl UsingRewriter<'_> {
     fn merged_in_scope(&self, name: &str) -> Option<Expr> {
         merged(self.scopes.iter().rev().find(|scope| scope.iter().any(|column| column.name == name))?, name)
+    }
+
+    /// A `LATERAL` subquery sees the columns as the joins `before` it have left them, and none that a later join merges.
+    fn note_laterals(
+        &mut self,
+        from: &[TableWithJoins],
+        before: &mut Vec<TableWithJoins>,
+        seen: &mut VecDeque<Vec<Visible>>,
+    ) -> Result<()> {
+        let outside = before.len();
+        for item in from {
+            self.note_lateral(&item.relation, before, seen)?;
+            before.push(TableWithJoins { relation: item.relation.clone(), joins: Vec::new() });
+            for join in &item.joins {
+                self.note_lateral(&join.relation, before, seen)?;
+                before.last_mut().expect("it has been pushed").joins.push(join.clone());
+            }
+        }
+        before.truncate(outside);
+        Ok(())
+    }
+
+    fn note_lateral(
+        &mut self,
+        factor: &TableFactor,
+        before: &mut Vec<TableWithJoins>,
+        seen: &mut VecDeque<Vec<Visible>>,
+    ) -> Result<()> {
+        match factor {
+            TableFactor::NestedJoin { table_with_joins, .. } => {
+                self.note_laterals(std::slice::from_ref(table_with_joins), before, seen)?;
+            }
+            TableFactor::Derived { lateral: true, .. } => seen.push_back(self.columns.of_from(&mut before.clone())?),
+            _ => {}
+        }
+        Ok(())
     }
 
     /// Of two columns of a subquery that have one name, `*` could spell only the first. So the alias gives the other a suffix.

@@ -1,0 +1,274 @@
+//! Refuses a name that means two columns, where DataFusion would choose one in silence.
+//!
+//! DataFusion takes the first of a subquery's two columns of one name, and may pass over a name that two tables have for an
+//! outer query's. So each name is looked up here as PostgreSQL does it, in the nearest `FROM` items that have it:
+//!
+//! | a name in | sees first |
+//! |---|---|
+//! | an `ON` | the items of its own join |
+//! | a `LATERAL` subquery, or the arguments of a function | the items before it |
+//! | any other subquery in `FROM`, or a `WITH` query | only the outer queries |
+//! | a whole key of `ORDER BY` or `DISTINCT ON` | the results |
+//! | a whole key of `GROUP BY` | all the items, and then the results |
+//! | anything else | all the items |
+//!
+//! The walk takes apart a copy of the query, so that it meets each part once, and with the right items in sight.
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    AccessExpr, Distinct, Expr, Function, FunctionArg, FunctionArguments, GroupByExpr, JoinConstraint, OrderBy,
+    OrderByKind, Query, Select, SelectItem, SetExpr, TableFactor, TableWithJoins, VisitorMut,
+};
+use itertools::Itertools;
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+use silt_sql::walk::{Tree, walk_mut};
+
+use super::result_names::{bare_name, list_group_keys, selects_of};
+use super::{join_aliases, set_returning};
+use crate::planner::tree::columns::{MergedType, NameLookup, VisibleColumns, condition_of, label, merging};
+use crate::planner::tree::names;
+use crate::planner::tree::outlines::{outline, shape_of};
+use crate::planner::tree::syntax::{flow, last_name, name_of, null, outcome, quoted, take};
+
+/// A query whose columns cannot be listed is not refused here.
+pub(crate) fn refuse(query: &Query, relations: &dyn NameLookup) -> Result<()> {
+    let mut query = query.clone();
+    let mut resolver = NameResolver { columns: VisibleColumns::new(relations), scopes: Vec::new() };
+    match outcome(walk_mut(&mut query, &mut ItemRespeller)).and_then(|()| resolver.check(&mut query)) {
+        Err(error) if error.sql_state() == SqlState::AMBIGUOUS_COLUMN => Err(error),
+        _ => Ok(()),
+    }
+}
+
+/// The columns of a function, or of a join that has an alias, can be listed only once it has become a subquery.
+struct ItemRespeller;
+
+impl VisitorMut for ItemRespeller {
+    type Break = Error;
+
+    fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        flow(join_aliases::respell(factor).and_then(|()| set_returning::respell_factor(factor)))
+    }
+}
+
+struct FromItem {
+    table: Option<String>,
+    columns: Vec<String>,
+    /// Those that `USING` has merged into a column of an earlier item. They are found only with their table's name.
+    merged: Vec<String>,
+}
+
+impl FromItem {
+    fn count(&self, name: &str) -> usize {
+        self.columns.iter().filter(|column| *column == name).count()
+    }
+
+    fn shows(&self, name: &str) -> bool {
+        self.count(name) > 0 && !self.merged.iter().any(|merged| merged == name)
+    }
+}
+
+struct NameResolver<'a> {
+    columns: VisibleColumns<'a>,
+    /// The items that each enclosing `SELECT` shows to the part that is being checked, innermost last.
+    scopes: Vec<Vec<FromItem>>,
+}
+
+impl NameResolver<'_> {
+    fn check(&mut self, tree: &mut impl Tree) -> Result<()> {
+        outcome(walk_mut(tree, self))
+    }
+
+    fn items(&mut self) -> &mut Vec<FromItem> {
+        self.scopes.last_mut().expect("the scope of a SELECT is open")
+    }
+
+    /// Leaves only what sees no items of this query, such as its `LIMIT` or a side in parentheses.
+    fn take_apart(&mut self, query: &mut Query) -> Result<()> {
+        self.columns.enter(query)?;
+        for mut table in query.with.take().into_iter().flat_map(|with| with.cte_tables) {
+            self.check(&mut table.query)?;
+        }
+        let mut order = match query.order_by.take() {
+            Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) => keys.into_iter().map(|it| it.expr).collect(),
+            _ => Vec::new(),
+        };
+        if query.body.as_select().is_none() && !order.is_empty() {
+            let results = self.columns.of_query(query)?;
+            let is_repeated = |name: &String| results.iter().filter(|result| *result == name).count() > 1;
+            let is_combined = matches!(*query.body, SetExpr::SetOperation { .. });
+            if let Some(name) = order.drain(..).filter_map(|key| bare_name(&key)).find(is_repeated)
+                && is_combined
+            {
+                return Err(ambiguous(&name));
+            }
+        }
+        for body in selects_of(&mut query.body) {
+            let SetExpr::Select(select) = body else { unreachable!("only those are listed") };
+            self.scopes.push(Vec::new());
+            self.check_select(select, std::mem::take(&mut order))?;
+            self.scopes.pop();
+        }
+        Ok(())
+    }
+
+    fn check_select(&mut self, select: &mut Select, mut sort_keys: Vec<Expr>) -> Result<()> {
+        if let Some(Distinct::On(keys)) = select.distinct.take() {
+            sort_keys.extend(keys);
+        }
+        let mut group_keys = Vec::new();
+        if let GroupByExpr::Expressions(elements, _) = &mut select.group_by {
+            let mut keys = Vec::new();
+            elements.iter_mut().for_each(|element| list_group_keys(element, &mut keys));
+            group_keys.extend(keys.into_iter().map(take));
+        }
+        let listed = Vec::from_iter(select.projection.iter().filter_map(names::of_item));
+        let has_keys = !(sort_keys.is_empty() && group_keys.is_empty());
+        let results = if has_keys { self.columns.of_select(select)? } else { Vec::new() };
+        let is_result = |name: &String| listed.contains(name) || results.iter().filter(|it| *it == name).count() == 1;
+
+        std::mem::take(&mut select.from).iter_mut().try_for_each(|from| self.add_joins(from))?;
+        let items = self.items();
+        let is_own = |name: &String| items.iter().any(|item| item.shows(name));
+        let grouped = group_keys.iter().filter_map(bare_name).filter(|name| !is_own(name));
+        let mut of_results = sort_keys.iter().filter_map(bare_name).chain(grouped);
+        if let Some(name) = of_results.find(|name| names_unlike_results(name, select)) {
+            return Err(ambiguous(&name));
+        }
+        sort_keys.retain(|key| !bare_name(key).is_some_and(|name| is_result(&name)));
+        group_keys.retain(|key| !bare_name(key).is_some_and(|name| is_result(&name) && !is_own(&name)));
+        self.check(&mut sort_keys)?;
+        self.check(&mut group_keys)?;
+        self.check(select)?;
+        select.projection.clear();
+        select.named_window.clear();
+        (select.selection, select.having) = (None, None);
+        Ok(())
+    }
+
+    fn add_joins(&mut self, from: &mut TableWithJoins) -> Result<()> {
+        let first = self.items().len();
+        self.add_item(&mut from.relation)?;
+        for join in &mut from.joins {
+            let middle = self.items().len();
+            self.add_item(&mut join.relation)?;
+            if let Some(condition) = condition_of(&mut join.join_operator) {
+                let hidden = self.items().drain(..first).collect_vec();
+                self.check(condition)?;
+                self.items().splice(..0, hidden);
+            } else if let Some((constraint, _)) = merging(&mut join.join_operator, MergedType::OfOneSide) {
+                let (left, right) = self.items()[first..].split_at_mut(middle - first);
+                let is_merged = |name: &&String| match &*constraint {
+                    JoinConstraint::Using(names) => names.iter().any(|it| last_name(it) == **name),
+                    _ => left.iter().any(|item| item.shows(name)),
+                };
+                for item in right {
+                    item.merged.extend(item.columns.iter().filter(is_merged).cloned());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn add_item(&mut self, factor: &mut TableFactor) -> Result<()> {
+        if let TableFactor::NestedJoin { table_with_joins, .. } = factor {
+            return self.add_joins(table_with_joins);
+        }
+        let columns = self.columns.of_factor(factor)?.into_iter().map(|column| column.name).collect();
+        let hides_items = matches!(factor, TableFactor::Derived { lateral: false, .. });
+        let hidden = self.scopes.pop_if(|_| hides_items);
+        self.check(factor)?;
+        self.scopes.extend(hidden);
+        self.items().push(FromItem { table: label(factor), columns, merged: Vec::new() });
+        Ok(())
+    }
+
+    fn is_ambiguous(&self, table: Option<&str>, name: &str) -> bool {
+        for items in self.scopes.iter().rev() {
+            let is_meant =
+                |item: &&FromItem| table.map_or_else(|| item.shows(name), |it| item.table.as_deref() == Some(it));
+            let counts = items.iter().filter(is_meant).map(|item| item.count(name)).collect_vec();
+            // A table that does not exist has no columns, and is reported when it is planned.
+            if !counts.is_empty() || items.iter().any(|item| item.columns.is_empty()) {
+                // With no outer query to go on to, DataFusion refuses a name that two tables have.
+                let is_shared = counts.len() > 1 && table.is_none() && self.scopes.len() > 1;
+                return is_shared || counts.iter().any(|&count| count > 1);
+            }
+        }
+        false
+    }
+}
+
+impl VisitorMut for NameResolver<'_> {
+    type Break = Error;
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
+        flow(self.take_apart(query))
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Error> {
+        self.columns.leave();
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        // In `(s).k`, the name in parentheses means a table's row unless some column has it.
+        if let Expr::CompoundFieldAccess { root, .. } = expr
+            && let Some(row) = bare_name(root)
+            && !self.scopes.iter().flatten().any(|item| item.shows(&row))
+        {
+            **root = Expr::Identifier(quoted(row));
+        }
+        keep_only_column_names(expr);
+        let (table, name) = match &*expr {
+            Expr::Identifier(name) => (None, name_of(name)),
+            Expr::CompoundIdentifier(path) if let [table, name] = &path[..] => (Some(name_of(table)), name_of(name)),
+            _ => return ControlFlow::Continue(()),
+        };
+        flow(if self.is_ambiguous(table.as_deref(), &name) { Err(ambiguous(&name)) } else { Ok(()) })
+    }
+}
+
+/// Whether two results have this name, and are surely not two spellings of one value.
+fn names_unlike_results(name: &str, select: &Select) -> bool {
+    let named = select.projection.iter().filter(|item| names::of_item(item).as_deref() == Some(name));
+    let values = named.filter_map(|item| match item {
+        SelectItem::UnnamedExpr(value) | SelectItem::ExprWithAlias { expr: value, .. } => Some(value),
+        _ => None,
+    });
+    let table_of = |value: &Expr| match value {
+        Expr::CompoundIdentifier(path) if let [.., table, _] = &path[..] => Some(name_of(table)),
+        _ => None,
+    };
+    let values = values.collect_vec();
+    let mut outlines = values.iter().map(|&value| outline(shape_of(value.clone())).to_lowercase().replace('"', ""));
+    values.len() > 1 && !(outlines.all_equal() && values.iter().copied().filter_map(table_of).all_equal())
+}
+
+/// The parser makes expressions of the names of fields and of arguments too, and reads `t.a[1]` as the field `a` of `t`.
+fn keep_only_column_names(expr: &mut Expr) {
+    match expr {
+        Expr::CompoundFieldAccess { root, access_chain } => {
+            if let (Expr::Identifier(table), Some(AccessExpr::Dot(Expr::Identifier(name)))) =
+                (&**root, access_chain.first())
+            {
+                **root = Expr::CompoundIdentifier(vec![table.clone(), name.clone()]);
+            }
+            access_chain.retain(|access| matches!(access, AccessExpr::Subscript(_)));
+        }
+        Expr::Function(Function { args: FunctionArguments::List(list), .. }) => {
+            for argument in &mut list.args {
+                if let FunctionArg::ExprNamed { name, .. } = argument {
+                    *name = null();
+                }
+            }
+        }
+        _ => {}
+    }
+}
+
+fn ambiguous(name: &str) -> Error {
+    Error::invalid(SqlState::AMBIGUOUS_COLUMN, format!("column reference \"{name}\" is ambiguous"))
+}
