@@ -1,8 +1,8 @@
-"""DDL that was planned before a blind change, and commits after it (X), and calls that see more than their own row (W)."""
+"""Names in a view that come to mean other columns (X), and calls that see more than their own row (W)."""
 
 from harness import case, outcome
 from rewrites import ADD_OK, BREAK_W, NUMBERS, owner_under_a_view
-from writes import failed, on_both, sessions
+from writes import cluster, failed, on_both, sessions
 
 # X-110, X-111
 
@@ -88,5 +88,112 @@ def execute_takes_one_list_of_arguments():
         for rest in ["(3), (4)", "(5) LIMIT 0", "(6) UNION SELECT 7"]:
             assert (found := outcome(client, f"EXECUTE p {rest}")) == "42601", f"{rest} gave {found}"
         assert not failed(found := outcome(client, "EXECUTE p ((length(')') + (7))) -- )")), f"it gave {found}"
+
+    on_both(check)
+
+
+# X-125 to X-127
+
+
+def secrets_through(middle, *statements, reader="SELECT secret FROM v"):
+    """The `ok` of the view of `silt` is the secret's own, unless the role's view `middle` comes to have one."""
+    _, client = owner_under_a_view("EXISTS (SELECT 1 FROM middle WHERE ok)", middle)
+    for statement in statements:
+        assert (found := outcome(client, statement)) in ["2BP01", "42P16"] or not failed(found)
+    return outcome(client, reader)
+
+
+def diamond(lowest):
+    """Views are listed by their names. The one that a caller puts on top reads both `u` and `second`."""
+    views = f"CREATE VIEW {lowest} AS SELECT * FROM u; CREATE VIEW second AS SELECT * FROM {lowest}"
+    return f"CREATE TABLE u AS SELECT 1 AS a, true AS ok; {views}"
+
+
+@case
+def a_view_is_checked_only_once_all_under_it_have_been_rewritten():
+    middle = 'CREATE VIEW middle AS SELECT * FROM (SELECT * FROM u AS "as altered" NATURAL JOIN second) s (x, y)'
+    found = [secrets_through(f"{diamond(lowest)}; {middle}", "ALTER TABLE u RENAME ok TO b") for lowest in "az"]
+    assert found == [[], []], f"the view gave {found}"
+
+
+@case
+def a_table_can_be_altered_under_a_view_that_reads_it_through_two_others_too():
+    def check(server):
+        for lowest in "az":
+            middle = "CREATE VIEW middle AS SELECT second.* FROM u JOIN second ON u.a = second.a"
+            [client] = sessions(server, f"{diamond(lowest)}; {middle}", count=1)
+            for statement in ["ALTER TABLE u ADD c INT", "ALTER TABLE u RENAME ok TO b"]:
+                assert not failed(found := outcome(client, statement)), f"{statement} gave {found}"
+            assert (found := outcome(client, "SELECT middle.ok, * FROM middle")) == [(True, 1, True)], f"it gave {found}"
+            assert not failed(found := outcome(client, f"DROP VIEW {lowest}, middle CASCADE")), f"the drop gave {found}"
+
+    on_both(check)
+
+
+@case
+def a_reader_that_names_tableoid_gives_a_view_no_more_columns():
+    shifted = "SELECT * FROM (SELECT * FROM pg_namespace, (SELECT true AS ok) last) s (a, b, c, d, e)"
+    reader = "SELECT secret FROM v, pg_namespace WHERE tableoid > 0"
+    found = secrets_through(f"CREATE VIEW middle AS {shifted}", reader=reader)
+    assert found == [], f"the view gave {found}"
+
+
+@case
+def a_query_and_its_view_may_each_name_tableoid_or_not():
+    def check(server):
+        views = "CREATE VIEW named AS SELECT tableoid AS t FROM pg_namespace; CREATE VIEW plain AS SELECT * FROM pg_namespace"
+        [client] = sessions(server, views, count=1)
+        for query, width in [
+            ("SELECT * FROM plain, named", 5),
+            ("SELECT * FROM named, pg_namespace", 5),
+            ("SELECT plain.*, n.tableoid FROM plain, pg_namespace n", 5),
+        ]:
+            found = outcome(client, f"{query} LIMIT 1")
+            assert len(found[0]) == width, f"{query} gave {found}"
+
+    on_both(check)
+
+
+@case
+def a_column_of_a_view_is_found_by_the_name_that_it_shows():
+    def check(server):
+        view = "CREATE VIEW v AS SELECT * FROM (SELECT 1 AS n, 2 AS n) s (first)"
+        [client] = sessions(server, view, count=1)
+        found = outcome(client, "SELECT (SELECT n FROM v) FROM (SELECT 3 AS n) other")
+        assert found == [(2,)], f"it gave {found}"
+
+    on_both(check)
+
+
+@case
+def a_column_that_could_not_be_found_takes_over_no_name():
+    """The planner tells namesakes apart by a suffix, which a client is not shown. The view of `silt` must not change its mind."""
+    suffixed = '"ok\x1f1"'
+    table = f"CREATE TABLE u AS SELECT 1 AS a; ALTER TABLE u ADD {suffixed} BOOLEAN DEFAULT true"
+    for middle, change in [
+        (
+            "CREATE VIEW middle AS SELECT * FROM (SELECT 1 AS ok, true AS ok) s (x)",
+            "CREATE OR REPLACE VIEW middle AS SELECT 1 AS x, true AS ok",
+        ),
+        (f'{table}; CREATE VIEW middle AS SELECT * FROM u "as altered"', f"ALTER TABLE u RENAME {suffixed} TO ok"),
+    ]:
+        admin, client = sessions(cluster(), "CREATE TABLE secrets AS SELECT 's' AS secret, false AS ok")
+        client.execute(middle)
+        admin.execute("CREATE VIEW v AS SELECT secret FROM secrets WHERE EXISTS (SELECT 1 FROM middle WHERE ok)")
+        before = outcome(client, "SELECT * FROM v")
+        outcome(client, change)
+        assert (after := outcome(client, "SELECT * FROM v")) == before, f"the view gave {before}, and then {after}"
+
+
+# X-128
+
+
+@case
+def a_column_may_be_called_top():
+    def check(server):
+        [client] = sessions(server, "CREATE TABLE top AS SELECT 1 AS top", count=1)
+        assert not failed(found := outcome(client, "CREATE VIEW v AS SELECT top FROM top")), f"it gave {found}"
+        for query in ["SELECT top FROM v", "SELECT DISTINCT top.top FROM top", "SELECT top * 1 top FROM v top"]:
+            assert (found := outcome(client, query)) == [(1,)], f"{query} gave {found}"
 
     on_both(check)

@@ -105,6 +105,8 @@ pub fn arrow_schema(schema: &Schema) -> SchemaRef {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ResultColumn {
     pub name: String,
+    /// What the planner has added to the name, to tell it from a namesake. An outer query then cannot find it by that name.
+    pub suffix: String,
     pub ty: PgType,
     /// Whether a column or a cast gave a `NUMERIC` its digits. Otherwise they only suit the values of this query.
     pub(crate) is_declared: bool,
@@ -116,7 +118,14 @@ pub struct ResultColumn {
 
 impl ResultColumn {
     pub fn new(name: impl Into<String>, ty: PgType) -> Self {
-        Self { name: name.into(), ty, is_declared: true, is_computed: false, is_unbounded: false }
+        Self {
+            name: name.into(),
+            suffix: String::new(),
+            ty,
+            is_declared: true,
+            is_computed: false,
+            is_unbounded: false,
+        }
     }
 
     /// What the catalog shows after the name of its type, if it is a view's column. A tool may cast other values to

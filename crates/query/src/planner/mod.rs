@@ -222,8 +222,10 @@ fn finish(
         let ty = PgType::of(field.data_type());
         let text_type = text_type.filter(|_| !matches!(field.data_type(), DataType::Struct(_)));
         let is_declared = text_type.is_some_and(|nominal| nominal.is_declaration_of(ty.base));
+        let (name, suffix) = field.name().split_at(names::shown(field.name()).len());
         ResultColumn {
-            name: names::shown(field.name()).to_owned(),
+            name: name.to_owned(),
+            suffix: suffix.to_owned(),
             ty: PgType { base: text_type.and_then(Nominal::shown_as).unwrap_or(ty.base), ..ty },
             is_declared,
             is_computed: adds_places && !is_declared && has_more_places(field.data_type()),

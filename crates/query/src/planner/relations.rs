@@ -83,6 +83,9 @@ struct OpenView {
     bindings: BTreeMap<WrittenName, RelationName>,
 }
 
+/// One of PostgreSQL's catalogs, and whether it has the column `tableoid`.
+type CatalogKey = (RelationName, bool);
+
 /// Where the planner finds the things that names refer to. This is all that it knows of the node.
 pub(crate) struct Sources<'a> {
     /// Opens the user's tables.
@@ -103,12 +106,13 @@ pub(crate) struct Relations<'a> {
     pub(super) statement: Arc<StatementValues>,
     session: SessionInputs<'a>,
     found: RefCell<HashMap<RelationName, Arc<dyn TableProvider>>>,
+    catalogs: RefCell<HashMap<CatalogKey, Arc<dyn TableProvider>>>,
     /// The views that could not be planned. Several passes look each name up, so trying again would double the work at each level.
     failed: RefCell<HashMap<RelationName, Error>>,
     /// The views that are being planned, outermost first.
     open_views: RefCell<Vec<OpenView>>,
     named: RefCell<Named>,
-    /// Whether the query names the column `tableoid`, which the catalogs have only then.
+    /// Whether the text that is being planned names the column `tableoid`, which the catalogs have only then.
     names_table_oid: Cell<bool>,
     /// How many names and marks have been given to `WITH` queries.
     numbers: Cell<usize>,
@@ -132,6 +136,7 @@ impl<'a> Relations<'a> {
             session: SessionInputs::new(settings, Arc::clone(&statement)),
             statement,
             found: RefCell::default(),
+            catalogs: RefCell::default(),
             failed: RefCell::default(),
             open_views: RefCell::default(),
             named: RefCell::default(),
@@ -292,15 +297,14 @@ impl<'a> Relations<'a> {
     }
 
     fn catalog_view(&self, declared: &SystemRelation) -> Result<Arc<dyn TableProvider>> {
-        let name = RelationName::new(declared.schema, declared.name);
-        if let Some(relation) = self.found.borrow().get(&name) {
+        let (name, has_table_oid) = (RelationName::new(declared.schema, declared.name), self.names_table_oid.get());
+        let key = (name.clone(), has_table_oid);
+        if let Some(relation) = self.catalogs.borrow().get(&key) {
             return Ok(Arc::clone(relation));
         }
-        let rows =
-            declared.query().map(|sql| self.view(OpenView { name: name.clone(), bindings: BTreeMap::new() }, sql));
-        let relation =
-            view_of(declared.complete(rows.transpose()?, self.names_table_oid.get()).map_err(from_datafusion)?);
-        self.found.borrow_mut().insert(name, Arc::clone(&relation));
+        let rows = declared.query().map(|sql| self.view(OpenView { name, bindings: BTreeMap::new() }, sql));
+        let relation = view_of(declared.complete(rows.transpose()?, has_table_oid).map_err(from_datafusion)?);
+        self.catalogs.borrow_mut().insert(key, Arc::clone(&relation));
         Ok(relation)
     }
 
@@ -343,6 +347,8 @@ impl<'a> Relations<'a> {
             return Err(Error::invalid(SqlState::TOO_COMPLEX, format!("view \"{name}\" is recursive, or too deep")));
         }
         self.open_views.borrow_mut().push(view);
+        // The columns of a view must not depend on who reads it.
+        let reader_names_table_oid = self.names_table_oid.replace(false);
         #[expect(clippy::disallowed_methods, reason = "a view's text was checked when it was printed")]
         let plan = parse_stored(sql).and_then(query_of).and_then(|(mut query, _)| {
             check_stored_dates(&*query, &self.settings.time_zone)?;
@@ -350,6 +356,7 @@ impl<'a> Relations<'a> {
             self.plan(query)
         });
         self.open_views.borrow_mut().pop();
+        self.names_table_oid.set(reader_names_table_oid);
         let plan = plan.map_err(|error| error.context(format_args!("view \"{name}\"")))?;
         allow::check(&plan)?;
         Ok(plan)

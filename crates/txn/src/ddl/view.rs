@@ -6,11 +6,14 @@
 //!
 //! A view runs with its owner's rights, so **no name in it may come to mean another column**. Three rules see to that:
 //!
-//! 1. A change is planned before and after, and each view directly above it must keep its columns. Those further up notice nothing.
-//! 2. If a view cannot be planned, the change is [blind](check_blind_change), and no view of another role may be above it.
+//! 1. A change is planned before and after, and each view directly above it must keep its columns, by the names that the planner
+//!    has for them. The lowest is checked first. Those further up notice nothing.
+//! 2. If a view cannot be planned, or its columns are not what they seem, the change is [blind](check_blind_change), and no view of
+//!    another role may be above it.
 //! 3. A commit relies on whatever decided the columns that were planned, at any depth. So it conflicts with a blind change under
 //!    it, and the first two rules hold in the order of the commits.
 
+use std::cmp::Reverse;
 use std::ops::ControlFlow;
 use std::slice;
 
@@ -59,7 +62,9 @@ pub(super) async fn create_view(
     // In a stored text, `(SELECT * FROM t)` has no name. So a view that has one lists the names of its columns.
     let written = query.clone();
     pin_names(&mut query, Naming::Stored);
-    if !create.columns.is_empty() || query != written {
+    // So does one with a column that could not be found by its name. Two columns of one name are refused below.
+    let hides_a_name = has_suffix(&described.columns) && described.columns.iter().map(|it| &it.name).all_unique();
+    if !create.columns.is_empty() || query != written || hides_a_name {
         if create.columns.len() > described.columns.len() {
             return Err(syntax::syntax_error("CREATE VIEW has more column names than columns"));
         }
@@ -95,7 +100,16 @@ pub(super) async fn create_view(
         }
         None => workspace.push_ddl(ddl).await?,
     };
+    // A stored text is planned by slightly different rules than a client's.
+    let expected = Vec::from_iter(columns.into_iter().map(|column| column.name));
+    if kept.is_some() && column_names(workspace, &name, bindings).await? != Some(expected) {
+        check_blind_change(workspace, &name, &name).await?;
+    }
     Ok(Defined::noting("CREATE VIEW", notice))
+}
+
+fn has_suffix(columns: &[ResultColumn]) -> bool {
+    columns.iter().any(|column| !column.suffix.is_empty())
 }
 
 /// That these relations and all under them stay as they are, but for those of an `excused` owner.
@@ -129,6 +143,9 @@ async fn check_replacement(
         }
         columns => columns?,
     };
+    if has_suffix(&old) {
+        check_blind_change(workspace, name, name).await?;
+    }
     let is_narrowed = |old: &ResultColumn, new: &ResultColumn| {
         is_of_old_rules && [old.ty, new.ty] == [ColumnType::BigInt, ColumnType::Int].map(PgType::from)
     };
@@ -182,14 +199,14 @@ pub(super) async fn columns_of(
     Ok(describe_view(workspace, syntax::select_all(syntax::from(name, "view")), bindings).await?.columns)
 }
 
-/// The names of a view's columns, or `None` if it cannot be planned.
+/// The names by which other views find a view's columns, or `None` if it cannot be planned.
 async fn column_names(
     workspace: &mut Workspace,
     name: &RelationName,
     bindings: &Bindings,
 ) -> Result<Option<Vec<String>>> {
     match columns_of(workspace, name, &bindings.able_to_describe(name)).await {
-        Ok(columns) => Ok(Some(columns.into_iter().map(|column| column.name).collect())),
+        Ok(columns) => Ok(Some(columns.into_iter().map(|column| column.name + &column.suffix).collect())),
         Err(Error { kind: ErrorKind::Invalid(_), .. }) => Ok(None),
         Err(error) => Err(error),
     }
@@ -272,14 +289,9 @@ fn in_the_way(view: &RelationName, table: &RelationName) -> Error {
     Error::invalid(SqlState::DEPENDENT_OBJECTS, message)
 }
 
-/// Puts each view before those that it uses, so that one `DROP VIEW` may name a view and the views over it.
-pub(super) fn users_first(mut names: Vec<RelationName>, catalog: &Catalog) -> Vec<RelationName> {
-    let uses = |user: &RelationName, used: &RelationName| {
-        catalog.view_named(user).is_some_and(|view| view.depends_on.contains(used))
-    };
-    let mut ordered = Vec::new();
-    while let Some(unused) = names.iter().position(|name| !names.iter().any(|user| uses(user, name))) {
-        ordered.push(names.remove(unused));
-    }
-    ordered.into_iter().chain(names).unique().collect()
+/// Puts each view before those that it uses, however indirectly, so that one `DROP VIEW` may name a view and the views over it.
+pub(super) fn users_first(names: Vec<RelationName>, catalog: &Catalog) -> Vec<RelationName> {
+    // A view has more under it than any that it uses.
+    let weight = |name: &RelationName| Reverse(with_all_under(vec![name.clone()], catalog).len());
+    names.into_iter().unique().sorted_by_cached_key(weight).collect()
 }

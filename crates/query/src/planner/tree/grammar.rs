@@ -277,8 +277,8 @@ impl Dialect for Grammar {
 
     /// The parser reserves these words for the clauses of other dialects.
     fn is_table_factor_alias(&self, is_explicit: bool, word: &Keyword, parser: &mut Parser) -> bool {
-        use Keyword::{CLUSTER, FORMAT, GLOBAL, SAMPLE, SETTINGS, SORT, START, TOP};
-        matches!(word, CLUSTER | FORMAT | GLOBAL | SAMPLE | SETTINGS | SORT | START | TOP)
+        use Keyword::{CLUSTER, FORMAT, GLOBAL, SAMPLE, SETTINGS, SORT, START};
+        matches!(word, CLUSTER | FORMAT | GLOBAL | SAMPLE | SETTINGS | SORT | START)
             || POSTGRES.is_table_factor_alias(is_explicit, word, parser)
     }
 

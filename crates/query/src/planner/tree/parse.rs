@@ -50,7 +50,7 @@ pub(crate) fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Statement> {
 
 fn parse_from(origin: Origin, tokens: Vec<TokenWithSpan>) -> Result<Statement> {
     let tokens = without_only(with_plain_quantified_operators(with_tables_as_selects(with_names_after_dots(tokens))));
-    let tokens = with_joins_in_parentheses(tokens);
+    let tokens = with_joins_in_parentheses(with_top_as_a_name(tokens));
     let mut tokens = create_table::respell(with_stars_as_fields(without_casts_of_offsets(with_plain_trims(tokens))));
     if writes::has_exclusion(&tokens) {
         return Err(Error::unsupported("an EXCLUDE constraint is not supported"));
@@ -211,6 +211,18 @@ fn without_only(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     });
     for at in places.collect_vec() {
         tokens[at].token = Token::Whitespace(Whitespace::Space);
+    }
+    tokens
+}
+
+/// The parser would take the column of `SELECT top FROM boxes` for another dialect's `LIMIT`.
+fn with_top_as_a_name(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    for token in &mut tokens {
+        if let Token::Word(word) = &mut token.token
+            && word.keyword == Keyword::TOP
+        {
+            word.keyword = Keyword::NoKeyword;
+        }
     }
     tokens
 }
