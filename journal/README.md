@@ -510,6 +510,9 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [X-97 to X-100: A role with no privilege took a node's budgets from all others](bugs/x-97-one-role-takes-a-budget.md)
 - [X-110, X-111: A change that a blind one overtook showed hidden values](bugs/x-110-a-change-that-a-blind-one-overtakes.md)
 - [X-112: A busy role's small queries failed while their memory was free](bugs/x-112-small-queries-of-a-busy-role.md)
+- [X-125 to X-127: Three more ways for a view to gain a column unseen](bugs/x-125-views-that-changed-their-columns-unseen.md)
+- [X-128: A select list could not begin with a column or a table called `top`](bugs/x-128-a-column-called-top.md)
+- [X-129: One role's statements kept every thread that plans queries](bugs/x-129-one-role-takes-every-planning-thread.md)
 - [A forced shuffle is hedged, so a test waits for a retry that never comes](bugs/forced-shuffle-is-hedged.md)
 - [One call of a function goes on after its cancel (part of X-6)](bugs/long-calls-go-on-after-cancel.md)
 - [A nested-loop join counts its strings eight times](bugs/nested-loop-join-overcounts-strings.md)

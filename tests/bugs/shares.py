@@ -4,7 +4,8 @@ import struct
 import threading
 
 from harness import case, happens, outcome, until
-from security import Guarded, send
+from runaways import listed
+from security import Guarded, cpu_seconds, send, within
 from writes import exchange, failed, message
 
 # X-97
@@ -87,3 +88,31 @@ def idle_cursors_of_one_role_leave_memory_for_the_queries_of_others():
                     break
         found = outcome(cluster.admin, f"SELECT count(*) FROM ({joined(20_000)} LIMIT 5) first")
         assert found == [(5,)], f"it gave {found}"
+
+
+# X-129
+
+
+def assert_served_beside_slow_planning(*roles):
+    """Each takes many minutes to plan, and there are more of them than threads."""
+    wide = f"SELECT id, {listed('id + # AS c#', 1000)} FROM secrets"
+    slow = f"SELECT {listed('max(c#) OVER (PARTITION BY word)', 1000)} FROM ({wide}) t JOIN secrets USING (id)"
+    with Guarded("--set", "engine.threads=1") as cluster:
+        cluster.admin.execute("CREATE USER bob; GRANT SELECT ON secrets TO ann, bob")
+        before = cpu_seconds(cluster.pid)
+        for session in [cluster.connect(0, role) for role in roles * 3]:
+            threading.Thread(target=outcome, args=(session, slow), daemon=True).start()
+        until(lambda: cpu_seconds(cluster.pid) > before + 5, 180, "the planning")
+        found = within(60, lambda: outcome(cluster.admin, "SELECT count(*) FROM secrets"))
+        assert found == [(1,)], f"it gave {found}"
+
+
+@case
+def statements_of_one_role_that_are_slow_to_plan_leave_a_thread_for_others():
+    assert_served_beside_slow_planning("ann")
+
+
+@case
+def statements_of_two_roles_that_are_slow_to_plan_leave_a_thread_for_others():
+    """F-112."""
+    assert_served_beside_slow_planning("ann", "bob")

@@ -157,8 +157,8 @@ impl Engine {
     /// Returns once the query is planned and its columns are known. Dropping the future or the rows stops it.
     pub async fn run(&self, mut query: Query) -> Result<RowStream> {
         let _permit = self.admit_query(&query).await?;
-        let engine = self.clone();
-        RowStream::from_task(&self.0.threads, self.0.memory.new_account(), async move |output| {
+        let (engine, role) = (self.clone(), query.settings.role);
+        RowStream::from_task(&self.0.threads, role, self.0.memory.new_account(), async move |output| {
             let _registration = engine.0.activity.register(&query);
             let state = engine.0.sessions.for_query(&query.settings);
             let rights = Rights::of(&mut query, &engine.0.log).await?;
@@ -208,7 +208,7 @@ impl Engine {
     /// to whoever may log in.
     pub async fn describe(&self, mut query: Query) -> Result<QueryDescription> {
         let _permit = self.admit_query(&query).await?;
-        let engine = self.clone();
+        let (engine, role) = (self.clone(), query.settings.role);
         let description = Box::pin(async move {
             Rights::of(&mut query, &engine.0.log).await?;
             let (syntax, wanted, scope) = engine
@@ -223,7 +223,7 @@ impl Engine {
             Ok(QueryDescription { parameters, columns, relations: named.directly, instants: relations.instants.take() })
         });
         let account = self.0.memory.new_account();
-        self.0.threads.spawn_small(async move { account.run(description).await }).await
+        self.0.threads.spawn_small(role, async move { account.run(description).await }).await
     }
 
     /// Returns the plan of an earlier query with the same text, if it still holds. A snapshot that this takes is left in `query`.

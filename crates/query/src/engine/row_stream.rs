@@ -9,6 +9,7 @@ use datafusion::arrow::array::RecordBatch;
 use datafusion::execution::TaskContext;
 use futures::future::BoxFuture;
 use futures::{FutureExt, Stream};
+use silt_core::access::RoleId;
 use silt_core::{Error, Result};
 use silt_host::memory::MemoryAccount;
 use tokio::sync::{mpsc, oneshot};
@@ -56,6 +57,7 @@ impl RowStream {
     /// Spawns `query` on `account`, and waits until it has announced its columns or has failed.
     pub(super) async fn from_task<F>(
         threads: &Threads,
+        role: RoleId,
         account: MemoryAccount,
         query: impl FnOnce(RowSender) -> F,
     ) -> Result<Self>
@@ -74,7 +76,7 @@ impl RowStream {
                 error = watching.overrun(watched) => Err(error),
             }
         });
-        let task = threads.spawn_small(async move { account.run(query).await }).boxed();
+        let task = threads.spawn_small(role, async move { account.run(query).await }).boxed();
         match planned.await {
             Ok(columns) => Ok(Self { columns, batches, task: Some(task), watchdog }),
             Err(_) => {

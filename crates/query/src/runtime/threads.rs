@@ -5,12 +5,18 @@
 //! behind every partition of a large one at each of its steps. In a pool of its own it waits only for the kernel, which
 //! is told to put it first.
 //!
+//! Planning does not yield at all. So the pool for small queries has one thread more than any role but `silt` may use at once.
+//!
 //! Large queries also pass through [admission control](super::admission).
 //!
 //! A simulated host has no threads, so there every pool is the runtime that the engine was made on.
 
 use std::any::Any;
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::ready;
 use std::time::Instant;
 
 use datafusion::arrow::array::RecordBatch;
@@ -19,12 +25,14 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use silt_core::Result;
+use silt_core::access::RoleId;
 use silt_host::stall;
 use silt_host::{Cores, ThreadPriority, memory};
 use silt_sql::error::from_join;
 use silt_sql::{cancel, scratch};
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
+use tokio_util::sync::PollSemaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::admission::QueryAdmission;
@@ -45,6 +53,8 @@ pub(crate) struct TaskThreads {
 pub(crate) struct Threads {
     count: usize,
     small: ThreadPool,
+    /// How many more threads of that pool each role may use.
+    turns: Mutex<BTreeMap<RoleId, Arc<Semaphore>>>,
     large: ThreadPool,
     demoted: ThreadPool,
     ledger: Arc<CpuLedger>,
@@ -59,7 +69,7 @@ impl Threads {
         // It fails only if another engine in this process has set the same tracer.
         set_join_set_tracer(&Inherit).ok();
         let count = settings.thread_count()?;
-        let small = ThreadPool::start("small-query", count, cores, || {})?;
+        let small = ThreadPool::start("small-query", count + 1, cores, || {})?;
         let large = ThreadPool::start("large-query", count, cores, || ThreadPriority::Scan.adopt())?;
         let demoted = ThreadPool::start("demoted-query", count, cores, || {
             ThreadPriority::Background.adopt();
@@ -73,7 +83,8 @@ impl Threads {
         };
         let admission = QueryAdmission::new(ledger.clone(), count, settings.max_queue_wait);
         let queue = Arc::new(Mutex::new(QueueLength::new(Instant::now())));
-        Ok(Self { count, small, large, demoted, ledger, admission, queue, running: Arc::default() })
+        let turns = Mutex::default();
+        Ok(Self { count, small, turns, large, demoted, ledger, admission, queue, running: Arc::default() })
     }
 
     pub(crate) fn count(&self) -> usize {
@@ -96,12 +107,31 @@ impl Threads {
         self.queue.lock().length(Instant::now(), waiting)
     }
 
-    /// Starts `work` at once, in the pool for small queries. Dropping the returned future stops it.
+    /// Starts a role's `work` at once, in the pool for small queries. Dropping the returned future stops it.
     pub(crate) fn spawn_small<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
         &self,
+        role: RoleId,
         work: F,
     ) -> impl Future<Output = Result<T>> + use<T, F> {
-        self.spawn(&self.small, Instant::now(), work)
+        let mut turns = self.turns_of(role).map(PollSemaphore::new);
+        self.spawn(&self.small, Instant::now(), async move {
+            let mut work = pin!(work);
+            poll_fn(|context| {
+                // A turn lasts for one poll, so work that waits for anything holds none.
+                let _turn = if let Some(turns) = &mut turns { ready!(turns.poll_acquire(context)) } else { None };
+                work.as_mut().poll(context)
+            })
+            .await
+        })
+    }
+
+    fn turns_of(&self, role: RoleId) -> Option<Arc<Semaphore>> {
+        if role == RoleId::ADMIN || self.small.owned.is_none() {
+            return None;
+        }
+        let mut turns = self.turns.lock();
+        turns.retain(|_, of_role| Arc::strong_count(of_role) > 1);
+        Some(Arc::clone(turns.entry(role).or_insert_with(|| Arc::new(Semaphore::new(self.count)))))
     }
 
     /// Waits for admission, and then runs `work` in the pool for large queries. Dropping the future stops it. The work
