@@ -4,7 +4,7 @@
 `WHERE n = $1` of `7.2` misses that row, and `SELECT $1` of `true` gives no text. The answer is that of the statement with its arguments written in, where PostgreSQL first converts them. Declaring the types in `PREPARE` avoids it.
 
 **Cause.** `PREPARE` plans nothing, so `EXECUTE` knows only the types that were declared, and takes the others from its arguments. The types that Silt describes are not sure enough to convert a value by,
-since they are found before Silt's own rules of typing have run. `sum(bigint)`, `extract` and `date_part` are described as integers, and a parameter of which nothing is known as text.
+since they are found before Silt's own rules of typing have run. `sum(bigint)`, `extract` and `date_part` were described as integers until [S-155](s-155-fractions-of-parameters.md). A `NUMERIC` beside `stddev` is still described as a float, and a parameter of which nothing is known as text.
 
 **Two attempts that failed.**
 

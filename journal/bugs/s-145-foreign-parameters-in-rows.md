@@ -8,4 +8,4 @@
 
 **Test.** The case.
 
-**Cost.** Those queries get `0A000`. A row that also has a string of a table is not followed.
+**Cost.** Those queries get `0A000`. A row that also has a string of a table is followed too, so a comparison of only that field with a literal is refused as well.

@@ -13,19 +13,20 @@ In the last, the actions run as they are written, and PostgreSQL changes types f
 **Fix, in part.** The first two are [fixed](d-37-char-has-one-set-of-rules.md). A new default is set after its column is retyped.
 A parameter that the client declares as `text`, and that ends in a space, is cast to `text` where it is compared. One with no declared type, which ends in a space and has several places, gets the type of its first place.
 [`parameter_spaces.rs`](../../crates/query/src/planner/parameter_spaces.rs) finds that by planning the query with a probe in each place.
+One that is a `CHAR` but ends in no space is cast only where it is compared, so no result changes its type. Among the constants of an `IN` list, a `BPCHAR` is a trimmed literal.
+A plain value of `VALUES` that ends in a space is a `CHAR` or a text in `DO UPDATE` too. These three mended 113 of 180 differences among 1,090 generated runs, and made none.
 A merged string has the type of the left side also for `TEXT` and `VARCHAR`. Under a `GROUP BY` of the right side it is a cast of that side's column, in old views too.
 
 **What failed.** To trim the value of a parameter that is a `CHAR`, wherever it is read as a text. `c = $1 AND v = $1` then missed a padded `VARCHAR` that it had found. So it is bound as a `BPCHAR`.
 To type every repeated parameter so, whatever its value, was built too. It mended the `VARCHAR` below, but broke everyday statements with no space in any value: `UPDATE t SET s = upper($1) WHERE c = $1` was refused, and
-`SELECT CASE WHEN c = $1 THEN s ELSE $1 END` no longer had the type that it had been described with. It also keeps every query that repeats such a parameter out of the plan cache. To retype only beside a `VARCHAR` has not been tried.
+`SELECT CASE WHEN c = $1 THEN s ELSE $1 END` no longer had the type that it had been described with. It also keeps every query that repeats such a parameter out of the plan cache.
 The `CASE` that types a merged string is not allowed under that `GROUP BY`, and the cast cannot tell one join from another.
 
 **What is left.**
-- A parameter that is a `CHAR` but does not end in a space is compared with a `VARCHAR` as a text.
-- In `c = $1 AND v IN ($1, 'z')`, PostgreSQL trims a padded value and compares it with the `VARCHAR` as a text. Silt ignores the spaces of both.
-- The places of a parameter are compared within one query. So it keeps its spaces as a plain value of `VALUES`, `MERGE` or `ON CONFLICT` that a condition has made a `CHAR`, and a condition may make it one though `VALUES` has made it a text.
+- The probes miss a first place in `v IN ($1)` or `v = ANY (ARRAY[$1, …])`, and cannot be planned if `GROUP BY` repeats the expression. A `CHAR` that ends in no space is a text in such an array, and if only `VALUES` or a cast has made it one.
+- The places of a parameter are compared within one query. So it may keep its spaces as a plain value of `MERGE`, and the condition of `DO UPDATE` may make it a `CHAR` though `VALUES` or `SET` has made it a `VARCHAR` or a text.
 - Under that `GROUP BY`, if the query's right joins equate several pairs of types, a merged `TEXT` and `VARCHAR` have the right values under the right side's type. With a `CHAR(n)` it is refused, unless it is in a stored view.
 
 **Test.** The cases of S-90. One for each item that is left is expected to fail.
 
-**Cost.** That refusal, and `0A000` for such a parameter if a write's values and its condition give it different types, or if its type changes that of a result that was described. A query with such a parameter is not cached, and is planned up to three times.
+**Cost.** That refusal, and `0A000` for such a parameter if a write's values and its condition give it different types, or if its type changes that of a result that was described. A query with such a parameter is not cached, and is planned up to three times. So is one that repeats any parameter with no declared type, if its tables have both a `CHAR(n)` and a `VARCHAR`.

@@ -221,7 +221,7 @@ def an_argument_of_execute_is_assigned_to_the_type_of_its_place():
 
 @sql_case
 def an_argument_of_execute_is_not_rounded_for_a_wide_place():
-    """K-171. These places are wider than they are described."""
+    """K-171. These places are wider than DataFusion takes them to be."""
     executions_alike(
         ("SELECT least(sum(b), $1) FROM t", "2.4"),
         ("SELECT sum(b) < $1 FROM t", "5.4"),

@@ -181,6 +181,28 @@ def a_parameter_that_is_a_char_is_one_in_the_values_of_a_write():
 
 
 @sql_case
+def a_parameter_that_is_a_char_is_one_in_a_merge():
+    """S-90."""
+    sides = both("CREATE TABLE s (c CHAR(3) PRIMARY KEY, t TEXT); INSERT INTO s VALUES ('x', '')")
+    for db in sides:
+        merge = b"MERGE INTO s USING (SELECT 1) o ON c = $1 WHEN NOT MATCHED THEN DO NOTHING WHEN MATCHED THEN UPDATE SET t = $1"
+        assert db.pgconn.exec_params(merge, [b"x "]).command_tuples == 1
+        merge = b"MERGE INTO s USING (SELECT 1) o ON c <> $1 WHEN NOT MATCHED THEN INSERT VALUES ('y', $1)"
+        assert db.pgconn.exec_params(merge, [b"x "]).command_tuples == 1
+    agree(*sides, "SELECT c, t FROM s ORDER BY c")
+
+
+@sql_case
+def a_parameter_has_one_type_in_arrays_groups_and_conflicts():
+    """S-90."""
+    have_one_type(
+        "SELECT count(*) FROM s WHERE v = ANY (ARRAY[$1, 'z']) AND c = $1",
+        "SELECT c = $1 AND length($1) = 1 FROM s GROUP BY c = $1",
+        "INSERT INTO s (c, v) VALUES ('x', $1) ON CONFLICT (c) DO UPDATE SET t = $1 WHERE s.c = $1 RETURNING t",
+    )
+
+
+@sql_case
 def a_grouped_right_join_merges_several_pairs_of_strings_in_their_left_types():
     """S-90."""
     agree(

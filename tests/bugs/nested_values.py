@@ -68,6 +68,8 @@ def a_parameter_of_a_type_that_silt_lacks_is_not_compared_as_a_text_in_a_row_or_
             "SELECT DISTINCT ON (id) a FROM (VALUES (1, $1), (1, $2)) s (id, a) ORDER BY id, a",
             "SELECT (r).f1 < (r).f2 FROM (SELECT ROW($1, $2) AS r) s",
             "SELECT ROW(a) AS r FROM (VALUES ($1), ($2)) s (a) ORDER BY r",
+            "SELECT (r).f1 < (r).f2 FROM (SELECT ROW($1, $2, ip) AS r FROM t) s",
+            "SELECT ROW(a, ip) AS r FROM (VALUES ($1), ($2)) s (a), t ORDER BY r",
         ]:
             assert state(query) == b"0A000", f"{query} compared them as text"
         for query in [
@@ -75,5 +77,7 @@ def a_parameter_of_a_type_that_silt_lacks_is_not_compared_as_a_text_in_a_row_or_
             "SELECT id FROM t WHERE (id, ip) IN ((1, $1), (2, $2))",
             "SELECT id FROM t WHERE (id, ip) IN (VALUES (1, $1), (2, $2))",
             "SELECT id FROM t WHERE (id, ip) = (1, $1) OR (1, $2) IN (SELECT id, ip FROM t)",
+            "SELECT id FROM t WHERE (ip, $1) = ($2, ip) OR (ip, $1) IN (SELECT ip, ip FROM t)",
+            "SELECT ROW($1, ip), to_json(ROW($2, ip)) FROM t ORDER BY ip",
         ]:
             assert state(query) is None, f"{query} was refused"

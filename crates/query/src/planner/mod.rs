@@ -24,6 +24,7 @@ mod common_tables;
 mod decorrelation;
 mod dialect;
 mod inner_order;
+mod parameter_numbers;
 mod parameter_peers;
 mod parameter_places;
 mod parameter_spaces;
@@ -146,9 +147,17 @@ pub(crate) fn plan(
         analyse(plan, relations)
     };
     // Drivers also declare a date as text, and beside a date the cast to text is an error.
-    stoppable(|| match parameters::with_spaced_texts(&query, parameters).map(plan) {
+    let plan = |query: Box<ast::Query>| match parameters::with_spaced_texts(&query, parameters).map(plan) {
         Some(Ok(planned)) => Ok(planned),
         _ => plan(query),
+    };
+    stoppable(|| {
+        let Some(written) = parameters.iter().any(Parameter::is_open).then(|| query.clone()) else {
+            return plan(query);
+        };
+        let planned = plan(query)?;
+        let with_chars = parameter_spaces::with_compared_chars(&written, parameters, relations);
+        Ok(with_chars.and_then(|query| plan(query).ok()).unwrap_or(planned))
     })
 }
 

@@ -36,7 +36,7 @@ pub(super) fn infer(plan: LogicalPlan, relations: &Relations<'_>, mut note: impl
     Ok(())
 }
 
-fn parameter_in(value: &Expr) -> Option<&str> {
+pub(super) fn parameter_in(value: &Expr) -> Option<&str> {
     match value {
         Expr::Placeholder(placeholder) => Some(&placeholder.id),
         Expr::Alias(Alias { expr, .. }) | Expr::Cast(Cast { expr, .. }) => parameter_in(expr),
@@ -103,7 +103,7 @@ fn as_peers<'a>(values: impl IntoIterator<Item = &'a Expr>, schema: &DFSchema) -
     parameters.into_iter().filter_map(|parameter| Some((parameter, common?))).collect()
 }
 
-fn common_type(types: impl Iterator<Item = DataType>) -> Option<PgType> {
+pub(super) fn common_type(types: impl Iterator<Item = DataType>) -> Option<PgType> {
     let known = Vec::from_iter(types.filter(|ty| !ty.is_null()));
     // DataFusion would choose a decimal for one and a float.
     sendable(&known.iter().find(|ty| **ty == DataType::Float64).cloned().or_else(|| type_union_resolution(&known))?)

@@ -12,6 +12,9 @@ use super::tree::columns::condition_of;
 use super::tree::names::NAMELESS;
 use super::tree::syntax::{arguments, case_when, cast, last_name, literal, name_of, null, quoted, string, take};
 
+/// The protocol counts parameters in 16 bits.
+const MAX_PARAMETERS: usize = u16::MAX as usize;
+
 /// Casts each parameter that `is_open` to the one type that its place allows: that of a condition, a count or a factor.
 pub(super) fn cast_open(query: &mut ast::Query, is_open: impl Fn(&Expr) -> bool) {
     let _ = walk_mut(query, &mut TypedPlaces(&is_open));
@@ -258,4 +261,51 @@ fn offsets(window: &mut WindowSpec) -> impl Iterator<Item = &mut Expr> {
         WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset) => offset.as_deref_mut(),
         WindowFrameBound::CurrentRow => None,
     })
+}
+
+/// Visits the places of the parameters that `is_wanted` in PostgreSQL's order, which has `FROM` before the select list.
+pub(super) fn for_each_place(
+    query: &mut ast::Query,
+    is_wanted: impl Fn(usize) -> bool,
+    visit: impl FnMut(&mut Expr, usize),
+) {
+    struct PlaceVisitor<'a, F> {
+        is_wanted: &'a dyn Fn(usize) -> bool,
+        visit: F,
+        /// The `FROM` of each enclosing `SELECT`, which has been visited.
+        visited: Vec<Vec<ast::TableWithJoins>>,
+    }
+    impl<F: FnMut(&mut Expr, usize)> VisitorMut for PlaceVisitor<'_, F> {
+        type Break = ();
+
+        fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
+            let mut from = std::mem::take(&mut select.from);
+            let _ = walk_mut(&mut from, self);
+            self.visited.push(from);
+            ControlFlow::Continue(())
+        }
+
+        fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
+            select.from = self.visited.pop().unwrap_or_default();
+            ControlFlow::Continue(())
+        }
+
+        fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+            if let (Expr::Value(_), Some(index)) = (&*expr, index_of(expr))
+                && (self.is_wanted)(index)
+            {
+                (self.visit)(expr, index);
+            }
+            ControlFlow::Continue(())
+        }
+    }
+    let _ = walk_mut(query, &mut PlaceVisitor { is_wanted: &is_wanted, visit, visited: Vec::new() });
+}
+
+pub(super) fn index_of(expr: &Expr) -> Option<usize> {
+    if let Value::Placeholder(name) = literal(expr)? { index_in(name) } else { None }
+}
+
+pub(super) fn index_in(name: &str) -> Option<usize> {
+    name.strip_prefix('$')?.parse::<usize>().ok()?.checked_sub(1).filter(|&index| index < MAX_PARAMETERS)
 }

@@ -17,19 +17,20 @@ use std::ops::ControlFlow;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{self as logical, LogicalPlan};
 use datafusion::sql::sqlparser::ast::BinaryOperator::*;
-use datafusion::sql::sqlparser::ast::{self, Expr, Select, SelectItem, TableWithJoins, VisitorMut};
+use datafusion::sql::sqlparser::ast::{self, Expr, SelectItem};
 use itertools::Itertools;
 use silt_core::{ColumnType, Error, Result};
 use silt_sql::error::from_datafusion;
 use silt_sql::functions::lists::{Kind, LISTS};
 use silt_sql::types::declared::column_type;
 use silt_sql::types::{Parameter, PgType};
-use silt_sql::walk::{walk_expressions, walk_expressions_mut, walk_mut};
+use silt_sql::walk::{walk_expressions, walk_expressions_mut};
 
 use super::checks::allow;
-use super::parameters::{bind, index_of};
+use super::parameter_places::for_each_place;
+use super::parameters::{bind, cast_compared};
 use super::relations::Relations;
-use super::tree::syntax::{arguments, last_name, string, string_in};
+use super::tree::syntax::{arguments, data_type, last_name, string, string_in};
 use super::typing::nominal::{Nominal, TextType};
 use super::typing::text_types;
 
@@ -65,7 +66,7 @@ pub(super) fn with_one_meaning<'a>(
         return Ok(typed);
     }
     // Any mistake in the query is reported when it is planned with its values.
-    let places = places_of(query, parameters, relations).unwrap_or_default();
+    let places = places_of(query, parameters, Parameter::has_open_spaces, relations).unwrap_or_default();
     let is_stored = relations.settings.is_stored;
     for (index, places) in places.iter().into_group_map_by(|place| place.parameter) {
         let first = places.iter().find(|place| !(is_stored && place.is_result));
@@ -88,12 +89,49 @@ pub(super) fn with_one_meaning<'a>(
     Ok(typed)
 }
 
-fn places_of(query: &ast::Query, parameters: &[Parameter], relations: &Relations<'_>) -> Result<Vec<ParameterUse>> {
+/// The query with each parameter that is a `CHAR`, and ends in no space, cast to one where it is compared. That matters only beside
+/// a `VARCHAR`, whose spaces are then ignored. `None` if there is none. The query must have been planned, so that its tables are known.
+pub(super) fn with_compared_chars(
+    query: &ast::Query,
+    parameters: &[Parameter],
+    relations: &Relations<'_>,
+) -> Option<Box<ast::Query>> {
+    let is_wanted = |parameter: &Parameter| parameter.is_open() && !parameter.has_open_spaces();
+    let catalog = relations.catalog().filter(|_| parameters.iter().any(is_wanted))?;
+    let named = relations.named();
+    let types =
+        || named.all.iter().filter_map(|name| catalog.table_named(name)).flat_map(|it| it.schema.columns.iter());
+    if !types().any(|it| matches!(it.ty, ColumnType::Char { .. }))
+        || !types().any(|it| matches!(it.ty, ColumnType::Varchar { .. }))
+    {
+        return None;
+    }
+    let mut places = places_of(query, parameters, is_wanted, relations).ok()?;
+    // The select list may stand for the `SET` of an `UPDATE`, which PostgreSQL reads after its `WHERE`.
+    places.retain(|place| !(relations.settings.is_stored && place.is_in_select_list));
+    let first_places = places.iter().unique_by(|place| place.parameter);
+    let chars = Vec::from_iter(first_places.filter(|it| it.wanted == Some(Wanted::Char)).map(|it| it.parameter));
+    let bpchar = data_type("bpchar").ok().filter(|_| !chars.is_empty())?;
+    let mut query = Box::new(query.clone());
+    cast_compared(&mut query, |index| chars.contains(&index), &bpchar);
+    Some(query)
+}
+
+fn places_of(
+    query: &ast::Query,
+    parameters: &[Parameter],
+    is_probed: fn(&Parameter) -> bool,
+    relations: &Relations<'_>,
+) -> Result<Vec<ParameterUse>> {
     let (mut query, mut places) = (Box::new(query.clone()), Vec::new());
-    for_each_place(&mut query, parameters, |expr, parameter| {
-        *expr = string(format!("{PROBE}{} ", places.len()));
-        places.push(ParameterUse { parameter, wanted: None, is_in_select_list: false, is_result: false });
-    });
+    for_each_place(
+        &mut query,
+        |index| parameters.get(index).is_some_and(is_probed),
+        |expr, parameter| {
+            *expr = string(format!("{PROBE}{} ", places.len()));
+            places.push(ParameterUse { parameter, wanted: None, is_in_select_list: false, is_result: false });
+        },
+    );
     if places.iter().map(|place| place.parameter).all_unique() {
         return Ok(Vec::new());
     }
@@ -195,39 +233,4 @@ fn read_as_texts(expr: &mut Expr) -> Vec<&mut Expr> {
         }
         _ => Vec::new(),
     }
-}
-
-/// Visits the places of these parameters in PostgreSQL's order, which has `FROM` before the select list.
-fn for_each_place(query: &mut ast::Query, parameters: &[Parameter], visit: impl FnMut(&mut Expr, usize)) {
-    struct PlaceVisitor<'a, F> {
-        parameters: &'a [Parameter],
-        visit: F,
-        /// The `FROM` of each enclosing `SELECT`, which has been visited.
-        visited: Vec<Vec<TableWithJoins>>,
-    }
-    impl<F: FnMut(&mut Expr, usize)> VisitorMut for PlaceVisitor<'_, F> {
-        type Break = ();
-
-        fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
-            let mut from = std::mem::take(&mut select.from);
-            let _ = walk_mut(&mut from, self);
-            self.visited.push(from);
-            ControlFlow::Continue(())
-        }
-
-        fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
-            select.from = self.visited.pop().unwrap_or_default();
-            ControlFlow::Continue(())
-        }
-
-        fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
-            if let (Expr::Value(_), Some(index)) = (&*expr, index_of(expr))
-                && self.parameters.get(index).is_some_and(Parameter::has_open_spaces)
-            {
-                (self.visit)(expr, index);
-            }
-            ControlFlow::Continue(())
-        }
-    }
-    let _ = walk_mut(query, &mut PlaceVisitor { parameters, visit, visited: Vec::new() });
 }

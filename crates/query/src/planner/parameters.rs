@@ -15,15 +15,15 @@ use silt_sql::error::from_datafusion;
 use silt_sql::types::{BaseType, Parameter, PgType, TimeZone};
 use silt_sql::walk::{walk_expressions, walk_expressions_mut};
 
-use super::parameter_places::{cast_joined, cast_open, fill_unplannable, mark_unplannable};
+use super::parameter_numbers::{agreed_types, item_of};
+use super::parameter_places::{
+    cast_joined, cast_open, fill_unplannable, for_each_place, index_in, index_of, mark_unplannable,
+};
 use super::relations::Relations;
 use super::tree::syntax::{
     arguments, case_when, cast, data_type, flow, last_name, literal, null, number, outcome, string, take,
 };
 use crate::request::ResultColumn;
-
-/// The protocol counts parameters in 16 bits.
-const MAX_PARAMETERS: usize = u16::MAX as usize;
 
 /// A parameter has one type, which its first place gives it. So in `at >= $1 AND day >= $1`, the date is compared with a timestamp,
 /// where a quoted literal would lose its time of day. Only such a value costs this second planning.
@@ -79,9 +79,16 @@ pub(super) fn bind(query: &mut ast::Query, parameters: &[Parameter], zone: &Time
 
 /// The query with a cast of each compared parameter [whose spaces count](Parameter::has_significant_spaces), if it has any.
 pub(super) fn with_spaced_texts(query: &ast::Query, parameters: &[Parameter]) -> Option<Box<ast::Query>> {
-    use BinaryOperator::*;
     let mut query = parameters.iter().any(Parameter::has_significant_spaces).then(|| Box::new(query.clone()))?;
-    let _ = walk_expressions_mut(&mut query, |expr| {
+    let has_spaces = |index: usize| parameters.get(index).is_some_and(Parameter::has_significant_spaces);
+    cast_compared(&mut query, has_spaces, &ast::DataType::Text);
+    Some(query)
+}
+
+/// Casts each parameter that `is_wanted`, where it is compared with one other value.
+pub(super) fn cast_compared(query: &mut ast::Query, is_wanted: impl Fn(usize) -> bool, ty: &ast::DataType) {
+    use BinaryOperator::*;
+    let _ = walk_expressions_mut(query, |expr| {
         let operands: Vec<&mut Expr> = match expr {
             Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right }
             | Expr::IsDistinctFrom(left, right)
@@ -92,13 +99,12 @@ pub(super) fn with_spaced_texts(query: &ast::Query, parameters: &[Parameter]) ->
             _ => Vec::new(),
         };
         for operand in operands {
-            if index_of(operand).and_then(|at| parameters.get(at)).is_some_and(Parameter::has_significant_spaces) {
-                *operand = cast(take(operand), ast::DataType::Text);
+            if index_of(operand).is_some_and(&is_wanted) {
+                *operand = cast(take(operand), ty.clone());
             }
         }
         ControlFlow::<()>::Continue(())
     });
-    Some(query)
 }
 
 /// A parameter of a type that Silt lacks takes the type of a column that it is compared with. Beside only other parameters and
@@ -224,6 +230,17 @@ fn describe_as_written(
     declared: &[Parameter],
     relations: &Relations<'_>,
 ) -> Result<(Vec<PgType>, Vec<ResultColumn>)> {
+    let guessed = describe_as_guessed(query.clone(), declared, relations)?;
+    let is_open = |index: usize| declared.get(index).is_none_or(|parameter| parameter.ty.is_none());
+    let types = with_true_numbers(&query, &guessed.0, is_open, relations);
+    Ok(types.and_then(|types| describe_with(query, types, relations).ok()).unwrap_or(guessed))
+}
+
+fn describe_as_guessed(
+    query: Box<ast::Query>,
+    declared: &[Parameter],
+    relations: &Relations<'_>,
+) -> Result<(Vec<PgType>, Vec<ResultColumn>)> {
     let mut types: Vec<_> = declared.iter().map(|parameter| parameter.ty).collect();
     let guessed_texts = infer(query.clone(), &mut types, relations)?;
     if (types.contains(&None) || !guessed_texts.is_empty())
@@ -234,6 +251,48 @@ fn describe_as_written(
         return Ok(description);
     }
     describe_with(query, types, relations)
+}
+
+/// The types, with another for each open number that is [wrongly](super::parameter_numbers) an integer, or wrongly not one.
+/// `None` if there is none.
+fn with_true_numbers(
+    query: &ast::Query,
+    types: &[PgType],
+    is_open: impl Fn(usize) -> bool,
+    relations: &Relations<'_>,
+) -> Option<Vec<Option<PgType>>> {
+    let is_open = |index: usize| is_open(index) && types.get(index).is_some_and(|&ty| item_of(ty).is_numeric());
+    if !(0..types.len()).any(is_open) {
+        return None;
+    }
+    let (mut first_places, mut named, mut repeated) = (Box::new(query.clone()), HashSet::new(), HashSet::new());
+    for_each_place(&mut first_places, is_open, |expr, index| {
+        if !named.insert(index) {
+            repeated.insert(index);
+            *expr = typed(null(), Some(types[index])).unwrap_or_else(|_| null());
+        }
+    });
+    let plan = |mut query: Box<ast::Query>| {
+        let _ = walk_expressions_mut(&mut query, |expr| {
+            as_list(expr, is_open);
+            ControlFlow::<()>::Continue(())
+        });
+        let fixed = Vec::from_iter(types.iter().enumerate().map(|(index, &ty)| (!is_open(index)).then_some(ty)));
+        fill_typed(&mut query, &fixed).ok()?;
+        mark_unplannable(&mut query);
+        relations.plan(query).ok().filter(|plan| super::checks::allow::check(plan).is_ok())
+    };
+    // A `GROUP BY` may have to repeat an expression exactly. Then all the places must agree.
+    let plan = plan(first_places).or_else(|| plan(Box::new(query.clone())))?;
+    let (mut corrected, mut has_changed) = (Vec::from_iter(types.iter().copied().map(Some)), false);
+    for (index, ty) in agreed_types(&plan).ok()?.into_iter().filter(|&(index, _)| is_open(index)) {
+        let was_integer = item_of(types[index]).is_integer();
+        if was_integer != item_of(ty).is_integer() && (was_integer || repeated.contains(&index)) {
+            corrected[index] = Some(PgType { is_array: types[index].is_array, ..ty });
+            has_changed = true;
+        }
+    }
+    has_changed.then_some(corrected)
 }
 
 fn describe_with(
@@ -266,16 +325,8 @@ fn infer(mut query: Box<ast::Query>, types: &mut Vec<Option<PgType>>, relations:
             Expr::Cast { expr, data_type, .. } if let Some(index) = index_of(expr) => {
                 types[index] = types[index].or_else(|| named_type(data_type, relations));
             }
-            // In `x = ANY($1)`, the parameter is an array of the type of `x`. That is inferred as if it were `x IN ($1)`.
-            Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. }
-            | Expr::AllOp { left, compare_op: BinaryOperator::NotEq, right }
-                if let Some(index) = index_of(right).filter(|&index| types[index].is_none()) =>
-            {
-                arrays.insert(index);
-                *expr = Expr::InList { expr: take(left).into(), list: vec![take(right)], negated: false };
-            }
             Expr::Function(function) => compare_choices(function),
-            _ => {}
+            _ => arrays.extend(as_list(expr, |index| types[index].is_none())),
         }
         ControlFlow::Continue(())
     }))?;
@@ -307,6 +358,18 @@ fn infer(mut query: Box<ast::Query>, types: &mut Vec<Option<PgType>>, relations:
     .map_err(from_datafusion)?;
     open.retain(|&index| types[index].is_some_and(is_text));
     Ok(open)
+}
+
+/// In `x = ANY($1)`, the parameter is an array of the type of `x`. To infer that, this writes it as `x IN ($1)` and returns its index.
+fn as_list(expr: &mut Expr, is_open: impl Fn(usize) -> bool) -> Option<usize> {
+    let (Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. }
+    | Expr::AllOp { left, compare_op: BinaryOperator::NotEq, right }) = expr
+    else {
+        return None;
+    };
+    let index = index_of(right).filter(|&index| is_open(index))?;
+    *expr = Expr::InList { expr: take(left).into(), list: vec![take(right)], negated: false };
+    Some(index)
 }
 
 /// Puts a null of its type in place of each parameter that has one other than text.
@@ -405,14 +468,6 @@ fn for_each_placeholder(query: &mut ast::Query, mut visit: impl FnMut(usize, &mu
         }
         _ => ControlFlow::Continue(()),
     }))
-}
-
-pub(super) fn index_of(expr: &Expr) -> Option<usize> {
-    if let Value::Placeholder(name) = literal(expr)? { index_in(name) } else { None }
-}
-
-pub(super) fn index_in(name: &str) -> Option<usize> {
-    name.strip_prefix('$')?.parse::<usize>().ok()?.checked_sub(1).filter(|&index| index < MAX_PARAMETERS)
 }
 
 fn undefined(name: &str) -> Error {

@@ -38,10 +38,14 @@ impl Parameter {
         self.is_declared_text && self.bytes.as_ref().is_some_and(|text| text.ends_with(b" "))
     }
 
+    /// Whether its places must say which type it has.
+    pub fn is_open(&self) -> bool {
+        !self.is_declared_text && self.ty.is_none_or(|ty| ty == PgType::TEXT)
+    }
+
     /// Whether it ends in spaces, and its places must say whether those count.
     pub fn has_open_spaces(&self) -> bool {
-        let is_open = !self.is_declared_text && self.ty.is_none_or(|ty| ty == PgType::TEXT);
-        is_open && self.bytes.as_ref().is_some_and(|text| text.ends_with(b" "))
+        self.is_open() && self.bytes.as_ref().is_some_and(|text| text.ends_with(b" "))
     }
 
     pub fn text(&self, zone: &TimeZone) -> Result<Option<Cow<'_, str>>> {

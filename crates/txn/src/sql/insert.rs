@@ -1,6 +1,7 @@
 //! `INSERT`: rows from `VALUES` or a query, as upserts. [`on_conflict`](super::on_conflict) may then turn them into
 //! something else.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{
@@ -9,8 +10,9 @@ use datafusion::sql::sqlparser::ast::{
 use futures::TryStreamExt;
 use silt_core::access::Privileges;
 use silt_core::catalog::{Catalog, Table};
-use silt_core::{Column, Error, Result, Value};
+use silt_core::{Column, ColumnType, Error, Result, Value};
 use silt_query::{Overriding, WriteDemands};
+use silt_sql::types::{Parameter, PgType};
 
 use super::Done;
 use super::on_conflict::{self, OnConflict, apply_on_conflict};
@@ -18,7 +20,7 @@ use super::parameters::ParameterPlaces;
 use crate::defaults::{Assigned, inserted, is_overridden, refill};
 use crate::table_write::TableWrite;
 use crate::values::assign;
-use crate::values::literal::Bindings;
+use crate::values::literal::{Bindings, as_parameter, parameters_in};
 use crate::values::rows::{self, RowWriter};
 use crate::values::syntax;
 use crate::workspace::Workspace;
@@ -129,6 +131,25 @@ pub(super) fn places(
     Ok(places)
 }
 
+/// The bindings for `DO UPDATE`, if a parameter that ends in a space has been made a `CHAR` or a text as a plain value of `VALUES`.
+fn typed_by_values(target: &InsertTarget<'_>, bindings: &Bindings) -> Option<Bindings> {
+    let InsertSource::Values(rows) = &target.source else { return None };
+    let mut typed = bindings.parameters.iter().any(Parameter::has_open_spaces).then(|| bindings.clone())?;
+    let cells = || rows.iter().flat_map(|row| row.iter().zip(target.schema_columns()));
+    // The expressions of a row are typed before its plain values are.
+    let expressions = cells().filter(|(cell, _)| as_parameter(cell).is_none());
+    let mut seen: HashSet<_> = expressions.flat_map(|(cell, _)| parameters_in(cell)).collect();
+    for (cell, column) in cells() {
+        let first = as_parameter(cell).filter(|&index| seen.insert(index));
+        match (first.and_then(|index| typed.parameters.get_mut(index)).filter(|it| it.has_open_spaces()), column.ty) {
+            (Some(parameter), ColumnType::Char { .. }) => parameter.ty = Some(PgType::of_column(ColumnType::BPCHAR)),
+            (Some(parameter), ColumnType::Text) => parameter.is_declared_text = true,
+            _ => {}
+        }
+    }
+    Some(typed)
+}
+
 pub(super) async fn insert(
     workspace: &mut Workspace,
     insert: &Insert,
@@ -206,7 +227,8 @@ pub(super) async fn insert(
         on_conflict = OnConflict::read(&target.table, insert, with, true)?;
     }
     let is_blind = !matches!(on_conflict, OnConflict::Nothing | OnConflict::Update(_));
-    let write = apply_on_conflict(workspace, on_conflict, write, missing, bindings).await?;
+    let typed = matches!(on_conflict, OnConflict::Update(_)).then(|| typed_by_values(&target, bindings)).flatten();
+    let write = apply_on_conflict(workspace, on_conflict, write, missing, typed.as_ref().unwrap_or(bindings)).await?;
     // `RETURNING` reads the rows, and counts those that it returns.
     if is_blind && insert.returning.is_none() {
         return Ok(Done::of_blind_write("INSERT 0", workspace.push_and_count(write).await));

@@ -83,7 +83,7 @@ impl ForeignValues {
         plan.schema().columns().get(index).is_some_and(|column| self.columns.contains(column))
     }
 
-    /// Whether a value is made of such parameters, and of no other strings but literals. It fails if it compares them.
+    /// Whether a value is made of such parameters, and of no other strings but literals, or is a row that holds one. It fails if it compares them.
     fn is_foreign(&self, expr: &Expr, schema: &DFSchema) -> Result<bool> {
         let (mut has_foreign, mut has_other) = (false, false);
         expr.apply_children(|operand| {
@@ -113,7 +113,9 @@ impl ForeignValues {
             Expr::WindowFunction(call) => compares(call.fun.name()) || sorts(&call.params.order_by),
             _ => false,
         };
-        if is_refused { not_impl_err!("{REFUSAL}") } else { Ok(has_only_foreign && holds_strings(expr, schema)) }
+        // A field stays what it is, whatever the other fields of its row are.
+        let is_foreign = has_only_foreign || has_foreign && matches!(expr.get_type(schema), Ok(DataType::Struct(_)));
+        if is_refused { not_impl_err!("{REFUSAL}") } else { Ok(is_foreign && holds_strings(expr, schema)) }
     }
 }
 

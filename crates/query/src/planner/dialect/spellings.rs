@@ -112,6 +112,7 @@ impl VisitorMut for Dialect<'_> {
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         flow(row_in::respell_value(expr))?;
+        trim_listed_chars(expr);
         match long_numbers::fold(expr) {
             Some(FoldedConstant::Number(digits)) => {
                 *expr = cast(string(digits), DataType::Numeric(ExactNumberInfo::None))
@@ -415,6 +416,24 @@ fn untype_padded_texts(list: &mut [Expr]) {
     if list.iter().filter(|item| literal(uncast(item)).is_some()).count() > 1 {
         for item in list.iter_mut().filter(|item| string_in(uncast(item)).is_some_and(|text| text.ends_with(' '))) {
             *item = uncast(item).clone();
+        }
+    }
+}
+
+/// So do those that are cast to `BPCHAR`, which lose their spaces by that. Then the spaces of a `VARCHAR` subject count.
+fn trim_listed_chars(expr: &mut Expr) {
+    fn trimmed(item: &Expr) -> Option<Expr> {
+        let Expr::Cast { expr, data_type, .. } = item else { return None };
+        let text = string_in(expr).filter(|_| column_type(data_type).is_ok_and(|ty| ty == ColumnType::BPCHAR))?;
+        Some(string(text.trim_end_matches(' ').to_owned()))
+    }
+    if let Expr::InList { expr: subject, list, .. } = expr
+        && literal(subject).is_none()
+        && list.len() > 1
+        && list.iter().all(|item| literal(item).is_some() || trimmed(item).is_some())
+    {
+        for item in list {
+            *item = trimmed(item).unwrap_or_else(|| take(item));
         }
     }
 }

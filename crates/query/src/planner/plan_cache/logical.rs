@@ -20,7 +20,7 @@ use silt_sql::types::TimeZone;
 use super::shape::{QueryShape, ValueSpelling};
 use super::stand_ins::{Layouts, StandIn};
 use crate::materialized::Materialized;
-use crate::planner::parameters::index_in;
+use crate::planner::parameter_places::index_in;
 use crate::planner::{Relations, analyse};
 use crate::planner::{optimise, stoppable};
 use crate::request::ResultColumn;

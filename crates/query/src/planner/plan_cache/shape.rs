@@ -16,7 +16,8 @@ use silt_part::arrow_type;
 use silt_sql::types::input::Decimal;
 use silt_sql::types::{Parameter, PgType, TimeZone, convert};
 
-use crate::planner::parameters::{index_in, is_text, may_be_open_time};
+use crate::planner::parameter_places::index_in;
+use crate::planner::parameters::{is_text, may_be_open_time};
 use crate::planner::tree::parse::{parse_tokens, tokens};
 use crate::planner::{WantedResult, query_of};
 use crate::settings::QuerySettings;

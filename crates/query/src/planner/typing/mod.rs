@@ -8,6 +8,7 @@ mod json_sides;
 mod jsonb_rows;
 mod keys;
 pub(crate) mod limits;
+mod long_constants;
 pub(crate) mod nominal;
 pub(crate) mod operands;
 mod padding;

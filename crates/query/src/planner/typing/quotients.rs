@@ -23,6 +23,7 @@ enum Width {
     Int,
     BigInt,
     Fraction,
+    Float,
 }
 
 /// `None` if it is too hard to tell.
@@ -32,7 +33,26 @@ pub(crate) fn keeps_fraction(
     outer: &OuterWidths,
     schema: &DFSchema,
 ) -> Option<bool> {
-    Some(Trace { steps: MAX_STEPS, outer }.widest(operands, inputs, schema)? == Width::Fraction)
+    Some(Trace { steps: MAX_STEPS, outer }.widest(operands, inputs, schema)? >= Width::Fraction)
+}
+
+/// The type that PostgreSQL gives to an expression that has the type `ty` here. `None` if it is too hard to tell.
+pub(crate) fn true_type(
+    expr: &Expr,
+    ty: DataType,
+    inputs: &[&LogicalPlan],
+    outer: &OuterWidths,
+    schema: &DFSchema,
+) -> Option<DataType> {
+    widened(ty, || Trace { steps: MAX_STEPS, outer }.expr(expr, inputs, schema))
+}
+
+fn widened(ty: DataType, width: impl FnOnce() -> Option<Width>) -> Option<DataType> {
+    Some(match if ty.is_integer() { width()? } else { Width::Int } {
+        Width::Int | Width::BigInt => ty,
+        Width::Fraction => DataType::Decimal128(38, 0),
+        Width::Float => DataType::Float64,
+    })
 }
 
 /// What a node may read that is not among its inputs. A width is `None` if it is too hard to tell.
@@ -54,6 +74,11 @@ impl OuterWidths {
     pub(crate) fn of(plan: &LogicalPlan) -> Result<Self> {
         let mut widths = Self::default();
         widths.note(plan, None).map(|_| widths)
+    }
+
+    /// The [`true_type`] of a column of a plan.
+    pub(crate) fn type_of_column(&self, plan: &LogicalPlan, index: usize) -> Option<DataType> {
+        widened(plan.schema().fields().get(index)?.data_type().clone(), || self.trace(plan, index))
     }
 
     fn note(&mut self, node: &LogicalPlan, outer: Option<&OuterInputs<'_>>) -> Result<TreeNodeRecursion> {
@@ -97,7 +122,7 @@ impl OuterWidths {
 
 /// Two parts of a query may use one name for different columns, and then must agree on whether it has a fraction.
 fn merge(known: &mut Option<Width>, other: Option<Width>) {
-    let both = known.zip(other).filter(|&(a, b)| (a == Width::Fraction) == (b == Width::Fraction));
+    let both = known.zip(other).filter(|&(a, b)| (a >= Width::Fraction) == (b >= Width::Fraction));
     *known = both.map(|(a, b)| a.max(b));
 }
 
@@ -146,10 +171,13 @@ impl Trace<'_> {
             _ => ("", &[][..]),
         };
         Some(match name {
-            _ if name.starts_with("extract_whole(") || name.starts_with("date_part_whole(") => Width::Fraction,
+            _ if name.starts_with("extract_whole") => Width::Fraction,
+            _ if name.starts_with("date_part_whole") => Width::Float,
             "typed_case" => self.widest(&arguments[..1], inputs, schema)?,
-            "sum" if self.widest(arguments, inputs, schema)? == Width::Int => Width::BigInt,
-            "sum" => Width::Fraction,
+            "sum" => match self.widest(arguments, inputs, schema)? {
+                Width::Int => Width::BigInt,
+                width => width.max(Width::Fraction),
+            },
             "abs" | "coalesce" | "nullif" | "greatest" | "least" | "min" | "max" | "lag" | "lead" | "first_value"
             | "last_value" | "nth_value" | "only_row" => self.widest(arguments, inputs, schema)?,
             "named_cast" if !matches!(arguments[0], Expr::Cast(_)) => self.widest(&arguments[..1], inputs, schema)?,

@@ -1,0 +1,119 @@
+//! Whether a parameter that is a number may have a fraction.
+//!
+//! Drivers convert a value to the type that is described, and some cut off its fraction without a word. DataFusion's guess is wrong
+//! in two ways. It says integer beside `sum(bigint)` and `extract`, which [are integers](quotients) only here. And it reads
+//! the places of a parameter from the top of the plan, where PostgreSQL goes by the one that it reads first.
+
+use std::collections::HashMap;
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::Result;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator};
+use itertools::{Either, Itertools};
+use silt_sql::types::PgType;
+
+use super::checks::listed::OF_ONE_TYPE;
+use super::parameter_peers::{common_type, parameter_in};
+use super::parameter_places::index_in;
+use super::typing::quotients::{self, OuterWidths};
+
+pub(super) fn item_of(ty: PgType) -> DataType {
+    PgType { is_array: false, ..ty }.arrow()
+}
+
+/// The parameters whose places are all beside numbers, and either all beside integers or none.
+pub(super) fn agreed_types(plan: &LogicalPlan) -> Result<Vec<(usize, PgType)>> {
+    let outer = OuterWidths::of(plan)?;
+    let (mut counts, mut found) = (HashMap::<usize, usize>::new(), Vec::new());
+    plan.apply_with_subqueries(|node| {
+        let inputs = node.inputs();
+        let schema = merge_schema(&inputs);
+        let mut note = |parameters: Vec<&Expr>, types: Vec<Option<DataType>>| {
+            let types = types.into_iter().collect::<Option<Vec<_>>>();
+            let ty = types.and_then(|it| common_type(it.into_iter())).filter(|&ty| item_of(ty).is_numeric());
+            found.extend(parameters.into_iter().filter_map(|it| index_in(parameter_in(it)?).zip(ty)));
+        };
+        if let LogicalPlan::Union(union) = node {
+            for index in 0..union.schema.fields().len() {
+                let (parameters, others): (Vec<_>, Vec<_>) = inputs.iter().partition_map(|&side| match side {
+                    LogicalPlan::Projection(list)
+                        if let Some(item) = list.expr.get(index).filter(|it| is_marked(it)) =>
+                    {
+                        Either::Left(item)
+                    }
+                    _ => Either::Right(side),
+                });
+                if !parameters.is_empty() {
+                    note(parameters, others.into_iter().map(|side| outer.type_of_column(side, index)).collect());
+                }
+            }
+        }
+        node.apply_expressions(|root| {
+            root.apply(|expr| {
+                let compared = match expr {
+                    Expr::Placeholder(placeholder) => {
+                        index_in(&placeholder.id).into_iter().for_each(|index| *counts.entry(index).or_default() += 1);
+                        None
+                    }
+                    Expr::InSubquery(it) => Some((&*it.expr, &it.subquery.subquery)),
+                    Expr::SetComparison(it) => Some((&*it.expr, &it.subquery.subquery)),
+                    _ => None,
+                };
+                if let Some((value @ Expr::Placeholder(_), query)) = compared {
+                    note(vec![value], vec![outer.type_of_column(query, 0)]);
+                }
+                for peers in peers_in(expr) {
+                    let (parameters, others): (Vec<_>, Vec<_>) =
+                        peers.into_iter().partition(|it| matches!(it, Expr::Placeholder(_)));
+                    if !parameters.is_empty() {
+                        let type_of =
+                            |it: &Expr| quotients::true_type(it, it.get_type(&schema).ok()?, &inputs, &outer, &schema);
+                        note(parameters, others.into_iter().map(type_of).collect());
+                    }
+                }
+                Ok(TreeNodeRecursion::Continue)
+            })
+        })
+    })?;
+    let agree = |(index, types): (usize, Vec<PgType>)| {
+        let are_alike = types.iter().map(|&ty| item_of(ty).is_integer()).all_equal();
+        (are_alike && counts.get(&index) == Some(&types.len())).then(|| (index, types[0]))
+    };
+    Ok(found.into_iter().into_group_map().into_iter().filter_map(agree).collect())
+}
+
+/// Whether it is a parameter that is a whole column of a set operation.
+fn is_marked(item: &Expr) -> bool {
+    parameter_in(item).is_some() && !matches!(item.clone().unalias(), Expr::Cast(_))
+}
+
+/// The groups of operands in which a parameter takes the common type of the others.
+fn peers_in(expr: &Expr) -> Vec<Vec<&Expr>> {
+    use Operator::*;
+    match expr {
+        Expr::BinaryExpr(it) => match it.op {
+            Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom | Plus | Minus | Multiply
+            | Divide | Modulo => vec![vec![&*it.left, &*it.right]],
+            _ => Vec::new(),
+        },
+        Expr::Between(it) if matches!(*it.expr, Expr::Placeholder(_)) => vec![vec![&*it.expr, &*it.low]],
+        Expr::Between(it) => vec![vec![&*it.expr, &*it.low], vec![&*it.expr, &*it.high]],
+        Expr::InList(it) if matches!(*it.expr, Expr::Placeholder(_)) && it.list.iter().any(Expr::any_column_refs) => {
+            vec![vec![&*it.expr, &it.list[0]]]
+        }
+        // PostgreSQL compares each item that reads a column by itself.
+        Expr::InList(it) => vec![it.list.iter().filter(|item| !item.any_column_refs()).chain([&*it.expr]).collect()],
+        Expr::Case(case) => {
+            let results = case.when_then_expr.iter().map(|(_, then)| &**then).chain(case.else_expr.as_deref());
+            let tests = case.when_then_expr.iter().filter_map(|(when, _)| Some(vec![case.expr.as_deref()?, &**when]));
+            tests.chain([results.collect()]).collect()
+        }
+        Expr::ScalarFunction(call) if OF_ONE_TYPE.contains(&call.name()) => vec![call.args.iter().collect()],
+        Expr::WindowFunction(call) if ["lag", "lead"].contains(&call.fun.name()) => {
+            vec![call.params.args.iter().step_by(2).collect()]
+        }
+        _ => Vec::new(),
+    }
+}
