@@ -426,6 +426,9 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [S-125: A subquery in the select list shuffled the rows of a sorted one](bugs/s-125-a-subquery-shuffled-sorted-rows.md)
 - [S-145: An `inet` parameter was still compared as a text in a row, or by `DISTINCT ON`](bugs/s-145-foreign-parameters-in-rows.md)
 - [S-150, S-151: Refusals of padding stopped stored views and ordinary loads](bugs/s-150-refusals-of-padding.md)
+- [S-155: A parameter beside `sum(bigint)` or `extract` was described as an integer](bugs/s-155-fractions-of-parameters.md)
+- [S-156: A comparison with all the digits of a float overflowed](bugs/s-156-long-constants.md)
+- [S-157: A quotient of an `extract` of the outer query lost its fraction](bugs/s-157-quotient-of-an-outer-field.md)
 - [W-1, L-1: Two copies of a migration empty a table](bugs/w-1-migration-empties-table.md)
 - [W-2: Rows are committed under another schema](bugs/w-2-rows-under-another-schema.md)
 - [W-3, A-5: A write with RETURNING commits, and then reports an error](bugs/w-3-error-after-commit.md)

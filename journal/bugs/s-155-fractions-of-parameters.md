@@ -11,4 +11,5 @@ asks the trace of quotients what type the values beside it have in PostgreSQL. I
 **Tests.** The cases of S-155. About 5,200 generated statements were also described and run, here and in PostgreSQL.
 
 **Cost.** `Describe` plans a query up to two more times if a number has no declared type. A driver with strict types must now send a decimal or a float there, as it must to PostgreSQL.
-Other described types still differ: `bigint` beside a constant or a difference of dates, a float beside `stddev`, and text beside a `CHAR(n)`.
+Beside `date_part('year', …)` the parameter is then a float, by which no scan is pruned; beside `extract` it still is.
+It stays an integer in a few statements that also use it as one, such as `UPDATE t SET n = n + $1 WHERE extract(day FROM d) = $1`, where PostgreSQL reads `WHERE` first. Other described types still differ: `bigint` beside a constant or a difference of dates, a float beside `stddev`, and text beside a `CHAR(n)`.

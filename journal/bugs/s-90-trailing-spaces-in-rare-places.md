@@ -14,7 +14,7 @@ In the last, the actions run as they are written, and PostgreSQL changes types f
 A parameter that the client declares as `text`, and that ends in a space, is cast to `text` where it is compared. One with no declared type, which ends in a space and has several places, gets the type of its first place.
 [`parameter_spaces.rs`](../../crates/query/src/planner/parameter_spaces.rs) finds that by planning the query with a probe in each place.
 One that is a `CHAR` but ends in no space is cast only where it is compared, so no result changes its type. Among the constants of an `IN` list, a `BPCHAR` is a trimmed literal.
-A plain value of `VALUES` that ends in a space is a `CHAR` or a text in `DO UPDATE` too. These three mended 113 of 180 differences among 1,090 generated runs, and made none.
+A plain value of `VALUES` that ends in a space is a `CHAR` or a text in `DO UPDATE` too. In `MERGE`, the query computes a plain value that `ON` names too. These four mended 187 of 288 differences among 1,762 generated runs, and made none.
 A merged string has the type of the left side also for `TEXT` and `VARCHAR`. Under a `GROUP BY` of the right side it is a cast of that side's column, in old views too.
 
 **What failed.** To trim the value of a parameter that is a `CHAR`, wherever it is read as a text. `c = $1 AND v = $1` then missed a padded `VARCHAR` that it had found. So it is bound as a `BPCHAR`.
@@ -24,9 +24,9 @@ The `CASE` that types a merged string is not allowed under that `GROUP BY`, and 
 
 **What is left.**
 - The probes miss a first place in `v IN ($1)` or `v = ANY (ARRAY[$1, …])`, and cannot be planned if `GROUP BY` repeats the expression. A `CHAR` that ends in no space is a text in such an array, and if only `VALUES` or a cast has made it one.
-- The places of a parameter are compared within one query. So it may keep its spaces as a plain value of `MERGE`, and the condition of `DO UPDATE` may make it a `CHAR` though `VALUES` or `SET` has made it a `VARCHAR` or a text.
+- The places of a parameter are compared within one query. So it may keep its spaces as a plain value of `MERGE` that only a `WHEN` has made a `CHAR`, and the condition of `DO UPDATE` may make it a `CHAR` though `VALUES` or `SET` has made it a `VARCHAR` or a text.
 - Under that `GROUP BY`, if the query's right joins equate several pairs of types, a merged `TEXT` and `VARCHAR` have the right values under the right side's type. With a `CHAR(n)` it is refused, unless it is in a stored view.
 
-**Test.** The cases of S-90. One for each item that is left is expected to fail.
+**Test.** The cases of S-90. Two are expected to fail: one for the parameters, and one for the join.
 
 **Cost.** That refusal, and `0A000` for such a parameter if a write's values and its condition give it different types, or if its type changes that of a result that was described. A query with such a parameter is not cached, and is planned up to three times. So is one that repeats any parameter with no declared type, if its tables have both a `CHAR(n)` and a `VARCHAR`.

@@ -42,7 +42,7 @@ def the_first_place_of_a_number_says_whether_it_has_a_fraction():
     are_described_alike(
         ("SELECT true FROM t WHERE m > $1 HAVING count(*) < $1", "1.5"),
         ("SELECT count(*) = 0 FROM t WHERE n / $1 > 3 HAVING coalesce(sum(m), 9) > $1", "2"),
-        ("SELECT count(*) = 0 FROM t WHERE n / $1 > 3 HAVING coalesce(sum(b), 9) > $1", "2"),
+        ("SELECT count(*) = 0 FROM t WHERE b / $1 > 2 HAVING coalesce(sum(b), 9) > $1", "2"),
         ("SELECT make_date(2020, 1, $1) = d FROM t WHERE extract(day FROM d) = $1", "2"),
     )
 

@@ -17,7 +17,7 @@ use futures::future::BoxFuture;
 use silt_core::access::Privileges;
 use silt_core::catalog::Table;
 use silt_core::error::SqlState;
-use silt_core::{ColumnType, Datum, Error, Result, key};
+use silt_core::{Datum, Error, Result, key};
 use silt_query::{QueryScope, WriteDemands};
 use silt_scan::reader::DeferredPin;
 use silt_scan::reader::ReadSnapshot;
@@ -105,11 +105,9 @@ pub(super) async fn prepare(
             outputs.push(expr);
             outputs.len() - 1
         };
-        let is_text = matches!(column.ty, ColumnType::Text | ColumnType::Varchar { .. });
         let source = match (assignments.iter().flatten().find(|&&(assigned, _)| assigned == index), key_output) {
-            // The condition may make it a `CHAR`, whose spaces a text does not take. Only the query can tell.
             (Some((_, expr)), None)
-                if is_text && request.filter.as_ref().is_some_and(|it| bindings.has_open_spaces_in(expr, it)) =>
+                if request.filter.as_ref().is_some_and(|it| bindings.may_lose_spaces(expr, column, it)) =>
             {
                 ColumnSource::of(defaults::Assigned::Expression(Cow::Borrowed(expr)), output)
             }

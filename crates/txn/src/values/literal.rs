@@ -8,7 +8,7 @@ use silt_core::access::Privileges;
 use silt_core::catalog::{Catalog, SearchPath, Table, refuse_system_schema};
 use silt_core::error::SqlState;
 use silt_core::names::{WrittenName, no_such_relation};
-use silt_core::{ColumnType, Datum, Error, RelationName, Result, Value};
+use silt_core::{Column, ColumnType, Datum, Error, RelationName, Result, Value};
 use silt_query::{Query, QueryScope, QuerySettings, StatementValues, WriteDemands};
 use silt_sql::types::{DateOrder, Parameter, TimeZone, declared, input};
 use silt_sql::walk::{Tree, walk_expressions};
@@ -92,10 +92,12 @@ impl Bindings {
     }
 
     /// Whether this is a parameter [whose spaces may not count](Parameter::has_open_spaces), and a condition names it too.
-    pub fn has_open_spaces_in(&self, expr: &Expr, condition: &Expr) -> bool {
+    /// That may make it a `CHAR`, whose spaces a column of texts does not take. Only the query can tell.
+    pub fn may_lose_spaces(&self, expr: &Expr, column: &Column, condition: &Expr) -> bool {
         let Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) = expr else { return false };
         let find = |part: &Expr| if part == expr { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
         parameter_index(name).and_then(|index| self.parameters.get(index)).is_some_and(Parameter::has_open_spaces)
+            && matches!(column.ty, ColumnType::Text | ColumnType::Varchar { .. })
             && walk_expressions(condition, find).is_break()
     }
 

@@ -6,6 +6,7 @@
 
 mod request;
 
+use std::borrow::Cow;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
@@ -68,6 +69,9 @@ impl MergePlan {
                     (RowAction::Update, None) => {
                         sources.push(ColumnSource::Kept(old(index, &mut outputs)));
                         continue;
+                    }
+                    (_, Some(expr)) if bindings.may_lose_spaces(expr, column, request.on()) => {
+                        Ok(defaults::Assigned::Expression(Cow::Borrowed(expr)))
                     }
                     (RowAction::Update, Some(expr)) => defaults::assigned(expr, column, is_plain_key, bindings),
                     (RowAction::Insert(_), _) if index == schema.visible_columns().len() => {

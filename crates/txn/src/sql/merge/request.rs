@@ -141,6 +141,10 @@ impl<'a> MergeRequest<'a> {
         })
     }
 
+    pub fn on(&self) -> &Expr {
+        &self.merge.on
+    }
+
     pub fn key_columns(&self) -> Vec<usize> {
         self.table.schema.key.iter().filter_map(|&id| self.table.schema.index_of(id)).collect()
     }
