@@ -97,6 +97,7 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [A-77: A default of `NaN` made other people's writes fail](bugs/a-77-default-of-nan.md)
 - [A-78: A delete in a `COPY` panicked on the default of the row before](bugs/a-78-delete-after-a-drawn-default.md)
 - [A-91: A command can crash as it exits](bugs/a-91-a-crash-at-exit.md)
+- [A-110: An export that goes to a copy of the store is acknowledged (open)](bugs/a-110-an-export-goes-to-a-copy.md)
 - [D-1, W-10: One write kills both replicas, again at every restart](bugs/d-1-a-write-outgrows-the-delta.md)
 - [D-2, F-13, L-12: Long keys or a large default kill nodes, or keep a tablet from folding](bugs/d-2-long-keys-and-defaults-kill-the-log.md)
 - [D-4, F-7, D-13, A-9: A failed export damages the next, or stays](bugs/d-4-exports-share-names.md)

@@ -159,6 +159,19 @@ def a_load_that_begins_on_a_copy_without_its_input_can_be_retried():
 
 
 @case
+def an_export_that_goes_to_a_copy_of_the_store_is_not_acknowledged():
+    """A-110. The node has written before. It rightly stops if the log makes two more marks meanwhile."""
+    with network.Cluster(queries=1, settings=["fold.lease_interval=1h"]) as cluster:
+        proxy = StoreProxy(cluster, *cluster.of("query"))
+        export = lambda folder: attempt(cluster, f"COPY (SELECT 1 AS id) TO 's3://audit/{folder}/'", 150)
+        until(lambda: export(time.monotonic_ns()) == [], what="an export")
+        proxy.target = running_copy_of_the_store(cluster).ip
+        found = export("second")
+        is_stored = any(name.startswith("second/") for name in cluster.objects("audit"))
+        assert is_stored or found in ["40001", "broken"], f"the export gave {found}, and the store has none of it"
+
+
+@case
 def a_table_whose_rebuild_is_slow_does_not_name_damage_that_has_been_mended():
     """L-153. The store holds the mended bitmap back until the query has ended."""
     with table_in_a_store_with_a_hook("--set=fold.small_tablet_bytes=0") as (store, cluster, db):
