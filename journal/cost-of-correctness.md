@@ -4,16 +4,20 @@ A directed review of `d69194e` found about 130 bugs, and later reviews found mor
 
 ## Speed
 
-These are from [three alternating runs each](../docs/performance.md#before-and-after-the-fixes) of `silt bench --size quick --warm-up 20 --measure 50`, in the order in which they were made. Later fixes have not been measured.
+These are from [three alternating runs each](../docs/performance.md#before-and-after-the-fixes) of `silt bench --size quick --warm-up 20 --measure 50`, in the order in which they were made.
+That page also has an earlier comparison, with `0696dfe`, whose worst run had a dashboard p99 of 457 ms. The few fixes since `ca3d962` have not been measured so.
 
-| | `d69194e` | `0696dfe` |
+| | `d69194e` | `ca3d962` |
 |---|---|---|
-| acknowledgment p50, ms | 23, 23, 24 | **55, 51, 54** |
-| acknowledgment p99, ms | 50, 55, 69 | **114, 109, 389** |
-| dashboard p50, ms | 96, 99, 103 | 103, 97, 110 |
-| dashboard p99, ms | 261, 256, 382 | 231, 207, **457** |
-| query nodes' CPU for a dashboard, ms | 1,125, 1,057, 1,077 | **1,277, 1,140, 1,158** |
-| load, thousand rows a second | 940, 1,086, 898 | 958, 1,088, 1,040 |
+| acknowledgment p50, ms | 21, 21, 21 | **46, 44, 44** |
+| acknowledgment p99, ms | 49, 48, 46 | **111, 100, 103** |
+| dashboard p50, ms | 94, 85, 86 | 91, 86, 86 |
+| dashboard p99, ms | 215, 189, 181 | 226, 176, 197 |
+| query nodes' CPU for a dashboard, ms | 1,049, 1,054, 1,038 | **1,195, 1,149, 1,170** |
+| the log's leader, cores | 1.23, 1.23, 1.24 | **1.47, 1.42, 1.43** |
+| load, thousand rows a second | 975, 1,128, 1,082 | 1,027, 1,083, 1,157 |
+| the checkpoint after that load, s | 8.6, 6.9, 5.2 | **13.9, 12.6, 13.5** |
+| requests to the store, dollars an hour | 0.23, 0.21, 0.22 | **0.51, 0.51, 0.50** |
 
 A transaction of the benchmark has many `COPY`s, and each now asks the log's leader for its catalog. That is the likely cause of the slower acknowledgments, but no fix was measured alone.
 These are the changes that should show:
@@ -34,7 +38,7 @@ Two later fixes were timed alone, on a busy machine, and cost much:
   `ORDER BY a / b` from 0.15 s to 4 s. Such a condition prunes nothing. Cast to `float8` for speed.
 - **A `CASE` with over four subqueries** [guards each of them](bugs/q-53-rarer-subqueries-unguarded.md). Eight over 20 million rows took 50 s, against 1.4 s.
 
-These came after `0696dfe`, and have not been timed:
+These came after `0696dfe`. The benchmark meets few of them, and most have not been timed alone:
 
 - **Sorts** that may spill are [Silt's own](bugs/o-31-wide-rows-do-not-spill.md), and hold their keys beside their rows. A query that meets wide rows starts again with shorter batches.
   An exchange [spills sooner](bugs/o-110-an-exchange-starves-its-sort.md).
