@@ -60,6 +60,10 @@ silt_core::settings! {
         /// them. Above it they read from the other log nodes.
         pub leader_feed_bytes_per_second: u64 = 96 * MIB,
 
+        // Off by default. It gains a log that starts again after it has lost writes, or two of its disks; that gain was
+        // not measured. It is off because acknowledged writes may be gone, and only the operator can accept that. Turn
+        // it on only when the log refuses to start and names the LSN, and no better disks can be had (docs/deploy.md).
+        // See journal/bugs/l-4-log-goes-back.md.
         /// Lets a log that has lost writes go on from this LSN, which its refusal to start has named. Zero is no consent.
         pub accept_loss_after_lsn: u64 = 0,
 

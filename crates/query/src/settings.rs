@@ -89,6 +89,9 @@ pub struct QuerySettings {
     /// Whether the optimiser may use Silt's own rewrites of aggregates and joins. Only planning reads it.
     #[serde(skip)]
     pub rewrites: bool,
+    // Off by default, because it makes the worst plan on purpose. It gains no speed, only a test of memory limits under
+    // a bad estimate, so turn it on (`silt.join_sides = worst`) only for that. It showed what grew in
+    // journal/uncounted-memory.md. No other gain was measured.
     /// Whether hash joins build on their larger sides, without key filters. It is for testing, and only planning reads it.
     #[serde(skip)]
     pub worst_join_sides: bool,
@@ -282,8 +285,13 @@ impl Default for QuerySettings {
 pub enum Distribute {
     #[default]
     Auto,
+    // Off by default, because it spreads even queries that are too small to gain by it. Turn it on only to test
+    // distribution; no gain was measured. journal/spreading-a-query.md has what spreading costs.
     /// Cuts every part among all the nodes. It is for testing with tiny tables.
     Always,
+    // Off by default, because stages cost more where one call to each node will do: 20.3 to 23.2 ms of CPU for a `GROUP
+    // BY`, against 12.0 to 13.6 (journal/spreading-a-query.md). It keeps the stages under test, so turn it on only for
+    // that. No gain in speed was measured.
     /// The same, and every plan is cut into stages that shuffle among all of them.
     Shuffle,
     Never,
@@ -319,6 +327,8 @@ pub enum Hedge {
     /// Work that is late is run again on other nodes.
     #[default]
     Auto,
+    // Off by default, because it does all the work twice. Turn it on only to test hedging: with it, the `.slt` files
+    // caught both planted bugs in journal/hedging.md. No gain in speed was measured.
     /// Every assignment and every attempt is run twice at once, and either may win. It is for testing.
     Always,
     /// A query waits for its workers until one is lost, and is then run again.
@@ -343,6 +353,9 @@ impl FromStr for Hedge {
 pub enum PlanCacheMode {
     #[default]
     Auto,
+    // Off by default, when a shape gets its generic plan only once it comes again. Turn it on only to test those plans,
+    // as journal/generic-plans.md does with 8,000 random queries, of which none differed. No gain in speed was
+    // measured.
     /// Even the first query of a shape gets a generic plan, if it can have one.
     ForceGeneric,
     ForceCustom,

@@ -18,6 +18,9 @@ pub struct EmulatorOptions {
     /// Listen on this address instead
     #[arg(long, env = "SILT_LISTEN", value_name = "HOST:PORT")]
     listen: Option<String>,
+    // Off by default, since it needs several machines and adds a hop to requests. It gains the disks and links of all
+    // of them. Turn it on for a bucket that outgrows one disk (docs/architecture/store.md).
+    // journal/two-hundred-nodes.md used fourteen, but did not measure the gain over one.
     /// Spread the bucket over the emulators at these addresses: the same list on each, for as long as the data lasts
     #[arg(long, env = "SILT_MACHINES", value_name = "HOST:PORT,…", value_delimiter = ',', requires = "machine")]
     machines: Vec<String>,
@@ -27,6 +30,9 @@ pub struct EmulatorOptions {
     /// The same seed deals the same latencies and faults, in order of arrival
     #[arg(long, env = "SILT_SEED", default_value_t = 0)]
     seed: u64,
+    // Off by default, because the emulator is there to have a real store's latency, limits and errors
+    // (docs/architecture/store.md). It gains runs in which the store adds no noise, so turn it on to measure or test
+    // something else, as journal/cost-of-a-larger-fleet.md does. The gain was not measured.
     /// Start with no latency, limits or errors
     #[arg(long, env = "SILT_CALM")]
     calm: bool,

@@ -64,6 +64,9 @@ pub struct Args {
     /// Create `orders` with this many tablets
     #[arg(long, value_name = "N", help_heading = ALTER)]
     pub tablets: Option<u32>,
+    // Off by default, because it alters the benchmark's workload (docs/benchmark.md). It gains no speed. Turn it on to
+    // test the key indexes with keys in no order: in journal/apply-in-bulk.md the delta nodes then took 2.38 cores,
+    // with a fifth of the default index cache, and there was no cliff.
     /// Key `orders` by one more column, a random UUID
     #[arg(long, help_heading = ALTER, conflicts_with = "feed")]
     pub random_keys: bool,
@@ -77,6 +80,9 @@ pub struct Args {
     /// In rescale, ask for no dashboards for this long before the first change
     #[arg(long, value_name = "SECONDS", help_heading = ALTER, default_value_t = 0, requires = "run")]
     pub quiet: u32,
+    // Off by default, because it departs from the plain run. It gains no speed. Turn it on to test a change of the
+    // fleet that loses a node: journal/morning-rush.md has such runs, whose worst dashboard took 21,927 ms or more at
+    // first, and later 997 ms with a smaller fleet.
     /// In rescale, kill a joiner or a leaver in the middle of each change
     #[arg(long, help_heading = ALTER, requires = "run")]
     pub kill_halfway: bool,

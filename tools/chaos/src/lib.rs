@@ -71,6 +71,9 @@ pub struct Args {
     /// An empty folder for the nodes' data and logs, and for history.jsonl
     #[arg(long)]
     dir: PathBuf,
+    // Off by default, so that much background work meets the faults of a short run. It gains a test of the settings
+    // that users have, so turn it on for some runs of a series, as journal/chaos-and-fuzzing.md does. Whether it finds
+    // other bugs was not measured.
     /// Run the nodes with their default settings, in place of ones that hurry all background work
     #[arg(long)]
     unhurried: bool,

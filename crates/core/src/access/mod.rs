@@ -63,8 +63,14 @@ pub struct SqlRole {
     pub can_create_roles: bool,
     /// Whether it has the rights of the roles that it is a member of without `SET ROLE`.
     pub inherits: bool,
+    // Off for a new role, as in PostgreSQL. It keeps one role from taking the connections of others; that gain was not
+    // measured. Turn it on for a role that is to have less than its usual share, which
+    // journal/bugs/x-24-one-client-takes-every-connection.md gives. No journal entry covers this limit itself.
     /// How many sessions it may have on each query node.
     pub max_connections: Option<u32>,
+    // Off for a new role. It gains what `postgres.max_statement_timeout` does, for one role; that gain was not
+    // measured, and no reason for the default is recorded. Turn it on for a role whose statements must be bounded
+    // (docs/security.md). No journal entry covers it.
     /// A limit on its sessions' statements, which they can lower with `statement_timeout` but cannot raise.
     pub max_statement_timeout: Option<Duration>,
     pub password: Option<Verifier>,

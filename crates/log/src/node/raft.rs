@@ -77,6 +77,9 @@ pub(super) fn config(settings: &LogSettings) -> Result<openraft::Config> {
         quorum_loss_probe_interval: Some(2 * election_timeout_ms),
         // These three are the recovery rule's. Elections are turned on at the floor.
         enable_elect: false,
+        // It would let a leader that restarts take its place again sooner; that gain was not measured. It is off
+        // because its disk may have gone back, so turn it on only if the recovery rule is changed and checked for it.
+        // journal/log-recovery.md has the rule, but does not name this option.
         enable_leader_restore: Some(false),
         allow_log_reversion: Some(true),
         // Checkpoints alone decide when to snapshot and what to purge.

@@ -38,16 +38,23 @@ const KNOWN: &[(&str, &str)] = &[
     ("default_table_access_method", "heap"),
     ("default_tablespace", ""),
     ("default_transaction_isolation", "read committed"),
+    // Off, as in PostgreSQL, since it refuses writes. Turn it on to guard a session that should only read. No gain was
+    // measured, and no journal entry covers the default.
     ("default_transaction_read_only", "off"),
     ("extra_float_digits", "1"),
+    // Off, as in PostgreSQL. It ends a session that sits idle in a transaction, which frees what that holds. Turn it on
+    // for clients that may leave one open. The gain was not measured, and no journal entry covers it.
     ("idle_in_transaction_session_timeout", "0"),
     ("in_hot_standby", "off"),
     ("integer_datetimes", "on"),
     ("intervalstyle", "postgres"),
     ("is_superuser", "on"),
+    // It is accepted for clients that set it. Turning it on does nothing, so there is no gain to measure, and no
+    // journal entry.
     ("jit", "off"),
     ("lc_collate", "C"),
     ("lc_ctype", "C"),
+    // As for `jit`: any value is accepted and none has an effect. Use `statement_timeout` to bound a wait.
     ("lock_timeout", "0"),
     ("max_identifier_length", "63"),
     ("max_index_keys", "32"),
@@ -70,9 +77,16 @@ const KNOWN: &[(&str, &str)] = &[
     ("silt.prune_blocks", "on"),
     ("silt.reuse_aggregates", "on"),
     ("silt.rewrites", "on"),
+    // Off until a client names its source. With `silt.sequence`, it gains transactions that take effect once however
+    // often they are sent. It is off because only the client can number them. Turn it on for a feed that resends after
+    // a broken connection (docs/sql.md). No run compares it on and off. journal/sessions.md has the cost of whole
+    // transactions that use it: 0.8 of a core at 25,000 statements a second, in one run on a busy machine.
     ("silt.source", ""),
     ("silt.top_groups", "on"),
     ("standard_conforming_strings", "on"),
+    // Off, as in PostgreSQL. It gains a bound on the session's statements. Turn it on where an error is better than a
+    // long wait. No gain was measured, but in journal/loose-ends.md a limit of 2 s ended a scan of a slow cache disk in
+    // 2.0 s.
     ("statement_timeout", "0"),
     ("synchronize_seqscans", "on"),
     ("synchronous_commit", "on"),

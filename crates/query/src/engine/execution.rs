@@ -222,6 +222,8 @@ impl Execution {
         estimate.configure(state.config_mut(), workers.as_ref().map_or(1, |workers| workers.size()));
         if workers.as_ref().is_some_and(|workers| workers.may_gather()) && estimate.is_summed() {
             // One thread merges so few groups sooner than they could be repartitioned among several.
+            // The exchange gains only with many groups, so it stays on for other queries, and `MergeExec` makes up for
+            // a wrong guess. Its gain was not measured alone. See journal/spreading-a-query.md.
             state.config_mut().options_mut().optimizer.repartition_aggregations = false;
         }
         let physical = self.physical_plan(plan, bound, &state, &estimate).await.map_err(from_datafusion)?;

@@ -153,12 +153,15 @@ impl Estimate {
             let worth_having = for_all_rows.max(for_costliest) as usize;
             options.execution.target_partitions = worth_having.clamp(1, options.execution.target_partitions);
             // Scans divide their own rows evenly.
+            // So dealing them out again would gain nothing. It stays on for a plan on one node whose estimate is not
+            // complete, and needs turning on nowhere else. It was not measured, and no journal entry covers it.
             options.optimizer.enable_round_robin_repartition = false;
         }
         if nodes > 1 {
             // An operator over a single partition assumes that it sees every row, so it could not run on one node's
             // assignment.
             options.execution.target_partitions = options.execution.target_partitions.max(2);
+            // Off for every spread plan, as above. No gain was measured, and no journal entry covers it.
             options.optimizer.enable_round_robin_repartition = false;
             config.set_extension(Arc::new(WillBeDivided));
         }

@@ -29,6 +29,11 @@ pub struct Up {
     /// How many nodes answer SQL [default: 2]
     #[arg(long, env = "SILT_QUERY_NODES", value_name = "N", value_parser = count(MOST_QUERY_NODES))]
     query_nodes: Option<u16>,
+    // Off by default. In one run, with about a core for each node, it went from 2 nodes to 6 in 17 s, and a load of 8
+    // clients went from 21 to 40 queries a second as it grew (journal/look-ups.md). No reason for the default is
+    // recorded, but on one machine more nodes add no cores, and it has not been run on separate machines
+    // (journal/nodes-come-and-go.md). Turn it on if the load varies and each node has only a part of the cores, by
+    // `engine.threads`.
     /// Add and remove query nodes as queries queue for cores, within these bounds; or off [default: off]
     #[arg(long, env = "SILT_AUTOSCALE", value_name = "MIN..MAX", value_parser = parse_autoscale)]
     autoscale: Option<Autoscale>,
@@ -41,6 +46,8 @@ pub struct Up {
     /// Where tables live: local (a folder in --dir), emulator, or s3://bucket/prefix [default: local]
     #[arg(long, env = "SILT_STORE", value_parser = parse_store)]
     store: Option<String>,
+    // Off by default. The flag of the same name in `emulator.rs` says what it gains, why it is off and when to turn it
+    // on.
     /// Start the emulator with no latency, limits or errors
     #[arg(long, env = "SILT_CALM")]
     calm: bool,
@@ -56,12 +63,16 @@ pub struct Up {
     /// The memory of each delta node; at least 1GiB [default: they share a quarter of the machine]
     #[arg(long, env = "SILT_DELTA_MEMORY", value_name = "SIZE")]
     delta_memory: Option<MemoryLimit>,
+    // This and the next are off by default. The flags of the same names in `node/security.rs` say what they gain, why
+    // they are off and when to turn them on, from journal/security.md.
     /// A node's folder made by `silt certs`. Nodes then accept only each other, over TLS, and offer TLS to clients
     #[arg(long, env = "SILT_CERTS", value_name = "FOLDER", value_parser = existing_path)]
     certs: Option<PathBuf>,
     /// A file with the password to give the role silt, if that has none yet
     #[arg(long, env = "SILT_ADMIN_PASSWORD_FILE", value_name = "FILE", value_parser = existing_path)]
     admin_password_file: Option<PathBuf>,
+    // Off by default. The flag of the same name in `node/options.rs` says what it gains, why it is off and when to turn
+    // it on.
     /// A prefix that COPY may read and write; may be repeated, or be empty to allow none again [default: none]
     #[arg(long, env = "SILT_ALLOW_LOCATION", value_name = "s3://BUCKET/PREFIX", value_delimiter = ',', value_parser = parse_location)]
     allow_location: Option<Vec<String>>,

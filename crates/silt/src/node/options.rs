@@ -57,6 +57,9 @@ pub struct NodeOptions {
     /// The most memory that the process may have resident; at least 1GiB [default: 15/16 of the machine or container]
     #[arg(long, env = "SILT_MEMORY", value_name = "SIZE")]
     memory: Option<MemoryLimit>,
+    // Off by default. It gains `COPY` from and to a bucket, whose speed is in journal/bulk-load.md; the flag has no
+    // measured gain of its own. It is off because `COPY` uses the node's own credentials (docs/loading.md). Turn it on
+    // for just the prefixes that loads and exports need. journal/security-review.md tried to get past it.
     /// A prefix that COPY may read and write, with the AWS_* variables; may be repeated [default: none]
     #[arg(long, env = "SILT_ALLOW_LOCATION", value_name = "s3://BUCKET/PREFIX", value_delimiter = ',')]
     pub allow_location: Vec<BucketLocation>,

@@ -16,12 +16,23 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct SecurityOptions {
+    // Off by default. It gains encryption, and keeps strangers off the RPC port, which is not a gain that was measured.
+    // It costs about 6% more CPU on query nodes, 20% more on log nodes and 3 ms for an acknowledgment
+    // (journal/security.md). No reason for the default is recorded, but it needs certificates to be made first, and
+    // without it a node keeps to loopback. Turn it on for a cluster of several machines, or on a machine whose other
+    // users are not trusted (docs/security.md).
     /// A folder made by `silt certs`. Nodes then accept only each other, over TLS, and offer TLS to clients
     #[arg(long, env = "SILT_CERTS", value_name = "FOLDER")]
     certs: Option<PathBuf>,
+    // Off by default, since only the operator can choose the password. It gains a password for `silt` before anyone is
+    // let in; that gain was not measured. Turn it on if clients come from other machines or through a local proxy
+    // (docs/security.md). See journal/security.md.
     /// A file with the password that a query node gives the role silt, if that has none yet
     #[arg(long, env = "SILT_ADMIN_PASSWORD_FILE", value_name = "FILE")]
     admin_password_file: Option<PathBuf>,
+    // Off by default, because anyone who reaches the RPC port can then read and change everything (docs/security.md).
+    // It gains a cluster of several machines without certificates. It was not measured itself, but it saves what
+    // `--certs` costs in journal/security.md. Turn it on only on a network that you trust.
     /// Listen beyond loopback even without --certs, and trust every client as if it were on this machine
     #[arg(long, env = "SILT_INSECURE", value_parser = clap::builder::BoolishValueParser::new())]
     insecure: bool,

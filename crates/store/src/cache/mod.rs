@@ -49,6 +49,8 @@ silt_core::settings! {
     pub struct CacheSettings {
         /// Memory for the cache, which may be zero. A node derives it from `--memory` and `--cache-size`.
         pub memory_bytes: u64 = GIB,
+        // Zero only in this struct: a query node turns the disk on by default, with as much again as the cache has in
+        // memory. It stays off if `--cache-size` fits in memory, which is used first. See journal/cache.md.
         /// Local disk for the cache, which may be zero. A node gives it what `--cache-size` has beyond the memory.
         pub disk_bytes: u64 = 0,
         /// Memory for evicted values that wait to be written to the disk. A node lowers it to a fraction of `--memory`.

@@ -66,6 +66,9 @@ impl<V: Cached> Spill<V> {
             .with_buffer_pool_size(one_buffer_bytes)
             .with_submit_queue_size_threshold(2 * one_buffer_bytes);
         // Its own memory tier goes unused.
+        // Flushing and recovery are off. They would spare a restarted node a cold start, which was not measured, but
+        // would keep only what memory had thrown out, and trust a folder that may be old. Turn them on only if that
+        // folder can be checked. See journal/cache.md.
         let builder = HybridCacheBuilder::new().with_flush_on_close(false).memory(1).with_shards(1).storage();
         let builder = builder.with_engine_config(engine).with_recover_mode(RecoverMode::None);
         let threads = own_threads()?;

@@ -71,6 +71,8 @@ impl StagePlanner {
         config.set_distributed_scale_up_leaf_node_handler(divide);
         config.set_distributed_route_tasks_handler(place);
         // It would run each side of a union on only some of the nodes, away from most of that side's cache.
+        // It would gain fewer tasks for a union, which was not measured. Turn it on only if tasks no longer need to be
+        // where their blocks are cached. No journal entry covers it.
         config.set_distributed_children_isolator_unions(false)?;
         let staged = self.0.create_physical_plan(&LogicalPlan::default(), state).await?;
         if limits::is_any_repeated(&staged, 1) {

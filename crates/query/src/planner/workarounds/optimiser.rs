@@ -42,6 +42,7 @@ const SCREEN: &str = "__screen";
 type Rule = Arc<dyn OptimizerRule + Send + Sync>;
 type RuleWrapper = fn(&Rule, LogicalPlan, &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>>;
 
+// Those that are off are in `TURNED_OFF` below, with what each would gain and when to turn it on.
 /// The rules in their order, each with why it is trusted.
 pub(crate) fn rules() -> Vec<Rule> {
     let all = Optimizer::new().rules;
@@ -300,11 +301,18 @@ mod tests {
     /// The rules of DataFusion's that do not run.
     const TURNED_OFF: [&str; 5] = [
         // It drops joins on the word of functional dependencies.
+        // It would skip a join to a grouped subquery whose columns are not read; that gain was not measured. Turn it on
+        // only once dependencies are dropped where they no longer hold. See journal/bugs/q-1-false-dependencies.md.
         "eliminate_join",
         // These two are off in DataFusion too.
+        // The first would read a table once for a union of its filters, and the second drop null keys before a join.
+        // Neither was measured, and no journal entry covers them. Turn one on only once it is judged sound and shown to
+        // gain.
         "unions_to_filter",
         "filter_null_join_keys",
         // These two move expressions towards scans that can compute them, which Silt's cannot.
+        // So they would gain nothing until Silt's scans can, which is when to turn them on. They were not measured, and
+        // no journal entry covers them.
         "extract_leaf_expressions",
         "push_down_leaf_projections",
     ];

@@ -27,6 +27,7 @@ use crate::joins::ChooseSides;
 
 type PhysicalRule = Arc<dyn PhysicalOptimizerRule + Send + Sync>;
 
+// Those that are off are in `TURNED_OFF` below, with what each would gain and when to turn it on.
 pub(crate) fn rules() -> Vec<PhysicalRule> {
     // These move no limit, but would seem to, since a limit's place is a count of the operators above it.
     let test_in_turn = OwnRule("TestInTurn", |plan, _| plan.transform_up(conjuncts::test_in_turn).data());
@@ -98,6 +99,9 @@ impl PhysicalOptimizerRule for OwnRule {
     }
 }
 
+// The rest of the rule would answer a count of a union, a limit or a cross join at once. On a huge series the last two
+// went from milliseconds to over two seconds without it (journal/cost-of-correctness.md). Turn it on only once what is
+// marked as exact is so. See journal/bugs/n-10-false-statistics.md.
 /// Answers a `count(*)` of a whole table from the scan's statistics. DataFusion would answer other totals too, but much
 /// that it marks as exact is not (see `lookalikes.slt`).
 fn count_without_scanning(plan: Plan, options: &ConfigOptions) -> Result<Plan> {
@@ -159,24 +163,43 @@ mod tests {
     /// The rules of DataFusion's that do not run.
     const TURNED_OFF: [&str; 13] = [
         // It changes and loses limits, and believes false orderings. The other only serves it.
+        // They would save some queries a second sort or hash; that gain was not measured alone. Turn them on only once
+        // both faults are fixed, and `limits.slt` and `orderings.slt` pass with them. See
+        // journal/bugs/s-2-limits-move.md and journal/bugs/s-3-false-orderings.md.
         "EnsureRequirements",
         "OutputRequirements",
         // It finds columns by name, and so reads `a.x OR b.x` as `a.x OR a.x`. The logical rule has done its work already.
+        // So no gain is expected but for dynamic filters, and none was measured. Turn them on only once they tell such
+        // columns apart. See journal/random-queries.md.
         "FilterPushdown",
         "FilterPushdown(Post)",
         // It leaves too few rows for two windows that look ahead.
+        // It would shorten the sort below a window; that gain was not measured. Turn it on only once it adds up the
+        // look-aheads. See journal/bugs/s-2-limits-move.md.
         "LimitPushPastWindows",
         // It gives an aggregate a limit that the aggregate then fails on.
+        // It would stop `DISTINCT … LIMIT` early; that gain was not measured. Turn it on only once `limits.slt` passes
+        // with it. See journal/bugs/s-2-limits-move.md.
         "LimitedDistinctAggregation",
         // It allocates for as many groups as the limit says, outside the memory pool.
+        // It would keep only the top groups; that gain was not measured. Turn it on only once a huge limit cannot end
+        // the process. See journal/random-queries.md.
         "LimitAggregation",
         // Each of these moves a limit or a sort, as the faulty rules do.
+        // They would cut or order rows sooner; that gain was not measured. Turn one on only once it is shown to keep
+        // every limit's meaning, in a way that `KeepingLimits` can check. See journal/bugs/s-2-limits-move.md.
         "LimitPushdown",
         "TopKRepartition",
         "PushdownSort",
         // It refuses some plans whose rows are in the very order that is required.
+        // It gains only a check, and `CheckRequirements` runs in its place. Turn it on only once it accepts those
+        // plans. It was not measured, and no journal entry names it; journal/bugs/s-3-false-orderings.md has Silt's own
+        // check.
         "SanityCheckPlan",
         // These two are off in DataFusion too.
+        // The first would keep only the top rows of each partition of a window, and the second read a join's probe side
+        // ahead. Neither was measured, and no journal entry covers them. Turn one on only once it is judged sound and
+        // shown to gain.
         "WindowTopN",
         "HashJoinBuffering",
     ];

@@ -60,6 +60,8 @@ pub enum Reuse {
     Off,
     #[default]
     On,
+    // Off by default, because it keeps aggregates even where that costs more than it saves. Turn it on only to test
+    // reuse. No gain was measured for it: the figures in journal/reusing-aggregates.md compare `on` with `off`.
     /// Whatever it costs. It is for testing with tiny tables.
     Always,
 }
