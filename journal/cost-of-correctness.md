@@ -51,6 +51,8 @@ These came after `0696dfe`. The benchmark meets few of them, and most have not b
 - **Groups and orders.** A group by a float [keeps one more aggregate](bugs/s-120-grouping-by-a-float-lost-its-plans.md), and a query with a subquery over a sorted one [sorts again](bugs/s-125-a-subquery-shuffled-sorted-rows.md).
 - **Arithmetic on a subquery's quotient,** and on [a wide cast](bugs/d-107-wide-cast-beside-a-column.md), keeps all its digits. In an unoptimized build, sums of those over 200,000 rows took 0.6 s and 7 s, against under 20 ms in an optimized one before.
 - **A delta node** of 1 GiB [builds three replies at once](bugs/f-39-replies-fill-a-delta-node.md), where it built sixteen. A look-up in [an old snapshot](bugs/f-40-one-old-snapshot-passes-the-memory.md) of a million rows took 46 ms, against 5.
+- **Planning.** `Describe` [plans a query up to twice more](bugs/s-155-fractions-of-parameters.md) if a number has no declared type, and a parameter beside `date_part` prunes nothing.
+  The queries of a role other than `silt` [take a semaphore at each poll](bugs/x-129-one-role-takes-every-planning-thread.md), and a node has one more thread.
 - **A node that writes** [lists the store's marks](bugs/k-30-leader-on-a-copy.md) every four seconds, and each job, checkpoint and load makes one more read.
 
 ## Availability
@@ -76,7 +78,8 @@ These came after `0696dfe`. The benchmark meets few of them, and most have not b
 - An upsert with `RETURNING` [can get `40001`](bugs/k-23-ignored-upsert-is-returned.md) in a block, if its table has a `version_column`.
 - The catalog keeps [4 KiB of bounds for each new file](bugs/f-37-wide-files-fill-the-catalog.md), so a filter on a late column of a very wide table must read the files' footers.
 - A role other than `silt` has [only a share](bugs/x-97-one-role-takes-a-budget.md) of each budget, so its longest statement and largest transaction are an eighth smaller.
-- A transaction that replaces a view gets `40001` if [anything under the view changes](bugs/x-110-a-change-that-a-blind-one-overtakes.md) before it commits.
+- A transaction that replaces a view gets `40001` if [anything under the view changes](bugs/x-110-a-change-that-a-blind-one-overtakes.md) before it commits,
+  and a replacement [can get `2BP01`](bugs/x-125-views-that-changed-their-columns-unseen.md) under another role's view.
 - A `RANGE` frame of days [holds two more days of rows](bugs/k-150-a-rolling-window-runs-out-of-memory.md), and one that ends before its row [holds all the rows whose key is null](bugs/k-165-a-frame-loses-peers-without-a-key.md).
 - Spills and the disk cache leave the last gibibyte or tenth of a disk alone.
 
@@ -105,6 +108,8 @@ Stored views now have PostgreSQL's meaning where Silt's was another. Of 218 view
 Of 959 in a later trial, 30 failed, by the refusals above and their like. None of those was restored.
 
 A Parquet timestamp from before 1970 that has nanoseconds [loads a microsecond earlier](bugs/f-116-nanoseconds-and-list-views.md) than it did, and so may [a time from a bucket](bugs/f-141-nanoseconds-of-a-time.md). If it is a key, loading the file again adds a row.
+
+A driver with strict types must send a decimal or a float [where PostgreSQL describes one](bugs/s-155-fractions-of-parameters.md). A stored view's [quotient of an outer field](bugs/s-157-quotient-of-an-outer-field.md) is now a `NUMERIC`.
 
 Clients now get a `CHAR(n)` [with its padding](bugs/d-37-char-has-one-set-of-rules.md), as the type `bpchar`.
 
