@@ -97,7 +97,7 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [A-77: A default of `NaN` made other people's writes fail](bugs/a-77-default-of-nan.md)
 - [A-78: A delete in a `COPY` panicked on the default of the row before](bugs/a-78-delete-after-a-drawn-default.md)
 - [A-91: A command can crash as it exits](bugs/a-91-a-crash-at-exit.md)
-- [A-110: An export that goes to a copy of the store is acknowledged (open)](bugs/a-110-an-export-goes-to-a-copy.md)
+- [A-110: An export that goes to a copy of the store is acknowledged](bugs/a-110-an-export-goes-to-a-copy.md)
 - [D-1, W-10: One write kills both replicas, again at every restart](bugs/d-1-a-write-outgrows-the-delta.md)
 - [D-2, F-13, L-12: Long keys or a large default kill nodes, or keep a tablet from folding](bugs/d-2-long-keys-and-defaults-kill-the-log.md)
 - [D-4, F-7, D-13, A-9: A failed export damages the next, or stays](bugs/d-4-exports-share-names.md)
@@ -351,6 +351,7 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [O-131: A new identity column was numbered from a `RESTART` in the same statement](bugs/o-131-restart-of-a-new-identity.md)
 - [O-135: Two query nodes that pause at once hold up the queries of the others (open)](bugs/o-135-two-paused-readers.md)
 - [O-136: One call that outgrows the overflow takes a node past its memory (open)](bugs/o-136-a-call-outgrows-the-overflow.md)
+- [O-137: A load on a copy of the store is acknowledged with only a part of its input](bugs/o-137-a-load-reads-part-of-its-input.md)
 - [Q-1, S-5: A former key of a group is still taken to be unique](bugs/q-1-false-dependencies.md)
 - [Q-4: A name in `ORDER BY` or `HAVING` meant the wrong column](bugs/q-4-names-in-order-by.md)
 - [Q-5: A subquery read another table's column than the one it named](bugs/q-5-outer-names-captured.md)

@@ -7,5 +7,7 @@ and every turn to build a reply, until their connections are closed. On Linux th
 
 **Why it is open.** Smaller shares would only raise the number of callers that it takes. Small replies cannot pass by, because a reply's size is known only once it is built.
 A fix must take memory back from a caller that has stopped, and that memory is by then inside the HTTP/2 library. None has been tried.
+Two smaller changes were weighed against the code, and not built. To let each caller's first reply pass would make the bound grow with the number of callers, which is F-39 again.
+A spare turn, whose reply is sent if it is small and otherwise thrown away, would pass the case. But larger replies would wait as before, and a busy node would build them twice.
 
 **Test.** The case of O-135. The pause must fall inside the scans, so it is marked `race`. It showed the bug in three runs of three.

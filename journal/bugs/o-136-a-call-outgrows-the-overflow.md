@@ -8,5 +8,6 @@ Under a control group's limit, the kernel would have ended it (P66). With the de
 
 **Why it is open.** The allocator has nothing else to give. To stop the thread instead would keep its locks and its memory for ever. So each such call must work out its size first, as `||`
 has done since [X-8](x-8-memory-in-no-budget.md), and the joins are DataFusion's own. That has not been tried.
+To let the overflow outgrow `engine.spill_bytes` would pass the case, but would break that setting's promise and not help on a full disk. So it was not built.
 
 **Test.** The case of O-136 is expected to fail. `memory_that_nothing_reserves_fails_its_query_and_not_the_node` shows the same join within the limit, when the overflow has room.

@@ -158,17 +158,65 @@ def a_load_that_begins_on_a_copy_without_its_input_can_be_retried():
         assert found in ["40001", "broken"], f"the load gave {found}"
 
 
+def export(cluster, folder):
+    return attempt(cluster, f"COPY (SELECT 1 AS id) TO 's3://audit/{folder}/'", 150)
+
+
+def check_export_is_stored_or_fails(cluster):
+    found = export(cluster, "second")
+    is_stored = any(name.startswith("second/part-") for name in cluster.objects("audit"))
+    assert is_stored or found in ["40001", "broken"], f"the export gave {found}, and the store has none of it"
+
+
 @case
 def an_export_that_goes_to_a_copy_of_the_store_is_not_acknowledged():
     """A-110. The node has written before. It rightly stops if the log makes two more marks meanwhile."""
     with network.Cluster(queries=1, settings=["fold.lease_interval=1h"]) as cluster:
         proxy = StoreProxy(cluster, *cluster.of("query"))
-        export = lambda folder: attempt(cluster, f"COPY (SELECT 1 AS id) TO 's3://audit/{folder}/'", 150)
-        until(lambda: export(time.monotonic_ns()) == [], what="an export")
+        until(lambda: export(cluster, time.monotonic_ns()) == [], what="an export")
         proxy.target = running_copy_of_the_store(cluster).ip
-        found = export("second")
-        is_stored = any(name.startswith("second/") for name in cluster.objects("audit"))
-        assert is_stored or found in ["40001", "broken"], f"the export gave {found}, and the store has none of it"
+        check_export_is_stored_or_fails(cluster)
+
+
+class ProxyThatMovesAfterAPart(StoreProxy):
+    """Once the store has taken a part of an export, it leads to `later`."""
+
+    later = putter = None
+
+    def relay(self, source, sink, target, is_reply):
+        def send(data):
+            if self.later and re.match(rb"PUT /audit/\w+/part-", data):
+                self.putter = source
+            elif self.later and sink is self.putter:
+                self.target, self.later = self.later, None
+            sink.sendall(data)
+
+        super().relay(source, types.SimpleNamespace(sendall=send, shutdown=sink.shutdown), target, is_reply)
+
+
+@case
+def an_export_whose_endpoint_comes_back_from_a_copy_is_not_acknowledged():
+    """A-110. The probe is in the right store, and the part is not."""
+    with network.Cluster(queries=1, settings=["fold.lease_interval=1h"]) as cluster:
+        proxy = ProxyThatMovesAfterAPart(cluster, *cluster.of("query"))
+        until(lambda: export(cluster, time.monotonic_ns()) == [], what="an export")
+        proxy.target, proxy.later = running_copy_of_the_store(cluster).ip, cluster.store.ip
+        check_export_is_stored_or_fails(cluster)
+
+
+@case
+def a_load_of_the_part_of_its_input_that_a_copy_has_is_not_acknowledged():
+    """O-137. The table has a row, so the load goes through the log. The node rightly stops if the log makes two more marks meanwhile."""
+    with network.Cluster(queries=1, settings=["fold.lease_interval=1h"]) as cluster:
+        proxy = StoreProxy(cluster, *cluster.of("query"))
+        load = lambda: attempt(cluster, "COPY t FROM 's3://audit/rows' (FORMAT csv)", 150)
+        until(lambda: attempt(cluster, "CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY); INSERT INTO t VALUES (0)") == [])
+        cluster.s3.put_object(Bucket="audit", Key="rows/1.csv", Body="1\n")
+        until(lambda: load() == [], what="a load")
+        proxy.target = running_copy_of_the_store(cluster).ip
+        cluster.s3.put_object(Bucket="audit", Key="rows/2.csv", Body="2\n")
+        found = load()
+        assert found in ["40001", "broken"], f"the load gave {found}, and the rows are {attempt(cluster, 'SELECT id FROM t')}"
 
 
 @case

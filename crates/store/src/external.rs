@@ -64,6 +64,11 @@ impl ExternalStores {
         Ok(Self { policy, settings, buckets: Mutex::default() })
     }
 
+    /// Whether the cluster's own store is reached through the same endpoint as these. A folder is not.
+    pub fn share_the_clusters_endpoint(&self) -> bool {
+        self.policy.own.is_some()
+    }
+
     /// The bucket of a location, if statements may use that location.
     pub fn open(&self, location: &BucketLocation) -> Result<ExternalStore> {
         self.policy.check(location)?;
@@ -153,7 +158,7 @@ impl ExternalStore {
         self.store.sender.send(self.store.request("delete", 0, false), delete).await
     }
 
-    async fn head(&self, key: &str) -> Result<Option<ExternalObject>> {
+    pub async fn head(&self, key: &str) -> Result<Option<ExternalObject>> {
         let path = &parse(key)?;
         let head = || async { if_present(self.s3.head(path).await).map_err(failure) };
         let found = self.store.sender.send(self.store.request("get", 0, true), head).await;

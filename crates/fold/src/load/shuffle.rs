@@ -23,6 +23,7 @@ use silt_log::OpenLoad;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::tasks::TableLoader;
+use crate::confirmation::confirm_output;
 
 pub(crate) const SEGMENT: Format = Format { name: "a parcel of a load's rows", magic: *b"SSEG" };
 /// LZ4 cannot shrink anything more than this.
@@ -224,6 +225,11 @@ impl TableLoader {
             is_bulk: open.load.bulk.is_some(),
             object_bytes,
         }
+    }
+
+    /// Confirms that this node has read the shuffle from the cluster's store. One object is enough to show that.
+    pub async fn confirm_shuffled(&self, objects: &[ShuffleObject]) -> Result<()> {
+        confirm_output(&self.context, objects.iter().take(1).map(|object| &object.name).collect()).await
     }
 
     /// The rows of one tablet, in the order of the input. A load that goes through the log has all its rows in the first.

@@ -16,6 +16,11 @@ pub(super) fn check_role(catalog: &Catalog, role: RoleId) -> Result<()> {
     Err(denied("permission denied for COPY with object storage: this needs SUPERUSER"))
 }
 
+/// Whether a location would be in a copy too, if the node's endpoint came to lead to a copy of the cluster's store.
+pub(super) fn shares_the_clusters_endpoint(resources: &Resources) -> bool {
+    resources.objects.get().is_some_and(|objects| objects.stores.share_the_clusters_endpoint())
+}
+
 /// The node's loader, and the bucket of a location that this node allows.
 pub(super) fn open<'a>(
     resources: &'a Resources,

@@ -127,6 +127,10 @@ async fn load_objects(workspace: &mut Workspace, sql: &str, bindings: &Bindings,
         if generates_keys {
             generated_keys::require_absent(workspace, KeySelection::All, &mut write).await?;
         }
+        // A copy of the store may have only a part of the input. A bulk load confirms its files instead.
+        if access::shares_the_clusters_endpoint(&resources) {
+            Box::pin(loader.confirm_shuffled(&shuffled)).await?;
+        }
         check_unchanged(&store, &objects).await?;
         let count = workspace.push_and_count(write).await;
         // If this is lost, the scheduler does it once the handle has been dropped.

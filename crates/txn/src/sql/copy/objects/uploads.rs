@@ -4,13 +4,17 @@
 //! id, as in `part-000007-silt3f9c04d2a1b8e675.parquet`, and no request of one statement can touch a part of another.
 //!
 //! ```text
-//! claim ─▶ list ─▶ put the parts ─▶ list ─▶ release the claim ─▶ the statement takes the outcome
+//! claim ─▶ list ─▶ put the parts ─▶ probe ─▶ list ─▶ release the claim ─▶ the statement takes the outcome
 //! ```
 //!
 //! The *claim* is an empty object, which is made only if its name is free. Of statements that race for a prefix, it lets one go
 //! on while the others have written nothing. Its name is used again, so a late request can break it. Safety therefore rests
 //! on the last listing: of two statements that both wrote parts, at least one sees the other's, and fails.
+//!
+//! The node's endpoint may lead to a copy of the store. The [probe] shows that it does not, and the last listing that it did not
+//! while the parts were put.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,6 +24,7 @@ use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
+use silt_fold::{Context, probe};
 use silt_store::{BucketLocation, ExternalObject, ExternalStore};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
@@ -43,20 +48,22 @@ pub(super) struct ExportUploads {
     store: ExternalStore,
     location: BucketLocation,
     id: String,
+    /// The cluster, if its own store has the same endpoint.
+    cluster: Option<Context>,
     /// The keys that may exist because of this export, the claim first. A put that failed may still have been stored.
     made: Vec<String>,
 }
 
 impl ExportUploads {
-    pub fn new(store: ExternalStore, location: BucketLocation, id: u64) -> Self {
-        Self { store, location, id: format!("{id:016x}"), made: Vec::new() }
+    pub fn new(store: ExternalStore, location: BucketLocation, id: u64, cluster: Option<Context>) -> Self {
+        Self { store, location, id: format!("{id:016x}"), cluster, made: Vec::new() }
     }
 
-    /// Fails if the prefix has any object that is neither empty nor this export's.
-    pub async fn refuse_others(&self) -> Result<()> {
+    /// Fails if the prefix has any object that is neither empty nor this export's. Otherwise returns the keys of this export's.
+    pub async fn refuse_others(&self) -> Result<BTreeSet<String>> {
         let objects = self.store.list(&self.location).await?;
         let Some(other) = objects.iter().find(|object| !self.is_own(&object.key)) else {
-            return Ok(());
+            return Ok(objects.into_iter().map(|object| object.key).collect());
         };
         let message =
             format!("{} already exists, and COPY writes only to an empty prefix", self.store.url_of(&other.key));
@@ -64,9 +71,20 @@ impl ExportUploads {
     }
 
     /// Uploads objects until it is sent `None`. If the channel closes before that, the statement has failed.
-    pub async fn run(mut self, objects: mpsc::Receiver<Option<EncodedObject>>, report: oneshot::Sender<Result<Keep>>) {
+    pub async fn run(
+        mut self,
+        objects: mpsc::Receiver<Option<EncodedObject>>,
+        mut report: oneshot::Sender<Result<Keep>>,
+    ) {
         let (keep, kept) = oneshot::channel();
-        match self.upload(objects).await {
+        let outcome = match self.upload(objects).await {
+            Ok(true) => tokio::select! {
+                confirmed = self.confirm() => confirmed.map(|()| true),
+                () = report.closed() => Ok(false),
+            },
+            failed => failed,
+        };
+        match outcome {
             Ok(true) => {
                 let claim = self.made.remove(0);
                 if let Err(error) = self.store.delete(&claim).await {
@@ -126,10 +144,23 @@ impl ExportUploads {
                 },
             }
         }
-        if outcome == Ok(true) {
-            self.refuse_others().await?;
-        }
         outcome
+    }
+
+    /// Fails unless the prefix has all of the parts and nothing else, in the store that the other nodes have.
+    async fn confirm(&self) -> Result<()> {
+        if let Some(cluster) = &self.cluster {
+            probe::confirm_endpoint(cluster).await?;
+        }
+        let listed = self.refuse_others().await?;
+        for key in self.made.iter().skip(1).filter(|key| !listed.contains(*key)) {
+            // A listing may lag, or be cut short.
+            if self.store.head(key).await?.is_none() {
+                let url = self.store.url_of(key);
+                return Err(Error::retry(format!("the object store does not have {url}, which was just put there")));
+            }
+        }
+        Ok(())
     }
 
     async fn claim(&mut self) -> Result<()> {
