@@ -352,6 +352,7 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [O-135: Two query nodes that pause at once hold up the queries of the others (open)](bugs/o-135-two-paused-readers.md)
 - [O-136: One call that outgrows the overflow takes a node past its memory (open)](bugs/o-136-a-call-outgrows-the-overflow.md)
 - [O-137: A load on a copy of the store is acknowledged with only a part of its input](bugs/o-137-a-load-reads-part-of-its-input.md)
+- [O-138: A deposed leader strikes off the objections that its successor keeps](bugs/o-138-a-deposed-leader-strikes-off-objections.md)
 - [Q-1, S-5: A former key of a group is still taken to be unique](bugs/q-1-false-dependencies.md)
 - [Q-4: A name in `ORDER BY` or `HAVING` meant the wrong column](bugs/q-4-names-in-order-by.md)
 - [Q-5: A subquery read another table's column than the one it named](bugs/q-5-outer-names-captured.md)

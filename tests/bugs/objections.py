@@ -87,6 +87,48 @@ def an_objection_outlasts_its_node_although_that_has_long_been_silent():
         sound.kill()
 
 
+def objections_logged(node):
+    """How many entries of its log set the objectors to a delta node and a log node. No table or metric shows them."""
+    segments = (path for path in node.dir.rglob("*") if path.is_file() and "wal" in str(path.relative_to(node.dir)))
+    return sum(len(re.findall(rb"\x1b\x02\x07delta-.\x05log-.", path.read_bytes())) for path in segments)
+
+
+@case
+def a_deposed_leader_does_not_strike_off_the_objections_of_its_successor():
+    """O-138. It has settled an objection of its own. Its client must hear of the successor before its Raft does, which is a race."""
+    with network.Cluster(queries=1, settings=["fold.checkpoint_interval=2s", "fold.scheduler_interval=20ms"]) as cluster:
+        proxy = StoreProxy(cluster, cluster.of("delta")[-1])
+        until(lambda: attempt(cluster, "CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)") == [])
+
+        def cause_an_objection(leader):
+            until(lambda: attempt(cluster, "CHECKPOINT") == [])
+            time.sleep(8)  # The copy is fresh only if the cluster is idle.
+            before = objections_logged(leader)
+            copy = running_copy_of_the_store(cluster, f"copy-for-{leader}")
+            proxy.target = copy.ip
+            until(lambda: attempt(cluster, "INSERT INTO t VALUES (2)") == [])
+            until(lambda: objections_logged(leader) > before, what="an objection")
+
+        until(lambda: all(node.is_up() for node in cluster.nodes))
+        cause_an_objection(deposed := leader_of(cluster))
+        proxy.target = cluster.store.ip
+        until(lambda: attempt(cluster, "CHECKPOINT") == [])
+        time.sleep(1)
+        others = [node for node in cluster.nodes if node is not deposed]
+        successors = lambda: [node for node in others if node.role == "log" and node.status()["leader"]]
+        cluster.set_rules("store", network.both_ways([deposed], [cluster.store]))
+        cluster.set_rules("nodes", network.both_ways([deposed], others))
+        until(successors, what="a successor")
+        cause_an_objection(successor := successors()[0])
+        time.sleep(3)
+        before = objections_logged(successor)
+        cluster.set_rules("nodes", network.one_way(others, [deposed], "tcp dport 5500"))
+        until(lambda: not deposed.status()["leader"], what="the old leader to step down")
+        time.sleep(1)
+        again = objections_logged(successor) - before
+        assert again == 0, f"the leader had to put its objections back {again} times"
+
+
 class ProxyThatCollectsAFile(StoreProxy):
     """It deletes the first Parquet file that its node looks for, just before that."""
 

@@ -297,8 +297,8 @@ class StoreProxy:
             sink.shutdown(socket.SHUT_WR)
 
 
-def running_copy_of_the_store(cluster):
-    copy = cluster.node("store", "copy")
+def running_copy_of_the_store(cluster, name="copy"):
+    copy = cluster.node("store", name)
     subprocess.run(["cp", "-a", f"{cluster.store.dir}/.", copy.dir])
     copy.start()
     until(lambda: socket.socket().connect_ex((copy.ip, 9000)) == 0, what="the copy")

@@ -195,7 +195,7 @@ pub(crate) async fn keep_objections(context: &Context) {
             names.insert(context.name.clone());
         }
         if names != catalog.objectors {
-            log.propose(Maintenance::SetObjectors(names)).await.ok();
+            log.propose_as_leader(&context.name, Maintenance::SetObjectors(names)).await.ok();
         }
         sleep(settings.scheduler_interval).await;
     }

@@ -99,7 +99,8 @@ pub enum Maintenance {
     },
     /// Says that the cluster's store has the mark with this number, so that one which is further behind is an old copy.
     WitnessMark(u64),
-    /// Says which nodes disagree about the store, so that the next leader knows it too.
+    /// Says which nodes disagree about the store, so that the next leader knows it too. The state machine cannot tell a stale
+    /// list from a fresh one, so it is [proposed only by the leader](crate::LogClient::propose_as_leader).
     SetObjectors(BTreeSet<NodeName>),
 }
 

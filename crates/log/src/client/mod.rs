@@ -175,6 +175,19 @@ impl LogClient {
         self.link().maintain(command).await
     }
 
+    /// Proposes a command that only the leader may give, and gives up once this client has heard that `me` is not that node. A
+    /// deposed leader's client can hear of its successor before its Raft does, and would otherwise send the command there.
+    pub async fn propose_as_leader(&self, me: &NodeName, command: Maintenance) -> Result<Accepted> {
+        let mut leader = self.link().leader.subscribe();
+        tokio::select! {
+            biased;
+            _ = leader.wait_for(|leader| leader.as_ref().is_none_or(|leader| leader.name != *me)) => {
+                Err(Error::outcome_unknown(format!("{me} does not lead the log")))
+            }
+            outcome = self.propose(command) => outcome,
+        }
+    }
+
     /// Each source's last committed sequence, by name.
     pub async fn sources(&self) -> Result<Vec<(String, u64)>> {
         self.link().ask(&GetSources).await
