@@ -6,7 +6,11 @@
 and every turn to build a reply, until their connections are closed. On Linux that takes six seconds ([F-73](f-73-a-full-socket-is-never-closed.md)), and elsewhere up to 20.
 
 **Why it is open.** Smaller shares would only raise the number of callers that it takes. Small replies cannot pass by, because a reply's size is known only once it is built.
-A fix must take memory back from a caller that has stopped, and that memory is by then inside the HTTP/2 library. None has been tried.
+A fix must take memory back from a caller that has stopped, and that memory is by then inside the HTTP/2 library.
+
+**What was tried.** Closing the connection does take it back, so the write timeout of the RPC port was lowered from six seconds to one. The case's queries, which begin a second after the pause, then took 0.5 to 0.6 s in three runs, against 5.6 and 5.7 s.
+That was not kept. The others still wait, for about a second and a half, and every node would drop a caller that takes no bytes for a second, as a busy node or a lossy link may.
+To lower it only while another caller waits for room needs a hold on each connection's socket, with TLS and without, which the server does not have. That was not built.
 Two smaller changes were weighed against the code, and not built. To let each caller's first reply pass would make the bound grow with the number of callers, which is F-39 again.
 A spare turn, whose reply is sent if it is small and otherwise thrown away, would pass the case. But larger replies would wait as before, and a busy node would build them twice.
 

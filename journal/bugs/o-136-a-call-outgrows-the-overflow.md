@@ -7,7 +7,11 @@ Under a control group's limit, the kernel would have ended it (P66). With the de
 [the overflow](../../docs/architecture/memory.md#the-backstop), which is a file, and from the heap once that is full.
 
 **Why it is open.** The allocator has nothing else to give. To stop the thread instead would keep its locks and its memory for ever. So each such call must work out its size first, as `||`
-has done since [X-8](x-8-memory-in-no-budget.md), and the joins are DataFusion's own. That has not been tried.
+has done since [X-8](x-8-memory-in-no-budget.md), and many of the calls are DataFusion's own.
+
+**What was tried.** A build cut the right side of a cross join into batches of 64 rows if the left side had arrays. The query of the case then succeeded, with 196 MiB resident at most.
+But two queries with no join still took the node to about 1,300 MiB, where the test ended it: a subscript of a subquery's array, and a `CASE` that gives that array. Each expands a constant for every row of a batch.
+So the change was not kept. It mends one call of many, and that call is one by which the tests reach the overflow.
 To let the overflow outgrow `engine.spill_bytes` would pass the case, but would break that setting's promise and not help on a full disk. So it was not built.
 
-**Test.** The case of O-136 is expected to fail. `memory_that_nothing_reserves_fails_its_query_and_not_the_node` shows the same join within the limit, when the overflow has room.
+**Test.** The two cases of O-136 are expected to fail. `memory_that_nothing_reserves_fails_its_query_and_not_the_node` shows the join within the limit, when the overflow has room.

@@ -139,6 +139,15 @@ def one_call_larger_than_the_overflow_stays_within_memory():
 
 
 @case
+def a_constant_array_for_each_row_stays_within_memory_although_the_overflow_is_small():
+    """O-136. The same with no join: `CASE` repeats the value of a subquery."""
+    with Guarded("--set", "engine.spill_bytes=64MiB") as cluster:
+        array = "(SELECT array_agg(i) FROM generate_series(1, 25000) i)"
+        send(cluster.ann(), f"SELECT max(cardinality(CASE WHEN j > 1 THEN {array} END)) FROM generate_series(1, 8000) j")
+        cluster.assert_unharmed(10)
+
+
+@case
 def names_of_savepoints_stay_within_memory():
     """One connection may keep 10,000 names of any length."""
     with Guarded() as cluster:
