@@ -52,6 +52,7 @@ These came after `0696dfe`. The benchmark meets few of them, and most have not b
 - **Arithmetic on a subquery's quotient,** and on [a wide cast](bugs/d-107-wide-cast-beside-a-column.md), keeps all its digits. In an unoptimized build, sums of those over 200,000 rows took 0.6 s and 7 s, against under 20 ms in an optimized one before.
 - **A delta node** of 1 GiB [builds three replies at once](bugs/f-39-replies-fill-a-delta-node.md), where it built sixteen. A look-up in [an old snapshot](bugs/f-40-one-old-snapshot-passes-the-memory.md) of a million rows took 46 ms, against 5.
 - **Planning.** `Describe` [plans a query up to twice more](bugs/s-155-fractions-of-parameters.md) if a number has no declared type, and a parameter beside `date_part` prunes nothing.
+  So it does [a write or a time](bugs/s-158-parameters-of-writes-were-cut.md) that repeats a parameter. Arithmetic on [all the digits of a float](bugs/s-160-sums-with-the-digits-of-a-float.md) keeps them all.
   The queries of a role other than `silt` [take a semaphore at each poll](bugs/x-129-one-role-takes-every-planning-thread.md), and a node has one more thread.
 - **A node that writes** [lists the store's marks](bugs/k-30-leader-on-a-copy.md) every four seconds, and each job, checkpoint and load makes one more read.
 
@@ -104,6 +105,7 @@ These came after `0696dfe`. The benchmark meets few of them, and most have not b
 - Over [twenty-five levels of subqueries](bugs/f-110-nested-subqueries-never-end.md), and thousands of [mentions of a large item](bugs/f-111-copies-of-a-named-item.md) in `GROUP BY`.
 - [Hundreds of windows, or thousands of aggregates](bugs/f-112-planning-that-goes-on.md), in one `SELECT`, and [the text of an array](bugs/f-133-calls-on-huge-values.md) of over 256 MiB.
 - A row that [would be shown without its padding](bugs/s-150-refusals-of-padding.md), and a comparison of [a parameter of a type that Silt lacks](bugs/s-145-foreign-parameters-in-rows.md).
+- [Two rare quotients](bugs/s-162-fields-are-integers.md) of an `extract`.
 - Absurd sizes of keys, names, defaults and DDL, and on a node of 1 GiB a result row of over 64 MiB.
 
 Stored views now have PostgreSQL's meaning where Silt's was another. Of 218 views that a review wrote to try that, ten failed after the upgrade. All ten use rare forms.

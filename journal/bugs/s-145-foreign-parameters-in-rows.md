@@ -9,3 +9,5 @@
 **Test.** The case.
 
 **Cost.** Those queries get `0A000`. A row that also has a string of a table is followed too, so a comparison of only that field with a literal is refused as well.
+
+**Check.** An independent tester read the later change of the case. It only adds statements, so it is no less strict, and it fails on the release before that change.

@@ -12,4 +12,6 @@ asks the trace of quotients what type the values beside it have in PostgreSQL. I
 
 **Cost.** `Describe` plans a query up to two more times if a number has no declared type. A driver with strict types must now send a decimal or a float there, as it must to PostgreSQL.
 Beside `date_part('year', …)` the parameter is then a float, by which no scan is pruned; beside `extract` it still is.
-It stays an integer in a few statements that also use it as one, such as `UPDATE t SET n = n + $1 WHERE extract(day FROM d) = $1`, where PostgreSQL reads `WHERE` first. Other described types still differ: `bigint` beside a constant or a difference of dates, a float beside `stddev`, and text beside a `CHAR(n)`.
+Other described types still differ: `bigint` beside a constant or a difference of dates, a float beside `stddev`, and text beside a `CHAR(n)`.
+
+**Attack.** An independent tester ran about 3,200 statements with asyncpg, and 26 with each of pgx, JDBC and node-postgres. None that had been right was wrong. Writes and times were [still cut](s-158-parameters-of-writes-were-cut.md), and `sum(cents) * $1` of a float now [overflowed](s-160-sums-with-the-digits-of-a-float.md).

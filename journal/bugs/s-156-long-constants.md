@@ -8,4 +8,6 @@
 
 **Test.** The case.
 
-**Cost.** None is known. A sum with such a constant, or a choice such as `coalesce`, still gets `22003` if its result needs more than 38 digits.
+**Cost.** None is known. A choice such as `coalesce` [still gets `22003`](s-160-sums-with-the-digits-of-a-float.md) if its result needs more than 38 digits.
+
+**Attack.** Of about 2,000 comparisons by an independent tester, none was wrong. Those with a scalar subquery, or with a number of over 20 places, get `22003` as they did before.

@@ -8,4 +8,6 @@
 
 **Test.** The case.
 
-**Cost.** Such a column of a stored view becomes a `NUMERIC`.
+**Cost.** Such a column of a stored view becomes a `NUMERIC`. [Two rare forms](s-162-fields-are-integers.md) are refused.
+
+**Attack.** An independent tester stored 100 views of such fields with the last release, and read them after the upgrade. That found S-162 and S-163.

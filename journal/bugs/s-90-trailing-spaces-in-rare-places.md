@@ -25,8 +25,11 @@ The `CASE` that types a merged string is not allowed under that `GROUP BY`, and 
 **What is left.**
 - The probes miss a first place in `v IN ($1)` or `v = ANY (ARRAY[$1, …])`, and cannot be planned if `GROUP BY` repeats the expression. A `CHAR` that ends in no space is a text in such an array, and if only `VALUES` or a cast has made it one.
 - The places of a parameter are compared within one query. So it may keep its spaces as a plain value of `MERGE` that only a `WHEN` has made a `CHAR`, and the condition of `DO UPDATE` may make it a `CHAR` though `VALUES` or `SET` has made it a `VARCHAR` or a text.
+- The probes also miss a first place in a row, after the `WHEN` of a simple `CASE`, and before `IN (SELECT …)`. Once a write has been described, the plain value of a `CHAR(n)` or `VARCHAR` column is a `VARCHAR` in all its places.
 - Under that `GROUP BY`, if the query's right joins equate several pairs of types, a merged `TEXT` and `VARCHAR` have the right values under the right side's type. With a `CHAR(n)` it is refused, unless it is in a stored view.
 
-**Test.** The cases of S-90. Two are expected to fail: one for the parameters, and one for the join.
+**Test.** The cases of S-90. Three are expected to fail: two for the parameters, and one for the join.
 
 **Cost.** That refusal, and `0A000` for such a parameter if a write's values and its condition give it different types, or if its type changes that of a result that was described. A query with such a parameter is not cached, and is planned up to three times. So is one that repeats any parameter with no declared type, if its tables have both a `CHAR(n)` and a `VARCHAR`.
+
+**Attack.** An independent tester made 4,320 runs, with and without declared types and `Describe`. Two had become wrong, which is [S-161](s-161-insert-was-taken-for-an-update.md). Another 110 were wrong and 36 refused, as in the last release. Nearly all are in the list above; the others declare a type, and have it in such a place or among choices with a `CHAR(n)`.

@@ -1,4 +1,4 @@
-"""What a driver gets if it converts its values to the types that `Describe` gives (S-155, S-156, S-157)."""
+"""What a driver gets if it converts its values to the types that `Describe` gives (S-155 to S-163)."""
 
 from decimal import Decimal
 
@@ -62,3 +62,125 @@ def a_number_may_be_compared_with_all_the_digits_of_a_float():
 def a_quotient_of_an_outer_field_keeps_its_fraction():
     """S-157."""
     agree(*both(TABLE), "SELECT (SELECT x / 4 = 0.5 FROM t) FROM (SELECT extract(day FROM d) AS x FROM t) s")
+
+
+# S-158 to S-163
+
+ROWS = (
+    "CREATE TABLE w (id INT PRIMARY KEY, n INT, b BIGINT, m NUMERIC(10, 2), r REAL, f FLOAT8, d DATE, at TIMESTAMP)",
+    "INSERT INTO w VALUES (1, 2, 2, 2.25, 0, 2.6, '2020-01-01', '2020-01-02 06:00')",
+    "INSERT INTO w VALUES (2, 7, 5, 25.10, 0, 0.1, '2020-01-01', '2020-01-02 18:00')",
+)
+NOON = "2020-01-02 12:00"
+
+
+@sql_case
+def a_write_describes_a_parameter_by_the_place_that_is_read_first():
+    """S-158. A driver cuts its value to the type that is described."""
+    sides = both(*ROWS)
+    merge = "MERGE INTO w USING (SELECT 1) o"
+    for statement, value in [
+        ("UPDATE w SET d = $1 WHERE at <= $1", NOON),
+        ("UPDATE w SET n = $1 WHERE m <= $1", "2.6"),
+        ("UPDATE w SET n = n + $1 WHERE m <= $1", "2.6"),
+        ("UPDATE w SET r = $1 WHERE f = $1", "2.6"),
+        ("INSERT INTO w (id, at, d) VALUES (3, $1::timestamp, $1)", NOON),
+        ("INSERT INTO w (id, d) SELECT id + 10, $1 FROM (SELECT id FROM w WHERE at <= $1) s", NOON),
+        (f"{merge} ON at <= $1 WHEN MATCHED THEN UPDATE SET d = $1", NOON),
+        (f"{merge} ON true WHEN MATCHED AND m <= $1 THEN UPDATE SET n = $1", "2.6"),
+        ("UPDATE w SET m = m + $1, n = $1", "2.6"),
+        # Here the column comes first.
+        ("INSERT INTO w (id, b) VALUES (1, $1) ON CONFLICT (id) DO UPDATE SET f = w.f + $1", "9007199254740993"),
+    ]:
+        got, right = (written(db, statement, value) for db in sides)
+        assert right[1]
+        assert got == right, f"{statement} had the type and the count {got}, and in PostgreSQL {right}"
+    agree(*sides, "SELECT * FROM w ORDER BY id")
+
+
+def written(connection, statement, value):
+    connection.pgconn.prepare(b"", statement.encode())
+    described = connection.pgconn.describe_prepared(b"").param_type(0)
+    return described, connection.pgconn.exec_prepared(b"", [value.encode()]).command_tuples
+
+
+@sql_case
+def the_first_place_of_a_time_says_whether_it_has_a_time_of_day():
+    """S-159. Nor may a double be cut to a `REAL`."""
+    both(*ROWS)
+    are_described_alike(
+        ("WITH s AS (SELECT * FROM w WHERE at >= $1) SELECT count(*) FROM s WHERE d < $1", NOON),
+        ("SELECT count(*) FROM w WHERE at >= $1 HAVING max(d) < $1", NOON),
+        ("SELECT count(*) FROM w WHERE at >= $1 AND d <= $1::date", NOON),
+        ("SELECT count(*) FROM w WHERE f = $1 HAVING max(r) < $1", "2.6"),
+        ("SELECT count(*) FROM w WHERE d < $1 AND at >= $1", NOON),
+    )
+
+
+@sql_case
+def all_the_digits_of_a_float_may_be_added_and_multiplied():
+    """S-160. asyncpg sends these in binary for a parameter that is described as `NUMERIC`."""
+    sides = both(*ROWS, "CREATE TABLE p (u NUMERIC PRIMARY KEY, v NUMERIC); INSERT INTO p VALUES (1, 1000.5)")
+    assert outcome(sides[0], "INSERT INTO p VALUES (1 + %b, 0)", [Decimal(0.1)]) == "22003", "a key was rounded"
+    for value in map(Decimal, (0.1, -0.075, 19.99)):
+        for statement in [
+            "SELECT round(m + %b, 4), round(%b * m, 2), abs(m - %b) < 3 FROM w ORDER BY id",
+            "SELECT round(sum(b) * %b, 1), round(sum(m) * (1 + %b), 2) FROM w",
+            "UPDATE w SET m = m * %b RETURNING id > 0",
+            "UPDATE w SET m = m - %b::numeric WHERE id = 2 RETURNING m",
+            "UPDATE p SET v = v + %b RETURNING round(v, 10)",
+            "INSERT INTO w (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET m = w.m + %b RETURNING m",
+        ]:
+            got, right = (outcome(db, statement, [value] * statement.count("%b")) for db in sides)
+            assert isinstance(right, list)
+            assert got == right, f"{statement} of {value} gave {got}, and PostgreSQL {right}"
+    agree(*sides, "SELECT m FROM w ORDER BY id")
+
+
+@sql_case
+def all_the_digits_of_a_float_may_be_chosen_and_totalled():
+    """S-160."""
+    sides = both(*ROWS)
+    for statement in ["SELECT round(greatest(m, %b), 2) FROM w ORDER BY id", "SELECT round(sum((m + 7) * %b), 2) FROM w"]:
+        got, right = (outcome(db, statement, [Decimal(0.1)]) for db in sides)
+        assert got == right, f"{statement} gave {got}, and PostgreSQL {right}"
+
+
+@sql_case
+def the_select_list_of_an_insert_types_a_parameter_before_its_condition():
+    """S-161."""
+    sides = both("CREATE TABLE s (c CHAR(3), v VARCHAR(3), b BOOLEAN); INSERT INTO s VALUES ('x', 'x ', NULL)")
+    for insert in [b"INSERT INTO s (b) SELECT v = $1 FROM s WHERE c = $1", b"INSERT INTO s (b) SELECT c = $1 FROM s WHERE v = $1"]:
+        for db in sides:
+            assert db.pgconn.exec_params(insert, [b"x"]).command_tuples is not None
+        agree(*sides, "SELECT b FROM s ORDER BY b")
+
+
+@sql_case
+def a_field_may_be_divided_in_a_recursive_query_and_beside_a_namesake():
+    """S-162."""
+    day = "SELECT extract(day FROM d) AS k FROM t"
+    agree(
+        *both(TABLE),
+        f"WITH RECURSIVE r AS ({day} UNION ALL SELECT k / 2 FROM r WHERE k > 1) SELECT count(*) FROM r",
+        f"SELECT (SELECT k > 0) FROM ({day}) s UNION SELECT (SELECT k / 4 = 1) FROM (SELECT n AS k FROM t) s",
+    )
+
+
+@sql_case
+def a_half_of_a_field_is_rounded_by_the_rule_of_its_type():
+    """S-163. `date_part` gives a float, whose halves go to the even number, and `extract` a `NUMERIC`."""
+    agree(
+        *both(TABLE),
+        "SELECT round(date_part('day', d) / 4)::int FROM t",
+        "SELECT round(floor(extract(day FROM d)) * 1.25)::int FROM t",
+    )
+
+
+@sql_case
+def a_described_value_of_a_varchar_may_be_a_char():
+    """S-90."""
+    sides = both("CREATE TABLE s (c CHAR(3), v VARCHAR(3)); INSERT INTO s VALUES ('x', '')")
+    for db in sides:
+        assert written(db, "UPDATE s SET v = $1 WHERE c = $1", "x ")[1] == 1
+    agree(*sides, "SELECT v FROM s")

@@ -117,7 +117,11 @@ pub(crate) fn assigned<'a>(
             Cow::Owned(expr)
         }
     };
-    let Some(value) = bindings.literal(&expr, column.ty)? else { return Ok(Assigned::Expression(expr)) };
+    let Some(value) = bindings.literal(&expr, column.ty)? else {
+        // A key that is a plain `NUMERIC` may not be rounded.
+        let rounded = bindings.rounded_for(&expr, column).filter(|_| !is_plain_key);
+        return Ok(Assigned::Expression(rounded.map_or(expr, Cow::Owned)));
+    };
     if is_plain_key && let Ok(Some(Value::Bytes(digits))) = bindings.literal(&expr, ColumnType::Text) {
         assign::check_key_digits(&digits)?;
     }

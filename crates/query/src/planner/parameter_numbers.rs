@@ -1,4 +1,4 @@
-//! Whether a parameter that is a number may have a fraction.
+//! Whether a parameter that is a number may have a fraction, and whether one that is a time may have a time of day.
 //!
 //! Drivers convert a value to the type that is described, and some cut off its fraction without a word. DataFusion's guess is wrong
 //! in two ways. It says integer beside `sum(bigint)` and `extract`, which [are integers](quotients) only here. And it reads
@@ -23,7 +23,7 @@ pub(super) fn item_of(ty: PgType) -> DataType {
     PgType { is_array: false, ..ty }.arrow()
 }
 
-/// The parameters whose places are all beside numbers, and either all beside integers or none.
+/// The parameters whose places are all beside numbers or times, and either all beside integers or none.
 pub(super) fn agreed_types(plan: &LogicalPlan) -> Result<Vec<(usize, PgType)>> {
     let outer = OuterWidths::of(plan)?;
     let (mut counts, mut found) = (HashMap::<usize, usize>::new(), Vec::new());
@@ -32,7 +32,9 @@ pub(super) fn agreed_types(plan: &LogicalPlan) -> Result<Vec<(usize, PgType)>> {
         let schema = merge_schema(&inputs);
         let mut note = |parameters: Vec<&Expr>, types: Vec<Option<DataType>>| {
             let types = types.into_iter().collect::<Option<Vec<_>>>();
-            let ty = types.and_then(|it| common_type(it.into_iter())).filter(|&ty| item_of(ty).is_numeric());
+            let ty = types
+                .and_then(|it| common_type(it.into_iter()))
+                .filter(|&ty| item_of(ty).is_numeric() || item_of(ty).is_temporal());
             found.extend(parameters.into_iter().filter_map(|it| index_in(parameter_in(it)?).zip(ty)));
         };
         if let LogicalPlan::Union(union) = node {

@@ -25,6 +25,9 @@ use super::tree::syntax::{
 };
 use crate::request::ResultColumn;
 
+/// Enough for 38 digits on each side of the point.
+const WIDE_PRECISION: u64 = 76;
+
 /// A parameter has one type, which its first place gives it. So in `at >= $1 AND day >= $1`, the date is compared with a timestamp,
 /// where a quoted literal would lose its time of day. Only such a value costs this second planning.
 pub(super) fn with_one_type<'a>(
@@ -68,6 +71,7 @@ pub(super) fn bind(query: &mut ast::Query, parameters: &[Parameter], zone: &Time
         check_foreign(query, parameters)?;
         bind_places(query, |index| parameters.get(index)?.text(zone).ok()??.parse().ok());
         cast_open(query, |expr| is_open(expr, type_of));
+        widen_long_operands(query, parameters, zone);
         bind_lists_of_texts(query, type_of, |index| value(&parameters[index]))?;
     }
     for_each_placeholder(query, |index, expr| {
@@ -157,6 +161,30 @@ fn bind_places(query: &mut ast::Query, value: impl Fn(usize) -> Option<u8>) {
     });
 }
 
+/// Casts each [long number](Parameter::long_scale) in a sum or a product to a type that is computed with all its digits.
+fn widen_long_operands(query: &mut ast::Query, parameters: &[Parameter], zone: &TimeZone) {
+    use BinaryOperator::*;
+    let scales = Vec::from_iter(parameters.iter().map(|parameter| parameter.long_scale(zone)));
+    if scales.iter().all(Option::is_none) {
+        return;
+    }
+    let _ = walk_expressions_mut(query, |expr| {
+        if let Expr::BinaryOp { left, op: Plus | Minus | Multiply, right } = expr {
+            for operand in [left, right] {
+                let value = match &**operand {
+                    Expr::Cast { expr, data_type: ast::DataType::Numeric(ast::ExactNumberInfo::None), .. } => &**expr,
+                    other => other,
+                };
+                if let Some(scale) = index_of(value).and_then(|index| *scales.get(index)?) {
+                    let digits = ast::ExactNumberInfo::PrecisionAndScale(WIDE_PRECISION, scale.into());
+                    **operand = cast(value.clone(), ast::DataType::Numeric(digits));
+                }
+            }
+        }
+        ControlFlow::<()>::Continue(())
+    });
+}
+
 /// Whether it is a parameter that takes its type from its place.
 fn is_open(expr: &Expr, type_of: impl Fn(usize) -> Option<PgType>) -> bool {
     index_of(expr).is_some_and(|index| type_of(index).is_none_or(is_text))
@@ -232,7 +260,7 @@ fn describe_as_written(
 ) -> Result<(Vec<PgType>, Vec<ResultColumn>)> {
     let guessed = describe_as_guessed(query.clone(), declared, relations)?;
     let is_open = |index: usize| declared.get(index).is_none_or(|parameter| parameter.ty.is_none());
-    let types = with_true_numbers(&query, &guessed.0, is_open, relations);
+    let types = with_true_types(&query, &guessed.0, is_open, relations);
     Ok(types.and_then(|types| describe_with(query, types, relations).ok()).unwrap_or(guessed))
 }
 
@@ -253,15 +281,24 @@ fn describe_as_guessed(
     describe_with(query, types, relations)
 }
 
-/// The types, with another for each open number that is [wrongly](super::parameter_numbers) an integer, or wrongly not one.
-/// `None` if there is none.
-fn with_true_numbers(
+/// The types, with another for each open number that is [wrongly](super::parameter_numbers) an integer, or wrongly not one, and
+/// for each open number or time whose first place keeps more of a value. `None` if there is none.
+fn with_true_types(
     query: &ast::Query,
     types: &[PgType],
     is_open: impl Fn(usize) -> bool,
     relations: &Relations<'_>,
 ) -> Option<Vec<Option<PgType>>> {
-    let is_open = |index: usize| is_open(index) && types.get(index).is_some_and(|&ty| item_of(ty).is_numeric());
+    let mut counts = HashMap::<usize, usize>::new();
+    let _ = walk_expressions(query, |expr| {
+        index_of(expr).into_iter().for_each(|index| *counts.entry(index).or_default() += 1);
+        ControlFlow::<()>::Continue(())
+    });
+    let may_be_wrong = |index: usize, ty: PgType| {
+        let may_be_cut = PgType::from(ColumnType::TimestampTz).keeps_more_than(ty);
+        item_of(ty).is_numeric() || may_be_cut && counts.get(&index).is_some_and(|&count| count > 1)
+    };
+    let is_open = |index: usize| is_open(index) && types.get(index).is_some_and(|&ty| may_be_wrong(index, ty));
     if !(0..types.len()).any(is_open) {
         return None;
     }
@@ -286,8 +323,10 @@ fn with_true_numbers(
     let plan = plan(first_places).or_else(|| plan(Box::new(query.clone())))?;
     let (mut corrected, mut has_changed) = (Vec::from_iter(types.iter().copied().map(Some)), false);
     for (index, ty) in agreed_types(&plan).ok()?.into_iter().filter(|&(index, _)| is_open(index)) {
-        let was_integer = item_of(types[index]).is_integer();
-        if was_integer != item_of(ty).is_integer() && (was_integer || repeated.contains(&index)) {
+        let (guessed, is_repeated) = (item_of(types[index]), repeated.contains(&index));
+        let was_cut = ty.keeps_more_than(types[index]) && (guessed.is_integer() || is_repeated);
+        let was_fraction = item_of(ty).is_integer() && types[index].keeps_more_than(ty);
+        if was_cut || was_fraction && is_repeated {
             corrected[index] = Some(PgType { is_array: types[index].is_array, ..ty });
             has_changed = true;
         }

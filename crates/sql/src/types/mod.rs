@@ -140,6 +140,20 @@ impl PgType {
         Some(Self { base: entry.base, is_array: entry.array_oid == oid })
     }
 
+    /// Whether both are numbers or both are times, and a driver may lose a part of this type's value by sending it as the other:
+    /// its fraction, its last digits, its time of day or its zone.
+    pub fn keeps_more_than(self, other: Self) -> bool {
+        use ColumnType::*;
+        let (BaseType::Column(own), BaseType::Column(other)) = (self.base, other.base) else { return false };
+        matches!(
+            (own, other),
+            (Real | Double | Numeric { .. }, SmallInt | Int | BigInt)
+                | (Double | Numeric { .. }, Real)
+                | (Timestamp | TimestampTz, Date)
+                | (TimestampTz, Timestamp)
+        )
+    }
+
     /// The type that values of this Arrow type are shown as.
     pub fn of(arrow: &DataType) -> Self {
         use DataType::*;

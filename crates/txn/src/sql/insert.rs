@@ -116,6 +116,8 @@ pub(super) fn places(
             places.queries.push(target.select(others));
         }
         InsertSource::Query(query) => {
+            query.with.iter().flat_map(|with| &with.cte_tables).for_each(|cte| places.note_computed(&cte.query));
+            query.body.as_select().iter().for_each(|select| places.note_computed(&select.from));
             let items = query.body.as_select().map_or(&[][..], |select| &select.projection);
             for (item, column) in items.iter().zip(target.schema_columns()) {
                 let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = item else { break };

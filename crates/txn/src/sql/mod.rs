@@ -37,7 +37,7 @@ use self::returning::Returning;
 use self::sequence_calls::SequenceCalls;
 use crate::commit::CommitEnding;
 use crate::transaction::Transaction;
-use crate::values::literal::{self, Bindings};
+use crate::values::literal::Bindings;
 use crate::versions::WriteCount;
 use crate::workspace::Workspace;
 use crate::{TransactionManager, ddl};
@@ -246,8 +246,10 @@ impl SqlWriter {
             }
             Statement::Insert(insert) => insert::places(&catalog, insert, with, &bindings)?,
             Statement::Update(_) | Statement::Delete(_) => {
-                let mut places = ParameterPlaces::default();
-                UpdateRequest::read(&catalog, statement, with, &bindings)?.add_places(&mut places)?;
+                let request = UpdateRequest::read(&catalog, statement, with, &bindings)?;
+                let choice = Some(request.query(request.key_fields())?);
+                let mut places = ParameterPlaces { choice, ..Default::default() };
+                request.add_places(&mut places)?;
                 places
             }
             statement => ParameterPlaces { queries: Vec::from_iter(ddl::query_in(statement)), ..Default::default() },
@@ -260,24 +262,7 @@ impl SqlWriter {
             places.substitutes.push(returning.substitute(&[])?);
             places.queries.push(returning.query);
         }
-        let mut types = Vec::new();
-        let mut learn = |index: usize, ty| {
-            types.resize(types.len().max(index + 1), None);
-            types[index].get_or_insert(ty);
-        };
-        places.parameters.into_iter().for_each(|(index, ty)| learn(index, ty));
-        for query in places.queries {
-            let used = literal::parameters_in(&query);
-            if !used.is_empty() {
-                let mut scope = workspace.scope_of(&query).await?;
-                scope.substitutes.extend(places.substitutes.clone());
-                let inferred = workspace.resources().engine.describe(bindings.query(query, &scope)).await?.parameters;
-                used.into_iter()
-                    .filter_map(|index| Some((index, *inferred.get(index)?)))
-                    .for_each(|(at, ty)| learn(at, ty));
-            }
-        }
-        Ok((types, columns))
+        Ok((places.types(workspace, &bindings).await?, columns))
     }
 
     /// Waits until the node has memory for the statement, and parses it.

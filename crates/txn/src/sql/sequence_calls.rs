@@ -83,7 +83,7 @@ impl SequenceCalls {
     pub fn places(&self) -> ParameterPlaces {
         let arguments = self.calls.iter().flat_map(|(_, arguments)| arguments.iter().zip(ARGUMENT_TYPES));
         let parameters = arguments.filter_map(|(expr, ty)| Some((literal::as_parameter(expr)?, ty.into()))).collect();
-        ParameterPlaces { parameters, queries: vec![self.query.clone()], substitutes: Vec::new() }
+        ParameterPlaces { parameters, queries: vec![self.query.clone()], ..Default::default() }
     }
 
     pub async fn run(self, workspace: &mut Workspace, bindings: &Bindings) -> Result<Done> {

@@ -101,6 +101,23 @@ impl Bindings {
             && walk_expressions(condition, find).is_break()
     }
 
+    /// A sum or a product with a [long number](Parameter::long_scale), cast to the scale of its column. The engine computes more than
+    /// 38 digits only for such a cast.
+    pub fn rounded_for(&self, expr: &Expr, column: &Column) -> Option<Expr> {
+        use ast::BinaryOperator::{Minus, Multiply, Plus};
+        let ColumnType::Numeric { scale, .. } = column.ty else { return None };
+        let is_long = |index: usize| self.parameters.get(index).and_then(|it| it.long_scale(self.zone())).is_some();
+        let is_rounded = matches!(expr, Expr::BinaryOp { op: Plus | Minus | Multiply, .. })
+            && parameters_in(expr).into_iter().any(is_long);
+        is_rounded.then(|| Expr::Cast {
+            kind: CastKind::Cast,
+            expr: Box::new(expr.clone()),
+            data_type: ast::DataType::Numeric(ast::ExactNumberInfo::PrecisionAndScale(38, scale.into())),
+            array: false,
+            format: None,
+        })
+    }
+
     /// The expression's value as a `ty`, or `None` if it takes the engine to tell.
     pub fn literal(&self, expr: &Expr, ty: ColumnType) -> Result<Option<Value>> {
         match expr {

@@ -189,6 +189,7 @@ impl<'a> MergeRequest<'a> {
             }
         }
         places.queries.push(self.query(outputs)?);
+        places.choice = Some(self.query(Vec::from_iter(self.clauses.first().map(|it| it.condition.clone())))?);
         places.substitutes.push(target::no_rows(&self.table)?);
         Ok(places)
     }

@@ -1,0 +1,15 @@
+# S-158, S-159: A parameter with several places was described by a narrow one, so drivers cut it
+
+**How it showed.** With asyncpg and pgx, `UPDATE t SET day = $1 WHERE at <= $1` of noon missed the rows of that morning, and `INSERT INTO t (at, day) VALUES ($1::timestamp, $1)` stored midnight (S-158).
+Those drivers cut a value to the type that `Describe` gives. Fractions, and the last digits of a double, were lost in the same way, also in `MERGE`.
+In a query, `WHERE at >= $1 HAVING max(day) < $1` and `at >= $1 AND day <= $1::date` lost the time of day (S-159). An independent tester of [S-155](s-155-fractions-of-parameters.md) found both.
+
+**Cause.** A write gave a parameter the type of its column, where PostgreSQL reads `FROM`, `WHERE` and earlier values first. In a query, S-155 had corrected only integers.
+
+**Fix.** A write also describes [the query that only chooses its rows](../../crates/txn/src/sql/parameters.rs), and a query finds the first place of a time as it does that of a number.
+That place wins if its type keeps more of a value. Where PostgreSQL's type is the narrower one, Silt's is left as it was, so the value is used as it was sent.
+
+**Tests.** The cases.
+
+**Cost.** `Describe` plans such a statement once or twice more. The `RETURNING` of an `UPDATE`, and the `WHEN`s of a `MERGE` after the first, still come after the new values.
+A driver that asks for no types still gets `22P02` for `SET n = $1 WHERE price <= $1` of `2.6`.
