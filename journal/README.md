@@ -523,6 +523,9 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [X-125 to X-127: Three more ways for a view to gain a column unseen](bugs/x-125-views-that-changed-their-columns-unseen.md)
 - [X-128: A select list could not begin with a column or a table called `top`](bugs/x-128-a-column-called-top.md)
 - [X-129: One role's statements kept every thread that plans queries](bugs/x-129-one-role-takes-every-planning-thread.md)
+- [X-130 to X-133: Four places where a name in a view came to mean another column](bugs/x-130-names-that-a-views-text-hid.md)
+- [X-134: `SELECT DISTINCT(t.*)` gave one column](bugs/x-134-a-wildcard-in-parentheses.md)
+- [X-135: A role that waited for its turn kept the permits for large queries](bugs/x-135-permits-kept-while-waiting-for-a-turn.md)
 - [A forced shuffle is hedged, so a test waits for a retry that never comes](bugs/forced-shuffle-is-hedged.md)
 - [One call of a function goes on after its cancel (part of X-6)](bugs/long-calls-go-on-after-cancel.md)
 - [A nested-loop join counts its strings eight times](bugs/nested-loop-join-overcounts-strings.md)

@@ -53,7 +53,7 @@ These came after `0696dfe`. The benchmark meets few of them, and most have not b
 - **A delta node** of 1 GiB [builds three replies at once](bugs/f-39-replies-fill-a-delta-node.md), where it built sixteen. A look-up in [an old snapshot](bugs/f-40-one-old-snapshot-passes-the-memory.md) of a million rows took 46 ms, against 5.
 - **Planning.** `Describe` [plans a query up to twice more](bugs/s-155-fractions-of-parameters.md) if a number has no declared type, and a parameter beside `date_part` prunes nothing.
   So it does [a write or a time](bugs/s-158-parameters-of-writes-were-cut.md) that repeats a parameter. Arithmetic on [all the digits of a float](bugs/s-160-sums-with-the-digits-of-a-float.md) keeps them all.
-  The queries of a role other than `silt` [take a semaphore at each poll](bugs/x-129-one-role-takes-every-planning-thread.md), and a node has one more thread.
+  The queries of a role other than `silt` [take a semaphore at each poll](bugs/x-129-one-role-takes-every-planning-thread.md), their large ones [have one more task](bugs/x-135-permits-kept-while-waiting-for-a-turn.md), and a node has one more thread.
 - **A node that writes** [lists the store's marks](bugs/k-30-leader-on-a-copy.md) every four seconds, and each job, checkpoint and load makes one more read.
 
 ## Availability
@@ -83,6 +83,7 @@ These came after `0696dfe`. The benchmark meets few of them, and most have not b
 - A role other than `silt` has [only a share](bugs/x-97-one-role-takes-a-budget.md) of each budget, so its longest statement and largest transaction are an eighth smaller.
 - A transaction that replaces a view gets `40001` if [anything under the view changes](bugs/x-110-a-change-that-a-blind-one-overtakes.md) before it commits,
   and a replacement [can get `2BP01`](bugs/x-125-views-that-changed-their-columns-unseen.md) under another role's view.
+- A column that a view uses [in four more kinds of place](bugs/x-130-names-that-a-views-text-hid.md) cannot be dropped, and the item `(t.*)` [now lists columns](bugs/x-134-a-wildcard-in-parentheses.md), both as in PostgreSQL.
 - A `RANGE` frame of days [holds two more days of rows](bugs/k-150-a-rolling-window-runs-out-of-memory.md), and one that ends before its row [holds all the rows whose key is null](bugs/k-165-a-frame-loses-peers-without-a-key.md).
 - Spills and the disk cache leave the last gibibyte or tenth of a disk alone.
 

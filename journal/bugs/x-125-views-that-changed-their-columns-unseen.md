@@ -18,3 +18,6 @@ A replacement is planned again as it was stored. If that gives other names, or t
 **Cost.** A replacement plans its view once more, and a blind one gets `2BP01` under another role's view. The kinds of premise are the old ones.
 
 **Not done.** A view with such a suffix that was stored earlier keeps it, until it is replaced.
+
+**Attacked.** An independent tester made 300 sets of random views with random changes under them, and ran 4,600 statements of migrations beside PostgreSQL, under another role's views. These three fixes held, and refused none of those.
+It found [four older ways](x-130-names-that-a-views-text-hid.md) for a name to change its meaning.

@@ -197,3 +197,75 @@ def a_column_may_be_called_top():
             assert (found := outcome(client, query)) == [(1,)], f"{query} gave {found}"
 
     on_both(check)
+
+
+# X-130 to X-133
+
+
+def assert_keeps_its_meaning(subqueries, changes=(("DROP a", "2BP01"), ("RENAME a TO z", "ALTER TABLE"))):
+    """Each subquery is in a view of `secrets`, whose `a` and `c` it must not come to read, nor cease to."""
+    tables = "CREATE TABLE secrets AS SELECT 2 AS a, 2 AS c, ARRAY[2] AS list; CREATE TABLE u AS SELECT 3 AS a, ARRAY[3] AS list"
+    tables += "; CREATE TABLE t AS SELECT 1 AS a, 1 AS b, ARRAY[1] AS list"
+
+    def check(server):
+        for subquery in subqueries:
+            [client] = sessions(server, f"{tables}; CREATE VIEW v AS SELECT ({subquery}) AS n FROM secrets s", count=1)
+            assert not failed(before := outcome(client, "SELECT * FROM v"))
+            for change, expected in changes:
+                found = [outcome(client, f"ALTER TABLE t {change}"), outcome(client, "SELECT * FROM v")]
+                assert found == [expected, before], f"{change} under {subquery} gave {found}, after {before}"
+
+    on_both(check)
+
+
+@case
+def a_name_in_a_join_condition_is_not_hidden_by_a_table_outside_that_join():
+    join = "(SELECT 1) i JOIN (SELECT 2) j ON"
+    lists = [f"{join} a = 1, u", f"u, {join} a = 1", f"{join} EXISTS (SELECT 1 WHERE a = 1) JOIN u ON true"]
+    assert_keeps_its_meaning([f"SELECT (SELECT count(*) FROM {items}) FROM t" for items in lists])
+
+
+@case
+def a_name_in_a_join_condition_is_hidden_by_a_table_of_that_join():
+    """This guards the fix against refusing too much."""
+    lists = ["(SELECT 1) i, u JOIN (SELECT 2) j ON a = 3", "(SELECT 1) i JOIN (SELECT 2) j ON true, u WHERE a = 3"]
+    assert_keeps_its_meaning([f"SELECT (SELECT count(*) FROM {items}) FROM t" for items in lists], [("DROP a", "ALTER TABLE")])
+
+
+@case
+def a_sort_key_after_parentheses_keeps_its_meaning():
+    nearest = "(SELECT n FROM (VALUES (1), (2)) numbers (n), t) ORDER BY abs(n - {}) LIMIT 1"
+    assert_keeps_its_meaning([nearest.format("a")])
+    assert_keeps_its_meaning([nearest.format("c")], [("ADD c INT DEFAULT 1", "ALTER TABLE")])
+
+
+@case
+def a_name_that_the_alias_of_a_join_has_taken_away_hides_no_other():
+    join = "(u s CROSS JOIN (SELECT 1 AS one) i) j"
+    assert_keeps_its_meaning([f"SELECT (SELECT s.a FROM {join}) FROM t s", f"SELECT (SELECT a FROM {join} (p)) FROM t"])
+
+
+@case
+def an_item_of_an_array_keeps_its_table():
+    changes = [("DROP list", "2BP01"), ("RENAME list TO z", "ALTER TABLE")]
+    assert_keeps_its_meaning(["SELECT (SELECT s.list[1] FROM u) FROM t s"], changes)
+
+
+# X-134
+
+
+@case
+def a_wildcard_in_parentheses_lists_columns():
+    def check(server):
+        setup = "CREATE TABLE t AS SELECT 1 AS a, 2 AS b; CREATE VIEW v AS SELECT DISTINCT (t.*) FROM t"
+        [client] = sessions(server, setup, count=1)
+        for query, rows in [
+            ("SELECT DISTINCT(t.*) FROM t, generate_series(1, 2)", [(1, 2)]),
+            ("SELECT 0, ((t.*)) AS unused FROM t", [(0, 1, 2)]),
+            ("SELECT (SELECT a FROM (SELECT (t.*) FROM t) s) FROM (SELECT 3 AS a) other", [(1,)]),
+            ("SELECT b FROM v", [(2,)]),
+            ("SELECT count(DISTINCT (t.*)), max((t.*)::text) FROM t", [(1, "(1,2)")]),
+        ]:
+            assert (found := outcome(client, query)) == rows, f"{query} gave {found}"
+
+    on_both(check)

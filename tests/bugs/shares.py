@@ -93,15 +93,19 @@ def idle_cursors_of_one_role_leave_memory_for_the_queries_of_others():
 # X-129
 
 
-def assert_served_beside_slow_planning(*roles):
-    """Each takes many minutes to plan, and there are more of them than threads."""
+def slow_to_plan():
+    """It takes many minutes."""
     wide = f"SELECT id, {listed('id + # AS c#', 1000)} FROM secrets"
-    slow = f"SELECT {listed('max(c#) OVER (PARTITION BY word)', 1000)} FROM ({wide}) t JOIN secrets USING (id)"
+    return f"SELECT {listed('max(c#) OVER (PARTITION BY word)', 1000)} FROM ({wide}) t JOIN secrets USING (id)"
+
+
+def assert_served_beside_slow_planning(*roles):
+    """There are more such statements than threads."""
     with Guarded("--set", "engine.threads=1") as cluster:
         cluster.admin.execute("CREATE USER bob; GRANT SELECT ON secrets TO ann, bob")
         before = cpu_seconds(cluster.pid)
         for session in [cluster.connect(0, role) for role in roles * 3]:
-            threading.Thread(target=outcome, args=(session, slow), daemon=True).start()
+            threading.Thread(target=outcome, args=(session, slow_to_plan()), daemon=True).start()
         until(lambda: cpu_seconds(cluster.pid) > before + 5, 180, "the planning")
         found = within(60, lambda: outcome(cluster.admin, "SELECT count(*) FROM secrets"))
         assert found == [(1,)], f"it gave {found}"
@@ -116,3 +120,22 @@ def statements_of_one_role_that_are_slow_to_plan_leave_a_thread_for_others():
 def statements_of_two_roles_that_are_slow_to_plan_leave_a_thread_for_others():
     """F-112."""
     assert_served_beside_slow_planning("ann", "bob")
+
+
+# X-135
+
+
+@case
+def a_role_that_waits_for_its_turn_keeps_no_permit_for_large_queries():
+    """A recursive query always counts as large, and one thread has two permits."""
+    counting = "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < {}) SELECT count(*) FROM r"
+    with Guarded("--set", "engine.threads=1") as cluster:
+        cluster.admin.execute("GRANT SELECT ON secrets TO ann")
+        statements = [counting.format(10**9)] * 4 + [slow_to_plan()]
+        before = cpu_seconds(cluster.pid)
+        for session, statement in [(cluster.ann(), statement) for statement in statements]:
+            threading.Thread(target=outcome, args=(session, statement), daemon=True).start()
+        until(lambda: cpu_seconds(cluster.pid) > before + 5, 180, "the planning")
+        # It may be refused while the others still crowd the queue.
+        is_answered = within(60, lambda: happens(lambda: outcome(cluster.admin, counting.format(5)) == [(5,)], 55))
+        assert is_answered is True, "the large query of another role was not answered"

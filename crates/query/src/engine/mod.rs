@@ -59,7 +59,7 @@ struct EngineState {
     plan_cache: PlanCache,
     memory: QueryMemory,
     parsing: ParseBudget,
-    threads: Threads,
+    threads: Arc<Threads>,
     activity: Activity,
     /// Without it, every query runs on this node alone.
     distribution: OnceLock<Distribution>,
@@ -77,7 +77,7 @@ impl Engine {
         spill_folder: Option<PathBuf>,
     ) -> Result<Self> {
         let memory = QueryMemory::new(&settings, spill_folder.as_deref())?;
-        let threads = Threads::start(&settings, reader.cores())?;
+        let threads = Arc::new(Threads::start(&settings, reader.cores())?);
         let sessions = Sessions::new(threads.count(), memory.clone(), threads.ledger().clone());
         Ok(Self(Arc::new(EngineState {
             reader,

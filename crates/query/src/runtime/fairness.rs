@@ -157,6 +157,10 @@ impl CpuAccount {
         is_demoted.load(Relaxed)
     }
 
+    pub(super) fn role(&self) -> RoleId {
+        self.0.role
+    }
+
     pub(super) fn is_demoted(&self) -> bool {
         self.0.is_demoted.load(Relaxed)
     }

@@ -125,8 +125,12 @@ impl Threads {
         })
     }
 
+    fn takes_turns(&self, role: RoleId) -> bool {
+        role != RoleId::ADMIN && self.small.owned.is_some()
+    }
+
     fn turns_of(&self, role: RoleId) -> Option<Arc<Semaphore>> {
-        if role == RoleId::ADMIN || self.small.owned.is_none() {
+        if !self.takes_turns(role) {
             return None;
         }
         let mut turns = self.turns.lock();
@@ -137,17 +141,22 @@ impl Threads {
     /// Waits for admission, and then runs `work` in the pool for large queries. Dropping the future stops it. The work
     /// sends its rows to `output`, which is full if it is waiting for its client.
     pub(crate) async fn run_large<T: Send + 'static>(
-        &self,
+        self: &Arc<Self>,
         account: &CpuAccount,
         output: &mpsc::Sender<RecordBatch>,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
         let queued = Instant::now();
-        let start = || async {
-            let _running = Arc::clone(&self.running);
-            self.spawn(&self.large, queued, work).await
+        let (threads, role, account, output) = (Arc::clone(self), account.role(), account.clone(), output.clone());
+        let admitted = async move {
+            let start = || async {
+                let _running = Arc::clone(&threads.running);
+                threads.spawn(&threads.large, queued, work).await
+            };
+            threads.admission.run(&account, || output.capacity() == 0, start).await
         };
-        self.admission.run(account, || output.capacity() == 0, start).await
+        // The caller may have to wait for its role's turn. It could not give back a permit meanwhile, and other roles need those.
+        if self.takes_turns(role) { self.spawn(&self.small, queued, admitted).await } else { admitted.await }
     }
 
     /// Starts `work` at once in the pool for large queries. It is for the hedge of a query that was already admitted,

@@ -2,9 +2,13 @@
 //!
 //! A name means a column of the innermost `FROM` that has one. Of a view or a subquery, only the columns that its select list
 //! spells out are known. So a name that means one of its others may be taken for a watched column further out.
+//!
+//! That only costs a needless refusal. The opposite mistake lets a name come to mean another column, so a column may hide those
+//! further out only where it can surely be seen.
 
 use std::collections::BTreeSet;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
+use std::ptr;
 
 use datafusion::sql::sqlparser::ast::{
     self, AccessExpr, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, JoinConstraint, JoinOperator,
@@ -54,15 +58,24 @@ impl ColumnUses {
     }
 }
 
-/// Moves the keys of `ORDER BY` into their `SELECT`, whose columns they see. The tree has them outside it.
+/// Moves the keys of `ORDER BY` into their `SELECT`, whose columns they see. The tree has them outside it, and outside any
+/// parentheses around it.
 struct SortKeyMover;
+
+fn only_select(body: &mut SetExpr) -> Option<&mut ast::Select> {
+    match body {
+        SetExpr::Select(select) => Some(select),
+        SetExpr::Query(query) => only_select(&mut query.body),
+        _ => None,
+    }
+}
 
 impl VisitorMut for SortKeyMover {
     type Break = ();
 
     fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<()> {
         let results = known_columns(query);
-        if let (SetExpr::Select(select), Some(order)) = (&mut *query.body, &mut query.order_by)
+        if let (Some(select), Some(order)) = (only_select(&mut query.body), &mut query.order_by)
             && let OrderByKind::Expressions(keys) = &mut order.kind
         {
             // A key that is only a name means a column of the result, if there is one.
@@ -83,26 +96,50 @@ struct UseFinder<'a> {
     uses: ColumnUses,
 }
 
+#[derive(Default)]
 struct SelectScope {
     columns: Vec<VisibleColumn>,
+    /// The address of each `ON` condition, and which of the columns it sees. Those are the columns of its own join.
+    conditions: Vec<(*const Expr, Range<usize>)>,
+    /// Which of those conditions the walk is in.
+    open_condition: Option<usize>,
     /// How many items of its `FROM` the walk is in. These cannot see all its columns, which therefore hide no others.
     open_items: usize,
 }
 
-impl UseFinder<'_> {
-    fn enter(&mut self, select: &ast::Select) {
-        let columns = Vec::from_iter(select.from.iter().flat_map(|from| self.joined(from)));
-        self.uses.add(columns.iter().filter(|column| column.is_named_by_position));
-        self.scopes.push(SelectScope { columns, open_items: 0 });
+impl SelectScope {
+    /// The columns that can surely be seen from the place that the walk has reached.
+    fn surely_seen(&self) -> &[VisibleColumn] {
+        match self.open_condition {
+            _ if self.open_items > 0 => &[],
+            Some(at) => &self.columns[self.conditions[at].1.clone()],
+            None => &self.columns,
+        }
     }
 
-    /// The columns of some joined tables. It notes those that they are joined by.
-    fn joined(&mut self, from: &TableWithJoins) -> Vec<VisibleColumn> {
-        let mut columns = self.columns_of(&from.relation);
+    fn condition_at(&self, expr: &Expr) -> Option<usize> {
+        self.conditions.iter().position(|(condition, _)| ptr::eq(*condition, expr))
+    }
+}
+
+impl UseFinder<'_> {
+    fn enter(&mut self, select: &ast::Select) {
+        let mut scope = SelectScope::default();
+        select.from.iter().for_each(|from| self.add_joined(from, &mut scope));
+        self.uses.add(scope.columns.iter().filter(|column| column.is_named_by_position));
+        self.scopes.push(scope);
+    }
+
+    /// Adds the columns of some joined tables to a scope. It notes those that they are joined by.
+    fn add_joined(&mut self, from: &TableWithJoins, scope: &mut SelectScope) {
+        let first = scope.columns.len();
+        scope.columns.extend(self.columns_of(&from.relation));
         for join in &from.joins {
-            columns.extend(self.columns_of(&join.relation));
+            scope.columns.extend(self.columns_of(&join.relation));
+            let columns = &scope.columns[first..];
             match constraint_of(&join.join_operator) {
-                Some(JoinConstraint::Natural) => self.uses.add_all(&columns),
+                Some(JoinConstraint::On(condition)) => scope.conditions.push((condition, first..scope.columns.len())),
+                Some(JoinConstraint::Natural) => self.uses.add_all(columns),
                 Some(JoinConstraint::Using(names)) => {
                     let names = Vec::from_iter(names.iter().flat_map(syntax::parts));
                     self.uses.add(columns.iter().filter(|column| names.contains(&column.name)));
@@ -111,19 +148,19 @@ impl UseFinder<'_> {
                 _ => {}
             }
         }
-        columns
     }
 
     fn columns_of(&mut self, factor: &TableFactor) -> Vec<VisibleColumn> {
         let TableFactor::NestedJoin { table_with_joins, alias } = factor else {
             return (self.columns_in)(factor, &self.with);
         };
-        let columns = self.joined(table_with_joins);
-        // Its alias stands for a `SELECT *`.
-        if alias.is_some() {
-            self.uses.add_all(&columns);
-        }
-        columns
+        let mut inner = SelectScope::default();
+        self.add_joined(table_with_joins, &mut inner);
+        let Some(alias) = alias else { return inner.columns };
+        // Its alias stands for a `SELECT *`, and hides the names of its tables. A list of columns may hide any of theirs.
+        self.uses.add_all(&inner.columns);
+        let kept = inner.columns.into_iter().filter(|_| alias.columns.is_empty());
+        kept.map(|column| VisibleColumn { table: syntax::name(&alias.name), ..column }).collect()
     }
 
     fn note_all(&mut self, table: &str) {
@@ -135,7 +172,7 @@ impl UseFinder<'_> {
         let is_meant = |it: &&VisibleColumn| it.name == name && is_of_table(it);
         for scope in self.scopes.iter().rev() {
             self.uses.add(scope.columns.iter().filter(is_meant));
-            if scope.open_items == 0 && scope.columns.iter().any(|column| is_meant(&column)) {
+            if scope.surely_seen().iter().any(|column| is_meant(&column)) {
                 break;
             }
         }
@@ -191,7 +228,19 @@ impl Visitor for UseFinder<'_> {
         ControlFlow::Continue(())
     }
 
+    fn post_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+        if let Some(scope) = self.scopes.last_mut()
+            && scope.condition_at(expr).is_some()
+        {
+            scope.open_condition = None;
+        }
+        ControlFlow::Continue(())
+    }
+
     fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+        if let Some(scope) = self.scopes.last_mut() {
+            scope.open_condition = scope.open_condition.or_else(|| scope.condition_at(expr));
+        }
         match expr {
             Expr::Identifier(name) => self.note(None, syntax::name(name)),
             Expr::CompoundIdentifier(path) if let [.., table, name] = &path[..] => {
@@ -201,6 +250,16 @@ impl Visitor for UseFinder<'_> {
             Expr::CompoundFieldAccess { root, access_chain } if matches!(&access_chain[..], [AccessExpr::Dot(Expr::Identifier(name))] if name.value == "*") => {
                 if let Expr::Identifier(table) = if let Expr::Nested(row) = &**root { &**row } else { &**root } {
                     self.note_all(&syntax::name(table));
+                }
+            }
+            // The parser reads `t.a[1]` as the fields `a` and `[1]` of `t`.
+            Expr::CompoundFieldAccess { root, access_chain } if let Expr::Identifier(first) = &**root => {
+                let fields = access_chain.iter().map_while(|access| match access {
+                    AccessExpr::Dot(Expr::Identifier(field)) => Some(field),
+                    _ => None,
+                });
+                if let [.., table, name] = Vec::from_iter([first].into_iter().chain(fields))[..] {
+                    self.note(Some(syntax::name(table)), syntax::name(name));
                 }
             }
             Expr::Function(Function { name, args: FunctionArguments::List(list), .. })

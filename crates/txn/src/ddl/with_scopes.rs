@@ -47,6 +47,9 @@ pub(super) fn known_columns(query: &ast::Query) -> Vec<String> {
     while let SetExpr::SetOperation { left, .. } = body {
         body = left;
     }
+    if let SetExpr::Query(query) = body {
+        return known_columns(query);
+    }
     let items = body.as_select().into_iter().flat_map(|select| &select.projection);
     let names = items.filter_map(|item| match item {
         SelectItem::ExprWithAlias { alias: name, .. } | SelectItem::UnnamedExpr(Expr::Identifier(name)) => Some(name),

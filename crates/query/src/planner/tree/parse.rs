@@ -6,7 +6,11 @@
 //! The tokens cannot tell whether a `WHEN` ends a chain of operators. The chain may go on after `END`, or the word may be a
 //! name. If that could matter, the [`Grammar`] measures each tree as it grows.
 
-use datafusion::sql::sqlparser::ast::Statement;
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    Expr, Select, SelectItem, SelectItemQualifiedWildcardKind, Statement, VisitorMut,
+};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
@@ -15,6 +19,7 @@ use itertools::Itertools;
 use silt_core::access::before_password;
 use silt_core::error::{Near, SqlState};
 use silt_core::{Error, Result};
+use silt_sql::walk::walk_mut;
 
 use super::grammar::{Grammar, Origin, null_test};
 use super::{create_table, lexical, rare_clauses, writes};
@@ -61,14 +66,48 @@ fn parse_from(origin: Origin, tokens: Vec<TokenWithSpan>) -> Result<Statement> {
     }
     let tokens = rare_clauses::respell(tokens);
     let may_be_too_deep = tokens.len() > MAX_DEPTH && check_depth(&tokens, false).is_err();
+    // A stored view keeps the one column that it had.
+    let may_enclose_wildcard = origin == Origin::Client && has_star_before_parenthesis(&tokens);
     let grammar = Grammar::for_tokens(&tokens, origin, is_merge, may_be_too_deep.then_some(MAX_DEPTH));
     let mut parser = Parser::new(&grammar).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);
     match parser.parse_statements() {
         _ if grammar.is_exhausted() => Err(too_complex()),
-        Ok(mut statements) if statements.len() == 1 => Ok(statements.remove(0)),
+        Ok(mut statements) if statements.len() == 1 => {
+            if may_enclose_wildcard {
+                let _ = walk_mut(&mut statements, &mut WildcardOpener);
+            }
+            Ok(statements.remove(0))
+        }
         Ok(_) => Err(syntax_error("expected one statement")),
         Err(ParserError::RecursionLimitExceeded) => Err(too_complex()),
         Err(ParserError::ParserError(message) | ParserError::TokenizerError(message)) => Err(from_parser(&message)),
+    }
+}
+
+fn has_star_before_parenthesis(tokens: &[TokenWithSpan]) -> bool {
+    let solid = tokens.iter().map(|it| &it.token).filter(|token| !matches!(token, Token::Whitespace(_)));
+    solid.tuple_windows().any(|three| matches!(three, (Token::Period, Token::Mul, Token::RParen)))
+}
+
+/// An item such as that of `SELECT DISTINCT (t.*)` lists the columns of `t`. The parser takes it for one value, the row.
+struct WildcardOpener;
+
+impl VisitorMut for WildcardOpener {
+    type Break = ();
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+        for item in &mut select.projection {
+            let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = &*item else { continue };
+            let mut expr = expr;
+            while let Expr::Nested(inner) = expr {
+                expr = inner;
+            }
+            if let Expr::QualifiedWildcard(table, _) = expr {
+                let table = SelectItemQualifiedWildcardKind::ObjectName(table.clone());
+                *item = SelectItem::QualifiedWildcard(table, Default::default());
+            }
+        }
+        ControlFlow::Continue(())
     }
 }
 
