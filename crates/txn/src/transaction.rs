@@ -15,6 +15,7 @@ use silt_core::{Error, RelationName, Result, Value};
 use silt_log::{Alteration, CommitDelay, Ddl, SourcePosition};
 use silt_query::{QueryScope, QuerySettings};
 use silt_scan::leaf::SiltTable;
+use silt_scan::reader::ReadSnapshot;
 use tokio::time::Instant;
 
 use crate::commit::{CommitEnding, OptimisticCommit};
@@ -62,6 +63,11 @@ impl Transaction {
     pub fn with_repeatable_reads(mut self, is_on: bool) -> Self {
         self.workspace.set_repeatable_reads(is_on);
         self
+    }
+
+    /// The snapshot that its statements have read, if it has repeatable reads.
+    pub fn repeated_snapshot(&self) -> Option<ReadSnapshot> {
+        self.workspace.repeated_snapshot().cloned()
     }
 
     /// Tells it when its next statement times out, so that it gives up in time on what it can do without.

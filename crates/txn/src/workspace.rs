@@ -53,7 +53,9 @@ pub(crate) struct Workspace {
     view: Option<CatalogView>,
     /// Whether all its statements read the rows of one snapshot. Names and privileges are still those of each statement's.
     repeats_reads: bool,
-    /// That snapshot, once it has been taken.
+    /// Whether it began so. Unlike `repeats_reads`, this outlasts a commit that makes a lone statement start over.
+    is_repeatable: bool,
+    /// The one snapshot, once it has been taken.
     repeated: Option<ReadSnapshot>,
     /// Whether the first snapshot may be delayed, to share a round trip with others.
     commit_delay: CommitDelay,
@@ -97,6 +99,7 @@ impl Workspace {
             new_temporary_schema: None,
             view: None,
             repeats_reads: false,
+            is_repeatable: false,
             repeated: None,
             commit_delay,
             overlay_memory: None,
@@ -113,7 +116,16 @@ impl Workspace {
 
     pub fn set_repeatable_reads(&mut self, is_on: bool) {
         self.repeats_reads = is_on;
+        self.is_repeatable |= is_on;
         self.repeated = None;
+    }
+
+    pub fn is_repeatable(&self) -> bool {
+        self.is_repeatable
+    }
+
+    pub fn repeated_snapshot(&self) -> Option<&ReadSnapshot> {
+        self.repeated.as_ref()
     }
 
     pub fn role(&self) -> RoleId {

@@ -53,6 +53,8 @@ pub(super) struct TransactionBlock {
     /// What `now()` gives. `BEGIN` sets it, or else the first statement that needs it.
     began_micros: Option<i64>,
     has_queried: bool,
+    /// Whether DML or DDL has run, even if it changed nothing or was rolled back.
+    pub has_run_write: bool,
     pub writes: Option<Transaction>,
     /// What every query of a `REPEATABLE READ` block reads. The first one pins it.
     pinned: Option<QueryScope>,
@@ -241,6 +243,13 @@ impl Session {
     pub(super) async fn scope(&mut self, sql: &Sql) -> Result<Option<QueryScope>> {
         self.block.has_queried = true;
         let is_repeatable = self.isolation() != Isolation::ReadCommitted;
+        // Writes that have come to nothing have still chosen the block's snapshot.
+        if let Some(writes) = self.block.writes.as_ref().filter(|writes| writes.is_empty())
+            && self.block.has_run_write
+            && self.block.pinned.is_none()
+        {
+            self.block.pinned = writes.repeated_snapshot().map(QueryScope::at);
+        }
         match self.block.writes.as_mut().filter(|writes| !writes.is_empty()) {
             Some(_) if is_repeatable => Err(self.mixed_read_and_write()),
             Some(writes) => {

@@ -37,6 +37,7 @@ impl Session {
         if self.block.resent.is_none() {
             let hides_rows = self.hides_returned_rows(sql).await?;
             let writes = self.take_writes()?;
+            self.block.has_run_write = true;
             let done = if is_last && self.block.state == BlockState::Implicit {
                 self.write_and_commit(writes, sql, Some((parameters, expected))).await
             } else {

@@ -5,6 +5,8 @@
 //! | every `c = EXCLUDED.c`         | upserts                  | nothing                                 |
 //! | some `c = EXCLUDED.c`          | merges, done by apply    | hints, which a racing write cannot spoil |
 //! | `DO NOTHING`, or anything else | upserts of the final rows | the present rows, in a read set         |
+//!
+//! Under `REPEATABLE READ` the first two get a read set as well, so that they overwrite no change that is newer than the snapshot.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -155,13 +157,35 @@ pub(super) async fn apply_on_conflict(
     bindings: &Bindings,
 ) -> Result<TableWrite> {
     let end = workspace.writes().len();
+    let has_read = !workspace.tables_read().is_empty();
+    let repair = if workspace.is_lone() { ConflictRepair::StartOver } else { ConflictRepair::Verify };
+    // A lone statement that has read nothing could as well have begun at its commit.
+    let is_guarded = workspace.is_repeatable() && (has_read || !workspace.is_lone());
+    let on_conflict = match on_conflict {
+        // Such upserts would lose their read set if someone added a column, when they become merges.
+        OnConflict::SetAll if is_guarded => {
+            OnConflict::Merge { named: convert::named_bits(&proposed.table.schema, |_, _| true) }
+        }
+        other => other,
+    };
     let update = match on_conflict {
-        OnConflict::Replace => return Ok(proposed),
+        OnConflict::Replace => {
+            if is_guarded && has_read && proposed.basis.is_none() && !proposed.table.schema.has_hidden_key() {
+                proposed.basis = Some(ReadBasis::new(&workspace.snapshot().await?, repair));
+            }
+            return Ok(proposed);
+        }
         OnConflict::SetAll => {
             proposed.coverage = ColumnCoverage::NamedColumns;
             return Ok(proposed);
         }
-        OnConflict::Merge { named } => return hint(workspace, &proposed, &named, missing, end).await,
+        OnConflict::Merge { named } => {
+            let mut merges = hint(workspace, &proposed, &named, missing, end).await?;
+            if let Some(basis) = merges.basis.as_mut().filter(|_| is_guarded) {
+                basis.repair = repair;
+            }
+            return Ok(merges);
+        }
         OnConflict::Nothing => None,
         OnConflict::Update(request) => Some(prepare(workspace, &request, bindings).await?),
     };

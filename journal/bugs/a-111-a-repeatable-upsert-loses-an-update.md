@@ -1,0 +1,15 @@
+# A-111: Under `REPEATABLE READ`, an upsert overwrote a newer change
+
+**How it showed.** An independent tester of the core ran `INSERT INTO t SELECT k, n + 1 FROM t ON CONFLICT (k) DO UPDATE SET n = EXCLUDED.n` under `REPEATABLE READ` on four
+connections. Of 200 acknowledged additions, 58 were left. PostgreSQL gives the losers `40001`.
+
+**Cause.** An upsert that only copies `EXCLUDED` reads nothing, so it had no read set, whatever the isolation level. [W-17](w-17-repeatable-read-writes.md) covered only writes that read their rows.
+
+**Fix.** At that level `ON CONFLICT DO UPDATE` has a read set from the transaction's snapshot, and so has a plain `INSERT` once the transaction has read a table.
+A lone statement starts over instead of failing, and one that has read nothing stays blind.
+
+**Test.** Five cases in `tests/bugs/repeatable.py`.
+
+**Cost.** Such transactions can get `40001`, and such an upsert looks its keys up. `READ COMMITTED` is as it was.
+
+**Not changed.** `DO NOTHING` yields to a row that the snapshot has, even if another has deleted it since, where PostgreSQL inserts. That is the result of running the two in the other order. `COPY` stays blind.

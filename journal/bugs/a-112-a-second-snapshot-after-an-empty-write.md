@@ -1,0 +1,11 @@
+# A-112: A `REPEATABLE READ` transaction took a second snapshot after a write of no rows
+
+**How it showed.** An independent tester of the core deleted a key that was absent, let another insert it, and then saw it in a query of the same transaction. A write that was rolled back to a savepoint did the same.
+
+**Cause.** A block whose write set was empty was taken for one that had not begun.
+
+**Fix.** Its queries read the snapshot that its writes have read.
+
+**Test.** Two cases in `tests/bugs/repeatable.py`.
+
+**Cost.** That snapshot is pinned as a writer's is, and not durably. A `READ ONLY` transaction never has one.

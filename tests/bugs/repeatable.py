@@ -1,0 +1,92 @@
+"""What a `REPEATABLE READ` transaction reads and overwrites, once it has written."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import Cluster, case, outcome
+from writes import on_both, run, sessions
+
+REPEATABLE = "BEGIN ISOLATION LEVEL REPEATABLE READ"
+ADD_ONE = "INSERT INTO t (k, n) SELECT k, n + 1 FROM t ON CONFLICT (k) DO UPDATE SET n = EXCLUDED.n"
+
+
+def keeps_the_others_update(more_columns):
+    def check(server):
+        client, other = sessions(server, f"CREATE TABLE t (k INT PRIMARY KEY, n INT{more_columns}); INSERT INTO t VALUES (1, 0); CREATE TABLE log (k INT)")
+        assert run(client, REPEATABLE, "INSERT INTO log VALUES (1)")
+        other.execute("UPDATE t SET n = n + 100")
+        due = 101 if run(client, ADD_ONE, "COMMIT") else 100
+        rows = outcome(other, "SELECT n FROM t")
+        assert rows == [(due,)], f"the acknowledged additions come to {due}, and the row has {rows}"
+
+    on_both(check)
+
+
+@case
+def a_repeatable_upsert_of_every_column_loses_no_update():
+    keeps_the_others_update("")
+
+
+@case
+def a_repeatable_upsert_of_some_columns_loses_no_update():
+    keeps_the_others_update(", note TEXT")
+
+
+@case
+def racing_repeatable_upserts_lose_no_update():
+    def check(server):
+        clients = sessions(server, "CREATE TABLE t (k INT PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 0)", count=4)
+        with ThreadPoolExecutor() as pool:
+            due = sum(pool.map(lambda client: sum(run(client, REPEATABLE, ADD_ONE, "COMMIT") for _ in range(50)), clients))
+        rows = outcome(clients[0], "SELECT n FROM t")
+        assert rows == [(due,)], f"{due} additions were acknowledged, and the row has {rows}"
+
+    on_both(check)
+
+
+@case
+def racing_lone_upserts_lose_no_update_if_reads_are_repeatable_by_default():
+    def check(server):
+        clients = sessions(server, "CREATE TABLE t (k INT PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 0)", count=4)
+        for client in clients:
+            client.execute("SET default_transaction_isolation = 'repeatable read'")
+        with ThreadPoolExecutor() as pool:
+            due = sum(pool.map(lambda client: sum(run(client, ADD_ONE) for _ in range(50)), clients))
+        rows = outcome(clients[0], "SELECT n FROM t")
+        assert rows == [(due,)], f"{due} additions were acknowledged, and the row has {rows}"
+
+    on_both(check)
+
+
+@case
+def a_repeatable_insert_of_what_it_has_read_loses_no_update():
+    with Cluster() as cluster:
+        client, other = sessions(cluster, "CREATE TABLE t (k INT PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 0), (2, 0)")
+        assert run(client, REPEATABLE, "INSERT INTO t SELECT k, n + 1 FROM t WHERE k = 1")
+        other.execute("UPDATE t SET n = n + 100 WHERE k = 2")
+        assert run(client, "COMMIT"), "a change to another row made it fail"
+        assert run(client, REPEATABLE, "INSERT INTO t SELECT k, n + 1 FROM t WHERE k = 1")
+        other.execute("UPDATE t SET n = n + 100 WHERE k = 1")
+        due = 102 if run(client, "COMMIT") else 101
+        rows = outcome(other, "SELECT n FROM t WHERE k = 1")
+        assert rows == [(due,)], f"the acknowledged additions come to {due}, and the row has {rows}"
+
+
+def keeps_its_snapshot(*statements):
+    def check(server):
+        client, other = sessions(server, "CREATE TABLE t (k INT PRIMARY KEY); INSERT INTO t VALUES (1)")
+        assert run(client, "BEGIN ISOLATION LEVEL REPEATABLE READ", *statements)
+        other.execute("INSERT INTO t VALUES (2)")
+        rows = outcome(client, "SELECT k FROM t")
+        assert rows == [(1,)], f"after {statements}, the transaction read {rows}"
+
+    on_both(check)
+
+
+@case
+def a_repeatable_read_keeps_its_snapshot_after_a_write_of_no_rows():
+    keeps_its_snapshot("DELETE FROM t WHERE k = 2")
+
+
+@case
+def a_repeatable_read_keeps_its_snapshot_after_a_write_that_is_rolled_back():
+    keeps_its_snapshot("SAVEPOINT s", "DELETE FROM t RETURNING k", "ROLLBACK TO s")
