@@ -12,8 +12,8 @@ use silt_sql::types::output::Printer;
 use silt_sql::{PgType, TimeZone};
 use silt_txn::Returned;
 
-use super::prepared::Described;
-use crate::wire::{Client, FREE_BYTES, Formats, ReplyBuffer, SessionBudgets};
+use super::prepared::{Described, ResultShape};
+use crate::wire::{CHANGED_RESULT, Client, FREE_BYTES, Formats, ReplyBuffer, SessionBudgets};
 
 /// This is PostgreSQL's limit on the columns of a result.
 const MAX_COLUMNS: usize = 1_664;
@@ -23,14 +23,18 @@ const MAX_COLUMNS: usize = 1_664;
 pub(super) struct ExpectedResult<'a> {
     /// What the client was told of the statement, perhaps before an `ALTER TABLE`. It decodes rows by these types.
     pub described: Option<&'a Described>,
+    /// The last description that the client got, unless it is about to get another.
+    pub shown: Option<ResultShape>,
     pub formats: &'a Formats,
 }
 
 impl ExpectedResult<'_> {
     pub fn check_types(&self, columns: Option<&[ResultColumn]>) -> Result<()> {
         let oids = |columns: &[ResultColumn]| columns.iter().map(|column| column.ty.oid()).collect::<Vec<_>>();
-        if self.described.is_some_and(|described| described.columns.as_deref().map(oids) != columns.map(oids)) {
-            return Err(Error::unsupported("cached plan must not change result type"));
+        if self.described.is_some_and(|described| described.columns.as_deref().map(oids) != columns.map(oids))
+            || self.shown.zip(columns).is_some_and(|(shown, columns)| shown != ResultShape::of(columns))
+        {
+            return Err(Error::unsupported(CHANGED_RESULT));
         }
         Ok(())
     }

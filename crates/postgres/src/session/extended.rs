@@ -1,7 +1,8 @@
 //! The extended protocol: `Parse` makes a statement, `Bind` makes a portal of it, and `Execute` runs that.
 //!
 //! A prepared statement is planned for its types only if they are needed. Describing a portal starts its query, so the
-//! usual sequence of `Bind`, `Describe` and `Execute` plans the query once.
+//! usual sequence of `Bind`, `Describe` and `Execute` plans the query once. A named portal may be kept while other
+//! statements run, so its query starts at `Bind`, and sees nothing that they change.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -17,7 +18,7 @@ use super::cursor::{ExpectedResult, check_width};
 use super::diagnosis::{chars_before, with_position};
 use super::perform::StatementPosition;
 use super::portal::{Portal, StatementOutcome};
-use super::prepared::{Described, Prepared};
+use super::prepared::{Described, Prepared, ResultShape};
 use super::statement::Statement;
 use super::words::{StatementWords, split};
 use super::{Session, resend};
@@ -77,7 +78,10 @@ impl Session {
         let parameters = parameters.collect();
         prepared.was_bound.store(true, Relaxed);
         let portal = self.new_portal(prepared, parameters, bind.result_formats);
-        self.keep_portal(bind.portal, portal).await?;
+        self.keep_portal(bind.portal.clone(), portal).await?;
+        if !bind.portal.is_empty() {
+            self.start_if_query(bind.portal).await?;
+        }
         self.client.replies.bound();
         Ok(())
     }
@@ -97,6 +101,7 @@ impl Session {
                         .unwrap_or(ty.oid())
                 });
                 self.client.replies.parameter_types(oids);
+                prepared.note_shown(described.columns.as_deref());
                 self.client.replies.columns(described.columns.as_deref(), &Formats::default());
             }
             NamedObject::Portal(name) => {
@@ -105,7 +110,7 @@ impl Session {
                     self.underlying(&portal.prepared)?.statement,
                     Statement::Query(_) | Statement::Show(_) | Statement::Fetch { .. }
                 ) {
-                    self.start(&mut portal).await?;
+                    self.start(&mut portal, None).await?;
                 }
                 let columns = match &self.underlying(&portal.prepared)?.statement {
                     // A write must not run before its `Execute`, so its columns are found by planning alone.
@@ -117,6 +122,7 @@ impl Session {
                     }
                     _ => portal.outcome.as_ref().and_then(|outcome| self.columns_of(outcome)).map(<[_]>::to_vec),
                 };
+                portal.prepared.note_shown(columns.as_deref());
                 self.client.replies.columns(columns.as_deref(), &portal.formats);
                 self.portals.insert(name, portal);
             }
@@ -178,8 +184,20 @@ impl Session {
         })
     }
 
-    /// Runs the portal's statement, unless an earlier `Describe` or `Execute` has done so.
-    async fn start(&mut self, portal: &mut Portal) -> Result<()> {
+    /// Takes the snapshot of a portal that is a query, if it has none yet.
+    async fn start_if_query(&mut self, name: String) -> Result<()> {
+        let Some(portal) = self.portals.get(&name) else { return Ok(()) };
+        if portal.outcome.is_none() && matches!(self.underlying(&portal.prepared)?.statement, Statement::Query(_)) {
+            let mut portal = self.take_portal(&name)?;
+            let shown = portal.prepared.last_shown();
+            self.start(&mut portal, shown).await?;
+            self.portals.insert(name, portal);
+        }
+        Ok(())
+    }
+
+    /// Runs the portal's statement, unless an earlier message has done so. Its result must be as `shown`, if that is given.
+    async fn start(&mut self, portal: &mut Portal, shown: Option<ResultShape>) -> Result<()> {
         if portal.outcome.is_some() {
             return Ok(());
         }
@@ -201,7 +219,7 @@ impl Session {
             depends_on_position && self.block.state == BlockState::Implicit && self.client.sync_is_next().await?;
         self.begin_statement();
         let position = StatementPosition { is_first: self.block.is_blank(), is_last };
-        let expected = ExpectedResult { described: portal.prepared.described.get(), formats: &portal.formats };
+        let expected = ExpectedResult { described: portal.prepared.described.get(), shown, formats: &portal.formats };
         let outcome = self.perform(&portal.prepared.statement, &portal.parameters, position, expected).await;
         let outcome = outcome.map_err(|error| portal.prepared.locate(error))?;
         if self.block.resent.is_none() {
@@ -212,13 +230,20 @@ impl Session {
     }
 
     pub(super) async fn execute(&mut self, name: String, max_rows: u64) -> Result<()> {
+        if let Some(portal) = self.portals.get(&name) {
+            self.refuse_if_failed(&portal.prepared.statement)?;
+        }
+        if !name.is_empty() && self.block.state != BlockState::Failed {
+            Box::pin(self.start_if_query(String::new())).await?;
+        }
         let mut portal = self.take_portal(&name)?;
         // Its tag would acknowledge a write or a commit that has not been made again, and may have been rolled back.
         if matches!(&portal.outcome, Some(StatementOutcome::Done(tag)) if !tag.is_empty()) {
             return Err(Error::invalid(SqlState::OUT_OF_SEQUENCE, format!("portal \"{name}\" cannot be run")));
         }
         self.begin_statement();
-        self.start(&mut portal).await?;
+        let shown = portal.prepared.last_shown();
+        self.start(&mut portal, shown).await?;
         if let Some(outcome) = &mut portal.outcome {
             match self.send(outcome, &portal.formats, max_rows).await? {
                 Some(tag) => self.client.replies.complete(&tag),

@@ -133,7 +133,10 @@ impl Session {
             StatementOutcome::Fetch { name, max_rows } => {
                 self.has_rows_to_send = true;
                 let rows = self.fetch(name, formats, *max_rows).await?;
-                Ok(Some(format!("FETCH {rows}").into()))
+                let tag = Cow::from(format!("FETCH {rows}"));
+                // Another `Execute` of this portal must not take more rows from the cursor.
+                *outcome = StatementOutcome::Done(tag.clone());
+                Ok(Some(tag))
             }
         }
     }

@@ -3,7 +3,8 @@
 //! A prepared statement keeps its text and not a plan, because each execution has its own snapshot and is pruned by its
 //! own values.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use silt_core::error::SqlState;
@@ -25,6 +26,8 @@ pub(super) struct Prepared {
     pub declared_oids: Vec<u32>,
     /// This is filled in the first time that the statement's types are needed, and never changes afterwards.
     pub described: OnceLock<Described>,
+    /// The [`ResultShape`] that the client was last told, for the statement or for a portal of it, or else zero.
+    pub last_shown: AtomicU64,
     /// The blanks and comments that the client sent before the statement. The position of an error counts them.
     pub chars_before: usize,
     pub is_named: bool,
@@ -40,17 +43,39 @@ pub(super) struct Described {
     pub memory: HeldMemory,
 }
 
+/// A hash of the names and types of a result's columns.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct ResultShape(u64);
+
+impl ResultShape {
+    pub fn of(columns: &[ResultColumn]) -> Self {
+        let mut hasher = DefaultHasher::new();
+        columns.iter().for_each(|column| (&column.name, column.ty.oid()).hash(&mut hasher));
+        Self(hasher.finish().max(1))
+    }
+}
+
 impl Prepared {
     pub fn new(statement: Statement, declared_oids: Vec<u32>) -> Self {
         Self {
             statement,
             declared_oids,
             described: OnceLock::new(),
+            last_shown: AtomicU64::new(0),
             chars_before: 0,
             is_named: false,
             was_bound: AtomicBool::new(false),
             memory: HeldMemory::default(),
         }
+    }
+
+    /// Drivers keep a description, and decode the rows of later portals by it without asking again.
+    pub fn note_shown(&self, columns: Option<&[ResultColumn]>) {
+        self.last_shown.store(columns.map_or(0, |columns| ResultShape::of(columns).0), Relaxed);
+    }
+
+    pub fn last_shown(&self) -> Option<ResultShape> {
+        Some(self.last_shown.load(Relaxed)).filter(|&hash| hash != 0).map(ResultShape)
     }
 
     fn holds_memory(&self) -> bool {

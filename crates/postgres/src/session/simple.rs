@@ -30,7 +30,7 @@ impl Session {
             if is_first && !position.is_last {
                 Box::pin(self.check_syntax_after_commit(sql)).await?;
             }
-            let expected = ExpectedResult { described: None, formats: &Formats::default() };
+            let expected = ExpectedResult { described: None, shown: None, formats: &Formats::default() };
             let mut outcome = self.perform(&statement, &[], position, expected).await.map_err(located)?;
             if let Some(columns) = self.columns_of(&outcome) {
                 let columns = columns.to_vec();

@@ -131,8 +131,10 @@ fn initial_variables(
         return Err(Error::invalid(SqlState::UNDEFINED_DATABASE, message));
     }
     // `options` is a command line: `-c name=value` or `--name=value`.
-    let flags = option("options").unwrap_or_default().split_whitespace();
-    let flags = flags.filter_map(|flag| flag.trim_start_matches("--").trim_start_matches("-c").split_once('='));
+    let words = split_options(option("options").unwrap_or_default());
+    let flags = words.iter().filter_map(|flag| flag.trim_start_matches("--").trim_start_matches("-c").split_once('='));
+    let flags = Vec::from_iter(flags.map(|(name, value)| (name.replace('-', "_"), value)));
+    let flags = flags.iter().map(|(name, value)| (&**name, *value));
     let is_setting = |name: &str| !["user", "database", "options"].contains(&name) && !name.starts_with("_pq_.");
     let settings = options.iter().map(|(name, value)| (&**name, &**value)).filter(|(name, _)| is_setting(name));
     let of_role = accepted.attributes.search_path.iter().map(|path| ("search_path", &**path));
@@ -140,4 +142,18 @@ fn initial_variables(
         SessionVariables::new(connection, accepted.login, &accepted.attributes, temporary),
         |values, (name, value)| values.with(&name.to_lowercase(), value),
     )
+}
+
+/// Splits at blanks. A backslash makes the next character, even a blank, a part of its word.
+fn split_options(line: &str) -> Vec<String> {
+    let (mut words, mut word, mut letters) = (Vec::new(), String::new(), line.chars());
+    while let Some(letter) = letters.next() {
+        match letter {
+            '\\' => word.extend(letters.next()),
+            _ if letter.is_ascii_whitespace() => words.push(std::mem::take(&mut word)),
+            _ => word.push(letter),
+        }
+    }
+    words.push(word);
+    words
 }

@@ -253,8 +253,13 @@ fn set(words: &mut StatementWords<'_>) -> Result<Statement> {
     if !words.eat_any(&["=", "to"]) && !["timezone", "client_encoding", "role"].contains(&&*name) {
         return Err(words.unexpected());
     }
-    let read_value = if name == "search_path" { schemas } else { value };
-    let value = if words.eat_any(&["default", "local"]) { None } else { Some(read_value(words)?) };
+    let read_value = match &*name {
+        "search_path" => schemas,
+        "timezone" if words.eat("interval") => zone_interval,
+        _ => value,
+    };
+    let resets = words.eat("default") || (name == "timezone" && words.eat("local"));
+    let value = if resets { None } else { Some(read_value(words)?) };
     Ok(Statement::Set { name, value, is_local })
 }
 
@@ -282,8 +287,9 @@ fn variable(words: &mut StatementWords<'_>) -> Result<String> {
 fn value(words: &mut StatementWords<'_>) -> Result<String> {
     let mut value = String::new();
     loop {
+        words.eat("+");
         value.push_str(if words.eat("-") { "-" } else { "" });
-        value.push_str(&words.text()?);
+        value.push_str(&words.value_text()?);
         match words.peek() {
             Some(",") => value.push_str(", "),
             Some(".") => value.push('.'),
@@ -291,6 +297,13 @@ fn value(words: &mut StatementWords<'_>) -> Result<String> {
         }
         words.next();
     }
+}
+
+/// What follows `SET TIME ZONE INTERVAL`, in the form that the setting takes.
+fn zone_interval(words: &mut StatementWords<'_>) -> Result<String> {
+    let text = words.text()?;
+    words.eat("hour to minute");
+    Ok(format!("INTERVAL '{text}'"))
 }
 
 /// A list of names, which keep their quotes if they need them.

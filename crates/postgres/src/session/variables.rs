@@ -176,9 +176,10 @@ impl SessionVariables {
                 return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "the session's settings are too large"));
             }
             "timezone" => {
-                query.time_zone = time_zone(value)?;
+                let (zone, shown) = TimeZone::of_setting(value)?;
+                query.time_zone = zone;
                 query.time_zone.date_order = self.query.time_zone.date_order;
-                query.time_zone.name().to_owned()
+                shown
             }
             "datestyle" => {
                 query.time_zone.date_order = date_order(&lower)?.unwrap_or(query.time_zone.date_order);
@@ -343,15 +344,6 @@ impl Isolation {
 pub(super) fn isolation(name: &str, value: &str) -> Result<Isolation> {
     let level = Isolation::NAMED.iter().find(|(level, _)| level.eq_ignore_ascii_case(value));
     level.map(|&(_, level)| level).ok_or_else(|| invalid(name, value))
-}
-
-/// A bare number is hours east of Greenwich. But `+05:30` and `GMT+5:30` are POSIX's notation, and count west.
-fn time_zone(value: &str) -> Result<TimeZone> {
-    let offset = value.trim_start_matches("GMT").trim_start_matches("UTC");
-    let (hours, rest) = offset.split_once(':').unwrap_or((offset, "0"));
-    let Ok(hours) = hours.parse::<i8>() else { return TimeZone::parse(value) };
-    let is_east = offset.starts_with('-') != value.parse::<i8>().is_ok();
-    TimeZone::parse(&format!("{}{:02}:{rest:0>2}", if is_east { '+' } else { '-' }, hours.unsigned_abs()))
 }
 
 /// The order that a `DateStyle` in lower case names, if any. Dates are only ever shown in the ISO style.

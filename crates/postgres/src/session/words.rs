@@ -72,6 +72,22 @@ impl<'a> StatementWords<'a> {
         Error::invalid(SqlState::SYNTAX_ERROR, format!("syntax error at {place}"))
     }
 
+    /// As [`Self::text`], but it also reads a string in dollar quotes, and one with simple escapes such as `E'a\\b'`.
+    pub fn value_text(&mut self) -> Result<Cow<'a, str>> {
+        let word = self.peek().unwrap_or_default();
+        let text = match *word.as_bytes() {
+            [b'$', ref rest @ ..] if let Some(tag_bytes) = dollar_tag_bytes(rest) => {
+                let (tag, rest) = word.split_at(tag_bytes);
+                rest.strip_suffix(tag).map(Cow::from)
+            }
+            [b'e' | b'E', b'\'', ..] => unescaped(&word[2..]).map(Cow::from),
+            _ => return self.text(),
+        };
+        let text = text.ok_or_else(|| self.unexpected())?;
+        self.next();
+        Ok(text)
+    }
+
     /// A word in lower case, a number, or what is inside quotes.
     pub fn text(&mut self) -> Result<Cow<'a, str>> {
         let word = self.peek().ok_or_else(|| self.unexpected())?;
@@ -105,6 +121,27 @@ impl<'a> Iterator for StatementWords<'a> {
         let word = self.peek()?;
         *self = Self::new(&self.rest[word.len()..]);
         Some(word)
+    }
+}
+
+/// The value of what follows `E'`, unless it has no end, or spells a character by its number.
+fn unescaped(rest: &str) -> Option<String> {
+    let (mut text, mut letters) = (String::new(), rest.chars());
+    loop {
+        let letter = match letters.next()? {
+            '\'' if letters.next().is_none() => return Some(text),
+            '\\' => match letters.next()? {
+                'b' => '\u{8}',
+                'f' => '\u{c}',
+                'n' => '\n',
+                'r' => '\r',
+                't' => '\t',
+                'x' | 'u' | 'U' | '0'..='7' => return None,
+                other => other,
+            },
+            other => other,
+        };
+        text.push(letter);
     }
 }
 

@@ -23,7 +23,7 @@ use tokio::time::Instant;
 pub(crate) use self::budgets::{FREE_BYTES, HeldMemory, ProtocolStep, SessionBudgets};
 pub use self::encryption::ClientTls;
 use self::encryption::Socket;
-pub(crate) use self::reply::{ReplyBuffer, Severity};
+pub(crate) use self::reply::{CHANGED_RESULT, ReplyBuffer, Severity};
 pub(crate) use self::request::{Bind, ClientMessage, Formats, Greeting, NamedObject, SaslStart, violation};
 use crate::PostgresSettings;
 

@@ -11,6 +11,8 @@ use super::Formats;
 
 /// A message may quote a value, and a value may be megabytes long.
 const MAX_ERROR_BYTES: usize = 4_000;
+/// The message for a prepared statement whose result is no longer as it was described.
+pub(crate) const CHANGED_RESULT: &str = "cached plan must not change result type";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Severity {
@@ -179,7 +181,9 @@ impl ReplyBuffer {
     pub fn error(&mut self, severity: Severity, error: &Error) {
         let severity = if severity == Severity::Fatal { "FATAL" } else { "ERROR" };
         let position = error.position().map(|position| position.to_string());
-        let more = [(b'H', error.hint()), (b'P', position.as_deref())];
+        // JDBC and asyncpg prepare a statement again only if the error names this routine of PostgreSQL's.
+        let routine = (error.message == CHANGED_RESULT).then_some("RevalidateCachedQuery");
+        let more = [(b'H', error.hint()), (b'P', position.as_deref()), (b'R', routine)];
         self.report(b'E', severity, error.sql_state().as_str(), &error.message, &more);
     }
 

@@ -151,9 +151,33 @@ impl TimeZone {
         if let Some((minutes, _)) = ABBREVIATIONS.iter().find(|(_, names)| names.iter().any(is_name)) {
             return Ok(Self::east(minutes * 60));
         }
-        match offset_seconds(name.trim_start_matches(|letter: char| letter.is_ascii_alphabetic())) {
-            Some(seconds_west) => Ok(Self::east(-seconds_west)),
-            None => Self::parse(name),
+        posix_seconds_west(name).map_or_else(|| Self::parse(name), |seconds_west| Ok(Self::east(-seconds_west)))
+    }
+
+    /// The zone that a value of the setting `TimeZone` means, and the text that is shown for it, which means the same zone
+    /// here and in a query. A number of hours or an interval counts east, but POSIX's notation counts west.
+    pub fn of_setting(value: &str) -> Result<(Self, String)> {
+        let of_hours = || {
+            let hours = value.parse::<f64>().ok().filter(|hours| hours.abs() < 24.0)?;
+            Some((hours * 3600.0) as i32)
+        };
+        let of_interval = || {
+            let upper = value.to_ascii_uppercase();
+            let text = upper.strip_prefix("INTERVAL '")?.strip_suffix('\'')?;
+            offset_seconds(text).filter(|_| text.contains(':'))
+        };
+        let fixed = |seconds_east| {
+            let zone = Self::east(seconds_east);
+            Self::parse(zone.name.strip_suffix(":00").unwrap_or(&zone.name))
+        };
+        if let Some(seconds_east) = of_hours().or_else(of_interval) {
+            let east = Self::east(seconds_east).abbreviation(0);
+            let shown = format!("<{east}>{}{}", if seconds_east < 0 { '+' } else { '-' }, &east[1..]);
+            Ok((fixed(seconds_east)?, shown))
+        } else if let Some(seconds_west) = posix_seconds_west(value) {
+            Ok((fixed(-seconds_west)?, value.to_ascii_uppercase()))
+        } else {
+            Self::parse(value).map(|zone| (zone.clone(), zone.name().to_owned()))
         }
     }
 
@@ -213,6 +237,14 @@ impl TimeZone {
             with_offset_at(local_micros.saturating_sub(DAY_MICROS))
         }
     }
+}
+
+/// The offset of a zone in POSIX's notation, such as `UTC+3`, `+03:00` or `<-03>+03`.
+fn posix_seconds_west(name: &str) -> Option<i32> {
+    offset_seconds(match name.strip_prefix('<') {
+        Some(bracketed) => bracketed.split_once('>')?.1,
+        None => name.trim_start_matches(|letter: char| letter.is_ascii_alphabetic()),
+    })
 }
 
 fn tabled_offset(zone: Tz, utc_micros: i64) -> TzOffset {

@@ -1,0 +1,163 @@
+"""Prepared statements, portals and the settings of a session, as drivers use them."""
+
+import socket
+import struct
+
+from harness import Cluster, Postgres, case, outcome
+
+
+class Wire:
+    """Sends the protocol's messages as they are given."""
+
+    def __init__(self, cluster):
+        host, port = cluster.nodes("query")[0]["sql"].split(":")
+        self.socket = socket.create_connection((host, int(port)), timeout=30)
+        self.input = self.socket.makefile("rb")
+        greeting = struct.pack("!I", 196608) + b"user\0silt\0\0"
+        self.socket.sendall(struct.pack("!I", len(greeting) + 4) + greeting)
+        self.replies()
+
+    def send(self, *messages):
+        """The fields of the rows that come before the next `ReadyForQuery`, or the SQLSTATE of an error."""
+        self.socket.sendall(b"".join(it[:1] + struct.pack("!I", len(it) + 3) + it[1:] for it in messages))
+        return self.replies()
+
+    def replies(self):
+        rows, error = [], None
+        while True:
+            tag, length = struct.unpack("!cI", self.input.read(5))
+            body = self.input.read(length - 4)
+            if tag == b"Z":
+                return error or rows
+            if tag == b"E":
+                error = next(it[1:].decode() for it in body.split(b"\0") if it[:1] == b"C")
+            if tag == b"D":
+                row, body = [], body[2:]
+                while body:
+                    size = max(0, struct.unpack("!i", body[:4])[0])
+                    row, body = [*row, body[4 : 4 + size]], body[4 + size :]
+                rows.append(tuple(row))
+
+
+def after_a_change(query, describe, change):
+    with Cluster() as cluster:
+        other, wire = cluster.connect(), Wire(cluster)
+        other.execute("CREATE TABLE acct (id int PRIMARY KEY, balance int, debt int); INSERT INTO acct VALUES (1, 1234, 7)")
+        in_binary = b"B\0s\0\0\0\0\0\0\1\0\1"
+        before = wire.send(b"Ps\0" + query + b"\0\0\0", in_binary, describe, b"E\0\0\0\0\0", b"S")
+        assert len(before) == 1
+        other.execute(change)
+        return before, wire.send(in_binary, b"E\0\0\0\0\0", b"S")
+
+
+@case
+def a_statement_whose_portal_was_described_keeps_its_types():
+    """JDBC describes only the first portal of a named statement. It read 0 from the first four of the eight bytes."""
+    before, after = after_a_change(b"SELECT balance FROM acct", b"DP\0", "ALTER TABLE acct ALTER balance TYPE bigint")
+    assert after in (before, "0A000"), f"it was described as an int4, and now sends {after}"
+
+
+@case
+def a_described_statement_keeps_the_names_of_its_columns():
+    """asyncpg, pgx and JDBC go on calling the second column `balance`."""
+    change = "ALTER TABLE acct DROP balance; ALTER TABLE acct ADD note int DEFAULT 9"
+    before, after = after_a_change(b"SELECT * FROM acct", b"DSs\0", change)
+    assert after in (before, "0A000"), f"it was described as (id, balance, debt), and now sends (id, debt, note): {after}"
+
+
+@case
+def a_portal_does_not_see_the_writes_that_follow_its_bind():
+    """asyncpg's `await connection.cursor(…)` sends only `Bind` and `Sync`."""
+    with Cluster() as cluster:
+        wire = Wire(cluster)
+        cluster.connect().execute("CREATE TABLE q (id int PRIMARY KEY); INSERT INTO q VALUES (1), (2)")
+        assert wire.send(b"QBEGIN\0") == []
+        assert wire.send(b"Ps\0SELECT id FROM q ORDER BY id\0\0\0", b"DSs\0", b"Bp\0s\0\0\0\0\0\0\0", b"S") == []
+        deleted = wire.send(b"QDELETE FROM q\0")
+        rows = wire.send(b"Ep\0\0\0\0\x0a", b"S")
+        assert "0A000" in (deleted, rows) or rows == [(b"1",), (b"2",)], f"the cursor was opened before the DELETE, and gave {rows}"
+
+
+@case
+def a_portal_sends_nothing_in_a_failed_block_and_fetches_only_once():
+    with Cluster() as cluster:
+        wire = Wire(cluster)
+        assert wire.send(b"QBEGIN; DECLARE c CURSOR FOR SELECT generate_series(1, 9)\0") == []
+        fetch, execute = [b"P\0FETCH 2 c\0\0\0", b"Bf\0\0\0\0\0\0\0\0"], b"Ef\0\0\0\0\0"
+        assert wire.send(b"QSAVEPOINT s\0") == []
+        assert wire.send(*fetch, execute, b"S") == [(b"1",), (b"2",)]
+        again = wire.send(execute, b"S")
+        assert again in ([], "55000"), f"the portal of a FETCH ran again, and gave {again}"
+        assert wire.send(b"QSELECT 1 / 0\0") in ("22012", "25P02")
+        rows = wire.send(b"Ec\0\0\0\0\1", b"S")
+        assert rows == "25P02", f"a failed block gave {rows}"
+        assert wire.send(b"QROLLBACK TO s\0") == []
+        assert wire.send(b"Ec\0\0\0\0\1", b"S") == [(b"3",)]
+
+
+SHOWN = "SELECT (timestamptz '2020-01-01 00:00Z')::text"
+
+
+@case
+def reset_gives_back_the_offset_that_the_session_began_with():
+    """JDBC sends this for a JVM whose zone is GMT+05:30."""
+    with Cluster() as cluster:
+        c = cluster.connect(options="-c TimeZone=GMT-05:30")
+        assert outcome(c, SHOWN) == [("2020-01-01 05:30:00+05:30",)]
+        c.execute("RESET timezone")
+        assert outcome(c, SHOWN) == [("2020-01-01 05:30:00+05:30",)], f"after RESET it is {outcome(c, SHOWN)}"
+
+
+@case
+def the_name_of_an_offset_means_that_offset():
+    with Cluster() as cluster:
+        c = cluster.connect()
+        c.execute("SET TIME ZONE 5")
+        local = outcome(c, "SELECT (timestamptz '2020-01-01 00:00Z' AT TIME ZONE current_setting('TimeZone'))::text")
+        c.execute("SELECT set_config('TimeZone', current_setting('TimeZone'), false)")
+        seen = local + outcome(c, SHOWN)
+        assert seen == [("2020-01-01 05:00:00",), ("2020-01-01 05:00:00+05",)], f"five hours east gave {seen}"
+
+
+@case
+def each_spelling_of_an_offset_is_read_and_shown_as_in_postgresql():
+    spellings = "5", "-3", "+2", "5.5", "-0.5", "'+05'", "'+05:30'", "'utc+3'", "'PST8'", "'<+05>-05'", "'-03:30:00'", "'Etc/GMT+5'"
+    spellings += "INTERVAL '+05:30' HOUR TO MINUTE", "INTERVAL '-08:00'"
+    shown = f"{SHOWN}, current_setting('TimeZone'), (timestamptz '2020-01-01 00:00Z' AT TIME ZONE current_setting('TimeZone'))::text"
+    with Cluster() as cluster, Postgres() as judge:
+        clients = cluster.connect(), judge.connect()
+        for spelling in spellings:
+            ours, theirs = ((outcome(client, f"SET TIME ZONE {spelling}"), outcome(client, shown)) for client in clients)
+            assert ours == theirs, f"{spelling} gave {ours}, and not {theirs}"
+
+
+@case
+def an_escaped_space_in_options_is_part_of_its_value():
+    with Cluster() as cluster:
+        setup = cluster.connect()
+        setup.execute("CREATE SCHEMA a; CREATE SCHEMA b; CREATE TABLE a.t AS SELECT 'a' AS v; CREATE TABLE b.t AS SELECT 'b' AS v")
+        seen = outcome(cluster.connect(options=r"-c search_path=a,\ b"), "SELECT v FROM t")
+        assert seen == [("a",)], f"the path 'a, b' gave {seen}"
+        setup.execute("DROP TABLE a.t")
+        seen = outcome(cluster.connect(options=r"-c search_path=a,\ b"), "SELECT v FROM t")
+        assert seen == [("b",)], f"the path 'a, b' gave {seen}"
+
+
+@case
+def options_may_choose_repeatable_read():
+    with Cluster() as cluster:
+        try:
+            c = cluster.connect(options=r"-c default_transaction_isolation=repeatable\ read")
+        except Exception as error:
+            assert False, f"the connection was refused: {error}"
+        assert outcome(c, "SHOW default_transaction_isolation") == [("repeatable read",)], "it has another level"
+
+
+@case
+def set_reads_every_kind_of_string():
+    with Cluster() as cluster:
+        c, seen = cluster.connect(), []
+        for value in "$$x$$", "local", r"E'a\\b'":
+            done = outcome(c, f"SET app.tenant = {value}")
+            seen.append(outcome(c, "SHOW app.tenant")[0][0] if done == "SET" else done)
+        assert seen == ["x", "local", "a\\b"], f"the values are {seen}"
