@@ -98,6 +98,8 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [A-78: A delete in a `COPY` panicked on the default of the row before](bugs/a-78-delete-after-a-drawn-default.md)
 - [A-91: A command can crash as it exits](bugs/a-91-a-crash-at-exit.md)
 - [A-110: An export that goes to a copy of the store is acknowledged](bugs/a-110-an-export-goes-to-a-copy.md)
+- [A-111: Under `REPEATABLE READ`, an upsert overwrote a newer change](bugs/a-111-a-repeatable-upsert-loses-an-update.md)
+- [A-112: A `REPEATABLE READ` transaction took a second snapshot after a write of no rows](bugs/a-112-a-second-snapshot-after-an-empty-write.md)
 - [D-1, W-10: One write kills both replicas, again at every restart](bugs/d-1-a-write-outgrows-the-delta.md)
 - [D-2, F-13, L-12: Long keys or a large default kill nodes, or keep a tablet from folding](bugs/d-2-long-keys-and-defaults-kill-the-log.md)
 - [D-4, F-7, D-13, A-9: A failed export damages the next, or stays](bugs/d-4-exports-share-names.md)
@@ -303,6 +305,9 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [L-152: A load that begins on a copy of the store is told that its input does not exist](bugs/l-152-a-load-on-a-copy-finds-no-input.md)
 - [L-153: A table whose rebuild is slow still names damage that has been mended](bugs/l-153-a-slow-rebuild-names-mended-damage.md)
 - [L-154: Jobs fail in a store that is slow to show new marks](bugs/l-154-a-slow-mark-fails-jobs.md)
+- [L-170, L-171: A dump did not restore a table with a `version_column` or a quoted `order_by`](bugs/l-170-a-dump-of-a-versioned-table.md)
+- [L-175: `orders.*` failed beside `FROM public.orders`](bugs/l-175-a-wildcard-of-a-table-with-a-schema.md)
+- [L-176: A view's definition was cut short after an alias such as `settings`](bugs/l-176-a-definition-is-cut-short.md)
 - [N-1: `price % 1` was always 0](bugs/n-1-remainder-of-a-decimal.md)
 - [N-2: `t.user` was the session's user](bugs/n-2-keyword-after-a-dot.md)
 - [N-3: The rows of a set shared one `gen_random_uuid()`](bugs/n-3-one-uuid-for-a-set.md)
@@ -485,6 +490,10 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [W-110: Some rare forms of statement fail (open)](bugs/w-110-rare-forms-of-writes.md)
 - [W-120 to W-123: Four small faults of writes](bugs/w-120-four-small-faults-of-writes.md)
 - [W-135, W-136: Statements that PostgreSQL refuses wrote surprising rows](bugs/w-135-aggregates-in-values-and-defaults.md)
+- [W-145: After an `ALTER`, a driver decoded a prepared statement's rows by an old description](bugs/w-145-a-prepared-statement-changes-its-result.md)
+- [W-146: A portal saw the writes that followed its `Bind`](bugs/w-146-a-portal-sees-later-writes.md)
+- [W-147: A time zone that is an offset changed its sign when it was read again](bugs/w-147-an-offset-changes-its-sign.md)
+- [W-148: A start-up option or a `SET` took another value than in PostgreSQL](bugs/w-148-settings-take-another-value.md)
 - [X-1, W-4, K-1: A correctly quoted name or literal becomes other SQL](bugs/x-1-printed-sql-becomes-other-sql.md)
 - [X-2, L-10: A short transaction of DDL takes the cluster down, again at every restart](bugs/x-2-ddl-expands-without-bound.md)
 - [X-3: `approx_percentile_cont` aborts the node](bugs/x-3-centroids-abort-node.md)

@@ -85,6 +85,8 @@ These came after `0696dfe`. The benchmark meets few of them, and most have not b
   and a replacement [can get `2BP01`](bugs/x-125-views-that-changed-their-columns-unseen.md) under another role's view.
 - A column that a view uses [in four more kinds of place](bugs/x-130-names-that-a-views-text-hid.md) cannot be dropped, and the item `(t.*)` [now lists columns](bugs/x-134-a-wildcard-in-parentheses.md), both as in PostgreSQL.
 - A `RANGE` frame of days [holds two more days of rows](bugs/k-150-a-rolling-window-runs-out-of-memory.md), and one that ends before its row [holds all the rows whose key is null](bugs/k-165-a-frame-loses-peers-without-a-key.md).
+- Under `REPEATABLE READ`, [an upsert gets `40001`](bugs/a-111-a-repeatable-upsert-loses-an-update.md) if another has changed its row since the snapshot.
+- A driver that keeps a statement's description [gets `0A000`](bugs/w-145-a-prepared-statement-changes-its-result.md) once the names or types of its result have changed. A named portal [holds its query from `Bind`](bugs/w-146-a-portal-sees-later-writes.md).
 - Spills and the disk cache leave the last gibibyte or tenth of a disk alone.
 
 ## Refusals and limits
@@ -115,6 +117,8 @@ Of 959 in a later trial, 30 failed, by the refusals above and their like. None o
 A Parquet timestamp from before 1970 that has nanoseconds [loads a microsecond earlier](bugs/f-116-nanoseconds-and-list-views.md) than it did, and so may [a time from a bucket](bugs/f-141-nanoseconds-of-a-time.md). If it is a key, loading the file again adds a row.
 
 A driver with strict types must send a decimal or a float [where PostgreSQL describes one](bugs/s-155-fractions-of-parameters.md). A stored view's [quotient of an outer field](bugs/s-157-quotient-of-an-outer-field.md) is now a `NUMERIC`.
+
+A time zone that is an offset [is shown as in PostgreSQL](bugs/w-147-an-offset-changes-its-sign.md). A source that was named in dollar quotes [is now another source](bugs/w-148-settings-take-another-value.md).
 
 Clients now get a `CHAR(n)` [with its padding](bugs/d-37-char-has-one-set-of-rules.md), as the type `bpchar`.
 

@@ -44,7 +44,7 @@ use crate::request::{Query, QueryDescription, QueryScope, ResultColumn, Sql};
 use crate::rights::Rights;
 use crate::runtime::{ParseBudget, ParsePermit, QueryMemory, Sessions, Threads};
 use crate::settings::{EngineSettings, PlanCacheMode, QuerySettings};
-use crate::system::{FetchSettings, Introspection, ViewColumns};
+use crate::system::{FetchSettings, Introspection, StoredParser, ViewColumns};
 
 /// Plans and runs the queries of one node. It is cheap to clone.
 #[derive(Clone)]
@@ -335,6 +335,11 @@ impl Engine {
 
 #[async_trait]
 impl Introspection for Engine {
+    #[expect(clippy::disallowed_methods, reason = "a view's text was checked when it was printed")]
+    fn stored_parser(&self) -> StoredParser {
+        planner::parse_stored
+    }
+
     fn log(&self) -> &LogClient {
         &self.0.log
     }

@@ -538,7 +538,8 @@ impl ContextProvider for Relations<'_> {
                 _ => self.settings,
             };
             let present = self.scope.and_then(|scope| scope.present.clone());
-            let function = system::function(name, catalog, present, settings)?;
+            #[expect(clippy::disallowed_methods, reason = "a view's text was checked when it was printed")]
+            let function = system::function(name, catalog, present, settings, parse_stored)?;
             self.session.was_asked.set(true);
             Some(function)
         })

@@ -7,9 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{self, Expr, Ident, TableAlias, TableFactor, VisitorMut};
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::parser::Parser;
+use datafusion::sql::sqlparser::ast::{self, Expr, Ident, Statement, TableAlias, TableFactor, VisitorMut};
 use silt_core::catalog::View;
 use silt_core::names::WrittenName;
 use silt_core::{Error, RelationName, Result};
@@ -18,29 +16,29 @@ use silt_sql::walk::walk_mut;
 
 use super::names::NameContext;
 
+/// The planner's parser of stored text. Any other may take a name for a keyword, and stop there.
+pub(crate) type StoredParser = fn(&str) -> Result<Statement>;
+
 /// As in PostgreSQL, it ends with a semicolon. `pg_dump` removes the last character without looking at it.
-pub(super) fn view_definition(view: &View, context: &NameContext) -> String {
-    query_text(view, context) + ";"
+pub(super) fn view_definition(view: &View, context: &NameContext, parser: StoredParser) -> String {
+    query_text(view, context, parser) + ";"
 }
 
-fn query_text(view: &View, context: &NameContext) -> String {
+fn query_text(view: &View, context: &NameContext, parser: StoredParser) -> String {
     let mut misleading = view.bindings();
     misleading.retain(|written, meant| context.find(written).as_ref() != Some(meant));
     if misleading.is_empty() {
         return view.query.clone();
     }
+    let parse = |sql: &str| match parser(sql)? {
+        Statement::Query(query) => Ok(query),
+        _ => Err(Error::internal("a view is not a query")),
+    };
     let printed = parse(&view.query).and_then(|mut query| {
         let _ = walk_mut(&mut query, &mut PresentNames { misleading, with_clauses: Vec::new() });
         print(query, parse)
     });
     printed.unwrap_or_else(|_| view.query.clone())
-}
-
-/// The text passed the planner's limits on depth when the view was made.
-#[expect(clippy::disallowed_methods, reason = "a view's text is checked when it is printed")]
-fn parse(sql: &str) -> Result<Box<ast::Query>> {
-    let parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(sql);
-    parser.and_then(|mut parser| parser.parse_query()).map_err(Error::internal)
 }
 
 struct PresentNames {

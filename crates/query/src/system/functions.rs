@@ -17,7 +17,7 @@ use silt_core::{Epoch, Error, Result};
 use silt_sql::functions::lists::LISTS;
 use silt_sql::functions::{Call, Function, Nulls};
 
-use super::definitions::view_definition;
+use super::definitions::{StoredParser, view_definition};
 use super::names::{self, ListedRelation, NameContext, constant, integers, quoted};
 use super::objects::acl_item;
 use super::roles::{has_privilege, has_role, inquiry, unrecognized};
@@ -43,8 +43,12 @@ const NEED_NO_SNAPSHOT: [&str; 10] = [
 /// function that is given a catalog.
 pub(crate) fn looks_up_names(name: &str) -> bool {
     static GIVEN_A_CATALOG: LazyLock<BTreeSet<String>> = LazyLock::new(|| {
-        let is_given_one =
-            |name: &String| function(name, Arc::new(Catalog::new(Epoch(0))), None, &Arc::default()).is_some();
+        let is_given_one = |name: &String| {
+            function(name, Arc::new(Catalog::new(Epoch(0))), None, &Arc::default(), |_| {
+                Err(Error::internal("nothing is called"))
+            })
+            .is_some()
+        };
         LISTS.public_names().into_iter().filter(is_given_one).collect()
     });
     // The keywords are read from a system table.
@@ -58,6 +62,7 @@ pub(crate) fn function(
     catalog: Arc<Catalog>,
     present: Option<Arc<Catalog>>,
     settings: &Arc<QuerySettings>,
+    parser: StoredParser,
 ) -> Option<Arc<ScalarUDF>> {
     let name = *LISTS.function(name)?.names.iter().find(|listed| **listed == name)?;
     let asker = settings.role;
@@ -178,7 +183,10 @@ pub(crate) fn function(
                 let rule = || {
                     format!("CREATE RULE \"_RETURN\" AS ON SELECT TO {} DO INSTEAD ", context.shortest_name(&view_name))
                 };
-                Some(if name == "pg_get_ruledef" { rule() } else { String::new() } + &view_definition(&view, &context))
+                Some(
+                    if name == "pg_get_ruledef" { rule() } else { String::new() }
+                        + &view_definition(&view, &context, parser),
+                )
             };
             Ok(Arc::new(oids(call, &context)?.iter().map(|oid| definition(oid?)).collect::<StringViewArray>()))
         }),

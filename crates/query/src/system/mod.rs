@@ -31,6 +31,7 @@ use silt_log::LogClient;
 
 pub(crate) use self::aliases::map_items;
 pub(crate) use self::catalogs::{SystemRelation, TABLE_OID_COLUMN, catalog};
+pub(crate) use self::definitions::StoredParser;
 pub(crate) use self::functions::{function, looks_up_names};
 use self::names::{ListedRelation, NameContext};
 pub(crate) use self::tables::{is_system_scan, shows_the_present, table};
@@ -55,6 +56,8 @@ pub(crate) trait Introspection: Send + Sync {
 
     /// An engine that is not part of a cluster cannot ask nodes for their settings.
     fn fetch_settings(&self) -> Option<&FetchSettings>;
+
+    fn stored_parser(&self) -> StoredParser;
 
     /// Plans a query without running it, which is how the columns of a view are found.
     async fn describe(&self, query: Query) -> Result<QueryDescription>;

@@ -47,7 +47,7 @@ impl RowSource {
                 ListedRelation::Table(table) => (key, options) = (key_positions(table), self.options(table)),
                 ListedRelation::Key(table) => key = key_positions(table),
                 ListedRelation::View(_, view) if self.needs("definition") => {
-                    definition = Some(view_definition(view, &names));
+                    definition = Some(view_definition(view, &names, self.node.stored_parser()));
                 }
                 _ => {}
             }
@@ -96,12 +96,15 @@ impl RowSource {
     fn options(&self, table: &Table) -> Option<String> {
         let schema = &table.schema;
         let option = |name: &str, ids: &[ColumnId]| {
-            let columns = ids.iter().filter_map(|&id| schema.column(id)).map(|column| &column.name).join(", ");
+            let columns =
+                ids.iter().filter_map(|&id| schema.column(id)).map(|column| quote_if_needed(&column.name)).join(", ");
             format!("{name}={columns}")
         };
         let order = (schema.order_by != schema.key).then(|| option("order_by", &schema.order_by));
         let version = schema.version_column.map(|id| option("version_column", &[id]));
-        let options = order.into_iter().chain(version).collect_vec();
+        // A dump would otherwise create the table with no key, which a version needs.
+        let key = version.is_some().then(|| option("primary_key", &schema.key));
+        let options = order.into_iter().chain(version).chain(key).collect_vec();
         (self.settings.list_table_options && !options.is_empty()).then(|| array_text(options))
     }
 
@@ -350,7 +353,8 @@ fn default_text(table: &Table, column: &Column, names: &NameContext) -> Option<S
             let text = cast(&value, &arrow_type(ColumnType::Text), &TimeZone::utc()).ok()?;
             let text = ScalarValue::try_from_array(&text, 0).ok()?;
             let text = text.try_as_str()??;
-            let is_number = value.data_type().is_numeric() && text.ends_with(|last: char| last.is_ascii_digit());
+            let is_number =
+                value.data_type().is_numeric() && text.ends_with(|last: char| last.is_ascii_digit()) && text != "-0";
             Some(if is_number || column.ty == ColumnType::Boolean { text.to_owned() } else { literal(text) })
         }
     }

@@ -7,7 +7,9 @@ use datafusion::sql::sqlparser::ast::{self, AlterColumnOperation, AlterTableOper
 use itertools::Itertools;
 use silt_core::catalog::Table;
 use silt_core::error::SqlState;
-use silt_core::{Column, ColumnDefault, ColumnType, ConstraintKind, Error, RelationName, Result, SequenceKind, Value};
+use silt_core::{
+    Column, ColumnDefault, ColumnType, Constraint, ConstraintKind, Error, RelationName, Result, SequenceKind, Value,
+};
 use silt_log::{Alteration, Ddl, check_backfill};
 use silt_sql::types::declared::{declared_type, second_digits};
 use silt_sql::types::round_seconds;
@@ -270,10 +272,20 @@ impl AlterPlanner<'_> {
     fn finish(mut self, if_exists: bool) -> Result<AlterPlan> {
         let (name, schema) = (self.table.name.clone(), &self.table.schema);
         let keeps_key = !schema.has_hidden_key() && !self.drops_key;
+        let old_key = Vec::from_iter(schema.key.iter().filter_map(|&id| Some(schema.column(id)?.name.clone())));
+        // A dump gives a table with a `version_column` its key as an option, and adds it again later. That only names it.
+        let names_key = |constraints: &[Constraint]| constraints.iter().any(|it| it.kind == ConstraintKind::PrimaryKey);
+        if keeps_key
+            && schema.version_column.is_some()
+            && names_key(&self.constraints.named)
+            && !names_key(&schema.constraints)
+        {
+            self.constraints.key.take_if(|key| *key == old_key);
+        }
         let key = match &self.constraints.key {
             Some(_) if keeps_key => return Err(second_key(&name)),
             Some(key) => key.clone(),
-            None if keeps_key => schema.key.iter().filter_map(|&id| Some(schema.column(id)?.name.clone())).collect(),
+            None if keeps_key => old_key,
             None => Vec::new(),
         };
         self.constraints.check_uniques(&key)?;

@@ -65,7 +65,7 @@ impl DeclaredConstraints {
         Ok(())
     }
 
-    fn add_key(&mut self, name: &Option<ast::Ident>, columns: Vec<String>) -> Result<()> {
+    pub fn add_key(&mut self, name: &Option<ast::Ident>, columns: Vec<String>) -> Result<()> {
         if let Some(name) = columns.iter().duplicates().next() {
             let message = format!("{}: column \"{name}\" is listed twice", self.table);
             return Err(Error::invalid(SqlState::DUPLICATE_COLUMN, message));

@@ -6,6 +6,7 @@ use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuil
 use datafusion::sql::sqlparser::ast::{self, ColumnOption, CreateTableOptions, Expr, SqlOption};
 use itertools::Itertools;
 use silt_core::error::SqlState;
+use silt_core::names::split_names;
 use silt_core::{
     Column, ColumnDefault, ColumnId, ColumnType, Error, HIDDEN_KEY, RelationName, Result, Schema, SchemaVersion,
     SequenceKind, Value,
@@ -42,6 +43,9 @@ pub(super) async fn create_table(
         columns.push(Column { id, ..define_column(workspace, &name, definition, &mut constraints, bindings).await? });
     }
     create.constraints.iter().try_for_each(|constraint| constraints.add(constraint))?;
+    if let Some(columns) = key_option(&create.table_options) {
+        constraints.add_key(&None, columns)?;
+    }
     let key = constraints.key.take().unwrap_or_default();
     constraints.check_uniques(&key)?;
     let next_column = ColumnId(columns.len() as u32 + 1);
@@ -226,6 +230,34 @@ fn ids(table: &RelationName, columns: &[Column], names: Vec<String>) -> Result<V
     names.iter().map(id).collect()
 }
 
+/// A dump adds primary keys only after the rows. A table with a `version_column` cannot wait, so its key is also an option.
+fn key_option(options: &CreateTableOptions) -> Option<Vec<String>> {
+    let CreateTableOptions::With(options) = options else { return None };
+    options.iter().find_map(|option| match option {
+        SqlOption::KeyValue { key, value } if syntax::name(key) == "primary_key" => {
+            Some(listed_names(&option_text(value)))
+        }
+        _ => None,
+    })
+}
+
+fn option_text(value: &Expr) -> String {
+    match value {
+        Expr::Value(ast::ValueWithSpan { value: ast::Value::SingleQuotedString(text), .. }) => text.clone(),
+        other => other.to_string(),
+    }
+}
+
+/// A list of names, quoted or not, as they would be in SQL. But a name with a space in it needs no quotes.
+fn listed_names(text: &str) -> Vec<String> {
+    let name = |name: &str| {
+        let inside = name.strip_prefix('"').and_then(|name| name.strip_suffix('"'));
+        inside.map_or_else(|| name.to_ascii_lowercase(), str::to_owned)
+    };
+    let names = split_names(text, ',').filter(|names| !names.is_empty());
+    names.unwrap_or_else(|| text.split(',').map(str::trim).map(name).collect())
+}
+
 /// Returns the number of tablets, if it is given.
 fn apply_options(table: &RelationName, options: &CreateTableOptions, schema: &mut Schema) -> Result<Option<u32>> {
     let options = match options {
@@ -243,23 +275,15 @@ fn apply_options(table: &RelationName, options: &CreateTableOptions, schema: &mu
             )
         };
         let SqlOption::KeyValue { key, value } = option else { return Err(invalid()) };
-        let text = match value {
-            Expr::Value(ast::ValueWithSpan { value: ast::Value::SingleQuotedString(text), .. }) => text.clone(),
-            other => other.to_string(),
-        };
-        // A list of names, quoted or not, as they would be in SQL.
-        let name = |name: &str| {
-            name.strip_prefix('"')
-                .and_then(|name| name.strip_suffix('"'))
-                .map_or_else(|| name.to_ascii_lowercase(), str::to_owned)
-        };
-        let listed = || ids(table, &schema.columns, text.split(',').map(str::trim).map(name).collect());
+        let text = option_text(value);
+        let listed = || ids(table, &schema.columns, listed_names(&text));
         match syntax::name(key).as_str() {
             "tablets" => tablets = Some(text.parse().map_err(|_| invalid())?),
             "order_by" => schema.order_by = listed()?,
             "version_column" => {
                 schema.version_column = Some(listed()?.into_iter().exactly_one().map_err(|_| invalid())?)
             }
+            "primary_key" => {}
             // These tune PostgreSQL's heap, which Silt does not have, and they change no answer there either.
             hint if hint == "fillfactor" || hint.starts_with("autovacuum_") => {}
             _ => return Err(invalid()),

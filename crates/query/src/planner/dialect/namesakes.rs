@@ -8,7 +8,7 @@
 //! SELECT a.t.x FROM a.t JOIN b.t USING (k)         SELECT t1.x FROM a.t AS t1 JOIN b.t AS t2 USING (k)
 //! ```
 //!
-//! Any other query is left exactly as it is.
+//! So does a table that is spelled in one way in `FROM`, and in another before a `*`. Any other query is left exactly as it is.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
@@ -83,7 +83,7 @@ fn exposed_name(factor: &TableFactor) -> Option<(WrittenName, bool)> {
 
 #[derive(Default)]
 struct NameCensus {
-    /// The schemas with which each name of a `FROM` item is written.
+    /// The schemas with which each name of a `FROM` item is written, there or before a `*`.
     spellings: BTreeMap<String, BTreeSet<Option<String>>>,
     aliases: BTreeSet<String>,
     referred_to_with_schema: BTreeSet<String>,
@@ -96,6 +96,19 @@ impl Visitor for NameCensus {
         if let Some((WrittenName { schema, name }, is_alias)) = exposed_name(factor) {
             self.aliases.extend(is_alias.then(|| name.clone()));
             self.spellings.entry(name).or_default().insert(schema);
+        }
+        ControlFlow::Continue(())
+    }
+
+    /// DataFusion finds the table of a wildcard only if `FROM` spells it alike.
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
+        for item in &select.projection {
+            if let SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), _) = item
+                && let Ok(WrittenName { schema, name }) =
+                    WrittenName::from_parts(&Vec::from_iter(idents(table).iter().map(name_of)))
+            {
+                self.spellings.entry(name).or_default().insert(schema);
+            }
         }
         ControlFlow::Continue(())
     }

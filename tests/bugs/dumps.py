@@ -1,0 +1,88 @@
+"""Dumps that `pg_dump` makes, and the SQL that they need."""
+
+import subprocess
+
+from harness import Cluster, case, outcome
+
+PG = "/usr/lib/postgresql/15/bin/"
+
+
+def restored(setup, *queries):
+    """Dumps a cluster after `setup`, and restores that into a new one. Returns psql's errors, and the answers before and after."""
+    with Cluster("--query-nodes", 1) as source:
+        connection = source.connect()
+        connection.execute(setup)
+        url = f"postgresql://silt@{source.nodes('query')[0]['sql']}/silt"
+        dump = subprocess.run([PG + "pg_dump", url], capture_output=True, text=True, check=True).stdout
+        before = [outcome(connection, query) for query in queries]
+    with Cluster("--query-nodes", 1) as target:
+        url = f"postgresql://silt@{target.nodes('query')[0]['sql']}/silt"
+        errors = subprocess.run([PG + "psql", "-Xq", url], input=dump, capture_output=True, text=True).stderr
+        connection = target.connect()
+        return errors, before, [outcome(connection, query) for query in queries]
+
+
+def check(setup, *queries):
+    errors, before, after = restored(setup, *queries)
+    assert (errors, after) == ("", before), f"the original gave {before}, and the restored cluster {after}. psql said: {errors[:300]}"
+
+
+TABLE = "CREATE TABLE t (k INT PRIMARY KEY, top INT); INSERT INTO t VALUES (1, 5), (2, 6);"
+
+
+@case
+def a_view_keeps_its_condition_after_an_alias_that_other_dialects_reserve():
+    aliases = "settings", "top", "start", "cluster", "format", "sort"
+    views = ";".join(f"CREATE VIEW v_{alias} AS SELECT k FROM t {alias} WHERE k = 1" for alias in aliases)
+    check(TABLE + views, *(f"SELECT * FROM v_{alias} ORDER BY 1" for alias in aliases))
+
+
+@case
+def a_view_that_only_silts_grammar_reads_is_restored():
+    check(
+        TABLE + "CREATE VIEW a AS SELECT top FROM t; CREATE VIEW b AS SELECT k FROM t WHERE k IN ((SELECT 1), 2)",
+        "SELECT * FROM a ORDER BY 1",
+        "SELECT * FROM b ORDER BY 1",
+    )
+
+
+@case
+def a_wildcard_finds_a_table_that_is_named_with_its_schema():
+    with Cluster("--query-nodes", 1) as cluster:
+        connection = cluster.connect()
+        connection.execute("CREATE SCHEMA shop; CREATE TABLE shop.items (k INT); CREATE TABLE orders (k INT)")
+        connection.execute("INSERT INTO shop.items VALUES (1); INSERT INTO orders VALUES (1)")
+        assert outcome(connection, "SELECT orders.* FROM orders") == [(1,)]
+        for query in (
+            "SELECT items.* FROM shop.items",
+            "SELECT orders.* FROM public.orders",
+            "SELECT orders.* FROM public.orders JOIN shop.items USING (k)",
+            "SELECT public.orders.* FROM orders",
+            "SELECT orders.* FROM silt.public.orders",
+        ):
+            answer = outcome(connection, query)
+            assert answer == [(1,)], f"{query} gave {answer}"
+
+
+@case
+def a_table_with_a_version_column_is_restored():
+    check(
+        """CREATE TABLE feed (k INT PRIMARY KEY, v BIGINT, note TEXT) WITH (version_column = 'v');
+        CREATE TABLE plain (k INT PRIMARY KEY); INSERT INTO feed VALUES (1, 5, 'new'); INSERT INTO plain VALUES (1)""",
+        "INSERT INTO feed VALUES (1, 4, 'late')",
+        "SELECT * FROM feed",
+        "SELECT * FROM plain",
+    )
+
+
+@case
+def a_table_that_is_ordered_by_a_quoted_name_is_restored():
+    check(
+        """CREATE TABLE t (k INT PRIMARY KEY, "createdAt" DATE) WITH (order_by = '"createdAt"'); INSERT INTO t VALUES (1, '2020-01-01')""",
+        "SELECT * FROM t",
+    )
+
+
+@case
+def a_default_of_minus_zero_is_restored():
+    check("CREATE TABLE t (k INT, f FLOAT8 DEFAULT '-0')", "INSERT INTO t (k) VALUES (1) RETURNING f::text")
