@@ -206,6 +206,14 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [F-155: A `LATERAL` subquery saw the items after it](bugs/f-155-a-lateral-subquery-saw-later-items.md)
 - [F-156: In a union, `*` gave a merged string the right side's type](bugs/f-156-a-merged-string-in-a-wildcard.md)
 - [F-157 to F-161: Five rare forms failed](bugs/f-157-rare-keys-and-clauses-failed.md)
+- [F-162: `t.*` of a join in parentheses had no columns](bugs/f-162-a-wildcard-of-a-join-in-parentheses.md)
+- [F-163 and F-167: An ambiguous name was taken in the outermost keys and in `RETURNING`](bugs/f-163-ambiguous-names-in-keys-and-returning.md)
+- [F-164: Names that mean one column, or none, were called ambiguous](bugs/f-164-names-that-were-called-ambiguous.md)
+- [F-165: Two window calls that were simplified to one failed](bugs/f-165-two-windows-became-one.md)
+- [F-166: A `RESTART` ran before the other alterations of its column](bugs/f-166-a-restart-ran-too-early.md)
+- [F-168: An inner join merges a `CHAR(n)` and a `BPCHAR` with the padding of the first (open)](bugs/f-168-a-merged-char-and-bpchar.md)
+- [F-169: Three rare uses of a name fail (open)](bugs/f-169-names-that-are-not-found.md)
+- [F-170 and F-171: A `LATERAL` subquery missed the column before it](bugs/f-170-a-lateral-subquery-missed-a-name.md)
 - [K-2: An acknowledged INSERT of a generated key adds no row](bugs/k-2-generated-key-adds-no-row.md)
 - [K-3, W-24: A plain `NUMERIC` dropped digits, and merged keys](bugs/k-3-plain-numeric-rounds.md)
 - [K-4: A cancelled join keeps the node's threads](bugs/k-4-cancelled-join-keeps-threads.md)

@@ -101,7 +101,8 @@ These came after `0696dfe`. The benchmark meets few of them, and most have not b
 - A cast or a quotient that [would be rounded on its way into a key](bugs/k-40-cast-makes-two-keys-one.md), and a new key such as `2.0` in [an old `JSONB` key](bugs/k-41-old-jsonb-key.md).
 - `ORDER BY` a whole row [inside a call or a window](bugs/o-61-null-fields-in-the-order-of-a-call.md), a binary array that does not start at 1, and a query that [sets the time zone and also uses it earlier](bugs/k-45-time-zone-from-set-config.md).
 - A Parquet file whose [pages do not fit in memory](bugs/o-63-large-pages-of-duckdb.md), which took a node past `--memory` before.
-- A column's name that [a subquery has twice](bugs/k-93-a-subquery-has-a-name-twice.md), [also in a nested query](bugs/f-150-an-ambiguous-outer-name.md), a [window in a write](bugs/w-94-windows-and-only-in-writes.md), and `varchar(0)`, as in PostgreSQL.
+- A column's name that [a subquery has twice](bugs/k-93-a-subquery-has-a-name-twice.md), [also in a nested query](bugs/f-150-an-ambiguous-outer-name.md), an ambiguous name [in a key or in `RETURNING`](bugs/f-163-ambiguous-names-in-keys-and-returning.md), a [window in a write](bugs/w-94-windows-and-only-in-writes.md), and `varchar(0)`, as in PostgreSQL.
+- An old view that names the columns of [a `NATURAL JOIN` that had been a cross join](bugs/f-162-a-wildcard-of-a-join-in-parentheses.md).
 - A change of a table that would [change what a view means](bugs/w-91-rewrite-under-a-view.md), or that lies under [a view that cannot be planned](bugs/x-80-more-ways-to-take-over-a-name.md).
 - A cast to [a `NUMERIC` of over 38 digits](bugs/k-91-a-cast-to-a-wide-numeric.md) has 38, so `::numeric(65,30)` [can fail from 1e8](bugs/d-107-wide-cast-beside-a-column.md), in a stored view too.
 - Parquet's [`VARIANT`](bugs/o-88-three-small-faults-of-loads.md), and a new table's key that has [fractions of a microsecond](bugs/o-87-keys-with-nanoseconds.md).

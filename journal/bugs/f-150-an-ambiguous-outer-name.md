@@ -11,4 +11,7 @@ A stored view is not checked, so it stays readable and keeps its meaning, as [S-
 
 **Tests.** The cases of F-150. One of them checks that a nearer name still hides an ambiguous one.
 
-**Cost.** Queries that relied on the first column are refused, as in PostgreSQL. Two ambiguous names are still taken: in `RETURNING` for the target's column, and in the outermost `HAVING` for the result of that name.
+**Cost.** Queries that relied on the first column are refused, as in PostgreSQL.
+
+**Attack.** An independent tester compared 1,840 written statements and 34,000 random queries with PostgreSQL, and read 2,408 views that `ca3d962` had made. The views kept their meaning.
+The check refused valid queries ([F-162](f-162-a-wildcard-of-a-join-in-parentheses.md), [F-164](f-164-names-that-were-called-ambiguous.md)), and missed [some ambiguous names](f-163-ambiguous-names-in-keys-and-returning.md).

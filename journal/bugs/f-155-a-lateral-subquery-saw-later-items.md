@@ -11,3 +11,5 @@ The one that gives aliases to namesakes took an outer `q.x` for a column of the 
 **Test.** The case of F-155.
 
 **Cost.** None. The other errors that named such an alias were [K-180](k-180-a-nearer-table-took-an-outer-name.md).
+
+**Attack.** An independent tester put `LATERAL` subqueries and functions before, after and inside joins with `USING`, by hand and at random. The fix held. [Two older bugs](f-170-a-lateral-subquery-missed-a-name.md) showed.

@@ -9,3 +9,5 @@
 **Test.** The case of F-156.
 
 **Cost.** None.
+
+**Attack.** An independent tester merged every pair of five types of string and of six types of number, in unions and outside them. The fix held. [F-168](f-168-a-merged-char-and-bpchar.md) is older.

@@ -13,3 +13,6 @@ Independent reviews had seen these valid forms fail. None gave a wrong answer.
 **Tests.** The case of each id.
 
 **Cost.** None.
+
+**Attack.** An independent tester tried subqueries as keys of cubes, positions among wildcards and joins, 13 `DISTINCT` aggregates of 12 types under a key called `alias`,
+720 comparisons of instants with local times in three zones, and `RESTART` among other alterations. Only [F-166](f-166-a-restart-ran-too-early.md) showed. Under such a key, `array_agg(DISTINCT …)` may keep another of two equal values than before.

@@ -10,3 +10,5 @@ outer `t` had a `b`, and the message named an alias of the planner's own. So did
 **Test.** The case of K-180.
 
 **Cost.** A query with a nested `WITH` or `LATERAL` has its syntax tree copied, and its columns listed once more.
+
+**Attack.** An independent tester ran 34,000 random queries whose aliases, columns and `WITH` queries share a few names. The fix held. [Two older bugs](f-170-a-lateral-subquery-missed-a-name.md) showed in the same pass.

@@ -9,3 +9,5 @@
 **Test.** The case of K-181.
 
 **Cost.** None.
+
+**Attack.** An independent tester tried `B'…'` in casts and in `INSERT`, and words that end in `b` before a quote. Nothing that `ca3d962` answered is refused.

@@ -9,3 +9,5 @@
 **Test.** The case.
 
 **Cost.** `SELECT TOP 5 …` gets `42601`, as in PostgreSQL, where it got `0A000`.
+
+**Attack.** An independent tester used `top` as a column, a table, a view, a window, a `WITH` query and an alias, in queries and in writes, and found nothing.

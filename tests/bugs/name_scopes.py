@@ -126,3 +126,127 @@ def a_nested_lateral_subquery_may_have_a_table_with_the_alias_of_one_before_it()
     """K-180."""
     inner = "WITH w AS (SELECT q.x AS y) SELECT max(u.o) FROM w q, LATERAL (SELECT y AS o FROM t q) u"
     answers_alike(f"SELECT ({inner}) FROM t q ORDER BY id")
+
+
+IN_PARENTHESES = "SELECT a.*, 7 AS n FROM (t a JOIN t b ON a.id = b.id)"
+
+
+@sql_case
+def a_wildcard_lists_a_table_of_a_join_in_parentheses():
+    """F-162."""
+    answers_alike(
+        f"SELECT * FROM ({IN_PARENTHESES}) s NATURAL JOIN t ORDER BY 1",
+        f"SELECT * FROM ({IN_PARENTHESES}) s JOIN t USING (id) ORDER BY 1",
+        f"WITH s AS ({IN_PARENTHESES}) SELECT count(*) FROM t u, t v WHERE u.id IN (SELECT id FROM s)",
+        f"SELECT l.x FROM t, LATERAL ({IN_PARENTHESES} WHERE a.id >= t.id ORDER BY id LIMIT 1) l ORDER BY 1",
+        f"SELECT x, sum(n)::int AS x FROM ({IN_PARENTHESES}) s GROUP BY x ORDER BY 1",
+    )
+
+
+@sql_case
+def a_result_does_not_hide_that_two_tables_have_a_name():
+    """F-163."""
+    silt, postgres = both(*TABLE)
+    queries = (
+        "SELECT sum(a.x) AS x FROM t a, t b GROUP BY a.id HAVING x > 1",
+        "SELECT a.x FROM t a, t b GROUP BY x",
+        "SELECT a.x FROM t a, t b ORDER BY -x",
+        "SELECT a.*, b.x FROM t a, t b ORDER BY x",
+        "SELECT DISTINCT ON (x) a.*, b.x FROM t a, t b",
+    )
+    assert all(outcome(postgres, query) == "42702" for query in queries)
+    agree(silt, postgres, *queries)
+
+
+@sql_case
+def a_key_may_name_one_value_that_is_listed_twice():
+    """F-163."""
+    answers_alike(
+        "SELECT a.*, a.x FROM t a JOIN t b ON a.id = b.id ORDER BY x DESC",
+        "SELECT *, b.id FROM t a RIGHT JOIN t b USING (id) ORDER BY id DESC",
+        "SELECT s.* FROM t a JOIN t b ON a.id = b.id, LATERAL (SELECT a.*) s ORDER BY id DESC",
+    )
+
+
+@sql_case
+def what_means_one_column_or_none_is_not_ambiguous():
+    """F-164."""
+    answers_alike(
+        "SELECT (SELECT make_interval(days := a.days) FROM (SELECT 1 AS days) a, (SELECT 2 AS days) b)",
+        'SELECT (SELECT current_schema FROM (SELECT 1 AS "current_schema") a, (SELECT 2 AS "current_schema") b)',
+        "SELECT count(*), pg_catalog.count(*) FROM t ORDER BY count",
+        "SELECT EXISTS (SELECT a.*, a.* FROM t a, t b ORDER BY id)",
+        "SELECT count(*) FROM t a, t b WHERE EXISTS (SELECT 1 FROM (SELECT a.*, 7 AS n) s WHERE id = 1)",
+        """SELECT (SELECT key FROM (SELECT (jsonb_each('{"k": 1}')).*) s) FROM (SELECT 1 AS key) a, (SELECT 2 AS key) b""",
+    )
+
+
+@sql_case
+def two_window_calls_may_be_simplified_to_one():
+    """F-165."""
+    answers_alike("SELECT count(x) OVER (PARTITION BY id), count(x) OVER (PARTITION BY coalesce(id, 0)) FROM t")
+
+
+@sql_case
+def a_restart_follows_the_other_alterations_of_its_column():
+    """F-166."""
+    agree(
+        *both("CREATE TABLE r (a INT GENERATED ALWAYS AS IDENTITY, b INT)"),
+        "ALTER TABLE r ALTER a RESTART WITH 3000000000, ALTER a TYPE BIGINT",
+        "INSERT INTO r DEFAULT VALUES RETURNING a",
+        "ALTER TABLE r ALTER a RESTART, DROP a",
+    )
+
+
+@sql_case
+def returning_refuses_a_name_that_another_table_has_too():
+    """F-167."""
+    agree(
+        *both(*TABLE),
+        "UPDATE t SET x = 9 FROM t u WHERE u.id = t.id RETURNING x",
+        "DELETE FROM t USING t u WHERE u.id = t.id RETURNING (SELECT id)",
+        "WITH u AS (SELECT 1 AS id) UPDATE t SET x = 7 FROM u WHERE u.id = t.id RETURNING t.id, x",
+        "SELECT * FROM t ORDER BY id",
+    )
+
+
+@sql_case
+def an_inner_join_merges_a_char_and_a_bpchar_with_the_spaces_of_the_bpchar():
+    """F-168."""
+    answers_alike("SELECT k FROM (SELECT 'a'::char(3) AS k) l JOIN (SELECT 'a '::bpchar AS k) r USING (k)")
+
+
+@sql_case
+def a_subquery_of_when_not_matched_sees_only_the_source():
+    """F-169."""
+    source = "(SELECT 5 AS id) s ON s.id = t.id"
+    agree(*both(*TABLE), f"MERGE INTO t USING {source} WHEN NOT MATCHED THEN INSERT VALUES (id, (SELECT id + 1))")
+
+
+@sql_case
+def a_rollup_among_grouping_sets_may_name_a_result():
+    """F-169."""
+    inner = "SELECT n AS x FROM (SELECT 7 AS n) s GROUP BY GROUPING SETS (ROLLUP (x), ()) ORDER BY 1 LIMIT 1"
+    answers_alike(f"SELECT ({inner}) FROM t a, t b")
+
+
+@sql_case
+def a_subquery_may_be_sorted_by_a_merged_column_of_a_wildcard():
+    """F-169."""
+    inner = "SELECT a.* FROM t a JOIN t b USING (id) JOIN t c ON c.x = a.x ORDER BY id LIMIT 1"
+    answers_alike(f"SELECT x FROM ({inner}) s")
+
+
+@sql_case
+def a_lateral_subquery_reads_a_name_that_its_result_has_too():
+    """F-170."""
+    bodies = ("SELECT DISTINCT x", "SELECT x + 1 AS x ORDER BY x", "SELECT n AS x FROM generate_series(1, 9) n WHERE n < x ORDER BY n")
+    inner = "SELECT sum(l.x)::int FROM t a, LATERAL ({}) l"
+    answers_alike(*(f"SELECT (SELECT ({inner.format(body)}) FROM t b LIMIT 1) FROM t c ORDER BY id" for body in bodies))
+
+
+@sql_case
+def a_lateral_subquery_reads_a_key_that_a_right_join_has_made_nullable():
+    """F-171."""
+    joins = (f"t {kind} JOIN (VALUES (2), (5)) v (n) ON n = id" for kind in ("RIGHT", "FULL"))
+    answers_alike(*(f"SELECT g FROM {join} CROSS JOIN generate_series(1, id) g ORDER BY 1" for join in joins))

@@ -69,8 +69,8 @@ pub(super) async fn alter_table(
     });
     let replaced = BTreeSet::from_iter(dropped.map(syntax::name).filter(|name| added.contains(name)));
     let is_replaced = |name: &ast::Ident| replaced.contains(&syntax::name(name));
-    // As in PostgreSQL, a column is added after its namesake is dropped, or anything of that. A default is set after any is
-    // dropped, and after its column's type is changed.
+    // As in PostgreSQL, a column is added after its namesake is dropped, or anything of that. A default is set, or a numbering
+    // restarted, after any is dropped, and after its column's type is changed.
     let pass = |operation: &&AlterTableOperation| match operation {
         AlterTableOperation::DropColumn { column_names, .. } if column_names.iter().any(is_replaced) => -1,
         AlterTableOperation::AlterColumn {
@@ -78,7 +78,10 @@ pub(super) async fn alter_table(
             op: AlterColumnOperation::DropDefault | AlterColumnOperation::DropNotNull,
         } if is_replaced(column_name) => -1,
         AlterTableOperation::RenameColumn { .. } => 2,
-        AlterTableOperation::AlterColumn { op: AlterColumnOperation::SetDefault { .. }, .. } => 1,
+        AlterTableOperation::AlterColumn {
+            op: AlterColumnOperation::SetDefault { .. } | AlterColumnOperation::AddGenerated { generated_as: None, .. },
+            ..
+        } => 1,
         _ => 0,
     };
     let under_same_names =

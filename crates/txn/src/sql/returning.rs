@@ -8,10 +8,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use datafusion::arrow::array::RecordBatch;
-use datafusion::sql::sqlparser::ast::{self, FromTable, SelectItem, Statement, TableFactor, TableObject};
+use datafusion::sql::sqlparser::ast::{
+    self, FromTable, SelectItem, Statement, TableFactor, TableObject, TableWithJoins, UpdateTableFromKind,
+};
 use futures::TryStreamExt;
 use silt_core::catalog::{Catalog, Table};
 use silt_core::change::Action;
+use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_host::Reservation;
 use silt_query::{QueryScope, ResultColumn};
@@ -76,7 +79,7 @@ impl Returning {
     ) -> Result<Option<Self>> {
         let Some(items) = items_of(statement) else { return Ok(None) };
         let (name, alias) = target_of(statement).ok_or_else(|| syntax::unsupported("RETURNING from this target"))?;
-        if reads_other_tables(statement) && items.iter().any(|item| matches!(item, SelectItem::Wildcard(_))) {
+        if !other_tables(statement).is_empty() && items.iter().any(|item| matches!(item, SelectItem::Wildcard(_))) {
             let refusal = syntax::unsupported("returning the columns of FROM or USING");
             return Err(refusal.with_hint("Put the target's name before the *."));
         }
@@ -91,6 +94,28 @@ impl Returning {
         syntax::select_of(&mut query).projection = items.clone();
         query.with = with.cloned();
         Ok(Some(Self { query, table, deletes: matches!(statement, Statement::Delete(_)) }))
+    }
+
+    /// Its query reads only the target, and so would take a name that `FROM` or `USING` has too. A copy that reads those as well
+    /// shows that. Any other fault of the copy is left for the statement's own queries to report.
+    pub async fn refuse_ambiguous(
+        &self,
+        workspace: &mut Workspace,
+        statement: &Statement,
+        bindings: &Bindings,
+    ) -> Result<()> {
+        let others = other_tables(statement);
+        if others.is_empty() {
+            return Ok(());
+        }
+        let mut query = self.query.clone();
+        syntax::select_of(&mut query).from.extend_from_slice(others);
+        let mut scope = workspace.scope_without_noting(&query, &KeySelection::Only([].into())).await?;
+        scope.substitutes.push(self.substitute(&[])?);
+        match workspace.resources().engine.describe(bindings.query(query, &scope)).await {
+            Err(error) if error.sql_state() == SqlState::AMBIGUOUS_COLUMN => Err(error),
+            _ => Ok(()),
+        }
     }
 
     pub fn substitute(&self, rows: &[Bytes]) -> Result<Substitute> {
@@ -108,11 +133,14 @@ fn items_of(statement: &Statement) -> Option<&Vec<SelectItem>> {
     }
 }
 
-fn reads_other_tables(statement: &Statement) -> bool {
+fn other_tables(statement: &Statement) -> &[TableWithJoins] {
     match statement {
-        Statement::Update(update) => update.from.is_some(),
-        Statement::Delete(delete) => delete.using.is_some(),
-        _ => false,
+        Statement::Update(ast::Update {
+            from: Some(UpdateTableFromKind::AfterSet(tables) | UpdateTableFromKind::BeforeSet(tables)),
+            ..
+        })
+        | Statement::Delete(ast::Delete { using: Some(tables), .. }) => tables,
+        _ => &[],
     }
 }
 

@@ -1,7 +1,7 @@
 //! Refuses a name that means two columns, where DataFusion would choose one in silence.
 //!
-//! DataFusion takes the first of a subquery's two columns of one name, and may pass over a name that two tables have for an
-//! outer query's. So each name is looked up here as PostgreSQL does it, in the nearest `FROM` items that have it:
+//! DataFusion takes the first of a subquery's two columns of one name, and may pass over a name that two tables have for a
+//! result or an outer query's. So each name is looked up here as PostgreSQL does it, in the nearest `FROM` items that have it:
 //!
 //! | a name in | sees first |
 //! |---|---|
@@ -14,11 +14,13 @@
 //!
 //! The walk takes apart a copy of the query, so that it meets each part once, and with the right items in sight.
 
+use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    AccessExpr, Distinct, Expr, Function, FunctionArg, FunctionArguments, GroupByExpr, JoinConstraint, OrderBy,
-    OrderByKind, Query, Select, SelectItem, SetExpr, TableFactor, TableWithJoins, VisitorMut,
+    AccessExpr, BinaryOperator, Distinct, Expr, Function, FunctionArg, FunctionArguments, GroupByExpr, JoinConstraint,
+    OrderBy, OrderByKind, Query, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, TableFactor,
+    TableWithJoins, VisitorMut,
 };
 use itertools::Itertools;
 use silt_core::error::SqlState;
@@ -26,7 +28,7 @@ use silt_core::{Error, Result};
 use silt_sql::walk::{Tree, walk_mut};
 
 use super::result_names::{bare_name, list_group_keys, selects_of};
-use super::{join_aliases, set_returning};
+use super::{join_aliases, set_returning, wildcards};
 use crate::planner::tree::columns::{MergedType, NameLookup, VisibleColumns, condition_of, label, merging};
 use crate::planner::tree::names;
 use crate::planner::tree::outlines::{outline, shape_of};
@@ -36,7 +38,11 @@ use crate::planner::tree::syntax::{flow, last_name, name_of, null, outcome, quot
 pub(crate) fn refuse(query: &Query, relations: &dyn NameLookup) -> Result<()> {
     let mut query = query.clone();
     let mut resolver = NameResolver { columns: VisibleColumns::new(relations), scopes: Vec::new() };
-    match outcome(walk_mut(&mut query, &mut ItemRespeller)).and_then(|()| resolver.check(&mut query)) {
+    let respelled = outcome(walk_mut(&mut query, &mut ItemRespeller));
+    if wildcards::has_outer(&query) {
+        wildcards::spell_out(&mut query, false, relations);
+    }
+    match respelled.and_then(|()| resolver.check(&mut query)) {
         Err(error) if error.sql_state() == SqlState::AMBIGUOUS_COLUMN => Err(error),
         _ => Ok(()),
     }
@@ -50,6 +56,10 @@ impl VisitorMut for ItemRespeller {
 
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
         flow(join_aliases::respell(factor).and_then(|()| set_returning::respell_factor(factor)))
+    }
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
+        flow(set_returning::list_columns(select))
     }
 }
 
@@ -67,6 +77,18 @@ impl FromItem {
 
     fn shows(&self, name: &str) -> bool {
         self.count(name) > 0 && !self.merged.iter().any(|merged| merged == name)
+    }
+
+    /// An expression for each of its columns of this name. No two are alike.
+    fn values(&self, name: &str, is_qualified: bool) -> Vec<Expr> {
+        let value = |index| {
+            let column = quoted(if index == 0 { name.to_owned() } else { names::repeated(name, index) });
+            match &self.table {
+                Some(table) if is_qualified => Expr::CompoundIdentifier(vec![quoted(table), column]),
+                _ => Expr::Identifier(column),
+            }
+        };
+        (0..self.count(name)).map(value).collect()
     }
 }
 
@@ -124,19 +146,20 @@ impl NameResolver<'_> {
             elements.iter_mut().for_each(|element| list_group_keys(element, &mut keys));
             group_keys.extend(keys.into_iter().map(take));
         }
-        let listed = Vec::from_iter(select.projection.iter().filter_map(names::of_item));
-        let has_keys = !(sort_keys.is_empty() && group_keys.is_empty());
-        let results = if has_keys { self.columns.of_select(select)? } else { Vec::new() };
-        let is_result = |name: &String| listed.contains(name) || results.iter().filter(|it| *it == name).count() == 1;
-
         std::mem::take(&mut select.from).iter_mut().try_for_each(|from| self.add_joins(from))?;
         let items = self.items();
         let is_own = |name: &String| items.iter().any(|item| item.shows(name));
         let grouped = group_keys.iter().filter_map(bare_name).filter(|name| !is_own(name));
-        let mut of_results = sort_keys.iter().filter_map(bare_name).chain(grouped);
-        if let Some(name) = of_results.find(|name| names_unlike_results(name, select)) {
-            return Err(ambiguous(&name));
+        let mut results = HashSet::new();
+        for name in sort_keys.iter().filter_map(bare_name).chain(grouped).unique() {
+            silt_host::memory::stop_point();
+            let values = results_named(&name, select, items);
+            if are_unlike(&values) {
+                return Err(ambiguous(&name));
+            }
+            results.extend((!values.is_empty()).then_some(name));
         }
+        let is_result = |name: &String| results.contains(name);
         sort_keys.retain(|key| !bare_name(key).is_some_and(|name| is_result(&name)));
         group_keys.retain(|key| !bare_name(key).is_some_and(|name| is_result(&name) && !is_own(&name)));
         self.check(&mut sort_keys)?;
@@ -192,8 +215,7 @@ impl NameResolver<'_> {
             let counts = items.iter().filter(is_meant).map(|item| item.count(name)).collect_vec();
             // A table that does not exist has no columns, and is reported when it is planned.
             if !counts.is_empty() || items.iter().any(|item| item.columns.is_empty()) {
-                // With no outer query to go on to, DataFusion refuses a name that two tables have.
-                let is_shared = counts.len() > 1 && table.is_none() && self.scopes.len() > 1;
+                let is_shared = counts.len() > 1 && table.is_none();
                 return is_shared || counts.iter().any(|&count| count > 1);
             }
         }
@@ -231,23 +253,44 @@ impl VisitorMut for NameResolver<'_> {
     }
 }
 
-/// Whether two results have this name, and are surely not two spellings of one value.
-fn names_unlike_results(name: &str, select: &Select) -> bool {
-    let named = select.projection.iter().filter(|item| names::of_item(item).as_deref() == Some(name));
-    let values = named.filter_map(|item| match item {
-        SelectItem::UnnamedExpr(value) | SelectItem::ExprWithAlias { expr: value, .. } => Some(value),
-        _ => None,
-    });
+/// The values of the results that have this name, those of wildcards included.
+fn results_named(name: &str, select: &Select, items: &[FromItem]) -> Vec<Expr> {
+    let mut values = Vec::new();
+    for result in &select.projection {
+        match result {
+            SelectItem::Wildcard(_) => {
+                // A merged column may be that of either side.
+                let is_merged = items.iter().any(|item| item.count(name) > 0 && !item.shows(name));
+                let shown = items.iter().filter(|item| item.shows(name));
+                values.extend(shown.flat_map(|item| item.values(name, !is_merged)));
+            }
+            SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), _) => {
+                let named = items.iter().filter(|item| item.table == Some(last_name(table)));
+                values.extend(named.flat_map(|item| item.values(name, true)));
+            }
+            SelectItem::UnnamedExpr(value) | SelectItem::ExprWithAlias { expr: value, .. }
+                if names::of_item(result).as_deref() == Some(name) =>
+            {
+                values.push(value.clone());
+            }
+            _ => {}
+        }
+    }
+    values
+}
+
+/// Whether these are surely not spellings of one value.
+fn are_unlike(values: &[Expr]) -> bool {
     let table_of = |value: &Expr| match value {
         Expr::CompoundIdentifier(path) if let [.., table, _] = &path[..] => Some(name_of(table)),
         _ => None,
     };
-    let values = values.collect_vec();
-    let mut outlines = values.iter().map(|&value| outline(shape_of(value.clone())).to_lowercase().replace('"', ""));
-    values.len() > 1 && !(outlines.all_equal() && values.iter().copied().filter_map(table_of).all_equal())
+    let text_of =
+        |value: &Expr| outline(shape_of(value.clone())).to_lowercase().replace('"', "").replace("pg_catalog.", "");
+    values.len() > 1 && !(values.iter().map(text_of).all_equal() && values.iter().filter_map(table_of).all_equal())
 }
 
-/// The parser makes expressions of the names of fields and of arguments too, and reads `t.a[1]` as the field `a` of `t`.
+/// The parser makes expressions of the names of fields, of arguments and of two functions too, and reads `t.a[1]` as the field `a` of `t`.
 fn keep_only_column_names(expr: &mut Expr) {
     match expr {
         Expr::CompoundFieldAccess { root, access_chain } => {
@@ -264,6 +307,12 @@ fn keep_only_column_names(expr: &mut Expr) {
                     *name = null();
                 }
             }
+        }
+        Expr::BinaryOp { left: name, op: BinaryOperator::Assignment, .. } => **name = null(),
+        Expr::Identifier(word)
+            if word.quote_style.is_none() && ["current_role", "current_schema"].contains(&&*name_of(word)) =>
+        {
+            *expr = null()
         }
         _ => {}
     }

@@ -13,7 +13,7 @@ use itertools::Itertools;
 use silt_core::HIDDEN_KEY;
 use silt_sql::walk::{walk, walk_expressions, walk_mut};
 
-use crate::planner::tree::columns::{NameLookup, label, renamed};
+use crate::planner::tree::columns::{NameLookup, factors_of, label, renamed};
 use crate::planner::tree::names;
 use crate::planner::tree::syntax::{last_name, literal, name_of, quoted};
 
@@ -176,15 +176,6 @@ impl KeyGrouper<'_> {
         }));
         finder.found
     }
-}
-
-fn factors_of(from: &TableWithJoins) -> Vec<&TableFactor> {
-    let factors = std::iter::once(&from.relation).chain(from.joins.iter().map(|join| &join.relation));
-    let flattened = factors.flat_map(|factor| match factor {
-        TableFactor::NestedJoin { table_with_joins, alias: None } => factors_of(table_with_joins),
-        other => vec![other],
-    });
-    flattened.collect()
 }
 
 /// A column as a query names it. A wildcard leaves out the column, and a bare name the table.

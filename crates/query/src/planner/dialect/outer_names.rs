@@ -5,6 +5,7 @@
 //!
 //! - It copies a `WITH` query to each place that reads it, where other tables may be nearer.
 //! - It lets a `LATERAL` subquery see the tables beside each subquery that encloses it, and those as near as the outer query's.
+//!   After a right or full join it also sees twice each column that the join has made nullable.
 //!
 //! So in those places a name is written with its table, and a table that shares its name with another gets an alias.
 //!
@@ -13,7 +14,10 @@
 use std::collections::{BTreeSet, HashSet};
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{AccessExpr, Expr, GroupByExpr, OrderBy, Query, Select, TableFactor, VisitorMut};
+use datafusion::sql::sqlparser::ast::{
+    AccessExpr, Distinct, Expr, GroupByExpr, JoinOperator, OrderBy, Query, Select, TableFactor, TableWithJoins,
+    VisitorMut,
+};
 use itertools::Itertools;
 use silt_core::Result;
 use silt_core::names::WrittenName;
@@ -33,7 +37,8 @@ pub(crate) fn qualify(
 ) -> Result<()> {
     let mut survey = NestingSurvey::default();
     let _ = walk_mut(query, &mut survey);
-    if !survey.is_at_risk {
+    let is_at_risk = survey.is_at_risk || (survey.has_lateral && survey.has_right_join);
+    if !is_at_risk {
         let hidden = if survey.has_subquery { hidden_tables(query, relations) } else { BTreeSet::new() };
         return give_aliases(query, hidden, schema_of);
     }
@@ -73,7 +78,18 @@ struct NestingSurvey {
     depth: usize,
     tables: Vec<String>,
     has_subquery: bool,
+    has_lateral: bool,
+    /// A full join counts too.
+    has_right_join: bool,
     is_at_risk: bool,
+}
+
+impl NestingSurvey {
+    fn note_joins(&mut self, from: &TableWithJoins) {
+        use JoinOperator::{FullOuter, Right, RightOuter};
+        self.has_right_join |=
+            from.joins.iter().any(|join| matches!(join.join_operator, Right(_) | RightOuter(_) | FullOuter(_)));
+    }
 }
 
 impl VisitorMut for NestingSurvey {
@@ -91,8 +107,18 @@ impl VisitorMut for NestingSurvey {
         ControlFlow::Continue(())
     }
 
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+        select.from.iter().for_each(|from| self.note_joins(from));
+        ControlFlow::Continue(())
+    }
+
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<()> {
-        self.is_at_risk |= self.depth > 1 && matches!(factor, TableFactor::Derived { lateral: true, .. });
+        if let TableFactor::NestedJoin { table_with_joins, .. } = factor {
+            self.note_joins(table_with_joins);
+        }
+        let is_lateral = matches!(factor, TableFactor::Derived { lateral: true, .. });
+        self.has_lateral |= is_lateral;
+        self.is_at_risk |= self.depth > 1 && is_lateral;
         self.tables.extend(label(factor));
         ControlFlow::Continue(())
     }
@@ -103,8 +129,10 @@ impl VisitorMut for NestingSurvey {
 struct ShownColumns {
     /// Those of its `FROM` clause, or `None` if they cannot be listed.
     columns: Option<Vec<Visible>>,
-    /// The names of its results, if it has keys that may use them.
+    /// The names of its results, once the walk has come to the keys, which alone may use them.
     results: HashSet<String>,
+    /// Its `DISTINCT`, `GROUP BY` and `HAVING`, which are kept out of the walk until the rest of the `SELECT` has been visited.
+    keys: Option<(Option<Distinct>, GroupByExpr, Option<Expr>)>,
     /// The tables of its `FROM` clause that have been visited.
     tables_passed: HashSet<String>,
     place: Place,
@@ -113,7 +141,6 @@ struct ShownColumns {
 /// What lasts through all the `SELECT`s of a query.
 struct OpenQuery {
     is_one_select: bool,
-    is_sorted: bool,
     /// The `ORDER BY` of a set operation means only its results, so it is kept out of the walk.
     order: Option<OrderBy>,
 }
@@ -178,8 +205,8 @@ impl VisitorMut for OuterNameQualifier<'_> {
         let columns = self.columns.enter(query).ok().map(|()| Vec::new());
         let place = if query.with.is_some() { Place::With } else { Place::Expression };
         self.scopes.push(ShownColumns { columns, place, ..ShownColumns::default() });
-        let (is_one_select, is_sorted) = (query.body.as_select().is_some(), query.order_by.is_some());
-        self.queries.push(OpenQuery { is_one_select, is_sorted, order: query.order_by.take_if(|_| !is_one_select) });
+        let is_one_select = query.body.as_select().is_some();
+        self.queries.push(OpenQuery { is_one_select, order: query.order_by.take_if(|_| !is_one_select) });
         ControlFlow::Continue(())
     }
 
@@ -192,16 +219,23 @@ impl VisitorMut for OuterNameQualifier<'_> {
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
         let columns = self.columns.of_from(&mut select.from.clone()).ok();
-        let has_keys = self.queries.last().is_some_and(|open| open.is_one_select && open.is_sorted)
-            || select.distinct.is_some()
-            || select.having.is_some()
-            || !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty());
-        let results = select.projection.iter().filter(|_| has_keys).filter_map(names::of_item).collect();
-        *self.scope() = ShownColumns { columns, results, ..ShownColumns::default() };
+        let group_by = std::mem::replace(&mut select.group_by, GroupByExpr::Expressions(Vec::new(), Vec::new()));
+        let keys = Some((select.distinct.take(), group_by, select.having.take()));
+        *self.scope() = ShownColumns { columns, keys, ..ShownColumns::default() };
         ControlFlow::Continue(())
     }
 
-    fn post_visit_select(&mut self, _: &mut Select) -> ControlFlow<()> {
+    fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+        self.scope().results = select.projection.iter().filter_map(names::of_item).collect();
+        (select.distinct, select.group_by, select.having) =
+            self.scope().keys.take().expect("they were kept on the way in");
+        if let Some(Distinct::On(keys)) = &mut select.distinct {
+            walk_mut(keys, self)?;
+        }
+        if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
+            walk_mut(keys, self)?;
+        }
+        select.having.iter_mut().try_for_each(|having| walk_mut(having, self))?;
         if !self.queries.last().is_some_and(|open| open.is_one_select) {
             *self.scope() = ShownColumns { columns: Some(Vec::new()), ..ShownColumns::default() };
         }

@@ -41,6 +41,13 @@ pub(crate) fn spell_out(query: &mut Query, is_view: bool, relations: &dyn NameLo
     }
 }
 
+/// Whether it has a `t.*` of an outer query, whose columns can be listed only once it has been spelled out.
+pub(super) fn has_outer(query: &Query) -> bool {
+    let mut survey = WildcardSurvey::default();
+    let _ = walk(query, &mut survey);
+    survey.has_outer
+}
+
 /// Gives an item such as `(SELECT * FROM t)` the name of its subquery's column.
 pub(crate) fn name_subqueries(query: &mut Query, relations: &dyn NameLookup) {
     let mut survey = WildcardSurvey::default();

@@ -127,12 +127,9 @@ impl<'a> VisibleColumns<'a> {
                     names.extend(self.of_from(&mut select.from.clone())?.into_iter().map(|column| column.name));
                 }
                 SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), _) => {
-                    let mut from = select.from.clone();
-                    let joined = from.iter_mut().flat_map(|from| {
-                        std::iter::once(&mut from.relation).chain(from.joins.iter_mut().map(|join| &mut join.relation))
-                    });
-                    for factor in joined.filter(|factor| label(factor) == Some(last_name(table))) {
-                        names.extend(self.of_factor(factor)?.into_iter().map(|column| column.name));
+                    let factors = select.from.iter().flat_map(factors_of);
+                    for factor in factors.filter(|factor| label(factor) == Some(last_name(table))) {
+                        names.extend(self.of_factor(&mut factor.clone())?.into_iter().map(|column| column.name));
                     }
                 }
                 _ => names.extend(names::of_item(item)),
@@ -326,6 +323,16 @@ pub(crate) fn label(factor: &TableFactor) -> Option<String> {
         }
         _ => None,
     }
+}
+
+/// The items of a join, those in parentheses included. An alias for a join hides its items.
+pub(crate) fn factors_of(from: &TableWithJoins) -> Vec<&TableFactor> {
+    let factors = std::iter::once(&from.relation).chain(from.joins.iter().map(|join| &join.relation));
+    let flattened = factors.flat_map(|factor| match factor {
+        TableFactor::NestedJoin { table_with_joins, alias: None } => factors_of(table_with_joins),
+        other => vec![other],
+    });
+    flattened.collect()
 }
 
 /// Those of a `FROM` clause's columns that come before this item of it.

@@ -14,6 +14,7 @@
 //!
 //! The queries in `random_finds.slt` and `lookalikes.slt` show when each of these can go.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
@@ -218,10 +219,15 @@ fn share_expressions(rule: &Rule, plan: LogicalPlan, config: &dyn OptimizerConfi
     plan.apply_with_subqueries(|node| node.apply_expressions(|root| root.apply(&mut note)))?;
     let types_by_value = timestamps.into_iter().into_group_map_by(ScalarValue::clone);
     let are_told_apart = types_by_value.values().all(|equal| equal.iter().map(ScalarValue::data_type).all_equal());
-    // It would move a window function that is there twice to a projection, which cannot compute one.
+    // It would move a window function that is there twice to a projection, which cannot compute one. It takes windows that lie
+    // directly on one another together.
+    let mut calls = HashSet::new();
     let repeats_window = plan.apply_with_subqueries(|node| {
-        let LogicalPlan::Window(window) = node else { return Ok(TreeNodeRecursion::Continue) };
-        let are_unique = window.window_expr.iter().map(|call| call.clone().unalias_nested().data).all_unique();
+        let LogicalPlan::Window(window) = node else {
+            calls.clear();
+            return Ok(TreeNodeRecursion::Continue);
+        };
+        let are_unique = window.window_expr.iter().all(|call| calls.insert(call.clone().unalias_nested().data));
         Ok(if are_unique { TreeNodeRecursion::Continue } else { TreeNodeRecursion::Stop })
     })? == TreeNodeRecursion::Stop;
     if are_told_apart && !repeats_window { rule.rewrite(plan, config) } else { Ok(Transformed::no(plan)) }
