@@ -146,7 +146,14 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [D-135: A replaced column was dropped before its default](bugs/d-135-a-replaced-column-is-dropped-too-early.md)
 - [D-140: A path missed a value under a repeated name](bugs/d-140-a-path-through-a-repeated-name.md)
 - [D-141: An array lost the sign of its zero in a recursion and in grouping sets](bugs/d-141-an-array-loses-the-sign-of-its-zero.md)
-- [D-142 to D-145: Four wrong answers were only listed as differences (open)](bugs/d-142-wrong-answers-listed-as-differences.md)
+- [D-142: Old offsets of some zones are not those of PostgreSQL on Debian (open)](bugs/d-142-zones-before-1970.md)
+- [D-143: A product with a literal such as `1e-30` is not exact (open)](bugs/d-143-products-of-extreme-literals.md)
+- [D-144: `clock_timestamp()` stood still during a statement (open)](bugs/d-144-the-clock-stood-still.md)
+- [D-145: A cast to `name` cut nothing beside a catalog](bugs/d-145-a-cast-to-name-beside-a-catalog.md)
+- [D-146: A group showed another draw of its random key](bugs/d-146-a-group-showed-another-draw.md)
+- [D-147: A recursion of JSON refused a null or a quoted literal](bugs/d-147-a-null-in-a-recursion-of-json.md)
+- [D-148: `format_type` dropped the modifier of a type that takes none](bugs/d-148-format-type-dropped-a-modifier.md)
+- [D-149, D-150: Digits as a `regclass`, and three rare forms that fail (open)](bugs/d-149-digits-as-a-regclass.md)
 - [F-1: A failed sync is believed after a restart](bugs/f-1-failed-sync-believed.md)
 - [F-2: A copy of a cluster, with its own addresses and store, takes the original over](bugs/f-2-copy-takes-the-original-over.md)
 - [F-3: A copy of a cluster deletes the original's objects](bugs/f-3-copy-on-the-same-bucket.md)

@@ -8,4 +8,7 @@
 
 **Test.** The case of D-141.
 
-**Cost.** Grouping sets keep one more aggregate for each such key. A volatile key would be drawn twice, so it still shows `0`.
+**Cost.** Grouping sets keep one more aggregate for each such key.
+
+**Attack.** An independent tester ran [the queries of S-124's attack](s-124-rows-with-jsonb-that-were-refused.md), which have arrays and rows of floats under `ROLLUP`, `CUBE` and `GROUPING SETS` too.
+Only a volatile key was wrong: that is [D-146](d-146-a-group-showed-another-draw.md).

@@ -9,4 +9,4 @@
 
 **Tests.** The two cases of `corpora.py` that name it.
 
-**Cost.** In such a query, a long text that is no name also stays whole.
+**Cost.** In such a query, a long text that is no name also stayed whole, until [D-145](d-145-a-cast-to-name-beside-a-catalog.md).

@@ -18,4 +18,4 @@ It also followed up what earlier comparisons with PostgreSQL had left.
 
 **Cost.** A batch of floats that add up to zero is added a second time.
 
-**Two more.** A path through a repeated name of `JSON` ([D-140](d-140-a-path-through-a-repeated-name.md)) and the offsets of some zones before 1970 ([D-142](d-142-wrong-answers-listed-as-differences.md)) were first taken for mere differences.
+**Two more.** A path through a repeated name of `JSON` ([D-140](d-140-a-path-through-a-repeated-name.md)) and the offsets of some zones before 1970 ([D-142](d-142-zones-before-1970.md)) were first taken for mere differences.

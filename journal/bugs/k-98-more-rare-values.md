@@ -6,7 +6,7 @@ A negative `regclass`, a `name` of over 63 bytes, `has_type_privilege` of an unk
 **The cause.** A small integer is made an `INT` only in listed places, and results were named before a `*` could be listed. The catalogs' types are only stood in for by `TEXT` and `BIGINT`.
 
 **The fix.** Each has PostgreSQL's rule. Two passes narrow the integers and name the subqueries. Neither runs on a stored view, which keeps its types, its names and its casts. A new view is stored with the casts and the names written out.
-Silt's own names may have 255 bytes, so a cast to `name` [cuts nothing in a query that asks a catalog](k-120-long-name-is-not-found.md).
+Silt's own names may have 255 bytes, so a cast to `name` [does not cut them in a query that asks a catalog](k-120-long-name-is-not-found.md).
 
 **The tests.** The three cases of `corpora.py` that name it.
 

@@ -12,3 +12,7 @@ and takes the mark off the rows that it keeps. That also lifts the older refusal
 **Tests.** The cases of S-124.
 
 **Cost.** The three functions and grouping sets compute a key for each row. A recursive `UNION` parses each of its `JSONB` values once more, and copies the texts of each round.
+
+**Attack.** An independent tester compared 481 queries with PostgreSQL 15 and with `ca3d9625`. They put 35 kinds of value through nested, correlated and empty recursions and through grouping sets.
+No mark was seen in a result, and none that `ca3d9625` had answered rightly had become wrong or failed. Older faults were found: [D-146](d-146-a-group-showed-another-draw.md),
+[D-147](d-147-a-null-in-a-recursion-of-json.md) and [D-150](d-149-digits-as-a-regclass.md).

@@ -1,4 +1,4 @@
-"""Equal values with several spellings in a recursion or in grouping sets, and answers that were only listed as differences (S-124, D-140 to D-145)."""
+"""Equal values with several spellings in a recursion or in grouping sets, and answers that were only listed as differences (S-124, D-140 to D-150)."""
 
 from harness import case
 from known import agree, both
@@ -52,12 +52,118 @@ def a_literal_with_a_large_exponent_is_multiplied_exactly():
 
 
 @case
+def a_product_of_extreme_constants_is_the_nearest_float():
+    """D-143."""
+    values = ["(1e-30 * 3)::float8", "(-1e-30 * 3 * 2)::float8", "(1e40 * 3)::float8", "1e-30 * 3 > 3e-30", "1e-30 + 1 > 1"]
+    agree(*both(), *(f"SELECT {value}" for value in values))
+
+
+@case
+def a_column_is_multiplied_exactly_by_an_extreme_literal():
+    """D-143."""
+    agree(*both(VALUES), "SELECT k FROM f WHERE k * 1e-30 = 3e-30", may_refuse=True)
+
+
+@case
 def the_clock_moves_during_a_statement():
     """D-144."""
     agree(*both(), "SELECT count(DISTINCT clock_timestamp()) > 1 FROM generate_series(1, 100000)")
+
+
+TIMES = """CREATE TABLE t (k INT PRIMARY KEY, at TIMESTAMPTZ DEFAULT clock_timestamp());
+           INSERT INTO t (k) SELECT generate_series(1, 20000)"""
+
+
+@case
+def the_clock_moves_in_writes_and_views():
+    """D-144. The last two call it where a volatile function is refused."""
+    silt, postgres = both(TIMES, "CREATE VIEW v AS SELECT clock_timestamp() FROM t")
+    agree(
+        silt,
+        postgres,
+        "SELECT count(DISTINCT at) > 1 FROM t",
+        "UPDATE t SET at = clock_timestamp() WHERE at <= clock_timestamp()",
+        "SELECT count(DISTINCT at) > 1 FROM t",
+        "SELECT count(DISTINCT clock_timestamp) > 1, min(clock_timestamp) >= now() FROM v",
+        "SELECT clock_timestamp(1)",
+        "SELECT count(*) FROM v WHERE clock_timestamp <> clock_timestamp",
+        "SELECT count(clock_timestamp) FROM (SELECT clock_timestamp() FROM t WHERE (at, k) < (clock_timestamp(), 0)) s",
+        "SELECT count(*) FROM t a WHERE k % 2 IN (SELECT k % 3 FROM t WHERE k = a.k AND at < clock_timestamp())",
+    )
+
+
+@case
+def the_clock_moves_while_a_column_is_added():
+    """D-144."""
+    silt, postgres = both(TIMES, "ALTER TABLE t ADD COLUMN added TIMESTAMPTZ DEFAULT clock_timestamp()")
+    agree(silt, postgres, "SELECT count(DISTINCT added) > 1 FROM t")
 
 
 @case
 def a_cast_to_name_cuts_a_text_beside_a_catalog():
     """D-145."""
     agree(*both(), "SELECT length(repeat('a', 70)::name) FROM pg_class LIMIT 1")
+
+
+@case
+def a_cast_to_name_spares_only_the_names_of_objects():
+    """D-145."""
+    schema, column, key, alias, other = (letter * 70 for letter in "sckao")
+    set_up = f"""CREATE SCHEMA {schema}; CREATE TABLE t ({column} INT CONSTRAINT {key} PRIMARY KEY);
+                 CREATE VIEW v AS SELECT 1 AS {alias.upper()}, 2 AS "{alias.upper()}" """
+    agree(
+        *both(set_up),
+        f"SELECT count(*) FROM pg_namespace WHERE nspname = '{schema}'::name",
+        f"SELECT count(*) FROM pg_constraint WHERE conname = '{key}'::name",
+        "SELECT count(*) FROM pg_attribute WHERE attname::text::name <> attname",
+        f"SELECT (ARRAY['{other}', repeat('é', 40), NULL]::name[])::text, 't'::regclass::text",
+    )
+
+
+@case
+def a_group_shows_the_random_key_that_it_was_found_by():
+    """D-146."""
+    draw = "floor(random() * 2)"
+    keys = [f"to_jsonb({draw})", f"ARRAY[{draw}]", f"ROW({draw})", f"{draw} * INTERVAL '1 day'", f"{draw}::text::bpchar"]
+    groups = "SELECT {} AS x, n % 50 AS m FROM generate_series(1, 1000) n GROUP BY 1, 2"
+    repeats = [f"SELECT m FROM ({groups.format(key)}) s GROUP BY m, x::text HAVING count(*) > 1" for key in keys]
+    zeros = "SELECT x::text FROM (SELECT ARRAY[-floor(random())] AS x GROUP BY ROLLUP (1)) s ORDER BY 1"
+    agree(*both(), *repeats, zeros)
+
+
+def rounds(first, later, union="UNION"):
+    terms = f"SELECT 0, {first} {union} SELECT 1, {later} FROM r WHERE n = 0"
+    return f"WITH RECURSIVE r (n, x) AS ({terms}) SELECT n, x::text FROM r ORDER BY 1"
+
+
+@case
+def a_recursion_of_json_takes_a_null_and_a_quoted_literal():
+    """D-147."""
+    literals = ["NULL", """'{"b":1,  "a":2}'""", "'{'"]
+    queries = [rounds("'1'::jsonb", it) for it in literals] + [rounds("'1'::json", it, "UNION ALL") for it in literals]
+    agree(*both(), *queries, rounds("ARRAY['1'::jsonb]", "NULL"))
+
+
+@case
+def format_type_shows_a_modifier_that_it_cannot_interpret():
+    """D-148."""
+    types = "unnest(ARRAY[16, 17, 20, 23, 25, 26, 701, 1009, 1043, 1082, 1700, 2950, 3802]) o"
+    agree(*both(), f"SELECT format_type(o, m) FROM {types}, unnest(ARRAY[-1, 0, 1, NULL]) m ORDER BY o, m")
+
+
+@case
+def a_text_of_digits_is_the_name_of_a_relation():
+    """D-149."""
+    agree(*both('CREATE TABLE "2" (k INT)'), "SELECT '2'::text::regclass::text", "SELECT to_regclass('1259')::text")
+
+
+@case
+def rare_forms_with_jsonb_are_answered():
+    """D-150."""
+    row = "ROW(s::char(4), j)"
+    agree(
+        *both(VALUES),
+        "SELECT (ARRAY[j] || j)::text FROM f ORDER BY k",
+        rounds("ARRAY['1'::jsonb]", "'{2}'"),
+        f"SELECT {row}::text, grouping({row}) FROM f WHERE k = 1 GROUP BY ROLLUP ({row}) ORDER BY 2",
+    )

@@ -1,7 +1,7 @@
 //! What the queries of one write statement must agree about.
 //!
 //! A write runs its source, its `ON CONFLICT` and its `RETURNING` as queries of their own, and some of those once for each
-//! batch of rows. Yet it reads the clock once, and computes each query of its `WITH` once.
+//! batch of rows. Yet it has one `statement_timestamp`, and computes each query of its `WITH` once.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};

@@ -1,6 +1,7 @@
 //! Constant expressions with a number that is too long for a `NUMERIC`, but whose own value is not.
 //!
 //! `round(3.14159…, 5)` with 50 digits, `1e40 + 1 - 1e40` and `1e-400 > 0` are computed exactly before they are planned.
+//! So are `1e-30 * 3` and `1e-30 * 3 = 3e-30`, whose numbers would otherwise be [floats](is_extreme_float).
 
 use dashu_float::DBig;
 use datafusion::sql::sqlparser::ast::{
@@ -13,17 +14,32 @@ use crate::types::input::Decimal;
 const MAX_NODES: usize = 16;
 const MAX_DIGITS: usize = 131_072 + 16_383;
 
+/// This many digits tell any two floats apart.
+const MAX_FLOAT_DIGITS: usize = 17;
+
 pub enum FoldedConstant {
     Truth(bool),
     /// Its digits, which fit a `NUMERIC`.
     Number(String),
+    /// The digits of a product that has the type of a float. They are so few that the nearest float shows them all.
+    Float(String),
+}
+
+/// Whether a number is written as a float is, such as `1e300`, and is too large or too small to compute with as a `NUMERIC`.
+pub fn is_extreme_float(digits: &str) -> bool {
+    let Some((mantissa, _)) = digits.split_once(['e', 'E']) else { return false };
+    mantissa.replace('.', "").trim_matches('0').len() <= MAX_FLOAT_DIGITS
+        && digits.parse::<f64>().is_ok_and(|value| value != 0.0 && !(1e-20..1e38).contains(&value))
 }
 
 /// The value of an operator or a call, if it is such an expression.
 pub fn fold(expr: &Expr) -> Option<FoldedConstant> {
     use BinaryOperator::*;
-    let (mut nodes, mut has_long_number) = (0, false);
-    if !is_constant(expr, &mut nodes, &mut has_long_number) || !has_long_number {
+    let (mut nodes, mut numbers) = (0, Vec::new());
+    is_constant(expr, &mut nodes, &mut numbers).then_some(())?;
+    let has_long_number = numbers.iter().any(|digits| Decimal::from_exact_text(digits.as_bytes()).is_err());
+    let has_float = numbers.iter().any(|digits| is_extreme_float(digits));
+    if !has_long_number && !has_float {
         return None;
     }
     match expr {
@@ -40,8 +56,14 @@ pub fn fold(expr: &Expr) -> Option<FoldedConstant> {
         }
         Expr::BinaryOp { .. } | Expr::Function(_) => {
             let (digits, exponent) = value(expr)?.into_repr().into_parts();
-            let number = format!("{}e{exponent}", i128::try_from(digits).ok()?);
-            Decimal::from_exact_text(number.as_bytes()).is_ok().then_some(FoldedConstant::Number(number))
+            let digits = i128::try_from(digits).ok()?;
+            let number = format!("{digits}e{exponent}");
+            if has_long_number && Decimal::from_exact_text(number.as_bytes()).is_ok() {
+                return Some(FoldedConstant::Number(number));
+            }
+            let is_float = has_float && matches!(expr, Expr::BinaryOp { op: Multiply, .. });
+            let is_exact = digits.unsigned_abs() < 10_u128.pow(f64::DIGITS) && number.parse().is_ok_and(f64::is_normal);
+            (is_float && is_exact).then_some(FoldedConstant::Float(number))
         }
         _ => None,
     }
@@ -60,12 +82,12 @@ fn call(expr: &Expr) -> Option<(String, Vec<&Expr>)> {
     Some((function.name.to_string().to_ascii_lowercase(), arguments.collect::<Option<_>>()?))
 }
 
-fn is_constant(expr: &Expr, nodes: &mut usize, has_long_number: &mut bool) -> bool {
+fn is_constant(expr: &Expr, nodes: &mut usize, numbers: &mut Vec<String>) -> bool {
     *nodes += 1;
     let operands = match expr {
         _ if *nodes > MAX_NODES => return false,
         Expr::Value(literal) if let Value::Number(digits, _) = &literal.value => {
-            *has_long_number |= Decimal::from_exact_text(digits.replace('_', "").as_bytes()).is_err();
+            numbers.push(digits.replace('_', ""));
             vec![]
         }
         Expr::Nested(operand) | Expr::UnaryOp { expr: operand, .. } => vec![&**operand],
@@ -73,7 +95,7 @@ fn is_constant(expr: &Expr, nodes: &mut usize, has_long_number: &mut bool) -> bo
         _ if let Some((_, arguments)) = call(expr) => arguments,
         _ => return false,
     };
-    operands.into_iter().all(|operand| is_constant(operand, nodes, has_long_number))
+    operands.into_iter().all(|operand| is_constant(operand, nodes, numbers))
 }
 
 fn value(expr: &Expr) -> Option<DBig> {

@@ -193,7 +193,7 @@ fn analyse(plan: LogicalPlan, relations: &Relations<'_>) -> Result<(LogicalPlan,
     }
     // A stored view must stay usable, and the check of rows may refuse an answer that is right.
     let (plan, text_types) =
-        text_types::resolve_noting(plan, &|| relations.oid_names(), &|_, _| {}, !relations.reads_view())
+        text_types::resolve_noting(plan, &|name| relations.catalog_function(name), &|_, _| {}, !relations.reads_view())
             .map_err(from_datafusion)?;
     let finish = |plan, unnester| finish(plan, &text_types, unnester, relations);
     if !decorrelation::simple::are_all_simple(&plan) {

@@ -21,7 +21,7 @@ use super::typing::text_types;
 /// Shows `note` the name of each such parameter, with its type.
 pub(super) fn infer(plan: LogicalPlan, relations: &Relations<'_>, mut note: impl FnMut(&str, PgType)) -> Result<()> {
     // This casts each parameter that meets JSON.
-    let (plan, _) = text_types::resolve(plan, &|| relations.oid_names())?;
+    let (plan, _) = text_types::resolve(plan, &|name| relations.catalog_function(name))?;
     let mut note = |(value, ty): (&Expr, PgType)| parameter_in(value).into_iter().for_each(|name| note(name, ty));
     plan.apply_with_subqueries(|node| {
         let schema = merge_schema(&node.inputs());

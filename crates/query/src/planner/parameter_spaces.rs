@@ -161,8 +161,8 @@ fn places_of(
     allow::check(&plan)?;
     let chosen = RefCell::new(Vec::new());
     let note_choice = |expr: &logical::Expr, types: &[TextType]| chosen.borrow_mut().extend(among_choices(expr, types));
-    let (plan, _) =
-        text_types::resolve_noting(plan, &|| relations.oid_names(), &note_choice, false).map_err(from_datafusion)?;
+    let (plan, _) = text_types::resolve_noting(plan, &|name| relations.catalog_function(name), &note_choice, false)
+        .map_err(from_datafusion)?;
     for (number, wanted) in chosen.into_inner() {
         if let Some(place) = places.get_mut(number) {
             place.wanted = Some(wanted);

@@ -57,7 +57,7 @@ use super::typing::{instants, text_types};
 use super::workarounds::dependencies::FromItems;
 use super::workarounds::series::NamesSeries;
 use super::workarounds::{frames, grouping, ignored, lookalike_calls, using};
-use super::{common_tables, query_of};
+use super::{analyse, common_tables, query_of};
 use crate::request::QueryScope;
 use crate::rights::RelationRead;
 use crate::settings::QuerySettings;
@@ -165,13 +165,27 @@ impl<'a> Relations<'a> {
         self.scope.map(|scope| &*scope.catalog)
     }
 
-    /// The function that writes an OID as the name of its object in this query's catalog.
-    pub(super) fn oid_names(&self) -> Arc<ScalarUDF> {
-        self.get_function_meta("oid_name").expect("it is listed")
+    /// An internal function that reads this query's catalog.
+    pub(super) fn catalog_function(&self, name: &str) -> Arc<ScalarUDF> {
+        self.get_function_meta(name).expect("it is listed")
     }
 
     /// DataFusion's first plan of a query or a view.
-    pub(super) fn plan(&self, mut query: Box<ast::Query>) -> Result<LogicalPlan> {
+    ///
+    /// One that calls `clock_timestamp()` where a volatile function is refused gets the statement's time. The parts of a write
+    /// with a `WITH` do not, since they might then disagree about its rows.
+    pub(super) fn plan(&self, query: Box<ast::Query>) -> Result<LogicalPlan> {
+        let is_shared = self.open_views.borrow().is_empty() && self.statement.keeps_common_tables();
+        match times::with_stopped_clock(&query).filter(|_| !is_shared) {
+            Some(with_one_time) => self
+                .plan_as_written(query)
+                .and_then(|plan| analyse(plan.clone(), self).map(|_| plan))
+                .or_else(|_| self.plan_as_written(with_one_time)),
+            None => self.plan_as_written(query),
+        }
+    }
+
+    fn plan_as_written(&self, mut query: Box<ast::Query>) -> Result<LogicalPlan> {
         let declared = with_names::make_unique(&mut query, &self.numbers)?;
         allow::check_size(&query)?;
         let schema_of = |written: &WrittenName| Some(self.user_name(written, self.scope?).ok()??.schema().to_owned());
@@ -222,7 +236,7 @@ impl<'a> Relations<'a> {
         let mut plan = finish(query, MergedType::OfOneSide);
         let is_misspelled = |error: &Error| error.sql_state().0.starts_with(b"42");
         let types_of = |rows: &LogicalPlan| {
-            let resolved = text_types::resolve(rows.clone(), &|| self.oid_names());
+            let resolved = text_types::resolve(rows.clone(), &|name| self.catalog_function(name));
             let of_column = |ty| match ty {
                 None => Some(StringType::Text),
                 Some(Nominal::Varchar { .. }) => Some(StringType::Varchar),

@@ -46,7 +46,7 @@ pub(super) fn function(name: &'static str, context: NameContext) -> Option<Arc<S
 }
 
 /// The result is an array of this type if the first argument is an array.
-fn shaped(item: DataType) -> impl Fn(&[&DataType]) -> Option<DataType> {
+pub(super) fn shaped(item: DataType) -> impl Fn(&[&DataType]) -> Option<DataType> {
     move |types| Some(if types.first()?.is_nested() { DataType::new_list(item.clone(), true) } else { item.clone() })
 }
 

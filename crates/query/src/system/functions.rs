@@ -22,7 +22,7 @@ use super::names::{self, ListedRelation, NameContext, constant, integers, quoted
 use super::objects::acl_item;
 use super::roles::{has_privilege, has_role, inquiry, unrecognized};
 use super::source::shows_stats;
-use super::{aliases, routines, types, variables};
+use super::{aliases, long_names, routines, types, variables};
 use crate::settings::QuerySettings;
 
 /// These ignore the catalog that they are given. Drivers and pools call them, and should be answered without a log.
@@ -221,6 +221,7 @@ pub(crate) fn function(
         _ if name == "oid_name" || name.trim_start_matches("to_").starts_with("reg") => {
             return aliases::function(name, context);
         }
+        "cut_unknown_name" => long_names::cut_unknown(name, context),
         _ => return names::function(name, context),
     })
 }

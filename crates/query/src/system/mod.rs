@@ -7,6 +7,7 @@ mod aliases;
 mod catalogs;
 mod definitions;
 mod functions;
+mod long_names;
 mod names;
 mod objects;
 mod roles;

@@ -126,6 +126,8 @@ pub(super) fn formatted(oid: i64, modifier: Option<i64>) -> Option<String> {
         ("bpchar", Some(_)) => ty.name.clone(),
         ("timestamp" | "timestamptz" | "time", Some(digits @ 0..)) => name.replacen(' ', &format!("({digits}) "), 1),
         ("interval", Some(packed @ 0..)) => format!("{name}({})", packed & 0xffff),
+        ("bool" | "int2" | "int4" | "int8" | "float4" | "float8" | "numeric" | "varchar", _) => name.clone(),
+        (_, Some(modifier @ 0..)) => format!("{name}({modifier})"),
         _ => name.clone(),
     })
 }

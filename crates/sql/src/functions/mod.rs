@@ -226,7 +226,9 @@ impl ScalarUDFImpl for Function {
     fn invoke_with_args(&self, arguments: ScalarFunctionArgs) -> DataFusionResult<ColumnarValue> {
         // One batch may go through thousands of calls, each of which takes a while if its values are huge.
         crate::cancel::check().map_err(to_datafusion)?;
-        let is_constant = arguments.args.iter().all(|argument| matches!(argument, ColumnarValue::Scalar(_)));
+        let differs_by_row = arguments.args.is_empty() && self.signature.volatility == Volatility::Volatile;
+        let is_constant =
+            !differs_by_row && arguments.args.iter().all(|argument| matches!(argument, ColumnarValue::Scalar(_)));
         let rows = if is_constant { 1 } else { arguments.number_rows };
         let result = (self.body)(&Call::new(arguments, rows));
         crate::scratch::note_results(rows, result.as_ref().ok());

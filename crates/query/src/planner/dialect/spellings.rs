@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::ast::{
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result};
-use silt_sql::long_numbers::{self, FoldedConstant};
+use silt_sql::long_numbers::{self, FoldedConstant, is_extreme_float};
 use silt_sql::types::convert::array_items;
 use silt_sql::types::declared::column_type;
 use silt_sql::types::input::Decimal;
@@ -35,9 +35,6 @@ use crate::planner::tree::syntax::{
 };
 use crate::settings::QuerySettings;
 use crate::statement::StatementValues;
-
-/// This many digits tell any two floats apart.
-const MAX_FLOAT_DIGITS: usize = 17;
 
 pub(crate) fn respell(query: &mut ast::Query, session: &SessionInputs<'_>) -> Result<()> {
     outcome(walk_mut(query, &mut Dialect { session, windows: Vec::new() }))
@@ -117,6 +114,7 @@ impl VisitorMut for Dialect<'_> {
             Some(FoldedConstant::Number(digits)) => {
                 *expr = cast(string(digits), DataType::Numeric(ExactNumberInfo::None))
             }
+            Some(FoldedConstant::Float(digits)) => *expr = cast(string(digits), DataType::DoublePrecision),
             Some(FoldedConstant::Truth(truth)) => *expr = cast(Expr::value(Value::Boolean(truth)), DataType::Boolean),
             None => {}
         }
@@ -480,13 +478,6 @@ fn number_in(expr: &Expr) -> Option<String> {
         _ if let Some(Value::Number(digits, _)) = literal(expr) => Some(digits.replace('_', "")),
         _ => None,
     }
-}
-
-/// Whether a number is written as a float is, such as `1e300`, and is too large or too small to compute with as a `NUMERIC`.
-fn is_extreme_float(digits: &str) -> bool {
-    let Some((mantissa, _)) = digits.split_once(['e', 'E']) else { return false };
-    mantissa.replace('.', "").trim_matches('0').len() <= MAX_FLOAT_DIGITS
-        && digits.parse::<f64>().is_ok_and(|value| value != 0.0 && !(1e-20..1e38).contains(&value))
 }
 
 /// `x = ANY('{1,2}')` is `x IN ('1', '2')`, whose items take the type of `x`, and by which scans can prune.

@@ -1,5 +1,6 @@
 //! The syntax of dates, times and intervals, and `generate_series` over them in a `FROM` clause.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType as ArrowType;
@@ -10,7 +11,7 @@ use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{self as logical, ExprSchemable, LogicalPlanBuilder, col};
 use datafusion::sql::sqlparser::ast::{
     self, ArrayElemTypeDef, BinaryOperator, DataType, DateTimeField, ExactNumberInfo, Expr, FunctionArg,
-    FunctionArgExpr, FunctionArguments, IntervalFields, TimezoneInfo, Value,
+    FunctionArgExpr, FunctionArguments, IntervalFields, SelectItem, TimezoneInfo, Value, VisitorMut,
 };
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
@@ -21,8 +22,12 @@ use silt_sql::types::declared::second_digits;
 use silt_sql::types::input::time::{Qualifier, interval};
 use silt_sql::types::interval::Interval;
 use silt_sql::types::unit::Unit;
+use silt_sql::walk::{walk_expressions, walk_mut};
 
-use crate::planner::tree::syntax::{arguments, binary, call, cast, literal, name_of, number, string, string_in, take};
+use crate::planner::tree::names;
+use crate::planner::tree::syntax::{
+    arguments, binary, call, cast, last_name, literal, name_of, number, string, string_in, take,
+};
 
 /// A cast that rounds or truncates, such as `::timestamp(0)`, or a literal interval.
 pub(crate) fn respell_cast(value: &mut Expr, ty: &DataType) -> Result<Option<Expr>> {
@@ -153,6 +158,8 @@ pub(crate) fn respell_call(name: &str, function: &mut ast::Function, now: impl F
         _ => None,
     };
     Ok(match (name, clock, &mut arguments(function).collect::<Vec<_>>()[..]) {
+        // A worker's clock may lag, but must not show a time before the statement's.
+        ("clock_timestamp", Some(ty), []) => Some(cast(call("greatest", [call("read_clock", []), instant()]), ty)),
         (_, Some(ty), []) => Some(cast(instant(), ty)),
         ("current_timestamp" | "localtimestamp" | "localtime", Some(ty), [places])
             if let Some(Value::Number(places, _)) = literal(places) =>
@@ -167,6 +174,43 @@ pub(crate) fn respell_call(name: &str, function: &mut ast::Function, now: impl F
         ("date_part" | "extract", _, [field, time]) => string_in(field).map(|it| respell_field(name, it, take(time))),
         _ => None,
     })
+}
+
+/// A copy in which each `clock_timestamp()` gives the statement's time, under its own name. Returns `None` if there is none.
+pub(crate) fn with_stopped_clock(query: &ast::Query) -> Option<Box<ast::Query>> {
+    const NAME: &str = "clock_timestamp";
+    fn is_call(expr: &Expr) -> bool {
+        matches!(expr, Expr::Function(function) if last_name(&function.name) == NAME)
+    }
+    struct ClockStopper;
+    impl VisitorMut for ClockStopper {
+        type Break = ();
+
+        fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
+            for item in &mut select.projection {
+                if names::of_item(item).is_some_and(|name| name == NAME)
+                    && let SelectItem::UnnamedExpr(expr) = item
+                {
+                    *item = names::item(take(expr), NAME.to_owned());
+                }
+            }
+            ControlFlow::Continue(())
+        }
+
+        fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+            if is_call(expr)
+                && let Expr::Function(function) = expr
+            {
+                function.name = ast::Ident::new("statement_timestamp").into();
+            }
+            ControlFlow::Continue(())
+        }
+    }
+    walk_expressions(query, |expr| if is_call(expr) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        .break_value()?;
+    let mut copy = Box::new(query.clone());
+    let _ = walk_mut(&mut *copy, &mut ClockStopper);
+    Some(copy)
 }
 
 /// The seven arguments of `make_interval`, which a call may name or leave out.

@@ -182,10 +182,9 @@ pub(crate) fn arguments(function: &mut ast::Function) -> impl Iterator<Item = &m
 
 /// Whether it calls a function that gives another value each time, so that no rewrite may copy it.
 pub(crate) fn is_volatile(expr: &Expr) -> bool {
+    const VOLATILE: [&str; 5] = ["random", "gen_random_uuid", "uuid", "clock_timestamp", "read_clock"];
     let found = walk_expressions(expr, |expr| match expr {
-        Expr::Function(call) if ["random", "gen_random_uuid", "uuid"].contains(&&*last_name(&call.name)) => {
-            ControlFlow::Break(())
-        }
+        Expr::Function(call) if VOLATILE.contains(&&*last_name(&call.name)) => ControlFlow::Break(()),
         _ => ControlFlow::Continue(()),
     });
     found.is_break()

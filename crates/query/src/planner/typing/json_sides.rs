@@ -15,6 +15,18 @@ pub(super) fn read_literals(
 ) -> Result<()> {
     let mut sides = match node {
         LogicalPlan::Union(union) => Vec::from_iter(&mut union.inputs),
+        LogicalPlan::RecursiveQuery(query) => {
+            let [(_, first), (_, later)] = types else { return Ok(()) };
+            for (index, (first, later)) in first.iter().zip(later).enumerate() {
+                if let (Some(json @ (Nominal::Json | Nominal::Jsonb)), None) = (*first, *later)
+                    && let Some(literal) = literal_of_rounds(&mut query.recursive_term, index)
+                {
+                    read(literal, json)?;
+                    *later = Some(json);
+                }
+            }
+            return Ok(());
+        }
         // These are `INTERSECT` and `EXCEPT`.
         LogicalPlan::Join(Join {
             left,
@@ -39,6 +51,19 @@ pub(super) fn read_literals(
         }
     }
     Ok(())
+}
+
+/// A null or a quoted literal of a recursive term, which DataFusion has cast to the Arrow type of the first term.
+fn literal_of_rounds(term: &mut Arc<LogicalPlan>, index: usize) -> Option<&mut Expr> {
+    let LogicalPlan::Projection(list) = Arc::make_mut(term) else { return None };
+    let mut item = &mut list.expr[index];
+    while let Expr::Alias(alias) = item {
+        item = &mut alias.expr;
+    }
+    let Expr::Cast(cast) = item else { return None };
+    let value = cast.expr.as_literal()?;
+    let is_text = matches!(value, ScalarValue::Utf8(_)) && cast.field.data_type().is_string();
+    (value.is_null() || is_text).then_some(&mut *cast.expr)
 }
 
 fn quoted_item(side: &mut Arc<LogicalPlan>, index: usize) -> Option<&mut Expr> {

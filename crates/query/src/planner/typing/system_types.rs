@@ -16,8 +16,8 @@ use silt_sql::types::PgType;
 
 use crate::system::{SystemType, is_system_scan, looks_up_names, map_items};
 
-/// Gives the function `oid_name`, which reads the query's catalog.
-pub(crate) type OidNames<'a> = &'a dyn Fn() -> Arc<ScalarUDF>;
+/// Gives the internal function of this name, which reads the query's catalog.
+pub(crate) type CatalogFunctions<'a> = &'a dyn Fn(&str) -> Arc<ScalarUDF>;
 
 /// The functions that take values of any type, and print them.
 const PRINTERS: [&str; 16] = [
@@ -57,10 +57,10 @@ pub(super) fn asks_catalog(plan: &LogicalPlan) -> Result<bool> {
     Ok(walked == Stop)
 }
 
-/// Silt's names may be longer than a `name`, so a cast to that type cuts nothing in a plan that [asks a catalog](asks_catalog).
-pub(super) fn uncut(expr: Expr, asks_catalog: bool) -> Expr {
+/// Silt's names may be longer than a `name`, so a cast to that type must not cut them in a plan that [asks a catalog](asks_catalog).
+pub(super) fn spare_long_names(expr: Expr, functions: CatalogFunctions<'_>) -> Expr {
     match expr {
-        Expr::ScalarFunction(mut call) if asks_catalog && call.name() == "cut_name" => call.args.swap_remove(0),
+        Expr::ScalarFunction(call) if call.name() == "cut_name" => functions("cut_unknown_name").call(call.args),
         other => other,
     }
 }
@@ -70,7 +70,7 @@ pub(super) fn apply(
     expr: &mut Expr,
     types: &[Option<SystemType>],
     schema: &DFSchema,
-    names: OidNames<'_>,
+    functions: CatalogFunctions<'_>,
 ) -> Result<Option<SystemType>> {
     use SystemType::*;
     if let Expr::ScalarFunction(call) = expr
@@ -85,7 +85,7 @@ pub(super) fn apply(
     let first = types[0];
     let is_zero_based = matches!(first, Some(Vector | ZeroBased));
     let of_items = first.filter(|_| !is_zero_based);
-    let print = |value: &mut Expr, ty: Option<SystemType>| *value = as_text(std::mem::take(value), ty, names);
+    let print = |value: &mut Expr, ty: Option<SystemType>| *value = as_text(std::mem::take(value), ty, functions);
     Ok(match expr {
         Expr::Alias(_) => first,
         Expr::Cast(cast) => match cast.field.data_type() {
@@ -181,9 +181,9 @@ pub(super) fn has_own_text(ty: SystemType) -> bool {
     matches!(ty, SystemType::OidAlias(_) | SystemType::Vector)
 }
 
-pub(super) fn as_text(value: Expr, ty: Option<SystemType>, names: OidNames<'_>) -> Expr {
+pub(super) fn as_text(value: Expr, ty: Option<SystemType>, functions: CatalogFunctions<'_>) -> Expr {
     match ty {
-        Some(SystemType::OidAlias(alias)) => names().call(vec![value, lit(alias)]),
+        Some(SystemType::OidAlias(alias)) => functions("oid_name").call(vec![value, lit(alias)]),
         Some(SystemType::Vector) => listed_call("array_to_string", vec![value, lit(" ")]),
         _ => value,
     }

@@ -43,7 +43,7 @@ use super::keys::{
 };
 use super::nominal::{Nominal, TextType};
 use super::padding::{self, BPCHAR, RowLayouts};
-use super::system_types::{self, OidNames};
+use super::system_types::{self, CatalogFunctions};
 use super::trimmed_fields::TrimmedFields;
 use crate::planner::tree::syntax::data_type;
 use crate::system::SystemType;
@@ -77,15 +77,18 @@ impl TableProvider for TypedRows {
 }
 
 /// Returns the plan with its JSON operations settled, and the types of its columns.
-pub(crate) fn resolve(plan: LogicalPlan, oid_names: OidNames<'_>) -> Result<(LogicalPlan, Vec<TextType>)> {
-    resolve_noting(plan, oid_names, &|_, _| {}, false)
+pub(crate) fn resolve(
+    plan: LogicalPlan,
+    catalog_functions: CatalogFunctions<'_>,
+) -> Result<(LogicalPlan, Vec<TextType>)> {
+    resolve_noting(plan, catalog_functions, &|_, _| {}, false)
 }
 
 /// The same, but it shows `note` each expression with the types of its children. If `refuses_lost_padding`, a row fails
 /// rather than be [shown without its padding](super::trimmed_fields).
 pub(crate) fn resolve_noting(
     plan: LogicalPlan,
-    oid_names: OidNames<'_>,
+    catalog_functions: CatalogFunctions<'_>,
     note: &dyn Fn(&Expr, &[TextType]),
     refuses_lost_padding: bool,
 ) -> Result<(LogicalPlan, Vec<TextType>)> {
@@ -98,7 +101,7 @@ pub(crate) fn resolve_noting(
         trimmed: TrimmedFields::default(),
         asks_catalog: system_types::asks_catalog(&plan)?,
         json_fields: HashSet::new(),
-        oid_names,
+        catalog_functions,
         note,
     };
     let copy = (refuses_lost_padding && makes_rows && !resolver.pads_all_rows).then(|| plan.clone());
@@ -119,7 +122,7 @@ pub(crate) fn resolve_noting(
     }
     let shown = plan.schema().columns().into_iter().zip(&types).map(|(column, &ty)| {
         let value = resolver.row_layouts.padded(column.clone().into(), ty);
-        system_types::as_text(value, ty.and_then(Nominal::system), oid_names)
+        system_types::as_text(value, ty.and_then(Nominal::system), catalog_functions)
             .alias_qualified(column.relation, column.name)
     });
     let shown = Vec::from_iter(shown);
@@ -127,7 +130,7 @@ pub(crate) fn resolve_noting(
 }
 
 struct Resolver<'a> {
-    oid_names: OidNames<'a>,
+    catalog_functions: CatalogFunctions<'a>,
     note: &'a dyn Fn(&Expr, &[TextType]),
     /// The inputs of the node that is being resolved, after those of the nodes whose subquery it is in.
     scopes: Vec<(DFSchemaRef, Vec<TextType>)>,
@@ -325,7 +328,8 @@ impl Resolver<'_> {
     }
 
     fn settle(&mut self, expr: Expr, is_printed: bool, schema: &DFSchema) -> Result<(Expr, TextType)> {
-        let (expr, mut types) = (system_types::uncut(expr, self.asks_catalog), Vec::new());
+        let expr = if self.asks_catalog { system_types::spare_long_names(expr, self.catalog_functions) } else { expr };
+        let mut types = Vec::new();
         let prints_rows = padding::prints_rows(&expr, is_printed);
         let are_trimmed = if self.trimmed.flowing.is_empty() { Vec::new() } else { padding::ignores_padding(&expr) };
         let resolved = expr.map_children(|operand| {
@@ -345,7 +349,7 @@ impl Resolver<'_> {
             return Ok((expr, Some(Nominal::System(ty))));
         }
         let system_types = Vec::from_iter(types.iter().map(|ty| ty.and_then(Nominal::system)));
-        if let Some(ty) = system_types::apply(&mut expr, &system_types, schema, self.oid_names)? {
+        if let Some(ty) = system_types::apply(&mut expr, &system_types, schema, self.catalog_functions)? {
             return Ok((expr, Some(Nominal::System(ty))));
         }
         if let Expr::ScalarFunction(call) = &mut expr

@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | `a IN (SELECT …)` | a join, which computes `a` for each pair of rows | drawn in a projection below |
 //! | `greatest` and its like, of intervals | a `CASE`, with a copy of each | drawn in a projection below |
+//! | a key of `GROUP BY` | a key that finds the group, and an aggregate that shows its value | computed in a projection below |
 //!
 //! `draws.slt` shows when each of these can go.
 
@@ -13,16 +14,18 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result, not_impl_err};
 use datafusion::logical_expr::expr::{InSubquery, SetComparison};
-use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::utils::{grouping_set_to_exprlist, merge_schema};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder};
+use itertools::Itertools;
 
-use crate::planner::rewrite::each_expr;
+use crate::planner::rewrite::{each_expr, each_root};
 
 /// Moves the volatile calls that would be copied to a projection below the node.
 pub(crate) fn draw_below(node: LogicalPlan) -> Result<LogicalPlan> {
     if !has_volatile_expression(&node) {
         return Ok(node);
     }
+    let node = draw_keys(node)?;
     let schema = merge_schema(&node.inputs());
     let mut draws = Vec::new();
     let changed = each_expr(node.clone(), |mut expr| {
@@ -54,6 +57,34 @@ pub(crate) fn draw_below(node: LogicalPlan) -> Result<LogicalPlan> {
         return Ok(changed);
     }
     LogicalPlanBuilder::from(changed).project(node.schema().columns())?.build()
+}
+
+/// Makes a grouping read its volatile keys from columns.
+fn draw_keys(node: LogicalPlan) -> Result<LogicalPlan> {
+    let LogicalPlan::Aggregate(totals) = &node else { return Ok(node) };
+    let keys = grouping_set_to_exprlist(&totals.group_expr)?.into_iter().filter(|key| key.is_volatile());
+    let keys = Vec::from_iter(keys.map(|key| key.clone().unalias()).unique());
+    if keys.is_empty() {
+        return Ok(node);
+    }
+    // Each column has its key's name, so that nothing above the grouping changes.
+    let name = |key: &Expr| key.schema_name().to_string();
+    let columns = totals.input.schema().columns().into_iter().map(Expr::Column);
+    let items = columns.chain(keys.iter().map(|key| key.clone().alias(name(key))));
+    let rows = LogicalPlanBuilder::from(Arc::clone(&totals.input)).project(items)?.build()?;
+    let drawn = |value: Expr| match keys.iter().find(|key| **key == value.clone().unalias()) {
+        Some(key) => Column::new_unqualified(name(key)).into(),
+        None => value,
+    };
+    // The arguments of `grouping` must still be keys. Those of other aggregates have draws of their own.
+    let in_grouping = |part: Expr| match &part {
+        Expr::AggregateFunction(call) if call.func.name() == "grouping" => {
+            part.map_children(|key| Ok(Transformed::yes(drawn(key))))
+        }
+        _ => Ok(Transformed::no(part)),
+    };
+    let changed = each_root(node, |root| Ok(drawn(root).transform_up(in_grouping)?.data))?.data;
+    changed.with_new_exprs(changed.expressions(), vec![rows])
 }
 
 pub(crate) fn has_volatile_expression(node: &LogicalPlan) -> bool {

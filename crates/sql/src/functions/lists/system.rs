@@ -39,7 +39,7 @@ pub(super) fn list(list: &mut List) {
     list.extension("range", "Like `generate_series`, without its last value.");
     list.internal(
         "regclass regcollation regconfig regdictionary regnamespace regoper regoperator regproc regprocedure regrole regtype
-         oid_name",
+         oid_name cut_unknown_name",
     )
     .planned();
     list.internal("pg_cast named_cast typed_case is_between numeric unrounded is_clear compare_number")

@@ -7,7 +7,7 @@ use crate::functions::numbers::decimals;
 use crate::functions::numbers::template::{Printed, to_char};
 use crate::functions::rowwise::typed::{Kernels, TypedKernel};
 use crate::functions::signature::Type::{self, *};
-use crate::functions::time::{constructors, fields, operators, series, templates, truncation, years};
+use crate::functions::time::{clock, constructors, fields, operators, series, templates, truncation, years};
 
 pub(super) fn list(list: &mut List) {
     list.type_names(&["date", "time", "time without time zone", "interval"]);
@@ -29,6 +29,7 @@ pub(super) fn list(list: &mut List) {
 
     list.postgres("now current_timestamp current_date localtimestamp localtime").planned();
     list.postgres("statement_timestamp transaction_timestamp clock_timestamp date").planned();
+    list.internal("read_clock").scalars([clock::READ_CLOCK.clone()]);
     list.postgres("timezone").typed(operators::at_time_zone());
     list.postgres("age").typed(operators::age());
     list.postgres("justify_hours").typed(operators::justify_hours());

@@ -1,0 +1,18 @@
+# D-144: `clock_timestamp()` stood still during a statement (open)
+
+**How it showed.** An independent audit found it among the listed differences. All the rows of a statement got one time, and a recursion that waited for a later one never saw it.
+
+**Cause.** It was made a constant of its statement, as `statement_timestamp()` is.
+
+**Fix, in part.** It is volatile, as `random()` is, and reads the clock of the node that computes each row. It never shows a time before its statement's.
+
+**What is left.** In two places it is still read once, since a refusal would break what works today:
+
+- A query or a view that calls it where [a volatile function is refused](../../docs/sql.md#where-silt-differs-from-postgresql) is planned again with the statement's time.
+  To refuse it there was built first, and failed ordinary queries such as `WHERE (at, k) < (clock_timestamp(), 0)`.
+- `ADD COLUMN … DEFAULT clock_timestamp()` gives one time to all the rows that exist, because the catalog keeps one value for them. To rewrite the table for that was not tried.
+
+**Tests.** The cases of D-144. That of `ADD COLUMN` is expected to fail.
+
+**Cost.** It is refused in `LIMIT`, in a stored view too, and wherever `random()` is in a write that has a `WITH`. A condition on it no longer prunes a scan: use `now()` for that.
+A query that calls it is analysed twice. Rows that several nodes compute show the skew of their clocks.
