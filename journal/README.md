@@ -323,6 +323,7 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [L-170, L-171: A dump did not restore a table with a `version_column` or a quoted `order_by`](bugs/l-170-a-dump-of-a-versioned-table.md)
 - [L-175: `orders.*` failed beside `FROM public.orders`](bugs/l-175-a-wildcard-of-a-table-with-a-schema.md)
 - [L-176: A view's definition was cut short after an alias such as `settings`](bugs/l-176-a-definition-is-cut-short.md)
+- [L-183: Two forms that PostgreSQL's dumps and asyncpg write are refused (open)](bugs/l-183-more-forms-of-dumps-and-drivers.md)
 - [N-1: `price % 1` was always 0](bugs/n-1-remainder-of-a-decimal.md)
 - [N-2: `t.user` was the session's user](bugs/n-2-keyword-after-a-dot.md)
 - [N-3: The rows of a set shared one `gen_random_uuid()`](bugs/n-3-one-uuid-for-a-set.md)
@@ -509,6 +510,9 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [W-146: A portal saw the writes that followed its `Bind`](bugs/w-146-a-portal-sees-later-writes.md)
 - [W-147: A time zone that is an offset changed its sign when it was read again](bugs/w-147-an-offset-changes-its-sign.md)
 - [W-148: A start-up option or a `SET` took another value than in PostgreSQL](bugs/w-148-settings-take-another-value.md)
+- [W-151: A text parameter that was joined to an array was read as an array, and a UUID could not be joined to a text](bugs/w-151-a-text-parameter-beside-an-array.md)
+- [W-152: `$1::pg_catalog.int4` was described as a text](bugs/w-152-a-qualified-cast-of-a-parameter.md)
+- [W-153: `COPY FROM STDIN` ignored a cancel while it computed defaults](bugs/w-153-a-copy-outlives-its-timeout.md)
 - [X-1, W-4, K-1: A correctly quoted name or literal becomes other SQL](bugs/x-1-printed-sql-becomes-other-sql.md)
 - [X-2, L-10: A short transaction of DDL takes the cluster down, again at every restart](bugs/x-2-ddl-expands-without-bound.md)
 - [X-3: `approx_percentile_cont` aborts the node](bugs/x-3-centroids-abort-node.md)

@@ -122,6 +122,8 @@ A driver with strict types must send a decimal or a float [where PostgreSQL desc
 
 A time zone that is an offset [is shown as in PostgreSQL](bugs/w-147-an-offset-changes-its-sign.md). A source that was named in dollar quotes [is now another source](bugs/w-148-settings-take-another-value.md).
 
+A parameter that is declared as a text [is one beside `||`](bugs/w-151-a-text-parameter-beside-an-array.md), even if the other side is a `JSONB`.
+
 Clients now get a `CHAR(n)` [with its padding](bugs/d-37-char-has-one-set-of-rules.md), as the type `bpchar`.
 
 ## Formats

@@ -114,7 +114,7 @@ impl Session {
         self.client.replies.begin_copy_in(copy.is_binary(), copy.columns());
         *stage = Stage::Receiving;
         while let Some(data) = self.copy_data().await? {
-            copy.write(writes, data).await?;
+            self.client.watch(copy.write(writes, data)).await?;
         }
         *stage = Stage::Received;
         let done = self.client.watch(Box::pin(copy.finish(writes))).await?;

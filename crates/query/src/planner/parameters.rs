@@ -15,6 +15,7 @@ use silt_sql::error::from_datafusion;
 use silt_sql::types::{BaseType, Parameter, PgType, TimeZone};
 use silt_sql::walk::{walk_expressions, walk_expressions_mut};
 
+use super::dialect::casts::normalise_type;
 use super::parameter_numbers::{agreed_types, item_of};
 use super::parameter_places::{
     cast_joined, cast_open, fill_unplannable, for_each_place, index_in, index_of, mark_unplannable,
@@ -70,6 +71,9 @@ pub(super) fn bind(query: &mut ast::Query, parameters: &[Parameter], zone: &Time
         let type_of = |index: usize| parameters.get(index)?.ty;
         check_foreign(query, parameters)?;
         bind_places(query, |index| parameters.get(index)?.text(zone).ok()??.parse().ok());
+        // Beside an array or a `JSONB`, a parameter that the client calls a text is one, and not another of those.
+        let is_declared = |it: &Parameter| it.is_declared_text || it.ty.is_some_and(is_varchar);
+        cast_joined(query, |expr| index_of(expr).and_then(|index| parameters.get(index)).is_some_and(is_declared));
         cast_open(query, |expr| is_open(expr, type_of));
         widen_long_operands(query, parameters, zone);
         bind_lists_of_texts(query, type_of, |index| value(&parameters[index]))?;
@@ -215,6 +219,7 @@ pub(crate) fn describe(
     relations: &Relations<'_>,
 ) -> Result<(Vec<PgType>, Vec<ResultColumn>)> {
     let is_open = |expr: &Expr| is_open(expr, |index| declared.get(index)?.ty);
+    cast_joined(&mut query, |expr| index_of(expr).and_then(|index| declared.get(index)?.ty).is_some_and(is_text));
     cast_open(&mut query, is_open);
     describe_as_written(query.clone(), declared, relations).or_else(|error| {
         // In `name = $1 OR id = $1::int`, the cast is of a text.
@@ -464,7 +469,11 @@ fn compare_choices(function: &mut ast::Function) {
 }
 
 fn named_type(name: &ast::DataType, relations: &Relations<'_>) -> Option<PgType> {
-    match name {
+    let mut name = name.clone();
+    if matches!(&name, ast::DataType::Custom(path, _) if path.0.len() > 1) {
+        normalise_type(&mut name).ok()?;
+    }
+    match &name {
         ast::DataType::JSON => Some(ColumnType::Json.into()),
         ast::DataType::JSONB => Some(ColumnType::Jsonb.into()),
         ast::DataType::Custom(name, _) if last_name(name) == "oid" => Some(BaseType::Oid.into()),
@@ -485,6 +494,10 @@ fn named_type(name: &ast::DataType, relations: &Relations<'_>) -> Option<PgType>
 /// context, as a quoted literal does.
 pub(super) fn is_text(ty: PgType) -> bool {
     matches!(ty.as_column(), Some(ColumnType::Text | ColumnType::Varchar { .. }))
+}
+
+fn is_varchar(ty: PgType) -> bool {
+    matches!(ty.as_column(), Some(ColumnType::Varchar { .. }))
 }
 
 fn typed(value: Expr, ty: Option<PgType>) -> Result<Expr> {

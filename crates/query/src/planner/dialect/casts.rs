@@ -26,7 +26,7 @@ pub(super) fn numeric(text: &str) -> Result<Expr> {
 
 /// Gives a type the one spelling that later passes know. Every type is in `pg_catalog` or `information_schema`,
 /// and the parser knows them only by their bare names.
-pub(super) fn normalise_type(ty: &mut DataType) -> Result<()> {
+pub(crate) fn normalise_type(ty: &mut DataType) -> Result<()> {
     match ty {
         // The size is no part of an array's type.
         DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, size)) => {

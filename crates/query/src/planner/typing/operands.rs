@@ -95,6 +95,16 @@ impl ExprPlanner for Operators {
                     [&mut left, &mut right].into_iter().filter(|it| it.as_literal() == Some(&ScalarValue::Null));
                 // It stays a literal, and so may yet be read as `JSONB`.
                 nulls.for_each(|null| *null = lit(ScalarValue::Utf8(None)));
+                // DataFusion would take a UUID for bytes.
+                match (left.get_type(schema), right.get_type(schema)) {
+                    (Ok(DataType::FixedSizeBinary(_)), Ok(ty)) if ty.is_string() => {
+                        left = cast(left, DataType::Utf8View)
+                    }
+                    (Ok(ty), Ok(DataType::FixedSizeBinary(_))) if ty.is_string() => {
+                        right = cast(right, DataType::Utf8View)
+                    }
+                    _ => {}
+                }
                 None
             }
             _ => None,

@@ -1,0 +1,10 @@
+# L-183: Two forms that PostgreSQL's dumps and asyncpg write are refused (open)
+
+**How it showed.** An independent tester of the operator's tools restored PostgreSQL's dump of 988 views. Three had a whole row as `t.*::record`, which gets `42601`.
+A tester of clients saw `0A000` for `::"int4"`, and for `::"pg_catalog"."_int4"`, which asyncpg's `copy_from_query` writes for an array.
+
+**Cause.** The parser takes no cast after a wildcard, and knows types only by their unquoted names.
+
+**Fix.** None was tried, for lack of time. Write `t`, and `int4[]`.
+
+**Test.** Two cases in `tests/bugs/generated_sql.py`, which are expected to fail.

@@ -1,0 +1,11 @@
+# W-153: `COPY FROM STDIN` ignored a cancel while it computed defaults
+
+**How it showed.** An independent tester of clients copied into a table with a slow default. It took 57 s under a timeout of half a second.
+
+**Cause.** Only the start and the end of a `COPY` could be interrupted, and not the work for each piece of its data.
+
+**Fix.** That is watched too.
+
+**Test.** A case in `tests/bugs/generated_sql.py`.
+
+**Cost.** None is known.

@@ -1,0 +1,66 @@
+"""Forms that dumps and drivers write."""
+
+import time
+
+import psycopg
+from psycopg.types.string import StrDumper
+
+from harness import Cluster, case, outcome
+from known import agree, both
+
+
+@case
+def a_text_parameter_is_appended_to_an_array():
+    """JDBC's `setString` declares a type, and so does this dumper."""
+    with Cluster() as cluster:
+        c = cluster.connect()
+        c.adapters.register_dumper(str, StrDumper)
+        c.execute("CREATE TABLE t (id int PRIMARY KEY, tags text[]); INSERT INTO t VALUES (1, '{}'), (2, '{}')")
+        append = "UPDATE t SET tags = tags || %s WHERE id = %s RETURNING tags"
+        seen = [outcome(c, append, ("red", 1)), outcome(c, append, ("{a,b}", 2))]
+        assert seen == [[(["red"],)], [(["{a,b}"],)]], f"it gave {seen}"
+
+
+@case
+def a_uuid_is_joined_to_a_text():
+    with Cluster() as cluster:
+        seen = outcome(cluster.connect(), "SELECT 'user:' || '00000000-0000-0000-0000-000000000003'::uuid")
+        assert seen == [("user:00000000-0000-0000-0000-000000000003",)], f"it gave {seen}"
+
+
+@case
+def a_qualified_cast_gives_a_parameter_its_type():
+    """asyncpg's `copy_from_query` sends this for each argument, and then refuses to send an integer as a text."""
+    with Cluster() as cluster:
+        c = cluster.connect()
+        c.pgconn.prepare(b"s", b'SELECT quote_literal($1::"pg_catalog"."int4"::text), $2::pg_catalog.date')
+        described = c.pgconn.describe_prepared(b"s")
+        assert described.nparams == 2
+        types = [described.param_type(index) for index in range(2)]
+        assert types == [23, 1082], f"they are described as {types}"
+
+
+@case
+def a_copy_with_a_slow_default_times_out():
+    with Cluster() as cluster:
+        c = cluster.connect()
+        c.execute("CREATE TABLE t (id int, v text DEFAULT md5(repeat(random()::text, 100000)))")
+        c.execute("SET statement_timeout = 500")
+        began, state = time.monotonic(), None
+        try:
+            with c.cursor().copy("COPY t (id) FROM STDIN") as copy:
+                copy.write("1\n" * 4000)
+        except psycopg.Error as error:
+            state = error.sqlstate
+        took = time.monotonic() - began
+        assert state == "57014" and took < 8, f"it ended with {state} after {took:.0f} s"
+
+
+@case
+def a_whole_row_may_be_written_as_a_cast_of_its_wildcard():
+    agree(*both("CREATE TABLE a (x INT); INSERT INTO a VALUES (1)"), "SELECT to_json(a.*::record)::text FROM a")
+
+
+@case
+def a_type_may_be_quoted_or_be_an_array_by_its_inner_name():
+    agree(*both("CREATE TABLE a (x INT)"), """SELECT 1::"int4", '{1}'::"pg_catalog"."_int4" """)
