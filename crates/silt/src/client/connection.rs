@@ -18,11 +18,11 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct ConnectionOptions {
-    /// The folder of a cluster that `silt up` started
-    #[arg(long, env = "SILT_DIR", value_name = "FOLDER")]
+    /// The folder of a cluster that `silt up` started [env: SILT_DIR]
+    #[arg(long, value_name = "FOLDER")]
     dir: Option<PathBuf>,
-    /// Any cluster, as postgresql://USER@HOST:PORT; a password is taken from PGPASSWORD [default: port 5432 of this machine]
-    #[arg(long, env = "SILT_URL", hide_env_values = true)]
+    /// Any cluster, as postgresql://USER@HOST:PORT; a password is taken from PGPASSWORD [env: SILT_URL] [default: port 5432 of this machine]
+    #[arg(long)]
     url: Option<String>,
     /// The ca.crt of `silt certs`. The connection then uses TLS, and checks the node's certificate and name
     #[arg(long, env = "PGSSLROOTCERT", value_name = "FILE")]
@@ -59,9 +59,14 @@ impl ConnectionOptions {
     }
 
     fn config(&self) -> Result<Config> {
-        let url = match (&self.url, &self.dir) {
-            (Some(url), _) => url.clone(),
-            (None, Some(dir)) => format!("postgresql://{}", local::sql_addresses(dir)?.join(",")),
+        // Either option outranks both variables.
+        let given = match (&self.url, &self.dir) {
+            (None, None) => (std::env::var("SILT_URL").ok(), std::env::var_os("SILT_DIR").map(PathBuf::from)),
+            (url, dir) => (url.clone(), dir.clone()),
+        };
+        let url = match given {
+            (Some(url), _) => url,
+            (None, Some(dir)) => format!("postgresql://{}", local::sql_addresses(&dir)?.join(",")),
             (None, None) => DEFAULT_URL.to_owned(),
         };
         let mut config: Config = url.parse().context("--url is not a PostgreSQL connection string")?;

@@ -22,7 +22,7 @@ mod up;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use silt_core::catalog::Role;
 
 use self::plan::ClusterSpec;
@@ -34,9 +34,12 @@ pub use self::up::Up;
 /// How long a process may take to stop before it is killed.
 const DOWN_GRACE: Duration = Duration::from_secs(10);
 
-/// Where the query nodes of the cluster in this folder answer SQL.
+/// Where the query nodes of the cluster in this folder answer SQL. Another cluster may have the port of one that is not running.
 pub fn sql_addresses(dir: &std::path::Path) -> Result<Vec<String>> {
-    Ok(ClusterSpec::load(dir)?.nodes(Role::Query).into_iter().filter_map(|node| node.sql).collect())
+    let running = ClusterSpec::load(dir)?.nodes(Role::Query).into_iter().filter(daemon::Daemon::is_running);
+    let addresses = Vec::from_iter(running.filter_map(|node| node.sql));
+    ensure!(!addresses.is_empty(), "cannot connect: no query node of the cluster in {} is running", dir.display());
+    Ok(addresses)
 }
 
 #[derive(clap::Args)]
@@ -59,7 +62,14 @@ impl Start {
         let plan = ClusterSpec::load(&self.cluster.dir)?;
         let (named, others): (Vec<_>, Vec<_>) = plan.daemons().into_iter().partition(|daemon| daemon.name == self.name);
         let names = Vec::from_iter(others.iter().map(|daemon| daemon.name.as_str())).join(", ");
-        named.first().with_context(|| format!("there is no node {}; there are {names}", self.name))?.start().await
+        named.first().with_context(|| format!("there is no node {}; there are {names}", self.name))?.start().await?;
+        // A `silt scale` may have removed it before it had claimed its pid file. `silt down` would then overlook it.
+        let is_planned = ClusterSpec::load(&self.cluster.dir)?.daemons().iter().any(|daemon| daemon.name == self.name);
+        if !is_planned {
+            daemon::stop_all(&named, DOWN_GRACE).await?;
+        }
+        ensure!(is_planned, "{} has just been removed from the cluster", self.name);
+        Ok(())
     }
 }
 

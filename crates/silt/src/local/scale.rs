@@ -7,6 +7,7 @@
 //! first notes in a file how many nodes it leaves alone, and the next brings up all that it wants above those.
 
 use std::fs;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -49,35 +50,53 @@ impl ScaleCommand {
             Tier::Query => plan.check_query_nodes(nodes).map(|()| Role::Query)?,
             Tier::Delta => check_delta_nodes(&plan, nodes).map(|()| Role::Delta)?,
         };
-        let note = plan.dir.join(format!("scaling-{}", role.as_str()));
-        let noted = fs::read_to_string(&note).ok().and_then(|text| text.parse().ok());
-        let planned = plan.nodes(role).len() as u16;
-        let settled = noted.unwrap_or(planned).min(planned).min(nodes);
-        fs::write(&note, settled.to_string())?;
-
-        let unsettled = Vec::from_iter(nodes_after(&plan, role, settled).into_iter().take((nodes - settled).into()));
-        bring_back(&plan, &unsettled).await?;
+        note_start(&plan, role, nodes)?;
+        let settled = settled_nodes(&plan, role);
+        bring_back(&plan, role, nodes).await?;
         match self.role {
             Tier::Query => drain_query_nodes(&plan, nodes).await?,
             Tier::Delta => retire_delta_nodes(&plan, nodes).await?,
         }
         set_node_count(&mut plan, role, nodes).await?;
         readiness::wait_until_up(&nodes_after(&plan, role, settled)).await?;
-        fs::remove_file(note)?;
+        note_end(&plan, role);
         println!("{nodes} {} nodes", role.as_str());
         Ok(())
     }
 }
 
-/// Starts these nodes. One that has begun to leave cannot turn back, so it is first seen out.
-async fn bring_back(plan: &ClusterSpec, nodes: &[Daemon]) -> Result<()> {
+fn note_file(plan: &ClusterSpec, role: Role) -> PathBuf {
+    plan.dir.join(format!("scaling-{}", role.as_str()))
+}
+
+/// How many nodes have been left alone by every change that has not ended.
+pub fn settled_nodes(plan: &ClusterSpec, role: Role) -> u16 {
+    let noted = fs::read_to_string(note_file(plan, role)).ok().and_then(|text| text.parse().ok());
+    noted.unwrap_or(u16::MAX).min(plan.nodes(role).len() as u16)
+}
+
+/// Call it before any node is stopped or added on the way to this number.
+pub fn note_start(plan: &ClusterSpec, role: Role, nodes: u16) -> Result<()> {
+    if usize::from(nodes) != plan.nodes(role).len() {
+        fs::write(note_file(plan, role), settled_nodes(plan, role).min(nodes).to_string())?;
+    }
+    Ok(())
+}
+
+pub fn note_end(plan: &ClusterSpec, role: Role) {
+    fs::remove_file(note_file(plan, role)).ok();
+}
+
+/// Starts those of the first `wanted` that are not settled. One that has begun to leave cannot turn back, so it is first seen out.
+pub async fn bring_back(plan: &ClusterSpec, role: Role, wanted: u16) -> Result<()> {
+    let nodes = Vec::from_iter(plan.nodes(role).into_iter().take(wanted.into()).skip(settled_nodes(plan, role).into()));
     let see_out = async |node: &Daemon| match (node.look().await.state, node.role) {
         (MemberState::Draining, Some(Role::Delta)) => node.retire().await,
         (MemberState::Draining, _) => daemon::stop_all(std::slice::from_ref(node), drain_timeout(plan)).await,
         _ => Ok(()),
     };
     try_join_all(nodes.iter().map(see_out)).await?;
-    daemon::start_gradually(nodes).await
+    daemon::start_gradually(&nodes).await
 }
 
 /// Records the new number, once any surplus has gone. Starts the nodes that it adds, and returns them.
@@ -93,7 +112,10 @@ pub async fn set_node_count(plan: &mut ClusterSpec, role: Role, nodes: u16) -> R
 /// Stops those after the first `keep`, and frees their caches.
 pub async fn drain_query_nodes(plan: &ClusterSpec, keep: u16) -> Result<()> {
     let leaving = nodes_after(plan, Role::Query, keep);
-    daemon::stop_all(&leaving, drain_timeout(plan)).await?;
+    // `silt start` takes no lock, so it may bring one back while another drains. Without its pid file, nothing could stop that.
+    while leaving.iter().any(Daemon::is_running) {
+        daemon::stop_all(&leaving, drain_timeout(plan)).await?;
+    }
     leaving.iter().for_each(Daemon::remove_files);
     Ok(())
 }
@@ -120,8 +142,13 @@ pub async fn retire_delta_nodes(plan: &ClusterSpec, keep: u16) -> Result<()> {
     }
     ensure!(running >= REPLICAS, "{REPLICAS} of the delta nodes that stay must be running, to take the tablets");
     // A node leaves by saying so, so one that is down is started for it. That is sooner than waiting until it is lost.
-    daemon::start_all(&leaving).await?;
-    try_join_all(leaving.iter().map(Daemon::retire)).await?;
+    let mut remaining = nodes_after(plan, Role::Delta, keep);
+    while !remaining.is_empty() {
+        daemon::start_all(&remaining).await?;
+        try_join_all(remaining.iter().map(Daemon::retire)).await?;
+        // `silt start` may have brought one back meanwhile.
+        remaining = nodes_after(plan, Role::Delta, keep).into_iter().filter(Daemon::is_running).collect();
+    }
     leaving.iter().for_each(Daemon::remove_files);
     Ok(())
 }

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 
+use super::daemon::Daemon;
 use super::plan::ClusterSpec;
 use crate::settings::{Settings, report};
 
@@ -40,10 +41,14 @@ fn defaults() -> String {
 async fn in_use(dir: &Path) -> Result<String> {
     let nodes = ClusterSpec::load(dir)?.all_nodes();
     let client = report::client()?;
-    let replies = join_all(nodes.iter().map(|node| report::fetch(client.clone(), node.http.clone()))).await;
+    let fetch = async |node: &Daemon| {
+        // Another cluster may have the port of a node that is not running.
+        if node.is_running() { report::fetch(client.clone(), node.http.clone()).await.ok() } else { None }
+    };
+    let replies = join_all(nodes.iter().map(fetch)).await;
     let mut holders = BTreeMap::<_, Vec<&str>>::new();
     for (node, reply) in nodes.iter().zip(replies) {
-        let Ok(settings) = reply else {
+        let Some(settings) = reply else {
             eprintln!("note: {} did not answer", node.name);
             continue;
         };

@@ -128,6 +128,7 @@ impl Up {
 
         daemon::start_all(plan.emulator().as_slice()).await?;
         daemon::start_all(&plan.all_nodes()).await?;
+        scale::bring_back(&plan, Role::Delta, plan.delta_nodes).await?;
         wait_until_up(&plan.all_nodes()).await?;
         // The file takes this build's version only now. Had the nodes refused their data, an older build would need it.
         plan.save()?;
@@ -135,6 +136,8 @@ impl Up {
             scale::retire_delta_nodes(&plan, nodes).await?;
             scale::set_node_count(&mut plan, Role::Delta, nodes).await?;
         }
+        scale::note_end(&plan, Role::Query);
+        scale::note_end(&plan, Role::Delta);
         daemon::start_all(plan.autoscaler().as_slice()).await?;
         println!("Silt is up: 3 log, {} delta and {} query nodes. To connect:\n", plan.delta_nodes, plan.query_nodes);
         println!("  psql -h 127.0.0.1 -p {} -U silt silt", plan.port);
@@ -181,6 +184,8 @@ impl Up {
             }
         }
         scale::check_delta_nodes(old, new.delta_nodes)?;
+        scale::note_start(old, Role::Query, new.query_nodes)?;
+        scale::note_start(old, Role::Delta, new.delta_nodes)?;
         // Those that are to go must first run, to hand over their tablets.
         new.delta_nodes = new.delta_nodes.max(old.delta_nodes);
         let ClusterSpec { query_nodes, delta_nodes, autoscale, .. } = new;

@@ -81,11 +81,16 @@ impl Autoscaler {
             return Ok(());
         }
         tracing::info!(from = plan.query_nodes, to = wanted, waiting, "scaling the query nodes");
+        let was_settled = scale::settled_nodes(&plan, Role::Query) == plan.query_nodes;
+        scale::note_start(&plan, Role::Query, wanted)?;
         let Some(()) = stop.run_until_cancelled(scale::drain_query_nodes(&plan, wanted)).await.transpose()? else {
             return Ok(());
         };
         // This is seen through, or `silt down` could miss a node that had yet to claim its pid file.
         let added = scale::set_node_count(&mut plan, Role::Query, wanted).await?;
+        if was_settled {
+            scale::note_end(&plan, Role::Query);
+        }
         // They may be waiting for a log that only `silt up` can bring back.
         drop(lock);
         stop.run_until_cancelled(readiness::wait_until_up(&added)).await.unwrap_or(Ok(()))
