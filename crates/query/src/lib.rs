@@ -41,7 +41,7 @@ pub use self::settings::{
     ZoneUse,
 };
 pub use self::statement::StatementValues;
-pub use self::system::FetchSettings;
+pub use self::system::{FetchSettings, visit_regclass_names};
 
 pub use silt_core::names::DATABASE;
 use silt_scan::fused::Plan;

@@ -23,8 +23,8 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast;
 use silt_core::access::RoleId;
-use silt_core::catalog::Member;
-use silt_core::{NodeName, Result};
+use silt_core::catalog::{Catalog, Member, View};
+use silt_core::{NodeName, RelationName, Result};
 use silt_delta::DeltaClient;
 use silt_host::Host;
 use silt_host::rpc::Routes;
@@ -335,9 +335,8 @@ impl Engine {
 
 #[async_trait]
 impl Introspection for Engine {
-    #[expect(clippy::disallowed_methods, reason = "a view's text was checked when it was printed")]
     fn stored_parser(&self) -> StoredParser {
-        planner::parse_stored
+        planner::parse_to_show
     }
 
     fn log(&self) -> &LogClient {
@@ -364,6 +363,10 @@ impl Introspection for Engine {
 
     fn view_columns(&self) -> &ViewColumns {
         &self.0.view_columns
+    }
+
+    fn needed_keys(&self, view: &View, catalog: &Catalog) -> Vec<RelationName> {
+        planner::needed_keys(view, catalog)
     }
 }
 

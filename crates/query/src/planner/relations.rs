@@ -367,6 +367,9 @@ impl<'a> Relations<'a> {
         let plan = parse_stored(sql).and_then(query_of).and_then(|(mut query, _)| {
             check_stored_dates(&*query, &self.settings.time_zone)?;
             pin_names(&mut query, Naming::Stored);
+            system::visit_regclass_names(&mut query, |name| {
+                self.open_views.borrow().last()?.bindings.get(&name).cloned()
+            });
             self.plan(query)
         });
         self.open_views.borrow_mut().pop();
@@ -552,8 +555,7 @@ impl ContextProvider for Relations<'_> {
                 _ => self.settings,
             };
             let present = self.scope.and_then(|scope| scope.present.clone());
-            #[expect(clippy::disallowed_methods, reason = "a view's text was checked when it was printed")]
-            let function = system::function(name, catalog, present, settings, parse_stored)?;
+            let function = system::function(name, catalog, present, settings, namesakes::parse_to_show)?;
             self.session.was_asked.set(true);
             Some(function)
         })

@@ -15,9 +15,11 @@ use silt_sql::print::print;
 use silt_sql::walk::walk_mut;
 
 use super::names::NameContext;
+use super::regclass::visit_regclass_names;
 
-/// The planner's parser of stored text. Any other may take a name for a keyword, and stop there.
-pub(crate) type StoredParser = fn(&str) -> Result<Statement>;
+/// The planner's parser of stored text. Any other may take a name for a keyword, and stop there. It is given the view's
+/// bindings, so that it can tell renamed tables from their namesakes.
+pub(crate) type StoredParser = fn(&str, &BTreeMap<WrittenName, RelationName>) -> Result<Statement>;
 
 /// As in PostgreSQL, it ends with a semicolon. `pg_dump` removes the last character without looking at it.
 pub(super) fn view_definition(view: &View, context: &NameContext, parser: StoredParser) -> String {
@@ -30,13 +32,14 @@ fn query_text(view: &View, context: &NameContext, parser: StoredParser) -> Strin
     if misleading.is_empty() {
         return view.query.clone();
     }
-    let parse = |sql: &str| match parser(sql)? {
+    let parse = |sql: &str, bindings| match parser(sql, &bindings)? {
         Statement::Query(query) => Ok(query),
         _ => Err(Error::internal("a view is not a query")),
     };
-    let printed = parse(&view.query).and_then(|mut query| {
+    let printed = parse(&view.query, view.bindings()).and_then(|mut query| {
+        visit_regclass_names(&mut query, |written| misleading.get(&written).cloned());
         let _ = walk_mut(&mut query, &mut PresentNames { misleading, with_clauses: Vec::new() });
-        print(query, parse)
+        print(query, |sql: &str| parse(sql, BTreeMap::new()))
     });
     printed.unwrap_or_else(|_| view.query.clone())
 }
@@ -109,6 +112,19 @@ impl VisitorMut for PresentNames {
             && self.meaning(&path[..path.len() - 1]).is_some()
         {
             path.drain(..path.len() - 2);
+        }
+        ControlFlow::Continue(())
+    }
+
+    /// So does a wildcard.
+    fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
+        for item in &mut select.projection {
+            if let ast::SelectItem::QualifiedWildcard(ast::SelectItemQualifiedWildcardKind::ObjectName(table), _) = item
+                && let parts = Vec::from_iter(table.0.iter().filter_map(|part| part.as_ident().cloned()))
+                && self.meaning(&parts).is_some()
+            {
+                table.0.drain(..parts.len() - 1);
+            }
         }
         ControlFlow::Continue(())
     }

@@ -44,7 +44,7 @@ const NEED_NO_SNAPSHOT: [&str; 10] = [
 pub(crate) fn looks_up_names(name: &str) -> bool {
     static GIVEN_A_CATALOG: LazyLock<BTreeSet<String>> = LazyLock::new(|| {
         let is_given_one = |name: &String| {
-            function(name, Arc::new(Catalog::new(Epoch(0))), None, &Arc::default(), |_| {
+            function(name, Arc::new(Catalog::new(Epoch(0))), None, &Arc::default(), |_, _| {
                 Err(Error::internal("nothing is called"))
             })
             .is_some()

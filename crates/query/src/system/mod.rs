@@ -10,6 +10,7 @@ mod functions;
 mod long_names;
 mod names;
 mod objects;
+mod regclass;
 mod roles;
 mod routines;
 mod source;
@@ -23,10 +24,10 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use futures::future::BoxFuture;
 use silt_core::access::Privileges;
-use silt_core::catalog::{Catalog, Member};
+use silt_core::catalog::{Catalog, Member, View};
 use silt_core::names::WrittenName;
 use silt_core::settings::ReportedSetting;
-use silt_core::{NodeName, Result};
+use silt_core::{NodeName, RelationName, Result};
 use silt_delta::DeltaClient;
 use silt_log::LogClient;
 
@@ -35,6 +36,7 @@ pub(crate) use self::catalogs::{SystemRelation, TABLE_OID_COLUMN, catalog};
 pub(crate) use self::definitions::StoredParser;
 pub(crate) use self::functions::{function, looks_up_names};
 use self::names::{ListedRelation, NameContext};
+pub use self::regclass::visit_regclass_names;
 pub(crate) use self::tables::{is_system_scan, shows_the_present, table};
 pub(crate) use self::types::{OID_ALIASES, SystemType};
 pub(crate) use self::view_columns::ViewColumns;
@@ -64,6 +66,9 @@ pub(crate) trait Introspection: Send + Sync {
     async fn describe(&self, query: Query) -> Result<QueryDescription>;
 
     fn view_columns(&self) -> &ViewColumns;
+
+    /// The tables whose primary keys a view relies on, to select columns that it does not group by.
+    fn needed_keys(&self, view: &View, catalog: &Catalog) -> Vec<RelationName>;
 }
 
 /// If the name is that of a sequence, the query that gives its one row. It needs the right to read the sequence's table.

@@ -295,6 +295,10 @@ impl RowSource {
                     for used in view.depends_on.iter().filter_map(|name| ListedRelation::named(&names.catalog, name)) {
                         add((rule, oid), (class, used.oid()), 0, "n");
                     }
+                    let keyed = self.node.needed_keys(view, &names.catalog);
+                    for table in keyed.iter().filter_map(|name| names.catalog.table_named(name)) {
+                        add((rule, oid), (constraint, ListedRelation::Key(Arc::clone(table)).oid()), 0, "n");
+                    }
                 }
                 ListedRelation::System(system) if system.schema == "silt" => {
                     add((class, oid), (extension, EXTENSION_OID), 0, "e");

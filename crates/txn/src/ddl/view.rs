@@ -25,7 +25,7 @@ use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, ErrorKind, RelationName, Result};
 use silt_log::ddl::views_over;
 use silt_log::{Ddl, Premise};
-use silt_query::{Naming, QueryDescription, ResultColumn, narrow_aggregated, pin_names};
+use silt_query::{Naming, QueryDescription, ResultColumn, narrow_aggregated, pin_names, visit_regclass_names};
 use silt_sql::stored_dates::check_stored_dates;
 use silt_sql::types::PgType;
 use silt_sql::walk::walk_expressions;
@@ -83,7 +83,18 @@ pub(super) async fn create_view(
         ));
     }
     let notice = (reads_temporary && !create.temporary).then(|| format!("view \"{name}\" will be a temporary view"));
-    let view = stored::view(query, described.relations)?;
+    let mut bound_names = described.relations;
+    visit_regclass_names(&mut query, |written| {
+        // The catalogs come before the search path, and a view can depend neither on itself nor on what will soon be gone.
+        let found = bindings.settings.search_path.find(&catalog, workspace.role(), &written).ok()??;
+        let is_above = found == name || views_over(&catalog, [&name]).contains(&found);
+        if catalog.names.contains_key(&found) && !written.name.starts_with("pg_") && !is_above && !found.is_temporary()
+        {
+            bound_names.entry(written).or_insert(found);
+        }
+        None
+    });
+    let view = stored::view(query, bound_names)?;
     if catalog.view_named(&name).is_some() {
         // The old columns were planned as well as the new ones.
         workspace.rely_on(definitions(&catalog, [&view.depends_on[..], slice::from_ref(&name)].concat(), None));

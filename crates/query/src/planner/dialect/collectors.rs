@@ -10,9 +10,10 @@ use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::functions_aggregate::array_agg::array_agg_udaf;
 use datafusion::logical_expr::{self as logical, ExprSchemable};
 use datafusion::sql::sqlparser::ast::{
-    DuplicateTreatment, Expr, Function, FunctionArgumentClause, FunctionArguments, OrderByExpr, Query, SelectItem,
-    Value,
+    self, DuplicateTreatment, Expr, Function, FunctionArgumentClause, FunctionArguments, OrderByExpr, Query,
+    SelectItem, Value,
 };
+use itertools::Itertools;
 use silt_sql::functions::aggregates::collected::{JOINED, TOTAL_IN_ORDER};
 use silt_sql::functions::records::RECORD;
 use silt_sql::walk::{walk_expressions, walk_expressions_mut};
@@ -87,6 +88,33 @@ pub(crate) fn drop_constant_keys(function: &mut Function) {
         keys.retain(|key| is_distinct || !matches!(literal(&key.expr), Some(Value::Number(..))));
         !keys.is_empty()
     });
+}
+
+/// Makes a literal of a constant separator, such as `','::text`, since any other takes far more memory in [`adjust_string_agg`].
+pub(crate) fn fold_separator(expr: &mut Expr) {
+    if let Expr::Function(function) = expr
+        && last_name(&function.name) == "string_agg"
+        && let Some(separator) = arguments(function).nth(1)
+        && string_in(separator).is_none()
+        && let Some(text) = constant_text(separator)
+    {
+        *separator = string(text);
+    }
+}
+
+fn constant_text(expr: &mut Expr) -> Option<String> {
+    use ast::DataType::{CharacterVarying, Text, Varchar};
+    match expr {
+        Expr::Nested(inner)
+        | Expr::Cast { expr: inner, data_type: Text | Varchar(None) | CharacterVarying(None), .. } => {
+            constant_text(inner)
+        }
+        Expr::Function(function) if last_name(&function.name) == "chr" => {
+            let Value::Number(digits, _) = literal(arguments(function).exactly_one().ok()?)? else { return None };
+            char::from_u32(digits.parse().ok()?).filter(|&it| it != '\0').map(String::from)
+        }
+        _ => string_in(expr).map(str::to_owned),
+    }
 }
 
 /// Makes an `INT` of each small integer whose type an aggregate or a window function would give to its result. A view is

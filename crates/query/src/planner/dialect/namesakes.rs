@@ -19,9 +19,10 @@ use datafusion::sql::sqlparser::ast::{
 };
 use silt_core::error::SqlState;
 use silt_core::names::WrittenName;
-use silt_core::{Error, Result};
+use silt_core::{Error, RelationName, Result};
 use silt_sql::walk::{walk, walk_mut};
 
+use crate::planner::tree::parse::parse_stored;
 use crate::planner::tree::scopes::Scopes;
 use crate::planner::tree::syntax::{flow, name_of, outcome, quoted};
 
@@ -33,13 +34,27 @@ const BEFORE_NUMBER: &str = " \u{1e}#";
 
 /// `schema_of` finds the schema of a table that is written without one.
 pub(crate) fn tell_apart(query: &mut ast::Query, schema_of: &dyn Fn(&WrittenName) -> Option<String>) -> Result<()> {
-    let mut census = NameCensus::default();
-    let _ = walk(query, &mut census);
-    let spellings = census.spellings.into_iter();
-    let mut contested: BTreeSet<_> = spellings.filter(|(_, ways)| ways.len() > 1).map(|(name, _)| name).collect();
-    // Plain `t` and an alias `t` are one spelling, but a reference with a schema can only mean the first.
-    contested.extend(census.referred_to_with_schema.into_iter().filter(|name| census.aliases.contains(name)));
+    let contested = NameCensus::of(query).contested();
     give_aliases(query, contested, schema_of)
+}
+
+/// Parses a view's text in order to show it. A table that has been renamed is shown under an alias, so its schema can no longer
+/// tell its columns from a namesake's. Those tables get aliases here, of a form that a client may write.
+pub(crate) fn parse_to_show(sql: &str, bindings: &BTreeMap<WrittenName, RelationName>) -> Result<ast::Statement> {
+    #[expect(clippy::disallowed_methods, reason = "a view's text was checked when it was printed")]
+    let mut statement = parse_stored(sql)?;
+    let ast::Statement::Query(query) = &mut statement else { return Ok(statement) };
+    let census = NameCensus::of(query);
+    let has_moved = |(written, meant): (&WrittenName, &RelationName)| {
+        written.name != meant.name() || written.schema.as_deref().is_some_and(|schema| schema != meant.schema())
+    };
+    let mut contested = census.contested();
+    contested.retain(|name| {
+        census.referred_to_with_schema.contains(name) && bindings.iter().any(|it| it.0.name == *name && has_moved(it))
+    });
+    let schema_of = |written: &WrittenName| Some(bindings.get(written)?.schema().to_owned());
+    give_numbered_aliases(query, contested, &schema_of, " #")?;
+    Ok(statement)
 }
 
 /// Gives an alias of its own to each `FROM` item that has one of these names.
@@ -48,10 +63,20 @@ pub(super) fn give_aliases(
     contested: BTreeSet<String>,
     schema_of: &dyn Fn(&WrittenName) -> Option<String>,
 ) -> Result<()> {
+    give_numbered_aliases(query, contested, schema_of, BEFORE_NUMBER)
+}
+
+fn give_numbered_aliases(
+    query: &mut ast::Query,
+    contested: BTreeSet<String>,
+    schema_of: &dyn Fn(&WrittenName) -> Option<String>,
+    before_number: &'static str,
+) -> Result<()> {
     if contested.is_empty() {
         return Ok(());
     }
-    let mut aliasing = Aliasing { contested, schema_of, scopes: Scopes::new(), queries: Vec::new(), aliases: 0 };
+    let mut aliasing =
+        Aliasing { contested, schema_of, before_number, scopes: Scopes::new(), queries: Vec::new(), aliases: 0 };
     outcome(walk_mut(query, &mut aliasing))
 }
 
@@ -87,6 +112,20 @@ struct NameCensus {
     spellings: BTreeMap<String, BTreeSet<Option<String>>>,
     aliases: BTreeSet<String>,
     referred_to_with_schema: BTreeSet<String>,
+}
+
+impl NameCensus {
+    fn of(query: &ast::Query) -> Self {
+        let mut census = Self::default();
+        let _ = walk(query, &mut census);
+        census
+    }
+
+    fn contested(&self) -> BTreeSet<String> {
+        let spelled_apart = self.spellings.iter().filter(|(_, ways)| ways.len() > 1).map(|(name, _)| name);
+        // Plain `t` and an alias `t` are one spelling, but a reference with a schema can only mean the first.
+        spelled_apart.chain(self.referred_to_with_schema.intersection(&self.aliases)).cloned().collect()
+    }
 }
 
 impl Visitor for NameCensus {
@@ -137,6 +176,7 @@ struct Namesake {
 struct Aliasing<'a> {
     contested: BTreeSet<String>,
     schema_of: &'a dyn Fn(&WrittenName) -> Option<String>,
+    before_number: &'static str,
     /// The namesakes of each enclosing `SELECT`, outermost first.
     scopes: Scopes<Vec<Namesake>>,
     /// For each enclosing query, whether it is a single `SELECT`, whose tables its `ORDER BY` can then see.
@@ -162,7 +202,7 @@ impl Aliasing<'_> {
                 continue;
             };
             self.aliases += 1;
-            let name = quoted(format!("{}{BEFORE_NUMBER}{}", written.name, self.aliases));
+            let name = quoted(format!("{}{}{}", written.name, self.before_number, self.aliases));
             let columns = alias.take().map(|old| old.columns).unwrap_or_default();
             *alias = Some(TableAlias { explicit: true, name: name.clone(), columns, at: None });
             let schema = written.schema.clone().or_else(|| (self.schema_of)(&written)).filter(|_| !is_alias);

@@ -77,10 +77,13 @@ fn has_aggregate(value: &Expr) -> bool {
 
 /// Whether it calls an aggregate or a window function.
 pub fn is_aggregate(call: &Function) -> bool {
-    let name = last_name(&call.name);
+    names_aggregate(&last_name(&call.name))
+}
+
+pub(crate) fn names_aggregate(name: &str) -> bool {
     let mut entries = LISTS.families.iter().filter(|list| list.family == "aggregates").flat_map(|list| &list.entries);
     // Those that build JSON are listed with its other functions.
-    entries.any(|entry| entry.names.contains(&&*name)) || (name.starts_with("json") && name.ends_with("_agg"))
+    entries.any(|entry| entry.names.contains(&name)) || (name.starts_with("json") && name.ends_with("_agg"))
 }
 
 fn field_name(index: usize) -> String {

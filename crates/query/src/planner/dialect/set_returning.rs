@@ -113,6 +113,28 @@ pub(crate) fn check_distinct_on(query: &ast::Query) -> Result<()> {
     Err(refusal.with_hint("Call the function in a query around this one."))
 }
 
+/// A sort key that repeats an item means that item, and makes no set of its own. PostgreSQL dumps `ORDER BY 1` in that way.
+pub(crate) fn sort_by_position(query: &mut ast::Query) {
+    fn bare(expr: &Expr) -> &Expr {
+        if let Expr::Nested(inner) = expr { bare(inner) } else { expr }
+    }
+    let (Some(select), Some(order)) = (query.body.as_select(), &mut query.order_by) else { return };
+    let (None | Some(ast::Distinct::Distinct), ast::OrderByKind::Expressions(keys)) =
+        (&select.distinct, &mut order.kind)
+    else {
+        return;
+    };
+    for key in keys.iter_mut().filter(|key| returns_set(&key.expr)) {
+        let mut before_wildcards = select.projection.iter().map_while(|item| match item {
+            SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
+            _ => None,
+        });
+        if let Some(index) = before_wildcards.position(|item| bare(item) == bare(&key.expr)) {
+            key.expr = number(index + 1);
+        }
+    }
+}
+
 fn item_returns_set(item: &SelectItem) -> bool {
     matches!(item, SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } if returns_set(expr))
 }

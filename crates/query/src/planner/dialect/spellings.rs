@@ -110,6 +110,7 @@ impl VisitorMut for Dialect<'_> {
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         flow(row_in::respell_value(expr))?;
         trim_listed_chars(expr);
+        collectors::fold_separator(expr);
         match long_numbers::fold(expr) {
             Some(FoldedConstant::Number(digits)) => {
                 *expr = cast(string(digits), DataType::Numeric(ExactNumberInfo::None))
@@ -384,6 +385,7 @@ fn respell_query(query: &mut ast::Query) -> Result<()> {
     }
     query.with.as_mut().map_or(Ok(()), recursion::respell)?;
     set_returning::check_distinct_on(query)?;
+    set_returning::sort_by_position(query);
     let mut bodies = vec![&mut *query.body];
     while let Some(body) = bodies.pop() {
         match body {

@@ -6,6 +6,7 @@
 //! | `AS query WITH NO DATA` | `AS (query) LIMIT 0`, which [`has_no_data`] knows from one that was written |
 //! | `AS TABLE t` | `AS SELECT * FROM t` |
 //! | `(a, b) AS query` | columns of the type [`TYPE_FROM_QUERY`] |
+//! | `(a INT ARRAY)` | `(a INT[])` |
 //! | `(LIKE s.t INCLUDING ALL)` | a column named [`LIKE_CLAUSE`], of the type `s.t(including, all)` |
 
 use datafusion::sql::sqlparser::ast::{Expr, LimitClause, Query};
@@ -105,8 +106,21 @@ fn respell_item(item: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
             }
             respelled
         }
-        _ => item.to_vec(),
+        _ => with_brackets_for_array(item),
     }
+}
+
+/// The word can end a column's type only after its name and the type of its elements, and before its default.
+fn with_brackets_for_array(item: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
+    let mut respelled = item.to_vec();
+    let mut before_default = outermost(item).skip(1).take_while(|&at| !is(&item[at], "default"));
+    if let Some(at) = before_default.find(|&at| at > 1 && is(&item[at], "array")) {
+        respelled.remove(at);
+        if respelled.get(at).is_none_or(|next| next.token != Token::LBracket) {
+            respelled.splice(at..at, [Token::LBracket, Token::RBracket].map(TokenWithSpan::wrap));
+        }
+    }
+    respelled
 }
 
 #[cfg(test)]

@@ -17,8 +17,9 @@ use datafusion::sql::sqlparser::ast::{
 };
 use itertools::Itertools;
 use silt_core::error::SqlState;
-use silt_core::{Error, Result};
-use silt_sql::walk::{walk_expressions, walk_mut};
+use silt_core::{ColumnType, Error, Result};
+use silt_sql::types::declared::column_type;
+use silt_sql::walk::{walk_expressions, walk_expressions_mut, walk_mut};
 
 use crate::planner::rewrite::each_expr;
 use crate::planner::tree::names;
@@ -53,6 +54,21 @@ pub(crate) fn spell_out(query: &mut Query, is_view: bool) -> Result<()> {
                 for key in keys {
                     if let Some(Value::Number(digits, _)) = literal(&key.expr) {
                         key.expr = number(digits);
+                    }
+                }
+            }
+            ControlFlow::Continue(())
+        }
+
+        fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
+            if let (Some(select), Some(order)) = (query.body.as_select(), &mut query.order_by)
+                && let OrderByKind::Expressions(keys) = &mut order.kind
+            {
+                for constant in ConstantKey::all_of(select) {
+                    // A bare number is a position.
+                    for key in keys.iter_mut().filter(|key| literal(&key.expr).is_none()) {
+                        constant.mark_if_same(&mut key.expr);
+                        constant.mark_in_grouping(&mut key.expr);
                     }
                 }
             }
@@ -96,7 +112,108 @@ fn respell(select: &mut Select, is_view: bool) -> Result<()> {
     if is_grouped && elements.is_empty() {
         add_condition(&mut select.having, binary(call("count", [number(1)]), BinaryOperator::GtEq, number(0)));
     }
+    ConstantKey::mark_all(select);
     Ok(())
+}
+
+/// A key of grouping sets that is written as a constant, such as `1::integer`. It stands for the first item that is that constant,
+/// but DataFusion would also put it in the place of the `1` in `x + 1`, where some sets make it null. So it is marked.
+struct ConstantKey {
+    written: Expr,
+    marked: Expr,
+}
+
+impl ConstantKey {
+    /// Other marks have the position of an item in this place.
+    const MARK: u32 = 1 << 30;
+
+    fn of(key: &Expr) -> Option<Self> {
+        let marked = || call("named_cast", [key.clone(), number(Self::MARK)]);
+        (literal(key).is_none() && is_cast_literal(key)).then(|| Self { written: key.clone(), marked: marked() })
+    }
+
+    /// The keys that have been marked.
+    fn all_of(select: &Select) -> Vec<Self> {
+        let GroupByExpr::Expressions(elements, _) = &select.group_by else { return Vec::new() };
+        let [Expr::GroupingSets(sets)] = &elements[..] else { return Vec::new() };
+        let unmarked = |key: &Expr| {
+            let Expr::Function(function) = key else { return None };
+            Self::of(arguments(&mut function.clone()).next()?).filter(|it| it.marked == *key)
+        };
+        sets.iter().flatten().unique().filter_map(unmarked).collect()
+    }
+
+    fn mark_all(select: &mut Select) {
+        let GroupByExpr::Expressions(elements, _) = &mut select.group_by else { return };
+        let [Expr::GroupingSets(sets)] = &mut elements[..] else { return };
+        for key in sets.iter_mut().flatten() {
+            if let Some(constant) = Self::of(key) {
+                *key = constant.marked;
+            }
+        }
+        for constant in Self::all_of(select) {
+            let mut is_found = false;
+            for item in &mut select.projection {
+                let SelectItem::ExprWithAlias { expr, .. } = item else { continue };
+                is_found = is_found || constant.mark_if_same(expr);
+                constant.mark_in_grouping(expr);
+            }
+            select.having.iter_mut().for_each(|having| constant.mark_in_grouping(having));
+        }
+    }
+
+    fn mark_if_same(&self, expr: &mut Expr) -> bool {
+        let is_decimal = matches!(literal(expr), Some(Value::Number(digits, _)) if digits.contains('.'));
+        let is_same = *expr == self.written
+            || typed_constant(expr).is_some_and(|constant| Some(constant) == typed_constant(&self.written))
+            || (is_decimal && call("numeric", [expr.clone()]) == self.written);
+        if is_same {
+            *expr = self.marked.clone();
+        }
+        is_same
+    }
+
+    fn mark_in_grouping(&self, expr: &mut Expr) {
+        let _ = walk_expressions_mut(expr, |part| {
+            if let Expr::Function(function) = part
+                && last_name(&function.name) == "grouping"
+            {
+                arguments(function).for_each(|argument| _ = self.mark_if_same(argument));
+            }
+            ControlFlow::<()>::Continue(())
+        });
+    }
+}
+
+/// Whether this is a literal inside any casts, or inside the calls that those have been respelled as.
+fn is_cast_literal(expr: &Expr) -> bool {
+    match expr {
+        Expr::Value(_) => literal(expr).is_some_and(|value| !matches!(value, Value::Placeholder(_))),
+        Expr::Nested(inner) | Expr::Cast { expr: inner, .. } => is_cast_literal(inner),
+        Expr::Function(function)
+            if ["named_cast", "numeric", "left", "rtrim"].contains(&&*last_name(&function.name)) =>
+        {
+            let given = arguments(&mut function.clone()).map(take).collect_vec();
+            let is_marked = last_name(&function.name) == "named_cast"
+                && matches!(given.get(1).and_then(literal), Some(Value::Number(..)));
+            !is_marked && given.iter().all(is_cast_literal)
+        }
+        _ => false,
+    }
+}
+
+fn typed_constant(expr: &Expr) -> Option<(Value, ColumnType)> {
+    let (value, ty) = match expr {
+        Expr::Nested(inner) => return typed_constant(inner),
+        Expr::Cast { expr, data_type, .. } => (literal(expr)?, column_type(data_type).ok()?),
+        _ => match literal(expr)? {
+            value @ Value::Boolean(_) => (value, ColumnType::Boolean),
+            value @ Value::Number(..) => (value, ColumnType::Int),
+            // A quoted literal has no type yet, so PostgreSQL does not take it for the key.
+            _ => return None,
+        },
+    };
+    Some((value.clone(), ty))
 }
 
 fn add_condition(having: &mut Option<Expr>, condition: Expr) {

@@ -109,6 +109,7 @@ impl DelimitedDecoder {
         self.searched = 0;
         match std::mem::replace(&mut self.header, CopyHeader::Absent) {
             _ if line == b"\\." && self.has_end_marker => self.has_ended = true,
+            CopyHeader::Absent if line.is_empty() && row.columns.is_empty() => row.end(0)?,
             CopyHeader::Absent => {
                 let fields = self.split(line, row, |row, field, value| row.set(field, value, false))?;
                 row.end(fields)?;
