@@ -100,6 +100,7 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [A-110: An export that goes to a copy of the store is acknowledged](bugs/a-110-an-export-goes-to-a-copy.md)
 - [A-111: Under `REPEATABLE READ`, an upsert overwrote a newer change](bugs/a-111-a-repeatable-upsert-loses-an-update.md)
 - [A-112: A `REPEATABLE READ` transaction took a second snapshot after a write of no rows](bugs/a-112-a-second-snapshot-after-an-empty-write.md)
+- [A-113: After failed writes, the disk cache is never written again (open)](bugs/a-113-the-disk-cache-after-failed-writes.md)
 - [D-1, W-10: One write kills both replicas, again at every restart](bugs/d-1-a-write-outgrows-the-delta.md)
 - [D-2, F-13, L-12: Long keys or a large default kill nodes, or keep a tablet from folding](bugs/d-2-long-keys-and-defaults-kill-the-log.md)
 - [D-4, F-7, D-13, A-9: A failed export damages the next, or stays](bugs/d-4-exports-share-names.md)
@@ -324,6 +325,18 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [L-175: `orders.*` failed beside `FROM public.orders`](bugs/l-175-a-wildcard-of-a-table-with-a-schema.md)
 - [L-176: A view's definition was cut short after an alias such as `settings`](bugs/l-176-a-definition-is-cut-short.md)
 - [L-183: Two forms that PostgreSQL's dumps and asyncpg write are refused (open)](bugs/l-183-more-forms-of-dumps-and-drivers.md)
+- [L-172, W-150: The dump of a view that groups by a primary key did not restore](bugs/l-172-a-view-that-groups-by-a-key.md)
+- [L-173: A large table is restored without its primary key (open)](bugs/l-173-a-large-table-loses-its-key.md)
+- [L-174: `silt up` could not be interrupted while it removed nodes](bugs/l-174-an-interrupted-up.md)
+- [L-177: A `regclass` in a view was looked up by each reader (partly open)](bugs/l-177-a-regclass-in-a-view.md)
+- [L-178: Three small faults of restores (partly open)](bugs/l-178-small-faults-of-restores.md)
+- [L-179: `silt sql --dir` and `silt load --dir` could reach another cluster](bugs/l-179-a-folder-leads-to-another-cluster.md)
+- [L-180: `string_agg` ran out of memory if its separator was a cast (partly open)](bugs/l-180-a-separator-that-is-a-cast.md)
+- [L-181: A constant key of grouping sets made other items null, and a sort could not repeat a set](bugs/l-181-two-forms-of-dumped-views.md)
+- [L-182: A node that was started during a `silt scale` outlived `silt down`](bugs/l-182-a-node-that-a-scale-forgets.md)
+- [L-190: A dump fails if a sequence is not named after just one column (open)](bugs/l-190-names-of-sequences.md)
+- [L-191: A view's definition lost a renamed table that it named with its schema](bugs/l-191-a-renamed-table-in-a-definition.md)
+- [L-192: Some rare requests of drivers and dumps fail (open)](bugs/l-192-rare-requests-of-drivers.md)
 - [N-1: `price % 1` was always 0](bugs/n-1-remainder-of-a-decimal.md)
 - [N-2: `t.user` was the session's user](bugs/n-2-keyword-after-a-dot.md)
 - [N-3: The rows of a set shared one `gen_random_uuid()`](bugs/n-3-one-uuid-for-a-set.md)
@@ -513,6 +526,7 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [W-151: A text parameter that was joined to an array was read as an array, and a UUID could not be joined to a text](bugs/w-151-a-text-parameter-beside-an-array.md)
 - [W-152: `$1::pg_catalog.int4` was described as a text](bugs/w-152-a-qualified-cast-of-a-parameter.md)
 - [W-153: `COPY FROM STDIN` ignored a cancel while it computed defaults](bugs/w-153-a-copy-outlives-its-timeout.md)
+- [W-149: ADBC and Polars could not make a table with a list](bugs/w-149-the-word-array-in-a-column.md)
 - [X-1, W-4, K-1: A correctly quoted name or literal becomes other SQL](bugs/x-1-printed-sql-becomes-other-sql.md)
 - [X-2, L-10: A short transaction of DDL takes the cluster down, again at every restart](bugs/x-2-ddl-expands-without-bound.md)
 - [X-3: `approx_percentile_cont` aborts the node](bugs/x-3-centroids-abort-node.md)

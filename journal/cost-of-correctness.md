@@ -87,6 +87,7 @@ These came after `0696dfe`. The benchmark meets few of them, and most have not b
 - A `RANGE` frame of days [holds two more days of rows](bugs/k-150-a-rolling-window-runs-out-of-memory.md), and one that ends before its row [holds all the rows whose key is null](bugs/k-165-a-frame-loses-peers-without-a-key.md).
 - Under `REPEATABLE READ`, [an upsert gets `40001`](bugs/a-111-a-repeatable-upsert-loses-an-update.md) if another has changed its row since the snapshot.
 - A driver that keeps a statement's description [gets `0A000`](bugs/w-145-a-prepared-statement-changes-its-result.md) once the names or types of its result have changed. A named portal [holds its query from `Bind`](bugs/w-146-a-portal-sees-later-writes.md).
+- A `silt scale` waits again for [a node that is restarted while it leaves](bugs/l-182-a-node-that-a-scale-forgets.md), and a repeated `silt up` [retires a delta node twice](bugs/l-174-an-interrupted-up.md).
 - Spills and the disk cache leave the last gibibyte or tenth of a disk alone.
 
 ## Refusals and limits
@@ -95,7 +96,8 @@ These came after `0696dfe`. The benchmark meets few of them, and most have not b
 
 - A foreign key's `CASCADE`, `SET NULL` and `SET DEFAULT`, which were accepted and never carried out.
 - An exact number that a plain `NUMERIC` would round (D-35 says which are taken for inexact), a literal of over 38 digits, a variance of floats beyond 1e140, and a new primary key of `JSONB`. A dump that has one must be edited.
-- Dropping a column that a view uses.
+- Dropping a column that a view uses, or a table that it [names as a `regclass`](bugs/l-177-a-regclass-in-a-view.md).
+- `silt sql --dir` and `silt load --dir` [where the nodes' processes cannot be seen](bugs/l-179-a-folder-leads-to-another-cluster.md), as in another container.
 - A bare carriage return in a load of text, which used to be data.
 - A default that reads a table, and `set_config` in a view.
 - A cast or a quotient that [would be rounded on its way into a key](bugs/k-40-cast-makes-two-keys-one.md), and a new key such as `2.0` in [an old `JSONB` key](bugs/k-41-old-jsonb-key.md).
@@ -123,6 +125,8 @@ A driver with strict types must send a decimal or a float [where PostgreSQL desc
 A time zone that is an offset [is shown as in PostgreSQL](bugs/w-147-an-offset-changes-its-sign.md). A source that was named in dollar quotes [is now another source](bugs/w-148-settings-take-another-value.md).
 
 A parameter that is declared as a text [is one beside `||`](bugs/w-151-a-text-parameter-beside-an-array.md), even if the other side is a `JSONB`.
+
+Reading `pg_depend` [parses each view that groups](bugs/l-172-a-view-that-groups-by-a-key.md). A view's definition may show [aliases for a renamed table and its namesakes](bugs/l-191-a-renamed-table-in-a-definition.md), and then does not restore if it uses their whole rows.
 
 Clients now get a `CHAR(n)` [with its padding](bugs/d-37-char-has-one-set-of-rules.md), as the type `bpchar`.
 

@@ -1,0 +1,14 @@
+# L-177: A `regclass` in a view was looked up by each reader (partly open)
+
+**How it showed.** An independent tester of the operator's tools found it. A view with `attrelid = 't'::regclass` showed the columns of another table under another search path, or after a renaming.
+
+**Cause.** Only the names in `FROM` were bound when the view was made.
+
+**Fix.** A literal that is cast to `regclass`, and that names a user's table or view, is bound with them. It follows a renaming, also in a dump.
+
+**Still open.** These are looked up by each reader: a name with no cast, as in `pg_relation_size('t')`; the name of a sequence, an index, a temporary table or a view above this one; a name that begins with `pg_`; and any
+in an older view, unless its `FROM` has that too. No fix was tried for them.
+
+**Test.** Three cases, of which the last is expected to fail.
+
+**Cost.** As in PostgreSQL, a table that a new view names in this way cannot be dropped without `CASCADE`.

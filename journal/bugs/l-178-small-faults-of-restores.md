@@ -1,0 +1,11 @@
+# L-178: Three small faults of restores (partly open)
+
+**How they showed.** An independent tester of the operator's tools found them.
+
+1. `COPY FROM` refused the empty line that stands for a row of no columns, because it took that for one empty field. **This is fixed**, at no cost.
+2. `pg_restore --clean` fails for a `SERIAL` column. It drops the default and then the sequence, which in Silt has gone with the default. `--if-exists` avoids that.
+3. `pg_dump --quote-all-identifiers` fails, because Silt lacks that setting.
+
+**What was tried.** Nothing for the last two. A sequence that outlived its default would keep its name from the next `SERIAL` there. Accepting the setting without obeying it would change what `quote_ident` promises.
+
+**Test.** A case for each. The last two are expected to fail.

@@ -1,0 +1,13 @@
+# L-180: `string_agg` ran out of memory if its separator was a cast (partly open)
+
+**How it showed.** An independent tester of the operator's tools found it. With `','::text`, which is how PostgreSQL dumps a view, 200,000 short rows in 1,440 groups got `53200` on a node of 2 GiB. `d69194e` had answered.
+
+**Cause.** Unless the separator is a bare literal, each value is collected in a row with its separator, and those are charged many times their size.
+
+**Fix.** A cast of a literal to `text` or `varchar`, and `chr` of a number, become a literal first.
+
+**Still open.** Any other separator, such as a column or `repeat(',', 1)`, takes that much memory. No fix was tried.
+
+**Test.** Two cases, of which the second is expected to fail.
+
+**Cost.** `bytea` values may now be joined by `','::text`, which PostgreSQL refuses.
