@@ -8,6 +8,8 @@
 **Fix.** A key that is a cast of a literal is marked, as one that names a constant item already was. So are the first item, the sort keys and the arguments of `GROUPING` that are the same constant.
 A sort key that repeats an item with a set becomes its position.
 
+A first attempt took the position in `ORDER BY 1` for that constant, and missed the casts that are respelled as calls.
+
 **Test.** The two cases, against PostgreSQL.
 
-**Cost.** None is known. After a `*` or under `DISTINCT ON`, such a sort key is treated as before.
+**Cost.** In a stored view too, an item that only contains such a key is no longer null, nor is a bare `'k'` beside the key `'k'::text`. That is as in PostgreSQL. After a `*` or under `DISTINCT ON`, such a sort key is treated as before.
