@@ -13,7 +13,7 @@ from types import SimpleNamespace as Op
 import history
 from network import PATIENCE_S, Failed, Session, ask
 
-from . import migrations, rivals
+from . import books, migrations, rivals
 
 WIDE_ROWS, LOAD_ROWS, FLOOD_ROWS, FLOOD_PARTS = 60_000, 30_000, 50_000, 12
 TABLES = f"""
@@ -110,7 +110,7 @@ class Workload:
         actors += [(self.keep, ips, "silt", 2)] * keepers + [(self.sort, ips, "silt", 2)] * sorters
         actors += [(self.outrank, ips, "silt", 0.2), (self.report, ips, "guest", 1)]
         actors += [(actor, ips, user, pause_s) for actor, user, pause_s in migrations.REWRITERS] * rewriters
-        actors += [(actor, ips, user, pause_s) for actor, user, pause_s in rivals.ACTORS] + [(rivals.hoard, ips[:1], "guest", 1)] * hoarders
+        actors += [(actor, ips, user, pause_s) for actor, user, pause_s in rivals.ACTORS + books.ACTORS] + [(rivals.hoard, ips[:1], "guest", 1)] * hoarders
         # An older build has bugs of its own, so two checks apply only from the upgrade on.
         self.ranked, self.upgraded = [], 0
         self.threads = [threading.Thread(target=self.act, args=(i, *actor), daemon=True) for i, actor in enumerate(actors)]
@@ -372,6 +372,7 @@ class Workload:
         with contextlib.closing(Session(ip)) as session:
             yield from migrations.check(ops, session)
             yield from rivals.check(ops, session)
+            yield from books.check(ops)
             left = self.traces(session)
             for op in ops["pour"]:
                 if op.at_stake:

@@ -145,6 +145,8 @@ def sabotage(cluster, workload):
     ask(ip, "INSERT INTO own.graves VALUES (1, 1000000)")  # P33
     ask(ip, "UPDATE own.refilled SET n = n + 1 WHERE k = 1")  # P24
     ask(ip, "INSERT INTO own.contested VALUES (0, 1e18, 0)")  # P33, and P39
+    for table in {op.table for op in workload.ops if op.kind == "book" and op.number > 1}:
+        ask(ip, f"UPDATE own.{table} SET v = v + 1")  # P14
     cluster.s3.put_object(Bucket="silt", Key="stray.parquet", Body=b"")  # P59
     cluster.of("query")[-1].signal(signal.SIGKILL)  # P66
     time.sleep(5)
