@@ -527,6 +527,11 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [W-152: `$1::pg_catalog.int4` was described as a text](bugs/w-152-a-qualified-cast-of-a-parameter.md)
 - [W-153: `COPY FROM STDIN` ignored a cancel while it computed defaults](bugs/w-153-a-copy-outlives-its-timeout.md)
 - [W-149: ADBC and Polars could not make a table with a list](bugs/w-149-the-word-array-in-a-column.md)
+- [W-170: Under `REPEATABLE READ`, partial updates of one key were not measured](bugs/w-170-partial-updates-that-are-not-measured.md)
+- [W-171: A prepared quotient got `0A000` when its parameter was null](bugs/w-171-a-quotient-of-a-null.md)
+- [W-172: A search path kept its dollar quotes](bugs/w-172-a-search-path-in-dollar-quotes.md)
+- [W-173: A qualifier may name another schema than its table's](bugs/w-173-a-qualifier-with-another-schema.md)
+- [W-174: `set_config` takes effect when a named portal is bound](bugs/w-174-a-portal-changes-a-setting-at-bind.md)
 - [X-1, W-4, K-1: A correctly quoted name or literal becomes other SQL](bugs/x-1-printed-sql-becomes-other-sql.md)
 - [X-2, L-10: A short transaction of DDL takes the cluster down, again at every restart](bugs/x-2-ddl-expands-without-bound.md)
 - [X-3: `approx_percentile_cont` aborts the node](bugs/x-3-centroids-abort-node.md)

@@ -86,6 +86,7 @@ These came after `0696dfe`. The benchmark meets few of them, and most have not b
 - A column that a view uses [in four more kinds of place](bugs/x-130-names-that-a-views-text-hid.md) cannot be dropped, and the item `(t.*)` [now lists columns](bugs/x-134-a-wildcard-in-parentheses.md), both as in PostgreSQL.
 - A `RANGE` frame of days [holds two more days of rows](bugs/k-150-a-rolling-window-runs-out-of-memory.md), and one that ends before its row [holds all the rows whose key is null](bugs/k-165-a-frame-loses-peers-without-a-key.md).
 - Under `REPEATABLE READ`, [an upsert gets `40001`](bugs/a-111-a-repeatable-upsert-loses-an-update.md) if another has changed its row since the snapshot.
+  Partial updates with `RETURNING` [are held to the limit on a row](bugs/w-170-partial-updates-that-are-not-measured.md) as others are.
 - A driver that keeps a statement's description [gets `0A000`](bugs/w-145-a-prepared-statement-changes-its-result.md) once the names or types of its result have changed. A named portal [holds its query from `Bind`](bugs/w-146-a-portal-sees-later-writes.md).
 - A `silt scale` waits again for [a node that is restarted while it leaves](bugs/l-182-a-node-that-a-scale-forgets.md), and a repeated `silt up` [retires a delta node twice](bugs/l-174-an-interrupted-up.md).
 - Spills and the disk cache leave the last gibibyte or tenth of a disk alone.
@@ -120,7 +121,7 @@ Of 959 in a later trial, 30 failed, by the refusals above and their like. None o
 
 A Parquet timestamp from before 1970 that has nanoseconds [loads a microsecond earlier](bugs/f-116-nanoseconds-and-list-views.md) than it did, and so may [a time from a bucket](bugs/f-141-nanoseconds-of-a-time.md). If it is a key, loading the file again adds a row.
 
-A driver with strict types must send a decimal or a float [where PostgreSQL describes one](bugs/s-155-fractions-of-parameters.md). A stored view's [quotient of an outer field](bugs/s-157-quotient-of-an-outer-field.md) is now a `NUMERIC`.
+A driver with strict types must send a decimal or a float [where PostgreSQL describes one](bugs/s-155-fractions-of-parameters.md). A stored view's [quotient of an outer field](bugs/s-157-quotient-of-an-outer-field.md) is now a `NUMERIC`, and so is [its quotient of a sum and a null](bugs/w-171-a-quotient-of-a-null.md).
 
 A time zone that is an offset [is shown as in PostgreSQL](bugs/w-147-an-offset-changes-its-sign.md). A source that was named in dollar quotes [is now another source](bugs/w-148-settings-take-another-value.md).
 

@@ -9,3 +9,5 @@
 **Test.** Two cases in `tests/bugs/repeatable.py`.
 
 **Cost.** That snapshot is pinned as a writer's is, and not durably. A `READ ONLY` transaction never has one.
+
+**Attack.** An independent tester began with ten kinds of empty write, and each that reads rows kept its snapshot. A table that is created later gets `42P01`, as in any such transaction. `CREATE SCHEMA IF NOT EXISTS` and `LOCK` read no rows, and choose no snapshot.

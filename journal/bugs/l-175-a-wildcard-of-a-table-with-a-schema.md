@@ -9,3 +9,5 @@
 **Test.** A case in `tests/bugs/dumps.py`.
 
 **Cost.** None is known.
+
+**Attack.** An independent tester compared about 60 statements with PostgreSQL, in joins, writes, views and catalogs, and found [W-173](w-173-a-qualifier-with-another-schema.md).

@@ -9,3 +9,5 @@
 **Test.** Two cases in `tests/bugs/dumps.py`.
 
 **Cost.** None. Check such views in dumps that an earlier build made.
+
+**Attack.** An independent tester dumped and restored such a view twice, and its text stayed the same.

@@ -9,3 +9,5 @@
 **Test.** Two cases in `tests/bugs/portals.py`.
 
 **Cost.** A named portal holds its snapshot and its query from `Bind`. A second `Execute` of a `FETCH` gets `55000`, where PostgreSQL sends no rows.
+
+**Attack.** An independent tester tried 60 open cursors, savepoints, timeouts and later writes, and found [W-174](w-174-a-portal-changes-a-setting-at-bind.md).

@@ -9,3 +9,5 @@
 **Test.** Three cases in `tests/bugs/portals.py`.
 
 **Cost.** `SHOW TimeZone` gives another text for an offset.
+
+**Attack.** An independent tester compared about 50 spellings with PostgreSQL. Each that both accept gave the same times. Offsets of a day or more, and intervals in words, are refused.

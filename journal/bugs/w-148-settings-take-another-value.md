@@ -9,3 +9,5 @@
 **Test.** Three cases in `tests/bugs/portals.py`.
 
 **Cost.** A feed that named its source as `$$db$$` now has the source `db`, which begins without a sequence number. It must name `'$$db$$'` to go on with the old one.
+
+**Attack.** An independent tester compared about 40 values with PostgreSQL, and found [W-172](w-172-a-search-path-in-dollar-quotes.md).

@@ -86,3 +86,12 @@ def a_table_that_is_ordered_by_a_quoted_name_is_restored():
 @case
 def a_default_of_minus_zero_is_restored():
     check("CREATE TABLE t (k INT, f FLOAT8 DEFAULT '-0')", "INSERT INTO t (k) VALUES (1) RETURNING f::text")
+
+
+@case
+def a_qualifier_with_another_schema_is_refused():
+    with Cluster("--query-nodes", 1) as cluster:
+        connection = cluster.connect()
+        connection.execute("CREATE SCHEMA shop; CREATE TABLE shop.t (k INT); CREATE TABLE t (k INT); INSERT INTO t VALUES (1)")
+        answers = [outcome(connection, f"SELECT shop.t.{item} FROM t") for item in "k*"]
+        assert answers == ["42P01"] * 2, f"shop.t is not in FROM, and the queries gave {answers}"

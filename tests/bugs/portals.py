@@ -161,3 +161,34 @@ def set_reads_every_kind_of_string():
             done = outcome(c, f"SET app.tenant = {value}")
             seen.append(outcome(c, "SHOW app.tenant")[0][0] if done == "SET" else done)
         assert seen == ["x", "local", "a\\b"], f"the values are {seen}"
+
+
+@case
+def a_search_path_may_be_in_any_kind_of_string():
+    with Cluster() as cluster:
+        c = cluster.connect()
+        seen = outcome(c, "SET search_path = $$a$$, E'B'"), outcome(c, "SHOW search_path")
+        assert seen == ("SET", [('a, "B"',)]), f"it gave {seen}"
+
+
+@case
+def a_quotient_keeps_its_type_when_its_parameter_is_null():
+    """JDBC sends this with `stringtype=unspecified`. It got `0A000` though no table had changed."""
+    with Cluster() as cluster:
+        wire = Wire(cluster)
+        cluster.connect().execute("CREATE TABLE t (cents bigint); INSERT INTO t VALUES (3)")
+        two, null = (b"B\0\0\0\0\0\1" + value + b"\0\0" for value in (b"\0\0\0\x012", b"\xff" * 4))
+        for quotient in b"sum(cents) / $1", b"$1 / sum(cents)", b"max(cents) / $1":
+            assert len(wire.send(b"P\0SELECT " + quotient + b" FROM t\0\0\0", two, b"DP\0", b"E\0\0\0\0\0", b"S")) == 1
+            rows = wire.send(null, b"E\0\0\0\0\0", b"S")
+            assert rows == [(b"",)], f"{quotient} of a null gave {rows}"
+
+
+@case
+def a_portal_that_is_never_run_changes_no_setting():
+    with Cluster() as cluster:
+        wire = Wire(cluster)
+        assert wire.send(b"QSET app.tenant = a\0") == []
+        assert wire.send(b"P\0SELECT set_config('app.tenant', 'b', false)\0\0\0", b"Bp\0\0\0\0\0\0\0\0", b"S") == []
+        shown = wire.send(b"QSHOW app.tenant\0")
+        assert shown == [(b"a",)], f"the portal was only bound, and the setting is {shown}"

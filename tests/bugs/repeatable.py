@@ -90,3 +90,18 @@ def a_repeatable_read_keeps_its_snapshot_after_a_write_of_no_rows():
 @case
 def a_repeatable_read_keeps_its_snapshot_after_a_write_that_is_rolled_back():
     keeps_its_snapshot("SAVEPOINT s", "DELETE FROM t RETURNING k", "ROLLBACK TO s")
+
+
+@case
+def partial_updates_cannot_add_up_to_a_row_that_is_too_long_at_any_level():
+    """The same measure tells the log how much memory the merged rows will take in the delta."""
+    with Cluster() as cluster:
+        client = cluster.connect()
+        client.execute("CREATE TABLE t (k INT PRIMARY KEY, a TEXT, b TEXT, c TEXT)")
+        for begin, returning in ("BEGIN", ""), (REPEATABLE, ""), ("BEGIN", "RETURNING k"):
+            client.execute(begin)
+            for column in "abc":
+                update = f"ON CONFLICT (k) DO UPDATE SET {column} = EXCLUDED.{column} {returning}"
+                client.execute(f"INSERT INTO t (k, {column}) VALUES (1, repeat('x', 7000000)) {update}")
+            done = outcome(client, "COMMIT")
+            assert done == "54000", f"a row of 21 MB got {done} after {begin} {returning}"

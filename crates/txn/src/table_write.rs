@@ -49,6 +49,8 @@ pub(crate) struct ReadBasis {
     /// What was read is known to be still true at this LSN.
     pub since: Lsn,
     pub repair: ConflictRepair,
+    /// Whether the write is of partial updates, whose hints were read. A statement may ask for another repair than theirs.
+    pub is_of_hints: bool,
 }
 
 /// What to do about keys that someone else has written since.
@@ -81,7 +83,8 @@ impl ConflictRepair {
 
 impl ReadBasis {
     pub fn new(snapshot: &ReadSnapshot, repair: ConflictRepair) -> Self {
-        Self { snapshot: snapshot.clone(), since: snapshot.lsn(), repair }
+        let is_of_hints = matches!(repair, ConflictRepair::Hint { .. });
+        Self { snapshot: snapshot.clone(), since: snapshot.lsn(), repair, is_of_hints }
     }
 }
 

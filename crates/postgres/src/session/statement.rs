@@ -308,9 +308,9 @@ fn zone_interval(words: &mut StatementWords<'_>) -> Result<String> {
 
 /// A list of names, which keep their quotes if they need them.
 fn schemas(words: &mut StatementWords<'_>) -> Result<String> {
-    let mut names = vec![quote_if_needed(&words.text()?)];
+    let mut names = vec![quote_if_needed(&words.value_text()?)];
     while words.eat(",") {
-        names.push(quote_if_needed(&words.text()?));
+        names.push(quote_if_needed(&words.value_text()?));
     }
     Ok(names.join(", "))
 }

@@ -19,7 +19,7 @@ use silt_scan::reader::ReadSnapshot;
 
 use crate::overlay::RowsByKey;
 use crate::resources::Resources;
-use crate::table_write::{ConflictRepair, KeySelection, TableWrite, keys_of};
+use crate::table_write::{KeySelection, TableWrite, keys_of};
 use crate::values::rows;
 use crate::workspace::Workspace;
 use crate::write_set::WriteStep;
@@ -57,7 +57,7 @@ pub(super) async fn measure(
     }
     for (table, writes) in tables {
         let bases = writes.iter().filter_map(|write| write.basis.as_ref());
-        let hinted = bases.filter(|basis| matches!(basis.repair, ConflictRepair::Hint { .. }));
+        let hinted = bases.filter(|basis| basis.is_of_hints);
         let Some(hinted_since) = hinted.map(|basis| basis.since).min() else { continue };
         let hashes = writes.iter().flat_map(|write| write.live_hashes()).sorted_unstable();
         let repeats = Vec::from_iter(hashes.tuple_windows().filter(|(a, b)| a == b).map(|(hash, _)| hash));

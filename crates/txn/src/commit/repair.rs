@@ -32,7 +32,7 @@ pub(super) async fn repair(
     let table = write.table.clone();
     let len = write.len();
     let basis = write.basis.as_mut().expect("only a step with a basis has a read set");
-    let ReadBasis { snapshot: first_read, since, repair } = basis.clone();
+    let ReadBasis { snapshot: first_read, since, repair, .. } = basis.clone();
     // A read set of hints can pass although its keys were written, which says nothing about a later LSN.
     if conflict.is_some() || repair.read_set_kind() == ReadSetKind::Unchanged {
         basis.since = since.max(checked);

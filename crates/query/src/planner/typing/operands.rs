@@ -310,7 +310,8 @@ fn divide(
     is_stale: &mut bool,
 ) -> Result<Expr> {
     let BinaryExpr { mut left, op, mut right } = binary;
-    let is_integer = |operand: &Expr| operand.get_type(schema).is_ok_and(|ty| ty.is_integer());
+    // The type must be the same whether or not a parameter is null, since a driver keeps its first description.
+    let is_integer = |operand: &Expr| operand.get_type(schema).is_ok_and(|ty| ty.is_integer() || ty.is_null());
     if op == Operator::Divide && is_integer(&right) && is_integer(&left) {
         let Some(keeps_fraction) = quotients::keeps_fraction([&left, &right], &Vec::from_iter(inputs), outer, schema)
         else {
@@ -318,6 +319,11 @@ fn divide(
         };
         if keeps_fraction {
             *is_stale = true;
+            for operand in [&mut left, &mut right] {
+                if operand.get_type(schema)?.is_null() {
+                    cast_to(operand, DataType::Int64);
+                }
+            }
             return Ok(NUMERIC_DIV.call(vec![*left, *right]));
         }
     }

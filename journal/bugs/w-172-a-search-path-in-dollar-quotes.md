@@ -1,0 +1,11 @@
+# W-172: A search path kept its dollar quotes
+
+**How it showed.** An independent tester of [W-148](w-148-settings-take-another-value.md) ran `SET search_path = $$a$$`, which named the schema `"$$a$$"`.
+
+**Cause.** That setting has its own reader, which the fix had missed.
+
+**Fix.** It reads strings as the others do.
+
+**Test.** A case in `tests/bugs/portals.py`.
+
+**Cost.** None.
