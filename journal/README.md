@@ -532,6 +532,7 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [W-172: A search path kept its dollar quotes](bugs/w-172-a-search-path-in-dollar-quotes.md)
 - [W-173: A qualifier may name another schema than its table's](bugs/w-173-a-qualifier-with-another-schema.md)
 - [W-174: `set_config` takes effect when a named portal is bound](bugs/w-174-a-portal-changes-a-setting-at-bind.md)
+- [W-175: A late version failed a `REPEATABLE READ` transaction whose rows nobody had changed](bugs/w-175-a-late-version-fails-its-transaction.md)
 - [X-1, W-4, K-1: A correctly quoted name or literal becomes other SQL](bugs/x-1-printed-sql-becomes-other-sql.md)
 - [X-2, L-10: A short transaction of DDL takes the cluster down, again at every restart](bugs/x-2-ddl-expands-without-bound.md)
 - [X-3: `approx_percentile_cont` aborts the node](bugs/x-3-centroids-abort-node.md)

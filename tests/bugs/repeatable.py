@@ -105,3 +105,15 @@ def partial_updates_cannot_add_up_to_a_row_that_is_too_long_at_any_level():
                 client.execute(f"INSERT INTO t (k, {column}) VALUES (1, repeat('x', 7000000)) {update}")
             done = outcome(client, "COMMIT")
             assert done == "54000", f"a row of 21 MB got {done} after {begin} {returning}"
+
+
+@case
+def a_late_version_is_no_conflict_while_its_row_is_the_same():
+    with Cluster() as cluster:
+        client, other = sessions(cluster, "CREATE TABLE t (k INT PRIMARY KEY, n INT, v INT) WITH (version_column = 'v'); INSERT INTO t VALUES (1, 0, 5)")
+        upsert = "INSERT INTO t VALUES (1, 7, {}) ON CONFLICT (k) DO UPDATE SET n = EXCLUDED.n"
+        for version, others, due in (3, "(1, 0, 5)", "COMMIT"), (3, "(1, 0, 6)", "40001"), (7, "(1, 0, 8)", "40001"):
+            assert run(client, REPEATABLE, upsert.format(version))
+            other.execute(f"INSERT INTO t VALUES {others}")
+            done = outcome(client, "COMMIT")
+            assert done == due, f"the version {version} got {done} beside {others}"

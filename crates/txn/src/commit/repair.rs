@@ -90,6 +90,8 @@ pub(super) async fn repair(
                     let (_, change) = change?;
                     let has_changed = match repair {
                         ConflictRepair::VerifyVersions => after.outranks(&change) != before.outranks(&change),
+                        // A row that outranked the change then, and is the same now, changes nothing about its result.
+                        _ if before.row.is_some() && before.outranks(&change) => before.row != after.row,
                         _ => before.row != after.row || after.outranks(&change),
                     };
                     if has_changed {
