@@ -533,6 +533,12 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [W-173: A qualifier may name another schema than its table's](bugs/w-173-a-qualifier-with-another-schema.md)
 - [W-174: `set_config` takes effect when a named portal is bound](bugs/w-174-a-portal-changes-a-setting-at-bind.md)
 - [W-175: A late version failed a `REPEATABLE READ` transaction whose rows nobody had changed](bugs/w-175-a-late-version-fails-its-transaction.md)
+- [W-154: A load took half an export](bugs/w-154-half-an-export-is-loaded.md)
+- [W-155: `s3://b/x/` also loaded the object `x`](bugs/w-155-a-folder-and-an-object-of-one-name.md)
+- [W-156: Describing a query kept a `REPEATABLE READ` transaction from writing](bugs/w-156-a-description-forbids-writes.md)
+- [W-157: A driver gets a `ROW` value as text (open)](bugs/w-157-a-row-is-sent-as-text.md)
+- [W-158: No query node started once the file of the first password had been deleted](bugs/w-158-a-deleted-password-file.md)
+- [W-159: `silt demo` and `silt bench` overwrote rows of a cluster that they found](bugs/w-159-the-demo-overwrites-a-table.md)
 - [X-1, W-4, K-1: A correctly quoted name or literal becomes other SQL](bugs/x-1-printed-sql-becomes-other-sql.md)
 - [X-2, L-10: A short transaction of DDL takes the cluster down, again at every restart](bugs/x-2-ddl-expands-without-bound.md)
 - [X-3: `approx_percentile_cont` aborts the node](bugs/x-3-centroids-abort-node.md)

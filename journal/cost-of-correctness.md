@@ -119,6 +119,9 @@ These came after `0696dfe`. The benchmark meets few of them, and most have not b
 Stored views now have PostgreSQL's meaning where Silt's was another. Of 218 views that a review wrote to try that, ten failed after the upgrade. All ten use rare forms.
 Of 959 in a later trial, 30 failed, by the refusals above and their like. None of those was restored.
 
+A load [refuses a folder that has an export's claim](bugs/w-154-half-an-export-is-loaded.md), even one that a complete export has left, and lists exported parts twice. A location that ends in a slash [no longer finds an object of that name](bugs/w-155-a-folder-and-an-object-of-one-name.md).
+`silt demo` [refuses a folder that has a cluster](bugs/w-159-the-demo-overwrites-a-table.md), and `silt bench` a database that has one of its named tables. A node reports [an absent password file](bugs/w-158-a-deleted-password-file.md) only if it needs it.
+
 A Parquet timestamp from before 1970 that has nanoseconds [loads a microsecond earlier](bugs/f-116-nanoseconds-and-list-views.md) than it did, and so may [a time from a bucket](bugs/f-141-nanoseconds-of-a-time.md). If it is a key, loading the file again adds a row.
 
 A driver with strict types must send a decimal or a float [where PostgreSQL describes one](bugs/s-155-fractions-of-parameters.md). A stored view's [quotient of an outer field](bugs/s-157-quotient-of-an-outer-field.md) is now a `NUMERIC`, and so is [its quotient of a sum and a null](bugs/w-171-a-quotient-of-a-null.md).

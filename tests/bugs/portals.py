@@ -192,3 +192,33 @@ def a_portal_that_is_never_run_changes_no_setting():
         assert wire.send(b"P\0SELECT set_config('app.tenant', 'b', false)\0\0\0", b"Bp\0\0\0\0\0\0\0\0", b"S") == []
         shown = wire.send(b"QSHOW app.tenant\0")
         assert shown == [(b"a",)], f"the portal was only bound, and the setting is {shown}"
+
+
+# W-156
+
+
+@case
+def a_repeatable_transaction_may_write_after_it_has_described_a_query():
+    with Cluster() as cluster:
+        c, wire = cluster.connect(), Wire(cluster)
+        c.execute("CREATE TABLE t (k INT PRIMARY KEY)")
+        begin, describe = b"QBEGIN ISOLATION LEVEL REPEATABLE READ\0", [b"P\0SELECT k FROM t\0\0\0", b"DS\0", b"S"]
+        results = [wire.send(begin), wire.send(*describe), wire.send(*describe), wire.send(b"QINSERT INTO t VALUES (1); COMMIT\0")]
+        assert results == [[]] * 4 and outcome(c, "SELECT k FROM t") == [(1,)], results
+
+        # As in PostgreSQL, the description chooses the snapshot. Once a row has been read, a write is still refused.
+        wire.send(begin)
+        wire.send(*describe)
+        c.execute("INSERT INTO t VALUES (2)")
+        results = [wire.send(b"QSELECT k FROM t\0"), wire.send(*describe), wire.send(b"QINSERT INTO t VALUES (3)\0")]
+        assert results == [[(b"1",)], [], "0A000"], results
+
+
+# W-157
+
+
+@case
+def a_row_value_reaches_a_driver_as_a_record():
+    with Cluster() as cluster, Postgres() as postgres:
+        ours, theirs = (outcome(server.connect(), "SELECT ROW(1, 'a b')") for server in (cluster, postgres))
+        assert ours == theirs, f"{ours}, and PostgreSQL gives {theirs}"

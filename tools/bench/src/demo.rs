@@ -4,7 +4,7 @@ use std::io::{IsTerminal, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use tokio::time::Instant;
 
 use crate::cluster::{Cluster, ClusterArgs};
@@ -28,6 +28,14 @@ pub struct DemoArgs {
 }
 
 pub fn demo(args: DemoArgs) -> anyhow::Result<()> {
+    // The demo writes to tables with everyday names, and stops its cluster at the end.
+    if let Some(dir) = &args.cluster.dir {
+        ensure!(
+            !dir.join("cluster.json").exists(),
+            "{} already has a cluster; the demo needs one of its own",
+            dir.display()
+        );
+    }
     let outcome = crate::until_interrupted(&Cores::default(), show(args))?;
     println!("\nThe cluster has stopped.");
     outcome.unwrap_or(Ok(()))

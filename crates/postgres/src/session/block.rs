@@ -17,8 +17,9 @@ use std::time::Duration;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_log::{CommitDelay, SourcePosition};
-use silt_query::{QueryScope, QuerySettings, Sql};
+use silt_query::{Query, QueryScope, QuerySettings, Sql};
 use silt_scan::reader::DeferredPin;
+use silt_sql::Parameter;
 use silt_txn::{Savepoint, Transaction};
 use tokio::time::Instant;
 
@@ -58,6 +59,8 @@ pub(super) struct TransactionBlock {
     pub writes: Option<Transaction>,
     /// What every query of a `REPEATABLE READ` block reads. The first one pins it.
     pinned: Option<QueryScope>,
+    /// Whether `pinned` has served only to describe queries. No row has then been read, so the block may still write.
+    is_pinned_to_describe: bool,
     pub durable_pin: Option<DeferredPin>,
     source: SourceVariables,
     /// The position that the log had already committed, if the block was found to be a [resend](super::resend). Its
@@ -215,6 +218,10 @@ impl Session {
         if self.is_read_only() {
             return Err(Error::invalid(SqlState::READ_ONLY_TRANSACTION, "cannot write in a read-only transaction"));
         }
+        if std::mem::take(&mut self.block.is_pinned_to_describe) && self.isolation() == Isolation::RepeatableRead {
+            self.block.pinned = None;
+            self.block.durable_pin = None;
+        }
         // These levels promise that what a query read is still true at the commit, and nothing checks that.
         if self.block.pinned.is_some() || self.isolation() == Isolation::Serializable {
             return Err(self.mixed_read_and_write());
@@ -239,9 +246,18 @@ impl Session {
         Error::unsupported(format!("a {level} transaction cannot both read and write; use READ COMMITTED"))
     }
 
+    /// A query that is to be described, and not run.
+    pub(super) async fn request_to_describe(&mut self, sql: impl Into<Sql>, declared: &[Parameter]) -> Result<Query> {
+        let has_read = self.block.pinned.is_some() && !self.block.is_pinned_to_describe;
+        let query = self.query_request(sql, declared).await?;
+        self.block.is_pinned_to_describe = !has_read;
+        Ok(query)
+    }
+
     /// What a query in this block reads, or `None` for a fresh snapshot.
     pub(super) async fn scope(&mut self, sql: &Sql) -> Result<Option<QueryScope>> {
         self.block.has_queried = true;
+        self.block.is_pinned_to_describe = false;
         let is_repeatable = self.isolation() != Isolation::ReadCommitted;
         // Writes that have come to nothing have still chosen the block's snapshot.
         if let Some(writes) = self.block.writes.as_ref().filter(|writes| writes.is_empty())

@@ -160,7 +160,7 @@ impl Session {
             prepared.declared_oids.iter().map(|&oid| Parameter::unbound(PgType::from_oid(oid))).collect();
         Ok(match &prepared.statement {
             Statement::Query(sql) | Statement::Declare { query: sql, .. } => {
-                let query = self.query_request(sql, &declared).await?;
+                let query = self.request_to_describe(sql, &declared).await?;
                 let description = self.client.watch(self.server.engine.describe(query)).await?;
                 check_width(&description.columns)?;
                 let columns = matches!(prepared.statement, Statement::Query(_)).then_some(description.columns);

@@ -42,14 +42,15 @@ pub fn is_gzip(name: &str) -> bool {
 pub enum LoadInput {
     /// There is at least one, and they are in the order in which to load them.
     Files(Vec<PathBuf>),
-    Bucket(BucketLocation),
+    /// A location that ends in a slash is a folder, and never an object of that name.
+    Bucket { location: BucketLocation, is_folder: bool },
 }
 
 impl LoadInput {
     pub fn of(sources: &[String]) -> Result<Self> {
         if let Some(url) = sources.iter().find(|source| source.contains("://")) {
             ensure!(sources.len() == 1, "give either one location in a bucket, or local files");
-            return Ok(Self::Bucket(url.parse()?));
+            return Ok(Self::Bucket { location: url.parse()?, is_folder: url.ends_with('/') });
         }
         let mut files = Vec::new();
         for source in sources {
@@ -63,7 +64,7 @@ impl LoadInput {
     pub fn name(&self) -> String {
         match self {
             Self::Files(files) => files[0].display().to_string(),
-            Self::Bucket(location) => location.to_string(),
+            Self::Bucket { location, .. } => location.to_string(),
         }
     }
 
@@ -71,9 +72,11 @@ impl LoadInput {
     pub async fn files(&self) -> Result<Vec<InputFile>> {
         match self {
             Self::Files(files) => Ok(files.iter().cloned().map(InputFile::Local).collect()),
-            Self::Bucket(location) => {
+            Self::Bucket { location, is_folder } => {
                 let store = ExternalStore::open(location, StoreSettings::default())?;
-                let objects = store.list(location).await.context("cannot list it with this shell's AWS_* variables")?;
+                let mut objects =
+                    store.list(location).await.context("cannot list it with this shell's AWS_* variables")?;
+                objects.retain(|object| !is_folder || object.key != location.path());
                 ensure!(!objects.is_empty(), "there is no object under {location}");
                 Ok(objects.into_iter().map(|object| InputFile::Object(store.clone(), object)).collect())
             }

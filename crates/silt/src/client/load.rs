@@ -79,7 +79,7 @@ impl LoadOptions {
     pub async fn run(self) -> Result<()> {
         let input = LoadInput::of(&self.sources)?;
         let name = input.name();
-        let is_prefix = matches!(input, LoadInput::Bucket(_));
+        let is_prefix = matches!(input, LoadInput::Bucket { .. });
         let format = self.format.or(FileFormat::of_name(&name)).or(is_prefix.then_some(FileFormat::Parquet));
         let format = format.with_context(|| format!("cannot tell the format of {name}; give --format"))?;
         let delimiter =
@@ -92,7 +92,7 @@ impl LoadOptions {
         let began = Instant::now();
         let loading = async {
             match &input {
-                LoadInput::Bucket(location) => load.load_bucket(location, creation).await,
+                LoadInput::Bucket { location, is_folder } => load.load_bucket(location, *is_folder, creation).await,
                 LoadInput::Files(files) => load.load_files(files, creation).await,
             }
         };
@@ -156,11 +156,12 @@ impl FileLoad<'_> {
     }
 
     /// The table is made in a commit of its own, because only a table that exists can be bulk loaded.
-    async fn load_bucket(&self, location: &BucketLocation, creation: Option<String>) -> Result<u64> {
+    async fn load_bucket(&self, location: &BucketLocation, is_folder: bool, creation: Option<String>) -> Result<u64> {
         if let Some(sql) = creation {
             self.execute(&sql).await?;
         }
-        let url = quoted(&location.to_string(), '\'');
+        let slash = if is_folder && !location.path().is_empty() { "/" } else { "" };
+        let url = quoted(&format!("{location}{slash}"), '\'');
         let sql = format!("COPY {} FROM {url} ({})", self.command.table, self.options("match"));
         let watcher = self.command.connection.connect().await?;
         let earlier = watcher.query_one("SELECT coalesce(max(load), 0) FROM silt.loads", &[]).await.map_err(explain)?;

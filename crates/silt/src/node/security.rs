@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use silt_core::access::{ADMIN_NAME, RoleId, Verifier};
+use silt_core::error::SqlState;
 use silt_core::{Error, ErrorKind};
 use silt_host::grpc;
 use silt_host::tls::Certificates;
@@ -41,7 +42,13 @@ pub struct SecurityOptions {
 /// What a query node needs to let clients in.
 pub struct Credentials {
     pub clients: ClientSecurity,
-    pub first_password: Option<Verifier>,
+    pub first_password: Option<FirstPassword>,
+}
+
+pub enum FirstPassword {
+    Given(Verifier),
+    /// The file may be deleted once it has served, so its absence matters only while `silt` has no password.
+    Absent(PathBuf),
 }
 
 impl SecurityOptions {
@@ -64,8 +71,11 @@ impl SecurityOptions {
                 );
             }
         }
-        let password = self.admin_password_file.as_deref().map(read_password).transpose()?;
-        let first_password = password.map(|password| silt_txn::verifier_of(&password)).transpose()?.flatten();
+        let first_password = match &self.admin_password_file {
+            None => None,
+            Some(path) if matches!(path.try_exists(), Ok(false)) => Some(FirstPassword::Absent(path.clone())),
+            Some(path) => silt_txn::verifier_of(&read_password(path)?)?.map(FirstPassword::Given),
+        };
         Ok(Credentials { clients, first_password })
     }
 }
@@ -81,10 +91,16 @@ pub fn read_password(path: &Path) -> Result<String> {
 
 /// Gives `silt` this password unless it has one. It waits for as long as the log is away, because the node must not let
 /// anyone in before this is done.
-pub async fn set_first_password(transactions: &TransactionManager, verifier: &Verifier) -> Result<()> {
+pub async fn set_first_password(transactions: &TransactionManager, password: &FirstPassword) -> Result<()> {
     let attempt = async || -> Result<(), Error> {
         let mut transaction = transactions.begin(RoleId::ADMIN, CommitDelay::Off);
         if transaction.catalog().await?.access.acting(RoleId::ADMIN)?.password.is_none() {
+            let verifier = match password {
+                FirstPassword::Given(verifier) => verifier,
+                FirstPassword::Absent(path) => {
+                    return Err(Error::invalid(SqlState::UNDEFINED_FILE, format!("{} does not exist", path.display())));
+                }
+            };
             let options = vec![RoleOption::Password(Some(verifier.clone()))];
             transaction.apply_ddl(Ddl::Access(AccessDdl::AlterRole { name: ADMIN_NAME.to_owned(), options })).await?;
         }

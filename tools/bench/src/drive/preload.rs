@@ -78,8 +78,10 @@ pub async fn load(
 }
 
 async fn load_tables(workload: &Arc<Workload>, fleet: &Arc<Fleet>) -> anyhow::Result<()> {
-    let is_empty = fleet.query("SELECT * FROM orders LIMIT 0").await.is_err();
-    anyhow::ensure!(is_empty, "the database already has a table called orders; the benchmark needs an empty one");
+    for table in ["orders", "games", "items", "players", "progress"] {
+        let is_absent = fleet.query(&format!("SELECT * FROM {table} LIMIT 0")).await.is_err();
+        anyhow::ensure!(is_absent, "the database already has a table called {table}; the benchmark needs an empty one");
+    }
     let create = |turn, statement: String| {
         let (fleet, statement) = (fleet.clone(), statement.replace("CREATE TABLE", "CREATE TABLE IF NOT EXISTS"));
         async move {

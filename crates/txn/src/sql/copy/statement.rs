@@ -23,6 +23,8 @@ pub(crate) struct CopyStatement {
     pub(super) options: Arc<CopyOptions>,
     /// Absent for `STDIN`.
     pub(super) location: Option<BucketLocation>,
+    /// Whether the location ends in a slash, and so does not mean an object of that name.
+    pub(super) is_folder: bool,
 }
 
 impl CopyStatement {
@@ -45,10 +47,10 @@ impl CopyStatement {
             ));
         }
         parser.expect_keyword(Keyword::FROM).map_err(syntax_error)?;
-        let location = match parser.next_token().token {
-            Token::Word(word) if word.keyword == Keyword::STDIN => None,
+        let (location, is_folder) = match parser.next_token().token {
+            Token::Word(word) if word.keyword == Keyword::STDIN => (None, false),
             Token::SingleQuotedString(url) | Token::EscapedStringLiteral(url) if url.contains("://") => {
-                Some(url.parse()?)
+                (Some(url.parse()?), url.ends_with('/'))
             }
             _ => {
                 let message = "COPY reads only from STDIN or from s3://…; for a file, use silt load or psql's \\copy";
@@ -60,6 +62,6 @@ impl CopyStatement {
             location.is_none() && options.format == CopyFormat::Parquet,
             "COPY FROM STDIN in the format parquet",
         )?;
-        Ok(Self { table, columns, options: Arc::new(options), location })
+        Ok(Self { table, columns, options: Arc::new(options), location, is_folder })
     }
 }

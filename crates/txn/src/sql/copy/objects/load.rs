@@ -69,11 +69,14 @@ async fn load_objects(workspace: &mut Workspace, sql: &str, bindings: &Bindings,
     workspace.authorize(&table, row.privileges()).await?;
     let is_empty = !row.may_delete() && is_empty(loader, workspace, &snapshot, &table).await?;
 
-    let objects = store.list(location).await?;
+    let mut objects = store.list(location).await?;
+    objects.retain(|object| !statement.is_folder || object.key != location.path());
     if objects.is_empty() {
-        return Err(Error::invalid(SqlState::UNDEFINED_FILE, format!("there is no object at or under {location}")));
+        let place = if statement.is_folder { "under" } else { "at or under" };
+        return Err(Error::invalid(SqlState::UNDEFINED_FILE, format!("there is no object {place} {location}")));
     }
     uploads::refuse_mixed_exports(&store, &objects)?;
+    Box::pin(uploads::refuse_unfinished_exports(&store, location, &objects)).await?;
     let input_bytes: u64 = objects.iter().map(|object| object.size_bytes).sum();
     // A bulk load's keys do not pass through this node, which must check those that have `JSONB`.
     let is_bulk = is_empty

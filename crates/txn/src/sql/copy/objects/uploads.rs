@@ -9,7 +9,8 @@
 //!
 //! The *claim* is an empty object, which is made only if its name is free. Of statements that race for a prefix, it lets one go
 //! on while the others have written nothing. Its name is used again, so a late request can break it. Safety therefore rests
-//! on the last listing: of two statements that both wrote parts, at least one sees the other's, and fails.
+//! on the last listing: of two statements that both wrote parts, at least one sees the other's, and fails. The claim also tells a
+//! load that some parts may be missing.
 //!
 //! The node's endpoint may lead to a copy of the store. The [probe] shows that it does not, and the last listing that it did not
 //! while the parts were put.
@@ -32,6 +33,8 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 pub(super) const OBJECTS_AT_ONCE: usize = 4;
 /// Readers of Parquet folders pass over names that begin with an underscore.
 const CLAIM: &str = "_EXPORTING";
+/// How many claims a load looks for at once.
+const CLAIMS_AT_ONCE: usize = 32;
 /// How often the clean-up is tried again while the store is away, and how long it pauses in between.
 const CLEAN_UP_RETRIES: usize = 20;
 const CLEAN_UP_PAUSE: Duration = Duration::from_secs(5);
@@ -192,8 +195,12 @@ impl ExportUploads {
     }
 
     fn key_of(&self, name: &str) -> String {
-        [self.location.path(), name].iter().filter(|it| !it.is_empty()).join("/")
+        key_in(self.location.path(), name)
     }
+}
+
+fn key_in(folder: &str, name: &str) -> String {
+    [folder, name].iter().filter(|it| !it.is_empty()).join("/")
 }
 
 /// The folder and the export's id, if this is the key of an exported part.
@@ -210,4 +217,36 @@ pub(super) fn refuse_mixed_exports(store: &ExternalStore, objects: &[ExternalObj
         format!("{} has parts of more than one export, so some may be left from one that failed", store.url_of(folder));
     Err(Error::invalid(SqlState::OUT_OF_SEQUENCE, message)
         .with_hint("Delete those, or give each export its own folder."))
+}
+
+/// Fails unless `objects`, which were listed at `location`, have all the parts of each export that they have any of. A part that
+/// the location itself names is wanted alone.
+pub(super) async fn refuse_unfinished_exports(
+    store: &ExternalStore,
+    location: &BucketLocation,
+    objects: &[ExternalObject],
+) -> Result<()> {
+    let below = objects.iter().filter(|object| object.key != location.path());
+    let exports = BTreeSet::from_iter(below.filter_map(|object| export_of(&object.key)));
+    if exports.is_empty() {
+        return Ok(());
+    }
+    let claims = Vec::from_iter(exports.iter().map(|(folder, _)| key_in(folder, CLAIM)));
+    for claims in claims.chunks(CLAIMS_AT_ONCE) {
+        let found = try_join_all(claims.iter().map(|claim| store.head(claim))).await?;
+        if let Some(claim) = found.iter().flatten().next() {
+            let message = format!("{} exists, so the export beside it may not be complete", store.url_of(&claim.key));
+            return Err(Error::invalid(SqlState::OUT_OF_SEQUENCE, message).with_hint(
+                "Wait until that COPY has ended. If it succeeded, delete that object. If not, empty the folder and export again.",
+            ));
+        }
+    }
+    // An export may have put its last parts and released its claim since the listing.
+    let listed = BTreeSet::from_iter(objects.iter().map(|object| &object.key));
+    for object in store.list(location).await? {
+        if !listed.contains(&object.key) && export_of(&object.key).is_some_and(|export| exports.contains(&export)) {
+            return Err(Error::retry(format!("{} was exported while the load began", store.url_of(&object.key))));
+        }
+    }
+    Ok(())
 }

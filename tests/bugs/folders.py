@@ -1,0 +1,135 @@
+"""Which objects a load takes from a folder, and what the operator's commands make of the files that they find."""
+
+import os
+import signal
+import subprocess
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import SILT, Cluster, case, happens, outcome, until
+from storage import ALLOW, Bucket, SlowPuts, parquet
+
+PART = "part-00000{}-silt0123456789abcdef.parquet"
+
+
+def load(connection, location, options="FORMAT parquet"):
+    connection.execute("DROP TABLE IF EXISTS t; CREATE TABLE t (g BIGINT PRIMARY KEY)")
+    return outcome(connection, f"COPY t FROM 's3://data/{location}' ({options})")
+
+
+# W-154
+
+
+@case
+def half_an_export_is_not_loaded():
+    """The second part is held up, and then the exporting node is killed."""
+    export = "COPY (SELECT g FROM generate_series(1, 500000) g) TO 's3://data/all/out/'"
+    with Bucket() as bucket, SlowPuts() as store, Cluster(*ALLOW, "--set", "load.export_object_bytes=1MiB") as cluster:
+        handler = store.server.RequestHandlerClass
+        handler.do_PUT = lambda request: store.release.wait(60) if "part-000001" in request.path else request.forward()
+        c = cluster.connect(1)
+        ThreadPoolExecutor().submit(outcome, cluster.connect(), export)
+        until(lambda: bucket.keys("all/out/part-000000"))
+        running = load(c, "all/out/")
+        cluster.kill(cluster.nodes("query")[0])
+        results = [running, load(c, "all/out/"), load(c, "all")]
+        assert results == ["55000"] * 3, f"of 500000 rows, the loads took {results}"
+        assert load(c, bucket.keys("all/out/part-000000")[0]).startswith("COPY"), "a part cannot be loaded by its name"
+
+
+@case
+def an_export_whose_claim_was_left_is_loaded_once_that_is_deleted():
+    with Bucket() as bucket, Cluster(*ALLOW) as cluster:
+        c = cluster.connect()
+        c.execute("COPY (SELECT g FROM generate_series(1, 10) g) TO 's3://data/out/'")
+        assert load(c, "out/") == "COPY 10", "a complete export is not loaded"
+        bucket.put("out/_EXPORTING", b"")
+        assert load(c, "out/") == "55000", "a folder that is claimed was loaded"
+        bucket.s3.delete_object(Bucket="data", Key="out/_EXPORTING")
+        assert load(c, "out/") == "COPY 10", "the export is still refused"
+
+
+@case
+def an_export_that_ends_after_the_listing_is_not_loaded_in_part():
+    with Bucket() as bucket, SlowPuts() as store, Cluster(*ALLOW) as cluster:
+        bucket.put("out/_EXPORTING", b"")
+        bucket.put("out/" + PART.format(0), parquet({"g": [1]}))
+
+        def end_the_export_first(request):
+            if request.path.endswith("_EXPORTING"):
+                bucket.put("out/" + PART.format(1), parquet({"g": [2]}))
+                bucket.s3.delete_object(Bucket="data", Key="out/_EXPORTING")
+            request.forward()
+
+        store.server.RequestHandlerClass.do_HEAD = end_the_export_first
+        result = load(cluster.connect(), "out/")
+        assert result in ("40001", "COPY 2"), result
+
+
+# W-155
+
+
+@case
+def a_folder_does_not_include_the_object_of_its_name():
+    with Bucket() as bucket, Cluster(*ALLOW) as cluster:
+        for key, g in [("x", 1), ("x/a", 2), ("y", 3)]:
+            bucket.put(key, parquet({"g": [g]}))
+        c = cluster.connect()
+        results = [load(c, location) for location in ("x/", "y/", "y", "")]
+        assert results == ["COPY 1", "58P01", "COPY 1", "COPY 3"], results
+        cluster.silt("load", "u", "s3://data/x/", "--create")
+        assert outcome(c, "SELECT * FROM u") == [(2,)], "`silt load` took the object x"
+
+
+# W-158
+
+
+@case
+def the_file_of_the_first_password_may_be_deleted():
+    path = tempfile.mkdtemp() + "/password"
+    with open(path, "w") as file:
+        file.write("secret\n")
+    with Cluster("--query-nodes", 1, "--admin-password-file", path) as cluster:
+        os.remove(path)
+        cluster.silt("down")
+        for command in (["up"], ["scale", "2"]):
+            done = subprocess.run([SILT, *command, "--dir", cluster.dir], capture_output=True, text=True)
+            assert done.returncode == 0, f"`silt {command[0]}` failed: {done.stderr[-200:]}"
+        c = cluster.connect(1, password="secret")
+
+        # Without a password, the file is needed again.
+        c.execute("ALTER ROLE silt PASSWORD NULL")
+        done = subprocess.run([SILT, "scale", "3", "--dir", cluster.dir], capture_output=True, text=True)
+        assert done.returncode and path in done.stderr, f"a node started with no password: {done.stderr[-200:]}"
+
+
+# W-159
+
+
+@case
+def the_demo_leaves_a_cluster_that_it_finds_alone():
+    with Cluster("--store", "emulator", "--calm") as cluster:
+        c = cluster.connect()
+        c.execute("CREATE TABLE games (game_id INT PRIMARY KEY, title TEXT, genre TEXT, tag BIGINT)")
+        c.execute("INSERT INTO games VALUES (1, 'mine', 'mine', 0)")
+        demo = subprocess.Popen([SILT, "demo", "--dir", cluster.dir])
+        title = lambda: outcome(c, "SELECT title FROM games WHERE game_id = 1")
+        happens(lambda: demo.poll() is not None or title() != [("mine",)], 60)
+        after = title()
+        demo.send_signal(signal.SIGINT)
+        demo.wait()
+        assert after == [("mine",)], f"the row is now {after}"
+        assert all(node["state"] == "up" for node in cluster.nodes()), "the demo stopped the cluster"
+
+
+@case
+def the_benchmark_overwrites_no_table_that_it_finds():
+    with Cluster("--store", "emulator", "--calm") as cluster:
+        c = cluster.connect()
+        c.execute("CREATE TABLE games (game_id INT PRIMARY KEY, title TEXT, genre TEXT, tag BIGINT)")
+        c.execute("INSERT INTO games VALUES (1, 'mine', 'mine', 0)")
+        bench = subprocess.Popen([SILT, "bench", "--size=smoke", "--connect", cluster.nodes("query")[0]["sql"]])
+        title = lambda: outcome(c, "SELECT title FROM games WHERE game_id = 1")
+        happens(lambda: bench.poll() is not None or title() != [("mine",)], 60)
+        bench.kill()
+        assert title() == [("mine",)], f"the row is now {title()}"
