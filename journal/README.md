@@ -387,6 +387,7 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [O-136: One call that outgrows the overflow takes a node past its memory (open)](bugs/o-136-a-call-outgrows-the-overflow.md)
 - [O-137: A load on a copy of the store is acknowledged with only a part of its input](bugs/o-137-a-load-reads-part-of-its-input.md)
 - [O-138: A deposed leader strikes off the objections that its successor keeps](bugs/o-138-a-deposed-leader-strikes-off-objections.md)
+- [O-139: A load is acknowledged if the part of its input that a copy has holds no rows](bugs/o-139-a-load-of-no-rows-from-a-copy.md)
 - [Q-1, S-5: A former key of a group is still taken to be unique](bugs/q-1-false-dependencies.md)
 - [Q-4: A name in `ORDER BY` or `HAVING` meant the wrong column](bugs/q-4-names-in-order-by.md)
 - [Q-5: A subquery read another table's column than the one it named](bugs/q-5-outer-names-captured.md)
@@ -580,6 +581,11 @@ One page for each bug that a directed review found, or a later one. [What the fi
 - [X-130 to X-133: Four places where a name in a view came to mean another column](bugs/x-130-names-that-a-views-text-hid.md)
 - [X-134: `SELECT DISTINCT(t.*)` gave one column](bugs/x-134-a-wildcard-in-parentheses.md)
 - [X-135: A role that waited for its turn kept the permits for large queries](bugs/x-135-permits-kept-while-waiting-for-a-turn.md)
+- [X-136, X-140: A name in a view came to mean another column beside a semi join, or in a sort key after parentheses](bugs/x-136-scopes-that-are-not-sure.md)
+- [X-137: `RETURNING (t.*)` and `ROW((t.*))` gave the row as one value](bugs/x-137-more-wildcards-in-parentheses.md)
+- [X-138: `unnest` in `FROM` gives a table's rows as one column (open)](bugs/x-138-unnest-of-rows.md)
+- [X-139: A view needlessly keeps a column from being dropped or added (open)](bugs/x-139-needless-refusals-under-views.md)
+- [X-141: A sort key after parentheses did not see the `WITH` inside them](bugs/x-141-a-with-inside-parentheses.md)
 - [A forced shuffle is hedged, so a test waits for a retry that never comes](bugs/forced-shuffle-is-hedged.md)
 - [One call of a function goes on after its cancel (part of X-6)](bugs/long-calls-go-on-after-cancel.md)
 - [A nested-loop join counts its strings eight times](bugs/nested-loop-join-overcounts-strings.md)

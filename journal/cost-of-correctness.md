@@ -71,7 +71,8 @@ These came after `0696dfe`. The benchmark meets few of them, and most have not b
 - A node that takes none of a reply's bytes for six seconds [loses that connection](bugs/f-73-a-full-socket-is-never-closed.md).
 - No checkpoint finishes, and no job or bulk load, while any two log nodes or delta nodes [have different stores](bugs/l-130-a-copy-still-wins.md). All of them are asked each time, and one that is silent delays a job by two seconds. The wait [outlasts a change of leader](bugs/l-150-an-objection-is-forgotten.md). A store that has a new address and lacks an object needs the operator's consent.
 - If the store is a bucket, [an export](bugs/a-110-an-export-goes-to-a-copy.md) and [a load through the log](bugs/o-137-a-load-reads-part-of-its-input.md) ask those nodes too, and take two seconds more while one is silent.
-  They get `40001` while the nodes have different stores or no log node can read the store, and an export also while its node cannot write there.
+  They get `40001` while the nodes have different stores or no log node can read the store, and an export or [a load of no rows](bugs/o-139-a-load-of-no-rows-from-a-copy.md) also while its node cannot write there.
+- A view with a semi join, or with a sort key after parentheses that hold other clauses, [may cause a needless `2BP01`](bugs/x-136-scopes-that-are-not-sure.md).
 - No checkpoint finishes [while no delta node can read the store](bugs/l-113-a-move-with-no-witness.md), and no job or bulk load [while no log node can](bugs/l-120-a-runner-with-no-witness.md).
 - Writers [are slowed](bugs/a-36-a-chase-never-ends-under-a-flood.md) while a delta node's rebuild does not gain on them. The autoscaler [does not shrink](bugs/a-51-the-autoscaler-ignores-silent-nodes.md) while a running node is silent.
 - `40003` can come [up to five seconds later](bugs/a-60-a-write-in-doubt-commits-late.md). A `REPEATABLE READ` write [gets `40001`](bugs/w-92-repeatable-read-across-a-rewrite.md) if its table has been rewritten since its snapshot.

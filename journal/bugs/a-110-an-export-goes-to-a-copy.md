@@ -15,3 +15,6 @@ An export gets `40001` if its node cannot write to the cluster's store, if no lo
 
 **Limits.** No other node looks for the parts themselves, since only query nodes need the right to read there. So the probe says nothing if the cluster's store is a folder, and is not put.
 Nor does it show a proxy that moves only the export's bucket, or an endpoint that leads to the copy for the parts and the listing but not for the probe between them.
+
+**Attack.** An independent tester compared exports, empty ones too, with those of `ca3d9625` in 15 states: nodes paused, killed, wiped, restarted or cut off, and changes of leader. Only the costs above showed, and the first export after a restart of the whole cluster took eight seconds.
+Some 2,500 exports beside checkpoints all succeeded, and left no probe.

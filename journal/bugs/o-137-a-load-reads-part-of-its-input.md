@@ -11,4 +11,6 @@ A load of that prefix into a table with rows was acknowledged, without the rows 
 
 **Cost.** If the cluster's store is a bucket, such a load takes a few more requests, and two seconds more while a log node or delta node is silent. Like a bulk load, it gets `40001` if no log node can read the store, or while the nodes have different stores.
 
-**Limits.** The input is listed once, since objects may rightly be added during a load. So an endpoint that comes back from the copy between that listing and the shuffle is not noticed. Nor is a copy whose part of the input has no rows.
+**Limits.** The input is listed once, since objects may rightly be added during a load. So an endpoint that comes back from the copy between that listing and the shuffle is not noticed.
+
+**Attack.** An independent tester ran loads under the faults of [A-110's attack](a-110-an-export-goes-to-a-copy.md), and some 860 beside checkpoints. None failed but as the cost says. A load of no rows escaped the check ([O-139](o-139-a-load-of-no-rows-from-a-copy.md)).

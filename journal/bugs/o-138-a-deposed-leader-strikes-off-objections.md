@@ -14,3 +14,6 @@ No row was lost in any run. But until the list is put back it does not bind the 
 
 **Limits.** The entry itself still names no term, which would take a new command. So a proposal can still get by if the client hears of the successor in the instant between that check and its choice of an address, or if the same node leads again
 while the proposal is on its way. The leader then puts its list back within `fold.scheduler_interval`.
+
+**Attack.** An independent tester found no objection that stayed once its node agreed, and the case held in 12 runs of 12. But in half of them the successor inherited the first objection, and a step of the set-up waited for that to lapse.
+That took 44 of its 60 seconds, so it now has 150. Such runs did not show the bug, and without the fix the case failed in two of nine. To wait until the first objection is surely settled was tried, and showed it in only one run of 16.

@@ -17,3 +17,5 @@ and a name in a subquery of a view then meant a column of an outer query, which 
 **Cost.** Dropping such a column gets `2BP01`, as in PostgreSQL.
 
 **Not done.** The uses are still told from the text, and not by the planner. A view whose meaning has already changed in this way stays as it is.
+
+**Attack.** An independent tester tried four changes under each of some 75 views, beside PostgreSQL and `ca3d9625`. It found [X-136, and X-140 which this fix had caused](x-136-scopes-that-are-not-sure.md), [X-138](x-138-unnest-of-rows.md), [X-139](x-139-needless-refusals-under-views.md) and [X-141](x-141-a-with-inside-parentheses.md).

@@ -9,3 +9,5 @@
 **Test.** The case.
 
 **Cost.** A statement that has `.*)` in it is walked once more. For the row as one value, write `t`.
+
+**Attack.** An independent tester compared some 50 statements with PostgreSQL's answers, and found [X-137](x-137-more-wildcards-in-parentheses.md).

@@ -12,3 +12,5 @@ Other roles' small queries were answered, but their large ones waited for as lon
 **Cost.** One more task for each large query of a role other than `silt`.
 
 **Not done.** A small query that waits for a turn keeps its share of the reads in flight. Nobody has tried whether enough of those can hold up another role.
+
+**Attack.** An independent tester had two roles cancel, time out, abandon and fail large queries on one thread. No permit or task was left behind, and the finished queries were right.

@@ -107,7 +107,8 @@ def a_deposed_leader_does_not_strike_off_the_objections_of_its_successor():
             copy = running_copy_of_the_store(cluster, f"copy-for-{leader}")
             proxy.target = copy.ip
             until(lambda: attempt(cluster, "INSERT INTO t VALUES (2)") == [])
-            until(lambda: objections_logged(leader) > before, what="an objection")
+            # A successor may have inherited the first objection. That lapses a minute after the old leader is down.
+            until(lambda: objections_logged(leader) > before, 150, "an objection")
 
         until(lambda: all(node.is_up() for node in cluster.nodes))
         cause_an_objection(deposed := leader_of(cluster))
@@ -259,6 +260,25 @@ def a_load_of_the_part_of_its_input_that_a_copy_has_is_not_acknowledged():
         cluster.s3.put_object(Bucket="audit", Key="rows/2.csv", Body="2\n")
         found = load()
         assert found in ["40001", "broken"], f"the load gave {found}, and the rows are {attempt(cluster, 'SELECT id FROM t')}"
+
+
+@case
+def a_load_whose_part_of_the_input_in_a_copy_has_no_rows_is_not_acknowledged():
+    """O-139. One table is empty, and so is loaded in bulk. The node rightly stops if the log makes two more marks meanwhile."""
+    with network.Cluster(queries=1, settings=["fold.lease_interval=1h"]) as cluster:
+        proxy = StoreProxy(cluster, *cluster.of("query"))
+        load = lambda table: attempt(cluster, f"COPY {table} FROM 's3://audit/rows' (FORMAT csv, HEADER)", 150)
+        for table in ("empty", "t"):
+            until(lambda: attempt(cluster, f"CREATE TABLE IF NOT EXISTS {table} (id INT PRIMARY KEY)") == [])
+        until(lambda: attempt(cluster, "INSERT INTO t VALUES (0)") == [])
+        cluster.s3.put_object(Bucket="audit", Key="rows/1.csv", Body="id\n")
+        cluster.s3.put_object(Bucket="audit", Key="first.csv", Body="1\n")
+        until(lambda: attempt(cluster, "COPY t FROM 's3://audit/first.csv' (FORMAT csv)", 150) == [], what="a load")
+        until(lambda: load("empty") == load("t") == [], what="loads of no rows")
+        proxy.target = running_copy_of_the_store(cluster).ip
+        cluster.s3.put_object(Bucket="audit", Key="rows/2.csv", Body="id\n2\n")
+        found = [load("empty"), load("t")]
+        assert all(code in ["40001", "broken"] for code in found), f"the loads gave {found}"
 
 
 @case

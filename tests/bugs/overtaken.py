@@ -269,3 +269,117 @@ def a_wildcard_in_parentheses_lists_columns():
             assert (found := outcome(client, query)) == rows, f"{query} gave {found}"
 
     on_both(check)
+
+
+# X-137
+
+
+@case
+def a_wildcard_in_parentheses_lists_columns_in_a_row_and_in_returning():
+    def check(server):
+        setup = "CREATE TABLE t (a INT PRIMARY KEY, b INT); CREATE VIEW v AS SELECT ROW((t.*))::text FROM t"
+        [client] = sessions(server, setup, count=1)
+        for statement, expected in [
+            ("INSERT INTO t VALUES (1, 2), (3, 4) RETURNING (t.*)", [(1, 2), (3, 4)]),
+            ("UPDATE t SET b = 5 WHERE a = 3 RETURNING 0, ((t.*))", [(0, 3, 5)]),
+            ("DELETE FROM t WHERE a = 3 RETURNING (t.*) AS unused", [(3, 5)]),
+            ("SELECT ROW((t.*))::text, ((t.*), 0)::text, ROW(t, (t))::text FROM t", [("(1,2)", "(1,2,0)", '("(1,2)","(1,2)")')]),
+            ("ALTER TABLE t ADD c INT", "ALTER TABLE"),
+            ("SELECT * FROM v", [("(1,2)",)]),
+        ]:
+            assert (found := outcome(client, statement)) == expected, f"{statement} gave {found}"
+
+    on_both(check)
+
+
+# X-136
+
+
+@case
+def a_name_is_not_hidden_by_the_side_that_a_semi_join_leaves_out():
+    """PostgreSQL has no such joins, so there is no control."""
+    tables = "CREATE TABLE secrets AS SELECT 2 AS a; CREATE TABLE u AS SELECT 3 AS a; CREATE TABLE t AS SELECT 1 AS a, 1 AS b"
+    for join in ["(SELECT 1) i LEFT SEMI JOIN u ON true", "u RIGHT ANTI JOIN (SELECT 1) i ON false"]:
+        view = f"CREATE VIEW v AS SELECT (SELECT (SELECT a FROM {join}) FROM t) AS n FROM secrets"
+        [client] = sessions(cluster(), f"{tables}; {view}", count=1)
+        for change, expected in [("DROP a", "2BP01"), ("RENAME a TO z", "ALTER TABLE"), ("DROP b", "ALTER TABLE")]:
+            found = [outcome(client, f"ALTER TABLE t {change}"), outcome(client, "SELECT * FROM v")]
+            assert found == [expected, [(1,)]], f"{change} under {join} gave {found}"
+
+
+# X-140
+
+
+@case
+def a_sort_key_that_stays_outside_its_parentheses_keeps_its_meaning():
+    """PostgreSQL refuses these queries, so there is no control."""
+    tables = "CREATE TABLE secrets AS SELECT 2 AS a; CREATE TABLE u AS SELECT 3 AS a; CREATE TABLE t AS SELECT 1 AS a, 1 AS b"
+    numbers = "SELECT n FROM (VALUES (1), (2), (3)) numbers (n)"
+    for subquery in [
+        f"SELECT (({numbers}, u LIMIT 5) ORDER BY abs(n - a) LIMIT 1) FROM t",
+        f"SELECT (({numbers}, u ORDER BY n) ORDER BY abs(n - a) LIMIT 1) FROM t",
+    ]:
+        [client] = sessions(cluster(), f"{tables}; CREATE VIEW v AS SELECT ({subquery}) AS n FROM secrets", count=1)
+        for change, expected in [("DROP a", "2BP01"), ("RENAME a TO z", "ALTER TABLE"), ("DROP b", "ALTER TABLE")]:
+            found = [outcome(client, f"ALTER TABLE t {change}"), outcome(client, "SELECT * FROM v")]
+            assert found == [expected, [(1,)]], f"{change} under {subquery} gave {found}"
+
+
+# X-141
+
+
+@case
+def a_sort_key_after_parentheses_sees_the_with_queries_inside_them():
+    def check(server):
+        [client] = sessions(server, "CREATE TABLE t AS SELECT 2 AS a", count=1)
+        inner = "WITH t AS (SELECT 1 AS a) SELECT n FROM (VALUES (1), (2)) numbers (n)"
+        recursive = "WITH RECURSIVE t (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM t WHERE n < 3) SELECT n FROM t"
+        for query in [
+            f"({inner}) ORDER BY abs(n - (SELECT a FROM t)) LIMIT 1",
+            f"(({inner} LIMIT 1)) ORDER BY abs(n - (SELECT a FROM t))",
+            f"({recursive} UNION SELECT 4) ORDER BY n LIMIT 1",
+            f"SELECT * FROM (({inner} ORDER BY n) LIMIT 1) first",
+        ]:
+            found = [outcome(client, query), outcome(client, f"CREATE OR REPLACE VIEW v AS {query}"), outcome(client, "TABLE v")]
+            assert found == [[(1,)], "CREATE VIEW", [(1,)]], f"{query} gave {found}"
+
+    on_both(check)
+
+
+# X-138
+
+
+@case
+def unnest_in_from_lists_the_columns_of_a_tables_rows():
+    def check(server):
+        [client] = sessions(server, "CREATE TABLE t AS SELECT 1 AS a, 2 AS b", count=1)
+        found = outcome(client, "SELECT * FROM unnest((SELECT array_agg(t) FROM t)) items")
+        assert found in ([(1, 2)], "0A000"), f"it gave {found}"
+
+    on_both(check)
+
+
+# X-139
+
+
+def assert_may_change(query, change):
+    def check(server):
+        [client] = sessions(server, f"CREATE TABLE t AS SELECT 1 AS a, 2 AS b; CREATE VIEW v AS {query}", count=1)
+        assert (found := outcome(client, f"ALTER TABLE t {change}")) == "ALTER TABLE", f"it gave {found}"
+
+    on_both(check)
+
+
+@case
+def a_column_that_is_unused_under_an_aliased_join_can_be_dropped():
+    assert_may_change("SELECT b FROM (t CROSS JOIN (SELECT 1 AS one) i) j", "DROP a")
+
+
+@case
+def a_column_can_be_added_with_the_name_of_a_row_that_a_view_reads():
+    assert_may_change("SELECT (SELECT to_json(s) FROM t) AS shown FROM (SELECT 1 AS one) s", "ADD s INT")
+
+
+@case
+def a_column_whose_name_a_view_has_only_as_an_alias_can_be_dropped():
+    assert_may_change("SELECT DISTINCT ON (a) b AS a FROM t", "DROP a")

@@ -9,7 +9,7 @@
 //! | a swap | lets the delta forget rows | the job's output | the runner, and a log node |
 //! | the commit of a bulk load | is acknowledged | its files | the coordinator, and a log node |
 //! | the commit of any other load from a bucket | is acknowledged, though a copy may lack some of its input | one object of its shuffle | the coordinator, and a log node |
-//! | the end of an export | is acknowledged | a [probe](crate::probe) | the coordinator, and a log node |
+//! | the end of an export, or of a load of no rows | is acknowledged | a [probe](crate::probe) | the coordinator, and a log node |
 //! | the end of a checkpoint | truncates the log, and lets retired objects go | all that the last one did not need | the leader, and for the manifest a delta node |
 //! | a mark of the [line](crate::line) | leaves other stores behind | the mark before it | the leader, and a delta node |
 //!

@@ -41,9 +41,10 @@ pub(super) struct ColumnUses {
 
 impl ColumnUses {
     pub fn of(mut query: ast::Query, columns_in: ColumnLookup<'_>) -> Self {
-        let _ = walk_mut(&mut query, &mut SortKeyMover);
+        let mut mover = SortKeyMover { is_unsure: false };
+        let _ = walk_mut(&mut query, &mut mover);
         let (with, uses) = Default::default();
-        let mut finder = UseFinder { columns_in, with, scopes: Vec::new(), uses };
+        let mut finder = UseFinder { columns_in, with, scopes: Vec::new(), is_unsure: mover.is_unsure, uses };
         let _ = walk(&query, &mut finder);
         finder.uses
     }
@@ -60,12 +61,20 @@ impl ColumnUses {
 
 /// Moves the keys of `ORDER BY` into their `SELECT`, whose columns they see. The tree has them outside it, and outside any
 /// parentheses around it.
-struct SortKeyMover;
+struct SortKeyMover {
+    /// Whether a key has been moved past other clauses, which may keep the planner from doing the same.
+    is_unsure: bool,
+}
 
-fn only_select(body: &mut SetExpr) -> Option<&mut ast::Select> {
+/// The `SELECT` inside any parentheses, and whether those hold other clauses too.
+fn only_select(body: &mut SetExpr) -> Option<(&mut ast::Select, bool)> {
     match body {
-        SetExpr::Select(select) => Some(select),
-        SetExpr::Query(query) => only_select(&mut query.body),
+        SetExpr::Select(select) => Some((select, false)),
+        SetExpr::Query(query) => {
+            let has_limit = query.limit_clause.is_some() || query.fetch.is_some();
+            let has_clauses = has_limit || query.with.is_some() || query.order_by.is_some();
+            only_select(&mut query.body).map(|(select, has_more)| (select, has_clauses || has_more))
+        }
         _ => None,
     }
 }
@@ -75,11 +84,12 @@ impl VisitorMut for SortKeyMover {
 
     fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<()> {
         let results = known_columns(query);
-        if let (Some(select), Some(order)) = (only_select(&mut query.body), &mut query.order_by)
+        if let (Some((select, has_clauses)), Some(order)) = (only_select(&mut query.body), &mut query.order_by)
             && let OrderByKind::Expressions(keys) = &mut order.kind
         {
             // A key that is only a name means a column of the result, if there is one.
             let is_result = |key: &Expr| matches!(key, Expr::Identifier(name) if results.contains(&syntax::name(name)));
+            self.is_unsure |= has_clauses && !keys.iter().all(|key| is_result(&key.expr));
             select.sort_by.extend(keys.drain(..).filter(|key| !is_result(&key.expr)));
         }
         ControlFlow::Continue(())
@@ -93,6 +103,9 @@ struct UseFinder<'a> {
     with: WithScopes,
     /// Each enclosing `SELECT`, innermost last.
     scopes: Vec<SelectScope>,
+    /// Whether the planner's scopes may differ from these, so that no name hides another. A sort key may not have belonged where
+    /// it was moved, and a join that PostgreSQL lacks, such as `LEFT SEMI JOIN`, may not pass its columns on.
+    is_unsure: bool,
     uses: ColumnUses,
 }
 
@@ -137,7 +150,9 @@ impl UseFinder<'_> {
         for join in &from.joins {
             scope.columns.extend(self.columns_of(&join.relation));
             let columns = &scope.columns[first..];
-            match constraint_of(&join.join_operator) {
+            let (constraint, is_foreign) = constraint_of(&join.join_operator);
+            self.is_unsure |= is_foreign;
+            match constraint {
                 Some(JoinConstraint::On(condition)) => scope.conditions.push((condition, first..scope.columns.len())),
                 Some(JoinConstraint::Natural) => self.uses.add_all(columns),
                 Some(JoinConstraint::Using(names)) => {
@@ -152,7 +167,11 @@ impl UseFinder<'_> {
 
     fn columns_of(&mut self, factor: &TableFactor) -> Vec<VisibleColumn> {
         let TableFactor::NestedJoin { table_with_joins, alias } = factor else {
-            return (self.columns_in)(factor, &self.with);
+            let mut columns = (self.columns_in)(factor, &self.with);
+            if self.is_unsure && self.with.columns_of(factor).is_some() {
+                columns.extend((self.columns_in)(factor, &WithScopes::default()));
+            }
+            return columns;
         };
         let mut inner = SelectScope::default();
         self.add_joined(table_with_joins, &mut inner);
@@ -172,7 +191,7 @@ impl UseFinder<'_> {
         let is_meant = |it: &&VisibleColumn| it.name == name && is_of_table(it);
         for scope in self.scopes.iter().rev() {
             self.uses.add(scope.columns.iter().filter(is_meant));
-            if scope.surely_seen().iter().any(|column| is_meant(&column)) {
+            if !self.is_unsure && scope.surely_seen().iter().any(|column| is_meant(&column)) {
                 break;
             }
         }
@@ -284,10 +303,13 @@ impl Visitor for UseFinder<'_> {
     }
 }
 
-fn constraint_of(operator: &JoinOperator) -> Option<&JoinConstraint> {
+/// A join's constraint, and whether PostgreSQL lacks that kind of join.
+fn constraint_of(operator: &JoinOperator) -> (Option<&JoinConstraint>, bool) {
     use JoinOperator::*;
     match operator {
-        Join(it) | Inner(it) | Left(it) | LeftOuter(it) | Right(it) | RightOuter(it) | FullOuter(it) => Some(it),
-        _ => None,
+        Join(it) | Inner(it) | Left(it) | LeftOuter(it) | Right(it) | RightOuter(it) | FullOuter(it)
+        | CrossJoin(it) => (Some(it), false),
+        Semi(it) | LeftSemi(it) | RightSemi(it) | Anti(it) | LeftAnti(it) | RightAnti(it) => (Some(it), true),
+        _ => (None, true),
     }
 }

@@ -8,8 +8,10 @@
 
 use std::ops::ControlFlow;
 
+use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
-    Expr, Select, SelectItem, SelectItemQualifiedWildcardKind, Statement, VisitorMut,
+    Delete, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Insert, ObjectName, Query, Select,
+    SelectItem, SelectItemQualifiedWildcardKind, SetExpr, Statement, Update, VisitorMut,
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
@@ -22,6 +24,7 @@ use silt_core::{Error, Result};
 use silt_sql::walk::walk_mut;
 
 use super::grammar::{Grammar, Origin, null_test};
+use super::syntax::last_name;
 use super::{create_table, lexical, rare_clauses, writes};
 
 /// The most operators that may lie on one path from the root of the tree.
@@ -66,8 +69,9 @@ fn parse_from(origin: Origin, tokens: Vec<TokenWithSpan>) -> Result<Statement> {
     }
     let tokens = rare_clauses::respell(tokens);
     let may_be_too_deep = tokens.len() > MAX_DEPTH && check_depth(&tokens, false).is_err();
-    // A stored view keeps the one column that it had.
+    // A stored view keeps the meaning that it had.
     let may_enclose_wildcard = origin == Origin::Client && has_star_before_parenthesis(&tokens);
+    let may_enclose_with = origin == Origin::Client && has_with_after_parenthesis(&tokens);
     let grammar = Grammar::for_tokens(&tokens, origin, is_merge, may_be_too_deep.then_some(MAX_DEPTH));
     let mut parser = Parser::new(&grammar).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);
     match parser.parse_statements() {
@@ -75,6 +79,9 @@ fn parse_from(origin: Origin, tokens: Vec<TokenWithSpan>) -> Result<Statement> {
         Ok(mut statements) if statements.len() == 1 => {
             if may_enclose_wildcard {
                 let _ = walk_mut(&mut statements, &mut WildcardOpener);
+            }
+            if may_enclose_with {
+                let _ = walk_mut(&mut statements, &mut WithLifter);
             }
             Ok(statements.remove(0))
         }
@@ -84,30 +91,96 @@ fn parse_from(origin: Origin, tokens: Vec<TokenWithSpan>) -> Result<Statement> {
     }
 }
 
+fn has_with_after_parenthesis(tokens: &[TokenWithSpan]) -> bool {
+    let solid = tokens.iter().map(|it| &it.token).filter(|token| !matches!(token, Token::Whitespace(_)));
+    solid.tuple_windows().any(|two| matches!(two, (Token::LParen, Token::Word(word)) if word.keyword == Keyword::WITH))
+}
+
+/// The keys and the limit of `(WITH … SELECT …) ORDER BY … LIMIT …` see the `WITH` queries. So those go outside the parentheses.
+struct WithLifter;
+
+impl VisitorMut for WithLifter {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        if query.order_by.is_some() || query.limit_clause.is_some() {
+            let mut body = &mut *query.body;
+            while query.with.is_none()
+                && let SetExpr::Query(inner) = body
+            {
+                query.with = inner.with.take();
+                body = &mut *inner.body;
+            }
+        }
+        ControlFlow::Continue(())
+    }
+}
+
 fn has_star_before_parenthesis(tokens: &[TokenWithSpan]) -> bool {
     let solid = tokens.iter().map(|it| &it.token).filter(|token| !matches!(token, Token::Whitespace(_)));
     solid.tuple_windows().any(|three| matches!(three, (Token::Period, Token::Mul, Token::RParen)))
 }
 
-/// An item such as that of `SELECT DISTINCT (t.*)` lists the columns of `t`. The parser takes it for one value, the row.
+/// An item such as that of `SELECT DISTINCT (t.*)` lists the columns of `t`, and so does one of `RETURNING` or a field of a row.
+/// The parser takes it for one value, the row.
 struct WildcardOpener;
 
 impl VisitorMut for WildcardOpener {
     type Break = ();
 
-    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
-        for item in &mut select.projection {
-            let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = &*item else { continue };
-            let mut expr = expr;
-            while let Expr::Nested(inner) = expr {
-                expr = inner;
-            }
-            if let Expr::QualifiedWildcard(table, _) = expr {
-                let table = SelectItemQualifiedWildcardKind::ObjectName(table.clone());
-                *item = SelectItem::QualifiedWildcard(table, Default::default());
-            }
+    fn pre_visit_statement(&mut self, statement: &mut Statement) -> ControlFlow<()> {
+        if let Statement::Insert(Insert { returning, .. })
+        | Statement::Update(Update { returning, .. })
+        | Statement::Delete(Delete { returning, .. }) = statement
+        {
+            returning.iter_mut().flatten().for_each(open_item);
         }
         ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+        select.projection.iter_mut().for_each(open_item);
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        match expr {
+            Expr::Tuple(fields) => {
+                for field in fields {
+                    if let Some(table) = enclosed_wildcard(field) {
+                        *field = Expr::QualifiedWildcard(table, AttachedToken::empty());
+                    }
+                }
+            }
+            Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) if last_name(name) == "row" => {
+                for field in &mut list.args {
+                    if let FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) = field
+                        && let Some(table) = enclosed_wildcard(value)
+                    {
+                        *field = FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(table));
+                    }
+                }
+            }
+            _ => {}
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn open_item(item: &mut SelectItem) {
+    if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item
+        && let Some(table) = enclosed_wildcard(expr)
+    {
+        *item = SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), Default::default());
+    }
+}
+
+/// The `t` of `t.*`, in any number of parentheses.
+fn enclosed_wildcard(expr: &Expr) -> Option<ObjectName> {
+    match expr {
+        Expr::Nested(inner) => enclosed_wildcard(inner),
+        Expr::QualifiedWildcard(table, _) => Some(table.clone()),
+        _ => None,
     }
 }
 

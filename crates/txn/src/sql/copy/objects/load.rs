@@ -112,7 +112,11 @@ async fn load_objects(workspace: &mut Workspace, sql: &str, bindings: &Bindings,
     let max_bytes = if is_bulk { u64::MAX } else { resources.settings.max_transaction_bytes };
     let shuffled = read(loader, &open, &common, sections, max_bytes).await;
     let shuffled = confirm_change(&store, &objects, shuffled).await?;
-    let rows = shuffled.iter().map(ShuffleObject::rows).sum();
+    let rows: u64 = shuffled.iter().map(ShuffleObject::rows).sum();
+    // A copy of the store may have only a part of the input. With no rows, there are no files or shuffle that would show it.
+    if rows == 0 && access::shares_the_clusters_endpoint(&resources) {
+        Box::pin(probe::confirm_endpoint(&loader.context)).await?;
+    }
     let count = if is_bulk {
         let keys = loader.prepare(&open, &table.schema, &shuffled).await?;
         let mut count = WriteCount { rows, notice: None };
@@ -130,8 +134,8 @@ async fn load_objects(workspace: &mut Workspace, sql: &str, bindings: &Bindings,
         if generates_keys {
             generated_keys::require_absent(workspace, KeySelection::All, &mut write).await?;
         }
-        // A copy of the store may have only a part of the input. A bulk load confirms its files instead.
-        if access::shares_the_clusters_endpoint(&resources) {
+        // A bulk load confirms its files instead.
+        if rows > 0 && access::shares_the_clusters_endpoint(&resources) {
             Box::pin(loader.confirm_shuffled(&shuffled)).await?;
         }
         check_unchanged(&store, &objects).await?;
