@@ -15,6 +15,7 @@ use datafusion::sql::sqlparser::ast::{
     OrderByKind, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, TableFactor, TableWithJoins, Visitor,
     VisitorMut,
 };
+use silt_query::AS_ALTERED;
 use silt_sql::walk::{walk, walk_mut};
 
 use super::with_scopes::{WithScopes, known_columns};
@@ -191,7 +192,8 @@ impl UseFinder<'_> {
         let is_meant = |it: &&VisibleColumn| it.name == name && is_of_table(it);
         for scope in self.scopes.iter().rev() {
             self.uses.add(scope.columns.iter().filter(is_meant));
-            if !self.is_unsure && scope.surely_seen().iter().any(|column| is_meant(&column)) {
+            // The select list of a rewrite surely means the relation that it reads.
+            if scope.surely_seen().iter().any(|it| is_meant(&it) && (!self.is_unsure || it.table == AS_ALTERED)) {
                 break;
             }
         }
