@@ -70,6 +70,7 @@ Many early figures come from a machine that was busy with other work, and say so
 ## Bugs
 
 One page for each bug that a directed review found, or a later one. [What the fixes cost](cost-of-correctness.md) is gathered on one page.
+A page says who found its bug, where that is known. Some pages from before `ca3d9625` do not: their bugs came from an independent review, an attack on a fix, or the fixer.
 
 - [A-1: The answers of a replaced log node still count](bugs/a-1-replaced-log-node-still-counts.md)
 - [A-2, X-17, X-5: A login and its `SET ROLE` are checked against an old catalog](bugs/a-2-login-checked-against-old-catalog.md)

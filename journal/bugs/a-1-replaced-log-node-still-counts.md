@@ -1,5 +1,7 @@
 # A-1: The answers of a replaced log node still count
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** A log node that was only cut off was replaced. If the old process was still starting, the log later had two leaders. If the leader then lost its
 disk, it could take the old process's short log as its floor. Acknowledged writes were lost in both cases.
 

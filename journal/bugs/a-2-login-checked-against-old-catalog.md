@@ -1,5 +1,7 @@
 # A-2, X-17, X-5: A login and its `SET ROLE` are checked against an old catalog
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** A node that had missed the first password, or had the blank catalog of a wiped log node, let a local client run one
 statement as `silt`. A member whose role had been revoked could still commit as that role, get it back through `COMMIT` or
 `ROLLBACK TO`, and read on a node that had not yet heard.

@@ -1,5 +1,7 @@
 # A-7: pg_has_role gives stale answers
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** Just after a `REVOKE` was acknowledged, `SELECT pg_has_role(…)` on another node gave the old answer.
 
 **Cause.** A query with no table took a snapshot only for the functions on a list, which lacked this one and three others.

@@ -1,5 +1,7 @@
 # D-1, W-10: One write kills both replicas, again at every restart
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** Delta nodes of 1 GiB passed their limit while applying mostly null rows, ordinary rows in 64 tablets,
 repeated partial updates of large rows, or a `DELETE` after a column with a large default had been added.
 

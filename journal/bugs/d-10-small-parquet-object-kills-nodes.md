@@ -1,5 +1,7 @@
 # D-10: A small Parquet object kills query nodes
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** A schema of 3,000 nested groups overflowed the stack. One binary value in a dictionary, given to 8,192 rows, filled a node. So did
 a bulk load into a table with 600 columns that were all null.
 

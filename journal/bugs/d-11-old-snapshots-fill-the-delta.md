@@ -1,5 +1,7 @@
 # D-11: Read-only snapshots kill both delta nodes
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** Sixteen old snapshots of one large tablet were read after a restart, and each got its own copy of the keys.
 
 **Cause.** Rehydrated tablets were bounded only by `delta.budget_bytes`, which includes the disk.

@@ -1,5 +1,7 @@
 # D-14: silt load --create guesses types that change values
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** Two long integer keys beside a fraction became one float. After the first 4 MiB, `007` was stored as 7.
 
 **Cause.** Integers and fractions always made a float, and only a sample was looked at.

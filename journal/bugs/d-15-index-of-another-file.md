@@ -1,5 +1,7 @@
 # D-15: A key index is not tied to its file
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** An index on a delta node's disk was given the bytes of another of the same size. An upsert then tombstoned the wrong row.
 
 **The cause.** Each page has a checksum, but nothing covered the whole.

@@ -1,5 +1,7 @@
 # D-2, F-13, L-12: Long keys or a large default kill nodes, or keep a tablet from folding
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** A fold of keys of 4 MiB, or of 96 tablets with a default of 6 MiB, killed the log nodes. Markers of long keys
 made a message that was too large to send. A default of 30 MB took a query node past its memory.
 

@@ -1,5 +1,7 @@
 # D-4, F-7, D-13, A-9: A failed export damages the next, or stays
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** A late `PUT` or `DELETE` of a failed export cost the next export at that location an object. An export that was cancelled during its last
 upload left all of its objects.
 

@@ -1,5 +1,7 @@
 # D-5: Parquet is loaded with other values than it holds
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** Spark's `9999-12-31` became a day in 1816, and DuckDB's `1 year 2 days` became `2 days`. Times kept nanoseconds, wide decimals were cut, and an
 infinity in a struct became null. `silt load` printed bytes by the file's type and not the column's.
 

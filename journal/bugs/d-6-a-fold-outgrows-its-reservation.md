@@ -1,5 +1,7 @@
 # D-6: A fold needs many times the memory that it reserved
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** A fold of arrays of null items, or of a table that had gained 1,500 columns, killed each delta node that tried it.
 
 **Cause.** A whole block of arrays was turned into Arrow at once, at some fifty bytes an item. Each input block got a whole

@@ -1,5 +1,7 @@
 # D-7: One damaged object stops every table
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** With one bit flipped in one key index, no delta node could start. With the last manifest lost, no checkpoint finished again. With a bitmap lost, its tablet could not fold.
 
 **The cause.** A restore failed as a whole, and a checkpoint or a fold insisted on reading what it was only going to extend.

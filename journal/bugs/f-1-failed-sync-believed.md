@@ -1,5 +1,7 @@
 # F-1: A failed sync is believed after a restart
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** A sync failed, the log nodes stopped, and they were started again. All that they then acknowledged was gone after a reboot.
 
 **Cause.** Linux keeps the pages of a failed writeback and marks them clean. The next start read the entry from the cache and synced nothing, so later entries lay behind a hole.

@@ -1,5 +1,7 @@
 # F-10: Queries wait for ever for a cache disk that hangs
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** Reads of the cache's files stopped returning. A scan waited, although its data was in the store.
 
 **Cause.** A read of the disk tier had no deadline, and used the threads that a local store needs too.

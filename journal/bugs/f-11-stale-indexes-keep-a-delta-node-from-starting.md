@@ -1,5 +1,7 @@
 # F-11: A delta node never starts if its own stale indexes take the room for the new ones
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** A table was written anew while a node was down. The node then stayed `starting`, and logged `ENOSPC` without end.
 
 **Cause.** Unused indexes were removed only once the node was up, in case the log still named them.

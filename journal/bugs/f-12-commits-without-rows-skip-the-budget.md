@@ -1,5 +1,7 @@
 # F-12: Commits with no rows take the log past its budget and its memory
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** With the store away, comments took a log with a budget of 8 MiB to 68 MiB. Replacing a view of 1 MB again and
 again took a log node past its memory.
 

@@ -1,5 +1,7 @@
 # F-15: Only two folders above a new one are synced
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** A trace of `silt up --dir a/b/c/d`, all new, had no sync of the first two. By POSIX a power cut could take the whole cluster.
 
 **Cause.** `Folder::open` synced two ancestors, however many had been made.

@@ -1,5 +1,7 @@
 # F-2: A copy of a cluster, with its own addresses and store, takes the original over
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** A copy of a running cluster's folder was started on other ports. The original's log nodes exited as replaced, and its other nodes followed the copy's log.
 
 **The cause.** A log node asked the addresses on its disk, whatever `--join` said, and claimed its voter id there with a higher generation.

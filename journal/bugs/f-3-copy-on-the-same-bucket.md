@@ -1,5 +1,7 @@
 # F-3: A copy of a cluster deletes the original's objects
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** A copy of a cluster's folders, started against the same bucket, collected the original's manifest. A log that had gone back in time did the same
 to its own later files, which is the bucket's side of L-4 and A-3.
 

@@ -1,5 +1,7 @@
 # F-4: A log disk of another cluster is accepted if its `identity` is gone
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** The node won an election with the other cluster's entries, whose rows appeared in our tables.
 
 **Cause.** Only `identity` was compared with the cluster.

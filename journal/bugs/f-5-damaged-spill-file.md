@@ -1,5 +1,7 @@
 # F-5: A damaged spill file gives a wrong answer
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** One bit was flipped in a sort's spill file while its cursor was open. The query returned a wrong number.
 
 **Cause.** Operators spilled to DataFusion's own files, which are plain Arrow IPC.

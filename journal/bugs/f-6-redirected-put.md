@@ -1,5 +1,7 @@
 # F-6: A put that is answered with 303 counts as stored
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** A gateway sent one `PUT` on to a static page. The fold was swapped in without its Parquet file.
 
 **The cause.** The client followed the redirect with a `GET`, and took its `200` for the put's. The handover, which saw that no reader could load the file, probed only an index.

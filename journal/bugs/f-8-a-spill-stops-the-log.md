@@ -1,5 +1,7 @@
 # F-8, F-14: A query's spill fills the log's disk, and a full disk is an internal error
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** With the whole cluster on one disk, one large sort made the log nodes meet `ENOSPC` and exit. The query got `XX000`.
 
 **Cause.** Each user of scratch space had a size of its own, and none looked at the free space. Every I/O error counted as internal.

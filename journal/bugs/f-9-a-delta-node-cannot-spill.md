@@ -1,5 +1,7 @@
 # F-9: A delta node that cannot spill grows past its memory
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** With both delta disks full, no write was refused, and both nodes passed `--memory`.
 
 **Cause.** A failed spill was only logged, and its bytes still counted as spillable.

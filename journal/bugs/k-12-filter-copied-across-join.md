@@ -1,5 +1,7 @@
 # K-12: A condition on one table is run on the other table of a join, and fails there
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** `a JOIN b ON a.code = b.code WHERE a.code::int > 5` failed with `22P02`, for a value that only `b` has.
 
 **The cause.** `push_down_filter` copies a condition on a key to the other side. Only divisions were held back, and only those of a `WHERE` clause.

@@ -1,5 +1,7 @@
 # K-17: `make test` did not install or pin all that it needs
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** With PostgreSQL 16, `edges.py` found 18 differences, because that version accepts spellings such as `'1_000'::int`.
 A dry run of pip showed that 25 of the 31 Python packages had no version.
 

@@ -1,5 +1,7 @@
 # K-2: An acknowledged INSERT of a generated key adds no row
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** In a table with a `version_column`, a sequence gave a key that had been deleted at a higher version. The `INSERT` said that it had added a row, and the delta ignored it. A `MERGE` counted such inserts too.
 
 **Cause.** The check that a generated key is new looked only for live rows, and `MERGE` compared versions only for the rows that it matched.

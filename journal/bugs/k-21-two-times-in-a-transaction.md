@@ -1,5 +1,7 @@
 # K-21, K-13, K-22: A query does not know its transaction's time and settings
 
+**Who found it.** The directed review of `d69194e` found K-13.
+
 **How it showed.** `now()` changed within a transaction (K-21). `current_setting` and `pg_settings` lacked `transaction_isolation` and the source's settings (K-13).
 `current_setting` missed a `set_config` earlier in its own query (K-22).
 

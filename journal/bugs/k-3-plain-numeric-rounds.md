@@ -1,5 +1,7 @@
 # K-3, W-24: A plain `NUMERIC` dropped digits, and merged keys
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** `1.000000000000000001` and `1.000000000000000002` were both acknowledged as keys, and one row was left. `1e-18` was stored as 0.
 
 **Cause.** A plain `NUMERIC` is a `NUMERIC(38,16)`, and was rounded as if its scale had been declared.

@@ -1,5 +1,7 @@
 # K-4: A cancelled join keeps the node's threads
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** `t a JOIN t b ON md5(a.s || b.s) < '00000001'` timed out, but its threads went on for hours, and later queries waited for them.
 
 **Cause.** DataFusion's joins return only once they have a batch, and a query can be stopped or demoted only when it yields. A hash join with few

@@ -1,5 +1,7 @@
 # K-5: A delta node with a full or hung disk stays `up`, and stops the stream for good
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** A replica that could not store a new key index applied nothing more of that tablet. It stayed `up` and kept
 its tablets, and writers got `53000` for as long as its disk was full. Without the other replica, each read waited a minute.
 

@@ -1,5 +1,7 @@
 # K-6: A resend's RETURNING gives keys that do not exist
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** The resend of `INSERT … RETURNING id` returned 2 and was acknowledged. The table had only the row 1.
 
 **Cause.** Only the commit noticed the resend, and it then dropped the writes in silence.

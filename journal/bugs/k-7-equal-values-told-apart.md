@@ -1,5 +1,7 @@
 # Q-9, K-7, D-12: Equal values were told apart in groups and keys
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** `'1 day' = '24 hours'`, but `GROUP BY`, `DISTINCT` and set operations had two of them. A `JSONB` key had rows for both `1` and `1.0`, and so did rows that held them. A
 `CHAR(3)` told `'US '` from `'US'`.
 

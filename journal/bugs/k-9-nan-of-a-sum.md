@@ -1,5 +1,7 @@
 # K-9: The `NaN` of a sum was below all numbers
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** For a group with both infinities, `HAVING sum(x) < 0` passed.
 
 **Cause.** The processor gives that `NaN` a sign, by which Arrow orders it. Only arithmetic took the sign off.

@@ -1,5 +1,7 @@
 # L-13: `silt down` leaves nodes running if `silt scale` is under way
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** `silt down` succeeded, and seven query nodes were left.
 
 **The cause.** It did not take the lock that `up` and `scale` hold while they start nodes.

@@ -1,5 +1,7 @@
 # L-2: One commit of many upserts stops the log for a minute
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** A transaction of 10,000 one-row upserts committed beside a feed. All three log nodes stopped answering for
 61 s, and with more keys they ran out of memory.
 

@@ -1,5 +1,7 @@
 # L-3, D-3, A-8: A node with the wrong store joins, and takes rows with it
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** A delta node with a mistyped `--store` folded rows into the wrong place, and a log node put the only manifest there.
 `silt up` of a stopped cluster, whose ports another had taken, left one of its delta nodes running as a member of the other.
 

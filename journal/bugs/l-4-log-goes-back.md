@@ -1,5 +1,7 @@
 # L-4, A-3: A log that has gone back starts without a word
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** Two empty disks beside one that was behind, or three old disks, started as if nothing had happened. LSNs were used again, so running delta nodes skipped
 new writes. A damaged snapshot on the last disk gave an empty database.
 

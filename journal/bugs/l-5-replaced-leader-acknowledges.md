@@ -1,5 +1,7 @@
 # L-5: A replaced leader acknowledges a write that the cluster then drops
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** An append waited in a follower's queue, behind a slow write of its vote. The follower told the leader's replacement how far its log reached,
 and then acknowledged the append to the old leader. The replacement helped to elect a node that lacked the entry.
 

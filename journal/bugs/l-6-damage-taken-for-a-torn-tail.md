@@ -1,5 +1,7 @@
 # L-6: One flipped bit on each log disk silently drops entries
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** With one flipped bit in each node's log, the cluster started with 46 of 100 rows, and removed the rest.
 
 **Cause.** Opening cut the log at the first damage, as if it were a torn tail, before it had heard from any peer.

@@ -1,5 +1,7 @@
 # L-8, D-8, A-6: A leader's wrong clock brings deleted rows back
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** The leader's clock was nine days ahead for a moment. The next compaction dropped every marker, and a late change brought a deleted row back.
 
 **The cause.** Markers expired by the highest wall time that any leader had stamped on an entry.

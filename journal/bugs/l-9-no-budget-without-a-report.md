@@ -1,5 +1,7 @@
 # L-9: The delta has no budget while no delta node is in step
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** With both delta nodes away, a new leader accepted 38 million rows against a budget of 64 MB. So did the same
 leader while the nodes waited for the store.
 

@@ -1,5 +1,7 @@
 # One call of a function goes on after its cancel (part of X-6)
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** A few statements such as `translate` or `regexp_count` of some megabytes timed out, but kept their threads for hours, until a node answered nothing.
 
 **Cause.** A task can be aborted only when it yields, and these calls are quadratic.

@@ -1,5 +1,7 @@
 # N-1: `price % 1` was always 0
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** With `price NUMERIC(8,2) NOT NULL`, `DELETE … WHERE price % 1 = 0` deleted every row, and not only the whole prices.
 
 **Cause.** DataFusion's simplifier turns `A % 1` into 0 for anything that is not a float and cannot be null.

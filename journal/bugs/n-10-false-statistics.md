@@ -1,5 +1,7 @@
 # N-10: Totals are answered from statistics that are not true
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** `min` of a label gave that of an empty table, `count(DISTINCT …)` gave 1 for no rows, and the `min` of a cast was the cast of the
 `min`.
 

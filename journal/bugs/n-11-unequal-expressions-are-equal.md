@@ -1,5 +1,7 @@
 # N-11: Different expressions compare as equal, and one replaces the other
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** `s::timestamp` and `s::timestamptz` in one query both gave the first. Of two subqueries over series with other bounds, one was
 lost. The same happened to two series of timestamps, and to two `CASE`s whose literals differed only in having a time zone.
 

@@ -1,5 +1,7 @@
 # N-12: Expressions are matched by their printed names
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** Two calls of `unnest` in one select list returned the same array. A filter on an hour moved below a window that was partitioned by
 its day.
 

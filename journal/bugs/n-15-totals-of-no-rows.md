@@ -1,5 +1,7 @@
 # N-15: A correlated total of no rows was computed in UTC, or became null
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** In New York, `(SELECT coalesce(max(seen), …)::date FROM sales s WHERE s.id = p.id)` was a day late for the rows that have no partner.
 `CASE WHEN 1 = 0 THEN count(*) ELSE 7 END` was null for them.
 

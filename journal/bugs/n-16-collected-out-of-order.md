@@ -1,5 +1,7 @@
 # N-16: `ARRAY(…)`, `string_agg` and `json_agg` lose the order of their query
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** An array of a `DISTINCT ON` query, of an `unnest` of sorted rows, of a recursion or of a long series was in no order.
 
 **The cause.** DataFusion removed a sort whose order no operator required, and dealt rows out to several partitions below an aggregate.

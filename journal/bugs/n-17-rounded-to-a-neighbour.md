@@ -1,5 +1,7 @@
 # N-17: A value was rounded to its neighbour's type
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** In a recursive query, `0.5` became 1 after a first term of `0::numeric`. Beside a `NUMERIC(8,2)`, `'1.555'` became 1.56 in `lag`, in array functions and in `EXCEPT`.
 
 **Cause.** The check of a recursion's types ran before quotients had theirs, and passed over literals, arrays and intervals. Other implicit casts were not checked.

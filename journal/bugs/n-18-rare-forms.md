@@ -1,5 +1,7 @@
 # N-18: Rare forms with another meaning
 
+**Who found it.** The directed review of `d69194e`.
+
 | how it showed | cause | fix |
 |---|---|---|
 | `NOT (x <> 1 AND x <> 2) AND x NOT IN (1, NULL, 7, 8)` was true for 2, and so was `f = 0 AND f <> '-0'`. | The simplifier makes lists of its own, and merges comparisons as if different literals were different values. | If a column is equated twice, each list, `OR`, `NOT` and `<>` is screened from its neighbours. |

@@ -1,5 +1,7 @@
 # N-2: `t.user` was the session's user
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** On a table with a column `"user"`, `DELETE FROM sales s WHERE s.user <> 'bob'` deleted Bob's rows too. Seven other keywords, such as `current_date`, did the same.
 
 **Cause.** The parser reads these words as calls that need no parentheses, even after a dot, and the qualifier of a call is dropped.

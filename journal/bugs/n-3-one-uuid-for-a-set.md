@@ -1,5 +1,7 @@
 # N-3: The rows of a set shared one `gen_random_uuid()`
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** `INSERT INTO tags SELECT gen_random_uuid(), unnest(ARRAY['a', 'b', 'c'])` reported three rows. They had one key, so one was left.
 
 **Cause.** DataFusion computes each item of a select list that returns no set below the `Unnest`. PostgreSQL computes it for each row of the result.

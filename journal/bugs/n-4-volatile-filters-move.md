@@ -1,5 +1,7 @@
 # N-4: `WHERE random() < 0.1` moves below groups, windows and joins
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** A sample of groups was a sample of their rows, so counts were too low and most keys came back. A volatile condition on a join's key
 was tested on both sides.
 

@@ -1,5 +1,7 @@
 # N-5: Rewrites copied a volatile expression, or shared one among rows
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** `coalesce(CASE WHEN random() < 0.5 THEN k END, g)` gave nulls. The columns of a function `WITH ORDINALITY` did not belong together. A correlated
 `ORDER BY random() LIMIT 1` picked one row for all the outer rows with one key. An independent review found the same in `<> ANY (ARRAY[…])`, before `IN (SELECT …)`,
 in `greatest` of intervals and in a `FILTER`, and that two of `sum(random())` were one.

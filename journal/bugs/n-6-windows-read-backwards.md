@@ -1,5 +1,7 @@
 # N-6: `array_agg` and `string_agg` in a window come out backwards
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** If a window's input was already sorted the other way, by a subquery or another window, its arrays and texts were reversed.
 
 **The cause.** To save a sort, DataFusion's `EnsureRequirements` reverses the frame and reads the rows backwards. These aggregates say that they can

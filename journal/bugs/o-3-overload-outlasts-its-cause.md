@@ -1,5 +1,7 @@
 # O-3: A fleet stays overloaded after the fault has ended
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** At three fifths of its capacity, a fleet did not recover from one kill and one pause. Nearly every read of the store was
 for a delete bitmap.
 

@@ -1,5 +1,7 @@
 # O-4: A scan of wide unfolded rows takes both delta nodes past their memory
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** `SELECT sum(length(doc))` of 600 MB of unfolded rows asked for all of them in one call.
 
 **Cause.** Text in a chunk was taken to be 16 bytes a value, so batches and permits were far too large.

@@ -1,5 +1,7 @@
 # O-6: A task that fails for memory stops its node's reads
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** A worker's task ran out of memory while its client was idle. Every cold scan on that node then waited until the cursor was closed.
 
 **Cause.** The tasks of a failed account are never polled again, and their owner must drop them. On a worker that is a stream, which finds out only when

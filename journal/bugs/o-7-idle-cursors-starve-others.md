@@ -1,5 +1,7 @@
 # O-7: Idle cursors starve other queries of permits and memory
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** On a busy node of one core, two idle cursors kept every large query waiting. Some tens of them made a node of 1 GiB refuse even `SELECT 1`.
 
 **Cause.** A query that waited for its client gave up its permit only while the cores were not saturated. And a node that refuses new work never reaches the

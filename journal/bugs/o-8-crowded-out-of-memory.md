@@ -1,5 +1,7 @@
 # O-8: A query that others have crowded out is told not to retry
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** Beside two idle cursors, a join that succeeds by itself got `53200`.
 
 **Cause.** The pool gave one error for the query's limit and for the node's.

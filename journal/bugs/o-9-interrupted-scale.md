@@ -1,5 +1,7 @@
 # O-9: After an interrupted `silt scale`, the next reports nodes that are gone
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** `silt scale 2` was interrupted while it drained. `silt scale 16` then printed "16 query nodes" at once, and soon only two ran.
 
 **Cause.** It started only the nodes above the saved number, and that was saved after the drain. An interrupted growth had the same effect, since it saved the number first.

@@ -1,5 +1,7 @@
 # Q-1, S-5: A former key of a group is still taken to be unique
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** Above a grouped subquery that had been joined or unnested, groups were merged, `DISTINCT` returned duplicates, and sort keys were
 dropped. A left join to such a subquery lost rows, and a window that was ordered by the key left out its peers.
 

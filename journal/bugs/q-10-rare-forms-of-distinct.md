@@ -1,5 +1,7 @@
 # Q-10: Two rare forms of `DISTINCT`
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** `DISTINCT ON` with `GROUP BY` and a function that returns a set kept one row of each set. `SELECT DISTINCT 1 … GROUP BY ROLLUP (1)` had a second, null, row.
 
 **Cause.** If no key is a set, PostgreSQL makes the sets after the sort and the choice of rows, and DataFusion makes them before. In the second form it is PostgreSQL 15

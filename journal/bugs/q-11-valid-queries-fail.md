@@ -1,5 +1,7 @@
 # Q-11, N-22, S-10, S-11: Valid queries panic or give `XX000`
 
+**Who found it.** The directed review of `d69194e` found Q-11.
+
 **How it showed.** These failed: a repeated sort key under `DISTINCT ON` or a correlated `LIMIT 1`; a window with a key such as `a + 1 > b`; a
 correlated subquery above a union of `INT` and `BIGINT`; and a huge frame offset. So did `EXISTS (SELECT FROM t) OR …`, and a spread `min(x ORDER BY
 y)` of some types.

@@ -1,5 +1,7 @@
 # Q-4: A name in `ORDER BY` or `HAVING` meant the wrong column
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** `SELECT id AS z FROM q ORDER BY -z` sorted by `id`, and not by the table's `z`. In a subquery, `HAVING` preferred an alias to the outer query's column,
 and a name that two of the subquery's tables had was taken from the outer query, so that `ORDER BY id` sorted by a constant.
 

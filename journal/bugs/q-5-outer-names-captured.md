@@ -1,5 +1,7 @@
 # Q-5: A subquery read another table's column than the one it named
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** `(WITH w AS (SELECT p.x) SELECT count(*) FROM q WHERE x IN (SELECT x FROM w))` counted as if the condition were `x = x`. A subquery that
 referred to an untyped `NULL` gave null, even for `count(*)`. An independent review then found that a correlated `WITH` query took its `p.x` from a nearer `p`
 around its reader, and that `unnest(ARRAY[x])` could skip both the table before it and the outer query's, if both had an `x`.

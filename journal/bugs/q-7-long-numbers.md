@@ -1,5 +1,7 @@
 # Q-7: A number of over 38 digits became a float, or was rounded
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** Two different literals were equal, and remainders were wrong. `log(1e4::numeric(9,-4))` was 0.
 
 **Cause.** A literal of 10^38 or more was read as a float, and a longer fraction was cut. Arrow's remainder wraps when it brings its operands to one scale.

@@ -1,5 +1,7 @@
 # Q-8, N-19: Text was parsed with another meaning
 
+**Who found it.** The directed review of `d69194e` found Q-8.
+
 **How it showed.** `y ISNULL` returned `y`. `@ 2 - 7` was -5, and `2 ^ -3 ^ 2` was 512. `~` and `OPERATOR(…)` bound too loosely. `X'41'` was a `bytea`, `0b101` was 0,
 `'abc'::"char"` and `'{abc}'::varchar(2)[]` kept all their letters, and a `JOIN` with no `ON` was a cross join. `x>-1` failed with `42883`.
 

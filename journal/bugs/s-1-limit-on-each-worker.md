@@ -1,5 +1,7 @@
 # S-1: Each worker took its own rows for a `LIMIT`
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** `DELETE FROM events WHERE id IN (SELECT id FROM events WHERE kind = 1 LIMIT 20000)` deleted 40,000 rows on two nodes, and more on five.
 
 **Cause.** The limit was part of the operator that merges a join's build side. datafusion-distributed puts its broadcast below that operator, so each task kept the first rows that reached it.

@@ -1,5 +1,7 @@
 # S-2, Q-2, Q-3, N-9, K-10: Limits move, shrink or vanish
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** The second page of a sorted list was empty. `sum(v) OVER ()` beside a `LIMIT` added up only the page. A `LIMIT` above a window was
 lost, or left two moving windows too few rows. `DISTINCT … LIMIT` above a window failed with `XX000`.
 

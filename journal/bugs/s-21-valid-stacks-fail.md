@@ -1,5 +1,7 @@
 # S-21, K-16: Valid queries of the new generator fail
 
+**Who found it.** The directed review of `d69194e` found K-16.
+
 **How it showed.** Each of these gave an error:
 
 | query | cause | fix |

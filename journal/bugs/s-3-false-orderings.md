@@ -1,5 +1,7 @@
 # S-3, S-7, N-7, N-8: Rows are taken to be in an order that they are not in
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** `ORDER BY` did nothing above a labelled `UNION ALL`, a moving `count`, a cast of sorted timestamps to `TIME`, or a `CUBE` of two
 equal keys. Windows and groups above those were split.
 

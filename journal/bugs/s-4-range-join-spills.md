@@ -1,5 +1,7 @@
 # S-4: A join on an inequality that is short of memory repeats or loses its unmatched rows
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** With a side of 200 MB on a node of 2 GiB, a left join on `BETWEEN` returned 800,000 rows, and not 100,000.
 
 **The cause.** When it is refused memory, DataFusion's nested-loop join starts again in a mode that spills. Each partition then keeps its own record

@@ -1,5 +1,7 @@
 # S-6: A `WITH` query that was read twice was run twice
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** `WITH top AS (… ORDER BY cents DESC LIMIT 100) SELECT count(*) FROM top WHERE id IN (SELECT id FROM top)` gave anything from 0 to 100, because each run broke ties in its own way.
 TPC-H's query 15 over a `float8` often gave no row, because each run added in another order.
 

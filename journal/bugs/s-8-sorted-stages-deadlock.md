@@ -1,5 +1,7 @@
 # S-8, O-1: A large sorted query in stages deadlocks
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** An `ORDER BY` over a window or a union of millions of rows never ended on two nodes, with every thread asleep.
 
 **Cause.** datafusion-distributed sends all of a task's partitions over one stream, and stops reading it once 64 MiB are buffered. The

@@ -1,5 +1,7 @@
 # S-9, O-2: A few idle cursors stop every query in stages
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** Beside four cursors over large results that nobody was reading, a join of two big tables waited for ever on both nodes.
 
 **Cause.** All stages between two nodes shared one HTTP/2 connection, whose window was that of four streams.

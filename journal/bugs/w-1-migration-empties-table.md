@@ -1,5 +1,7 @@
 # W-1, L-1: Two copies of a migration empty a table
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** Two sessions ran `BEGIN; CREATE TABLE IF NOT EXISTS t (…); ALTER TABLE t ADD PRIMARY KEY (id)`. One committed and inserted rows. The
 other's `COMMIT` succeeded too, and left `t` empty. With `SET NOT NULL`, a column with nulls became `NOT NULL`.
 

@@ -1,5 +1,7 @@
 # W-11: Writes of wide rows take a query node far past its memory
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** `ON CONFLICT DO NOTHING` of 6,000 keys whose rows had 400 kB each took a node of 1 GiB to 1.7 GiB. So did drawing long defaults.
 
 **Cause.** The stored rows of a whole batch of keys were copied in one step, and defaults were drawn by count.

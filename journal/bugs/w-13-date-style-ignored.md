@@ -1,5 +1,7 @@
 # W-13: DateStyle is accepted and ignored
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** After `SET DateStyle = 'ISO, DMY'`, `'01/02/2020'` was stored as 2 January. `SET TIME ZONE '-03:30:00'` had the opposite sign from `'-03:30'`.
 
 **Cause.** Any style that began with `ISO` was accepted and forgotten. An offset with seconds went to another parser.

@@ -1,5 +1,7 @@
 # W-14, D-9: A load of text drops rows, and reports success
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** CSV with `HEADER` whose lines end in a carriage return gave `COPY 0`. `silt load` stopped at a value of `\.`. A JSON array that was cut short
 after a comma loaded.
 

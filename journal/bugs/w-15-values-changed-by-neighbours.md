@@ -1,5 +1,7 @@
 # W-15: A value in a VALUES list is changed to suit its neighbours
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** `'7.25'` beside `10.5` became 7.3. In an `INSERT` with a `WITH`, `'007'` beside `1` was stored in a text as `7`.
 
 **Cause.** DataFusion read the quoted literal as the decimal type of the other rows. An `INSERT` with a `WITH` sent its whole list to the engine.

@@ -1,5 +1,7 @@
 # W-16, W-31: An ALTER changes what a view means
 
+**Who found it.** The directed review of `d69194e` found W-16.
+
 **How it showed.** A view with a `NATURAL JOIN` lost its row when one table gained a column. A name in a subquery passed to the inner table after `ADD COLUMN`, and
 to the outer after `RENAME` or `DROP`. `x / 2` went from 0 to 0.5 after a widening. A view also changed when `CREATE OR REPLACE VIEW` added a column to one under it (W-31).
 

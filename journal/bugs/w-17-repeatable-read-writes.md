@@ -1,5 +1,7 @@
 # W-17: The writes of a REPEATABLE READ transaction each read a new snapshot
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** Two `INSERT INTO seen SELECT v FROM t` in one such transaction stored 100 and 5.
 
 **Cause.** The transaction manager was never told the isolation level.

@@ -1,5 +1,7 @@
 # W-18: CHECKPOINT and DISCARD commit half of a query string
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** `INSERT …; CHECKPOINT; INSERT … (NULL)` failed, and kept the first row. What followed also lost its sequence number.
 
 **Cause.** Both committed the implicit block wherever they stood. Even as the last statement, they could fail after that commit, as when the role

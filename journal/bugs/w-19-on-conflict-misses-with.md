@@ -1,5 +1,7 @@
 # W-19: ON CONFLICT DO UPDATE does not see its statement's WITH
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** `WITH x AS (…) INSERT … DO UPDATE SET v = (SELECT v FROM x)` stored a value from the table `x`.
 
 **Cause.** The query that computes the update was built without the `WITH`.

@@ -1,5 +1,7 @@
 # W-2: Rows are committed under another schema
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** A transaction ran `ALTER TABLE IF EXISTS t ADD a BIGINT` and inserted a row. Another added a `TEXT` column and renamed `t`. Both committed, and
 the delta nodes could not apply the entry: the table was unreadable, and no checkpoint finished.
 

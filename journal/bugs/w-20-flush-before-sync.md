@@ -1,5 +1,7 @@
 # W-20: With some drivers, a lone UPDATE fails because of other writers
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** With pg8000, 75 of 120 concurrent `SET n = n + 1` failed with `40001`.
 
 **Cause.** A statement was lone only if `Sync` was the very next message, and some drivers send `Flush` or `Close` first.

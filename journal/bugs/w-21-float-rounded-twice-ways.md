@@ -1,5 +1,7 @@
 # W-21: A float is rounded differently when it is stored than when it is cast
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** `1.115::float8 * 3` was stored in a `NUMERIC(8,2)` as 3.34, and cast to 3.35.
 
 **Cause.** The assignment took the float's shortest digits, and the cast 15 of them.

@@ -1,5 +1,7 @@
 # W-22: now() has two values in one statement
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** The defaults `now()` and `now() + interval '1 day'` of one row differed by more than a day.
 
 **Cause.** A bare `now()` was when the transaction first wrote, and any other was when one of the statement's inner queries began.

@@ -1,5 +1,7 @@
 # W-26: Smaller differences that store or return a wrong value
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** Each is a row of the table below.
 
 **Cause.** Each had its own.

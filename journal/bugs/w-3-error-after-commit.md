@@ -1,5 +1,7 @@
 # W-3, A-5: A write with RETURNING commits, and then reports an error
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** A lone `INSERT … RETURNING` failed with `57014` or `0A000`, which say that nothing was written, and its rows were stored.
 
 **Cause.** The statement committed as it ran. Its result's types and formats were checked afterwards, and its rows were sent under the statement's

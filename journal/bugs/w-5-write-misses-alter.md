@@ -1,5 +1,7 @@
 # W-5, A-4: A write inside BEGIN misses an ALTER that was acknowledged before it
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** After any earlier write in a block, an `INSERT` could put its value in a column that another node had just dropped or renamed.
 
 **Cause.** A blind write used the catalog of an earlier statement, unless its node had already heard of a change. The commit then converted the row as if it had come first.

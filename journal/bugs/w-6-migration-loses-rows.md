@@ -1,5 +1,7 @@
 # W-6: A migration destroys rows that others wrote meanwhile
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** A transaction added `cents`, filled it from `dollars` and dropped `dollars`. A row that was inserted meanwhile ended with neither. A table that was copied, swapped and dropped lost the row altogether.
 
 **Cause.** DDL put nothing in the read set, and an `UPDATE` only the keys that it changed.

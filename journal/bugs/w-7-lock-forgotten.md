@@ -1,5 +1,7 @@
 # W-7: LOCK TABLE is forgotten if one write follows it in a string
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** Of 240 acknowledged `LOCK t; INSERT INTO t SELECT max(id) + 1 FROM t`, 103 added a row.
 
 **Cause.** The `INSERT` counted as a lone statement, because the transaction had no steps yet. It started over after the conflict, and that forgot the lock.

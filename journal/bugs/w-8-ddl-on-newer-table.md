@@ -1,5 +1,7 @@
 # W-8, L-7: DDL that was planned for an older table or view is applied to the newer one
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** A default of 12.50 became 0.1250 when another transaction widened its column, or made the table unreadable when the column was replaced. An `ALTER` put back the old text of a view that had been
 replaced. A view that was made during a rename showed another column.
 

@@ -1,5 +1,7 @@
 # X-1, W-4, K-1: A correctly quoted name or literal becomes other SQL
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** A role with only `TEMPORARY` read any table through the alias of a `DELETE`. A correctly quoted value was an
 injection in `COPY (…) TO`, in a view and in a default, and so was a column's name in a dump. `'a''''b'` lost a quote.
 

@@ -1,5 +1,7 @@
 # X-10, L-11: A role with no privilege uses up every source, or the log's memory
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** Empty transactions made a million sources in a minute, after which no role could start a feed. With long
 names, the log nodes ran out of memory first.
 

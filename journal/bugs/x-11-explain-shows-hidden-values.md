@@ -1,5 +1,7 @@
 # X-11: `EXPLAIN` shows the values that a view hides
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** A role with `SELECT` on a view alone saw the value of the view's scalar subquery, and the last value of its sort.
 
 **Cause.** Silt puts computed values into plans: those of subqueries, of key filters and of dynamic filters.

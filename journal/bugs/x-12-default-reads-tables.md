@@ -1,5 +1,7 @@
 # X-12: A default reads tables with the rights of whoever inserts
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** With `DEFAULT ARRAY(SELECT word FROM secrets)`, a superuser's `INSERT` copied its own `secrets` into the owner's table.
 
 **Cause.** The refusal of subqueries listed three kinds of expression, and this is a fourth: a call whose argument is a query.

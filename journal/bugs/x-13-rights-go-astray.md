@@ -1,5 +1,7 @@
 # X-13: Rights go to the wrong role or table when a name or an id is used again
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** A schema went to the role that another session had just created. A `GRANT` went to the table that had been swapped into the name. A `REPEATABLE READ` transaction read a revoked
 table through the privileges of its namesake.
 

@@ -1,5 +1,7 @@
 # X-14: Five bytes from one client block every other client's long statements
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** The header of a message of 30 MiB reserved the node's whole budget for long messages, for 270 seconds.
 
 **Cause.** There was one budget and one queue for all roles.

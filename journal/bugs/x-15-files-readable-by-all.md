@@ -1,5 +1,7 @@
 # X-15: Other users of the machine can read a locked cluster
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** With the usual umask, the user `nobody` found rows in the write-ahead log and in a local store.
 
 **Cause.** Folders and files were made with the default modes.

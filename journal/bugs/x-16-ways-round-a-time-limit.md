@@ -1,5 +1,7 @@
 # X-16: Two ways round a role's time limit
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** The query of a `DECLARE` computed with no deadline while its session was idle. And
 `SELECT repeat('a', 10000000) FROM generate_series(1, 8192)` was still sending after eight times the limit.
 

@@ -1,5 +1,7 @@
 # X-2, L-10: A short transaction of DDL takes the cluster down, again at every restart
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** 140 `ALTER`s of a table with a default of 8 MB killed all three log nodes. 1,500 `TRUNCATE`s of a table of
 1,024 tablets killed both delta nodes. The entries were committed, so every restart met them again.
 

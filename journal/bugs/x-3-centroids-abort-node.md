@@ -1,5 +1,7 @@
 # X-3: `approx_percentile_cont` aborts the node
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** `approx_percentile_cont(g, 0.5, 100000000000000)` ended the process with a failed allocation.
 
 **Cause.** DataFusion allocates as many centroids as the third argument asks for.

@@ -1,5 +1,7 @@
 # X-4: The word `WHEN` defeats the limit on depth
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** `1+1+…+CASE WHEN true THEN 1 END+1+1+…` overflowed the stack, and so did the same with a column named `when`.
 
 **Cause.** The depth is estimated from the tokens, and `WHEN` began a new count so that a long `CASE` would pass.

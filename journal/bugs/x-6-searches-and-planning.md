@@ -1,5 +1,7 @@
 # X-6, O-46: Searches, frames and physical planning that cannot be cancelled
 
+**Who found it.** The directed review of `d69194e` found X-6.
+
 **How it showed.** One `LIKE` or regular expression of a long pattern over megabytes kept its thread long after its timeout. So did the physical planning of thirty
 subqueries that each cast a condition on the last. An attack on [the earlier fix](long-calls-go-on-after-cancel.md), with about 80 statements, found two more (O-46):
 `jsonb - text[]` of 300,000 keys, and a `stddev` or a sum of floats over a long moving frame.

@@ -1,5 +1,7 @@
 # X-7: Half a kilobyte of SQL makes the planner allocate without end
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** Forty nested `coalesce` or `BETWEEN`, a filter above forty `SELECT a + a AS a`, or a `MERGE` of 3,000 clauses took a node far
 past its memory, even after the statement had timed out.
 

@@ -1,5 +1,7 @@
 # X-8, O-5: Much of a query node's memory is in no budget
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** Prepared statements, savepoints, wide rows of a result, a parameter that is named often, unfinished rows of `COPY`s, long
 statements that were parsed without a permit, and `||` over one batch each took a node of 1 GiB past its limit.
 

@@ -1,5 +1,7 @@
 # X-9: Anyone who reaches the HTTP port can kill the node
 
+**Who found it.** The directed review of `d69194e`.
+
 **How it showed.** About 3,000 unfinished requests of 400 kB took a node past 1 GiB.
 
 **Cause.** `axum::serve` bounds neither the connections nor their time.
