@@ -11,5 +11,9 @@ That place wins if its type keeps more of a value. Where PostgreSQL's type is th
 
 **Tests.** The cases.
 
-**Cost.** `Describe` plans such a statement once or twice more. The `RETURNING` of an `UPDATE`, and the `WHEN`s of a `MERGE` after the first, still come after the new values.
-A driver that asks for no types still gets `22P02` for `SET n = $1 WHERE price <= $1` of `2.6`.
+**Cost.** `Describe` plans such a statement once or twice more.
+
+**What is left.** A driver that asks for no types still gets `22P02` for `SET n = $1 WHERE price <= $1` of `2.6`, because a plain value is then read by its column alone. No fix was tried, and its case is expected to fail.
+
+**Attack.** An independent tester ran about 300 statements with a repeated time or number through asyncpg. None that had been right was wrong. An aware `datetime` is now refused by the driver where the first place is a `TIMESTAMP`, as it is with PostgreSQL.
+The `RETURNING` of an `UPDATE`, and the later `WHEN`s of a `MERGE`, still came after the new values. They are now read first too, but for a `WHEN` that names a parameter of an earlier clause's values.

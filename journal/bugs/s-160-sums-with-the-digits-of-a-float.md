@@ -1,4 +1,4 @@
-# S-160: A sum or a product with all the digits of a float overflowed
+# S-160, S-166: A sum or a product with all the digits of a float overflowed
 
 **How it showed.** With asyncpg, `SET balance = balance + $1` and `sum(cents) * $1` of the float `0.1` got `22003`. So did a `BigDecimal` of a double with JDBC. An independent tester of [S-156](s-156-long-constants.md) found it.
 
@@ -13,3 +13,6 @@ It answers all of these, but may round a half cent the other way than PostgreSQL
 **Tests.** The cases. The one for choices and totals is expected to fail.
 
 **Cost.** Such arithmetic is as slow as that of any number with all its digits. Digits of the parameter after the 38th are rounded off, as they were.
+
+**Attack.** An independent tester ran about 900 statements with long numbers through asyncpg, and found no wrong answer. `SET m = (m * $1)`, as SQLAlchemy writes it, and `SET m = m * $1 / 100` still failed (S-166). They now get the cast too, and have a case.
+A value for a column that is no `NUMERIC` still fails. A product that had fitted in 38 digits is slower: on a busy machine and a debug build, `max(m * $1)` of 500,000 rows took 1.3 to 1.9 s, against 0.07 s in the last release.

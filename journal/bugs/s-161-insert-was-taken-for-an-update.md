@@ -9,3 +9,5 @@
 **Test.** The case.
 
 **Cost.** None is known.
+
+**Attack.** An independent tester read the change, and ran only its case.

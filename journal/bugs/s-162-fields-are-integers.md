@@ -7,6 +7,15 @@
 
 **Cause.** In PostgreSQL, `extract` gives a `NUMERIC` and `date_part` a float, and they round halves differently. Here both are integers, and a trace finds the quotients that keep their fraction. It knows outer columns only by name.
 
-**Why they are open.** S-162 came with the fix of S-157. Before it, these forms cut off the fraction, so that fix stays. To give these values PostgreSQL's types would change the columns of stored views. That was not tried.
+**Why they are open.** S-162 came with the fix of S-157. Before it, these forms cut off the fraction, so that fix stays.
 
-**Tests.** The cases, which are expected to fail. A cast of the field to `numeric` or `float8` avoids both.
+**Fix of S-163, in part.** Where the trace finds that a decimal is a float in PostgreSQL, `round` and a cast to an integer round it as one. It stays a decimal, or else `round(date_part('day', d) / 4, 2)` would fail in a stored view.
+`floor`, `ceil`, `round` and `trunc` of an `extract` itself give a `NUMERIC`.
+
+**What is left of S-163.** A write rounds a value for an integer column outside the planner, which has no trace. The trace also ends at a `round`. And `floor` of a quotient or of a subquery's column is taken for a float before the trace runs.
+By then the `1.25` beside it has been cast, and cannot be told from a `1.25::float8`, so the trace cannot undo that.
+A first version of the fix changed the precision of the result of `round`, which a recursive query refused.
+
+**Cost.** A column such as `floor(extract(year FROM d))` becomes a `NUMERIC`, also in a stored view, where it was a float.
+
+**Tests.** The cases. That of S-162, and one of the two of S-163, are expected to fail. A cast of the field to `numeric` or `float8` avoids both.

@@ -8,4 +8,6 @@
 
 **Test.** Two cases in `tests/bugs/generated_sql.py`.
 
-**Cost.** `doc || ?` of a `JSONB` and a declared text now joins texts, as in PostgreSQL, where it merged objects. Write `?::jsonb`.
+**Cost.** `doc || ?` of a `JSONB` and a declared text now joins texts, as in PostgreSQL, where it merged objects. Write `?::jsonb`. It [still merges them](s-164-appended-bytes.md) as the whole value of a `JSONB` column in `SET` or `VALUES`.
+
+**Attack.** An independent tester ran about 230 statements with `||`, with and without declared types and `Describe`. None that had agreed with PostgreSQL had stopped. But `SET bytes = bytes || ?`, which PostgreSQL refuses, [stored other bytes](s-164-appended-bytes.md).

@@ -9,3 +9,5 @@
 **Test.** A case in `tests/bugs/generated_sql.py`.
 
 **Cost.** None.
+
+**Attack.** An independent tester cast a parameter to 20 qualified types, with and without a declared type and `Describe`, and found nothing.

@@ -9,3 +9,5 @@
 **Test.** A case in `tests/bugs/generated_sql.py`.
 
 **Cost.** None is known.
+
+**Attack.** An independent tester sent cancels at random times during 389 copies: alone, in a transaction, and after a savepoint. They stopped 149. The table then had all the rows that were acknowledged, and no others.

@@ -1,4 +1,4 @@
-"""What a driver gets if it converts its values to the types that `Describe` gives (S-155 to S-163)."""
+"""What a driver gets if it converts its values to the types that `Describe` gives (S-155 to S-166)."""
 
 from decimal import Decimal
 
@@ -64,7 +64,7 @@ def a_quotient_of_an_outer_field_keeps_its_fraction():
     agree(*both(TABLE), "SELECT (SELECT x / 4 = 0.5 FROM t) FROM (SELECT extract(day FROM d) AS x FROM t) s")
 
 
-# S-158 to S-163
+# S-158 to S-166
 
 ROWS = (
     "CREATE TABLE w (id INT PRIMARY KEY, n INT, b BIGINT, m NUMERIC(10, 2), r REAL, f FLOAT8, d DATE, at TIMESTAMP)",
@@ -72,6 +72,7 @@ ROWS = (
     "INSERT INTO w VALUES (2, 7, 5, 25.10, 0, 0.1, '2020-01-01', '2020-01-02 18:00')",
 )
 NOON = "2020-01-02 12:00"
+TEXT_OID, VARCHAR_OID = 25, 1043
 
 
 @sql_case
@@ -174,7 +175,75 @@ def a_half_of_a_field_is_rounded_by_the_rule_of_its_type():
         *both(TABLE),
         "SELECT round(date_part('day', d) / 4)::int FROM t",
         "SELECT round(floor(extract(day FROM d)) * 1.25)::int FROM t",
+        "SELECT (ceil(extract(day FROM d)) * 1.25)::int, (round(extract(day FROM d)) * 1.25)::int FROM t",
+        "SELECT (date_part('day', d) * 1.25)::int, (-date_part('day', d) / 4)::bigint FROM t",
+        "SELECT round(x)::int, count(*) FROM (SELECT date_part('day', d) / 4 AS x FROM t) s GROUP BY round(x)",
+        "SELECT round(avg(date_part('day', d + i)))::int FROM t, generate_series(0, 1) i",
+        "WITH RECURSIVE r AS (SELECT round(date_part('day', d) * 1.25) AS k FROM t UNION ALL SELECT k + 1 FROM r WHERE k < 4)"
+        " SELECT count(*) FROM r",
+        # These are no floats.
+        "SELECT round(extract(day FROM d) / 4)::int, (date_part('day', d)::numeric / 4)::int FROM t",
+        "SELECT round(date_part('day', d)::int * 0.25)::int, round((date_part('day', d) / 4)::numeric)::int FROM t",
     )
+
+
+@sql_case
+def a_half_of_a_field_is_rounded_by_that_rule_when_it_is_stored_or_rounded_again():
+    """S-163."""
+    agree(
+        *both(TABLE),
+        "UPDATE t SET n = date_part('day', d) / 4 RETURNING n",
+        "SELECT round(floor(extract(day FROM d) / 1) * 1.25)::int FROM t",
+    )
+
+
+@sql_case
+def returning_and_a_later_condition_of_a_merge_are_read_before_the_values():
+    """S-158."""
+    sides = both(*ROWS)
+    merge = "MERGE INTO w USING (SELECT 1) o ON true WHEN MATCHED AND id = 9 THEN"
+    for statement, value in [
+        ("UPDATE w SET d = $1 RETURNING at <= $1", NOON),
+        ("UPDATE w SET n = $1 RETURNING m <= $1", "2.6"),
+        (f"{merge} DELETE WHEN MATCHED AND at <= $1 THEN UPDATE SET d = $1", NOON),
+        # Here the integer comes first.
+        ("UPDATE w SET n = $1 WHERE b >= $1 - n RETURNING m <= $1", "2"),
+        (f"{merge} UPDATE SET n = $1 WHEN MATCHED AND m <= $1 THEN UPDATE SET b = 0", "3"),
+    ]:
+        got, right = (written(db, statement, value) for db in sides)
+        assert right[1]
+        assert got == right, f"{statement} had the type and the count {got}, and in PostgreSQL {right}"
+    agree(*sides, "SELECT * FROM w ORDER BY id")
+
+
+@sql_case
+def a_write_that_is_not_described_types_a_parameter_by_its_condition():
+    """S-158."""
+    for db in both(*ROWS):
+        result = db.pgconn.exec_params(b"UPDATE w SET n = $1 WHERE m <= $1", [b"2.6"])
+        assert result.command_tuples == 1, f"it gave {result.error_message}"
+
+
+@sql_case
+def a_declared_string_that_is_appended_to_bytes_is_stored_as_it_was_sent():
+    """S-164. PostgreSQL refuses these."""
+    table = "CREATE TABLE s (id INT PRIMARY KEY, y BYTEA, j JSONB, a INT[], v VARCHAR[])"
+    db, _ = both(table, """INSERT INTO s VALUES (1, 'x', '{"a": 1}', '{1}', '{}')""")
+    for oid in (TEXT_OID, VARCHAR_OID):
+        update = b"UPDATE s SET y = y || $1, j = (j || $2), a = a || $3, v = v || $3"
+        assert db.pgconn.exec_params(update, [b"ab", b'{"b": 2}', b"{2}"], [oid] * 3).command_tuples == 1, "it was refused"
+    got = outcome(db, "SELECT y, j, a, v FROM s")
+    assert got == [(b"xabab", {"a": 1, "b": 2}, [1, 2, 2], ["{2}", "{2}"])], f"it stored {got}"
+
+
+@sql_case
+def a_stored_product_with_the_digits_of_a_float_may_be_in_parentheses_or_divided():
+    """S-166. SQLAlchemy writes the parentheses."""
+    sides = both(*ROWS)
+    for value in ["(m * %b)", "m * %b / 100", "m / %b"]:
+        got, right = (outcome(db, f"UPDATE w SET m = {value} WHERE id = 2 RETURNING m", [Decimal(19.99)]) for db in sides)
+        assert isinstance(right, list)
+        assert got == right, f"{value} gave {got}, and PostgreSQL {right}"
 
 
 @sql_case

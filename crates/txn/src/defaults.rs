@@ -120,7 +120,8 @@ pub(crate) fn assigned<'a>(
     let Some(value) = bindings.literal(&expr, column.ty)? else {
         // A key that is a plain `NUMERIC` may not be rounded.
         let rounded = bindings.rounded_for(&expr, column).filter(|_| !is_plain_key);
-        return Ok(Assigned::Expression(rounded.map_or(expr, Cow::Owned)));
+        let adapted = rounded.or(bindings.joined_for(&expr, column)?);
+        return Ok(Assigned::Expression(adapted.map_or(expr, Cow::Owned)));
     };
     if is_plain_key && let Ok(Some(Value::Bytes(digits))) = bindings.literal(&expr, ColumnType::Text) {
         assign::check_key_digits(&digits)?;

@@ -247,8 +247,8 @@ impl SqlWriter {
             Statement::Insert(insert) => insert::places(&catalog, insert, with, &bindings)?,
             Statement::Update(_) | Statement::Delete(_) => {
                 let request = UpdateRequest::read(&catalog, statement, with, &bindings)?;
-                let choice = Some(request.query(request.key_fields())?);
-                let mut places = ParameterPlaces { choice, ..Default::default() };
+                let earlier = vec![request.query(request.key_fields())?];
+                let mut places = ParameterPlaces { earlier, ..Default::default() };
                 request.add_places(&mut places)?;
                 places
             }
@@ -260,6 +260,9 @@ impl SqlWriter {
             let query = Query { parameters: declared.to_vec(), ..bindings.query(returning.query.clone(), &scope) };
             columns = Some(workspace.resources().engine.describe(query).await?.columns);
             places.substitutes.push(returning.substitute(&[])?);
+            if matches!(statement, Statement::Update(_)) {
+                places.earlier.push(returning.query.clone());
+            }
             places.queries.push(returning.query);
         }
         Ok((places.types(workspace, &bindings).await?, columns))

@@ -21,8 +21,8 @@ pub(super) struct ParameterPlaces {
     pub parameters: Vec<(usize, PgType)>,
     /// The first of these computes the new values.
     pub queries: Vec<ast::Query>,
-    /// A query that only chooses the rows of an `UPDATE` or a `MERGE`.
-    pub choice: Option<ast::Query>,
+    /// What PostgreSQL reads before the new values of an `UPDATE` or a `MERGE`, in order: the choice of rows, then `RETURNING`.
+    pub earlier: Vec<ast::Query>,
     /// Whether each parameter is first named straight in a column, or in something that is computed.
     pub is_first_plain: HashMap<usize, bool>,
     pub substitutes: Vec<Substitute>,
@@ -59,9 +59,9 @@ impl ParameterPlaces {
         }
         let repeated: HashSet<_> = places.iter().map(|&(index, _)| index).duplicates().collect();
         let is_repeated = |index: &usize| self.is_first_plain.contains_key(index) && repeated.contains(index);
-        if let Some(choice) = self.choice.filter(|it| literal::parameters_in(it).iter().any(is_repeated)) {
+        for query in self.earlier.into_iter().rev().filter(|it| literal::parameters_in(it).iter().any(is_repeated)) {
             // It may not be possible to type it without the new values.
-            read_first.extend(infer(workspace, choice, &self.substitutes, bindings).await.unwrap_or_default());
+            read_first.extend(infer(workspace, query, &self.substitutes, bindings).await.unwrap_or_default());
         }
         let mut types = Vec::new();
         for (index, ty) in places {

@@ -10,7 +10,7 @@ use silt_core::error::SqlState;
 use silt_core::names::{WrittenName, no_such_relation};
 use silt_core::{Column, ColumnType, Datum, Error, RelationName, Result, Value};
 use silt_query::{Query, QueryScope, QuerySettings, StatementValues, WriteDemands};
-use silt_sql::types::{DateOrder, Parameter, TimeZone, declared, input};
+use silt_sql::types::{DateOrder, Parameter, PgType, TimeZone, declared, input};
 use silt_sql::walk::{Tree, walk_expressions};
 
 use super::{assign, syntax};
@@ -104,10 +104,10 @@ impl Bindings {
     /// A sum or a product with a [long number](Parameter::long_scale), cast to the scale of its column. The engine computes more than
     /// 38 digits only for such a cast.
     pub fn rounded_for(&self, expr: &Expr, column: &Column) -> Option<Expr> {
-        use ast::BinaryOperator::{Minus, Multiply, Plus};
+        use ast::BinaryOperator::{Divide, Minus, Multiply, Plus};
         let ColumnType::Numeric { scale, .. } = column.ty else { return None };
         let is_long = |index: usize| self.parameters.get(index).and_then(|it| it.long_scale(self.zone())).is_some();
-        let is_rounded = matches!(expr, Expr::BinaryOp { op: Plus | Minus | Multiply, .. })
+        let is_rounded = matches!(bare(expr), Expr::BinaryOp { op: Plus | Minus | Multiply | Divide, .. })
             && parameters_in(expr).into_iter().any(is_long);
         is_rounded.then(|| Expr::Cast {
             kind: CastKind::Cast,
@@ -116,6 +116,40 @@ impl Bindings {
             array: false,
             format: None,
         })
+    }
+
+    /// `bytes || $1`, with a quoted literal for each parameter that is declared as a string. Joined as texts, the two would be read
+    /// as the column's type afterwards, and so as other bytes than were sent.
+    pub fn joined_for(&self, expr: &Expr, column: &Column) -> Result<Option<Expr>> {
+        let Expr::BinaryOp { op: ast::BinaryOperator::StringConcat, .. } = bare(expr) else { return Ok(None) };
+        let takes_texts = match PgType::from(column.ty) {
+            ty @ PgType { is_array: true, .. } => PgType { is_array: false, ..ty }.arrow().is_string(),
+            _ => !matches!(column.ty, ColumnType::Bytea | ColumnType::Jsonb),
+        };
+        if takes_texts {
+            return Ok(None);
+        }
+        let mut joined = expr.clone();
+        let mut operands = vec![&mut joined];
+        while let Some(operand) = operands.pop() {
+            let parameter = as_parameter(operand).and_then(|index| self.parameters.get(index));
+            if let Some(parameter) = parameter.filter(|it| {
+                it.is_declared_text
+                    || it.ty.and_then(PgType::as_column).is_some_and(|ty| matches!(ty, ColumnType::Varchar { .. }))
+            }) {
+                let text = parameter.text(self.zone())?;
+                *operand = Expr::value(text.map_or(ast::Value::Null, |it| ast::Value::SingleQuotedString(it.into())));
+                continue;
+            }
+            match operand {
+                Expr::Nested(inner) => operands.push(inner),
+                Expr::BinaryOp { left, op: ast::BinaryOperator::StringConcat, right } => {
+                    operands.extend([&mut **left, &mut **right]);
+                }
+                _ => {}
+            }
+        }
+        Ok(Some(joined))
     }
 
     /// The expression's value as a `ty`, or `None` if it takes the engine to tell.
@@ -221,6 +255,13 @@ impl Bindings {
     pub fn assign(&self, from: ColumnType, datum: Datum<'_>, to: ColumnType) -> Result<Value> {
         assign::value(from, datum, to, self.zone(), &mut Vec::new()).map(Datum::to_value)
     }
+}
+
+fn bare(mut expr: &Expr) -> &Expr {
+    while let Expr::Nested(inner) = expr {
+        expr = inner;
+    }
+    expr
 }
 
 /// `$1` is 0.

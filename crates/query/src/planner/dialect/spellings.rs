@@ -251,6 +251,10 @@ impl Dialect<'_> {
             }
             Expr::Interval(interval) => Some(times::respell_interval(interval)?),
             Expr::Extract { field, expr, .. } => Some(times::respell_field("extract", &field.to_string(), take(expr))),
+            Expr::Floor { expr, .. } | Expr::Ceil { expr, .. } => {
+                times::widen_rounded_field(expr);
+                None
+            }
             Expr::AtTimeZone { timestamp, time_zone } => Some(call("timezone", [take(time_zone), take(timestamp)])),
             Expr::AnyOp { left, compare_op, right, .. } => quantified(left, compare_op, right, false)?,
             Expr::AllOp { left, compare_op, right } => quantified(left, compare_op, right, true)?,
@@ -314,6 +318,10 @@ impl Dialect<'_> {
             "percentile_cont" | "percentile_disc" | "mode" => collectors::respell(function),
             "string_agg" => collectors::respell(function).or(Some(mark(&mut Expr::Function(function.clone())))),
             "sum" | "avg" if collectors::has_order(function) => Some(mark(&mut Expr::Function(function.clone()))),
+            "floor" | "ceil" | "ceiling" | "round" | "trunc" => {
+                arguments(function).take(1).for_each(times::widen_rounded_field);
+                None
+            }
             "lag" | "lead" => {
                 arguments(function).step_by(2).for_each(narrow);
                 None

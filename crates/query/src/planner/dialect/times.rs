@@ -141,6 +141,13 @@ pub(crate) fn respell_field(function: &str, field: &str, time: Expr) -> Expr {
     binary(whole("microsecond", time), BinaryOperator::Multiply, microsecond)
 }
 
+/// `floor` and its like make a float of an `INTEGER`, but a `NUMERIC` of a `BIGINT`, as they must of an `extract`.
+pub(crate) fn widen_rounded_field(value: &mut Expr) {
+    if matches!(value, Expr::Function(function) if last_name(&function.name) == "extract_whole") {
+        *value = cast(take(value), DataType::BigInt(None));
+    }
+}
+
 /// The calls that read the clock, or that are short for something else. `now` gives the text of the query's time.
 pub(crate) fn respell_call(name: &str, function: &mut ast::Function, now: impl Fn() -> Expr) -> Result<Option<Expr>> {
     if name == "make_interval" {

@@ -221,7 +221,8 @@ pub(crate) fn align_all(plan: LogicalPlan, unnester: Unnester) -> Result<Logical
         let inputs: Vec<_> = node.inputs().into_iter().cloned().collect();
         let (schema, is_filter) =
             (merge_schema(&node.inputs()), matches!(node, LogicalPlan::Filter(_) | LogicalPlan::Join(_)));
-        let aligned = rewrite::each_expr(node, |expr| {
+        let aligned = rewrite::each_expr(node, |mut expr| {
+            round_as_float(&mut expr, &inputs, &outer, &schema)?;
             let mut expr = listed::resolve(expr, &schema)?;
             align_list(&mut expr, &schema)?;
             is_stale |= read_quoted_fractions(&mut expr, &inputs, &outer, &schema, is_stale);
@@ -261,6 +262,27 @@ pub(crate) fn align_all(plan: LogicalPlan, unnester: Unnester) -> Result<Logical
         Ok(minded)
     })?;
     Ok(aligned.data)
+}
+
+/// A half of a float goes to the even number. So must that of `date_part('day', d) / 4`, which is a float only in PostgreSQL.
+/// The result keeps its type, as stored views and recursive queries expect.
+fn round_as_float(expr: &mut Expr, inputs: &[LogicalPlan], outer: &OuterWidths, schema: &DFSchema) -> Result<()> {
+    let is_float = |value: &Expr| {
+        value.get_type(schema).is_ok_and(|ty| ty.is_decimal())
+            && quotients::is_float(value, &Vec::from_iter(inputs), outer, schema)
+    };
+    match expr {
+        Expr::Cast(it) if it.field.data_type().is_integer() && is_float(&it.expr) => {
+            cast_to(&mut it.expr, DataType::Float64);
+        }
+        Expr::ScalarFunction(call) if call.name() == "round" && matches!(&call.args[..], [it] if is_float(it)) => {
+            let ty = call.args[0].get_type(schema)?;
+            let rounded = call.func.call(vec![cast(call.args.remove(0), DataType::Float64)]);
+            call.args.push(cast(listed::resolve(rounded, schema)?, ty));
+        }
+        _ => {}
+    }
+    Ok(())
 }
 
 /// A quoted literal beside an integer that is a `NUMERIC` in PostgreSQL, such as `sum(bigint)`, may have a fraction.

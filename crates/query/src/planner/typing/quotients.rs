@@ -36,6 +36,11 @@ pub(crate) fn keeps_fraction(
     Some(Trace { steps: MAX_STEPS, outer }.widest(operands, inputs, schema)? >= Width::Fraction)
 }
 
+/// Whether PostgreSQL computes as a float what is an integer or a decimal here.
+pub(crate) fn is_float(expr: &Expr, inputs: &[&LogicalPlan], outer: &OuterWidths, schema: &DFSchema) -> bool {
+    Trace { steps: MAX_STEPS, outer }.expr(expr, inputs, schema) == Some(Width::Float)
+}
+
 /// The type that PostgreSQL gives to an expression that has the type `ty` here. `None` if it is too hard to tell.
 pub(crate) fn true_type(
     expr: &Expr,
@@ -180,6 +185,11 @@ impl Trace<'_> {
             },
             "abs" | "coalesce" | "nullif" | "greatest" | "least" | "min" | "max" | "lag" | "lead" | "first_value"
             | "last_value" | "nth_value" | "only_row" => self.widest(arguments, inputs, schema)?,
+            // These are never integers, but may stand for floats.
+            "avg" | "numeric_div" | "numeric_mul" => match self.widest(arguments, inputs, schema) {
+                Some(Width::Float) => Width::Float,
+                _ => Width::Int,
+            },
             "named_cast" if !matches!(arguments[0], Expr::Cast(_)) => self.widest(&arguments[..1], inputs, schema)?,
             _ => {
                 let ty = expr.get_type(schema).unwrap_or(DataType::Null);

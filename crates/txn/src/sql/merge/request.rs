@@ -27,7 +27,7 @@ use silt_sql::walk::walk_mut;
 
 use crate::sql::parameters::ParameterPlaces;
 use crate::sql::target;
-use crate::values::literal::Bindings;
+use crate::values::literal::{Bindings, parameters_in};
 use crate::values::syntax;
 
 /// The query repeats the conditions, so each must give the same answer every time.
@@ -182,14 +182,22 @@ impl<'a> MergeRequest<'a> {
 
     pub fn places(&self) -> Result<ParameterPlaces> {
         let mut places = ParameterPlaces::default();
-        let mut outputs = vec![self.clause_number()];
-        for (index, expr) in self.clauses.iter().flat_map(|clause| &clause.assignments) {
-            if !places.take(expr, &self.table.schema.columns[*index]) && !syntax::is_default_keyword(expr) {
-                outputs.push(expr.clone());
+        let (mut outputs, mut conditions) = (vec![self.clause_number()], Vec::new());
+        for clause in &self.clauses {
+            // A condition is read before the values of its clause, and after those of the clauses before it.
+            if !parameters_in(&clause.condition).iter().any(|index| places.is_first_plain.contains_key(index)) {
+                conditions.push(clause.condition.clone());
+            }
+            for (index, expr) in &clause.assignments {
+                if !places.take(expr, &self.table.schema.columns[*index]) && !syntax::is_default_keyword(expr) {
+                    outputs.push(expr.clone());
+                }
             }
         }
         places.queries.push(self.query(outputs)?);
-        places.choice = Some(self.query(Vec::from_iter(self.clauses.first().map(|it| it.condition.clone())))?);
+        // A `CASE`, because two conditions may be alike, and two items of a select list may not.
+        let chosen = case(conditions.into_iter().map(|condition| (condition, number(0))));
+        places.earlier.push(self.query(vec![chosen])?);
         places.substitutes.push(target::no_rows(&self.table)?);
         Ok(places)
     }
