@@ -11,3 +11,5 @@
 **Test.** Two cases, of which the second is expected to fail.
 
 **Cost.** `bytea` values may now be joined by `','::text`, which PostgreSQL refuses.
+
+**Attack.** An independent tester compared 17 spellings of a separator with PostgreSQL, in aggregates and in windows, and found no difference.
