@@ -4,17 +4,21 @@
 //! a key may be listed that it could do without.
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::ObjectName;
+use datafusion::sql::sqlparser::ast::{
+    Expr, GroupByExpr, ObjectName, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, Value, VisitorMut,
+};
 use silt_core::catalog::{Catalog, Table, View};
 use silt_core::names::WrittenName;
 use silt_core::{ColumnId, RelationName};
+use silt_sql::walk::{Tree, walk_expressions_mut, walk_mut};
 
 use super::dialect::{key_groups, row_in};
 use super::query_of;
 use super::tree::columns::NameLookup;
 use super::tree::parse::parse_stored;
-use super::tree::syntax::name_of;
+use super::tree::syntax::{literal, name_of, number};
 use super::workarounds::grouping;
 
 /// The tables whose keys the view needs.
@@ -33,11 +37,81 @@ pub(crate) fn needed_keys(view: &View, catalog: &Catalog) -> Vec<RelationName> {
         let Some(table) = catalog.table_named(*name).filter(|table| !table.schema.has_hidden_key()) else {
             return false;
         };
+        let mut query = query.clone();
+        let _ = walk_mut(&mut query, &mut ComputedKeys { table });
         let mut completed = query.clone();
         key_groups::spell_out(&mut completed, &OneTable { table, bindings: &bindings });
         completed != query
     };
     view.depends_on.iter().filter(is_needed).cloned().collect()
+}
+
+/// Puts a constant in the place of each use of a key such as `lower(name)`, whose columns need no primary key.
+struct ComputedKeys<'a> {
+    table: &'a Table,
+}
+
+impl ComputedKeys<'_> {
+    fn of(&self, select: &Select) -> Vec<Expr> {
+        let GroupByExpr::Expressions(keys, _) = &select.group_by else { return Vec::new() };
+        let keys = match &keys[..] {
+            [Expr::GroupingSets(sets)] => Vec::from_iter(sets.iter().flatten()),
+            keys => Vec::from_iter(keys),
+        };
+        let meant = keys.into_iter().map(|key| bare(self.item_named(key, &select.projection).unwrap_or(key)));
+        meant.filter(|key| !matches!(key, Expr::Identifier(_) | Expr::CompoundIdentifier(_))).cloned().collect()
+    }
+
+    /// The item whose position or alias this key is. A table's column comes before an alias.
+    fn item_named<'a>(&self, key: &Expr, items: &'a [SelectItem]) -> Option<&'a Expr> {
+        let items = items.iter().map(|item| match item {
+            SelectItem::UnnamedExpr(expr) => Some((expr, None)),
+            SelectItem::ExprWithAlias { expr, alias } => Some((expr, Some(name_of(alias)))),
+            _ => None,
+        });
+        let found = if let Some(Value::Number(digits, _)) = literal(key) {
+            items.map_while(|item| item).nth(digits.parse::<usize>().ok()?.checked_sub(1)?)
+        } else {
+            let Expr::Identifier(name) = key else { return None };
+            let name = name_of(name);
+            let is_column = self.table.schema.visible_columns().iter().any(|column| column.name == name);
+            items.flatten().find(|(_, alias)| !is_column && alias.as_ref() == Some(&name))
+        };
+        found.map(|(expr, _)| expr)
+    }
+}
+
+fn bare(expr: &Expr) -> &Expr {
+    if let Expr::Nested(inner) = expr { bare(inner) } else { expr }
+}
+
+fn blank(part: &mut impl Tree, keys: &[Expr]) {
+    let _ = walk_expressions_mut(part, |expr| {
+        if keys.contains(expr) {
+            *expr = number(0);
+        }
+        ControlFlow::<()>::Continue(())
+    });
+}
+
+impl VisitorMut for ComputedKeys<'_> {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        if let SetExpr::Select(select) = &*query.body
+            && let Some(OrderBy { kind: OrderByKind::Expressions(order), .. }) = &mut query.order_by
+        {
+            blank(order, &self.of(select));
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+        let keys = self.of(select);
+        blank(&mut select.projection, &keys);
+        select.having.iter_mut().for_each(|having| blank(having, &keys));
+        ControlFlow::Continue(())
+    }
 }
 
 /// Knows the columns and the key of no other relation.

@@ -87,6 +87,8 @@ pub(super) async fn create_view(
     visit_regclass_names(&mut query, |written| {
         // The catalogs come before the search path, and a view can depend neither on itself nor on what will soon be gone.
         let found = bindings.settings.search_path.find(&catalog, workspace.role(), &written).ok()??;
+        // A view keeps its relations from being dropped, which is not for a role that is shut out of their schema.
+        catalog.access.check_schema(workspace.role(), found.schema(), Privileges::USAGE).ok()?;
         let is_above = found == name || views_over(&catalog, [&name]).contains(&found);
         if catalog.names.contains_key(&found) && !written.name.starts_with("pg_") && !is_above && !found.is_temporary()
         {

@@ -159,6 +159,9 @@ impl ConstantKey {
                 constant.mark_in_grouping(expr);
             }
             select.having.iter_mut().for_each(|having| constant.mark_in_grouping(having));
+            if let Some(Distinct::On(keys)) = &mut select.distinct {
+                keys.iter_mut().for_each(|key| constant.mark_in_grouping(key));
+            }
         }
     }
 
