@@ -338,6 +338,10 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [L-190: A dump fails if a sequence is not named after just one column (open)](bugs/l-190-names-of-sequences.md)
 - [L-191: A view's definition lost a renamed table that it named with its schema](bugs/l-191-a-renamed-table-in-a-definition.md)
 - [L-192: Some rare requests of drivers and dumps fail (open)](bugs/l-192-rare-requests-of-drivers.md)
+- [L-193: A view that grouped by a key and an expression no longer restored into PostgreSQL](bugs/l-193-a-key-that-a-view-did-not-need.md)
+- [L-194: Any role could keep a table from being dropped](bugs/l-194-a-regclass-in-a-closed-schema.md)
+- [L-195: `DISTINCT ON` could not have `GROUPING` of a constant key](bugs/l-195-a-constant-key-in-distinct-on.md)
+- [L-196: Three kinds of views cannot be restored or replaced (open)](bugs/l-196-views-that-are-not-restored-or-replaced.md)
 - [N-1: `price % 1` was always 0](bugs/n-1-remainder-of-a-decimal.md)
 - [N-2: `t.user` was the session's user](bugs/n-2-keyword-after-a-dot.md)
 - [N-3: The rows of a set shared one `gen_random_uuid()`](bugs/n-3-one-uuid-for-a-set.md)

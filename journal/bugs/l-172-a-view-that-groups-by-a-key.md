@@ -9,3 +9,5 @@
 **Test.** The two cases. The first restores into both.
 
 **Cost.** Reading `pg_depend` parses each view that has a `GROUP BY`. Only the text is looked at, so a key may be listed that the view could do without, and one that only a whole row needs is missed.
+
+**The attack.** An independent tester restored 52 views between Silt and PostgreSQL, and others with `pg_restore --clean`. It found [L-193](l-193-a-key-that-a-view-did-not-need.md) and the first part of [L-196](l-196-views-that-are-not-restored-or-replaced.md).

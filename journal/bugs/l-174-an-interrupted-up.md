@@ -10,3 +10,6 @@ After Ctrl-C of `silt up --delta-nodes 2`, the same command failed with "delta-3
 **Test.** The three cases. None interrupts the autoscaler.
 
 **Cost.** A repeated `silt up` starts a node that has just retired, only to retire it again.
+
+**The attack.** An independent tester killed or stopped the autoscaler while it drained a node, and then ran `silt scale`, `silt up` or `silt start`. All eight runs ended with the nodes that were asked for.
+A restarted autoscaler leaves the note until the next `silt up` or `silt scale`.

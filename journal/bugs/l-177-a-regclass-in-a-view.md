@@ -12,3 +12,5 @@ in an older view, unless its `FROM` has that too. No fix was tried for them.
 **Test.** Three cases, of which the last is expected to fail.
 
 **Cost.** As in PostgreSQL, a table that a new view names in this way cannot be dropped without `CASCADE`.
+
+**The attack.** An independent tester renamed, moved, altered and dropped such tables, also as dbt does, and tried odd names and other roles. It found [L-194](l-194-a-regclass-in-a-closed-schema.md) and the last part of [L-196](l-196-views-that-are-not-restored-or-replaced.md).

@@ -9,3 +9,5 @@
 **What was tried.** Nothing for the last two. A sequence that outlived its default would keep its name from the next `SERIAL` there. Accepting the setting without obeying it would change what `quote_ident` promises.
 
 **Test.** A case for each. The last two are expected to fail.
+
+**The attack.** An independent tester restored rows of no columns beside empty strings and nulls, and found nothing.

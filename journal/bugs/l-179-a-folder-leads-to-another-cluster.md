@@ -11,3 +11,5 @@
 
 **Cost.** `--dir` works only where the nodes' processes can be seen, so not from another container. Use `--url` there.
 A node that `silt start` starts beside the other cluster still counts as running for the moment before it gives up.
+
+**The attack.** An independent tester used `sql`, `load` and `settings` with a relative folder, `SILT_DIR`, a killed first node and a stopped cluster, and found nothing.

@@ -13,3 +13,5 @@
 **Cost.** `bytea` values may now be joined by `','::text`, which PostgreSQL refuses.
 
 **Attack.** An independent tester compared 17 spellings of a separator with PostgreSQL, in aggregates and in windows, and found no difference.
+
+Another independent tester compared separators such as quotes, nulls and shortened casts with PostgreSQL, and found no regression. It did not measure memory.

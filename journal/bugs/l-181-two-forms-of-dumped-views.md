@@ -13,3 +13,5 @@ A first attempt took the position in `ORDER BY 1` for that constant, and missed 
 **Test.** The two cases, against PostgreSQL.
 
 **Cost.** In a stored view too, an item that only contains such a key is no longer null, nor is a bare `'k'` beside the key `'k'::text`. That is as in PostgreSQL. After a `*` or under `DISTINCT ON`, such a sort key is treated as before.
+
+**The attack.** An independent tester compared some 40 constant keys and sorts by sets with PostgreSQL, and found [L-195](l-195-a-constant-key-in-distinct-on.md). Where `DISTINCT` or a window's order uses a key that is a cast constant, the two still differ, as they did in `ca3d9625`: PostgreSQL 15 partly overlooks that some sets make it null.

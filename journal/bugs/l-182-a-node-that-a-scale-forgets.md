@@ -9,3 +9,5 @@
 **Test.** The case, which has query nodes only.
 
 **Cost.** A script that restarts every node that is down can keep a `silt scale` from ending. Two commands that meet within milliseconds can still leave a node behind.
+
+**The attack.** An independent tester scaled both kinds of nodes up and down, and started a killed one, and found nothing. It did not race the two commands.

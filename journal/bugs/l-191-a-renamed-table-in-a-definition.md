@@ -10,3 +10,5 @@ The inner table captured that, so the restored view had other rows, with no erro
 **Test.** The two cases, which restore into Silt and into PostgreSQL.
 
 **Cost.** Such a definition is harder to read. If it also uses a whole row of one of those tables by its bare name, it fails to restore.
+
+**The attack.** An independent tester restored 20 views, most over namesakes, before and after renamings. Only the whole row failed, which is now part of [L-196](l-196-views-that-are-not-restored-or-replaced.md).

@@ -9,3 +9,5 @@
 **Test.** The case, against PostgreSQL.
 
 **Cost.** None.
+
+**The attack.** An independent tester tried 15 statements with `ARRAY` in types, checks, defaults, names and queries, and found no regression.

@@ -247,3 +247,56 @@ def a_bind_may_not_have_more_values_than_its_statement_has_parameters():
         connection.pgconn.prepare(b"delete", b"DELETE FROM a WHERE x = $1")
         connection.pgconn.exec_prepared(b"delete", [b"1", b"2"])
         assert outcome(connection, "SELECT count(*) FROM a") == [(2,)], "the statement ran"
+
+
+@sql_case
+def a_view_that_groups_by_a_key_and_an_expression_is_restored():
+    """A year is an `INT` in Silt and a `NUMERIC` in PostgreSQL, where such a view therefore cannot replace a placeholder."""
+    year = "extract(year FROM day)"
+    views = {
+        "repeated": f"SELECT id, {year} AS y FROM t GROUP BY id, {year} HAVING {year} > 0 ORDER BY {year} + 1",
+        "counted": f"SELECT id, {year} AS y FROM t GROUP BY 1, 2",
+        "named": f"SELECT id, {year} AS y FROM t GROUP BY id, y",
+        "rolled": f"SELECT id, {year} AS y FROM t GROUP BY id, ROLLUP (2)",
+        "needy": "SELECT id, length(note) AS y, day FROM t GROUP BY 1, 2",
+        "hidden": "SELECT id, length(note) AS y, lower(note) AS day FROM t GROUP BY id, y, day",
+    }
+    table = "CREATE TABLE t (id INT PRIMARY KEY, day DATE, note TEXT); INSERT INTO t VALUES (1, '2020-01-01', 'x');"
+    created = ";".join(f"CREATE VIEW {name} AS {query}" for name, query in views.items())
+    check_restores(table + created, *(f"SELECT id, y::int FROM {name} ORDER BY 2" for name in views))
+
+
+@case
+def a_role_cannot_pin_a_table_in_a_schema_that_it_may_not_use():
+    with Cluster("--query-nodes", 1) as cluster:
+        connection = cluster.connect()
+        connection.execute("CREATE SCHEMA closed; CREATE TABLE closed.t (k INT); CREATE ROLE guest; GRANT CREATE ON SCHEMA public TO guest")
+        connection.execute("SET ROLE guest")
+        outcome(connection, "CREATE VIEW pin AS SELECT 'closed.t'::regclass AS t")
+        connection.execute("RESET ROLE")
+        assert outcome(connection, "DROP TABLE closed.t") == "DROP TABLE", "the guest's view keeps the table from being dropped"
+
+
+@sql_case
+def distinct_on_may_ask_whether_a_constant_key_is_grouped():
+    query = "SELECT DISTINCT ON (grouping('a'::text)) grouping('a'::text) FROM t GROUP BY ROLLUP ('a'::text, k)"
+    agree(*both("CREATE TABLE t (k INT); INSERT INTO t VALUES (1), (2)"), f"SELECT * FROM ({query}) AS q ORDER BY 1")
+
+
+@sql_case
+def a_view_that_needs_a_key_is_restored_where_its_types_differ():
+    view = "CREATE VIEW v AS SELECT c.name, sum(n::bigint) AS total FROM c JOIN o ON o.c = c.id GROUP BY c.id"
+    check_restores(CUSTOMERS + view, "SELECT name, total::int FROM v")
+
+
+@sql_case
+def a_whole_row_of_a_renamed_table_with_a_namesake_is_restored():
+    set_up = """CREATE TABLE d.t (k INT); CREATE TABLE e.t (k INT); INSERT INTO d.t VALUES (1); INSERT INTO e.t VALUES (1);
+        CREATE VIEW v AS SELECT to_jsonb(t)::text AS whole FROM d.t WHERE d.t.k IN (SELECT k FROM e.t); ALTER TABLE d.t RENAME TO u"""
+    check_restores(set_up, "SELECT * FROM v")
+
+
+@sql_case
+def a_view_may_come_to_read_one_that_names_it_as_a_regclass():
+    views = "CREATE VIEW v AS SELECT 1 AS a; CREATE VIEW w AS SELECT 2 AS a, 'v'::regclass AS name"
+    agree(*both(views), "CREATE OR REPLACE VIEW v AS SELECT a FROM w", "SELECT * FROM v")
