@@ -102,6 +102,11 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-111: Under `REPEATABLE READ`, an upsert overwrote a newer change](bugs/a-111-a-repeatable-upsert-loses-an-update.md)
 - [A-112: A `REPEATABLE READ` transaction took a second snapshot after a write of no rows](bugs/a-112-a-second-snapshot-after-an-empty-write.md)
 - [A-113: After failed writes, the disk cache is never written again (open)](bugs/a-113-the-disk-cache-after-failed-writes.md)
+- [A-114: An upsert that was not counted is written after another's `TRUNCATE` (open)](bugs/a-114-an-uncounted-upsert-after-a-truncate.md)
+- [A-115: `LOCK` chose the snapshot of a `REPEATABLE READ` transaction](bugs/a-115-a-lock-chose-the-snapshot.md)
+- [A-116: A row with an old default replaces one that was written after `SET DEFAULT` (partly open)](bugs/a-116-an-old-default-replaces-a-newer-row.md)
+- [A-117: A `REPEATABLE READ` transaction took a second snapshot after a `COPY` of no rows](bugs/a-117-a-second-snapshot-after-an-empty-copy.md)
+- [A-118: Under `REPEATABLE READ`, `ON CONFLICT` yielded to a deleted row](bugs/a-118-an-insert-yields-to-a-deleted-row.md)
 - [D-1, W-10: One write kills both replicas, again at every restart](bugs/d-1-a-write-outgrows-the-delta.md)
 - [D-2, F-13, L-12: Long keys or a large default kill nodes, or keep a tablet from folding](bugs/d-2-long-keys-and-defaults-kill-the-log.md)
 - [D-4, F-7, D-13, A-9: A failed export damages the next, or stays](bugs/d-4-exports-share-names.md)

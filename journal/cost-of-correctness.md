@@ -86,7 +86,8 @@ These came after `0696dfe`. The benchmark meets few of them, and most have not b
   and a replacement [can get `2BP01`](bugs/x-125-views-that-changed-their-columns-unseen.md) under another role's view.
 - A column that a view uses [in four more kinds of place](bugs/x-130-names-that-a-views-text-hid.md) cannot be dropped, and the item `(t.*)` [now lists columns](bugs/x-134-a-wildcard-in-parentheses.md), both as in PostgreSQL.
 - A `RANGE` frame of days [holds two more days of rows](bugs/k-150-a-rolling-window-runs-out-of-memory.md), and one that ends before its row [holds all the rows whose key is null](bugs/k-165-a-frame-loses-peers-without-a-key.md).
-- Under `REPEATABLE READ`, [an upsert gets `40001`](bugs/a-111-a-repeatable-upsert-loses-an-update.md) if another has changed its row since the snapshot.
+- Under `REPEATABLE READ`, [an upsert gets `40001`](bugs/a-111-a-repeatable-upsert-loses-an-update.md) if another has changed its row since the snapshot. So does [`DO NOTHING`](bugs/a-118-an-insert-yields-to-a-deleted-row.md) if the row has been deleted, and it looks its keys up twice.
+- A write gets `40001` if it is overtaken by a transaction that [both changes a default and writes its table](bugs/a-116-an-old-default-replaces-a-newer-row.md).
   Partial updates with `RETURNING` [are held to the limit on a row](bugs/w-170-partial-updates-that-are-not-measured.md) as others are.
 - A driver that keeps a statement's description [gets `0A000`](bugs/w-145-a-prepared-statement-changes-its-result.md) once the names or types of its result have changed. A named portal [holds its query from `Bind`](bugs/w-146-a-portal-sees-later-writes.md).
 - A `silt scale` waits again for [a node that is restarted while it leaves](bugs/l-182-a-node-that-a-scale-forgets.md), and a repeated `silt up` [retires a delta node twice](bugs/l-174-an-interrupted-up.md).

@@ -12,7 +12,7 @@ A lone statement starts over instead of failing, and one that has read nothing s
 
 **Cost.** Such transactions can get `40001`, and such an upsert looks its keys up. `READ COMMITTED` is as it was.
 
-**Not changed.** `DO NOTHING` yields to a row that the snapshot has, even if another has deleted it since, where PostgreSQL inserts. That is the result of running the two in the other order. `COPY` stays blind.
+**Not changed.** `COPY` stays blind. `DO NOTHING` yielded to a row that another had deleted since the snapshot, until [A-118](a-118-an-insert-yields-to-a-deleted-row.md).
 
 **Attack.** An independent tester raced such upserts, lone and in blocks, with each other, with DDL and with checkpoints, and tried versions and resends. None lost an update, and no lone one failed.
 It found [W-170](w-170-partial-updates-that-are-not-measured.md), [W-175](w-175-a-late-version-fails-its-transaction.md), and more costs. A `TRUNCATE` since the snapshot gives `40001` whatever the keys. 20,000 upserts of one row each took three times as long.

@@ -117,3 +117,72 @@ def a_late_version_is_no_conflict_while_its_row_is_the_same():
             other.execute(f"INSERT INTO t VALUES {others}")
             done = outcome(client, "COMMIT")
             assert done == due, f"the version {version} got {done} beside {others}"
+
+
+@case
+def a_lock_does_not_choose_the_snapshot():
+    def check(server):
+        client, other = sessions(server, "CREATE TABLE t (k INT PRIMARY KEY); CREATE TABLE source (k INT PRIMARY KEY)")
+        assert run(client, REPEATABLE, "LOCK t")
+        other.execute("INSERT INTO source VALUES (1)")
+        assert run(client, "INSERT INTO t SELECT k FROM source")
+        other.execute("INSERT INTO source VALUES (2)")
+        assert run(client, "LOCK t", "INSERT INTO t SELECT k + 10 FROM source", "COMMIT")
+        rows = outcome(other, "SELECT k FROM t ORDER BY k")
+        assert rows == [(1,), (11,)], f"the snapshot of its first write had only the row 1, and it copied {rows}"
+
+    on_both(check)
+
+
+@case
+def a_lock_holds_from_before_the_snapshot():
+    with Cluster() as cluster:
+        client, other = sessions(cluster, "CREATE TABLE t (k INT PRIMARY KEY)")
+        assert run(client, REPEATABLE, "LOCK t")
+        other.execute("INSERT INTO t VALUES (1)")
+        assert run(client, "INSERT INTO t VALUES (2)")
+        done = outcome(client, "COMMIT")
+        assert done == "40001", f"its lock was broken, and it got {done}"
+
+
+@case
+def a_repeatable_read_keeps_its_snapshot_after_a_copy_of_no_rows():
+    def check(server):
+        client, other = sessions(server, "CREATE TABLE t (k INT PRIMARY KEY); INSERT INTO t VALUES (1)")
+        assert run(client, REPEATABLE)
+        with client.cursor().copy("COPY t FROM STDIN"):
+            pass
+        other.execute("INSERT INTO t VALUES (2)")
+        rows = outcome(client, "SELECT k FROM t")
+        assert rows == [(1,)], f"after its COPY, the transaction read {rows}"
+
+    on_both(check)
+
+
+@case
+def a_repeatable_insert_does_not_yield_to_a_deleted_row():
+    def check(server):
+        for action in "DO NOTHING", "DO UPDATE SET n = 2 WHERE t.n > 0":
+            for removal in "DELETE FROM t", "UPDATE t SET k = 2", "TRUNCATE t":
+                client, other = sessions(server, "CREATE TABLE t (k INT PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 0); CREATE TABLE log (k INT)")
+                assert run(client, REPEATABLE, "INSERT INTO log VALUES (1)")
+                other.execute(removal)
+                done = outcome(client, f"INSERT INTO t VALUES (1, 1) ON CONFLICT (k) {action}")
+                assert done in ("INSERT 0 1", "40001"), f"the key was free after {removal}, and {action} got {done}"
+                client.close()
+
+    on_both(check)
+
+
+@case
+def a_repeatable_insert_yields_to_a_row_that_is_still_there():
+    def check(server):
+        client, other = sessions(server, "CREATE TABLE t (k INT PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 0), (2, 0), (3, 0)")
+        assert run(client, REPEATABLE, "INSERT INTO t VALUES (4, 0)", "DELETE FROM t WHERE k = 3")
+        other.execute("DELETE FROM t WHERE k = 2")
+        done = outcome(client, "INSERT INTO t VALUES (1, 1), (3, 1), (4, 1), (5, 1), (5, 2) ON CONFLICT DO NOTHING")
+        assert done == "INSERT 0 2" and run(client, "COMMIT"), f"it got {done}"
+        rows = outcome(other, "SELECT * FROM t ORDER BY k")
+        assert rows == [(1, 0), (3, 1), (4, 0), (5, 1)], f"the table has {rows}"
+
+    on_both(check)

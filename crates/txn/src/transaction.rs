@@ -70,6 +70,11 @@ impl Transaction {
         self.workspace.repeated_snapshot().cloned()
     }
 
+    /// Leaves the choice of that snapshot to the next statement. No rows may have been read from it.
+    pub fn forget_repeated_snapshot(&mut self) {
+        self.workspace.forget_repeated_snapshot();
+    }
+
     /// Tells it when its next statement times out, so that it gives up in time on what it can do without.
     pub fn with_deadline(mut self, deadline: Option<Instant>) -> Self {
         self.workspace.counter.deadline = deadline;

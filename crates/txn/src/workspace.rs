@@ -128,6 +128,16 @@ impl Workspace {
         self.repeated.as_ref()
     }
 
+    pub fn forget_repeated_snapshot(&mut self) {
+        self.repeated = None;
+    }
+
+    /// The present statement's own snapshot, if the repeated one that it reads is older.
+    pub fn newer_snapshot(&self) -> Option<ReadSnapshot> {
+        let (repeated, view) = self.repeated.as_ref().zip(self.view.as_ref())?;
+        Some(self.resources.engine.reader().pin(view.snapshot().clone())).filter(|newer| newer.lsn() > repeated.lsn())
+    }
+
     pub fn role(&self) -> RoleId {
         self.role
     }

@@ -67,6 +67,7 @@ impl Session {
         let mut stage = Stage::Unannounced;
         if self.block.resent.is_none() {
             let mut writes = self.take_writes()?;
+            self.block.has_run_write = true;
             let copied = self.add_copy(&mut writes, sql, &mut stage).await;
             self.block.writes = Some(writes);
             match copied {
@@ -87,6 +88,7 @@ impl Session {
     pub(super) async fn load(&mut self, sql: &str, is_last: bool) -> Result<u64> {
         if self.block.resent.is_none() {
             let mut writes = self.take_writes()?;
+            self.block.has_run_write = true;
             let is_last = is_last && self.block.state == BlockState::Implicit;
             let settings = self.statement_settings();
             let loading = self.server.sql_writer.load(&mut writes, sql, &settings, is_last);

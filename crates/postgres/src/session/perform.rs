@@ -56,7 +56,7 @@ impl Session {
                     self.refuse_outside_block("LOCK TABLE")?;
                 }
                 if *excludes_writers {
-                    return Box::pin(self.command(sql, false)).await;
+                    return Box::pin(self.lock(sql)).await;
                 }
                 "LOCK TABLE"
             }

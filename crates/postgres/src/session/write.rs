@@ -75,6 +75,16 @@ impl Session {
         Ok(StatementOutcome::Done(StatementWords::new(sql).next().unwrap_or_default().to_uppercase().into()))
     }
 
+    /// Runs a `LOCK` that keeps writers out. As in PostgreSQL, it does not choose the snapshot of a `REPEATABLE READ` block.
+    pub(super) async fn lock(&mut self, sql: &str) -> Result<StatementOutcome> {
+        let had_snapshot = self.block.writes.as_ref().and_then(Transaction::repeated_snapshot).is_some();
+        let locked = self.command(sql, false).await;
+        if let Some(writes) = self.block.writes.as_mut().filter(|_| !had_snapshot) {
+            writes.forget_repeated_snapshot();
+        }
+        locked
+    }
+
     async fn add_write(&mut self, mut writes: Transaction, sql: &str, parameters: &[Parameter]) -> Result<Done> {
         let settings = self.statement_settings();
         let work = self.server.sql_writer.execute(&mut writes, sql, parameters, &settings);

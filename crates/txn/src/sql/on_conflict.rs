@@ -206,6 +206,7 @@ pub(super) async fn resolve(
     let Resolution { proposed, update, missing } = resolution;
     let table = &proposed.table;
     let snapshot = workspace.snapshot().await?;
+    let newer = workspace.newer_snapshot();
     let repair = if workspace.is_lone() { ConflictRepair::Redo } else { ConflictRepair::Verify };
     let mut write = TableWrite::new(table, Some(ReadBasis::new(&snapshot, repair)));
     let mut seen = KeySet::new(&workspace.resources().budgets);
@@ -219,6 +220,7 @@ pub(super) async fn resolve(
             let mut inserts = BatchBuilder::default();
             let mut old_rows = Vec::new();
             let mut new_rows = Vec::new();
+            let mut taken_keys = Vec::new();
             for (present, change) in present.into_iter().zip(&mut changes) {
                 let (_, change) = change?;
                 row_number += 1;
@@ -238,8 +240,17 @@ pub(super) async fn resolve(
                     (true, Some(old), Action::Upsert { row }) => {
                         old_rows.push(old);
                         new_rows.push(batch.changes.slice_ref(row));
+                        taken_keys.push(batch.changes.slice_ref(change.key));
                     }
                     _ => {}
+                }
+            }
+            // A row that is left as it is joins no read set, so the commit would not notice that it has been deleted.
+            if let Some(newer) = newer.as_ref().filter(|_| !taken_keys.is_empty()) {
+                let rows = workspace.overlay().presence_after(steps, table, newer, &taken_keys).await?;
+                if rows.iter().any(|entry| entry.row.is_none()) {
+                    let name = &table.name;
+                    return Err(Error::retry(format!("a row of {name} was deleted after the transaction's snapshot")));
                 }
             }
             workspace.keep(&mut write, inserts.finish(table.id, table.schema.version)).await?;

@@ -1,0 +1,11 @@
+# A-115: `LOCK` chose the snapshot of a `REPEATABLE READ` transaction
+
+**How it showed.** An independent tester of the core found it. After `LOCK t`, another inserted into `source`, and the transaction's first write, `INSERT INTO t SELECT … FROM source`, missed that row. PostgreSQL takes the snapshot at that write.
+
+**Cause.** The first snapshot that a transaction took, for whatever reason, became the repeated one.
+
+**Fix.** A `LOCK` that comes before any write forgets it again. Its read set still begins at the `LOCK`.
+
+**Test.** Two cases in `tests/bugs/repeatable.py`.
+
+**Cost.** None.

@@ -1,0 +1,16 @@
+# A-116: A row with an old default replaces one that was written after `SET DEFAULT` (partly open)
+
+**How it showed.** An independent tester of the core found it. A block inserted a key with the default 1. Another changed the default to 2 and inserted that key, and then the block committed. The row had 1, and both serial orders give 2.
+PostgreSQL makes the `ALTER` wait.
+
+**Cause.** A write that an `ALTER` overtakes counts as having come before it, as the documents say. But among the changes to its key it comes last, at its commit.
+
+**Fix.** A transaction that both changes a default and writes a table with a primary key marks the schema, as a migration does. The overtaken block gets `40001`, and a lone statement starts over.
+
+**Still open.** The `ALTER` and the later write may be two transactions. Its fixer found that while writing the case. No fix was built for it, since neither of two ways is small and sound.
+Refusing every write across `SET DEFAULT` breaks the promise that `ALTER` is online. Refusing only those whose keys were written since needs the LSN of the `ALTER`, which the schema does not keep.
+By reading, an `ALTER` that changes how a column rounds allows the same.
+
+**Test.** Three cases in `tests/bugs/blind_writes.py`. That of two transactions is expected to fail.
+
+**Cost.** That `40001` comes whatever the keys, also for a `REPEATABLE READ` transaction that writes the table from an earlier snapshot.
