@@ -398,6 +398,8 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [O-137: A load on a copy of the store is acknowledged with only a part of its input](bugs/o-137-a-load-reads-part-of-its-input.md)
 - [O-138: A deposed leader strikes off the objections that its successor keeps](bugs/o-138-a-deposed-leader-strikes-off-objections.md)
 - [O-139: A load is acknowledged if the part of its input that a copy has holds no rows](bugs/o-139-a-load-of-no-rows-from-a-copy.md)
+- [O-140: A load takes part of an export that was cancelled as it released its claim (open)](bugs/o-140-an-export-cancelled-at-its-end.md)
+- [O-141: `silt bench --dir` stops the cluster that it finds, even if it refuses to run there (open)](bugs/o-141-the-benchmark-stops-a-cluster.md)
 - [Q-1, S-5: A former key of a group is still taken to be unique](bugs/q-1-false-dependencies.md)
 - [Q-4: A name in `ORDER BY` or `HAVING` meant the wrong column](bugs/q-4-names-in-order-by.md)
 - [Q-5: A subquery read another table's column than the one it named](bugs/q-5-outer-names-captured.md)
@@ -597,6 +599,8 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [X-138: `unnest` in `FROM` gives a table's rows as one column (open)](bugs/x-138-unnest-of-rows.md)
 - [X-139: A view needlessly keeps a column from being dropped or added (open)](bugs/x-139-needless-refusals-under-views.md)
 - [X-141: A sort key after parentheses did not see the `WITH` inside them](bugs/x-141-a-with-inside-parentheses.md)
+- [X-142: An old view with `(t.*)` changes when it is dumped and restored (open)](bugs/x-142-an-old-wildcard-in-a-dump.md)
+- [X-143: Two rare forms with parentheses fail (open)](bugs/x-143-two-forms-with-parentheses.md)
 - [A forced shuffle is hedged, so a test waits for a retry that never comes](bugs/forced-shuffle-is-hedged.md)
 - [One call of a function goes on after its cancel (part of X-6)](bugs/long-calls-go-on-after-cancel.md)
 - [A nested-loop join counts its strings eight times](bugs/nested-loop-join-overcounts-strings.md)

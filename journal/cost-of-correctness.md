@@ -73,6 +73,7 @@ These came after `0696dfe`. The benchmark meets few of them, and most have not b
 - If the store is a bucket, [an export](bugs/a-110-an-export-goes-to-a-copy.md) and [a load through the log](bugs/o-137-a-load-reads-part-of-its-input.md) ask those nodes too, and take two seconds more while one is silent.
   They get `40001` while the nodes have different stores or no log node can read the store, and an export or [a load of no rows](bugs/o-139-a-load-of-no-rows-from-a-copy.md) also while its node cannot write there.
 - A view with a semi join, or with a sort key after parentheses that hold other clauses, [may cause a needless `2BP01`](bugs/x-136-scopes-that-are-not-sure.md).
+- An old view with `(t.*)` [takes PostgreSQL's meaning when it is dumped and restored](bugs/x-142-an-old-wildcard-in-a-dump.md).
 - No checkpoint finishes [while no delta node can read the store](bugs/l-113-a-move-with-no-witness.md), and no job or bulk load [while no log node can](bugs/l-120-a-runner-with-no-witness.md).
 - Writers [are slowed](bugs/a-36-a-chase-never-ends-under-a-flood.md) while a delta node's rebuild does not gain on them. The autoscaler [does not shrink](bugs/a-51-the-autoscaler-ignores-silent-nodes.md) while a running node is silent.
 - `40003` can come [up to five seconds later](bugs/a-60-a-write-in-doubt-commits-late.md). A `REPEATABLE READ` write [gets `40001`](bugs/w-92-repeatable-read-across-a-rewrite.md) if its table has been rewritten since its snapshot.

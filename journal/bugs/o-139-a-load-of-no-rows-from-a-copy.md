@@ -10,3 +10,5 @@ The load was acknowledged with no rows, though the cluster's store had another f
 **Test.** The case of O-139.
 
 **Cost.** If the cluster's store is a bucket, a load of no rows takes a few more requests, and needs its node to be able to write there.
+
+**Attack.** An independent tester ran 225 loads of no rows beside checkpoints, from CSV and Parquet, into three kinds of table, and in transactions too. None was refused, and no probe was left. It dealt no faults.

@@ -11,3 +11,5 @@ because the export may have ended between the listing and that look. A part that
 
 **Cost.** A load of exported parts makes one more listing, and one more request for each folder. A complete export can leave its claim behind, if the delete fails or a repeated put arrives late.
 It is then refused until the claim is deleted by hand, as the error's hint says.
+
+**Attack.** An independent tester loaded exports, with and without a claim, from ten folders with odd names, from the folders above them and from 70 folders at once. All of that held, but a cancel at an export's very end gave [O-140](o-140-an-export-cancelled-at-its-end.md).

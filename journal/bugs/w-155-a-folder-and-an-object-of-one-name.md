@@ -9,3 +9,5 @@
 **Test.** A case in `tests/bugs/folders.py`.
 
 **Cost.** An object's name with a slash after it no longer finds that object.
+
+**Attack.** An independent tester tried six spellings beside an object, a folder and a folder's marker of one name. Each load took the right objects or was refused.

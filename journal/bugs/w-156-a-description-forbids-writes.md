@@ -9,3 +9,5 @@
 **Test.** A case in `tests/bugs/portals.py`.
 
 **Cost.** The writes read the rows that there were at the first of them, and not at the description. Describing a query after a write is still refused, as running it is.
+
+**Attack.** An independent tester ran 490 sequences of descriptions, reads, writes and savepoints beside another writer. None saw two snapshots, or committed a write over a newer row.

@@ -8,4 +8,6 @@
 
 **Test.** A case in `tests/bugs/folders.py`.
 
-**Cost.** A mistaken path is reported only once the node has reached the log, and not at all if `silt` has a password.
+**Cost.** A node reports a mistaken path only once it has reached the log, and not at all if `silt` has a password.
+
+**Attack.** An independent tester started a cluster with the file absent, present and deleted. Nobody got in without the password. `silt up` still refuses an absent file that its own command line names, so leave the option out once the file is gone.

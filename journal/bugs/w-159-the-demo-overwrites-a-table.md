@@ -10,3 +10,5 @@ Its fixer then found that `silt bench --connect` replaced them too.
 **Test.** Two cases in `tests/bugs/folders.py`.
 
 **Cost.** Those two refusals.
+
+**Attack.** An independent tester found that the demo leaves a running or a stopped cluster alone, but that `silt bench --dir` still stops one ([O-141](o-141-the-benchmark-stops-a-cluster.md)).

@@ -12,3 +12,5 @@
 **Tests.** The cases of those ids. Since [X-141](x-141-a-with-inside-parentheses.md), only an older view can have the form with `WITH`, and that was tried by hand.
 
 **Cost.** Such a view may cause a needless `2BP01` for a column whose name it uses for another.
+
+**Attack.** An independent tester made 11 changes under each of 37 views with semi joins, anti joins, wildcards or sort keys after parentheses. No answer changed, though those of 11 views did on `ca3d9625`. The only new needless refusal was the cost above.

@@ -9,3 +9,5 @@
 **Test.** The case.
 
 **Cost.** A statement that has `(WITH` in it is walked once more.
+
+**Attack.** An independent tester compared some 45 statements with PostgreSQL and `ca3d9625`: recursive and correlated ones, set operations, writes and views. Nothing that had worked failed, and no answer differed from one of PostgreSQL's. It found the older [X-143](x-143-two-forms-with-parentheses.md).

@@ -1,9 +1,11 @@
 """Which objects a load takes from a folder, and what the operator's commands make of the files that they find."""
 
+import io
 import os
 import signal
 import subprocess
 import tempfile
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import SILT, Cluster, case, happens, outcome, until
@@ -133,3 +135,48 @@ def the_benchmark_overwrites_no_table_that_it_finds():
         happens(lambda: bench.poll() is not None or title() != [("mine",)], 60)
         bench.kill()
         assert title() == [("mine",)], f"the row is now {title()}"
+
+
+# O-140
+
+
+@case
+def an_export_that_is_cancelled_as_it_releases_its_claim_is_not_loaded_in_part():
+    """The store is slow to delete the claim, and then to delete the first part."""
+    export = "COPY (SELECT g FROM generate_series(1, 1000000) g) TO 's3://data/out/'"
+    with Bucket() as bucket, SlowPuts() as store, Cluster(*ALLOW, "--set", "load.export_object_bytes=1MiB") as cluster:
+        releasing, cancelled, cleaning = threading.Event(), threading.Event(), threading.Event()
+
+        def delete_slowly(request):
+            body = request.rfile.read(int(request.headers["Content-Length"]))
+            request.rfile = io.BytesIO(body)
+            if b"_EXPORTING" in body:
+                releasing.set()
+                cancelled.wait(60)
+            elif b"part-000000" in body:
+                cleaning.set()
+                store.release.wait(60)
+            request.forward()
+
+        store.server.RequestHandlerClass.do_POST = delete_slowly
+        exporter = cluster.connect()
+        result = ThreadPoolExecutor().submit(outcome, exporter, export)
+        until(releasing.is_set, what="the release of the claim")
+        exporter.cancel()
+        happens(result.done, 20)
+        cancelled.set()
+        until(lambda: result.result() == "COPY 1000000" or cleaning.is_set(), what="the clean-up")
+        found = load(cluster.connect(1), "out/")
+        assert found in ("COPY 1000000", "55000", "58P01", "40001"), f"the export gave {result.result()}, and the load {found}"
+
+
+# O-141
+
+
+@case
+def a_benchmark_that_is_refused_does_not_stop_the_cluster_that_it_found():
+    with Cluster() as cluster:
+        bench = subprocess.run([SILT, "bench", "--size=smoke", "--dir", cluster.dir], capture_output=True, text=True)
+        assert bench.returncode
+        states = {node["state"] for node in cluster.nodes()}
+        assert states == {"up"}, f"the nodes are {states} after: {bench.stderr[-100:]}"

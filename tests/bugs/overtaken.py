@@ -1,6 +1,11 @@
 """Names in a view that come to mean other columns (X), and calls that see more than their own row (W)."""
 
-from harness import case, outcome
+import subprocess
+from pathlib import Path
+
+from dumps import PG
+from harness import Cluster, case, outcome
+from lesser import upgraded
 from rewrites import ADD_OK, BREAK_W, NUMBERS, owner_under_a_view
 from writes import cluster, failed, on_both, sessions
 
@@ -383,3 +388,40 @@ def a_column_can_be_added_with_the_name_of_a_row_that_a_view_reads():
 @case
 def a_column_whose_name_a_view_has_only_as_an_alias_can_be_dropped():
     assert_may_change("SELECT DISTINCT ON (a) b AS a FROM t", "DROP a")
+
+
+# X-142
+
+
+@case
+def an_old_view_with_a_wildcard_in_parentheses_is_restored_as_it_was():
+    """`ca3d9625` made the views. The page of the bug has their queries."""
+    read = lambda db: [outcome(db, f"SELECT * FROM {view} ORDER BY 1") for view in ("whole", "complete")]
+    url = lambda db: f"postgresql://silt@{db.info.host}:{db.info.port}/silt"
+    with Cluster("--query-nodes", 1) as target, upgraded(Path(__file__).with_name("old-wildcards.tar.gz")) as old:
+        assert (before := read(old)) == [[("(1,2)",), ("(2,)",)], [(1,), (2,)]]
+        dump = subprocess.run([PG + "pg_dump", url(old)], capture_output=True, check=True).stdout
+        subprocess.run([PG + "psql", "-Xq", url(new := target.connect())], input=dump, capture_output=True, check=True)
+        assert (after := read(new)) == before, f"the views gave {before}, and once restored {after}"
+
+
+# X-143
+
+
+@case
+def the_source_of_an_insert_may_be_sorted_after_its_parentheses():
+    def check(server):
+        [client] = sessions(server, "CREATE TABLE t (a INT PRIMARY KEY)", count=1)
+        found = outcome(client, "INSERT INTO t (WITH w (a) AS (VALUES (1), (2)) SELECT a FROM w) ORDER BY a DESC LIMIT 1 RETURNING a")
+        assert found == [(2,)], f"it gave {found}"
+
+    on_both(check)
+
+
+@case
+def the_fields_of_a_row_may_be_in_parentheses():
+    def check(server):
+        [client] = sessions(server, "CREATE TABLE t AS SELECT 1 AS a, 2 AS b", count=1)
+        assert (found := outcome(client, "SELECT ((t).*) FROM t")) == [(1, 2)], f"it gave {found}"
+
+    on_both(check)
