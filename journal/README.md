@@ -161,6 +161,9 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [D-147: A recursion of JSON refused a null or a quoted literal](bugs/d-147-a-null-in-a-recursion-of-json.md)
 - [D-148: `format_type` dropped the modifier of a type that takes none](bugs/d-148-format-type-dropped-a-modifier.md)
 - [D-149, D-150: Digits as a `regclass`, and three rare forms that fail (open)](bugs/d-149-digits-as-a-regclass.md)
+- [D-151 to D-153, D-155: `clock_timestamp()` was refused, or went back (D-153 is open)](bugs/d-151-the-moving-clock-was-refused.md)
+- [D-154: A negative index in a path through a repeated name (open)](bugs/d-154-a-negative-index-under-a-repeated-name.md)
+- [D-156: A window misses the null of a constant grouping key (open)](bugs/d-156-a-window-over-a-constant-key.md)
 - [F-1: A failed sync is believed after a restart](bugs/f-1-failed-sync-believed.md)
 - [F-2: A copy of a cluster, with its own addresses and store, takes the original over](bugs/f-2-copy-takes-the-original-over.md)
 - [F-3: A copy of a cluster deletes the original's objects](bugs/f-3-copy-on-the-same-bucket.md)

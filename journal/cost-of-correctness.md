@@ -115,7 +115,8 @@ These came after `0696dfe`. The benchmark meets few of them, and most have not b
 - Over [twenty-five levels of subqueries](bugs/f-110-nested-subqueries-never-end.md), and thousands of [mentions of a large item](bugs/f-111-copies-of-a-named-item.md) in `GROUP BY`.
 - [Hundreds of windows, or thousands of aggregates](bugs/f-112-planning-that-goes-on.md), in one `SELECT`, and [the text of an array](bugs/f-133-calls-on-huge-values.md) of over 256 MiB.
 - A row that [would be shown without its padding](bugs/s-150-refusals-of-padding.md), and a comparison of [a parameter of a type that Silt lacks](bugs/s-145-foreign-parameters-in-rows.md).
-- [`clock_timestamp()`](bugs/d-144-the-clock-stood-still.md) in `LIMIT`, and where `random()` is refused in a write that has a `WITH`. A condition on it also prunes no scan.
+- [`clock_timestamp()`](bugs/d-144-the-clock-stood-still.md) in a view, under [a correlated `WITH` that is read twice](bugs/d-151-the-moving-clock-was-refused.md). A condition on it also prunes no scan.
+- [A text of digits that names no relation](bugs/d-149-digits-as-a-regclass.md), if it is cast to `regclass` and is no literal.
 - [Two rare quotients](bugs/s-162-fields-are-integers.md) of an `extract`.
 - Absurd sizes of keys, names, defaults and DDL, and on a node of 1 GiB a result row of over 64 MiB.
 

@@ -11,4 +11,4 @@
 **Cost.** None is known.
 
 **Attack.** An independent tester followed 150 random paths through 400 documents with repeated and escaped names. Of the 60,000 answers, 56 were not PostgreSQL's, and each of their paths has a negative index.
-Where a repeated name leads to several arrays, PostgreSQL's answers fit an index that is counted from the end of the first, and used for all. Silt counts in each, and so agrees with `JSONB` on the last. That was left.
+Where a repeated name leads to several arrays, PostgreSQL's answers fit an index that is counted from the end of the first, and used for all. Silt counts in each, and so agrees with `JSONB` on the last. That was left, as [D-154](d-154-a-negative-index-under-a-repeated-name.md).

@@ -22,3 +22,6 @@ A refusal was not built. It would stop every stored view that converts units so,
 **Tests.** The cases of D-143. That of a column is expected to fail.
 
 **Cost.** None is known.
+
+**Attack.** An independent tester tried about 40 products, comparisons and calls of such constants, also as grouping keys. `round(2.5 * 1e-30 * 1e30)` is now 2, since a float's tie goes to the even number.
+It is 3 in PostgreSQL, and was 3 before by the luck of a rounding error. A unary plus keeps a comparison from being exact. Both belong to what is left.

@@ -8,11 +8,14 @@
 
 **What is left.** In two places it is still read once, since a refusal would break what works today:
 
-- A query or a view that calls it where [a volatile function is refused](../../docs/sql.md#where-silt-differs-from-postgresql) is planned again with the statement's time.
+- A query, a view or a part of a write that calls it where [a volatile function is refused](../../docs/sql.md#where-silt-differs-from-postgresql) is planned again with one time: a view with the statement's, and the others with that of their planning.
   To refuse it there was built first, and failed ordinary queries such as `WHERE (at, k) < (clock_timestamp(), 0)`.
 - `ADD COLUMN … DEFAULT clock_timestamp()` gives one time to all the rows that exist, because the catalog keeps one value for them. To rewrite the table for that was not tried.
 
 **Tests.** The cases of D-144. That of `ADD COLUMN` is expected to fail.
 
-**Cost.** It is refused in `LIMIT`, in a stored view too, and wherever `random()` is in a write that has a `WITH`. A condition on it no longer prunes a scan: use `now()` for that.
+**Cost.** A condition on it no longer prunes a scan: use `now()` for that.
 A query that calls it is analysed twice. Rows that several nodes compute show the skew of their clocks.
+
+**Attack.** An independent tester ran about 200 queries and writes with it against PostgreSQL and `ca3d9625`: joins, subqueries, groupings, defaults, `MERGE`, `ON CONFLICT`, prepared statements and writes that conflict.
+Views and defaults that `ca3d9625` had stored were read after an upgrade. [Three forms were refused, and the clock could go back](d-151-the-moving-clock-was-refused.md).

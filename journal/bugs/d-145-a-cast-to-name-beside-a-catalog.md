@@ -10,3 +10,5 @@ So where no name is longer than PostgreSQL allows, the cast is PostgreSQL's.
 **Tests.** The cases of D-145 and K-120.
 
 **Cost.** The first long text of such a cast has the catalog's names listed, and its views split into words. A query that casts a column so runs on one node, as one that casts it to `regclass` does.
+
+**Attack.** An independent tester tried ten queries that cast columns, arrays and nulls to `name` beside a catalog, also in a union and a recursion. None had changed.

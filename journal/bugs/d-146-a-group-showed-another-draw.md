@@ -10,3 +10,5 @@ So could an interval, a `BPCHAR`, and an array or a row of floats. A random key 
 **Test.** The case of D-146.
 
 **Cost.** None is known.
+
+**Attack.** An independent tester tried about 40 groupings by a draw or by the clock, with repeated keys, grouping sets, `HAVING`, windows and subqueries. The fix broke nothing, but they showed the older [D-156](d-156-a-window-over-a-constant-key.md).

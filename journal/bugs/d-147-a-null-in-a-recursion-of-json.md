@@ -9,3 +9,5 @@
 **Test.** The case of D-147.
 
 **Cost.** `'{}'::text` is taken there too, which PostgreSQL refuses.
+
+**Attack.** An independent tester tried seven recursions. A quoted literal is still refused if the recursive term has a `LIMIT`, as it was in `ca3d9625`.

@@ -7,3 +7,5 @@
 **Test.** The case of D-148.
 
 **Cost.** None is known.
+
+**Attack.** An independent tester tried the columns of tables and of a view, and eleven odd modifiers. Only `bpchar` with a modifier below 5, which no column has, is not as in PostgreSQL. It is as before.

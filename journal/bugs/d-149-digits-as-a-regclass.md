@@ -2,10 +2,15 @@
 
 An independent tester of [S-124](s-124-rows-with-jsonb-that-were-refused.md) confirmed these. `ca3d9625` has them too.
 
-**D-149.** A text of digits is always an OID. In PostgreSQL 15 only a quoted literal is, and a value of type `TEXT` is a name, as is any argument of `to_regclass`.
-So `'2'::text::regclass` gives 2, and not the table called `"2"`, or `42P01` if there is none. The cast is one function, which sees a text in both cases. No fix was tried.
+**D-149.** A text of digits was always an OID. In PostgreSQL 15 only a quoted literal is, and a value of type `TEXT` is a name, as is any argument of `to_regclass`.
+So `'2'::text::regclass` gave 2, and not the table called `"2"`, or `42P01` if there is none. The cast was one function, which saw a text in both cases.
 
-**D-150.** No fix was tried for these either.
+It is fixed in part. The cast now knows whether its operand is a literal, a parameter or a catalog's `name`. Any other text is a name, as is that of `to_regclass`.
+Digits are still an OID in an array of texts, and as the argument of a function such as `pg_relation_size`. No fix was tried there, lest an array of OIDs in a parameter be taken for names.
+
+The cost is that `'1259'::text::regclass` gets `42P01`, in a stored view too. So do digits that are first cast to `name` or `CHAR(n)`, which PostgreSQL reads as an OID.
+
+**D-150.** No fix was tried for these.
 
 | Form | Outcome | Another way |
 |---|---|---|
@@ -13,4 +18,4 @@ So `'2'::text::regclass` gives 2, and not the table called `"2"`, or `42P01` if 
 | A quoted array in a recursive term, whose first term has an array of `JSONB` | `42883` | Cast it. |
 | `grouping(ROW(c, j))` under `ROLLUP`, of a `CHAR(n)` and a `JSONB`, if the row is also shown | `42803` | Group by the two columns. |
 
-**Tests.** The cases of these ids, which are expected to fail.
+**Tests.** The cases of these ids. All but the first of D-149 are expected to fail.

@@ -1,6 +1,6 @@
-"""Equal values with several spellings in a recursion or in grouping sets, and answers that were only listed as differences (S-124, D-140 to D-150)."""
+"""Equal values with several spellings in a recursion or in grouping sets, and answers that were only listed as differences (S-124, D-140 to D-156)."""
 
-from harness import case
+from harness import case, outcome
 from known import agree, both
 
 VALUES = """CREATE TABLE f (k INT PRIMARY KEY, v FLOAT8, j JSONB, s TEXT);
@@ -154,7 +154,23 @@ def format_type_shows_a_modifier_that_it_cannot_interpret():
 @case
 def a_text_of_digits_is_the_name_of_a_relation():
     """D-149."""
-    agree(*both('CREATE TABLE "2" (k INT)'), "SELECT '2'::text::regclass::text", "SELECT to_regclass('1259')::text")
+    silt, postgres = both('CREATE TABLE "2" (k INT)')
+    values = ["'2'::text", "'2'::varchar", "'1259'::text", "'-'::text", "('1259')", "1259", "'1259'::oid", "to_regclass('2')"]
+    agree(
+        silt,
+        postgres,
+        *(f"SELECT {value}::regclass::text" for value in values),
+        "SELECT to_regclass('1259')::text",
+        "SELECT relname::text::regclass::text, relname::regclass::text FROM pg_class WHERE relname = '2'",
+    )
+    assert outcome(silt, "SELECT %s::regclass::text", ["1259"]) == [("pg_class",)]
+
+
+@case
+def digits_are_a_name_in_an_array_and_as_an_argument():
+    """D-149."""
+    sized = "SELECT pg_relation_size('2'::text) IS NULL"
+    agree(*both('CREATE TABLE "2" (k INT)'), "SELECT '{2}'::text[]::regclass[]::text", sized)
 
 
 @case
@@ -167,3 +183,60 @@ def rare_forms_with_jsonb_are_answered():
         rounds("ARRAY['1'::jsonb]", "'{2}'"),
         f"SELECT {row}::text, grouping({row}) FROM f WHERE k = 1 GROUP BY ROLLUP ({row}) ORDER BY 2",
     )
+
+
+@case
+def a_write_with_a_with_may_compare_a_row_with_the_clock():
+    """D-151."""
+    due = "WITH due AS (SELECT k FROM t WHERE k < 4 AND (at, k) < (clock_timestamp(), 0))"
+    # Only one part of each is refused a moving clock, and the other must see the same time.
+    once, past = "WITH once AS (SELECT clock_timestamp() AS c)", "(at, k) < (clock_timestamp(), 0)"
+    update, is_same = "UPDATE t SET at = (SELECT c FROM once) WHERE k = 1", "at = (SELECT c FROM once)"
+    agree(
+        *both(TIMES),
+        f"{due} UPDATE t SET at = now() WHERE k IN (SELECT k FROM due) RETURNING (SELECT count(*) FROM due)",
+        f"{due} INSERT INTO t SELECT k FROM due ON CONFLICT (k) DO UPDATE SET at = (SELECT now() FROM due LIMIT 1)",
+        f"{once} {update} AND {past} RETURNING {is_same}",
+        f"{once} {update} RETURNING {is_same}, {past}",
+        f"{due} DELETE FROM t USING due WHERE due.k = t.k",
+    )
+
+
+@case
+def a_limit_may_read_the_clock():
+    """D-152."""
+    count = "sign(extract(epoch FROM clock_timestamp()))::int"
+    page = f"SELECT k FROM t ORDER BY k LIMIT {count} OFFSET {count}"
+    moves = f"SELECT count(DISTINCT c) > 1 FROM (SELECT clock_timestamp() AS c FROM t OFFSET {count}) s"
+    agree(*both(TIMES), page, f"CREATE VIEW v AS {page}", "SELECT * FROM v", moves)
+
+
+@case
+def a_correlated_with_may_read_a_view_of_the_clock():
+    """D-153."""
+    view = "CREATE VIEW v AS SELECT k FROM t WHERE at < clock_timestamp()"
+    twice = "WITH w AS (SELECT * FROM v WHERE v.k = t.k) SELECT 1 FROM w a JOIN w b USING (k)"
+    agree(*both(TIMES, view), f"SELECT count(*) FROM t WHERE EXISTS ({twice})")
+
+
+@case
+def a_negative_index_goes_through_a_repeated_name():
+    """D-154."""
+    agree(*both(), """SELECT '{"a": [1, 2], "a": [3, 4, 5]}'::json #>> '{a,-1}'""")
+
+
+@case
+def a_clock_that_is_read_once_does_not_go_back():
+    """D-155."""
+    past = "(at, k) <= (clock_timestamp(), k)"
+    agree(
+        *both(TIMES, "CREATE VIEW v AS SELECT k, clock_timestamp() AS at FROM t"),
+        f"UPDATE t SET at = clock_timestamp() WHERE k = 1 RETURNING {past}",
+        f"SELECT count(*) FROM v WHERE {past}",
+    )
+
+
+@case
+def a_window_sees_the_null_of_a_constant_grouping_key():
+    """D-156."""
+    agree(*both(VALUES), "SELECT 'a'::text, rank() OVER (ORDER BY 'a'::text) FROM f GROUP BY ROLLUP (1) ORDER BY 1")

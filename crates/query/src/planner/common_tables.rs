@@ -23,12 +23,19 @@ use super::workarounds::ordering;
 use crate::materialized::{MARKS, Materialized, STATEMENT_MARKS, as_marked};
 use crate::statement::StatementValues;
 
+/// Which queries of the outermost `WITH` have their rows kept for the other parts of a write, before which it also stands.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Sharing {
+    None,
+    Unrepeatable,
+    All,
+}
+
 /// Marks each copy of the `WITH` queries that are to be computed once. `numbers` counts the marks for the whole query.
-/// `is_shared` says whether the outermost `WITH` also stands before other queries.
 pub(super) fn mark(
     plan: LogicalPlan,
     declared: &Declarations,
-    is_shared: bool,
+    sharing: Sharing,
     numbers: &Cell<usize>,
 ) -> Result<LogicalPlan> {
     if declared.is_empty() {
@@ -39,8 +46,9 @@ pub(super) fn mark(
     let mut marks = BTreeMap::new();
     for (alias, Reads { query, is_read_again }) in reads {
         let declaration = &declared[alias.table()];
-        let (name, is_shared) = (&*declaration.written_name, is_shared && declaration.is_outermost);
-        if !(is_read_again || is_shared) || reads_work_table(&query) || is_repeatable(&query)? {
+        let (name, is_shared) = (&*declaration.written_name, sharing != Sharing::None && declaration.is_outermost);
+        let may_be_copied = !(is_shared && sharing == Sharing::All);
+        if !(is_read_again || is_shared) || reads_work_table(&query) || (may_be_copied && is_repeatable(&query)?) {
             continue;
         }
         if is_correlated(&query) {

@@ -76,6 +76,7 @@ use self::typing::{instants, limits, operands, quotients, rounding, strict, text
 use self::workarounds::correlated::Unnester;
 use self::workarounds::{beside_sets, correlated, draws, frames, ordering, short_circuits, structure};
 use crate::request::ResultColumn;
+use crate::statement::StatementValues;
 
 /// What a statement wants of its query.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -187,6 +188,15 @@ pub(crate) async fn physical_plan(plan: &LogicalPlan, state: &SessionState) -> d
 
 /// Runs the passes over the plan, and works out the result's columns.
 fn analyse(plan: LogicalPlan, relations: &Relations<'_>) -> Result<(LogicalPlan, Vec<ResultColumn>)> {
+    analyse_in(&relations.statement, plan, relations)
+}
+
+/// The same, for a plan that shares its `WITH` queries with the other parts of `statement`.
+fn analyse_in(
+    statement: &StatementValues,
+    plan: LogicalPlan,
+    relations: &Relations<'_>,
+) -> Result<(LogicalPlan, Vec<ResultColumn>)> {
     allow::check(&plan)?;
     // A call that inherits the order of a sort must find all its keys, so this comes first.
     let plan = plan.transform_up_with_subqueries(beside_sets::keep_order_of_sets).map_err(from_datafusion)?.data;
@@ -198,7 +208,7 @@ fn analyse(plan: LogicalPlan, relations: &Relations<'_>) -> Result<(LogicalPlan,
     let (plan, text_types) =
         text_types::resolve_noting(plan, &|name| relations.catalog_function(name), &|_, _| {}, !relations.reads_view())
             .map_err(from_datafusion)?;
-    let finish = |plan, unnester| finish(plan, &text_types, unnester, relations);
+    let finish = |plan, unnester| finish(plan, &text_types, unnester, statement, relations);
     if !decorrelation::simple::are_all_simple(&plan) {
         return finish(plan, Unnester::Silt);
     }
@@ -220,6 +230,7 @@ fn finish(
     plan: LogicalPlan,
     text_types: &[Option<Nominal>],
     unnester: Unnester,
+    statement: &StatementValues,
     relations: &Relations<'_>,
 ) -> Result<(LogicalPlan, Vec<ResultColumn>)> {
     let state: &SessionState = relations.state;
@@ -256,7 +267,7 @@ fn finish(
         Unnester::DataFusion => Ok(plan),
         Unnester::Silt => decorrelation::apply(plan),
     };
-    Ok((common_tables::materialize(plan, &relations.statement, &decorrelate).map_err(from_datafusion)?, columns))
+    Ok((common_tables::materialize(plan, statement, &decorrelate).map_err(from_datafusion)?, columns))
 }
 
 /// Runs DataFusion's analyser, which casts operands to common types. Its checks refuse the subqueries that DataFusion

@@ -39,6 +39,7 @@ use silt_sql::stored_dates::check_stored_dates;
 use silt_sql::walk::{walk, walk_expressions};
 
 use super::checks::{allow, growth, listed, width};
+use super::common_tables::{self, Sharing};
 use super::decorrelation::MarksLateral;
 use super::dialect::collectors::narrow_aggregated;
 use super::dialect::spellings::SessionInputs;
@@ -57,7 +58,7 @@ use super::typing::{instants, text_types};
 use super::workarounds::dependencies::FromItems;
 use super::workarounds::series::NamesSeries;
 use super::workarounds::{frames, grouping, ignored, lookalike_calls, using};
-use super::{analyse, common_tables, query_of};
+use super::{analyse_in, query_of};
 use crate::request::QueryScope;
 use crate::rights::RelationRead;
 use crate::settings::QuerySettings;
@@ -172,20 +173,23 @@ impl<'a> Relations<'a> {
 
     /// DataFusion's first plan of a query or a view.
     ///
-    /// One that calls `clock_timestamp()` where a volatile function is refused gets the statement's time. The parts of a write
-    /// with a `WITH` do not, since they might then disagree about its rows.
+    /// One that calls `clock_timestamp()` where a volatile function is refused gets one time. The other parts of a
+    /// write may still read the clock in their `WITH`, so all its rows are then kept for them to agree about.
     pub(super) fn plan(&self, query: Box<ast::Query>) -> Result<LogicalPlan> {
-        let is_shared = self.open_views.borrow().is_empty() && self.statement.keeps_common_tables();
-        match times::with_stopped_clock(&query).filter(|_| !is_shared) {
-            Some(with_one_time) => self
-                .plan_as_written(query)
-                .and_then(|plan| analyse(plan.clone(), self).map(|_| plan))
-                .or_else(|_| self.plan_as_written(with_one_time)),
-            None => self.plan_as_written(query),
-        }
+        let is_view = !self.open_views.borrow().is_empty();
+        let is_shared = !is_view && self.statement.keeps_common_tables();
+        let sharing = |of_write| if is_shared { of_write } else { Sharing::None };
+        let with_one_time = times::with_stopped_clock(&query, || self.session.stopped_time(is_view));
+        let plan = self.plan_as_written(query, sharing(Sharing::Unrepeatable));
+        let Some((with_one_time, time)) = with_one_time else { return plan };
+        // The trial is never run, so the statement must not wait for its rows.
+        plan.and_then(|plan| analyse_in(&StatementValues::default(), plan.clone(), self).map(|_| plan)).or_else(|_| {
+            let plan = self.plan_as_written(with_one_time, sharing(Sharing::All))?;
+            times::stop_clock_of_views(plan, time).map_err(from_datafusion)
+        })
     }
 
-    fn plan_as_written(&self, mut query: Box<ast::Query>) -> Result<LogicalPlan> {
+    fn plan_as_written(&self, mut query: Box<ast::Query>, sharing: Sharing) -> Result<LogicalPlan> {
         let declared = with_names::make_unique(&mut query, &self.numbers)?;
         allow::check_size(&query)?;
         let schema_of = |written: &WrittenName| Some(self.user_name(written, self.scope?).ok()??.schema().to_owned());
@@ -267,8 +271,7 @@ impl<'a> Relations<'a> {
             }
         }
         let plan = repeated_names::restore(plan?, &written_names.unwrap_or_default())?;
-        let is_shared = !is_view && self.statement.keeps_common_tables();
-        common_tables::mark(plan, &declared, is_shared, &self.numbers).map_err(from_datafusion)
+        common_tables::mark(plan, &declared, sharing, &self.numbers).map_err(from_datafusion)
     }
 
     /// Returns what a name means. If that is a table or view of the catalog, its full name is returned too.

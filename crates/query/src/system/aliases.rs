@@ -21,6 +21,8 @@ use super::types::{self, OID_ALIASES};
 const BUILT_IN_OIDS: std::ops::Range<i64> = 1..10_000;
 
 /// `regclass(x)` is the cast, `to_regclass(x)` gives null for an unknown name, and `oid_name(x, 'regclass')` is the way back.
+///
+/// Digits are an OID only in a quoted literal. So `regclass(x, true)` is the cast of any other value, whose text is always a name.
 pub(super) fn function(name: &'static str, context: NameContext) -> Option<Arc<ScalarUDF>> {
     if name == "oid_name" {
         return Some(Function::stable(name, Nulls::Whenever, shaped(DataType::Utf8View), move |call| {
@@ -34,7 +36,9 @@ pub(super) fn function(name: &'static str, context: NameContext) -> Option<Arc<S
     }
     let alias = OID_ALIASES.into_iter().find(|alias| *alias == name.trim_start_matches("to_"))?;
     Some(Function::stable(name, Nulls::Whenever, shaped(DataType::Int64), move |call| {
-        let oid = |text: &str| match oid_of(alias, text, &context) {
+        let is_name = (name == "to_regclass" || call.argument_count() > 1) && call.array(0)?.data_type().is_string();
+        let find = |text: &str| if is_name { context.oid_of_name(text) } else { oid_of(alias, text, &context) };
+        let oid = |text: &str| match find(text) {
             None if name == alias => Err(unknown(alias, text)),
             oid => Ok(oid),
         };

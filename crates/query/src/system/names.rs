@@ -228,8 +228,11 @@ impl NameContext {
 
     /// The text is the name of a relation as SQL would write it, or an OID.
     pub fn oid_of(&self, text: &str) -> Option<i64> {
-        let named = || Some(self.resolve(&WrittenName::from_parts(&split_names(text, '.')?).ok()?)?.oid());
-        text.parse().ok().or_else(named)
+        text.parse().ok().or_else(|| self.oid_of_name(text))
+    }
+
+    pub fn oid_of_name(&self, text: &str) -> Option<i64> {
+        Some(self.resolve(&WrittenName::from_parts(&split_names(text, '.')?).ok()?)?.oid())
     }
 
     /// Whether the search path finds it. A key or a sequence is taken to be found whenever its schema is searched.

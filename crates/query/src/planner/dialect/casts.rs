@@ -115,6 +115,9 @@ pub(super) fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<
             None
         }
         DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) => times::respell_array_cast(expr, item)?,
+        _ if alias == Some("regclass") && literal(expr).is_none() => {
+            Some(call("regclass", [take(expr), Expr::value(Value::Boolean(true))]))
+        }
         _ if let Some(alias) = alias => Some(call(alias, [take(expr)])),
         DataType::Custom(name, _) if last_name(name) == "oid" => Some(call("as_oid", [take(expr)])),
         DataType::Custom(name, _) if last_name(name) == "char" && string_in(expr).is_none_or(|text| text.len() > 1) => {

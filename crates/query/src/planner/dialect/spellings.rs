@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use chrono::DateTime;
+use chrono::{DateTime, Utc};
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, DataType, ExactNumberInfo, Expr, LimitClause, Select, SelectItem, SetExpr, SetOperator,
     SetQuantifier, TableFactor, UnaryOperator, Value, VisitorMut,
@@ -62,7 +62,15 @@ impl<'a> SessionInputs<'a> {
         self.was_asked.set(true);
         let of_transaction = self.settings.now_micros.and_then(DateTime::from_timestamp_micros);
         let of_transaction = of_transaction.filter(|_| !["clock_timestamp", "statement_timestamp"].contains(&function));
-        of_transaction.unwrap_or_else(|| self.statement.now()).format("%F %T%.6f+00").to_string()
+        of_transaction.unwrap_or_else(|| self.statement.now()).format(times::INSTANT_FORMAT).to_string()
+    }
+
+    /// The time for a query whose clock cannot move. It is not before what an earlier part of its write has read.
+    /// But a view gets the statement's, since all those parts must see the same rows in it.
+    pub fn stopped_time(&self, is_view: bool) -> DateTime<Utc> {
+        self.was_asked.set(true);
+        let start = self.statement.now();
+        if is_view { start } else { start.max(Utc::now()) }
     }
 }
 
@@ -390,6 +398,12 @@ fn respell_query(query: &mut ast::Query) -> Result<()> {
         };
         let limit = Some(fetch.quantity.unwrap_or_else(|| number(1)));
         query.limit_clause = Some(LimitClause::LimitOffset { limit, offset, limit_by: vec![] });
+    }
+    // A count is computed once, and must be known when the query is planned.
+    if let Some(LimitClause::LimitOffset { limit, offset, .. }) = &mut query.limit_clause {
+        for count in limit.iter_mut().chain(offset.as_mut().map(|offset| &mut offset.value)) {
+            times::stop_clock(count, &call("statement_timestamp", []));
+        }
     }
     query.with.as_mut().map_or(Ok(()), recursion::respell)?;
     set_returning::check_distinct_on(query)?;

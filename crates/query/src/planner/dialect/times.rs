@@ -3,6 +3,7 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use chrono::{DateTime, Utc};
 use datafusion::arrow::datatypes::DataType as ArrowType;
 use datafusion::catalog::TableProvider;
 use datafusion::catalog::view::ViewTable;
@@ -22,12 +23,16 @@ use silt_sql::types::declared::second_digits;
 use silt_sql::types::input::time::{Qualifier, interval};
 use silt_sql::types::interval::Interval;
 use silt_sql::types::unit::Unit;
-use silt_sql::walk::{walk_expressions, walk_mut};
+use silt_sql::walk::{Tree, walk_expressions, walk_mut};
 
+use crate::planner::rewrite::each_expr;
 use crate::planner::tree::names;
 use crate::planner::tree::syntax::{
     arguments, binary, call, cast, last_name, literal, name_of, number, string, string_in, take,
 };
+
+pub(super) const INSTANT_FORMAT: &str = "%F %T%.6f+00";
+const CLOCK: &str = "clock_timestamp";
 
 /// A cast that rounds or truncates, such as `::timestamp(0)`, or a literal interval.
 pub(crate) fn respell_cast(value: &mut Expr, ty: &DataType) -> Result<Option<Expr>> {
@@ -183,41 +188,68 @@ pub(crate) fn respell_call(name: &str, function: &mut ast::Function, now: impl F
     })
 }
 
-/// A copy in which each `clock_timestamp()` gives the statement's time, under its own name. Returns `None` if there is none.
-pub(crate) fn with_stopped_clock(query: &ast::Query) -> Option<Box<ast::Query>> {
-    const NAME: &str = "clock_timestamp";
-    fn is_call(expr: &Expr) -> bool {
-        matches!(expr, Expr::Function(function) if last_name(&function.name) == NAME)
-    }
-    struct ClockStopper;
-    impl VisitorMut for ClockStopper {
+/// A copy whose [clock is stopped](stop_clock), and the time that it shows. Returns `None` if it does not call `clock_timestamp()`.
+pub(crate) fn with_stopped_clock(
+    query: &ast::Query,
+    time: impl Fn() -> DateTime<Utc>,
+) -> Option<(Box<ast::Query>, DateTime<Utc>)> {
+    walk_expressions(query, |expr| if reads_clock(expr) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        .break_value()?;
+    let (mut copy, time) = (Box::new(query.clone()), time());
+    let text = string(time.format(INSTANT_FORMAT).to_string());
+    stop_clock(&mut copy, &cast(text, DataType::Timestamp(None, TimezoneInfo::WithTimeZone)));
+    Some((copy, time))
+}
+
+/// Stops the clock in the views that a plan reads, which would otherwise run ahead of its own.
+pub(crate) fn stop_clock_of_views(
+    plan: logical::LogicalPlan,
+    time: DateTime<Utc>,
+) -> datafusion::common::Result<logical::LogicalPlan> {
+    let stop = |expr: logical::Expr| match &expr {
+        logical::Expr::ScalarFunction(call) if call.name() == "read_clock" => {
+            let ArrowType::Timestamp(_, zone) = expr.get_type(&DFSchema::empty())? else { return Ok(expr) };
+            Ok(logical::lit(ScalarValue::TimestampMicrosecond(Some(time.timestamp_micros()), zone)))
+        }
+        _ => Ok(expr),
+    };
+    Ok(plan.transform_up_with_subqueries(|node| each_expr(node, stop))?.data)
+}
+
+/// Makes each `clock_timestamp()` give this time, under its own name.
+pub(super) fn stop_clock(tree: &mut impl Tree, time: &Expr) {
+    struct ClockStopper<'a>(&'a Expr);
+    impl VisitorMut for ClockStopper<'_> {
         type Break = ();
 
         fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
             for item in &mut select.projection {
-                if names::of_item(item).is_some_and(|name| name == NAME)
+                if names::of_item(item).is_some_and(|name| name == CLOCK)
                     && let SelectItem::UnnamedExpr(expr) = item
                 {
-                    *item = names::item(take(expr), NAME.to_owned());
+                    *item = names::item(take(expr), CLOCK.to_owned());
                 }
             }
             ControlFlow::Continue(())
         }
 
         fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
-            if is_call(expr)
+            if reads_clock(expr)
                 && let Expr::Function(function) = expr
+                && function.over.is_none()
+                && function.filter.is_none()
+                && matches!(&function.args, FunctionArguments::List(list) if list.args.is_empty())
             {
-                function.name = ast::Ident::new("statement_timestamp").into();
+                *expr = self.0.clone();
             }
             ControlFlow::Continue(())
         }
     }
-    walk_expressions(query, |expr| if is_call(expr) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
-        .break_value()?;
-    let mut copy = Box::new(query.clone());
-    let _ = walk_mut(&mut *copy, &mut ClockStopper);
-    Some(copy)
+    let _ = walk_mut(tree, &mut ClockStopper(time));
+}
+
+fn reads_clock(expr: &Expr) -> bool {
+    matches!(expr, Expr::Function(function) if last_name(&function.name) == CLOCK)
 }
 
 /// The seven arguments of `make_interval`, which a call may name or leave out.

@@ -77,6 +77,10 @@ pub(super) fn apply(
         && let Some(ty) = SystemType::named(call.name().trim_start_matches("to_").trim_start_matches("as_"))
         && matches!(ty, Oid | OidAlias(_))
     {
+        // A `name` is cast by its spelling, as a quoted literal is.
+        if ty == OidAlias("regclass") && types.first() == Some(&Some(Name)) {
+            call.args.truncate(1);
+        }
         return Ok(Some(ty));
     }
     if types.iter().all(Option::is_none) {
