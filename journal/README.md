@@ -228,9 +228,12 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [F-164: Names that mean one column, or none, were called ambiguous](bugs/f-164-names-that-were-called-ambiguous.md)
 - [F-165: Two window calls that were simplified to one failed](bugs/f-165-two-windows-became-one.md)
 - [F-166: A `RESTART` ran before the other alterations of its column](bugs/f-166-a-restart-ran-too-early.md)
-- [F-168: An inner join merges a `CHAR(n)` and a `BPCHAR` with the padding of the first (open)](bugs/f-168-a-merged-char-and-bpchar.md)
+- [F-168: An inner join merged a `CHAR(n)` and a `BPCHAR` with the padding of the first, and F-174: rarer forms still do (open)](bugs/f-168-a-merged-char-and-bpchar.md)
 - [F-169: Three rare uses of a name fail (open)](bugs/f-169-names-that-are-not-found.md)
 - [F-170 and F-171: A `LATERAL` subquery missed the column before it](bugs/f-170-a-lateral-subquery-missed-a-name.md)
+- [F-172: `RETURNING` took the target for a column of `FROM`](bugs/f-172-returning-took-the-target.md)
+- [F-173: A column that was listed twice could not be a key](bugs/f-173-a-column-listed-twice-as-a-key.md)
+- [F-175: Two ambiguous names are still taken (open)](bugs/f-175-two-ambiguous-names-are-taken.md)
 - [K-2: An acknowledged INSERT of a generated key adds no row](bugs/k-2-generated-key-adds-no-row.md)
 - [K-3, W-24: A plain `NUMERIC` dropped digits, and merged keys](bugs/k-3-plain-numeric-rounds.md)
 - [K-4: A cancelled join keeps the node's threads](bugs/k-4-cancelled-join-keeps-threads.md)

@@ -53,6 +53,7 @@ These came after `0696dfe`. The benchmark meets few of them, and most have not b
 - **A delta node** of 1 GiB [builds three replies at once](bugs/f-39-replies-fill-a-delta-node.md), where it built sixteen. A look-up in [an old snapshot](bugs/f-40-one-old-snapshot-passes-the-memory.md) of a million rows took 46 ms, against 5.
 - **Planning.** `Describe` [plans a query up to twice more](bugs/s-155-fractions-of-parameters.md) if a number has no declared type, and a parameter beside `date_part` prunes nothing.
   So it does [a write or a time](bugs/s-158-parameters-of-writes-were-cut.md) that repeats a parameter. Arithmetic on [all the digits of a float](bugs/s-160-sums-with-the-digits-of-a-float.md) keeps them all.
+  A query with `USING` [works out the types of each join of strings](bugs/f-168-a-merged-char-and-bpchar.md) once more.
   The queries of a role other than `silt` [take a semaphore at each poll](bugs/x-129-one-role-takes-every-planning-thread.md), their large ones [have one more task](bugs/x-135-permits-kept-while-waiting-for-a-turn.md), and a node has one more thread.
 - **A node that writes** [lists the store's marks](bugs/k-30-leader-on-a-copy.md) every four seconds, and each job, checkpoint and load makes one more read.
 
@@ -108,7 +109,8 @@ These came after `0696dfe`. The benchmark meets few of them, and most have not b
 - `ORDER BY` a whole row [inside a call or a window](bugs/o-61-null-fields-in-the-order-of-a-call.md), a binary array that does not start at 1, and a query that [sets the time zone and also uses it earlier](bugs/k-45-time-zone-from-set-config.md).
 - A Parquet file whose [pages do not fit in memory](bugs/o-63-large-pages-of-duckdb.md), which took a node past `--memory` before.
 - A column's name that [a subquery has twice](bugs/k-93-a-subquery-has-a-name-twice.md), [also in a nested query](bugs/f-150-an-ambiguous-outer-name.md), an ambiguous name [in a key or in `RETURNING`](bugs/f-163-ambiguous-names-in-keys-and-returning.md), a [window in a write](bugs/w-94-windows-and-only-in-writes.md), and `varchar(0)`, as in PostgreSQL.
-- An old view that names the columns of [a `NATURAL JOIN` that had been a cross join](bugs/f-162-a-wildcard-of-a-join-in-parentheses.md).
+- An old view that names the columns of [a `NATURAL JOIN` that had been a cross join](bugs/f-162-a-wildcard-of-a-join-in-parentheses.md), or that uses a name which such a subquery shares with another table.
+- In `RETURNING`, [a column of `FROM` whose name or table is spelled like the target](bugs/f-172-returning-took-the-target.md), which had given the target's value.
 - A change of a table that would [change what a view means](bugs/w-91-rewrite-under-a-view.md), or that lies under [a view that cannot be planned](bugs/x-80-more-ways-to-take-over-a-name.md).
 - A cast to [a `NUMERIC` of over 38 digits](bugs/k-91-a-cast-to-a-wide-numeric.md) has 38, so `::numeric(65,30)` [can fail from 1e8](bugs/d-107-wide-cast-beside-a-column.md), in a stored view too.
 - Parquet's [`VARIANT`](bugs/o-88-three-small-faults-of-loads.md), and a new table's key that has [fractions of a microsecond](bugs/o-87-keys-with-nanoseconds.md).

@@ -10,3 +10,6 @@ The last release has that too. The check of F-150 also called names of such a su
 **Test.** The case of F-162.
 
 **Cost.** A stored view with such a `NATURAL JOIN` changes to the right answer, which has fewer columns. If the view lists names for the old ones, it fails, and must be created again.
+
+**Attack.** An independent tester ran 4,000 random queries and 280 written statements against PostgreSQL and `ca3d962`, and read 1,500 views that `ca3d962` had made. One valid form had begun to fail ([F-173](f-173-a-column-listed-twice-as-a-key.md)).
+There is one more cost. A stored view that uses a name which such a subquery shares with another table now gets `42702`. PostgreSQL would not have created it.

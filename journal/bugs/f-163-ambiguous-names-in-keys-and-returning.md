@@ -11,3 +11,6 @@
 **Tests.** The cases of F-163 and F-167. One checks that a key may still name one value that is listed twice.
 
 **Cost.** Those statements are refused, as in PostgreSQL. Stored views are not checked. A write with `RETURNING` and `FROM` or `USING` plans one more query.
+
+**Attack.** An independent tester tried keys beside wildcards and merged columns, catalog queries, and 60 writes with `RETURNING`, and compared four other databases' test files with `ca3d962`.
+The checks refused nothing valid. [F-172](f-172-returning-took-the-target.md) and [F-175](f-175-two-ambiguous-names-are-taken.md) are older.

@@ -10,3 +10,5 @@ the `days` of `make_interval(days := 1)`, `current_schema`, a column of `(jsonb_
 **Test.** The case of F-164.
 
 **Cost.** None.
+
+**Attack.** An independent tester tried keywords, windows, aliases, named arguments and fields that are spelled as a column of two tables, and found nothing.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 Query 67 of seed 302057 also differs, but there PostgreSQL 15 is wrong. Under `CUBE (a.k, b.k)` of a join on `a.k = b.k`, its plan sorts a window's `ORDER BY a.k` by `b.k`, although a set makes only one of them null.
+
+**Attack.** An independent tester repeated calls in adjacent and nested windows, and ran other databases' tests of windows. Nothing showed.

@@ -9,3 +9,5 @@
 **Test.** The case of F-166.
 
 **Cost.** None. `ALTER a TYPE BIGINT, DROP a` still drops the column, where PostgreSQL gives `42703`. To restart, drop and add one column in one statement is still refused.
+
+**Attack.** An independent tester put `RESTART` beside another `RESTART`, a new identity, a new column and a change of type, and found nothing.

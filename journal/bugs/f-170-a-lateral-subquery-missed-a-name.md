@@ -12,3 +12,5 @@ And it skipped the outermost `FROM`, where DataFusion sees a column twice once a
 **Tests.** The cases of F-170 and F-171.
 
 **Cost.** A stored view of the first form changes to the right answer.
+
+**Attack.** An independent tester tried `LATERAL` subqueries with keys, and functions, after right and full joins, by hand and at random, also in views of `ca3d962`. The fix held.

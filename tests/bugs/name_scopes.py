@@ -1,5 +1,7 @@
 """Which column a name means, and rare forms that reviews had seen to fail (F-150, and F-155 and on)."""
 
+import itertools
+
 from harness import outcome
 from known import agree, both, sql_case
 from peers import TABLE, answers_alike
@@ -210,10 +212,23 @@ def returning_refuses_a_name_that_another_table_has_too():
     )
 
 
+def merged_strings(*types):
+    """An inner join of equal strings of these types. Each `BPCHAR` has trailing spaces of its own."""
+    first, *others = (f"(SELECT 'a{' ' * (5 + i)}'::{name} AS k) s{i}" for i, name in enumerate(types))
+    return first + "".join(f" JOIN {side} USING (k)" for side in others)
+
+
 @sql_case
 def an_inner_join_merges_a_char_and_a_bpchar_with_the_spaces_of_the_bpchar():
     """F-168."""
-    answers_alike("SELECT k FROM (SELECT 'a'::char(3) AS k) l JOIN (SELECT 'a '::bpchar AS k) r USING (k)")
+    chains = (merged_strings(*types) for types in itertools.product(("char(3)", "char(5)", "bpchar"), repeat=3))
+    listed = f"SELECT * FROM {merged_strings('char(3)', 'bpchar')}"
+    answers_alike(
+        "SELECT k FROM (SELECT 'a'::char(3) AS k) l JOIN (SELECT 'a '::bpchar AS k) r USING (k)",
+        *(f"SELECT k FROM {chain}" for chain in chains),
+        f"{listed} UNION ALL {listed}",
+        f"{listed} GROUP BY k",
+    )
 
 
 @sql_case
@@ -250,3 +265,67 @@ def a_lateral_subquery_reads_a_key_that_a_right_join_has_made_nullable():
     """F-171."""
     joins = (f"t {kind} JOIN (VALUES (2), (5)) v (n) ON n = id" for kind in ("RIGHT", "FULL"))
     answers_alike(*(f"SELECT g FROM {join} CROSS JOIN generate_series(1, id) g ORDER BY 1" for join in joins))
+
+
+NAMESAKE = "CREATE SCHEMA o", "CREATE TABLE o.t (id INT PRIMARY KEY, x INT)", "INSERT INTO o.t VALUES (1, 70)"
+FROM_NAMESAKE = "UPDATE t SET x = 9 FROM o.t WHERE public.t.id = o.t.id RETURNING"
+
+
+@sql_case
+def returning_does_not_take_the_target_for_a_column_of_another_table():
+    """F-172."""
+    silt, postgres = both(*TABLE, *NAMESAKE, "CREATE TABLE r (id INT, a INT[])", "INSERT INTO r VALUES (1, '{5}')")
+    agree(
+        silt,
+        postgres,
+        f"{FROM_NAMESAKE} public.t.x",
+        "UPDATE r SET id = 2 FROM (SELECT 7 AS r) s RETURNING r.id, r.a[1]",
+        "UPDATE r SET id = 3 FROM (SELECT 7 AS n) s RETURNING r::text",
+    )
+    agree(
+        silt,
+        postgres,
+        *(f"{FROM_NAMESAKE} {item}" for item in ("o.t.x", "o.t.*", "to_jsonb(o.t.*)")),
+        "UPDATE r SET id = 4 FROM (SELECT 7 AS r) s RETURNING r.a[1], r",
+        "DELETE FROM t USING (SELECT 7 AS t) s WHERE id = 2 RETURNING (SELECT t)",
+        may_refuse=True,
+    )
+
+
+@sql_case
+def a_key_may_name_a_column_that_a_wildcard_and_an_alias_both_list():
+    """F-173."""
+    others = ("t b", "(SELECT c.* FROM (t c JOIN t d ON c.id = d.id)) b")
+    queries = [f"SELECT a.*, a.x AS x FROM t a JOIN {other} ON a.id + b.id = 3 ORDER BY x DESC" for other in others]
+    answers_alike(*queries, *(f"SELECT id FROM ({query} LIMIT 1) s" for query in queries))
+
+
+@sql_case
+def two_joins_may_merge_strings_of_other_types_under_the_same_aliases():
+    """F-174."""
+    first, second = (f"SELECT k FROM {merged_strings('char(3)', right)}" for right in ("bpchar", "char(5)"))
+    answers_alike(f"SELECT ({first}), ({second})")
+
+
+@sql_case
+def an_unnested_char_is_merged_as_a_bpchar():
+    """F-174."""
+    answers_alike("SELECT k FROM (SELECT 'a'::char(3) AS k) l JOIN unnest(ARRAY['a'::char(5)]) k USING (k)")
+
+
+@sql_case
+def a_merged_bpchar_may_be_grouped_by_its_side():
+    """F-174."""
+    answers_alike(f"SELECT k FROM {merged_strings('char(3)', 'bpchar')} GROUP BY s1.k")
+
+
+@sql_case
+def a_key_cannot_name_both_a_merged_column_and_another_side():
+    """F-175."""
+    agree(*both(*TABLE), "SELECT id, b.id FROM t a LEFT JOIN t b USING (id) ORDER BY id")
+
+
+@sql_case
+def returning_refuses_a_table_name_that_two_schemas_have():
+    """F-175."""
+    agree(*both(*TABLE, *NAMESAKE), f"{FROM_NAMESAKE} t.x", may_refuse=True)

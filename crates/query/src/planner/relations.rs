@@ -51,10 +51,9 @@ use super::tree::columns::{MergedType, NameLookup, StringType, VisibleColumns};
 use super::tree::names::{Naming, pin_names};
 use super::tree::parse::parse_stored;
 use super::tree::syntax::{last_name, name_of};
-use super::typing::nominal::Nominal;
 use super::typing::operands::TypeNames;
 use super::typing::sides::settle_item;
-use super::typing::{instants, text_types};
+use super::typing::{instants, merged_strings, text_types};
 use super::workarounds::dependencies::FromItems;
 use super::workarounds::series::NamesSeries;
 use super::workarounds::{frames, grouping, ignored, lookalike_calls, using};
@@ -214,8 +213,9 @@ impl<'a> Relations<'a> {
         let written_names = if is_view { None } else { VisibleColumns::new(self).of_query(&query).ok() };
         result_names::resolve(&mut query, is_view, self)?;
         let may_merge = using::may_merge(&mut query);
-        let finish = |mut query: Box<ast::Query>, merged_type| {
+        let finish = |mut query: Box<ast::Query>, merged_type, right_kept: &[[ast::Expr; 2]]| {
             using::spell_out(&mut query, merged_type, self)?;
+            merged_strings::keep_right_sides(&mut query, right_kept);
             if may_merge {
                 // The merged columns have become aliases, which may hide the columns that they were made of.
                 result_names::resolve(&mut query, is_view, self)?;
@@ -237,29 +237,30 @@ impl<'a> Relations<'a> {
             Ok::<_, Error>(plan)
         };
         let copy = may_merge.then(|| query.clone());
-        let mut plan = finish(query, MergedType::OfOneSide);
+        let mut plan = finish(query, MergedType::OfOneSide, &[]);
         let is_misspelled = |error: &Error| error.sql_state().0.starts_with(b"42");
         let types_of = |rows: &LogicalPlan| {
             let resolved = text_types::resolve(rows.clone(), &|name| self.catalog_function(name));
-            let of_column = |ty| match ty {
-                None => Some(StringType::Text),
-                Some(Nominal::Varchar { .. }) => Some(StringType::Varchar),
-                Some(Nominal::Char { .. }) => Some(StringType::Char),
-                Some(_) => None,
-            };
-            resolved.into_iter().flat_map(|(_, types)| types).map(of_column).collect()
+            resolved.into_iter().flat_map(|(_, types)| types).collect()
         };
         if let Some(query) = copy {
-            let strings = plan.as_ref().map_or_else(|_| Vec::new(), |plan| using::joined_strings(plan, types_of));
+            let strings =
+                plan.as_ref().map_or_else(|_| Vec::new(), |plan| merged_strings::joined_strings(plan, types_of));
+            let right_kept = merged_strings::with_right_side_kept(&strings);
+            let strings = merged_strings::types_in_right_joins(&strings);
             let has_chars = strings.iter().any(|pair| !pair.iter().map(|&ty| ty == Some(StringType::Char)).all_equal());
             let first_allowed = |ways: &[MergedType]| {
-                ways.iter().map(|&way| finish(query.clone(), way)).find(|plan| !plan.as_ref().is_err_and(is_misspelled))
+                ways.iter()
+                    .map(|&way| finish(query.clone(), way, &right_kept))
+                    .find(|plan| !plan.as_ref().is_err_and(is_misspelled))
             };
             if let Some(retyped) = first_allowed(&using::ways_to_retype(&strings)).filter(|it| has_chars || it.is_ok())
             {
                 plan = retyped;
             // The first is PostgreSQL's way. A stored view may group by a column that only the second allows.
-            } else if (has_chars || plan.as_ref().map_or_else(is_misspelled, using::joins_unlike_namesakes))
+            } else if (has_chars
+                || !right_kept.is_empty()
+                || plan.as_ref().map_or_else(is_misspelled, using::joins_unlike_namesakes))
                 && let Some(widened) = first_allowed(&[MergedType::OfWiderSide, MergedType::Common])
             {
                 if has_chars && !is_view {

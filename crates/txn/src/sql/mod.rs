@@ -290,7 +290,7 @@ async fn perform(workspace: &mut Workspace, statement: &Statement, bindings: &Bi
         && let Some(returning) = Returning::read(&*workspace.fresh_catalog().await?, statement, with, bindings)?
     {
         workspace.authorize(&returning.table, Privileges::SELECT).await?;
-        Box::pin(returning.refuse_ambiguous(workspace, statement, bindings)).await?;
+        Box::pin(returning.refuse_other_columns(workspace, statement, bindings)).await?;
         let scope = workspace.scope_of(&returning.query).await?;
         // The savepoint keeps this statement's changes in steps of their own.
         workspace.writes_mut().savepoint();

@@ -4,12 +4,14 @@
 //! lone statement starts over where it would have redone some keys, and any other fails if they have changed.
 
 use std::collections::VecDeque;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::sql::sqlparser::ast::{
-    self, FromTable, SelectItem, Statement, TableFactor, TableObject, TableWithJoins, UpdateTableFromKind,
+    self, AccessExpr, Expr, FromTable, FunctionArg, FunctionArgExpr, FunctionArguments, SelectItem,
+    SelectItemQualifiedWildcardKind, Statement, TableFactor, TableObject, TableWithJoins, UpdateTableFromKind,
 };
 use futures::TryStreamExt;
 use silt_core::catalog::{Catalog, Table};
@@ -18,6 +20,7 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_host::Reservation;
 use silt_query::{QueryScope, ResultColumn};
+use silt_sql::walk::{walk_expressions, walk_relations};
 
 use crate::buffer;
 use crate::overlay::RowsByKey;
@@ -29,12 +32,14 @@ use crate::workspace::Workspace;
 use crate::write_set::WriteStep;
 
 const WRITTEN: &str = "written rows";
+const OTHER_COLUMNS: &str = "returning the columns of FROM or USING";
 /// As many as a table can have.
 const MAX_COLUMNS: usize = 1600;
 
 pub(super) struct Returning {
     pub query: ast::Query,
     pub table: Arc<Table>,
+    alias: String,
     deletes: bool,
 }
 
@@ -80,7 +85,7 @@ impl Returning {
         let Some(items) = items_of(statement) else { return Ok(None) };
         let (name, alias) = target_of(statement).ok_or_else(|| syntax::unsupported("RETURNING from this target"))?;
         if !other_tables(statement).is_empty() && items.iter().any(|item| matches!(item, SelectItem::Wildcard(_))) {
-            let refusal = syntax::unsupported("returning the columns of FROM or USING");
+            let refusal = syntax::unsupported(OTHER_COLUMNS);
             return Err(refusal.with_hint("Put the target's name before the *."));
         }
         for item in items {
@@ -93,18 +98,18 @@ impl Returning {
         let mut query = syntax::select(Vec::new(), vec![syntax::from(syntax::private_name(WRITTEN), &alias)], None);
         syntax::select_of(&mut query).projection = items.clone();
         query.with = with.cloned();
-        Ok(Some(Self { query, table, deletes: matches!(statement, Statement::Delete(_)) }))
+        Ok(Some(Self { query, table, alias, deletes: matches!(statement, Statement::Delete(_)) }))
     }
 
-    /// Its query reads only the target, and so would take a name that `FROM` or `USING` has too. A copy that reads those as well
-    /// shows that. Any other fault of the copy is left for the statement's own queries to report.
-    pub async fn refuse_ambiguous(
+    /// Its query reads only the target, and so would take a name that `FROM` or `USING` has too, or has instead. Copies that read
+    /// those show that. Any other fault of a copy is left for the statement's own queries to report.
+    pub async fn refuse_other_columns(
         &self,
         workspace: &mut Workspace,
         statement: &Statement,
         bindings: &Bindings,
     ) -> Result<()> {
-        let others = other_tables(statement);
+        let (others, Some(items)) = (other_tables(statement), items_of(statement)) else { return Ok(()) };
         if others.is_empty() {
             return Ok(());
         }
@@ -112,10 +117,30 @@ impl Returning {
         syntax::select_of(&mut query).from.extend_from_slice(others);
         let mut scope = workspace.scope_without_noting(&query, &KeySelection::Only([].into())).await?;
         scope.substitutes.push(self.substitute(&[])?);
-        match workspace.resources().engine.describe(bindings.query(query, &scope)).await {
-            Err(error) if error.sql_state() == SqlState::AMBIGUOUS_COLUMN => Err(error),
-            _ => Ok(()),
+        let engine = &workspace.resources().engine;
+        if let Err(error) = engine.describe(bindings.query(query.clone(), &scope)).await
+            && error.sql_state() == SqlState::AMBIGUOUS_COLUMN
+        {
+            return Err(error);
         }
+        let (paths, alias) = (paths_in(items), &self.alias);
+        // The target has no schema in the query, so it would be taken for a table of the same name in another.
+        let is_namesake = |name: &ast::ObjectName| match syntax::parts(name).last() {
+            Some(last) if last == alias => ControlFlow::Break(()),
+            _ => ControlFlow::Continue(()),
+        };
+        let is_elsewhere = |path: &Vec<String>| matches!(&path[..], [.., schema, table, _] if table == alias && schema != self.table.name.schema());
+        let has_namesake = others.iter().any(|from| walk_relations(from, is_namesake).is_break());
+        syntax::refuse(has_namesake && paths.iter().any(is_elsewhere), OTHER_COLUMNS)?;
+        // A bare name means the target's whole row only if no column has it.
+        if paths.iter().any(|path| matches!(&path[..], [name] if name == alias)) {
+            let select = syntax::select_of(&mut query);
+            (select.projection, select.from) = (vec![SelectItem::Wildcard(Default::default())], others.to_vec());
+            if let Ok(description) = engine.describe(bindings.query(query, &scope)).await {
+                syntax::refuse(description.columns.iter().any(|column| column.name == *alias), OTHER_COLUMNS)?;
+            }
+        }
+        Ok(())
     }
 
     pub fn substitute(&self, rows: &[Bytes]) -> Result<Substitute> {
@@ -131,6 +156,45 @@ fn items_of(statement: &Statement) -> Option<&Vec<SelectItem>> {
         Statement::Delete(delete) => delete.returning.as_ref(),
         _ => None,
     }
+}
+
+/// The parts of each name in these items. That of a wildcard ends in `*`.
+fn paths_in(items: &[SelectItem]) -> Vec<Vec<String>> {
+    let of_wildcard = |table: &ast::ObjectName| [syntax::parts(table), vec!["*".to_owned()]].concat();
+    let mut paths = Vec::new();
+    // The parser reads `t.a[1]` as the field `a` of `t`, and the walk then comes to each of those words alone.
+    let mut words_to_skip = 0;
+    for item in items {
+        if let SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), _) = item {
+            paths.push(of_wildcard(table));
+        }
+        let _ = walk_expressions(item, |expr| {
+            match expr {
+                Expr::Identifier(_) if words_to_skip > 0 => words_to_skip -= 1,
+                Expr::Identifier(name) => paths.push(vec![syntax::name(name)]),
+                Expr::CompoundIdentifier(path) => paths.push(path.iter().map(syntax::name).collect()),
+                Expr::QualifiedWildcard(table, _) => paths.push(of_wildcard(table)),
+                Expr::CompoundFieldAccess { root, access_chain } if let Expr::Identifier(first) = &**root => {
+                    let fields = access_chain.iter().map_while(|access| match access {
+                        AccessExpr::Dot(Expr::Identifier(field)) => Some(field),
+                        _ => None,
+                    });
+                    let path = Vec::from_iter(std::iter::once(first).chain(fields).map(syntax::name));
+                    words_to_skip = path.len();
+                    paths.push(path);
+                }
+                Expr::Function(ast::Function { args: FunctionArguments::List(list), .. }) => {
+                    paths.extend(list.args.iter().filter_map(|argument| match argument {
+                        FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(table)) => Some(of_wildcard(table)),
+                        _ => None,
+                    }));
+                }
+                _ => {}
+            }
+            ControlFlow::<()>::Continue(())
+        });
+    }
+    paths
 }
 
 fn other_tables(statement: &Statement) -> &[TableWithJoins] {

@@ -16,7 +16,7 @@
 //!
 //! Unlike PostgreSQL, Silt lets an expression use the name of a result column if no table has it.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
@@ -270,7 +270,7 @@ fn value_of_key(key: &Expr, items: &[SelectItem], own: &[Visible]) -> Expr {
 /// Gives a suffix to each item that has the name of a column of a `*`. If a key or another query may use that name,
 /// it stays ambiguous, unless the item is that same column.
 fn tell_from_wildcards(select: &mut Select, order: &[OrderByExpr], own: &[Visible], needs_names: bool) {
-    let mut listed = HashSet::new();
+    let mut listed = HashMap::<_, Vec<_>>::new();
     for item in &select.projection {
         let table = match item {
             SelectItem::Wildcard(_) => None,
@@ -279,15 +279,18 @@ fn tell_from_wildcards(select: &mut Select, order: &[OrderByExpr], own: &[Visibl
             }
             _ => continue,
         };
-        listed.extend(own.iter().filter(|column| table.is_none() || column.table == table).map(|column| &column.name));
+        for column in own.iter().filter(|column| table.is_none() || column.table == table) {
+            listed.entry(&column.name).or_default().push(&column.expr);
+        }
     }
     let distinct_keys = if let Some(Distinct::On(keys)) = &select.distinct { &keys[..] } else { &[] };
     let keys: HashSet<_> = order.iter().map(|key| &key.expr).chain(distinct_keys).filter_map(bare_name).collect();
     for (index, item) in select.projection.iter_mut().enumerate() {
         if let SelectItem::ExprWithAlias { alias, expr } = item
-            && listed.contains(&name_of(alias))
+            && let Some(namesakes) = listed.get(&name_of(alias))
             && (!(needs_names || keys.contains(&name_of(alias)))
-                || with_tables(expr, own) == with_tables(&Expr::Identifier(alias.clone()), own))
+                || with_tables(expr, own) == with_tables(&Expr::Identifier(alias.clone()), own)
+                || namesakes.iter().all(|&column| *column == with_tables(expr, own)))
         {
             *alias = quoted(names::repeated(&name_of(alias), index));
         }

@@ -9,6 +9,7 @@ mod jsonb_rows;
 mod keys;
 pub(crate) mod limits;
 mod long_constants;
+pub(crate) mod merged_strings;
 pub(crate) mod nominal;
 pub(crate) mod operands;
 mod padding;

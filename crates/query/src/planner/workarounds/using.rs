@@ -12,13 +12,12 @@
 //!
 //! The tests of `USING` in `joins.slt` show when this can go.
 
-use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::ops::ControlFlow;
 
 use datafusion::arrow::datatypes::DataType;
+use datafusion::common::ExprSchema;
 use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::common::{Column, ExprSchema};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{self as logical, JoinType, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{
@@ -71,33 +70,6 @@ pub(crate) fn joins_unlike_namesakes(plan: &LogicalPlan) -> bool {
         Ok(if is_found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
     });
     found.is_ok_and(|walk| walk == TreeNodeRecursion::Stop)
-}
-
-/// The types, left and right, of the strings of one name that right joins equate. Arrow's types do not show them, so `types_of`
-/// gives that of each column of a plan.
-pub(crate) fn joined_strings(
-    plan: &LogicalPlan,
-    types_of: impl Fn(&LogicalPlan) -> Vec<Option<StringType>>,
-) -> Vec<[Option<StringType>; 2]> {
-    let mut pairs = Vec::new();
-    let _ = plan.apply_with_subqueries(|node| {
-        let LogicalPlan::Join(join @ logical::Join { join_type: JoinType::Right, .. }) = node else {
-            return Ok(TreeNodeRecursion::Continue);
-        };
-        let types = LazyCell::new(|| types_of(node));
-        let is_string = |column: &&Column| join.schema.data_type(column).is_ok_and(DataType::is_string);
-        for columns in join.filter.iter().flat_map(split_conjunction).map(logical::Expr::column_refs) {
-            if columns.iter().all(is_string)
-                && columns.iter().map(|column| &column.name).all_equal()
-                && let Some(places) =
-                    columns.iter().filter_map(|it| join.schema.maybe_index_of_column(it)).sorted().collect_array()
-            {
-                pairs.push(places.map(|place| *types.get(place)?));
-            }
-        }
-        Ok(TreeNodeRecursion::Continue)
-    });
-    pairs
 }
 
 /// The ways to give each merged string the type of its left side, if any lacks it. The second is allowed under a `GROUP BY` of
