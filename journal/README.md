@@ -553,6 +553,11 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [W-173: A qualifier may name another schema than its table's](bugs/w-173-a-qualifier-with-another-schema.md)
 - [W-174: `set_config` takes effect when a named portal is bound](bugs/w-174-a-portal-changes-a-setting-at-bind.md)
 - [W-175: A late version failed a `REPEATABLE READ` transaction whose rows nobody had changed](bugs/w-175-a-late-version-fails-its-transaction.md)
+- [W-176: `pg_restore --clean` fails over a table with a `version_column`](bugs/w-176-a-clean-restore-of-a-versioned-table.md)
+- [W-177: A change that an old delete outranks failed a `REPEATABLE READ` transaction](bugs/w-177-an-old-delete-fails-a-transaction.md)
+- [W-178: A null on the left of `EXCEPT` or `INTERSECT` is a text](bugs/w-178-a-null-before-except.md)
+- [W-179: Repeatable upserts of whole rows were added up to one row that is too long](bugs/w-179-whole-rows-that-were-added-up.md)
+- [W-180: `SET` takes a placeholder for its value](bugs/w-180-set-takes-a-placeholder.md)
 - [W-154: A load took half an export](bugs/w-154-half-an-export-is-loaded.md)
 - [W-155: `s3://b/x/` also loaded the object `x`](bugs/w-155-a-folder-and-an-object-of-one-name.md)
 - [W-156: Describing a query kept a `REPEATABLE READ` transaction from writing](bugs/w-156-a-description-forbids-writes.md)

@@ -11,4 +11,4 @@
 **Cost.** One more option. A dump that an earlier build made of such a table must still be edited.
 
 **Attack.** An independent tester restored about 170 tables whose options name keywords and odd columns, and keys that are named, renamed or generated. All came back.
-Over an existing table with a version, the `DROP CONSTRAINT` of `pg_dump --clean` is refused. `psql` goes on and restores it, unless it is told to stop at an error.
+Over an existing table with a version, the `DROP CONSTRAINT` of `pg_dump --clean` is refused. `psql` goes on and restores it, unless it is told to stop at an error. That is [W-176](w-176-a-clean-restore-of-a-versioned-table.md).

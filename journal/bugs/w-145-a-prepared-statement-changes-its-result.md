@@ -12,4 +12,5 @@ The error names PostgreSQL's routine, by which JDBC and asyncpg know to prepare 
 **Cost.** A client that keeps a description now gets that error after a column is renamed, as it does from PostgreSQL. Lengths and scales are not compared, since no value is decoded by them.
 
 **Attack.** An independent tester changed columns under JDBC and asyncpg, with `RETURNING`, batches and retries. They behaved as with PostgreSQL, and no write was applied twice. About 2,800 queries were compared with their descriptions.
-That found [W-171](w-171-a-quotient-of-a-null.md). An untyped parameter that is a whole side of `EXCEPT` can still get `0A000` when it is null, if only a portal was described.
+That found [W-171](w-171-a-quotient-of-a-null.md). It also found [W-178](w-178-a-null-before-except.md).
+Another changed columns under pgx, in its five modes, which behaved as with PostgreSQL. node-postgres describes every portal, so it gets the new columns where PostgreSQL gives `0A000`.

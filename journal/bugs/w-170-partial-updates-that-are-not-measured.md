@@ -10,3 +10,5 @@ It committed a row beyond `txn.max_row_bytes`. The same measure tells the log wh
 **Test.** A case in `tests/bugs/repeatable.py`.
 
 **Cost.** Such a row gets `54000` with `RETURNING` too.
+
+**Attack.** An independent tester updated up to 40,000 keys twice in a transaction, beside other writers and DDL, with and without versions and `RETURNING`. All committed the right rows. Long rows showed [W-179](w-179-whole-rows-that-were-added-up.md).

@@ -9,3 +9,5 @@
 **Test.** A case in `tests/bugs/portals.py`.
 
 **Cost.** A stored view's column that divides such a sum by a plain `NULL` becomes a `NUMERIC`.
+
+**Attack.** An independent tester compared about 120 quotients of nulls with PostgreSQL, and bound nulls with pgx and node-postgres. No value was wrong.

@@ -9,3 +9,5 @@
 **Test.** A case in `tests/bugs/portals.py`.
 
 **Cost.** None.
+
+**Attack.** An independent tester compared 26 spellings with PostgreSQL, in `SET search_path` and `SET SCHEMA`. `U&'a'`, `E'\x61'` and a string that goes on in the next line are refused, as before. It found [W-180](w-180-set-takes-a-placeholder.md).

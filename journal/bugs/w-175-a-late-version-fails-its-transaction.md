@@ -8,4 +8,5 @@
 
 **Test.** A case in `tests/bugs/repeatable.py`.
 
-**Not changed.** A change that a delete outranks still gets `40001` then, since a delete's version cannot be read as of a snapshot. It can be retried.
+**Attack.** An independent tester ran several hundred random pairs of transactions on a log that forgets keys early, with versions, deletes, DDL and checkpoints, and compared each with both serial orders.
+No update was lost. A change that a delete outranks still got `40001`, which is [W-177](w-177-an-old-delete-fails-a-transaction.md).

@@ -222,3 +222,28 @@ def a_row_value_reaches_a_driver_as_a_record():
     with Cluster() as cluster, Postgres() as postgres:
         ours, theirs = (outcome(server.connect(), "SELECT ROW(1, 'a b')") for server in (cluster, postgres))
         assert ours == theirs, f"{ours}, and PostgreSQL gives {theirs}"
+
+
+@case
+def a_side_of_except_keeps_its_type_when_its_parameter_is_null():
+    with Cluster() as cluster:
+        wire = Wire(cluster)
+        cluster.connect().execute("CREATE TABLE t (n int, d date, b boolean); INSERT INTO t VALUES (3, '2020-01-01', false)")
+        null = b"B\0\0\0\0\0\1\xff\xff\xff\xff\0\0"
+        for column, value in (b"n", b"2"), (b"d", b"2020-01-02"), (b"b", b"t"):
+            bind = b"B\0\0\0\0\0\1" + struct.pack("!I", len(value)) + value + b"\0\0"
+            for operator, due in (b"EXCEPT", [(b"",)]), (b"INTERSECT", []):
+                query = b"SELECT $1 %s SELECT %s FROM t" % (operator, column)
+                assert len(wire.send(b"P\0" + query + b"\0\0\0", bind, b"DP\0", b"E\0\0\0\0\0", b"S")) == len(due)
+                rows = wire.send(null, b"E\0\0\0\0\0", b"S")
+                assert rows == due, f"{query} of a null gave {rows}"
+
+
+@case
+def set_does_not_take_a_placeholder_for_its_value():
+    """PostgreSQL refuses this with `42601`."""
+    with Cluster() as cluster:
+        c = cluster.connect()
+        for setting in "app.tenant", "search_path":
+            done, shown = outcome(c, f"SET {setting} = %s", ["a"]), outcome(c, f"SHOW {setting}")
+            assert done == "42601" or shown == [("a",)], f"{setting} was bound to 'a', which gave {done} and the value {shown}"

@@ -186,3 +186,32 @@ def a_repeatable_insert_yields_to_a_row_that_is_still_there():
         assert rows == [(1, 0), (3, 1), (4, 0), (5, 1)], f"the table has {rows}"
 
     on_both(check)
+
+
+@case
+def a_change_that_an_old_delete_outranks_is_no_conflict():
+    """The log forgets which keys were written, so the commit reads its keys again."""
+    with Cluster("--set", "log.bootstrap.recent_bytes=64KiB") as cluster:
+        client, other = sessions(cluster, "CREATE TABLE t (k INT PRIMARY KEY, n INT, v INT) WITH (version_column = 'v')")
+        upsert = "INSERT INTO t VALUES ({}, 7, 3) ON CONFLICT (k) DO UPDATE SET n = EXCLUDED.n {}"
+        for key, (returning, is_old) in enumerate([("", True), ("RETURNING k", True), ("", False), ("RETURNING k", False)]):
+            delete = f"INSERT INTO t VALUES ({key}, 0, 5)", f"DELETE FROM t WHERE k = {key}"
+            assert not is_old or run(other, *delete)
+            assert run(client, REPEATABLE, upsert.format(key, returning))
+            assert is_old or run(other, *delete)
+            other.execute("INSERT INTO t SELECT k, 0, 1 FROM generate_series(100, 9000) AS k")
+            seen = outcome(client, "COMMIT"), outcome(other, "SELECT k FROM t WHERE k < 100")
+            assert seen == ("COMMIT" if is_old else "40001", []), f"{upsert.format(key, returning)} gave {seen}"
+
+
+@case
+def repeatable_upserts_of_whole_rows_do_not_add_up():
+    with Cluster() as cluster:
+        client = cluster.connect()
+        client.execute("CREATE TABLE t (k INT PRIMARY KEY, v INT, a TEXT, b TEXT, c TEXT) WITH (version_column = 'v')")
+        client.execute(REPEATABLE)
+        update = "ON CONFLICT (k) DO UPDATE SET a = EXCLUDED.a, b = EXCLUDED.b, c = EXCLUDED.c"
+        for column in "abc":
+            client.execute(f"INSERT INTO t (k, v, {column}) VALUES (1, 1, repeat('x', 7000000)) {update}")
+        seen = outcome(client, "COMMIT"), outcome(client, "SELECT length(a), length(b), length(c) FROM t")
+        assert seen == ("COMMIT", [(None, None, 7000000)]), f"three versions of a row of 7 MB gave {seen}"

@@ -96,6 +96,12 @@ def a_serial_column_is_restored_over_itself():
 
 
 @case
+def a_table_with_a_version_is_restored_over_itself():
+    set_up = "CREATE TABLE t (k INT PRIMARY KEY, v INT) WITH (version_column = 'v'); INSERT INTO t VALUES (1, 1)"
+    restore_over(set_up, "--if-exists", "--single-transaction")
+
+
+@case
 def a_row_of_no_columns_is_restored():
     restore_over("CREATE TABLE t (); INSERT INTO t DEFAULT VALUES")
 

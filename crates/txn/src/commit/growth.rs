@@ -169,7 +169,10 @@ async fn copied_bytes(
                 let room = values.0.capacity();
                 values.apply(schema, change)?;
                 buffer::reserve(memory, (values.0.capacity() - room) as u64 * VALUE_BYTES)?;
-                if let Action::Merge { row, hint, .. } = change.action {
+                // One that sets every column copies nothing, as an upsert does not.
+                if let Action::Merge { row, named, hint } = change.action
+                    && !(0..schema.columns.len()).all(|index| convert::is_named(named, index))
+                {
                     let hint_bytes = hint.map_or(0, <[u8]>::len);
                     let most_bytes = resources.settings.max_row_bytes.max(hint_bytes);
                     if values.size_bytes() > most_bytes {

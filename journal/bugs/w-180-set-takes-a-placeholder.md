@@ -1,0 +1,9 @@
+# W-180: `SET` takes a placeholder for its value
+
+**How it showed.** An independent tester of [W-172](w-172-a-search-path-in-dollar-quotes.md) ran `SET app.tenant = $1` with psycopg, and bound a value. It succeeded, and the setting was the text `$1`. PostgreSQL gives `42601`.
+
+**Cause.** The reader of a setting's value takes `$1` for a word, and [a `Bind` may have too many values](l-192-rare-requests-of-drivers.md).
+
+**Why it is open.** It was found late, and shows only in a statement that PostgreSQL refuses. No fix was tried. `value_text` should refuse a word that begins with `$` and is no string.
+
+**Test.** A case in `tests/bugs/portals.py`, which is expected to fail.
