@@ -404,7 +404,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [O-137: A load on a copy of the store is acknowledged with only a part of its input](bugs/o-137-a-load-reads-part-of-its-input.md)
 - [O-138: A deposed leader strikes off the objections that its successor keeps](bugs/o-138-a-deposed-leader-strikes-off-objections.md)
 - [O-139: A load is acknowledged if the part of its input that a copy has holds no rows](bugs/o-139-a-load-of-no-rows-from-a-copy.md)
-- [O-140: A load takes part of an export that was cancelled as it released its claim (open)](bugs/o-140-an-export-cancelled-at-its-end.md)
+- [O-140: A load takes part of an export that was cancelled as it released its claim](bugs/o-140-an-export-cancelled-at-its-end.md)
 - [O-141: `silt bench --dir` stops the cluster that it finds, even if it refuses to run there (open)](bugs/o-141-the-benchmark-stops-a-cluster.md)
 - [Q-1, S-5: A former key of a group is still taken to be unique](bugs/q-1-false-dependencies.md)
 - [Q-4: A name in `ORDER BY` or `HAVING` meant the wrong column](bugs/q-4-names-in-order-by.md)

@@ -16,9 +16,9 @@ No row was lost in any run. But until the list is put back it does not bind the 
 while the proposal is on its way. The leader then puts its list back within `fold.scheduler_interval`.
 
 **Attack.** An independent tester found no objection that stayed once its node agreed, and the case held in 12 runs of 12. But in half of them the successor inherited the first objection, and a step of the set-up waited for that to lapse.
-That took 44 of its 60 seconds, so it now has 150. Such runs did not show the bug, and without the fix the case failed in two of nine. To wait until the first objection is surely settled was tried, and showed it in only one run of 16.
+That took 44 of its 60 seconds, so it was given 150. Such runs did not show the bug, and without the fix the case failed in two of nine. To wait until the first objection is surely settled was tried, and showed it in only one run of 16.
 
 **The longer wait, checked.** Another independent tester, who had not made that change, timed the case on a busy machine. It failed in 2 runs of 16 on `ca3d9625`, and in none of 11 with the fix.
 The test was not shown to be wrong: in the 18 runs in which the successor inherited an objection, the wait always took 44 seconds, so the old limit would have served. But that wait fits the minute for which an objection rightly outlasts its node, and no promise bounds it, so 60 seconds left little room.
-The case is as strict about the bug as before. Its faults, its pauses and its assertion are unchanged, and the wait ends as soon as the objection is logged. It only no longer reports an error if that takes between 60 and 150 seconds.
+Since the test was not wrong, its limit is 60 seconds again.
 It remains a weak guard, since it showed the bug only in runs that inherited nothing.

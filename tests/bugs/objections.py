@@ -108,7 +108,7 @@ def a_deposed_leader_does_not_strike_off_the_objections_of_its_successor():
             proxy.target = copy.ip
             until(lambda: attempt(cluster, "INSERT INTO t VALUES (2)") == [])
             # A successor may have inherited the first objection. That lapses a minute after the old leader is down.
-            until(lambda: objections_logged(leader) > before, 150, "an objection")
+            until(lambda: objections_logged(leader) > before, what="an objection")
 
         until(lambda: all(node.is_up() for node in cluster.nodes))
         cause_an_objection(deposed := leader_of(cluster))

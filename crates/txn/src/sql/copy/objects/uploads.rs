@@ -97,6 +97,11 @@ impl ExportUploads {
                 if kept.await.is_ok() {
                     return;
                 }
+                // A load must not take the parts that are left while the others are being deleted.
+                if let Err(error) = self.claim_again(&claim).await {
+                    return tracing::warn!(%error, "cannot delete the objects of a COPY that failed");
+                }
+                self.made.insert(0, claim);
             }
             failed => {
                 // The client may try again as soon as it hears of the failure.
@@ -170,13 +175,25 @@ impl ExportUploads {
         let claim = self.key_of(CLAIM);
         match self.store.create(&claim, Bytes::new()).await {
             Err(error) if error.sql_state() == SqlState::DUPLICATE_FILE => {
-                Err(error
-                    .with_hint("Another COPY is writing there, or is cleaning up. If none is, delete that object."))
+                Err(error.with_hint("Another COPY is writing there, or is cleaning up. If none is, empty the folder."))
             }
             created => {
                 self.made.push(claim);
                 created
             }
+        }
+    }
+
+    /// A claim that is there already is this export's, or that of one which will fail when it sees these parts.
+    async fn claim_again(&self, claim: &str) -> Result<()> {
+        let mut retries_left = CLEAN_UP_RETRIES;
+        loop {
+            match self.store.create(claim, Bytes::new()).await {
+                Err(error) if error.sql_state() == SqlState::DUPLICATE_FILE => return Ok(()),
+                Err(error) if error.is_retry() && retries_left > 0 => tokio::time::sleep(CLEAN_UP_PAUSE).await,
+                created => return created,
+            }
+            retries_left -= 1;
         }
     }
 
