@@ -4,6 +4,8 @@
 
 **Cause.** The reader of a setting's value takes `$1` for a word, and [a `Bind` may have too many values](l-192-rare-requests-of-drivers.md).
 
-**Why it is open.** It was found late, and shows only in a statement that PostgreSQL refuses. No fix was tried. `value_text` should refuse a word that begins with `$` and is no string.
+**Fix.** It refuses a word that begins with `$` and is no string.
 
-**Test.** A case in `tests/bugs/portals.py`, which is expected to fail.
+**Test.** A case in `tests/bugs/portals.py`.
+
+**Cost.** That statement gets `42601`, as in PostgreSQL.

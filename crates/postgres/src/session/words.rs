@@ -80,6 +80,8 @@ impl<'a> StatementWords<'a> {
                 let (tag, rest) = word.split_at(tag_bytes);
                 rest.strip_suffix(tag).map(Cow::from)
             }
+            // A parameter is no word.
+            [b'$', ..] => None,
             [b'e' | b'E', b'\'', ..] => unescaped(&word[2..]).map(Cow::from),
             _ => return self.text(),
         };
