@@ -107,6 +107,10 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-116: A row with an old default replaces one that was written after `SET DEFAULT` (partly open)](bugs/a-116-an-old-default-replaces-a-newer-row.md)
 - [A-117: A `REPEATABLE READ` transaction took a second snapshot after a `COPY` of no rows](bugs/a-117-a-second-snapshot-after-an-empty-copy.md)
 - [A-118: Under `REPEATABLE READ`, `ON CONFLICT` yielded to a deleted row](bugs/a-118-an-insert-yields-to-a-deleted-row.md)
+- [A-119: A command that does nothing does not choose the snapshot of queries (open)](bugs/a-119-a-second-snapshot-after-an-idle-command.md)
+- [A-120: The isolation level cannot be set after a `LOCK` (open)](bugs/a-120-an-isolation-level-after-a-lock.md)
+- [A-121: A lone `COPY` fails across a new default that it does not take (open)](bugs/a-121-a-copy-fails-across-a-new-default.md)
+- [A-122: A row from before a new column or a wider type replaces a newer one (open)](bugs/a-122-other-old-rows-that-replace-newer-ones.md)
 - [D-1, W-10: One write kills both replicas, again at every restart](bugs/d-1-a-write-outgrows-the-delta.md)
 - [D-2, F-13, L-12: Long keys or a large default kill nodes, or keep a tablet from folding](bugs/d-2-long-keys-and-defaults-kill-the-log.md)
 - [D-4, F-7, D-13, A-9: A failed export damages the next, or stays](bugs/d-4-exports-share-names.md)
@@ -353,6 +357,9 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [L-194: Any role could keep a table from being dropped](bugs/l-194-a-regclass-in-a-closed-schema.md)
 - [L-195: `DISTINCT ON` could not have `GROUPING` of a constant key](bugs/l-195-a-constant-key-in-distinct-on.md)
 - [L-196: Three kinds of views cannot be restored or replaced (open)](bugs/l-196-views-that-are-not-restored-or-replaced.md)
+- [L-197: A view did not restore into PostgreSQL if one computed key contained another](bugs/l-197-a-computed-key-inside-another.md)
+- [L-198: A view does not restore if a grouped alias is also a joined table's column (open)](bugs/l-198-an-alias-that-is-a-joined-column.md)
+- [L-199: `DISTINCT ON` a constant key cannot be sorted by it (open)](bugs/l-199-distinct-on-a-constant-key.md)
 - [N-1: `price % 1` was always 0](bugs/n-1-remainder-of-a-decimal.md)
 - [N-2: `t.user` was the session's user](bugs/n-2-keyword-after-a-dot.md)
 - [N-3: The rows of a set shared one `gen_random_uuid()`](bugs/n-3-one-uuid-for-a-set.md)

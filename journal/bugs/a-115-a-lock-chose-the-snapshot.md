@@ -9,3 +9,5 @@
 **Test.** Two cases in `tests/bugs/repeatable.py`.
 
 **Cost.** None.
+
+**The attack.** An independent tester put locks before and after writes, savepoints, `COPY` and others' DDL. Every write after a broken lock got `40001` at its commit. A transaction whose write then finds no rows now commits, as if it had come second. It found [A-120](a-120-an-isolation-level-after-a-lock.md).

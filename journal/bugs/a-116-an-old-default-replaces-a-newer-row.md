@@ -5,7 +5,7 @@ PostgreSQL makes the `ALTER` wait.
 
 **Cause.** A write that an `ALTER` overtakes counts as having come before it, as the documents say. But among the changes to its key it comes last, at its commit.
 
-**Fix.** A transaction that both changes a default and writes a table with a primary key marks the schema, as a migration does. The overtaken block gets `40001`, and a lone statement starts over.
+**Fix.** A transaction that both changes a default and writes a table with a primary key marks the schema, as a migration does. The overtaken block gets `40001`, and a lone statement starts over, unless it is a `COPY`.
 
 **Still open.** The `ALTER` and the later write may be two transactions. Its fixer found that while writing the case. No fix was built for it, since neither of two ways is small and sound.
 Refusing every write across `SET DEFAULT` breaks the promise that `ALTER` is online. Refusing only those whose keys were written since needs the LSN of the `ALTER`, which the schema does not keep.
@@ -14,3 +14,5 @@ By reading, an `ALTER` that changes how a column rounds allows the same.
 **Test.** Three cases in `tests/bugs/blind_writes.py`. That of two transactions is expected to fail.
 
 **Cost.** That `40001` comes whatever the keys, also for a `REPEATABLE READ` transaction that writes the table from an earlier snapshot.
+
+**The attack.** An independent tester overtook a block with 60 kinds of altering transactions, and raced lone statements with a loop of new defaults. No lone `INSERT` or `UPDATE` failed, and no addition was lost. It found [A-121](a-121-a-copy-fails-across-a-new-default.md) and [A-122](a-122-other-old-rows-that-replace-newer-ones.md).

@@ -9,3 +9,5 @@
 **Test.** A case in `tests/bugs/repeatable.py`, for the former.
 
 **Cost.** That of A-112.
+
+**The attack.** An independent tester tried a `COPY` that fails, is rolled back or stands beside a `LOCK`, and other first statements. It found [A-119](a-119-a-second-snapshot-after-an-idle-command.md). A `COPY` from a bucket was not tried.

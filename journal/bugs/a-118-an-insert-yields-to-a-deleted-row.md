@@ -12,3 +12,5 @@ and the table had no such row. PostgreSQL inserts it. Its fixer found the same f
 **Cost.** That `40001`, where PostgreSQL inserts, and a second lookup. `READ COMMITTED` and lone statements pay neither.
 
 **Not changed.** It still yields to a row that another has updated since, where PostgreSQL gives `40001`. The key is then taken in both snapshots.
+
+**The attack.** An independent tester tried 48 orders of the transaction's own writes and DDL and of others', and raced lone upserts with deletes. No `40001` came from this check without a deleted row, and no lone statement failed.

@@ -10,3 +10,5 @@
 **Test.** The case, which restores into both.
 
 **Cost.** A key is still listed if the item spells the expression in another way than `GROUP BY` does, if `GROUP BY` has the alias of a plain column, or if a subquery has a column of the same name. It is missed if only a subquery that repeats the expression needs it.
+
+**The attack.** An independent tester dumped 35 grouped views and restored them into both. It found [L-197](l-197-a-computed-key-inside-another.md) and [L-198](l-198-an-alias-that-is-a-joined-column.md).

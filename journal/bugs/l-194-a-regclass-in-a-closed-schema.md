@@ -10,3 +10,5 @@
 **Test.** The case.
 
 **Cost.** Otherwise each reader looks the name up, as in `ca3d9625`. PostgreSQL refuses that view.
+
+**The attack.** An independent tester tried twelve ways to name such a table, among them defaults, foreign keys and the search path. Only a role that inherits `USAGE` kept it from being dropped, as in PostgreSQL.

@@ -10,3 +10,5 @@
 **Test.** The case, against PostgreSQL.
 
 **Cost.** None.
+
+**The attack.** An independent tester compared 32 such queries with PostgreSQL. Those with `GROUPING` agreed. It found [L-199](l-199-distinct-on-a-constant-key.md).

@@ -3,6 +3,7 @@
 PostgreSQL would make that other wait, so the judge is whether some order of the transactions gives the outcome.
 """
 
+import psycopg
 from harness import case, outcome
 from writes import cluster, run, sessions
 
@@ -54,3 +55,34 @@ def an_upsert_that_was_not_counted_is_not_written_after_a_truncate():
 @case
 def an_upsert_that_was_not_returned_is_not_written_after_a_truncate():
     is_written_only_if_counted("RETURNING k")
+
+
+@case
+def a_lone_copy_that_takes_no_default_commits_across_a_new_one():
+    client, other = sessions(cluster(), WITH_DEFAULT)
+    try:
+        with client.cursor().copy("COPY t (k, n) FROM STDIN") as copy:
+            copy.write_row((7, 7))
+            other.execute(f"{NEW_DEFAULT}; {INSERT}")
+    except psycopg.errors.SerializationFailure:
+        raise AssertionError("it shared no key and took no default, and got 40001") from None
+    assert outcome(other, "SELECT * FROM t ORDER BY k") == [(1, 2), (7, 7)]
+
+
+def ends_as_the_altered_table_takes_it(alteration, column, due):
+    insert = "INSERT INTO t (k, price) VALUES (1, 1.25)"
+    client, other = sessions(cluster(), "CREATE TABLE t (k INT PRIMARY KEY, price NUMERIC(5, 1))")
+    assert run(client, "BEGIN", insert) and run(other, f"ALTER TABLE t {alteration}; {insert}")
+    done = outcome(client, "COMMIT")
+    rows = outcome(other, f"SELECT {column}::text FROM t")
+    assert done in ("COMMIT", "40001") and rows == [(due,)], f"every order ends with {due}, and {done} left {rows}"
+
+
+@case
+def a_row_without_a_new_column_does_not_replace_one_with_its_default():
+    ends_as_the_altered_table_takes_it("ADD n INT; ALTER TABLE t ALTER n SET DEFAULT 2", "n", "2")
+
+
+@case
+def a_rounded_row_does_not_replace_one_with_more_digits():
+    ends_as_the_altered_table_takes_it("ALTER price TYPE NUMERIC(6, 2)", "price", "1.25")

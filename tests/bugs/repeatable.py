@@ -160,6 +160,29 @@ def a_repeatable_read_keeps_its_snapshot_after_a_copy_of_no_rows():
 
 
 @case
+def a_repeatable_read_keeps_its_snapshot_after_a_command_that_did_nothing():
+    def check(server):
+        client, other = sessions(server, "CREATE TABLE t (k INT PRIMARY KEY); INSERT INTO t VALUES (1)")
+        assert run(client, REPEATABLE, "CREATE SCHEMA IF NOT EXISTS public")
+        other.execute("INSERT INTO t VALUES (2)")
+        rows = outcome(client, "SELECT k FROM t")
+        assert rows == [(1,)], f"after its command, the transaction read {rows}"
+
+    on_both(check)
+
+
+@case
+def the_isolation_level_may_be_set_after_a_lock():
+    def check(server):
+        client, _ = sessions(server, "CREATE TABLE t (k INT PRIMARY KEY)")
+        assert run(client, "BEGIN", "LOCK t")
+        done = outcome(client, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+        assert done == "SET", f"no query had run, and it got {done}"
+
+    on_both(check)
+
+
+@case
 def a_repeatable_insert_does_not_yield_to_a_deleted_row():
     def check(server):
         for action in "DO NOTHING", "DO UPDATE SET n = 2 WHERE t.n > 0":

@@ -272,6 +272,26 @@ def a_view_that_groups_by_a_key_and_an_expression_is_restored():
     check_restores(table + created, *(f"SELECT id, y::int FROM {name} ORDER BY 2" for name in views))
 
 
+@sql_case
+def a_view_whose_computed_key_contains_another_is_restored():
+    year = "extract(year FROM day)"
+    table = "CREATE TABLE t (id INT PRIMARY KEY, day DATE, n INT); INSERT INTO t VALUES (1, '2020-01-01', 2);"
+    view = f"CREATE VIEW v AS SELECT id, {year} AS y, {year} + n AS later FROM t GROUP BY 1, 2, 3"
+    check_restores(table + view, "SELECT id, y::int, later::int FROM v")
+
+
+@sql_case
+def a_view_whose_alias_is_a_column_of_a_joined_table_is_restored():
+    view = "CREATE VIEW v AS SELECT c.id, lower(name) AS n FROM c JOIN o ON o.c = c.id GROUP BY c.id, n"
+    check_restores(CUSTOMERS + view, "SELECT * FROM v")
+
+
+@sql_case
+def distinct_on_a_constant_key_may_be_sorted_by_it():
+    query = "SELECT DISTINCT ON ('a'::text) k FROM t GROUP BY 'a'::text, ROLLUP (k) ORDER BY 'a'::text, k"
+    agree(*both("CREATE TABLE t (k INT); INSERT INTO t VALUES (1), (2)"), query)
+
+
 @case
 def a_role_cannot_pin_a_table_in_a_schema_that_it_may_not_use():
     with Cluster("--query-nodes", 1) as cluster:

@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::ast::{
 use silt_core::catalog::{Catalog, Table, View};
 use silt_core::names::WrittenName;
 use silt_core::{ColumnId, RelationName};
-use silt_sql::walk::{Tree, walk_expressions_mut, walk_mut};
+use silt_sql::walk::{Tree, walk_mut};
 
 use super::dialect::{key_groups, row_in};
 use super::query_of;
@@ -85,13 +85,20 @@ fn bare(expr: &Expr) -> &Expr {
     if let Expr::Nested(inner) = expr { bare(inner) } else { expr }
 }
 
+/// It goes from the outside in, since one key may be part of another.
 fn blank(part: &mut impl Tree, keys: &[Expr]) {
-    let _ = walk_expressions_mut(part, |expr| {
-        if keys.contains(expr) {
-            *expr = number(0);
+    struct Blanker<'a>(&'a [Expr]);
+    impl VisitorMut for Blanker<'_> {
+        type Break = ();
+
+        fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+            if self.0.contains(expr) {
+                *expr = number(0);
+            }
+            ControlFlow::Continue(())
         }
-        ControlFlow::<()>::Continue(())
-    });
+    }
+    let _ = walk_mut(part, &mut Blanker(keys));
 }
 
 impl VisitorMut for ComputedKeys<'_> {

@@ -1,0 +1,10 @@
+# A-122: A row from before a new column or a wider type replaces a newer one (open)
+
+**How it showed.** An independent tester of the fix of [A-116](a-116-an-old-default-replaces-a-newer-row.md) found it. A block inserted a key. One other transaction added a column, set its default and inserted that key, and then the block committed.
+The column was null, and both serial orders give the default. The same happens if the column is added with a default that is then dropped. And where `NUMERIC(5, 1)` became `NUMERIC(6, 2)`, the row kept 1.30 for 1.25. `ca3d9625` does the same.
+
+**Cause.** `has_new_default` in `commit/migration.rs` looks only at the defaults of the columns that the table had before.
+
+**What was tried.** Nothing. Marking every keyed table that is written and reshaped would mend it, and would widen [A-121](a-121-a-copy-fails-across-a-new-default.md).
+
+**Test.** Two cases in `tests/bugs/blind_writes.py`, which are expected to fail.
