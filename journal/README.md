@@ -492,11 +492,11 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [S-155: A parameter beside `sum(bigint)` or `extract` was described as an integer](bugs/s-155-fractions-of-parameters.md)
 - [S-156: A comparison with all the digits of a float overflowed](bugs/s-156-long-constants.md)
 - [S-157: A quotient of an `extract` of the outer query lost its fraction](bugs/s-157-quotient-of-an-outer-field.md)
-- [S-158, S-159: A parameter with several places was described by a narrow one, so drivers cut it](bugs/s-158-parameters-of-writes-were-cut.md)
+- [S-158, S-159, S-168: A parameter with several places was described by a narrow one, so drivers cut it](bugs/s-158-parameters-of-writes-were-cut.md)
 - [S-160, S-166: A sum or a product with all the digits of a float overflowed](bugs/s-160-sums-with-the-digits-of-a-float.md)
 - [S-161: `INSERT … SELECT` typed a parameter by its condition first](bugs/s-161-insert-was-taken-for-an-update.md)
 - [S-162, S-163: Whole fields of a time are integers, which shows in rare quotients and in halves](bugs/s-162-fields-are-integers.md)
-- [S-164: A string that was appended to a `BYTEA` was stored as other bytes](bugs/s-164-appended-bytes.md)
+- [S-164, S-167, S-169: A string that was appended to a `BYTEA` was stored as other bytes](bugs/s-164-appended-bytes.md)
 - [W-1, L-1: Two copies of a migration empty a table](bugs/w-1-migration-empties-table.md)
 - [W-2: Rows are committed under another schema](bugs/w-2-rows-under-another-schema.md)
 - [W-3, A-5: A write with RETURNING commits, and then reports an error](bugs/w-3-error-after-commit.md)

@@ -1,4 +1,4 @@
-# S-158, S-159: A parameter with several places was described by a narrow one, so drivers cut it
+# S-158, S-159, S-168: A parameter with several places was described by a narrow one, so drivers cut it
 
 **How it showed.** With asyncpg and pgx, `UPDATE t SET day = $1 WHERE at <= $1` of noon missed the rows of that morning, and `INSERT INTO t (at, day) VALUES ($1::timestamp, $1)` stored midnight (S-158).
 Those drivers cut a value to the type that `Describe` gives. Fractions, and the last digits of a double, were lost in the same way, also in `MERGE`.
@@ -17,3 +17,7 @@ That place wins if its type keeps more of a value. Where PostgreSQL's type is th
 
 **Attack.** An independent tester ran about 300 statements with a repeated time or number through asyncpg. None that had been right was wrong. An aware `datetime` is now refused by the driver where the first place is a `TIMESTAMP`, as it is with PostgreSQL.
 The `RETURNING` of an `UPDATE`, and the later `WHEN`s of a `MERGE`, still came after the new values. They are now read first too, but for a `WHEN` that names a parameter of an earlier clause's values.
+
+A second independent tester ran about 360 statements with `RETURNING` or `MERGE` through asyncpg and libpq. None that the last release had right was wrong.
+But the wider type is not always harmless (S-168). In `SET instant = $1 WHERE at <= $1`, asyncpg is asked for a `TIMESTAMPTZ`, and so reads a naive `datetime` in the client's zone, where PostgreSQL reads it in the session's.
+The last release did so too. No fix was tried, and its case is expected to fail.

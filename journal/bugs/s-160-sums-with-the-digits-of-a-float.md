@@ -16,3 +16,4 @@ It answers all of these, but may round a half cent the other way than PostgreSQL
 
 **Attack.** An independent tester ran about 900 statements with long numbers through asyncpg, and found no wrong answer. `SET m = (m * $1)`, as SQLAlchemy writes it, and `SET m = m * $1 / 100` still failed (S-166). They now get the cast too, and have a case.
 A value for a column that is no `NUMERIC` still fails. A product that had fitted in 38 digits is slower: on a busy machine and a debug build, `max(m * $1)` of 500,000 rows took 1.3 to 1.9 s, against 0.07 s in the last release.
+A second independent tester stored 180 products and quotients of long numbers, with and without parentheses, and found nothing.

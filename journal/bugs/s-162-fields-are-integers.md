@@ -19,3 +19,8 @@ A first version of the fix changed the precision of the result of `round`, which
 **Cost.** A column such as `floor(extract(year FROM d))` becomes a `NUMERIC`, also in a stored view, where it was a float.
 
 **Tests.** The cases. That of S-162, and one of the two of S-163, are expected to fail. A cast of the field to `numeric` or `float8` avoids both.
+
+**Attack.** An independent tester ran about 310 statements that round or bucket a field, and read about 90 views that the last release had stored. No answer had become wrong.
+A view with `floor(extract(year FROM d)) ^ 20` now gets `22003`, because that is a `NUMERIC` of over 38 digits.
+On a busy machine and a debug build, grouping 500,000 rows by `round(date_part('minute', at) / 5)` took 0.4 s, against 0.06 s in the last release.
+`floor(extract(minute FROM at)) / 5` took 1.2 s, against 0.03 s. `floor(extract(epoch FROM at) / 300) * 300`, which the fix does not touch, took 1.1 s, against 0.6 s.

@@ -1,4 +1,4 @@
-# S-164: A string that was appended to a `BYTEA` was stored as other bytes
+# S-164, S-167, S-169: A string that was appended to a `BYTEA` was stored as other bytes
 
 **How it showed.** `SET bytes = bytes || $1` of a declared text `ab` appended the one byte `0xab`. The same statement failed for a `JSONB` or an `INT[]`. All three had worked, though PostgreSQL refuses them.
 An independent tester of [W-151](w-151-a-text-parameter-beside-an-array.md), whose fix had caused it, found it.
@@ -7,6 +7,14 @@ An independent tester of [W-151](w-151-a-text-parameter-beside-an-array.md), who
 
 **Fix.** Where `||` gives the whole value of such a column in `SET` or `VALUES`, a declared string is a quoted literal again.
 
-**Test.** The case.
+**Attack.** An independent tester ran 30 such statements through libpq and JDBC. Inside another expression, in `INSERT … SELECT`, and in a subquery, the other bytes were still stored (S-167).
 
-**Cost.** None is known. Inside another expression, or in `INSERT … SELECT`, the two are still joined as texts, and such a column then reads that text as it does any other.
+**Fix of S-167.** If a write joins a text to bytes, and then has a text for a `BYTEA` column or fails to be analysed, it is [planned again](../../crates/query/src/planner/mod.rs) with a quoted literal for each declared string beside `||`.
+
+**Tests.** The cases. That of S-169 is expected to fail.
+
+**Cost.** Such a write is planned twice. In it, a declared string beside an array of texts is read as an array, as it was before W-151.
+Inside another expression, `doc || ?` of a `JSONB` is a text, as in PostgreSQL, so `jsonb_set(doc, '{k}', doc || ?)` is refused.
+
+**What is left.** `SET bytes = bytes || name` of a text column reads that text as hexadecimal digits, as it did in the last release (S-169). PostgreSQL refuses it.
+No fix was tried: a query's result does not say which text was a literal, and a literal must be read so.

@@ -1,4 +1,4 @@
-"""What a driver gets if it converts its values to the types that `Describe` gives (S-155 to S-166)."""
+"""What a driver gets if it converts its values to the types that `Describe` gives (S-155 to S-169)."""
 
 from decimal import Decimal
 
@@ -253,3 +253,55 @@ def a_described_value_of_a_varchar_may_be_a_char():
     for db in sides:
         assert written(db, "UPDATE s SET v = $1 WHERE c = $1", "x ")[1] == 1
     agree(*sides, "SELECT v FROM s")
+
+
+@sql_case
+def a_declared_string_that_is_appended_to_bytes_is_stored_as_sent_from_anywhere_in_a_write():
+    """S-167. PostgreSQL refuses these."""
+    db, _ = both("CREATE TABLE s (id INT PRIMARY KEY, y BYTEA)", "INSERT INTO s VALUES (0, 'x'), (1, 'x')")
+    joined = "SELECT y || $1 AS z FROM s WHERE id = 0"
+    for statement in [
+        "UPDATE s SET y = coalesce(y || $1, 'z') WHERE id = 1",
+        f"UPDATE s SET y = z FROM ({joined}) o WHERE id = 1",
+        f"INSERT INTO s VALUES (2, ({joined}))",
+        "INSERT INTO s SELECT 2, y || $1 FROM s WHERE id = 0",
+        "INSERT INTO s VALUES (1) ON CONFLICT (id) DO UPDATE SET y = nullif(s.y || $1, 'z')",
+        f"MERGE INTO s USING ({joined}) o ON id = 1 WHEN MATCHED THEN UPDATE SET y = z",
+    ]:
+        for oid in (TEXT_OID, VARCHAR_OID):
+            with db.transaction(force_rollback=True):
+                result = db.pgconn.exec_params(statement.encode(), [b"ab"], [oid])
+                assert result.command_tuples == 1, f"{statement} gave {result.error_message}"
+                got = outcome(db, "SELECT y FROM s WHERE y <> 'x'")
+                assert got == [(b"xab",)], f"{statement} stored {got}"
+
+
+@sql_case
+def a_declared_string_is_still_a_text_in_the_writes_of_bytes_that_postgresql_takes():
+    """S-167."""
+    sides = both("CREATE TABLE s (id INT PRIMARY KEY, y BYTEA, t TEXT, a TEXT[])", "INSERT INTO s VALUES (1, 'x', 't', '{}')")
+    for db in sides:
+        for statement in [
+            b"INSERT INTO s SELECT 2, y || 'z', y || $1, a || $1 FROM s WHERE id = 1",
+            b"INSERT INTO s SELECT 3, 'z', t, a || $1 FROM s WHERE id = 1",
+            b"UPDATE s SET y = (y || $1)::bytea WHERE id = 1",
+        ]:
+            result = db.pgconn.exec_params(statement, [b"ab"], [VARCHAR_OID])
+            assert result.command_tuples == 1, f"{statement} gave {result.error_message}"
+    agree(*sides, "SELECT * FROM s ORDER BY id")
+
+
+@sql_case
+def a_write_describes_a_time_by_its_first_place_even_if_that_has_no_zone():
+    """S-168. A driver reads a time without a zone in its own zone, if it is asked for an instant."""
+    sides = both("CREATE TABLE z (at TIMESTAMP, tz TIMESTAMPTZ)", "INSERT INTO z VALUES ('2020-01-01')")
+    got, right = (written(db, "UPDATE z SET tz = $1 WHERE at <= $1", NOON) for db in sides)
+    assert got == right, f"it had the type and the count {got}, and in PostgreSQL {right}"
+
+
+@sql_case
+def a_text_column_that_is_appended_to_bytes_is_refused_or_stored_as_it_is():
+    """S-169. PostgreSQL refuses it."""
+    db, _ = both("CREATE TABLE s (y BYTEA, t TEXT)", "INSERT INTO s VALUES ('x', 'ab')")
+    got = outcome(db, "UPDATE s SET y = y || t RETURNING y")
+    assert got in ("42804", [(b"xab",)]), f"it stored {got}"

@@ -138,7 +138,7 @@ pub(crate) fn plan(
     relations: &Relations<'_>,
 ) -> Result<(LogicalPlan, Vec<ResultColumn>)> {
     let parameters = &*stoppable(|| parameter_spaces::with_one_meaning(&query, parameters, relations))?;
-    let plan = |mut query: Box<ast::Query>| {
+    let plan_bound = |mut query: Box<ast::Query>| -> Result<LogicalPlan> {
         let parameters = parameters::with_one_type(&query, parameters, relations);
         parameters::bind(&mut query, &parameters, &relations.settings.time_zone)?;
         let plan = relations.plan(query)?;
@@ -148,7 +148,25 @@ pub(crate) fn plan(
             allow::check(&plan)?;
             checks::foreign::check(&plan, foreign).map_err(from_datafusion)?;
         }
-        analyse(plan, relations)
+        Ok(plan)
+    };
+    let byte_outputs = relations.settings.write_demands.as_ref().map_or(&[][..], |it| &it.byte_outputs[..]);
+    let plan = |query: Box<ast::Query>| -> Result<(LogicalPlan, Vec<ResultColumn>)> {
+        let quoted = match byte_outputs {
+            [] => None,
+            _ => parameters::with_quoted_joins(&query, parameters, &relations.settings.time_zone)?,
+        };
+        let plan = plan_bound(query)?;
+        let Some(quoted) = quoted.filter(|_| parameters::joins_text_to_bytes(&plan).unwrap_or(true)) else {
+            return analyse(plan, relations);
+        };
+        // A `BYTEA` would read the joined text as hexadecimal digits, and so store other bytes than were sent.
+        let is_text =
+            |columns: &[ResultColumn], index: usize| columns.get(index).is_some_and(|it| parameters::is_text(it.ty));
+        match analyse(plan, relations) {
+            Ok(planned) if !byte_outputs.iter().any(|&index| is_text(&planned.1, index)) => Ok(planned),
+            _ => analyse(plan_bound(quoted)?, relations),
+        }
     };
     // Drivers also declare a date as text, and beside a date the cast to text is an error.
     let plan = |query: Box<ast::Query>| match parameters::with_spaced_texts(&query, parameters).map(plan) {

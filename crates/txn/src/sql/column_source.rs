@@ -1,7 +1,7 @@
 //! Where a statement that writes back the rows of a query gets each column of a row.
 
 use datafusion::sql::sqlparser::ast::Expr;
-use silt_core::{Result, Schema, Value};
+use silt_core::{ColumnType, Result, Schema, Value};
 use silt_query::{Exactness, WriteDemands};
 
 use crate::defaults::Assigned;
@@ -23,13 +23,14 @@ pub(super) fn demands<'a>(
     outputs: usize,
     sources: impl Iterator<Item = (usize, &'a ColumnSource)>,
 ) -> WriteDemands {
-    let mut outputs = vec![Exactness::Approximate; outputs];
+    let (mut outputs, mut byte_outputs) = (vec![Exactness::Approximate; outputs], Vec::new());
     for (column, source) in sources {
         if let ColumnSource::Computed(output) = *source {
             outputs[output] = assign::exactness(schema, &schema.columns[column]);
+            byte_outputs.extend((schema.columns[column].ty == ColumnType::Bytea).then_some(output));
         }
     }
-    WriteDemands { outputs, chooses_rows: true, keys: assign::key_demands(schema) }
+    WriteDemands { outputs, chooses_rows: true, keys: assign::key_demands(schema), byte_outputs }
 }
 
 impl ColumnSource {
