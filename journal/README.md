@@ -168,6 +168,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [D-151 to D-153, D-155: `clock_timestamp()` was refused, or went back (D-153 is open)](bugs/d-151-the-moving-clock-was-refused.md)
 - [D-154: A negative index in a path through a repeated name (open)](bugs/d-154-a-negative-index-under-a-repeated-name.md)
 - [D-156: A window misses the null of a constant grouping key (open)](bugs/d-156-a-window-over-a-constant-key.md)
+- [D-157 to D-160: A `WITH` that is computed in full, and three forms of `regclass` (open)](bugs/d-157-what-an-attack-on-the-clock-and-regclass-found.md)
 - [F-1: A failed sync is believed after a restart](bugs/f-1-failed-sync-believed.md)
 - [F-2: A copy of a cluster, with its own addresses and store, takes the original over](bugs/f-2-copy-takes-the-original-over.md)
 - [F-3: A copy of a cluster deletes the original's objects](bugs/f-3-copy-on-the-same-bucket.md)
@@ -238,6 +239,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [F-172: `RETURNING` took the target for a column of `FROM`](bugs/f-172-returning-took-the-target.md)
 - [F-173: A column that was listed twice could not be a key](bugs/f-173-a-column-listed-twice-as-a-key.md)
 - [F-175: Two ambiguous names are still taken (open)](bugs/f-175-two-ambiguous-names-are-taken.md)
+- [F-176 to F-178: A computed `CHAR` in `USING`, and two names that are refused (open)](bugs/f-176-what-an-attack-on-merged-names-found.md)
 - [K-2: An acknowledged INSERT of a generated key adds no row](bugs/k-2-generated-key-adds-no-row.md)
 - [K-3, W-24: A plain `NUMERIC` dropped digits, and merged keys](bugs/k-3-plain-numeric-rounds.md)
 - [K-4: A cancelled join keeps the node's threads](bugs/k-4-cancelled-join-keeps-threads.md)

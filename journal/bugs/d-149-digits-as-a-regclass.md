@@ -19,3 +19,6 @@ The cost is that `'1259'::text::regclass` gets `42P01`, in a stored view too. So
 | `grouping(ROW(c, j))` under `ROLLUP`, of a `CHAR(n)` and a `JSONB`, if the row is also shown | `42803` | Group by the two columns. |
 
 **Tests.** The cases of these ids. All but the first of D-149 are expected to fail.
+
+**Attack.** An independent tester compared about 50 casts and catalog queries, also as views that older builds had stored, and about 1,100 requests through psycopg, psycopg2, asyncpg, JDBC, SQLAlchemy and `psql`.
+An OID in `$1::regclass` works in each driver as before. [Three rarer forms fail](d-157-what-an-attack-on-the-clock-and-regclass-found.md).

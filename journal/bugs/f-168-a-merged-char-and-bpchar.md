@@ -15,3 +15,5 @@
 - The syntax tree knows a join only by its names. If another join of the query has the same aliases and other types, both keep the left side.
 - An element of an array of `CHAR(n)` has a length in Silt and none in PostgreSQL, so the left side is kept beside `unnest`.
 - `SELECT k … GROUP BY b.k` gets `42803`, because the first plan fails before any type is known. `GROUP BY a.k` is accepted, and gives the left value.
+
+**Attack.** An independent tester compared about 750 joins of five string types and of computed strings with PostgreSQL and `ca3d9625`, and read some as views that older builds had stored. [A computed `CHAR` can keep the wrong side](f-176-what-an-attack-on-merged-names-found.md).

@@ -10,3 +10,5 @@
 **Test.** The case of F-172.
 
 **Cost.** Those statements are refused. The check does not tell scopes apart, so it also refuses such a name in a subquery of `RETURNING` that has that table or column itself.
+
+**Attack.** An independent tester compared about 170 writes with `RETURNING` beside `FROM` or `USING` with PostgreSQL and `ca3d9625`. The only valid ones that `ca3d9625` answered rightly and that are now refused are [those subqueries](f-176-what-an-attack-on-merged-names-found.md).

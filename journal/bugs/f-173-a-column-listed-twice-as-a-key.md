@@ -10,3 +10,5 @@ The last release answered it only if `b` was a subquery whose columns it failed 
 **Test.** The case of F-173.
 
 **Cost.** None.
+
+**Attack.** An independent tester compared 225 queries with an alias beside a wildcard with PostgreSQL and `ca3d9625`. None had become worse. [A merged column beside its own side still cannot be a key](f-176-what-an-attack-on-merged-names-found.md).

@@ -329,3 +329,38 @@ def a_key_cannot_name_both_a_merged_column_and_another_side():
 def returning_refuses_a_table_name_that_two_schemas_have():
     """F-175."""
     agree(*both(*TABLE, *NAMESAKE), f"{FROM_NAMESAKE} t.x", may_refuse=True)
+
+
+@sql_case
+def a_computed_char_is_merged_as_a_bpchar():
+    """F-176."""
+    silt, postgres = both("CREATE TABLE c (k CHAR(5), short CHAR(3), bare BPCHAR)", "INSERT INTO c VALUES ('a', 'a', 'a')")
+    joins = (
+        "SELECT k FROM (SELECT {} AS k FROM c) l JOIN (SELECT bare AS k FROM c) r USING (k)",
+        "SELECT k FROM (SELECT short AS k FROM c) l JOIN (SELECT {} AS k FROM c) r USING (k)",
+    )
+    assert all(outcome(silt, join.format("k")) == outcome(postgres, join.format("k")) for join in joins)
+    values = ("min(k)", "first_value(k) OVER ()", "CASE WHEN k = 'a' THEN k END")
+    agree(silt, postgres, *(join.format(value) for join in joins for value in values))
+
+
+@sql_case
+def a_key_may_name_a_merged_column_and_the_side_that_it_stands_for():
+    """F-177."""
+    answers_alike(*(f"SELECT *, a.id AS id FROM t a {join} t b USING (id) ORDER BY id" for join in ("JOIN", "LEFT JOIN")))
+
+
+@sql_case
+def a_subquery_of_returning_may_have_its_own_namesake_of_the_target():
+    """F-178."""
+    agree(
+        *both(*TABLE, *NAMESAKE),
+        "UPDATE t SET x = 9 FROM o.t s WHERE s.id = t.id RETURNING (SELECT max(o.t.x) FROM o.t)",
+        "UPDATE t SET x = 9 FROM (SELECT 7 AS t) s WHERE id = 1 RETURNING (SELECT t FROM (SELECT 8 AS t) own)",
+    )
+
+
+@sql_case
+def a_query_in_parentheses_may_repeat_a_name_of_its_wildcard():
+    """S-89."""
+    answers_alike("(SELECT *, -id AS x FROM t WHERE id = 1)")

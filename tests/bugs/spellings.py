@@ -1,4 +1,6 @@
-"""Equal values with several spellings in a recursion or in grouping sets, and answers that were only listed as differences (S-124, D-140 to D-156)."""
+"""Equal values with several spellings in a recursion or in grouping sets, and answers that were only listed as differences (S-124, D-140 to D-160)."""
+
+import psycopg
 
 from harness import case, outcome
 from known import agree, both
@@ -240,3 +242,38 @@ def a_clock_that_is_read_once_does_not_go_back():
 def a_window_sees_the_null_of_a_constant_grouping_key():
     """D-156."""
     agree(*both(VALUES), "SELECT 'a'::text, rank() OVER (ORDER BY 'a'::text) FROM f GROUP BY ROLLUP (1) ORDER BY 1")
+
+
+@case
+def a_write_that_reads_the_clock_once_computes_only_the_rows_that_it_reads():
+    """D-157."""
+    silt, postgres = both(TIMES)
+    shares = "WITH shares AS (SELECT k, 10 / (k - 2) AS share FROM t)"
+    update = f"{shares} UPDATE t SET at = now() FROM shares s WHERE s.k = t.k AND s.k = 1 AND share < 0 AND {{}} RETURNING t.k"
+    assert outcome(silt, update.format("at < clock_timestamp()")) == [(1,)]
+    agree(silt, postgres, update.format("(at, t.k) < (clock_timestamp(), 0)"))
+
+
+@case
+def a_parameter_that_is_declared_as_a_regclass_is_one():
+    """D-158."""
+    silt, postgres = both()
+    regclass = psycopg.postgres.types["regclass"].oid
+    for query in (b"SELECT x::regclass::text FROM (SELECT $1 AS x) s", b"SELECT $1::text"):
+        got, right = (server.pgconn.exec_params(query, [b"1259"], [regclass]) for server in (silt, postgres))
+        assert right.get_value(0, 0) == b"pg_class"
+        shown = got.get_value(0, 0) if got.ntuples else got.error_message
+        assert shown == b"pg_class", f"{query} gave {shown}"
+
+
+@case
+def a_quoted_name_may_be_chosen_beside_a_regclass():
+    """D-159."""
+    values = ("coalesce(to_regclass('absent'), 'pg_class')", "CASE WHEN true THEN 'pg_class' ELSE 'pg_type'::regclass END")
+    agree(*both(), *(f"SELECT ({value})::text" for value in values))
+
+
+@case
+def the_digits_of_a_name_or_a_char_are_an_oid():
+    """D-160."""
+    agree(*both(), *(f"SELECT '1259'::{kind}::regclass::text" for kind in ("name", "char(4)")))
