@@ -21,4 +21,4 @@ The cost is that `'1259'::text::regclass` gets `42P01`, in a stored view too. So
 **Tests.** The cases of these ids. All but the first of D-149 are expected to fail.
 
 **Attack.** An independent tester compared about 50 casts and catalog queries, also as views that older builds had stored, and about 1,100 requests through psycopg, psycopg2, asyncpg, JDBC, SQLAlchemy and `psql`.
-An OID in `$1::regclass` works in each driver as before. [Three rarer forms fail](d-157-what-an-attack-on-the-clock-and-regclass-found.md).
+An OID in `$1::regclass` works in each driver as before, even if the parameter is declared as a text, whose digits are a name in PostgreSQL. [Three rarer forms fail](d-157-what-an-attack-on-the-clock-and-regclass-found.md).

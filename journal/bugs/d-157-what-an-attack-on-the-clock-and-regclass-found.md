@@ -7,6 +7,7 @@ PostgreSQL and `ca3d9625` answer it. It takes a call of `clock_timestamp()` wher
 
 **D-158.** A parameter that `Parse` declares as `regclass` is taken for a text. So `$1::text` of `1259` gives those digits and not `pg_class`, in `ca3d9625` too.
 Since the fix of D-149, `SELECT x::regclass FROM (SELECT $1 AS x) s` and `$1::text::regclass` get `42P01` for it, where `ca3d9625` answers. `$1::regclass` is right.
+`PREPARE p (regclass)` fails, in `ca3d9625` too.
 
 **D-159.** `coalesce(to_regclass('a'), 'b')` gets `22P02`, as does such a `CASE`, in `ca3d9625` too. The literal is read as the `BIGINT` that holds an OID.
 

@@ -277,3 +277,15 @@ def a_quoted_name_may_be_chosen_beside_a_regclass():
 def the_digits_of_a_name_or_a_char_are_an_oid():
     """D-160."""
     agree(*both(), *(f"SELECT '1259'::{kind}::regclass::text" for kind in ("name", "char(4)")))
+
+
+@case
+def prepare_may_declare_a_regclass():
+    """D-158."""
+    agree(*both(), "PREPARE named (regclass) AS SELECT $1::regclass::text", "EXECUTE named ('pg_class')")
+
+
+@case
+def digits_are_a_name_in_a_parameter_that_is_declared_as_text():
+    """D-149."""
+    agree(*both('CREATE TABLE "2" (k INT)'), "PREPARE digits (text) AS SELECT $1::regclass::text", "EXECUTE digits ('2')")
