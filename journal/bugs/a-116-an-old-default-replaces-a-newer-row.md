@@ -15,4 +15,4 @@ By reading, an `ALTER` that changes how a column rounds allows the same.
 
 **Cost.** That `40001` comes whatever the keys, also for a `REPEATABLE READ` transaction that writes the table from an earlier snapshot.
 
-**The attack.** An independent tester overtook a block with 60 kinds of altering transactions, and raced lone statements with a loop of new defaults. No lone `INSERT` or `UPDATE` failed, and no addition was lost. It found [A-121](a-121-a-copy-fails-across-a-new-default.md) and [A-122](a-122-other-old-rows-that-replace-newer-ones.md).
+**The attack.** An independent tester overtook a block with 60 kinds of altering transactions, and raced lone statements with a loop of new defaults. No lone `INSERT` or `UPDATE` failed, and no addition was lost. The fix also held for loads from a bucket. It found [A-121](a-121-a-copy-fails-across-a-new-default.md) and [A-122](a-122-other-old-rows-that-replace-newer-ones.md).

@@ -10,4 +10,4 @@
 
 **Cost.** That of A-112.
 
-**The attack.** An independent tester tried a `COPY` that fails, is rolled back or stands beside a `LOCK`, and other first statements. It found [A-119](a-119-a-second-snapshot-after-an-idle-command.md). A `COPY` from a bucket was not tried.
+**The attack.** An independent tester tried a `COPY` that fails, is rolled back or stands beside a `LOCK`, and other first statements. It found [A-119](a-119-a-second-snapshot-after-an-idle-command.md). An empty `COPY` from a bucket kept its snapshot.
