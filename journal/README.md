@@ -415,6 +415,8 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [O-139: A load is acknowledged if the part of its input that a copy has holds no rows](bugs/o-139-a-load-of-no-rows-from-a-copy.md)
 - [O-140: A load takes part of an export that was cancelled as it released its claim](bugs/o-140-an-export-cancelled-at-its-end.md)
 - [O-141: `silt bench --dir` stops the cluster that it finds, even if it refuses to run there (open)](bugs/o-141-the-benchmark-stops-a-cluster.md)
+- [O-142: A cancelled export releases the claim of the next (open)](bugs/o-142-a-cancelled-export-releases-another-claim.md)
+- [O-143: A cancelled export leaves its parts if the store refuses puts (open)](bugs/o-143-a-cancelled-export-leaves-its-parts.md)
 - [Q-1, S-5: A former key of a group is still taken to be unique](bugs/q-1-false-dependencies.md)
 - [Q-4: A name in `ORDER BY` or `HAVING` meant the wrong column](bugs/q-4-names-in-order-by.md)
 - [Q-5: A subquery read another table's column than the one it named](bugs/q-5-outer-names-captured.md)
@@ -567,6 +569,9 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [W-178: A null on the left of `EXCEPT` or `INTERSECT` is a text](bugs/w-178-a-null-before-except.md)
 - [W-179: Repeatable upserts of whole rows were added up to one row that is too long](bugs/w-179-whole-rows-that-were-added-up.md)
 - [W-180: `SET` takes a placeholder for its value](bugs/w-180-set-takes-a-placeholder.md)
+- [W-181: A commit searches the log once for each statement, and can take minutes (open)](bugs/w-181-a-search-for-each-statement.md)
+- [W-182: Values that later versions have replaced count towards the limit on a row (open)](bugs/w-182-replaced-values-count-towards-a-row.md)
+- [W-183: `SET` takes a placeholder as a part of a name (open)](bugs/w-183-a-placeholder-in-a-name.md)
 - [W-154: A load took half an export](bugs/w-154-half-an-export-is-loaded.md)
 - [W-155: `s3://b/x/` also loaded the object `x`](bugs/w-155-a-folder-and-an-object-of-one-name.md)
 - [W-156: Describing a query kept a `REPEATABLE READ` transaction from writing](bugs/w-156-a-description-forbids-writes.md)

@@ -12,3 +12,5 @@ While its parts were being deleted, a load of the folder took 131,072 of 1,000,0
 **Cost.** One more request in that clean-up.
 
 **Limits.** If another export takes the claim in that instant, it fails on these parts and releases it, perhaps before they have all gone.
+
+**Attack.** An independent tester cancelled exports at random in 116 folders of a slow store, alone and in racing pairs. No load took a part of one, and no part or claim was left. The clean-up also outlasted a failed release, a lost reply and a busy store. It found [O-142](o-142-a-cancelled-export-releases-another-claim.md) and [O-143](o-143-a-cancelled-export-leaves-its-parts.md).

@@ -10,3 +10,5 @@ while another wrote very many other keys. The commit got `40001`, which it did n
 **Test.** A case in `tests/bugs/repeatable.py`. It also checks that a new delete is still a conflict.
 
 **Cost.** One search for each statement that has such a key, where the commit would have failed. It still gets `40001` if the log no longer has those entries, or the table has had a bulk load.
+
+**Attack.** An independent tester ran 796 transactions beside old and new deletes, staged writes, truncations, DDL and checkpoints. Each committed or got `40001` as it should. With nodes killed and paused, none of 4,930 acknowledged transactions was lost. The searches add up, which is [W-181](w-181-a-search-for-each-statement.md).

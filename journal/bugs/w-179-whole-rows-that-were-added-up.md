@@ -10,3 +10,5 @@ Each set every column, and had 7 MB in another of them. The commit got `54000`, 
 **Test.** A case in `tests/bugs/repeatable.py`.
 
 **Cost.** None.
+
+**Attack.** An independent tester ran over 3,000 transactions of whole and partial upserts near the limit, beside DDL and other writers. None left a row beyond it. Some whose rows would fit still get `54000`, which is [W-182](w-182-replaced-values-count-towards-a-row.md).

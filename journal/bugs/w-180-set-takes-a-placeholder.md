@@ -9,3 +9,5 @@
 **Test.** A case in `tests/bugs/portals.py`.
 
 **Cost.** That statement gets `42601`, as in PostgreSQL.
+
+**Attack.** An independent tester compared 258 forms with PostgreSQL and `ca3d9625`. No valid one has begun to fail. `SET search_path = $user`, with no quotes, now gets `42601` too, as in PostgreSQL. It found [W-183](w-183-a-placeholder-in-a-name.md).

@@ -180,3 +180,56 @@ def a_benchmark_that_is_refused_does_not_stop_the_cluster_that_it_found():
         assert bench.returncode
         states = {node["state"] for node in cluster.nodes()}
         assert states == {"up"}, f"the nodes are {states} after: {bench.stderr[-100:]}"
+
+
+# O-142, O-143
+
+EXPORT = "COPY (SELECT g FROM generate_series(1, 500000) g) TO 's3://data/out/'"
+
+
+def cancel_an_export_at_its_end(cluster, store):
+    """The store deletes the claim, and its reply waits for `store.release`."""
+    released = threading.Event()
+
+    def reply_slowly(request):
+        def send_response(status):
+            if not released.is_set():
+                released.set()
+                store.release.wait(60)
+            type(request).send_response(request, status)
+
+        request.send_response = send_response
+        request.forward()
+
+    store.server.RequestHandlerClass.do_POST = reply_slowly
+    exporter = cluster.connect()
+    result = ThreadPoolExecutor().submit(outcome, exporter, EXPORT)
+    until(released.is_set, what="the release of the claim")
+    exporter.cancel()
+    assert result.result(20) == "57014"
+
+
+@case
+def a_cancelled_export_does_not_release_the_claim_of_the_next():
+    """The user empties the folder and exports again. The second part of that export is held up."""
+    with Bucket() as bucket, SlowPuts() as store, Cluster(*ALLOW, "--set", "load.export_object_bytes=1MiB") as cluster:
+        cancel_an_export_at_its_end(cluster, store)
+        for key in bucket.keys("out/"):
+            bucket.s3.delete_object(Bucket="data", Key=key)
+        handler = store.server.RequestHandlerClass
+        handler.do_PUT = lambda request: threading.Event().wait(60) if "part-000001" in request.path else request.forward()
+        ThreadPoolExecutor().submit(outcome, cluster.connect(1), EXPORT)
+        until(lambda: bucket.keys("out/part-000000"))
+        store.release.set()
+        happens(lambda: not bucket.keys("out/_EXPORTING"), 8)
+        found = load(cluster.connect(), "out/")
+        assert found == "55000", f"an export of 500000 rows was still running, and the load gave {found}"
+
+
+@case
+def a_cancelled_export_deletes_its_parts_from_a_store_that_takes_no_more_objects():
+    with Bucket() as bucket, SlowPuts() as store, Cluster(*ALLOW) as cluster:
+        cancel_an_export_at_its_end(cluster, store)
+        store.server.RequestHandlerClass.do_PUT = lambda request: request.send_error(403)
+        store.release.set()
+        assert happens(lambda: not bucket.keys("out/"), 10), f"the export was cancelled, and left {bucket.keys('out/')}"

@@ -247,3 +247,10 @@ def set_does_not_take_a_placeholder_for_its_value():
         for setting in "app.tenant", "search_path":
             done, shown = outcome(c, f"SET {setting} = %s", ["a"]), outcome(c, f"SHOW {setting}")
             assert done == "42601" or shown == [("a",)], f"{setting} was bound to 'a', which gave {done} and the value {shown}"
+
+
+@case
+def set_does_not_take_a_placeholder_in_a_name():
+    with Cluster() as cluster, Postgres() as postgres:
+        ours, theirs = (outcome(server.connect(), "SET app.%s = 1", ["a"]) for server in (cluster, postgres))
+        assert ours == theirs, f"{ours}, and PostgreSQL gives {theirs}"

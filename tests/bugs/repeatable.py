@@ -3,6 +3,7 @@
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import Cluster, case, outcome
+from overload import metric
 from writes import on_both, run, sessions
 
 REPEATABLE = "BEGIN ISOLATION LEVEL REPEATABLE READ"
@@ -238,3 +239,28 @@ def repeatable_upserts_of_whole_rows_do_not_add_up():
             client.execute(f"INSERT INTO t (k, v, {column}) VALUES (1, 1, repeat('x', 7000000)) {update}")
         seen = outcome(client, "COMMIT"), outcome(client, "SELECT length(a), length(b), length(c) FROM t")
         assert seen == ("COMMIT", [(None, None, 7000000)]), f"three versions of a row of 7 MB gave {seen}"
+
+
+@case
+def a_commit_does_not_search_the_log_again_for_each_statement():
+    """Each search reads all that was logged since the snapshot, and the table's other writers may have to wait for it."""
+    with Cluster("--set", "log.bootstrap.recent_bytes=64KiB") as cluster:
+        client, other = sessions(cluster, "CREATE TABLE t (k INT PRIMARY KEY, n INT, v INT) WITH (version_column = 'v')")
+        assert run(other, "INSERT INTO t SELECT k, 0, 5 FROM generate_series(0, 49) AS k", "DELETE FROM t")
+        upsert = "INSERT INTO t VALUES ({}, 7, 3) ON CONFLICT (k) DO UPDATE SET n = EXCLUDED.n"
+        assert run(client, REPEATABLE, *map(upsert.format, range(50)))
+        other.execute("INSERT INTO t SELECT k, 0, 1 FROM generate_series(100, 9000) AS k")
+        assert run(client, "COMMIT")
+        searches = sum(metric(node, "silt_txn_log_searches_total") for node in cluster.nodes("query"))
+        assert searches < 10, f"the commit of 50 statements searched the log {searches:.0f} times"
+
+
+@case
+def a_value_that_a_later_version_has_replaced_does_not_count_towards_its_row():
+    with Cluster() as cluster:
+        client = cluster.connect()
+        client.execute("CREATE TABLE t (k INT PRIMARY KEY, v INT, a TEXT, b TEXT) WITH (version_column = 'v')")
+        upsert = "INSERT INTO t (k, v, {0}) VALUES (1, {1}, repeat('x', {2})) ON CONFLICT (k) DO UPDATE SET {0} = EXCLUDED.{0}"
+        assert run(client, "BEGIN", upsert.format("a", 1, 9000000), upsert.format("a", 2, 0), upsert.format("b", 3, 9000000))
+        seen = outcome(client, "COMMIT"), outcome(client, "SELECT length(a), length(b) FROM t")
+        assert seen == ("COMMIT", [(0, 9000000)]), f"a row that never had more than 9 MB gave {seen}"
