@@ -501,6 +501,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [S-161: `INSERT … SELECT` typed a parameter by its condition first](bugs/s-161-insert-was-taken-for-an-update.md)
 - [S-162, S-163: Whole fields of a time are integers, which shows in rare quotients and in halves](bugs/s-162-fields-are-integers.md)
 - [S-164, S-167, S-169: A string that was appended to a `BYTEA` was stored as other bytes](bugs/s-164-appended-bytes.md)
+- [S-170, S-171, S-172: A parameter that is joined to bytes has the wrong type in rare writes](bugs/s-170-rare-joins-with-bytes.md)
 - [W-1, L-1: Two copies of a migration empty a table](bugs/w-1-migration-empties-table.md)
 - [W-2: Rows are committed under another schema](bugs/w-2-rows-under-another-schema.md)
 - [W-3, A-5: A write with RETURNING commits, and then reports an error](bugs/w-3-error-after-commit.md)

@@ -1,4 +1,4 @@
-"""What a driver gets if it converts its values to the types that `Describe` gives (S-155 to S-169)."""
+"""What a driver gets if it converts its values to the types that `Describe` gives (S-155 to S-172)."""
 
 from decimal import Decimal
 
@@ -305,3 +305,56 @@ def a_text_column_that_is_appended_to_bytes_is_refused_or_stored_as_it_is():
     db, _ = both("CREATE TABLE s (y BYTEA, t TEXT)", "INSERT INTO s VALUES ('x', 'ab')")
     got = outcome(db, "UPDATE s SET y = y || t RETURNING y")
     assert got in ("42804", [(b"xab",)]), f"it stored {got}"
+
+
+JOINED = ("CREATE TABLE s (id INT, y BYTEA, t TEXT, a TEXT[], n INT)", "INSERT INTO s VALUES (1, 'x', 't', '{q}')")
+
+
+def rows_after(connection, statement, oid):
+    """The rows of `s` after a write whose parameter is `ab`, or its SQLSTATE. The write is rolled back."""
+    with connection.transaction(force_rollback=True):
+        state = connection.pgconn.exec_params(statement.encode(), [b"ab"], [oid]).error_field(ord("C"))
+        return state.decode() if state else outcome(connection, "SELECT * FROM s ORDER BY id")
+
+
+def are_stored_alike(statement, oid):
+    got, right = (rows_after(db, statement, oid) for db in both(*JOINED))
+    assert isinstance(right, list)
+    assert got == right, f"{statement} gave {got}, and PostgreSQL {right}"
+
+
+def is_refused_or_stores(statement, right):
+    got = rows_after(both(*JOINED)[0], statement, VARCHAR_OID)
+    assert got in ("42804", right), f"{statement} gave {got}"
+
+
+@sql_case
+def a_null_for_bytes_does_not_change_a_text_that_is_joined_to_bytes():
+    """S-170."""
+    are_stored_alike("INSERT INTO s (id, y, t) SELECT 2, NULL, y || $1 FROM s", VARCHAR_OID)
+
+
+@sql_case
+def a_null_for_bytes_does_not_make_an_array_of_a_declared_string():
+    """S-170."""
+    are_stored_alike("INSERT INTO s (id, y, t, a) SELECT 2, NULL, y || t, a || $1 FROM s", VARCHAR_OID)
+
+
+@sql_case
+def a_declared_string_is_appended_to_bytes_alike_in_each_place_of_a_write():
+    """S-171. PostgreSQL refuses it."""
+    is_refused_or_stores("UPDATE s SET y = y || $1, n = length(y || $1)", [(1, b"xab", "t", ["q"], 3)])
+
+
+@sql_case
+def a_declared_string_that_a_recursive_query_appends_to_bytes_is_refused_or_stored_as_sent():
+    """S-171. PostgreSQL refuses it."""
+    steps = "WITH RECURSIVE w (i, z) AS (SELECT id, y FROM s UNION ALL SELECT i + 1, z || $1 FROM w WHERE i < 2)"
+    right = [(1, b"x", "t", ["q"], None), (2, b"xab", None, None, None)]
+    is_refused_or_stores(f"INSERT INTO s (id, y) {steps} SELECT * FROM w WHERE i = 2", right)
+
+
+@sql_case
+def a_parameter_that_is_joined_to_bytes_is_bytes_in_its_other_places():
+    """S-172."""
+    are_stored_alike("UPDATE s SET y = y || $1, t = t || $1", 0)
