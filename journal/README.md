@@ -415,7 +415,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [O-139: A load is acknowledged if the part of its input that a copy has holds no rows](bugs/o-139-a-load-of-no-rows-from-a-copy.md)
 - [O-140: A load takes part of an export that was cancelled as it released its claim](bugs/o-140-an-export-cancelled-at-its-end.md)
 - [O-141: `silt bench --dir` stops the cluster that it finds, even if it refuses to run there (open)](bugs/o-141-the-benchmark-stops-a-cluster.md)
-- [O-142: A cancelled export releases the claim of the next (open)](bugs/o-142-a-cancelled-export-releases-another-claim.md)
+- [O-142: A cancelled export releases the claim of the next](bugs/o-142-a-cancelled-export-releases-another-claim.md)
 - [O-143: A cancelled export leaves its parts if the store refuses puts (open)](bugs/o-143-a-cancelled-export-leaves-its-parts.md)
 - [Q-1, S-5: A former key of a group is still taken to be unique](bugs/q-1-false-dependencies.md)
 - [Q-4: A name in `ORDER BY` or `HAVING` meant the wrong column](bugs/q-4-names-in-order-by.md)
@@ -566,11 +566,11 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [W-174: `set_config` takes effect when a named portal is bound](bugs/w-174-a-portal-changes-a-setting-at-bind.md)
 - [W-175: A late version failed a `REPEATABLE READ` transaction whose rows nobody had changed](bugs/w-175-a-late-version-fails-its-transaction.md)
 - [W-176: `pg_restore --clean` fails over a table with a `version_column`](bugs/w-176-a-clean-restore-of-a-versioned-table.md)
-- [W-177: A change that an old delete outranks failed a `REPEATABLE READ` transaction](bugs/w-177-an-old-delete-fails-a-transaction.md)
+- [W-177: A change that an old delete outranks failed a `REPEATABLE READ` transaction (open)](bugs/w-177-an-old-delete-fails-a-transaction.md)
 - [W-178: A null on the left of `EXCEPT` or `INTERSECT` is a text](bugs/w-178-a-null-before-except.md)
 - [W-179: Repeatable upserts of whole rows were added up to one row that is too long](bugs/w-179-whole-rows-that-were-added-up.md)
 - [W-180: `SET` takes a placeholder for its value](bugs/w-180-set-takes-a-placeholder.md)
-- [W-181: A commit searches the log once for each statement, and can take minutes (open)](bugs/w-181-a-search-for-each-statement.md)
+- [W-181: A commit searches the log once for each statement, and can take minutes](bugs/w-181-a-search-for-each-statement.md)
 - [W-182: Values that later versions have replaced count towards the limit on a row (open)](bugs/w-182-replaced-values-count-towards-a-row.md)
 - [W-183: `SET` takes a placeholder as a part of a name (open)](bugs/w-183-a-placeholder-in-a-name.md)
 - [W-154: A load took half an export](bugs/w-154-half-an-export-is-loaded.md)

@@ -91,7 +91,7 @@ These came after `0696dfe`. The benchmark meets few of them, and most have not b
 - Under `REPEATABLE READ`, [an upsert gets `40001`](bugs/a-111-a-repeatable-upsert-loses-an-update.md) if another has changed its row since the snapshot. So does [`DO NOTHING`](bugs/a-118-an-insert-yields-to-a-deleted-row.md) if the row has been deleted, and it looks its keys up twice.
 - A write gets `40001` if it is overtaken by a transaction that [both changes a default and writes its table](bugs/a-116-an-old-default-replaces-a-newer-row.md). So does [a lone `COPY`](bugs/a-121-a-copy-fails-across-a-new-default.md).
   Partial updates with `RETURNING` [are held to the limit on a row](bugs/w-170-partial-updates-that-are-not-measured.md) as others are.
-  A commit may [search the log](bugs/w-177-an-old-delete-fails-a-transaction.md) for a key that a delete outranks.
+  It can also get that [needlessly](bugs/w-177-an-old-delete-fails-a-transaction.md), for a key that a delete outranks.
 - A driver that keeps a statement's description [gets `0A000`](bugs/w-145-a-prepared-statement-changes-its-result.md) once the names or types of its result have changed. A named portal [holds its query from `Bind`](bugs/w-146-a-portal-sees-later-writes.md).
 - A `silt scale` waits again for [a node that is restarted while it leaves](bugs/l-182-a-node-that-a-scale-forgets.md), and a repeated `silt up` [retires a delta node twice](bugs/l-174-an-interrupted-up.md).
 - Spills and the disk cache leave the last gibibyte or tenth of a disk alone.

@@ -17,4 +17,4 @@ A lone statement starts over instead of failing, and one that has read nothing s
 **Attack.** An independent tester raced such upserts, lone and in blocks, with each other, with DDL and with checkpoints, and tried versions and resends. None lost an update, and no lone one failed.
 It found [W-170](w-170-partial-updates-that-are-not-measured.md), [W-175](w-175-a-late-version-fails-its-transaction.md), and more costs. A `TRUNCATE` since the snapshot gives `40001` whatever the keys. 20,000 upserts of one row each took three times as long.
 A second tester raced whole and partial upserts, with versions, `RETURNING`, savepoints and DDL, while nodes were killed and paused, and also through pgx and node-postgres.
-None of over 9,000 acknowledged transactions was lost, repeated or seen in part. That tester mended [W-177](w-177-an-old-delete-fails-a-transaction.md).
+None of over 9,000 acknowledged transactions was lost, repeated or seen in part. That tester showed [W-177](w-177-an-old-delete-fails-a-transaction.md), which is open.

@@ -1,4 +1,4 @@
-# O-142: A cancelled export releases the claim of the next (open)
+# O-142: A cancelled export releases the claim of the next
 
 **How it showed.** An independent tester of [O-140](o-140-an-export-cancelled-at-its-end.md) cancelled an export while the store's reply to the delete of its claim was held up. The folder was emptied by hand, and exported to again.
 The reply then came, and the first export deleted the second one's claim. A load took 368,928 of 500,000 rows and reported success. The second export itself ended complete.
@@ -6,7 +6,10 @@ Without the cancel, or before that fix, the load got `55000`. `ca3d9625` takes a
 
 **Cause.** An export that claims its folder again takes a claim that is already there for its own, or for that of an export which must fail. That is not so once the folder has been emptied.
 
-**Why it is open.** It was found shortly before the release, and no fix has been tried. The clean-up could leave a claim that it did not make, but then a put whose reply was lost would leave its own behind.
-The fix of O-140 stays, since that bug needed only the cancel and a load.
+**Fix.** The clean-up releases a claim only if it made that claim, or if a request of its own has failed and so may have left it.
 
-**Test.** A case in `tests/bugs/folders.py`, which is expected to fail.
+**Test.** A case in `tests/bugs/folders.py`.
+
+**Cost.** None is known.
+
+**Limits.** A claim names no owner, so after such a failed request it can still be another's.

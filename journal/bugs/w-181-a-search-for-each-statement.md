@@ -1,4 +1,4 @@
-# W-181: A commit searches the log once for each statement, and can take minutes (open)
+# W-181: A commit searches the log once for each statement, and can take minutes
 
 **How it showed.** An independent tester of [W-177](w-177-an-old-delete-fails-a-transaction.md) sent 500 upserts in one `REPEATABLE READ` transaction, each of a late version of a deleted key. Others meanwhile wrote 4.4 million rows to the table.
 The commit took 137 seconds in a debug build, and its rows were right. With `log.bootstrap.recent_bytes` at 64 KiB, 200,000 rows were enough. Then 1,000 upserts took 61 and 89 seconds to commit, a cancel did not end that, and another writer of the table waited up to 47 seconds.
@@ -6,6 +6,8 @@ With live keys the same commit took 9 seconds. Before that fix it got `40001` at
 
 **Cause.** Each statement searches the same entries of the log for itself. If the log forgets again meanwhile, there is another round, which may run under a table lock.
 
-**Why it is open.** It was found shortly before the release, and no fix has been tried. The statements of one read set could share a search.
+**Fix.** The fix of W-177 is undone, since a needless `40001` does less harm.
 
-**Test.** A case in `tests/bugs/repeatable.py`, which counts the searches and is expected to fail.
+**Test.** A case in `tests/bugs/repeatable.py`, which counts the searches.
+
+**Cost.** W-177 is open again.

@@ -1,6 +1,5 @@
 //! Bringing one write up to date with what others have written since it was read.
 
-use futures::TryFutureExt;
 use silt_core::catalog::{Catalog, Table};
 use silt_core::change::BatchBuilder;
 use silt_core::{Error, Lsn, Result, TableId, TabletId};
@@ -39,19 +38,18 @@ pub(super) async fn repair(
         basis.since = since.max(checked);
     }
     let resources = workspace.resources().clone();
-    let search = || {
-        metrics::counter!("silt_txn_log_searches_total").increment(1);
-        let written = resources.engine.log().keys_written(table.id, first_read.catalog(), since, checked);
-        written.map_ok(|written| written.map_or(KeySelection::All, KeySelection::Only))
-    };
-    let is_small = len <= resources.settings.max_read_set_keys;
-    let may_search_later = is_small && matches!(conflict, Some(Conflicting(None)));
+    let searched;
     let conflicting_keys = match conflict.map(|conflict| &conflict.0) {
         None => return Ok(Some(0)),
         Some(Some(keys)) => keys,
-        Some(None) if is_small => &KeySelection::All,
+        Some(None) if len <= resources.settings.max_read_set_keys => &KeySelection::All,
         // Reading all its keys again would take so long that the log would have forgotten again.
-        Some(None) => &search().await?,
+        Some(None) => {
+            metrics::counter!("silt_txn_log_searches_total").increment(1);
+            let written = resources.engine.log().keys_written(table.id, first_read.catalog(), since, checked).await?;
+            searched = written.map_or(KeySelection::All, KeySelection::Only);
+            &searched
+        }
     };
     let conflicting = pick(workspace, step, conflicting_keys).await?;
     if conflicting.batches.is_empty() {
@@ -81,7 +79,6 @@ pub(super) async fn repair(
             return check_absent(workspace, &conflicting, generated, step).await.map(|()| Some(0));
         }
         ConflictRepair::Verify | ConflictRepair::VerifyVersions => {
-            let mut searched = None;
             for buffered in &conflicting.batches {
                 let batch = conflicting.load(buffered, &KeySelection::All, &resources.host.cores).await?;
                 let keys = table_write::keys_of(&batch)?;
@@ -90,22 +87,11 @@ pub(super) async fn repair(
                     [&first_read, &now].map(|snapshot| RowsByKey::new(step, &table, snapshot, &keys).with_versions());
                 for change in batch.iter() {
                     let (before, after) = futures::try_join!(before.next(overlay), after.next(overlay))?;
-                    let (hash, change) = change?;
+                    let (_, change) = change?;
                     let has_changed = match repair {
                         ConflictRepair::VerifyVersions => after.outranks(&change) != before.outranks(&change),
                         // A row that outranked the change then, and is the same now, changes nothing about its result.
                         _ if before.row.is_some() && before.outranks(&change) => before.row != after.row,
-                        // A delete's version cannot be read as of a snapshot, so only the log can tell whether it is new.
-                        _ if may_search_later
-                            && before.row.is_none()
-                            && after.row.is_none()
-                            && after.outranks(&change) =>
-                        {
-                            match &searched {
-                                Some(written) => KeySelection::contains(written, hash),
-                                None => searched.insert(search().await?).contains(hash),
-                            }
-                        }
                         _ => before.row != after.row || after.outranks(&change),
                     };
                     if has_changed {

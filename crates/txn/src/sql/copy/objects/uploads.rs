@@ -90,7 +90,8 @@ impl ExportUploads {
         match outcome {
             Ok(true) => {
                 let claim = self.made.remove(0);
-                if let Err(error) = self.store.delete(&claim).await {
+                let released = self.store.delete(&claim).await;
+                if let Err(error) = &released {
                     tracing::warn!(%error, "cannot delete the claim of a COPY that has finished");
                 }
                 report.send(Ok(keep)).ok();
@@ -98,10 +99,11 @@ impl ExportUploads {
                     return;
                 }
                 // A load must not take the parts that are left while the others are being deleted.
-                if let Err(error) = self.claim_again(&claim).await {
-                    return tracing::warn!(%error, "cannot delete the objects of a COPY that failed");
+                match self.claim_again(&claim).await {
+                    Ok(may_be_own) if may_be_own || released.is_err() => self.made.insert(0, claim),
+                    Ok(_) => {}
+                    Err(error) => return tracing::warn!(%error, "cannot delete the objects of a COPY that failed"),
                 }
-                self.made.insert(0, claim);
             }
             failed => {
                 // The client may try again as soon as it hears of the failure.
@@ -184,14 +186,16 @@ impl ExportUploads {
         }
     }
 
-    /// A claim that is there already is this export's, or that of one which will fail when it sees these parts.
-    async fn claim_again(&self, claim: &str) -> Result<()> {
+    /// Makes sure that the folder has a claim, and says whether one of these tries may have made it.
+    async fn claim_again(&self, claim: &str) -> Result<bool> {
         let mut retries_left = CLEAN_UP_RETRIES;
         loop {
             match self.store.create(claim, Bytes::new()).await {
-                Err(error) if error.sql_state() == SqlState::DUPLICATE_FILE => return Ok(()),
+                Err(error) if error.sql_state() == SqlState::DUPLICATE_FILE => {
+                    return Ok(retries_left < CLEAN_UP_RETRIES);
+                }
                 Err(error) if error.is_retry() && retries_left > 0 => tokio::time::sleep(CLEAN_UP_PAUSE).await,
-                created => return created,
+                created => return created.map(|()| true),
             }
             retries_left -= 1;
         }
