@@ -362,6 +362,8 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [L-197: A view did not restore into PostgreSQL if one computed key contained another](bugs/l-197-a-computed-key-inside-another.md)
 - [L-198: A view does not restore if a grouped alias is also a joined table's column (open)](bugs/l-198-an-alias-that-is-a-joined-column.md)
 - [L-199: `DISTINCT ON` a constant key cannot be sorted by it (open)](bugs/l-199-distinct-on-a-constant-key.md)
+- [L-200: A view does not restore into PostgreSQL if it spells a computed key in two ways (open)](bugs/l-200-a-key-spelled-in-two-ways.md)
+- [L-201: A view does not restore if its subquery repeats an outer computed key (open)](bugs/l-201-a-subquery-repeats-a-computed-key.md)
 - [N-1: `price % 1` was always 0](bugs/n-1-remainder-of-a-decimal.md)
 - [N-2: `t.user` was the session's user](bugs/n-2-keyword-after-a-dot.md)
 - [N-3: The rows of a set shared one `gen_random_uuid()`](bugs/n-3-one-uuid-for-a-set.md)

@@ -9,3 +9,6 @@
 **Test.** The case, which restores into both.
 
 **Cost.** None.
+
+**The attack.** An independent tester dumped 398 grouped views, most of them random ones with nested keys, and restored them into both. The fix held, but for [L-200](l-200-a-key-spelled-in-two-ways.md) and [L-201](l-201-a-subquery-repeats-a-computed-key.md), which it did not cause.
+Ten others met [L-196](l-196-views-that-are-not-restored-or-replaced.md), and two were said to need a key that they could do without. Nine have other rows in PostgreSQL 15, which computes a subquery again where a grouping set lacks it as a key. With a column in its place, it gives Silt's rows.

@@ -286,6 +286,21 @@ def a_view_whose_alias_is_a_column_of_a_joined_table_is_restored():
     check_restores(CUSTOMERS + view, "SELECT * FROM v")
 
 
+DAYS = "CREATE TABLE t (id INT PRIMARY KEY, day DATE, n INT); INSERT INTO t VALUES (1, '2020-01-01', 2);"
+
+
+@sql_case
+def a_view_that_spells_a_computed_key_in_two_ways_is_restored():
+    view = "CREATE VIEW v AS SELECT id, extract(year FROM t.day) AS y FROM t GROUP BY id, extract(year FROM day)"
+    check_restores(DAYS + view, "SELECT id, y::int FROM v")
+
+
+@sql_case
+def a_view_whose_subquery_needs_a_key_for_an_outer_expression_is_restored():
+    subquery = "SELECT n + 1 FROM t AS x GROUP BY x.id"
+    check_restores(DAYS + f"CREATE VIEW v AS SELECT ({subquery}) AS later FROM t GROUP BY n + 1", "SELECT * FROM v")
+
+
 @sql_case
 def distinct_on_a_constant_key_may_be_sorted_by_it():
     query = "SELECT DISTINCT ON ('a'::text) k FROM t GROUP BY 'a'::text, ROLLUP (k) ORDER BY 'a'::text, k"
