@@ -89,6 +89,7 @@ These came after `0696dfe`. The benchmark meets few of them, and most have not b
 - A column that a view uses [in four more kinds of place](bugs/x-130-names-that-a-views-text-hid.md) cannot be dropped, and the item `(t.*)` [now lists columns](bugs/x-134-a-wildcard-in-parentheses.md), both as in PostgreSQL.
 - A `RANGE` frame of days [holds two more days of rows](bugs/k-150-a-rolling-window-runs-out-of-memory.md), and one that ends before its row [holds all the rows whose key is null](bugs/k-165-a-frame-loses-peers-without-a-key.md).
 - Under `REPEATABLE READ`, [an upsert gets `40001`](bugs/a-111-a-repeatable-upsert-loses-an-update.md) if another has changed its row since the snapshot. So does [`DO NOTHING`](bugs/a-118-an-insert-yields-to-a-deleted-row.md) if the row has been deleted, and it looks its keys up twice.
+- A `REPEATABLE READ` transaction that begins with [a command that does nothing](bugs/a-119-a-second-snapshot-after-an-idle-command.md) does not pin its snapshot durably.
 - A write gets `40001` if it is overtaken by a transaction that [both changes a default and writes its table](bugs/a-116-an-old-default-replaces-a-newer-row.md). So does [a lone `COPY`](bugs/a-121-a-copy-fails-across-a-new-default.md).
   Partial updates with `RETURNING` [are held to the limit on a row](bugs/w-170-partial-updates-that-are-not-measured.md) as others are.
   It can also get that [needlessly](bugs/w-177-an-old-delete-fails-a-transaction.md), for a key that a delete outranks.

@@ -1,10 +1,15 @@
-# A-119: A command that does nothing does not choose the snapshot of queries (open)
+# A-119: A command that does nothing does not choose the snapshot of queries (partly open)
 
 **How it showed.** An independent tester of the fix of [A-117](a-117-a-second-snapshot-after-an-empty-copy.md) found it. A `REPEATABLE READ` transaction began with `CREATE SCHEMA IF NOT EXISTS` of one that exists, and its first query saw a row that another had inserted since.
 So it does after `DROP SCHEMA IF EXISTS`, a `COMMENT` that is rolled back, and `ANALYZE`. All its queries still read one snapshot, which is later than PostgreSQL's. `ca3d9625` does the same.
 
-**Cause.** `Session::command` does not note that its block has run a write. `ANALYZE` takes no snapshot at all.
+**Cause.** `Session::command` did not note that its block had run a write. `ANALYZE` takes no snapshot at all.
 
-**What was tried.** Nothing. Every command but `LOCK` would have to note it.
+**Fix.** Every command but `LOCK` notes it, so the block's queries read the snapshot that the command took.
 
-**Test.** A case in `tests/bugs/repeatable.py`, which is expected to fail.
+**Still open.** `ANALYZE` does nothing in Silt, and no fix was built for it. A block takes its snapshot as a reader or as a writer, and `ANALYZE` may be followed by either.
+As a reader's, it would have later writes refused. As a writer's, it would be refused in a `READ ONLY` block.
+
+**Test.** Two cases in `tests/bugs/repeatable.py`. That of `ANALYZE` is expected to fail.
+
+**Cost.** That of [A-112](a-112-a-second-snapshot-after-an-empty-write.md): the snapshot is pinned as a writer's is, and not durably.

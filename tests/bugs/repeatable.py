@@ -161,6 +161,18 @@ def a_repeatable_read_keeps_its_snapshot_after_a_copy_of_no_rows():
 
 
 @case
+def a_repeatable_read_keeps_its_snapshot_after_analyze():
+    def check(server):
+        client, other = sessions(server, "CREATE TABLE t (k INT PRIMARY KEY); INSERT INTO t VALUES (1)")
+        assert run(client, REPEATABLE, "ANALYZE t")
+        other.execute("INSERT INTO t VALUES (2)")
+        rows = outcome(client, "SELECT k FROM t")
+        assert rows == [(1,)], f"after ANALYZE, the transaction read {rows}"
+
+    on_both(check)
+
+
+@case
 def a_repeatable_read_keeps_its_snapshot_after_a_command_that_did_nothing():
     def check(server):
         client, other = sessions(server, "CREATE TABLE t (k INT PRIMARY KEY); INSERT INTO t VALUES (1)")

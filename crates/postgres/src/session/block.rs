@@ -54,7 +54,7 @@ pub(super) struct TransactionBlock {
     /// What `now()` gives. `BEGIN` sets it, or else the first statement that needs it.
     began_micros: Option<i64>,
     has_queried: bool,
-    /// Whether DML, DDL or a `COPY … FROM` has run, even if it changed nothing or was rolled back.
+    /// Whether DML, DDL, a `COPY … FROM` or a command other than `LOCK` has run, even if it changed nothing or was rolled back.
     pub has_run_write: bool,
     pub writes: Option<Transaction>,
     /// What every query of a `REPEATABLE READ` block reads. The first one pins it.

@@ -57,6 +57,11 @@ impl Session {
 
     /// Runs a [`Statement::Command`](super::statement::Statement::Command).
     pub(super) async fn command(&mut self, sql: &str, is_last: bool) -> Result<StatementOutcome> {
+        self.block.has_run_write = true;
+        self.run_command(sql, is_last).await
+    }
+
+    async fn run_command(&mut self, sql: &str, is_last: bool) -> Result<StatementOutcome> {
         if self.block.resent.is_none() {
             let mut writes = self.take_writes()?;
             let done = if is_last && self.block.state == BlockState::Implicit {
@@ -78,7 +83,7 @@ impl Session {
     /// Runs a `LOCK` that keeps writers out. As in PostgreSQL, it does not choose the snapshot of a `REPEATABLE READ` block.
     pub(super) async fn lock(&mut self, sql: &str) -> Result<StatementOutcome> {
         let had_snapshot = self.block.writes.as_ref().and_then(Transaction::repeated_snapshot).is_some();
-        let locked = self.command(sql, false).await;
+        let locked = self.run_command(sql, false).await;
         if let Some(writes) = self.block.writes.as_mut().filter(|_| !had_snapshot) {
             writes.forget_repeated_snapshot();
         }
