@@ -419,6 +419,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [O-141: `silt bench --dir` stops the cluster that it finds, even if it refuses to run there (open)](bugs/o-141-the-benchmark-stops-a-cluster.md)
 - [O-142: A cancelled export releases the claim of the next](bugs/o-142-a-cancelled-export-releases-another-claim.md)
 - [O-143: A cancelled export leaves its parts if the store refuses puts (open)](bugs/o-143-a-cancelled-export-leaves-its-parts.md)
+- [O-141: `silt bench --dir` stopped the cluster that it found, even if it refused to run there](bugs/o-141-the-benchmark-stops-a-cluster.md)
 - [Q-1, S-5: A former key of a group is still taken to be unique](bugs/q-1-false-dependencies.md)
 - [Q-4: A name in `ORDER BY` or `HAVING` meant the wrong column](bugs/q-4-names-in-order-by.md)
 - [Q-5: A subquery read another table's column than the one it named](bugs/q-5-outer-names-captured.md)

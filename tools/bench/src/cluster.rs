@@ -30,12 +30,13 @@ pub struct ClusterArgs {
     pub up: Vec<String>,
 }
 
-/// Stops its processes when it is dropped.
+/// Stops its processes when it is dropped, unless it found them running.
 pub struct Cluster {
     pub silt: PathBuf,
     pub dir: PathBuf,
     options: Vec<String>,
     cores: Cores,
+    was_running: bool,
     last_status: Mutex<Status>,
     _temporary: Option<tempfile::TempDir>,
 }
@@ -58,14 +59,23 @@ impl Cluster {
                 options.extend([name.to_owned(), value]);
             }
         }
-        Ok(Cluster {
+        let mut cluster = Cluster {
             silt: args.silt.clone().map_or_else(std::env::current_exe, Ok)?,
             dir,
             options,
             cores,
+            was_running: false,
             last_status: Mutex::default(),
             _temporary: temporary,
-        })
+        };
+        cluster.was_running = cluster.dir.join("cluster.json").exists() && cluster.has_node_up();
+        Ok(cluster)
+    }
+
+    fn has_node_up(&self) -> bool {
+        let output = self.command("status").arg("--json").output().ok();
+        let status = output.and_then(|output| serde_json::from_slice::<Status>(&output.stdout).ok());
+        status.is_some_and(|status| status.nodes.iter().any(|node| node.state == "up"))
     }
 
     /// Divides this much memory among the query nodes, unless the options already say what each may have.
@@ -141,6 +151,9 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
+        if self.was_running {
+            return;
+        }
         // There is no one to tell if this fails, and it does when nothing was started.
         let _ = self.command("down").output();
     }
