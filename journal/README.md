@@ -108,7 +108,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-117: A `REPEATABLE READ` transaction took a second snapshot after a `COPY` of no rows](bugs/a-117-a-second-snapshot-after-an-empty-copy.md)
 - [A-118: Under `REPEATABLE READ`, `ON CONFLICT` yielded to a deleted row](bugs/a-118-an-insert-yields-to-a-deleted-row.md)
 - [A-119: A command that does nothing does not choose the snapshot of queries (partly open)](bugs/a-119-a-second-snapshot-after-an-idle-command.md)
-- [A-120: The isolation level cannot be set after a `LOCK` (open)](bugs/a-120-an-isolation-level-after-a-lock.md)
+- [A-120: The isolation level could not be set after a `LOCK`](bugs/a-120-an-isolation-level-after-a-lock.md)
 - [A-121: A lone `COPY` fails across a new default that it does not take (open)](bugs/a-121-a-copy-fails-across-a-new-default.md)
 - [A-122: A row from before a new column or a wider type replaces a newer one (open)](bugs/a-122-other-old-rows-that-replace-newer-ones.md)
 - [D-1, W-10: One write kills both replicas, again at every restart](bugs/d-1-a-write-outgrows-the-delta.md)

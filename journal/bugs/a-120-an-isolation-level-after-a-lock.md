@@ -1,9 +1,11 @@
-# A-120: The isolation level cannot be set after a `LOCK` (open)
+# A-120: The isolation level could not be set after a `LOCK`
 
 **How it showed.** An independent tester of the fix of [A-115](a-115-a-lock-chose-the-snapshot.md) found it. After `BEGIN; LOCK t`, `SET TRANSACTION ISOLATION LEVEL REPEATABLE READ` gets `25001`, as in `ca3d9625`. PostgreSQL allows it.
 
 **Cause.** A `LOCK` begins the block's writes, and these are told their level when they begin.
 
-**What was tried.** Nothing.
+**Fix.** A block that has only locked, and has no query or savepoint, may change its level, and its writes are told the new one. `SERIALIZABLE` still gets `25001`, since such a block cannot take these locks.
 
-**Test.** A case in `tests/bugs/repeatable.py`, which is expected to fail.
+**Test.** Two cases in `tests/bugs/repeatable.py`.
+
+**Cost.** None.

@@ -185,6 +185,25 @@ def a_repeatable_read_keeps_its_snapshot_after_a_command_that_did_nothing():
 
 
 @case
+def a_level_that_is_set_after_a_lock_holds():
+    def check(server):
+        for first, level, due in ("BEGIN", "REPEATABLE READ", [(1,)]), (REPEATABLE, "READ COMMITTED", [(1,), (2,)]):
+            client, other = sessions(server, "CREATE TABLE t (k INT PRIMARY KEY); CREATE TABLE source (k INT PRIMARY KEY)")
+            assert run(client, first, "LOCK t", f"SET TRANSACTION ISOLATION LEVEL {level}"), f"{level} was refused"
+            other.execute("INSERT INTO source VALUES (1)")
+            assert run(client, "INSERT INTO t SELECT k FROM source")
+            other.execute("INSERT INTO source VALUES (2)")
+            assert run(client, "INSERT INTO t SELECT k FROM source WHERE k > 1", "COMMIT")
+            rows = outcome(other, "SELECT k FROM t ORDER BY k")
+            assert rows == due, f"under {level} it copied {rows}"
+        assert run(client, "BEGIN", "INSERT INTO t VALUES (3)", "LOCK t")
+        done = outcome(client, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+        assert done == "25001", f"it had written, and got {done}"
+
+    on_both(check)
+
+
+@case
 def the_isolation_level_may_be_set_after_a_lock():
     def check(server):
         client, _ = sessions(server, "CREATE TABLE t (k INT PRIMARY KEY)")

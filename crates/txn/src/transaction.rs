@@ -257,7 +257,7 @@ impl Transaction {
 
     pub(crate) fn begin_commit(mut self) -> (Workspace, OptimisticCommit) {
         // The commit compares what was read with what is there now.
-        self.workspace.set_repeatable_reads(false);
+        self.workspace.stop_repeating_reads();
         let mut commit = OptimisticCommit::new(&self.workspace, self.source, self.commit_delay, self.commit_in_flight);
         commit.error_if_resent = self.error_if_resent;
         (self.workspace, commit)

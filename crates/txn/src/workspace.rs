@@ -116,7 +116,12 @@ impl Workspace {
 
     pub fn set_repeatable_reads(&mut self, is_on: bool) {
         self.repeats_reads = is_on;
-        self.is_repeatable |= is_on;
+        self.is_repeatable = is_on;
+        self.repeated = None;
+    }
+
+    pub fn stop_repeating_reads(&mut self) {
+        self.repeats_reads = false;
         self.repeated = None;
     }
 

@@ -57,6 +57,8 @@ pub(super) struct TransactionBlock {
     /// Whether DML, DDL, a `COPY … FROM` or a command other than `LOCK` has run, even if it changed nothing or was rolled back.
     pub has_run_write: bool,
     pub writes: Option<Transaction>,
+    /// Whether `writes` has nothing but locks, which do not depend on the isolation level.
+    pub has_only_locked: bool,
     /// What every query of a `REPEATABLE READ` block reads. The first one pins it.
     pinned: Option<QueryScope>,
     /// Whether `pinned` has served only to describe queries. No row has then been read, so the block may still write.
@@ -187,7 +189,13 @@ impl Session {
 
     pub(super) fn set_modes(&mut self, modes: Modes) -> Result<()> {
         let has_begun = self.block.pinned.is_some() || self.block.writes.is_some();
-        if has_begun && modes.isolation.is_some_and(|level| level != self.isolation()) {
+        let new_level = modes.isolation.filter(|level| *level != self.isolation());
+        // A `SERIALIZABLE` block would not have been given its locks.
+        let may_change_level = self.block.has_only_locked
+            && !self.block.has_queried
+            && self.block.savepoints.is_empty()
+            && new_level != Some(Isolation::Serializable);
+        if has_begun && new_level.is_some() && !may_change_level {
             return Err(Error::invalid(
                 SqlState::ACTIVE_TRANSACTION,
                 "the isolation level must be set before any query",
@@ -197,6 +205,10 @@ impl Session {
         if may_be_relied_on && modes.read_only == Some(false) && self.is_read_only() {
             let message = "transaction read-write mode must be set before any query or savepoint";
             return Err(Error::invalid(SqlState::ACTIVE_TRANSACTION, message));
+        }
+        if let Some(level) = new_level {
+            let is_repeatable = level == Isolation::RepeatableRead;
+            self.block.writes = self.block.writes.take().map(|writes| writes.with_repeatable_reads(is_repeatable));
         }
         let old = self.block.modes;
         self.block.modes =
@@ -229,6 +241,7 @@ impl Session {
         if self.block.writes.as_ref().is_some_and(|writes| writes.role() != self.role()) {
             return Err(Error::unsupported("a transaction cannot write as more than one role"));
         }
+        self.block.has_only_locked = false;
         Ok(self.block.writes.take().unwrap_or_else(|| self.begin_writes()).with_deadline(self.client.deadline()))
     }
 

@@ -82,11 +82,13 @@ impl Session {
 
     /// Runs a `LOCK` that keeps writers out. As in PostgreSQL, it does not choose the snapshot of a `REPEATABLE READ` block.
     pub(super) async fn lock(&mut self, sql: &str) -> Result<StatementOutcome> {
+        let has_only_locked = self.block.writes.is_none() || self.block.has_only_locked;
         let had_snapshot = self.block.writes.as_ref().and_then(Transaction::repeated_snapshot).is_some();
         let locked = self.run_command(sql, false).await;
         if let Some(writes) = self.block.writes.as_mut().filter(|_| !had_snapshot) {
             writes.forget_repeated_snapshot();
         }
+        self.block.has_only_locked = has_only_locked;
         locked
     }
 
