@@ -5,6 +5,8 @@ The column was null, and both serial orders give the default. The same happens i
 
 **Cause.** `has_new_default` in `commit/migration.rs` looks only at the defaults of the columns that the table had before.
 
-**What was tried.** Nothing. Marking every keyed table that is written and reshaped would mend it, and would widen [A-121](a-121-a-copy-fails-across-a-new-default.md).
+**What was tried.** A build marked every keyed table that one transaction both writes and reshapes. Both cases then held. But a block that had inserted *another* key, and that commits today, got `40001` after each of four alterations:
+the two above, a renamed column and a dropped one. The change was taken out, because it fails writers that did no harm, and widens [A-121](a-121-a-copy-fails-across-a-new-default.md). Marking only for the two above would still fail them there.
+A sound fix must refuse only a write whose own keys were written after the `ALTER`. As for A-116, that needs the LSN of the `ALTER`, which the schema does not keep.
 
 **Test.** Two cases in `tests/bugs/blind_writes.py`, which are expected to fail.
