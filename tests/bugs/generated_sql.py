@@ -1,4 +1,4 @@
-"""Forms that dumps and drivers write."""
+"""Forms that dumps, drivers and generators of queries write."""
 
 import time
 
@@ -64,3 +64,17 @@ def a_whole_row_may_be_written_as_a_cast_of_its_wildcard():
 @case
 def a_type_may_be_quoted_or_be_an_array_by_its_inner_name():
     agree(*both("CREATE TABLE a (x INT)"), """SELECT 1::"int4", '{1}'::"pg_catalog"."_int4" """)
+
+
+JOINED = "CREATE TABLE a (k INT); INSERT INTO a VALUES (1), (2), (3); CREATE TABLE b (k INT); INSERT INTO b VALUES (0), (1), (2), (6)"
+
+
+@case
+def distinct_is_kept_over_groups_of_an_outer_join_with_a_distinct_side():
+    agree(*both(JOINED), "SELECT DISTINCT x.k FROM b LEFT JOIN (SELECT DISTINCT k FROM a) x ON b.k = x.k GROUP BY x.k, b.k ORDER BY 1")
+
+
+@case
+def a_window_may_repeat_a_key_that_another_sorts_by():
+    frame = "ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING"
+    agree(*both(JOINED), f"SELECT sum(k) OVER (PARTITION BY k, k) AS x, sum(k) OVER (PARTITION BY k ORDER BY k {frame}) AS y FROM a ORDER BY 1")

@@ -27,7 +27,7 @@ use itertools::Itertools;
 use silt_sql::functions::casts::NAMED_CAST;
 
 use super::correlated_casts::ComputeCorrelatedCasts;
-use super::dependencies::ForgetDependencies;
+use super::dependencies::{ForgetDependencies, forget};
 use super::filters::{self, has_sets};
 use super::ordering::{DropRepeatedKeys, SkipEmptySorts};
 use super::signed_zeros::with_signs_of_zeros;
@@ -58,7 +58,7 @@ pub(crate) fn rules() -> Vec<Rule> {
         fenced("simplify_expressions", simplify),
         Arc::new(ForgetDependencies),
         // With no dependency to go by, it turns each `DISTINCT` into groups, which nothing else could run.
-        stock("replace_distinct_aggregate"),
+        fenced("replace_distinct_aggregate", without_dependencies),
         Arc::new(ComputeCorrelatedCasts),
         // These three get only the correlated subqueries that `decorrelation::simple` has passed.
         stock("decorrelate_predicate_subquery"),
@@ -68,7 +68,7 @@ pub(crate) fn rules() -> Vec<Rule> {
         fenced("extract_equijoin_predicate", extract_join_keys),
         Arc::new(ForgetDependencies),
         // With no dependency to go by, it drops only a key that is repeated.
-        stock("eliminate_duplicated_expr"),
+        fenced("eliminate_duplicated_expr", without_dependencies),
         // It looks only at a filter that is a literal.
         stock("eliminate_filter"),
         // Inner joins commute. It is kept from the plans whose conditions it would lose or move.
@@ -120,6 +120,15 @@ impl OptimizerRule for WrappedRule {
     fn rewrite(&self, node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
         self.1(&self.0, node, config)
     }
+}
+
+/// A rule that builds a group lower in the plan gives the nodes above it new dependencies, which it would meet in the same pass.
+fn without_dependencies(
+    rule: &Rule,
+    node: LogicalPlan,
+    config: &dyn OptimizerConfig,
+) -> Result<Transformed<LogicalPlan>> {
+    rule.rewrite(node.map_children(forget)?.data, config)
 }
 
 /// A join in which nulls match becomes an ordinary one, on keys with their nulls filled in, and then a filter.
