@@ -1,10 +1,14 @@
 # D-156: A window misses the null of a constant grouping key (open)
 
-**How it showed.** An independent tester of [D-146](d-146-a-group-showed-another-draw.md) found it. In `SELECT current_date, rank() OVER (ORDER BY current_date) … GROUP BY ROLLUP (1)` the total has rank 1, and 2 in PostgreSQL.
-So it has for `'a'::text` and for `floor(random())`. A key that reads a column is right. `ca3d9625` has it too.
+**How it showed.** An independent tester of [D-146](d-146-a-group-showed-another-draw.md) found it. In `SELECT current_date, rank() OVER (ORDER BY current_date) … GROUP BY ROLLUP (1)` the total had rank 1, and 2 in PostgreSQL.
+So it had for `'a'::text` and for `floor(random())`. A key that reads a column is right. `ca3d9625` has it too.
 
-**Cause.** It is not confirmed. The answers fit a sort key that is dropped from the window because it reads no column.
+**Cause.** Such a key is marked, so that other expressions which contain the constant are not taken for it. The window's key had no mark, so it computed the constant again.
 
-**What was tried.** No fix was.
+**Fix.** A window's key [gets the mark](../../crates/query/src/planner/workarounds/grouping.rs) of the first item that is written like it, as PostgreSQL matches them. That holds for `PARTITION BY`, named windows and windows in `ORDER BY` too.
 
-**Test.** The case of D-156, which is expected to fail.
+**Tests.** The cases of D-156. The second is expected to fail.
+
+**Cost.** None.
+
+**What is left.** The attempt missed three spellings: a key that is not in the select list, one with parentheses in the window, and a bare number in `PARTITION BY`. No second attempt was made.

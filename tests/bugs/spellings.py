@@ -245,6 +245,17 @@ def a_window_sees_the_null_of_a_constant_grouping_key():
 
 
 @case
+def a_window_finds_a_constant_grouping_key_however_it_is_written():
+    """D-156."""
+    agree(
+        *both(VALUES),
+        "SELECT rank() OVER (ORDER BY 'a'::text) FROM f GROUP BY ROLLUP ('a'::text) ORDER BY 1",
+        "SELECT 'a'::text, rank() OVER (ORDER BY ('a'::text)) FROM f GROUP BY ROLLUP (1) ORDER BY 1",
+        "SELECT 5, count(*) OVER (PARTITION BY 5) FROM f GROUP BY ROLLUP (1) ORDER BY 1",
+    )
+
+
+@case
 def a_write_that_reads_the_clock_once_computes_only_the_rows_that_it_reads():
     """D-157."""
     silt, postgres = both(TIMES)

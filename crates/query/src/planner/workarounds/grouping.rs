@@ -13,7 +13,8 @@ use std::ops::ControlFlow;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{self as logical, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Distinct, Expr, GroupByExpr, OrderBy, OrderByKind, Query, Select, SelectItem, Value, VisitorMut,
+    BinaryOperator, Distinct, Expr, GroupByExpr, NamedWindowExpr, OrderBy, OrderByKind, Query, Select, SelectItem,
+    Value, VisitorMut, WindowSpec, WindowType,
 };
 use itertools::Itertools;
 use silt_core::error::SqlState;
@@ -64,6 +65,11 @@ pub(crate) fn spell_out(query: &mut Query, is_view: bool) -> Result<()> {
             if let (Some(select), Some(order)) = (query.body.as_select(), &mut query.order_by)
                 && let OrderByKind::Expressions(keys) = &mut order.kind
             {
+                if let Some(mut marker) = WindowMarker::of(select) {
+                    for key in keys.iter_mut() {
+                        let _ = walk_mut(&mut key.expr, &mut marker);
+                    }
+                }
                 for constant in ConstantKey::all_of(select) {
                     // A bare number is a position.
                     for key in keys.iter_mut().filter(|key| literal(&key.expr).is_none()) {
@@ -113,7 +119,81 @@ fn respell(select: &mut Select, is_view: bool) -> Result<()> {
         add_condition(&mut select.having, binary(call("count", [number(1)]), BinaryOperator::GtEq, number(0)));
     }
     ConstantKey::mark_all(select);
+    if let Some(mut marker) = WindowMarker::of(select) {
+        for item in &mut select.projection {
+            if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item {
+                let _ = walk_mut(expr, &mut marker);
+            }
+        }
+        for window in &mut select.named_window {
+            if let NamedWindowExpr::WindowSpec(window) = &mut window.1 {
+                marker.mark(window);
+            }
+        }
+    }
     Ok(())
+}
+
+/// A key of a window stands for the first item that is written like it. If that item is a marked key of grouping sets,
+/// the window needs the same mark, or it would compute the constant again and miss its nulls.
+struct WindowMarker {
+    /// The select list, as it is after marking.
+    items: Vec<Expr>,
+    keys: Vec<Expr>,
+    subquery_depth: usize,
+}
+
+impl WindowMarker {
+    fn of(select: &Select) -> Option<Self> {
+        let GroupByExpr::Expressions(elements, _) = &select.group_by else { return None };
+        let [Expr::GroupingSets(sets)] = &elements[..] else { return None };
+        let keys = sets.iter().flatten().unique().filter(|key| is_constant(key)).cloned().collect_vec();
+        let items = select.projection.iter().map_while(|item| match item {
+            SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr.clone()),
+            _ => None,
+        });
+        (!keys.is_empty()).then(|| Self { items: items.collect(), keys, subquery_depth: 0 })
+    }
+
+    fn mark(&self, window: &mut WindowSpec) {
+        let keys = window.partition_by.iter_mut().chain(window.order_by.iter_mut().map(|key| &mut key.expr));
+        // A quoted literal has no type yet, so PostgreSQL does not find it among the keys.
+        for key in keys.filter(|key| is_constant(key) && matches!(literal(key), None | Some(Value::Number(..)))) {
+            let with_mark = |mark: Expr| call("named_cast", [key.clone(), mark]);
+            let as_constant_key = with_mark(number(ConstantKey::MARK));
+            let first =
+                self.items.iter().enumerate().find(|&(index, item)| {
+                    *item == *key || *item == as_constant_key || *item == with_mark(number(index))
+                });
+            if let Some((_, item)) = first.filter(|(_, item)| self.keys.contains(item)) {
+                *key = item.clone();
+            }
+        }
+    }
+}
+
+impl VisitorMut for WindowMarker {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
+        self.subquery_depth += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
+        self.subquery_depth -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        if self.subquery_depth == 0
+            && let Expr::Function(function) = expr
+            && let Some(WindowType::WindowSpec(window)) = &mut function.over
+        {
+            self.mark(window);
+        }
+        ControlFlow::Continue(())
+    }
 }
 
 /// A key of grouping sets that is written as a constant, such as `1::integer`. It stands for the first item that is that constant,
