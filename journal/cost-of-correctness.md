@@ -138,6 +138,8 @@ A time zone that is an offset [is shown as in PostgreSQL](bugs/w-147-an-offset-c
 
 A parameter that is declared as a text [is one beside `||`](bugs/w-151-a-text-parameter-beside-an-array.md), even if the other side is a `JSONB`.
 
+`unnest` of an array of rows [is refused in `FROM`](bugs/x-138-unnest-of-rows.md), even if only the whole row is used.
+
 Reading `pg_depend` [parses each view that groups](bugs/l-172-a-view-that-groups-by-a-key.md). A view's definition may show [aliases for a renamed table and its namesakes](bugs/l-191-a-renamed-table-in-a-definition.md), and then does not restore if it uses their whole rows. A few views [cannot be restored or replaced](bugs/l-196-views-that-are-not-restored-or-replaced.md) since those fixes.
 
 `floor` and its like of an `extract` [give a `NUMERIC`](bugs/s-162-fields-are-integers.md), also in a stored view, and a quotient of that may take 50 times as long. `round` of a quotient of a `date_part` may take 7 times as long. A write that [joins a declared string to bytes](bugs/s-164-appended-bytes.md) may be planned twice, and `coalesce(bytes || ?, bytes)` of such a string is refused, as in PostgreSQL. A product with a parameter of over 28 places [may take 25 times as long](bugs/s-160-sums-with-the-digits-of-a-float.md).

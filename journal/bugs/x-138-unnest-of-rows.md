@@ -1,10 +1,14 @@
 # X-138: `unnest` in `FROM` gives a table's rows as one column (open)
 
 **How it showed.** An independent tester found it while comparing views with PostgreSQL's. There `SELECT * FROM unnest((SELECT array_agg(t) FROM t))` has the columns of `t`.
-Silt gives each row as one value. So in a subquery, the name of such a column may mean one of an outer query.
+Silt gave each row as one value. So in a subquery, the name of such a column could mean one of an outer query.
 
 **Cause.** A whole row has no names of columns outside the query that reads its table, as in F-91.
 
-**Why it is open.** To list the columns, rows would need those names. A refusal was weighed, but would also take away `SELECT r FROM unnest(…) r`. Neither has been tried.
+**Fix.** To list the columns, rows would need those names. So `unnest` of an array of rows [is refused](../../crates/query/src/planner/dialect/set_returning.rs) in `FROM`, with `0A000`. It still works in a select list.
 
-**Test.** The case, which is expected to fail.
+**Tests.** The cases of X-138. That of a view is expected to fail.
+
+**Cost.** `SELECT r FROM unnest(…) r` of such an array is refused too, though its answer was right. So is a new view with it, also from a dump.
+
+**What is left.** A stored view must stay usable, so it keeps its one column. The check reads a plan that includes those of its views, so it also spares a query that reads any view.

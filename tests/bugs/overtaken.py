@@ -364,6 +364,16 @@ def unnest_in_from_lists_the_columns_of_a_tables_rows():
     on_both(check)
 
 
+@case
+def unnest_in_from_lists_the_columns_of_a_views_rows():
+    def check(server):
+        [client] = sessions(server, "CREATE VIEW v AS SELECT 1 AS a, 2 AS b", count=1)
+        found = outcome(client, "SELECT * FROM unnest((SELECT array_agg(v) FROM v)) items")
+        assert found in ([(1, 2)], "0A000"), f"it gave {found}"
+
+    on_both(check)
+
+
 #
 
 

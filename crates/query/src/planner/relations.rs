@@ -45,7 +45,7 @@ use super::dialect::collectors::narrow_aggregated;
 use super::dialect::spellings::SessionInputs;
 use super::dialect::{
     ambiguous_names, casts, catalog_calls, key_groups, named_windows, namesakes, outer_names, repeated_names,
-    result_names, rows, short_aliases, spellings, times, whole_rows, wildcards, with_names,
+    result_names, rows, set_returning, short_aliases, spellings, times, whole_rows, wildcards, with_names,
 };
 use super::tree::columns::{MergedType, NameLookup, StringType, VisibleColumns};
 use super::tree::names::{Naming, pin_names};
@@ -272,6 +272,10 @@ impl<'a> Relations<'a> {
             }
         }
         let plan = repeated_names::restore(plan?, &written_names.unwrap_or_default())?;
+        // The plan includes those of its views, and a stored view must stay usable.
+        if !is_view && !self.reads_view() {
+            set_returning::refuse_sets_of_rows(&plan)?;
+        }
         common_tables::mark(plan, &declared, sharing, &self.numbers).map_err(from_datafusion)
     }
 

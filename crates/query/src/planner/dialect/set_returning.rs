@@ -12,6 +12,9 @@
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::ControlFlow;
 
+use datafusion::arrow::datatypes::{DataType as ArrowType, FieldRef};
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast::{
     self, AccessExpr, BinaryOperator, DataType, Expr, FunctionArg, FunctionArgExpr, Ident, Select, SelectItem,
     TableAlias, TableAliasColumnDef, TableFactor, Visitor,
@@ -322,6 +325,24 @@ pub(crate) fn respell_factor(factor: &mut TableFactor) -> Result<()> {
         None => select_of(items)?,
     };
     *factor = TableFactor::Derived { lateral, subquery, alias: Some(alias.clone()), sample: None };
+    Ok(())
+}
+
+/// PostgreSQL gives a function in `FROM` a column for each field of its rows, whose names a row value here has lost.
+pub(crate) fn refuse_sets_of_rows(plan: &LogicalPlan) -> Result<()> {
+    let is_row = |field: &FieldRef| {
+        let is_numbered = field.name().strip_prefix("column ").is_some_and(|index| index.parse::<usize>().is_ok());
+        matches!(field.data_type(), ArrowType::Struct(_)) && (is_numbered || field.name() == SCALAR_RESULT)
+    };
+    let walked = plan.apply_with_subqueries(|node| {
+        let is_set = matches!(node, LogicalPlan::Projection(it) if matches!(*it.input, LogicalPlan::Unnest(_)));
+        let has_rows = is_set && node.schema().fields().iter().any(is_row);
+        Ok(if has_rows { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+    });
+    if matches!(walked, Ok(TreeNodeRecursion::Stop)) {
+        let refusal = Error::unsupported("unnest of an array of rows is not supported in FROM");
+        return Err(refusal.with_hint("Call it in a select list, or collect and unnest each column."));
+    }
     Ok(())
 }
 
