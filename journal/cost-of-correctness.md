@@ -144,6 +144,8 @@ Reading `pg_depend` [parses each view that groups](bugs/l-172-a-view-that-groups
 
 `floor` and its like of an `extract` [give a `NUMERIC`](bugs/s-162-fields-are-integers.md), also in a stored view, and a quotient of that may take 50 times as long. `round` of a quotient of a `date_part` may take 7 times as long. A write that [joins a declared string to bytes](bugs/s-164-appended-bytes.md) may be planned twice, and `coalesce(bytes || ?, bytes)` of such a string is refused, as in PostgreSQL. A product with a parameter of over 28 places [may take 25 times as long](bugs/s-160-sums-with-the-digits-of-a-float.md).
 
+A write that joins a text column to bytes [is refused](bugs/s-164-appended-bytes.md) if it has a computed text for a `BYTEA` column, even where the two are unrelated.
+
 Clients now get a `CHAR(n)` [with its padding](bugs/d-37-char-has-one-set-of-rules.md), as the type `bpchar`.
 
 ## Formats

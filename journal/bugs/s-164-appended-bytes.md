@@ -14,11 +14,11 @@ An independent tester of [W-151](w-151-a-text-parameter-beside-an-array.md), who
 **Attack on that fix.** Another independent tester ran about 900 writes through libpq, JDBC and asyncpg, also with quotes, backslashes and SQL in their strings. No parameter became SQL, and none that the last release had answered as PostgreSQL does had changed.
 But the second planning also takes a few writes that PostgreSQL accepts (S-170), and misses a few that it refuses (S-171). [Those are open](s-170-rare-joins-with-bytes.md).
 
-**Tests.** The cases. That of S-169 is expected to fail.
+**Tests.** The cases.
 
 **Cost.** Such a write is planned twice. In it, a declared string beside an array of texts is read as an array, as it was before W-151.
 Inside another expression, `doc || ?` of a `JSONB` is a text, as in PostgreSQL, so `jsonb_set(doc, '{k}', doc || ?)` is refused.
 So is `coalesce(bytes || ?, bytes)`, as in PostgreSQL. The last release took it.
 
-**What is left.** `SET bytes = bytes || name` of a text column reads that text as hexadecimal digits, as it did in the last release (S-169). PostgreSQL refuses it.
-No fix was tried: a query's result does not say which text was a literal, and a literal must be read so.
+**S-169.** `SET bytes = bytes || name` of a text column read that text as hexadecimal digits, as it did in the last release. It is now refused with `42804`, as in PostgreSQL.
+The check asks only whether a write joins a text column to bytes anywhere, and has a text for a `BYTEA` column that is not a plain literal of its select list. So it may refuse a write in which the two are unrelated. A cast to `bytea` avoids that.

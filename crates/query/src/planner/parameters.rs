@@ -121,8 +121,11 @@ pub(super) fn with_quoted_joins(
     }
 }
 
-/// Whether a `||` has bytes on one side, and on the other a text that is no quoted literal.
-pub(super) fn joins_text_to_bytes(plan: &LogicalPlan) -> datafusion::common::Result<bool> {
+/// Whether a `||` has bytes on one side, and on the other a text that is no quoted literal and that `counts`.
+pub(super) fn joins_text_to_bytes(
+    plan: &LogicalPlan,
+    counts: fn(&logical::Expr) -> bool,
+) -> datafusion::common::Result<bool> {
     fn sides(expr: &logical::Expr) -> Option<[&logical::Expr; 2]> {
         match expr {
             logical::Expr::BinaryExpr(it) if it.op == Operator::StringConcat => Some([&*it.left, &*it.right]),
@@ -145,6 +148,7 @@ pub(super) fn joins_text_to_bytes(plan: &LogicalPlan) -> datafusion::common::Res
         let is_text = |expr: &logical::Expr| {
             expr.as_literal().is_none()
                 && sides(expr).is_none()
+                && counts(expr)
                 && expr.get_type(&schema).is_ok_and(|ty| ty.is_string())
         };
         let joins = |expr: &logical::Expr| match sides(expr) {
