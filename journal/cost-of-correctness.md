@@ -148,6 +148,8 @@ A write that joins a text column to bytes [is refused](bugs/s-164-appended-bytes
 
 Clients now get a `CHAR(n)` [with its padding](bugs/d-37-char-has-one-set-of-rules.md), as the type `bpchar`.
 
+In `SET instant = $1 WHERE at <= $1`, the parameter [is now a `TIMESTAMP`](bugs/s-158-parameters-of-writes-were-cut.md), as in PostgreSQL, so a driver may refuse a time with a zone.
+
 ## Formats
 
 The data and protocol versions are both 15, so old and new nodes cannot run together, and there is no way back to `d69194e` after an upgrade.

@@ -19,5 +19,5 @@ That place wins if its type keeps more of a value. Where PostgreSQL's type is th
 The `RETURNING` of an `UPDATE`, and the later `WHEN`s of a `MERGE`, still came after the new values. They are now read first too, but for a `WHEN` that names a parameter of an earlier clause's values.
 
 A second independent tester ran about 360 statements with `RETURNING` or `MERGE` through asyncpg and libpq. None that the last release had right was wrong.
-But the wider type is not always harmless (S-168). In `SET instant = $1 WHERE at <= $1`, asyncpg is asked for a `TIMESTAMPTZ`, and so reads a naive `datetime` in the client's zone, where PostgreSQL reads it in the session's.
-The last release did so too. No fix was tried, and its case is expected to fail.
+But the wider type is not always harmless (S-168). In `SET instant = $1 WHERE at <= $1`, asyncpg was asked for a `TIMESTAMPTZ`, and so read a naive `datetime` in the client's zone, where PostgreSQL reads it in the session's.
+The last release did so too. Now a `TIMESTAMP` that is read first also wins over a `TIMESTAMPTZ`, as in PostgreSQL. So asyncpg refuses an aware `datetime` there, and an offset in a text is ignored.

@@ -7,7 +7,7 @@ use std::collections::{HashMap, HashSet};
 
 use datafusion::sql::sqlparser::ast::{self, Expr};
 use itertools::Itertools;
-use silt_core::{Column, Result};
+use silt_core::{Column, ColumnType, Result};
 use silt_sql::types::PgType;
 use silt_sql::walk::Tree;
 
@@ -46,7 +46,8 @@ impl ParameterPlaces {
         }
     }
 
-    /// Each parameter has the type of its column or its first query, unless the place that PostgreSQL reads first keeps more of it.
+    /// Each parameter has the type of its column or its first query, unless the place that PostgreSQL reads first keeps more of it,
+    /// or is a time without a zone.
     pub async fn types(self, workspace: &mut Workspace, bindings: &Bindings) -> Result<Vec<Option<PgType>>> {
         let (mut places, mut read_first) = (self.parameters, HashMap::new());
         for (number, query) in self.queries.into_iter().enumerate() {
@@ -66,9 +67,13 @@ impl ParameterPlaces {
         let mut types = Vec::new();
         for (index, ty) in places {
             types.resize(types.len().max(index + 1), None);
-            let wider =
-                read_first.get(&index).filter(|first| first.is_array == ty.is_array && first.keeps_more_than(ty));
-            types[index].get_or_insert(*wider.unwrap_or(&ty));
+            let wins = |first: &&PgType| {
+                // A driver that is asked for an instant reads a time without a zone in its own zone.
+                let is_local =
+                    first.as_column() == Some(ColumnType::Timestamp) && ty.as_column() == Some(ColumnType::TimestampTz);
+                is_local || (first.is_array == ty.is_array && first.keeps_more_than(ty))
+            };
+            types[index].get_or_insert(*read_first.get(&index).filter(wins).unwrap_or(&ty));
         }
         Ok(types)
     }
