@@ -111,6 +111,9 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-120: The isolation level could not be set after a `LOCK`](bugs/a-120-an-isolation-level-after-a-lock.md)
 - [A-121: A lone `COPY` fails across a new default that it does not take (open)](bugs/a-121-a-copy-fails-across-a-new-default.md)
 - [A-122: A row from before a new column or a wider type replaces a newer one (open)](bugs/a-122-other-old-rows-that-replace-newer-ones.md)
+- [A-123: A load takes part of a cancelled export once a rival has released its claim (open)](bugs/a-123-a-rival-releases-the-claim.md)
+- [A-124: A `REPEATABLE READ` query of a table that is newer than its snapshot gets `42P01` (open)](bugs/a-124-a-table-newer-than-the-snapshot.md)
+- [A-125: A benchmark that refuses a running cluster has already resized it (open)](bugs/a-125-a-refused-benchmark-resizes.md)
 - [D-1, W-10: One write kills both replicas, again at every restart](bugs/d-1-a-write-outgrows-the-delta.md)
 - [D-2, F-13, L-12: Long keys or a large default kill nodes, or keep a tablet from folding](bugs/d-2-long-keys-and-defaults-kill-the-log.md)
 - [D-4, F-7, D-13, A-9: A failed export damages the next, or stays](bugs/d-4-exports-share-names.md)
@@ -169,6 +172,10 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [D-154: A negative index in a path through a repeated name (open)](bugs/d-154-a-negative-index-under-a-repeated-name.md)
 - [D-156: A window misses the null of a constant grouping key (open)](bugs/d-156-a-window-over-a-constant-key.md)
 - [D-157 to D-160: A `WITH` that is computed in full, and three forms of `regclass` (open)](bugs/d-157-what-an-attack-on-the-clock-and-regclass-found.md)
+- [D-161: `unnest` of an array of rows is refused in `FROM` even where its columns are not listed (open)](bugs/d-161-whole-rows-of-unnest-are-refused.md)
+- [D-162: A view's definition keeps the schema that its table has left (open)](bugs/d-162-a-definition-keeps-an-old-schema.md)
+- [D-163: A subquery's text that is joined to bytes is stored as other bytes (open)](bugs/d-163-a-subquerys-text-beside-bytes.md)
+- [D-164: `DISTINCT ON` a window over a constant key of grouping sets gets `42000` (open)](bugs/d-164-distinct-on-a-window-of-a-constant.md)
 - [F-1: A failed sync is believed after a restart](bugs/f-1-failed-sync-believed.md)
 - [F-2: A copy of a cluster, with its own addresses and store, takes the original over](bugs/f-2-copy-takes-the-original-over.md)
 - [F-3: A copy of a cluster deletes the original's objects](bugs/f-3-copy-on-the-same-bucket.md)

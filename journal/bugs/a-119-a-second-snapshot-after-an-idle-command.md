@@ -13,3 +13,5 @@ As a reader's, it would have later writes refused. As a writer's, it would be re
 **Test.** Two cases in `tests/bugs/repeatable.py`. That of `ANALYZE` is expected to fail.
 
 **Cost.** That of [A-112](a-112-a-second-snapshot-after-an-empty-write.md): the snapshot is pinned as a writer's is, and not durably.
+
+**Attack.** An independent tester began 32 transactions with idle, failed or rolled-back commands. None lost an update or read two snapshots. But a table that is created later now gets `42P01` (A-124), and a query got `40001` after its node was paused for over 30 seconds and both delta nodes were restarted, where `ca3d9625` answered.

@@ -9,3 +9,5 @@
 **Test.** Two cases in `tests/bugs/repeatable.py`.
 
 **Cost.** None.
+
+**Attack.** An independent tester compared 51 sequences of locks, levels, savepoints and prepared statements with PostgreSQL, and raced 1,007 acknowledged transactions. Each level held, no update was lost, and a broken lock still gave `40001`. Unlike in PostgreSQL, the level may be set after a write that was only prepared.

@@ -12,3 +12,5 @@ So it had for `'a'::text` and for `floor(random())`. A key that reads a column i
 **Cost.** None.
 
 **What is left.** The attempt missed three spellings: a key that is not in the select list, one with parentheses in the window, and a bare number in `PARTITION BY`. No second attempt was made.
+
+**Attack.** An independent tester tried about 260 windows over grouping sets, and found no right answer lost. One form went from a wrong answer to an error (D-164).

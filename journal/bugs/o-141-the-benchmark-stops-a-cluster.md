@@ -10,3 +10,5 @@ Every node had then been stopped. `ca3d9625` stops them too.
 **Test.** A case in `tests/bugs/folders.py`.
 
 **Cost.** None. A cluster that was running is also left running after a run that succeeds.
+
+**Attack.** An independent tester gave the benchmark new, stopped, running and killed clusters, and interrupted it. It stopped exactly those that had no node up, but a refused run still resizes the cluster (A-125).

@@ -13,3 +13,5 @@ Without the cancel, or before that fix, the load got `55000`. `ca3d9625` takes a
 **Cost.** None is known.
 
 **Limits.** A claim names no owner, so after such a failed request it can still be another's.
+
+**Attack.** An independent tester cancelled exports while the new claim's reply was lost, its put failed or its release was refused. No claim or part was left, but a rival's release can still expose a part, as before (A-123).

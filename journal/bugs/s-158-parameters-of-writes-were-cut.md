@@ -21,3 +21,5 @@ The `RETURNING` of an `UPDATE`, and the later `WHEN`s of a `MERGE`, still came a
 A second independent tester ran about 360 statements with `RETURNING` or `MERGE` through asyncpg and libpq. None that the last release had right was wrong.
 But the wider type is not always harmless (S-168). In `SET instant = $1 WHERE at <= $1`, asyncpg was asked for a `TIMESTAMPTZ`, and so read a naive `datetime` in the client's zone, where PostgreSQL reads it in the session's.
 The last release did so too. Now a `TIMESTAMP` that is read first also wins over a `TIMESTAMPTZ`, as in PostgreSQL. So asyncpg refuses an aware `datetime` there, and an offset in a text is ignored.
+
+**Attack.** Of 74 writes through asyncpg in another zone, an independent tester of S-168 found 19 that now agree with PostgreSQL, and none that is worse.

@@ -22,3 +22,5 @@ So is `coalesce(bytes || ?, bytes)`, as in PostgreSQL. The last release took it.
 
 **S-169.** `SET bytes = bytes || name` of a text column read that text as hexadecimal digits, as it did in the last release. It is now refused with `42804`, as in PostgreSQL.
 The check asks only whether a write joins a text column to bytes anywhere, and has a text for a `BYTEA` column that is not a plain literal of its select list. So it may refuse a write in which the two are unrelated. A cast to `bytea` avoids that.
+
+**Attack.** In about 210 writes of `BYTEA`, an independent tester of S-169 found nothing valid newly refused. A subquery's text is still read as hexadecimal digits (D-163).

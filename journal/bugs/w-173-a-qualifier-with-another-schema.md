@@ -5,6 +5,6 @@ Since that fix, `shop.t.*` does the same.
 
 **Cause.** A qualifier with a schema matches any table that `FROM` names without one, because the table of a view may have left the schema that the view's text gives it.
 
-**Why it is open.** Only a query that PostgreSQL refuses meets it. A check must spare stored views, temporary tables and catalogs, and none was tried. L-175 stays fixed, since its queries are valid.
+**Why it is open.** Only a query that PostgreSQL refuses meets it. A check that spared stored views, temporary tables and catalogs was built, and undone: an independent tester found that it refused valid writes, such as `MERGE INTO shop.t USING (SELECT * FROM t) s ON shop.t.k = s.k`. L-175 stays fixed, since its queries are valid.
 
 **Test.** A case in `tests/bugs/dumps.py`, which is expected to fail.

@@ -4,6 +4,6 @@
 
 **Cause.** A query changes its settings when it starts. Since that fix a named portal starts at `Bind`, as any portal already did at `Describe`.
 
-**Why it is open.** It shows only if such a portal is kept or dropped without being run, and the cursor that saw later writes was worse. No fix was tried.
+**Why it is open.** It shows only if such a portal is kept or dropped without being run, and the cursor that saw later writes was worse. A fix that let a query wait if its text names no table was built, and not kept. It went by the words of the text, and left every query with a `FROM` as it was.
 
 **Test.** A case in `tests/bugs/portals.py`, which is expected to fail.

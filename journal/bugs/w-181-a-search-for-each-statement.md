@@ -11,3 +11,5 @@ With live keys the same commit took 9 seconds. Before that fix it got `40001` at
 **Test.** A case in `tests/bugs/repeatable.py`, which counts the searches.
 
 **Cost.** W-177 is open again.
+
+**Attack.** An independent tester confirmed that the repair of a commit is as it was before W-177, and that the cases of A-111, A-118 and W-175 hold.

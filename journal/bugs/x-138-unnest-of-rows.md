@@ -12,3 +12,5 @@ Silt gave each row as one value. So in a subquery, the name of such a column cou
 **Cost.** `SELECT r FROM unnest(…) r` of such an array is refused too, though its answer was right. So is a new view with it, also from a dump.
 
 **What is left.** A stored view must stay usable, so it keeps its one column. The check reads a plan that includes those of its views, so it also spares a query that reads any view.
+
+**Attack.** In about 65 queries with sets, an independent tester found ordinary `unnest`, that of several arrays, and the functions of JSON and the catalogs unchanged. Counting or reading whole rows is newly refused (D-161).

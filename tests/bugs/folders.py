@@ -233,3 +233,55 @@ def a_cancelled_export_deletes_its_parts_from_a_store_that_takes_no_more_objects
         store.server.RequestHandlerClass.do_PUT = lambda request: request.send_error(403)
         store.release.set()
         assert happens(lambda: not bucket.keys("out/"), 10), f"the export was cancelled, and left {bucket.keys('out/')}"
+
+
+@case
+def a_cancelled_export_is_not_loaded_in_part_when_a_rival_releases_its_claim():
+    """The rival finds the folder empty, and its claim lands just after the other export has released its own."""
+    with Bucket() as bucket, SlowPuts() as store, Cluster(*ALLOW, "--set", "load.export_object_bytes=1MiB") as cluster:
+        asked, may_land, claimed, cleaning, loaded = (threading.Event() for _ in range(5))
+
+        def claim_slowly(request):
+            def send_response(status):
+                claimed.set()
+                cleaning.wait(60)
+                type(request).send_response(request, status)
+
+            if "_EXPORTING" in request.path and not asked.is_set():
+                asked.set()
+                may_land.wait(60)
+                request.send_response = send_response
+            request.forward()
+
+        def delete_slowly(request):
+            body = request.rfile.read(int(request.headers["Content-Length"]))
+            request.rfile = io.BytesIO(body)
+            if b"part-000000" in body:
+                cleaning.set()
+                loaded.wait(60)
+            request.forward()
+
+        handler = store.server.RequestHandlerClass
+        handler.do_PUT = claim_slowly
+        rival = ThreadPoolExecutor().submit(outcome, cluster.connect(1), EXPORT)
+        until(asked.is_set, what="the rival's claim")
+        cancel_an_export_at_its_end(cluster, store)
+        handler.do_POST = delete_slowly
+        may_land.set()
+        until(claimed.is_set, what="the rival's claim")
+        store.release.set()
+        assert rival.result(60) == "58P02"
+        until(lambda: len(bucket.keys("out/part-")) == 1, what="the clean-up")
+        found = load(cluster.connect(), "out/")
+        loaded.set()
+        assert found in ("55000", "58P01", "40001"), f"both exports of 500000 rows failed, and the load gave {found}"
+
+
+@case
+def a_benchmark_that_is_refused_does_not_shrink_the_cluster_that_it_found():
+    with Cluster("--store", "emulator", "--query-nodes", "3") as cluster:
+        cluster.connect().execute("CREATE TABLE games (k INT PRIMARY KEY)")
+        bench = subprocess.run([SILT, "bench", "--size=smoke", "--dir", cluster.dir], capture_output=True, text=True)
+        assert "games" in bench.stderr
+        states = [node["state"] for node in cluster.nodes("query")]
+        assert states == ["up"] * 3, f"of three query nodes there are now {states}"

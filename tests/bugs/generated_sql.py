@@ -78,3 +78,38 @@ def distinct_is_kept_over_groups_of_an_outer_join_with_a_distinct_side():
 def a_window_may_repeat_a_key_that_another_sorts_by():
     frame = "ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING"
     agree(*both(JOINED), f"SELECT sum(k) OVER (PARTITION BY k, k) AS x, sum(k) OVER (PARTITION BY k ORDER BY k {frame}) AS y FROM a ORDER BY 1")
+
+
+@case
+def unnest_in_from_may_give_whole_rows():
+    agree(
+        *both("CREATE TABLE u (k INT PRIMARY KEY, v INT); INSERT INTO u VALUES (2, 2), (5, 5)"),
+        "SELECT count(*) FROM unnest((SELECT array_agg(u) FROM u)) i",
+        "SELECT i::text FROM unnest((SELECT array_agg(u) FROM u)) i ORDER BY 1",
+        "SELECT k FROM u WHERE u IN (SELECT i FROM unnest((SELECT array_agg(u) FROM u)) i) ORDER BY 1",
+    )
+
+
+@case
+def the_text_of_a_view_can_be_run_after_its_table_has_moved():
+    set_up = "CREATE SCHEMA z", "CREATE TABLE q (k INT PRIMARY KEY)", "CREATE VIEW v AS SELECT public.q.k FROM q"
+    for client in reversed(both(*set_up, "ALTER TABLE q SET SCHEMA z", "SET search_path = ''")):
+        [(text,)] = outcome(client, "SELECT pg_get_viewdef('public.v')")
+        found = outcome(client, f"CREATE VIEW public.restored AS {text}")
+        assert found == "CREATE VIEW", f"{text} gave {found}"
+
+
+@case
+def the_text_of_a_subquery_is_not_joined_to_bytes_as_digits():
+    for client in reversed(both("CREATE TABLE f (k INT PRIMARY KEY, g TEXT, b BYTEA); INSERT INTO f VALUES (1, 'cd', 'a')")):
+        found = outcome(client, "UPDATE f SET b = b || (SELECT max(g) FROM f) RETURNING b")
+        assert found in ("42804", [(b"acd",)]), f"it gave {found}"
+
+
+@case
+def distinct_on_may_have_a_window_over_a_constant_grouping_key():
+    rank = "rank() OVER (ORDER BY 'all'::text)"
+    agree(
+        *both("CREATE TABLE f (k INT PRIMARY KEY); INSERT INTO f VALUES (1)"),
+        f"SELECT DISTINCT ON ({rank}) 'all'::text FROM f GROUP BY ROLLUP (1) ORDER BY {rank}",
+    )

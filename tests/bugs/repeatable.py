@@ -295,3 +295,17 @@ def a_value_that_a_later_version_has_replaced_does_not_count_towards_its_row():
         assert run(client, "BEGIN", upsert.format("a", 1, 9000000), upsert.format("a", 2, 0), upsert.format("b", 3, 9000000))
         seen = outcome(client, "COMMIT"), outcome(client, "SELECT length(a), length(b) FROM t")
         assert seen == ("COMMIT", [(0, 9000000)]), f"a row that never had more than 9 MB gave {seen}"
+
+
+@case
+def a_repeatable_read_finds_a_newer_table_empty():
+    for kind in Postgres, Cluster:
+        with kind() as server:
+            client, other, found = server.connect(), server.connect(), {}
+            for i, first in enumerate(["CREATE SCHEMA IF NOT EXISTS public", "SELECT 1"]):
+                client.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+                client.execute(first)
+                other.execute(f"CREATE TABLE t{i} (k INT PRIMARY KEY)")
+                found[first] = outcome(client, f"SELECT k FROM t{i}")
+                client.execute("ROLLBACK")
+            assert list(found.values()) == [[], []], f"{kind.__name__} gave {found}"
