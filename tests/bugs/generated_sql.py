@@ -66,12 +66,13 @@ def a_type_may_be_quoted_or_be_an_array_by_its_inner_name():
     agree(*both("CREATE TABLE a (x INT)"), """SELECT 1::"int4", '{1}'::"pg_catalog"."_int4" """)
 
 
-JOINED = "CREATE TABLE a (k INT); INSERT INTO a VALUES (1), (2), (3); CREATE TABLE b (k INT); INSERT INTO b VALUES (0), (1), (2), (6)"
+JOINED = "CREATE TABLE a (k INT NOT NULL); INSERT INTO a VALUES (1), (2), (3); CREATE TABLE b (k INT); INSERT INTO b VALUES (0), (1), (2), (6)"
 
 
 @case
 def distinct_is_kept_over_groups_of_an_outer_join_with_a_distinct_side():
-    agree(*both(JOINED), "SELECT DISTINCT x.k FROM b LEFT JOIN (SELECT DISTINCT k FROM a) x ON b.k = x.k GROUP BY x.k, b.k ORDER BY 1")
+    query = "SELECT DISTINCT x.k FROM b {} (SELECT DISTINCT k FROM a) x ON b.k {} x.k GROUP BY x.k, b.k ORDER BY 1"
+    agree(*both(JOINED), query.format("LEFT JOIN", "="), query.format("JOIN", "<"))
 
 
 @case
@@ -112,4 +113,17 @@ def distinct_on_may_have_a_window_over_a_constant_grouping_key():
     agree(
         *both("CREATE TABLE f (k INT PRIMARY KEY); INSERT INTO f VALUES (1)"),
         f"SELECT DISTINCT ON ({rank}) 'all'::text FROM f GROUP BY ROLLUP (1) ORDER BY {rank}",
+    )
+
+
+NAMESAKES = "CREATE TABLE a (k INT); INSERT INTO a VALUES (1), (2), (3); CREATE TABLE b (k INT); INSERT INTO b VALUES (1), (2), (6); CREATE TABLE c (k INT); INSERT INTO c VALUES (1), (2)"
+
+
+@case
+def a_position_in_distinct_on_is_not_taken_for_an_outer_column():
+    agree(
+        *both(NAMESAKES),
+        "SELECT k FROM a WHERE k IN (SELECT DISTINCT ON (1) b.k AS k FROM b JOIN c ON b.k = c.k) ORDER BY 1",
+        "SELECT k, (SELECT count(*) FROM (SELECT DISTINCT ON (1) b.k AS k FROM b, c) z) FROM a ORDER BY 1",
+        "SELECT k FROM a WHERE k IN (SELECT DISTINCT ON (1) b.k AS k FROM b JOIN c ON b.k = c.k ORDER BY 1) ORDER BY 1",
     )

@@ -2,7 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import Cluster, case, outcome
+from harness import Cluster, Postgres, case, outcome
 from overload import metric
 from writes import on_both, run, sessions
 

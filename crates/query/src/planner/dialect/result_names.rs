@@ -414,7 +414,7 @@ fn result_named(name: &str, items: &[SelectItem], own: &[Visible]) -> Option<Exp
     })
 }
 
-fn is_column_named(expr: &Expr, name: &str) -> bool {
+pub(crate) fn is_column_named(expr: &Expr, name: &str) -> bool {
     match expr {
         Expr::Nested(inner) | Expr::UnaryOp { op: UnaryOperator::Plus, expr: inner } => is_column_named(inner, name),
         Expr::CompoundIdentifier(path) => path.last().is_some_and(|last| name_of(last) == name),

@@ -22,6 +22,7 @@ use silt_core::{ColumnType, Error, Result};
 use silt_sql::types::declared::column_type;
 use silt_sql::walk::{walk_expressions, walk_expressions_mut, walk_mut};
 
+use crate::planner::dialect::result_names::is_column_named;
 use crate::planner::rewrite::each_expr;
 use crate::planner::tree::names;
 use crate::planner::tree::parse::too_complex;
@@ -388,6 +389,10 @@ fn resolve_distinct_on(select: &mut Select) -> Result<()> {
     let Some(Distinct::On(keys)) = &mut select.distinct else { return Ok(()) };
     for key in keys {
         match item_at(key, &select.projection)?.map(|index| &select.projection[index]) {
+            // DataFusion drops the alias of `t.k AS k`, and a bare `k` might then mean an outer query's column.
+            Some(SelectItem::ExprWithAlias { expr, alias }) if is_column_named(expr, &name_of(alias)) => {
+                *key = expr.clone();
+            }
             Some(SelectItem::ExprWithAlias { alias, .. }) => *key = Expr::Identifier(alias.clone()),
             Some(SelectItem::UnnamedExpr(column)) => *key = column.clone(),
             _ => {}
