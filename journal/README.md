@@ -466,6 +466,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [Q-120: `DISTINCT` was dropped over groups of an outer join](bugs/q-120-distinct-is-dropped-over-an-outer-join.md)
 - [Q-121: Two windows over one key get `42P20` (open)](bugs/q-121-two-windows-of-one-key.md)
 - [Q-122: A position in `DISTINCT ON` of a subquery meant an outer column](bugs/q-122-a-position-in-distinct-on.md)
+- [Q-124: A column and its cast as two keys of grouping sets (open)](bugs/q-124-a-key-and-its-cast.md)
 - [S-1: Each worker took its own rows for a `LIMIT`](bugs/s-1-limit-on-each-worker.md)
 - [S-2, Q-2, Q-3, N-9, K-10: Limits move, shrink or vanish](bugs/s-2-limits-move.md)
 - [S-3, S-7, N-7, N-8: Rows are taken to be in an order that they are not in](bugs/s-3-false-orderings.md)

@@ -9,3 +9,5 @@
 **Test.** A case in `tests/bugs/generated_sql.py`. Its first form had a key that could be null, and an independent tester showed that it held without the fix.
 
 **Cost.** Such a `DISTINCT` is computed even where it was not needed.
+
+**Attack.** An independent tester compared about 30,000 generated queries and 200 written ones with PostgreSQL. No dependency still dropped a `DISTINCT` or a key, and none newly failed. `ca3d9625` had 23 of them wrong. Views, writes and spread plans were not tried.

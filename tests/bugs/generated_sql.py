@@ -127,3 +127,12 @@ def a_position_in_distinct_on_is_not_taken_for_an_outer_column():
         "SELECT k, (SELECT count(*) FROM (SELECT DISTINCT ON (1) b.k AS k FROM b, c) z) FROM a ORDER BY 1",
         "SELECT k FROM a WHERE k IN (SELECT DISTINCT ON (1) b.k AS k FROM b JOIN c ON b.k = c.k ORDER BY 1) ORDER BY 1",
     )
+
+
+@case
+def a_cast_of_a_key_of_grouping_sets_is_matched_as_in_postgresql():
+    agree(
+        *both("CREATE TABLE g (i INT, n BIGINT); INSERT INTO g VALUES (5, 5)"),
+        "SELECT n, n::bigint AS c FROM g GROUP BY ROLLUP (n, n::bigint) ORDER BY 1, 2",
+        "SELECT i::bigint AS c, coalesce(i, 0::bigint) FROM g GROUP BY GROUPING SETS ((i, i::bigint), (i)) ORDER BY 1",
+    )
