@@ -467,6 +467,8 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [Q-121: Two windows over one key get `42P20` (open)](bugs/q-121-two-windows-of-one-key.md)
 - [Q-122: A position in `DISTINCT ON` of a subquery meant an outer column](bugs/q-122-a-position-in-distinct-on.md)
 - [Q-124: A column and its cast as two keys of grouping sets (open)](bugs/q-124-a-key-and-its-cast.md)
+- [Q-125: `x` and `+x` as two keys of `DISTINCT ON` fail (open)](bugs/q-125-a-key-and-its-plus-in-distinct-on.md)
+- [Q-126: Two spellings of one column are one key of grouping sets (open)](bugs/q-126-two-spellings-of-a-rolled-up-key.md)
 - [S-1: Each worker took its own rows for a `LIMIT`](bugs/s-1-limit-on-each-worker.md)
 - [S-2, Q-2, Q-3, N-9, K-10: Limits move, shrink or vanish](bugs/s-2-limits-move.md)
 - [S-3, S-7, N-7, N-8: Rows are taken to be in an order that they are not in](bugs/s-3-false-orderings.md)

@@ -8,4 +8,6 @@
 
 **Test.** A case in `tests/bugs/generated_sql.py`.
 
-**Cost.** None.
+**Cost.** One more form of Q-125.
+
+**Attack.** An independent tester compared about 3,400 random queries with PostgreSQL and the build before. 185 became right and none wrong. Two that have both `x` and `+x` as keys are now refused (Q-125).

@@ -136,3 +136,28 @@ def a_cast_of_a_key_of_grouping_sets_is_matched_as_in_postgresql():
         "SELECT n, n::bigint AS c FROM g GROUP BY ROLLUP (n, n::bigint) ORDER BY 1, 2",
         "SELECT i::bigint AS c, coalesce(i, 0::bigint) FROM g GROUP BY GROUPING SETS ((i, i::bigint), (i)) ORDER BY 1",
     )
+
+
+SIGNED_TABLES = "CREATE TABLE a (k INT); INSERT INTO a VALUES (1), (2), (3); CREATE TABLE b (k INT); INSERT INTO b VALUES (1), (2), (6); CREATE TABLE c (k INT); INSERT INTO c VALUES (1), (2)"
+
+
+@case
+def distinct_on_may_have_a_column_with_and_without_a_plus():
+    agree(
+        *both(SIGNED_TABLES),
+        "SELECT k FROM a WHERE k IN (SELECT p FROM (SELECT DISTINCT ON (1, 2) b.k AS k, +b.k AS k FROM b, c) z(p)) ORDER BY 1",
+        "SELECT * FROM (SELECT DISTINCT ON (b.k, +b.k) b.k FROM b) z ORDER BY 1",
+    )
+
+
+ROLLED_TABLES = "CREATE TABLE a (k INT); INSERT INTO a VALUES (1), (2), (3); CREATE TABLE b (k INT); INSERT INTO b VALUES (1), (2), (6); CREATE TABLE c (k INT); INSERT INTO c VALUES (1), (2)"
+
+
+@case
+def a_column_with_a_plus_is_a_grouping_key_of_its_own():
+    agree(*both(ROLLED_TABLES), "SELECT * FROM (SELECT k, +k AS x FROM b GROUP BY ROLLUP (k, +k)) z ORDER BY 1, 2", may_refuse=True)
+
+
+@case
+def a_column_in_parentheses_is_a_grouping_key_of_its_own_by_position():
+    agree(*both(ROLLED_TABLES), "SELECT * FROM (SELECT k, (k) AS x FROM b GROUP BY ROLLUP (1, 2)) z ORDER BY 1, 2", may_refuse=True)
