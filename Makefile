@@ -32,7 +32,8 @@ quick:
 	cargo fmt --all --check
 	cargo test --workspace --locked --lib --bins
 
-lint:
+lint: tools
+	.ci/lint-python
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 
