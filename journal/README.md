@@ -649,3 +649,6 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A test of replica groups counts hedges as workers](bugs/roster-test-counts-hedges.md)
 - [A test of what a scan fetches races a split](bugs/scan-test-races-a-split.md)
 - [`silt up` waits five minutes for a log that has stopped](bugs/silt-up-misses-a-log-that-stops.md)
+
+**Past runs**
+- [The rounds of the audit](audit-rounds.md), [earlier runs of the benchmark](earlier-benchmarks.md), and [other projects' tests](other-projects-tests.md)

@@ -31,7 +31,7 @@ Silt's own crates then went to four units. The next two builds ran on another id
 | `5960b74`, before all of these changes | 136 | 835 | 294 |
 | `22fed74`, with all of them, and with a lot of new code | 86 | 729 | 210 |
 
-The wall time fell by only 13%, since fewer units keep fewer cores busy. In [the benchmark](../docs/performance.md#short-runs-on-a-slower-machine), the second
+The wall time fell by only 13%, since fewer units keep fewer cores busy. In [the benchmark](earlier-benchmarks.md#short-runs-on-a-slower-machine), the second
 commit used about 9% more CPU for a dashboard. Much else changed between the two, and no run has isolated the effect of the four units.
 
 On a faster machine, the slightly later `93438b2` took 69 CPU-minutes and 548 s, and its binary was 212 MB.

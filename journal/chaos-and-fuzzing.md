@@ -56,7 +56,7 @@ Four had the default settings, and none was run twice.
 | 149 minutes | 3,690 | 1,965,365 | 14,237 | 3,248 | 0 |
 
 The old hang came in only one run of 41, so these runs alone could well have missed it; the model checker is the stronger evidence.
-The same audit found [another hang](../docs/promises.md#findings), with no fault at all, in an aggregate that spills. Chaos cannot see that
+The same audit found [another hang](audit-rounds.md#findings), with no fault at all, in an aggregate that spills. Chaos cannot see that
 one, because its queries are small. Nor can the simulation, whose engine has one thread and so never repartitions.
 
 **A wrong guess.** We expected the first runs to fail, and they did not. That says less than it seems to. The log, delta

@@ -4,7 +4,7 @@ A directed review of `d69194e` found about 130 bugs, and later reviews found mor
 
 ## Speed
 
-These are from [three alternating runs each](../docs/performance.md#before-and-after-the-fixes) of `silt bench --size quick --warm-up 20 --measure 50`, in the order in which they were made.
+These are from [three alternating runs each](earlier-benchmarks.md#before-and-after-the-fixes) of `silt bench --size quick --warm-up 20 --measure 50`, in the order in which they were made.
 That page also has an earlier comparison, with `0696dfe`, whose worst run had a dashboard p99 of 457 ms. The fixes since `ca3d962` have not been measured so.
 
 | | `d69194e` | `ca3d962` |

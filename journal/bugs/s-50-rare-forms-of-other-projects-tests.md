@@ -1,6 +1,6 @@
 # S-50, S-51: Rare forms from other projects' tests
 
-**How it showed.** [Other projects' test files](../../docs/testing.md#other-projects-tests), and the queries that they suggested, had a few values that differed from
+**How it showed.** [Other projects' test files](../other-projects-tests.md), and the queries that they suggested, had a few values that differed from
 PostgreSQL's (S-50), and some syntax that failed (S-51). `DISTINCT ON (x, x)` gave `XX000`.
 
 | form | cause | fix |

@@ -1,4 +1,4 @@
-"""The README's known issues are the bugs whose cases are expected to fail."""
+"""The known issues are the bugs whose cases are expected to fail."""
 
 import re
 import unittest
@@ -9,7 +9,7 @@ BUG = r"\b[A-Z]-\d+\b"
 
 
 class KnownIssues(unittest.TestCase):
-    def test_the_readme_names_each_open_bug_and_no_other(self):
-        section = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
+    def test_the_page_names_each_open_bug_and_no_other(self):
+        page = (ROOT / "docs/limits.md").read_text()
         listed = re.findall(f"^{BUG}", (ROOT / "tests/bugs/open.txt").read_text(), re.M)
-        self.assertEqual(set(re.findall(BUG, section)), set(listed), "the first set is the README's, and the second that of open.txt")
+        self.assertEqual(set(re.findall(BUG, page)), set(listed), "the first set is that of limits.md, and the second that of open.txt")
