@@ -1,7 +1,7 @@
 //! The file that holds a format's layout in each version.
 //!
-//! Recording starts from the file as it was last committed, and not as it lies on disk. So the record of a new version
-//! can be made again and again while the change is being written, but deleting a committed one achieves nothing.
+//! Recording starts from the file as it was last committed, and not as it lies on disk. So deleting the record of a
+//! released version achieves nothing.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;

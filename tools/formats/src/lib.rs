@@ -15,7 +15,7 @@
 //! 2. The format is stored, and this build would not read one of its older versions.
 //! 3. A decoder panics or over-allocates on damaged input. So whatever is recorded is also fuzzed.
 //!
-//! `make formats` records a new version. `docs/formats.md` says when and how to raise one.
+//! `make formats` records a new version, or again one that is not released. `docs/formats.md` says when and how to raise one.
 
 #[cfg(test)]
 mod core_formats;
@@ -33,7 +33,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use silt_core::Result;
 use silt_core::envelope::Format;
-use silt_core::version::{self, DATA_VERSION, PROTOCOL_VERSION};
+use silt_core::version::{self, DATA_VERSION, PROTOCOL_VERSION, RELEASED_DATA_VERSION};
 use silt_host::rpc::Request;
 
 use self::history::{History, Version};
@@ -150,10 +150,14 @@ impl Record {
     fn verify(&self, History(mut layouts): History, version: Version, may_add: bool) -> Result<History, String> {
         let present = self.layout(version[0]);
         if let Some((_, recorded)) = layouts.pop_if(|(latest, _)| *latest == version) {
+            let is_open = version[0] > RELEASED_DATA_VERSION;
             let number = if self.is_stored { "DATA_VERSION" } else { "PROTOCOL_VERSION" };
-            present.compare(&recorded, Match::Exactly).map_err(|difference| {
-                format!("the format has changed: {difference}.\nRaise {number}, and then run `make formats`.")
-            })?;
+            let advice = if is_open { "Run".to_owned() } else { format!("Raise {number}, and then run") };
+            if !(is_open && may_add) {
+                present
+                    .compare(&recorded, Match::Exactly)
+                    .map_err(|difference| format!("the format has changed: {difference}.\n{advice} `make formats`."))?;
+            }
         } else if let Some((latest, _)) = layouts.last().filter(|(latest, _)| *latest > version) {
             return Err(format!("version {latest:?} is recorded, and versions never go back."));
         } else if !may_add {

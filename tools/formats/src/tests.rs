@@ -69,12 +69,23 @@ fn renaming_changes_nothing() {
 }
 
 #[test]
-fn a_change_cannot_be_recorded_under_the_same_version() {
+fn a_change_cannot_be_recorded_under_a_released_version() {
     let changes =
         [swapped_fields::record, swapped_variants::record, retyped::record, unmarked_field::record, grown::record];
     for change in changes {
         assert!(record_after(original::record(), change(), 1).unwrap_err().contains("Raise DATA_VERSION"));
     }
+}
+
+#[test]
+fn an_open_version_is_recorded_again_but_must_match_its_record_and_read_the_released_one() {
+    let open = RELEASED_DATA_VERSION + 1;
+    let layout = || Layout::parse(&original::record().layout(1).to_string());
+    let history = || History(vec![(vec![1], layout()), (vec![open], layout())]);
+    let verify = |new: Record, may_add| new.verify(history(), vec![open], may_add).map(drop);
+    assert_eq!(verify(grown::record(), true), Ok(()));
+    assert!(verify(grown::record(), false).unwrap_err().contains("Run `make formats`"));
+    assert!(verify(unmarked_field::record(), true).unwrap_err().contains("would be misread"));
 }
 
 #[test]
