@@ -52,7 +52,7 @@ formats:
 
 # Writes docs/settings.md from the declarations of the settings.
 settings:
-	SILT_RECORD_SETTINGS=1 cargo test --workspace --bins settings::reference
+	SILT_RECORD_SETTINGS=1 cargo test --workspace --lib settings::reference
 
 # Every decoder of outside bytes, under libFuzzer, for a minute. It needs a C++ compiler.
 fuzz:

@@ -1,14 +1,13 @@
 //! The one binary: a node of any role, the commands that run a cluster of them on one machine, and the S3 emulator.
 
+mod allocator;
 mod certs;
 mod client;
 mod emulator;
 mod local;
-mod memory;
 mod node;
 mod pid_file;
 mod process;
-mod settings;
 
 use std::process::ExitCode;
 
@@ -87,7 +86,7 @@ impl Subcommands {
 }
 
 fn main() -> ExitCode {
-    memory::allocator::keep_freed_memory();
+    allocator::keep_freed_memory();
     match Arguments::parse().command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

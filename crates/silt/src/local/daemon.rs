@@ -12,10 +12,10 @@ use futures::{StreamExt, stream};
 use nix::sys::signal::{SigHandler, Signal, kill, signal};
 use nix::unistd::Pid;
 use silt_core::catalog::{Duty, MemberState, Role};
+use silt_node::{Health, NodeStatus, RETIRED_FILE};
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep};
 
-use crate::node::{Health, NodeStatus, RETIRED_FILE};
 use crate::pid_file;
 use crate::process::POLL_INTERVAL;
 

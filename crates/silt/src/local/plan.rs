@@ -18,9 +18,9 @@ use silt_core::version::{self, DATA_VERSION};
 use silt_emulator::{BUCKET, KEY};
 use silt_host::Disk;
 use silt_host::disk::Folder;
+use silt_node::memory::{self, MemoryLimit};
 
 use super::daemon::{Daemon, EMULATOR};
-use crate::memory::{self, MemoryLimit};
 use crate::process::POLL_INTERVAL;
 
 const LOG_NODES: u16 = 3;

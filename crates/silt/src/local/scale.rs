@@ -13,11 +13,11 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use silt_core::catalog::{MemberState, Role};
+use silt_node::settings::Settings;
 
 use super::daemon::{self, Daemon};
 use super::plan::{ClusterSpec, MOST_DELTA_NODES, MOST_QUERY_NODES};
 use super::{ClusterDir, readiness};
-use crate::settings::Settings;
 
 /// How long a query node may take to stop once it has handed over its share. After that it is killed.
 const DRAIN_GRACE: Duration = Duration::from_secs(60);

@@ -6,10 +6,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
+use silt_node::settings::{Settings, report};
 
 use super::daemon::Daemon;
 use super::plan::ClusterSpec;
-use crate::settings::{Settings, report};
 
 #[derive(clap::Args)]
 pub struct ShowSettings {

@@ -6,6 +6,8 @@ use anyhow::{Context, Result, ensure};
 use silt_core::ObjectName;
 use silt_core::catalog::Role;
 use silt_core::settings::parse_size;
+use silt_node::memory::MemoryLimit;
+use silt_node::settings::{Overrides, Settings};
 use silt_store::{BucketLocation, Store, StoreProblem};
 use tokio::time::{Instant, sleep};
 
@@ -13,9 +15,7 @@ use super::daemon::{self, Daemon};
 use super::plan::{AutoscaleRange, ClusterSpec, MOST_DELTA_NODES, MOST_QUERY_NODES};
 use super::readiness::wait_until_up;
 use super::{ClusterDir, DOWN_GRACE, scale};
-use crate::memory::MemoryLimit;
 use crate::process::{self, POLL_INTERVAL, PREDECESSOR_WAIT};
-use crate::settings::{Overrides, Settings};
 
 const USUAL_PORT: u16 = 5432;
 const PORTS: u16 = 1000;

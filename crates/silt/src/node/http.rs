@@ -1,7 +1,6 @@
 //! A node's HTTP port: `/healthz` (it runs), `/readyz` (it is up), `/status`, `/settings` and Prometheus `/metrics`.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -17,14 +16,11 @@ use metrics::gauge;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder};
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
-use serde::{Deserialize, Serialize};
-use silt_core::NodeName;
-use silt_core::catalog::{Duty, MemberState};
-use silt_store::Store;
+use silt_core::catalog::MemberState;
+use silt_node::settings::Settings;
+use silt_node::{Health, Vitals};
 use tokio::net::TcpListener;
 use tokio_util::task::AbortOnDropHandle;
-
-use crate::settings::Settings;
 
 const SECONDS: [f64; 14] = [0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 10.0, 60.0];
 /// Samples pile up until they are counted, which must not depend on anyone scraping.
@@ -32,58 +28,6 @@ const UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_CONNECTIONS: usize = 64;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// What `/status` answers.
-#[derive(Serialize, Deserialize)]
-pub struct Health {
-    pub name: NodeName,
-    pub pid: i32,
-    #[serde(flatten)]
-    pub status: NodeStatus,
-    /// Why its latest requests to the object store failed, if they did.
-    pub store_problem: Option<String>,
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct NodeStatus {
-    pub state: MemberState,
-    /// Whether it leads the log.
-    pub leader: bool,
-    /// The number of a query node's replica group, and its duty there.
-    pub group: Option<(u32, Duty)>,
-}
-
-impl From<MemberState> for NodeStatus {
-    fn from(state: MemberState) -> Self {
-        Self { state, leader: false, group: None }
-    }
-}
-
-type StateProbe = Box<dyn Fn() -> NodeStatus + Send + Sync>;
-
-/// The node is starting until its role says how to ask.
-#[derive(Clone)]
-pub struct Vitals {
-    name: NodeName,
-    store: Option<Store>,
-    probe: Arc<OnceLock<StateProbe>>,
-}
-
-impl Vitals {
-    pub fn new(name: NodeName, store: Option<Store>) -> Self {
-        Self { name, store, probe: Arc::default() }
-    }
-
-    pub fn follow(&self, probe: impl Fn() -> NodeStatus + Send + Sync + 'static) {
-        assert!(self.probe.set(Box::new(probe)).is_ok(), "a node has one role");
-    }
-
-    fn health(&self) -> Health {
-        let status = self.probe.get().map_or(MemberState::Starting.into(), |probe| probe());
-        let store_problem = self.store.as_ref().and_then(Store::problem).map(|problem| problem.to_string());
-        Health { name: self.name.clone(), pid: std::process::id() as i32, status, store_problem }
-    }
-}
 
 /// Metrics are recorded from this call on.
 pub fn serve(listener: TcpListener, vitals: Vitals, settings: Settings) -> Result<impl Future<Output = Result<()>>> {

@@ -1,32 +1,27 @@
 //! `silt node`: one process in one role.
 //!
-//! This file does what all roles share. `roles` puts each together from the other crates, and `http` says how it is
-//! doing. The data folder holds `lock`, `disk/` (the [`Host`]'s) and, on a query node, `cache/` and `spill/`.
+//! This file does what all roles share. [`silt_node`] puts each together from the other crates, and `http` says how it
+//! is doing. The data folder holds `lock`, `disk/` (the [`Host`]'s) and, on a query node, `cache/` and `spill/`.
 
 mod full_disk;
 mod http;
 mod options;
-mod roles;
 mod security;
-mod store_check;
-mod store_link;
 
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use silt_core::catalog::Role;
 use silt_host::Host;
+use silt_node::{RunningNode, StoreCheck, Vitals};
 use silt_store::{ExternalStores, Store};
 use tokio_util::sync::CancellationToken;
 
-pub use self::http::{Health, NodeStatus, Vitals, serve as serve_http};
+pub use self::http::serve as serve_http;
 pub use self::options::NodeOptions;
-pub use self::roles::RETIRED_FILE;
-use self::roles::RunningNode;
 pub use self::security::read_password;
-use self::store_check::StoreCheck;
-use crate::pid_file;
 use crate::process::{self, ThreadCounts};
+use crate::{allocator, pid_file};
 
 /// How many threads of a query node may wait for its local disk: for the disk cache, or a store in a folder.
 const DISK_THREADS: usize = 8;
@@ -100,6 +95,7 @@ async fn run_once(options: NodeOptions, stop: CancellationToken) -> Result<()> {
         )?),
         member,
         memory: options.memory(),
+        purge: allocator::purge,
         join: options.join,
         folder: options.data_dir,
         settings,

@@ -7,13 +7,13 @@ use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use silt_core::catalog::{Member, MemberState, Role};
 use silt_core::settings::parse_size;
+use silt_node::memory::MemoryLimit;
+use silt_node::settings::{Overrides, Settings};
 use silt_store::BucketLocation;
 use tokio::net::{TcpListener, UdpSocket};
 
 use super::security::SecurityOptions;
-use crate::memory::MemoryLimit;
 use crate::process;
-use crate::settings::{Overrides, Settings};
 
 const POSTGRES_PORT: u16 = 5432;
 const HTTP_OFFSET: u16 = 100;

@@ -10,6 +10,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::future::join_all;
 use silt_core::catalog::{MemberState, Role};
+use silt_node::Vitals;
+use silt_node::settings::Settings;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -17,8 +19,7 @@ use self::policy::Policy;
 use super::daemon::Daemon;
 use super::plan::{AutoscaleRange, ClusterSpec};
 use super::{ClusterDir, readiness, scale};
-use crate::node::{self, Vitals};
-use crate::settings::Settings;
+use crate::node;
 use crate::{pid_file, process};
 
 const SIGNAL: &str = "silt_queries_waiting";

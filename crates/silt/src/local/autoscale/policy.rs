@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use crate::local::plan::AutoscaleRange;
-use crate::settings::AutoscaleSettings;
+use silt_node::settings::AutoscaleSettings;
 
 /// The quiet period before a trial doubles at most this many times.
 const MOST_BACKOFFS: u32 = 5;

@@ -31,11 +31,12 @@ use tokio::net::TcpListener;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use super::security::{Credentials, set_first_password};
-use super::store_check::StoreCheck;
-use super::{NodeStatus, Vitals, store_link};
-use crate::memory::{MemoryLimit, allocator};
+use crate::credentials::{Credentials, set_first_password};
+use crate::memory::MemoryLimit;
 use crate::settings::{Settings, report};
+use crate::store_check::StoreCheck;
+use crate::store_link;
+use crate::vitals::{NodeStatus, Vitals};
 
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(2);
 /// A delta node leaves this in its folder when it has retired, which tells that from a crash.
@@ -48,6 +49,8 @@ pub struct RunningNode {
     pub external_stores: Arc<ExternalStores>,
     pub member: Member,
     pub memory: MemoryLimit,
+    /// Returns the allocator's free memory to the kernel.
+    pub purge: fn(),
     pub join: Vec<String>,
     pub folder: PathBuf,
     pub settings: Settings,
@@ -67,7 +70,7 @@ impl RunningNode {
     }
 
     async fn log(&self, rpc: TcpListener) -> Result<()> {
-        Governor::start(self.memory.bytes(), allocator::purge, None)?;
+        Governor::start(self.memory.bytes(), self.purge, None)?;
         let mut routes = self.host.rpc.routes();
         let (host, store, settings) =
             (self.host.clone(), self.store_check.store_to_bootstrap(), self.settings.log.clone());
@@ -98,7 +101,7 @@ impl RunningNode {
     }
 
     async fn delta(&self, rpc: TcpListener) -> Result<()> {
-        Governor::start(self.memory.bytes(), allocator::purge, None)?;
+        Governor::start(self.memory.bytes(), self.purge, None)?;
         let (log, mut routes) = (self.connect().await, self.host.rpc.routes());
         let disk_bytes = disk::spill_capacity_bytes(&self.folder.join("disk")).unwrap_or(u64::MAX);
         let (store, settings) = (self.store.clone(), self.settings.delta.clone().within_disk(disk_bytes));
@@ -218,7 +221,7 @@ impl RunningNode {
             overflow_folder: self.folder.clone(),
             overflow_bytes: self.settings.engine.spill_bytes,
         };
-        Ok(Governor::start(self.memory.bytes(), allocator::purge, Some(memory))?)
+        Ok(Governor::start(self.memory.bytes(), self.purge, Some(memory))?)
     }
 
     fn fold_context(&self, log: LogClient) -> silt_fold::Context {
