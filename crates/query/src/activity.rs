@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use silt_core::access::{RoleId, before_password};
 use silt_host::rpc::Request;
 
-use crate::request::Query;
+use crate::settings::QuerySettings;
 
 #[derive(Default)]
 pub(crate) struct Activity(Mutex<ActivityState>);
@@ -47,18 +47,12 @@ pub(crate) struct ActivityEntry<'a> {
 }
 
 impl Activity {
-    pub(crate) fn register(&self, query: &Query) -> ActivityEntry<'_> {
-        let text = query.sql.text().cloned();
+    pub(crate) fn register(&self, text: Option<Arc<str>>, settings: &QuerySettings) -> ActivityEntry<'_> {
         let mut state = self.0.lock();
         state.last_id += 1;
         let id = state.last_id;
-        let running = RunningQuery {
-            id,
-            connection: query.settings.connection,
-            role: query.settings.role,
-            elapsed: Duration::ZERO,
-            text,
-        };
+        let running =
+            RunningQuery { id, connection: settings.connection, role: settings.role, elapsed: Duration::ZERO, text };
         state.running.insert(id, (Instant::now(), running));
         metrics::gauge!("silt_queries_running").set(state.running.len() as f64);
         ActivityEntry { activity: self, id }

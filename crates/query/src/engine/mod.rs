@@ -78,7 +78,8 @@ impl Engine {
     ) -> Result<Self> {
         let memory = QueryMemory::new(&settings, spill_folder.as_deref())?;
         let threads = Arc::new(Threads::start(&settings, reader.cores())?);
-        let sessions = Sessions::new(threads.count(), memory.clone(), threads.ledger().clone());
+        let sessions =
+            Sessions::new(planner::session::HOOKS, threads.count(), memory.clone(), threads.ledger().clone());
         Ok(Self(Arc::new(EngineState {
             reader,
             log,
@@ -159,7 +160,7 @@ impl Engine {
         let _permit = self.admit_query(&query).await?;
         let (engine, role) = (self.clone(), query.settings.role);
         RowStream::from_task(&self.0.threads, role, self.0.memory.new_account(), async move |output| {
-            let _registration = engine.0.activity.register(&query);
+            let _registration = engine.0.activity.register(query.sql.text().cloned(), &query.settings);
             let state = engine.0.sessions.for_query(&query.settings);
             let rights = Rights::of(&mut query, &engine.0.log).await?;
             let text = cacheable_sql(&query).and_then(|sql| QueryText::of(sql, &query.parameters, &query.settings));

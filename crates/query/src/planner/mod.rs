@@ -34,6 +34,7 @@ pub(crate) mod plan_cache;
 mod relations;
 pub(crate) mod rewrite;
 pub(crate) mod rewrites;
+pub(crate) mod session;
 mod tree;
 mod typing;
 pub(crate) mod workarounds;

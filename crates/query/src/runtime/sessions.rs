@@ -5,7 +5,7 @@ use std::sync::Arc;
 use datafusion::config::ConfigOptions;
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder, SessionStateDefaults, TaskContext};
-use datafusion::logical_expr::planner::ExprPlanner;
+use datafusion::logical_expr::AggregateUDF;
 use datafusion::prelude::SessionConfig;
 use silt_core::access::RoleId;
 use silt_scan::fused::KeepLayouts;
@@ -18,39 +18,28 @@ use super::fairness::CpuLedger;
 use super::memory::{QueryId, QueryMemory};
 use super::progress::QueryProgress;
 use crate::joins::JoinOptions;
-use crate::planner::rewrites::RewriteOptions;
-use crate::planner::workarounds::{self, optimiser, physical};
-use crate::planner::{ListedOperators, Operators};
 use crate::settings::QuerySettings;
 
-/// A session with our options and rules. It has no catalog, file formats, table factories or functions.
-fn builder(threads: usize, runtime: Arc<RuntimeEnv>) -> SessionStateBuilder {
-    let mut config = SessionConfig::new().with_target_partitions(threads).with_create_default_catalog_and_schema(false);
-    let options = config.options_mut();
-    workarounds::options::turn_off_faulty_rules(options);
-    options.sql_parser.parse_float_as_decimal = true;
-    // A column then knows where it was written, which gives an error its position.
-    options.sql_parser.collect_spans = true;
-
-    let mut planners: Vec<Arc<dyn ExprPlanner>> = vec![Arc::new(ListedOperators), Arc::new(Operators)];
-    planners.extend(SessionStateDefaults::default_expr_planners());
-    SessionStateBuilder::new()
-        .with_config(config)
-        .with_runtime_env(runtime)
-        .with_expr_planners(planners)
-        .with_optimizer_rules(optimiser::rules())
-        .with_physical_optimizer_rules(physical::rules())
+/// What the planner adds to every session.
+#[derive(Clone, Copy)]
+pub(crate) struct PlannerHooks {
+    /// Starts a session for a number of threads, with the planner's options and rules.
+    pub builder: fn(usize, Arc<RuntimeEnv>) -> SessionStateBuilder,
+    /// The aggregates that its rules put into plans, and that are on no list.
+    pub aggregates: fn() -> Vec<Arc<AggregateUDF>>,
+    /// Tells its rules of a query's settings.
+    pub configure: fn(&mut SessionConfig, &QuerySettings),
 }
 
 /// A session with every function registered, which a worker needs to decode a plan. A query can reach only those that
 /// are on the lists.
-fn build(threads: usize, runtime: Arc<RuntimeEnv>) -> SessionState {
-    let builder = builder(threads, runtime)
+fn build(planner: PlannerHooks, threads: usize, runtime: Arc<RuntimeEnv>) -> SessionState {
+    let builder = (planner.builder)(threads, runtime)
         .with_scalar_functions(SessionStateDefaults::default_scalar_functions())
         .with_higher_order_functions(LazyOperator::ALL.map(LazyOperator::function).into())
         .with_window_functions(SessionStateDefaults::default_window_functions())
         .with_table_function_list(SessionStateDefaults::default_table_functions());
-    let mut state = with_aggregates(builder);
+    let mut state = with_aggregates(planner, builder);
     for function in LISTS.registered() {
         match function {
             Registered::Scalar(function) => drop(state.register_udf(Arc::clone(function))),
@@ -61,14 +50,16 @@ fn build(threads: usize, runtime: Arc<RuntimeEnv>) -> SessionState {
     state
 }
 
-fn with_aggregates(builder: SessionStateBuilder) -> SessionState {
+fn with_aggregates(planner: PlannerHooks, builder: SessionStateBuilder) -> SessionState {
     let mut state = builder.with_aggregate_functions(SessionStateDefaults::default_aggregate_functions()).build();
     for function in LISTS.registered() {
         if let Registered::Aggregate(function) = function {
             drop(state.register_udaf(Arc::clone(function)));
         }
     }
-    drop(state.register_udaf(Arc::clone(&workarounds::distinct_texts::COUNT_TEXTS)));
+    for function in (planner.aggregates)() {
+        drop(state.register_udaf(function));
+    }
     for name in collecting::NAMES {
         let function = state.udaf(name).expect("it is registered above");
         drop(state.register_udaf(collecting::counted(function)));
@@ -93,6 +84,7 @@ pub(crate) fn set_settings(config: &mut SessionConfig, settings: &Arc<QuerySetti
 /// Makes the sessions of queries, and of the tasks that run their parts. Cheap to clone.
 #[derive(Clone)]
 pub(crate) struct Sessions {
+    planner: PlannerHooks,
     threads: usize,
     functions: Arc<SessionState>,
     /// Each query takes a copy, so it has only the functions that optimiser rules look up: aggregates.
@@ -102,12 +94,12 @@ pub(crate) struct Sessions {
 }
 
 impl Sessions {
-    pub(crate) fn new(threads: usize, memory: QueryMemory, ledger: Arc<CpuLedger>) -> Self {
-        let functions = Arc::new(build(threads, memory.for_query(RoleId::ADMIN)));
-        let mut base = with_aggregates(builder(threads, memory.for_query(RoleId::ADMIN)));
+    pub(crate) fn new(planner: PlannerHooks, threads: usize, memory: QueryMemory, ledger: Arc<CpuLedger>) -> Self {
+        let functions = Arc::new(build(planner, threads, memory.for_query(RoleId::ADMIN)));
+        let mut base = with_aggregates(planner, (planner.builder)(threads, memory.for_query(RoleId::ADMIN)));
         base.config_mut().set_extension(memory.summary_cache.clone());
         base.config_mut().set_extension(memory.layout_cache.clone());
-        Self { threads, functions, base: Arc::new(base), memory, ledger }
+        Self { planner, threads, functions, base: Arc::new(base), memory, ledger }
     }
 
     pub(crate) fn for_query(&self, settings: &Arc<QuerySettings>) -> SessionState {
@@ -145,7 +137,7 @@ impl Sessions {
     ) -> SessionState {
         // It is built afresh, because the memory pool of a session cannot be replaced, and rebuilding from a copy would
         // register its functions in a random order.
-        let mut state = build(self.threads, self.memory.for_task(query, settings.role));
+        let mut state = build(self.planner, self.threads, self.memory.for_task(query, settings.role));
         let extensions = std::mem::take(&mut config.options_mut().extensions);
         *config.options_mut() = ConfigOptions::clone(state.config_options());
         config.options_mut().extensions = extensions;
@@ -166,28 +158,12 @@ impl Sessions {
         config.set_extension(Arc::new(self.ledger.open_account(settings.connection, settings.role)));
         config.set_extension(Arc::new(settings.reuse_aggregates));
         config.set_extension(Arc::new(KeepLayouts(settings.keep_layouts)));
-        if !settings.rewrites {
-            config.options_mut().extensions.insert(RewriteOptions { is_off: true });
-        }
+        (self.planner.configure)(config, settings);
         if settings.worst_join_sides {
             config.options_mut().extensions.insert(JoinOptions { worst_sides: true });
         }
         if !settings.time_zone.is_utc() || settings.time_zone.date_order != DateOrder::default() {
             settings.time_zone.set_for_session(config.options_mut());
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The rows that they lose depend on the plan and on timing, so `traps.slt` alone might miss their return.
-    #[test]
-    fn every_kind_of_dynamic_filter_is_off() {
-        let entries = build(1, Arc::default()).config_options().entries();
-        let switches: Vec<_> = entries.iter().filter(|entry| entry.key.ends_with("dynamic_filter_pushdown")).collect();
-        assert!(!switches.is_empty());
-        switches.iter().for_each(|entry| assert_eq!(entry.value.as_deref(), Some("false"), "{}", entry.key));
     }
 }
