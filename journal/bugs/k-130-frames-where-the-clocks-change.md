@@ -5,7 +5,7 @@ a frame was a local time that the zone skips or repeats. With `FOLLOWING`, all t
 
 **Cause.** DataFusion has Arrow add the offset to the key. Arrow fails for such a local time, and DataFusion takes any failure for an overflow, and so for no bound. It also assumes that no frame ends before it starts.
 
-**Fix.** [`calendar_frames.rs`](../../crates/query/src/windows/calendar_frames.rs) finds these frames, with the arithmetic of `+`. A key in local time would have been simpler, but it is out of order in the repeated hour.
+**Fix.** [`calendar_frames.rs`](../../crates/exec/src/windows/calendar_frames.rs) finds these frames, with the arithmetic of `+`. A key in local time would have been simpler, but it is out of order in the repeated hour.
 
 **Tests.** The two cases of `calls.py` that name them.
 

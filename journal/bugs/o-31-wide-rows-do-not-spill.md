@@ -12,7 +12,7 @@
 - The governor failed a query as soon as the cache was empty, while the threads still kept hundreds of megabytes that had been freed.
 - A window saw the end of a window partition only inside a batch, and kept all the texts of a partition even for `row_number()`.
 
-**Fix.** [Our own sort](../../crates/query/src/sorts/mod.rs) bounds every batch in bytes, and spills each key with its row. It also serves limits of more than two batches.
+**Fix.** [Our own sort](../../crates/exec/src/sorts/mod.rs) bounds every batch in bytes, and spills each key with its row. It also serves limits of more than two batches.
 Scans and functions report how wide their rows are, and a query that has returned nothing yet [starts again](../../crates/sql/src/batch_rows.rs) with shorter batches.
 Such a query does not fuse a grouping by text, and its windows copy the texts that no call computes with. A scan of large blocks uses fewer partitions.
 The governor waits 400 ms for freed memory, but only below the stall mark.

@@ -9,11 +9,10 @@ use datafusion::sql::sqlparser::ast;
 use silt_core::catalog::Catalog;
 use silt_core::names::WrittenName;
 use silt_core::{ColumnType, RelationName, Schema};
+use silt_exec::settings::QuerySettings;
 use silt_scan::reader::ReadSnapshot;
 use silt_sql::types::declared::plain_numeric;
 use silt_sql::types::{BaseType, Parameter, PgType};
-
-use crate::settings::QuerySettings;
 
 #[derive(Clone)]
 pub struct Query {

@@ -21,20 +21,22 @@ use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use futures::TryStreamExt;
 use futures::future::{Either, select};
 use silt_core::{Error, Result};
+use silt_exec::distributed::{self, Attempt, AttemptOutcome, Distribution, FailedAttempt, ResultRace};
+use silt_exec::explain::{self, Timings};
+use silt_exec::joins::{self, KeyScanner};
+use silt_exec::runtime::{
+    CpuAccount, DeliveryGate, QueryId, QueryProgress, batch_row_limit, execute_counted, sessions,
+};
+use silt_exec::settings::{Distribute, QuerySettings};
+use silt_exec::{sorts, windows};
 use silt_scan::leaf::Estimate;
 use silt_sql::error::from_datafusion;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 use super::{Engine, subqueries};
-use crate::distributed::{self, Attempt, AttemptOutcome, Distribution, FailedAttempt, ResultRace};
-use crate::explain::{self, Timings};
-use crate::joins::{self, KeyScanner};
 use crate::planner::ExplainOptions;
 use crate::planner::plan_cache::BoundPlan;
-use crate::runtime::{CpuAccount, DeliveryGate, QueryId, QueryProgress, batch_row_limit, execute_counted, sessions};
-use crate::settings::{Distribute, QuerySettings};
-use crate::{sorts, windows};
 
 /// A query is attempted at most this many times, each without the workers that the earlier attempts lost.
 const MAX_ATTEMPTS: usize = 6;

@@ -13,7 +13,6 @@
 mod execution;
 mod row_stream;
 mod subqueries;
-mod watchdog;
 
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
@@ -26,6 +25,11 @@ use silt_core::access::RoleId;
 use silt_core::catalog::{Catalog, Member, View};
 use silt_core::{NodeName, RelationName, Result};
 use silt_delta::DeltaClient;
+use silt_exec::activity::{Activity, ListQueries, RunningQuery};
+use silt_exec::distributed::Distribution;
+use silt_exec::explain::Timings;
+use silt_exec::runtime::{ParseBudget, ParsePermit, QueryMemory, Sessions, Threads};
+use silt_exec::settings::{EngineSettings, PlanCacheMode, QuerySettings};
 use silt_host::Host;
 use silt_host::rpc::Routes;
 use silt_log::LogClient;
@@ -35,15 +39,10 @@ use tokio::time::Instant;
 
 use self::execution::Execution;
 pub use self::row_stream::RowStream;
-use crate::activity::{Activity, ListQueries, RunningQuery};
-use crate::distributed::Distribution;
-use crate::explain::Timings;
 use crate::planner::plan_cache::{BoundPlan, CacheLookup, GenericPlan, PlanCache, QueryShape, QueryText};
 use crate::planner::{self, ExplainOptions, Relations, Sources, WantedResult};
 use crate::request::{Query, QueryDescription, QueryScope, ResultColumn, Sql};
 use crate::rights::Rights;
-use crate::runtime::{ParseBudget, ParsePermit, QueryMemory, Sessions, Threads};
-use crate::settings::{EngineSettings, PlanCacheMode, QuerySettings};
 use crate::system::{FetchSettings, Introspection, StoredParser, ViewColumns};
 
 /// Plans and runs the queries of one node. It is cheap to clone.

@@ -11,12 +11,11 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, Stream};
 use silt_core::access::RoleId;
 use silt_core::{Error, Result};
+use silt_exec::runtime::{CpuAccount, QueryProgress, Threads, Watchdog};
 use silt_host::memory::MemoryAccount;
 use tokio::sync::{mpsc, oneshot};
 
-use super::watchdog::Watchdog;
 use crate::request::ResultColumn;
-use crate::runtime::{CpuAccount, QueryProgress, Threads};
 
 /// How many batches a query may produce ahead of its client before backpressure stops it.
 const BATCHES_AHEAD: usize = 2;

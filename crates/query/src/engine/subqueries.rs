@@ -17,11 +17,11 @@ use futures::future::{BoxFuture, FutureExt};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use silt_core::Result;
+use silt_exec::materialized::Materialized;
 use silt_sql::error::from_datafusion;
 use silt_sql::functions::limits::{RAISE_ERROR, more_than_one_row};
 use tokio::sync::{OnceCell, mpsc};
 
-use crate::materialized::Materialized;
 use crate::planner::rewrite::each_expr;
 
 const MAX_AT_ONCE: usize = 8;

@@ -15,13 +15,13 @@ use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{Result, TableReference, not_impl_err};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, SubqueryAlias};
+use silt_exec::materialized::{MARKS, Materialized, STATEMENT_MARKS, as_marked};
+use silt_exec::statement::StatementValues;
 
 use super::decorrelation::{is_correlated, is_repeatable_step, reads_work_table};
 use super::dialect::with_names::Declarations;
 use super::workarounds::draws::has_volatile_expression;
 use super::workarounds::ordering;
-use crate::materialized::{MARKS, Materialized, STATEMENT_MARKS, as_marked};
-use crate::statement::StatementValues;
 
 /// Which queries of the outermost `WITH` have their rows kept for the other parts of a write, before which it also stands.
 #[derive(Clone, Copy, PartialEq, Eq)]

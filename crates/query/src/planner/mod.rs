@@ -48,6 +48,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::sql::sqlparser::ast;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
+use silt_exec::statement::StatementValues;
 use silt_sql::error::{from_datafusion, to_datafusion};
 use silt_sql::functions::arithmetic::QUOTIENT_SCALE;
 use silt_sql::types::{Parameter, PgType};
@@ -77,7 +78,6 @@ use self::typing::{instants, limits, operands, quotients, rounding, strict, text
 use self::workarounds::correlated::Unnester;
 use self::workarounds::{beside_sets, correlated, draws, frames, ordering, short_circuits, structure};
 use crate::request::ResultColumn;
-use crate::statement::StatementValues;
 
 /// What a statement wants of its query.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -30,6 +30,8 @@ use silt_core::catalog::{Catalog, Relation};
 use silt_core::error::SqlState;
 use silt_core::names::{SYSTEM_SCHEMAS, WrittenName, no_such_relation};
 use silt_core::{Error, RelationName, Result};
+use silt_exec::settings::QuerySettings;
+use silt_exec::statement::StatementValues;
 use silt_scan::leaf::SiltTable;
 use silt_scan::reader::TableReader;
 use silt_sql::TimeZone;
@@ -60,8 +62,6 @@ use super::workarounds::{frames, grouping, ignored, lookalike_calls, using};
 use super::{analyse_in, query_of};
 use crate::request::QueryScope;
 use crate::rights::RelationRead;
-use crate::settings::QuerySettings;
-use crate::statement::StatementValues;
 use crate::system::{self, Introspection, SystemRelation};
 
 const MAX_VIEW_DEPTH: usize = 64;

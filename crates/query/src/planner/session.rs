@@ -6,12 +6,12 @@ use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SessionStateBuilder, SessionStateDefaults};
 use datafusion::logical_expr::planner::ExprPlanner;
 use datafusion::prelude::SessionConfig;
+use silt_exec::runtime::sessions::PlannerHooks;
+use silt_exec::settings::QuerySettings;
 
 use super::rewrites::RewriteOptions;
 use super::workarounds::{self, optimiser, physical};
 use super::{ListedOperators, Operators};
-use crate::runtime::sessions::PlannerHooks;
-use crate::settings::QuerySettings;
 
 pub(crate) const HOOKS: PlannerHooks =
     PlannerHooks { builder, aggregates: || vec![Arc::clone(&workarounds::distinct_texts::COUNT_TEXTS)], configure };

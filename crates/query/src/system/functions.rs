@@ -14,6 +14,7 @@ use silt_core::catalog::{Catalog, Table};
 use silt_core::error::SqlState;
 use silt_core::names::{SYSTEM_SCHEMAS, no_such_relation, no_such_schema};
 use silt_core::{Epoch, Error, Result};
+use silt_exec::settings::QuerySettings;
 use silt_sql::functions::lists::LISTS;
 use silt_sql::functions::{Call, Function, Nulls};
 
@@ -23,7 +24,6 @@ use super::objects::acl_item;
 use super::roles::{has_privilege, has_role, inquiry, unrecognized};
 use super::source::shows_stats;
 use super::{aliases, long_names, routines, types, variables};
-use crate::settings::QuerySettings;
 
 /// These ignore the catalog that they are given. Drivers and pools call them, and should be answered without a log.
 const NEED_NO_SNAPSHOT: [&str; 10] = [

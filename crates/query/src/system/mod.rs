@@ -29,6 +29,8 @@ use silt_core::names::WrittenName;
 use silt_core::settings::ReportedSetting;
 use silt_core::{NodeName, RelationName, Result};
 use silt_delta::DeltaClient;
+use silt_exec::activity::RunningQuery;
+use silt_exec::settings::QuerySettings;
 use silt_log::LogClient;
 
 pub(crate) use self::aliases::map_items;
@@ -40,9 +42,7 @@ pub use self::regclass::visit_regclass_names;
 pub(crate) use self::tables::{is_system_scan, shows_the_present, table};
 pub(crate) use self::types::{OID_ALIASES, SystemType};
 pub(crate) use self::view_columns::ViewColumns;
-use crate::activity::RunningQuery;
 use crate::request::{Query, QueryDescription};
-use crate::settings::QuerySettings;
 
 /// Asks a node for its settings. The list is empty if the node does not answer soon.
 pub type FetchSettings = Box<dyn Fn(&Member) -> BoxFuture<'static, Vec<ReportedSetting>> + Send + Sync>;

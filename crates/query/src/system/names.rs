@@ -17,11 +17,11 @@ use silt_core::access::RoleId;
 use silt_core::catalog::{Catalog, Relation, SearchPath, Table, View};
 use silt_core::names::{SYSTEM_SCHEMAS, WrittenName, quoted_in_full, split_names};
 use silt_core::{ColumnId, Error, RelationName, TableId};
+use silt_exec::settings::QuerySettings;
 use silt_sql::error::from_datafusion;
 use silt_sql::functions::{Call, Function, Nulls, quote_identifier};
 
 use super::catalogs::{CATALOGS, SystemRelation, catalog};
-use crate::settings::QuerySettings;
 
 /// PostgreSQL keeps the OIDs below this for itself.
 const FIRST_OID: i64 = 16_384;

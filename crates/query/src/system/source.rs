@@ -9,11 +9,11 @@ use datafusion::common::ScalarValue;
 use silt_core::access::{Access, Privileges, RoleId};
 use silt_core::catalog::Catalog;
 use silt_core::{RelationName, TableId};
+use silt_exec::settings::QuerySettings;
 
 use super::Introspection;
 use super::names::NameContext;
 use crate::request::QueryScope;
-use crate::settings::QuerySettings;
 
 pub(super) type SystemRow = Vec<Cell>;
 

@@ -18,6 +18,7 @@ use itertools::Itertools;
 use silt_core::Result;
 use silt_core::access::{denied, role_and_source_name};
 use silt_core::catalog::{Duty, Tablet};
+use silt_exec::settings::QuerySettings;
 use silt_sql::error::to_datafusion;
 use silt_sql::functions::KEYWORDS;
 use silt_sql::functions::lists::{Kind, LISTS, Standing};
@@ -31,7 +32,6 @@ use super::routines::ROUTINES;
 use super::source::{Cell, RowSource, SystemRow, row};
 use super::types::{TYPES, held_as};
 use crate::request::QueryScope;
-use crate::settings::QuerySettings;
 
 type Fill = for<'a> fn(&'a RowSource) -> BoxFuture<'a, Result<Vec<SystemRow>>>;
 

@@ -10,9 +10,8 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::logical_expr::ScalarUDF;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
+use silt_exec::settings::{QuerySettings, SettingChange};
 use silt_sql::functions::{Call, Function, Nulls};
-
-use crate::settings::{QuerySettings, SettingChange};
 
 pub(super) fn function(name: &'static str, settings: Arc<QuerySettings>) -> Arc<ScalarUDF> {
     let counts = if name == "set_config" { 3..=3 } else { 1..=2 };

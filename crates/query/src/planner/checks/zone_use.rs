@@ -9,9 +9,8 @@ use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
 use silt_core::ColumnType;
+use silt_exec::settings::ZoneUse;
 use silt_sql::types::{TimeZone, input};
-
-use crate::settings::ZoneUse;
 
 pub(crate) fn of(plan: &LogicalPlan) -> Result<ZoneUse> {
     let top = if let LogicalPlan::Limit(limit) = plan { &*limit.input } else { plan };

@@ -21,10 +21,10 @@ use datafusion::logical_expr::{
 };
 use silt_core::Error;
 use silt_core::error::SqlState;
+use silt_exec::materialized::Materialized;
 use silt_sql::error::to_datafusion;
 
 use super::references::{draws_for_each_row, each_subexpression, free_references, scalar_subquery};
-use crate::materialized::Materialized;
 use crate::system::shows_the_present;
 
 /// Outer rows that hold more domains than this are computed once, rather than copied for another.

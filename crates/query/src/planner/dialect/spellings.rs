@@ -12,6 +12,8 @@ use datafusion::sql::sqlparser::ast::{
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result};
+use silt_exec::settings::QuerySettings;
+use silt_exec::statement::StatementValues;
 use silt_sql::long_numbers::{self, FoldedConstant, is_extreme_float};
 use silt_sql::types::convert::array_items;
 use silt_sql::types::declared::column_type;
@@ -33,8 +35,6 @@ use crate::planner::tree::syntax::{
     is_volatile, last_name, literal, mark, mark_as, name_of, narrow, null, number, operator, outcome, string,
     string_in, take,
 };
-use crate::settings::QuerySettings;
-use crate::statement::StatementValues;
 
 pub(crate) fn respell(query: &mut ast::Query, session: &SessionInputs<'_>) -> Result<()> {
     outcome(walk_mut(query, &mut Dialect { session, windows: Vec::new() }))

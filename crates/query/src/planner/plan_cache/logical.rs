@@ -13,19 +13,19 @@ use datafusion::logical_expr::{Between, BinaryExpr, Expr, ExprSchemable, Logical
 use silt_core::catalog::{Catalog, Relation};
 use silt_core::names::WrittenName;
 use silt_core::{RelationName, Schema, TableId};
+use silt_exec::materialized::Materialized;
+use silt_exec::settings::QuerySettings;
 use silt_scan::leaf::SiltTable;
 use silt_scan::reader::{ReadSnapshot, TableReader};
 use silt_sql::types::TimeZone;
 
 use super::shape::{QueryShape, ValueSpelling};
 use super::stand_ins::{Layouts, StandIn};
-use crate::materialized::Materialized;
 use crate::planner::parameter_places::index_in;
 use crate::planner::{Relations, analyse};
 use crate::planner::{optimise, stoppable};
 use crate::request::ResultColumn;
 use crate::rights::RelationRead;
-use crate::settings::QuerySettings;
 
 pub(crate) struct GenericPlan {
     pub(super) plan: LogicalPlan,

@@ -26,12 +26,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quick_cache::sync::Cache;
+use silt_exec::settings::PlanCacheMode;
 use tokio::time::Instant;
 
 pub(crate) use self::logical::{BoundPlan, GenericPlan};
 use self::shape::ShapeKey;
 pub(crate) use self::shape::{QueryShape, QueryText};
-use crate::settings::PlanCacheMode;
 
 const MOST_PLANS: usize = 512;
 const MOST_PLANS_OF_TEXTS: usize = 256;

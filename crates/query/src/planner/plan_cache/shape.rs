@@ -12,6 +12,7 @@ use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Whitespace};
 use silt_core::ColumnType;
+use silt_exec::settings::QuerySettings;
 use silt_part::arrow_type;
 use silt_sql::types::input::Decimal;
 use silt_sql::types::{Parameter, PgType, TimeZone, convert};
@@ -20,7 +21,6 @@ use crate::planner::parameter_places::index_in;
 use crate::planner::parameters::{is_text, may_be_open_time};
 use crate::planner::tree::parse::{parse_tokens, tokens};
 use crate::planner::{WantedResult, query_of};
-use crate::settings::QuerySettings;
 
 const MOST_TEXT_BYTES: usize = 8 << 10;
 

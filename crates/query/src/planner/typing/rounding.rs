@@ -19,6 +19,7 @@ use datafusion::logical_expr::utils::{grouping_set_to_exprlist, merge_schema};
 use datafusion::logical_expr::{
     Case, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Subquery, binary_expr, lit,
 };
+use silt_exec::settings::{Exactness, WriteDemands};
 use silt_sql::functions::arithmetic::{NUMERIC_DIV, NUMERIC_MUL, QUOTIENT_SCALE, UNROUNDED_DIV, UNROUNDED_MUL};
 use silt_sql::functions::casts::{COMPARE_NUMBER, IS_CLEAR, NAMED_CAST, TO_NUMERIC, UNROUNDED};
 use silt_sql::functions::unbounded::{BOUNDED, UNBOUNDED};
@@ -26,7 +27,6 @@ use silt_sql::functions::unbounded::{BOUNDED, UNBOUNDED};
 use super::formulas;
 use super::targets::quoted;
 use crate::planner::rewrite;
-use crate::settings::{Exactness, WriteDemands};
 
 pub(crate) fn apply(plan: LogicalPlan, demands: &WriteDemands) -> Result<LogicalPlan> {
     let mut trace = DemandTrace { demands, exact: HashMap::new(), bounds: Vec::new(), outer: HashMap::new() };

@@ -26,11 +26,10 @@ use datafusion::logical_expr::{
     binary_expr, cast, lit, not, when,
 };
 
+use silt_exec::materialized::as_marked;
 use silt_sql::functions::array_order::{ARRAY_KEY, WITH_ONE_ZERO, is_row_with_key};
 use silt_sql::functions::intervals::INTERVAL_KEY;
 use silt_sql::functions::limits::ONLY_ROW;
-
-use crate::materialized::as_marked;
 
 const ITEM: &str = "__item";
 const TOTAL: &str = "__total";

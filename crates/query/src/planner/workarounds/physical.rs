@@ -18,12 +18,12 @@ use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::unnest::UnnestExec;
+use silt_exec::joins::ChooseSides;
 use silt_scan::leaf::ScanExec;
 use silt_sql::functions::limits::ROOM_TO_REPEAT;
 
 use super::{conjuncts, limits, projections, recursive_union, requirements};
 use crate::Plan;
-use crate::joins::ChooseSides;
 
 type PhysicalRule = Arc<dyn PhysicalOptimizerRule + Send + Sync>;
 

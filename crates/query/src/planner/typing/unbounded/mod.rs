@@ -19,6 +19,7 @@ use datafusion::common::{DFSchema, DataFusionError, Result, ScalarValue, interna
 use datafusion::logical_expr::{
     Case, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, WindowFrameBound, WindowFrameUnits, lit,
 };
+use silt_exec::settings::QuerySettings;
 use silt_sql::functions::arithmetic::{NUMERIC_DIV, QUOTIENT_SCALE, exact_scale};
 use silt_sql::functions::array_order::WITH_ONE_ZERO;
 use silt_sql::functions::unbounded::{BOUNDED, MIN_SHOWN_DIGITS, UNBOUNDED};
@@ -30,7 +31,6 @@ use super::rounding::{compare_text, is_constant, is_repeatable};
 use super::targets::quoted;
 use crate::planner::rewrite;
 use crate::request::ResultColumn;
-use crate::settings::QuerySettings;
 
 /// Notes in `columns` which of them have become texts.
 pub(crate) fn apply(plan: LogicalPlan, settings: &QuerySettings, columns: &mut [ResultColumn]) -> Result<LogicalPlan> {

@@ -15,13 +15,13 @@ use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
     Aggregate, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Projection, Subquery, Union, lit,
 };
+use silt_exec::materialized::as_marked;
 use silt_sql::functions::arithmetic::{NUMERIC_DIV, NUMERIC_MUL, QUOTIENT_SCALE, exact_scale};
 use silt_sql::functions::casts::{NAMED_CAST, TO_NUMERIC, TYPED_CASE};
 use silt_sql::functions::unbounded::{BOUNDED, UNBOUNDED};
 
 use self::wide::WideCast;
 use super::{is_shown, scale_of};
-use crate::materialized::as_marked;
 use crate::planner::typing::rounding::is_repeatable;
 
 /// Columns that are computed from each other can be reached by very many paths.

@@ -22,6 +22,6 @@ mod scans;
 mod sides;
 mod transfer;
 
-pub(crate) use self::limited::run_limited_inputs;
-pub(crate) use self::sides::{ChooseSides, JoinOptions};
-pub(crate) use self::transfer::{KeyScanner, transfer};
+pub use self::limited::run_limited_inputs;
+pub use self::sides::{ChooseSides, JoinOptions};
+pub use self::transfer::{KeyScanner, transfer};

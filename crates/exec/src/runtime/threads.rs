@@ -45,12 +45,12 @@ const STACK_BYTES: usize = 128 << 20;
 
 /// The threads that tasks run on. Those that serve the network must stay free to answer heartbeats.
 #[derive(Clone)]
-pub(crate) struct TaskThreads {
+pub struct TaskThreads {
     pub planning: Handle,
     pub running: Handle,
 }
 
-pub(crate) struct Threads {
+pub struct Threads {
     count: usize,
     small: ThreadPool,
     /// How many more threads of that pool each role may use.
@@ -65,7 +65,7 @@ pub(crate) struct Threads {
 }
 
 impl Threads {
-    pub(crate) fn start(settings: &EngineSettings, cores: &Cores) -> Result<Self> {
+    pub fn start(settings: &EngineSettings, cores: &Cores) -> Result<Self> {
         // It fails only if another engine in this process has set the same tracer.
         set_join_set_tracer(&Inherit).ok();
         let count = settings.thread_count()?;
@@ -87,20 +87,20 @@ impl Threads {
         Ok(Self { count, small, turns, large, demoted, ledger, admission, queue, running: Arc::default() })
     }
 
-    pub(crate) fn count(&self) -> usize {
+    pub fn count(&self) -> usize {
         self.count
     }
 
-    pub(crate) fn ledger(&self) -> &Arc<CpuLedger> {
+    pub fn ledger(&self) -> &Arc<CpuLedger> {
         &self.ledger
     }
 
     /// The threads for the tasks that this node runs for other nodes' queries.
-    pub(crate) fn for_tasks(&self) -> TaskThreads {
+    pub fn for_tasks(&self) -> TaskThreads {
         TaskThreads { planning: self.small.handle.clone(), running: self.large.handle.clone() }
     }
 
-    pub(crate) fn queries_waiting(&self) -> f64 {
+    pub fn queries_waiting(&self) -> f64 {
         // One query may well use every thread without waiting, so it is not counted. Nor is our own reference.
         let beside_one = Arc::strong_count(&self.running).saturating_sub(2) as u32;
         let waiting = if self.large.has_idle_thread() && self.demoted.has_idle_thread() { 0 } else { beside_one };
@@ -108,7 +108,7 @@ impl Threads {
     }
 
     /// Starts a role's `work` at once, in the pool for small queries. Dropping the returned future stops it.
-    pub(crate) fn spawn_small<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+    pub fn spawn_small<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
         &self,
         role: RoleId,
         work: F,
@@ -140,7 +140,7 @@ impl Threads {
 
     /// Waits for admission, and then runs `work` in the pool for large queries. Dropping the future stops it. The work
     /// sends its rows to `output`, which is full if it is waiting for its client.
-    pub(crate) async fn run_large<T: Send + 'static>(
+    pub async fn run_large<T: Send + 'static>(
         self: &Arc<Self>,
         account: &CpuAccount,
         output: &mpsc::Sender<RecordBatch>,
@@ -161,7 +161,7 @@ impl Threads {
 
     /// Starts `work` at once in the pool for large queries. It is for the hedge of a query that was already admitted,
     /// which must not queue behind the queries that are waiting for the same worker. Dropping the future stops it.
-    pub(crate) async fn run_admitted<T: Send + 'static>(
+    pub async fn run_admitted<T: Send + 'static>(
         &self,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {

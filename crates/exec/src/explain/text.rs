@@ -25,7 +25,7 @@ const MAX_DETAIL_LINES: usize = 2;
 const MAX_WORKERS: usize = 5;
 
 /// A query has timings only if it was run.
-pub(crate) fn text(roots: &[ShownOperator], timings: Option<&Timings>) -> Vec<String> {
+pub fn text(roots: &[ShownOperator], timings: Option<&Timings>) -> Vec<String> {
     let mut lines = Vec::new();
     roots.iter().for_each(|root| write_operator(root, 0, &mut lines));
     let Some(timings) = timings else { return lines };

@@ -15,14 +15,14 @@ use datafusion::physical_plan::display::DisplayableExecutionPlan;
 use datafusion::physical_plan::metrics::MetricValue;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::json::json;
-pub(crate) use self::text::text;
+pub use self::json::json;
+pub use self::text::text;
 
 /// Of DataFusion's many metrics, those that help to explain a slow query. The scan's are all shown.
 const USEFUL_METRICS: [&str; 3] = ["spill_count", "spilled_bytes", "build_input_rows"];
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct ShownOperator {
+pub struct ShownOperator {
     name: String,
     /// What DataFusion says of its keys, conditions and so on.
     detail: String,
@@ -50,7 +50,7 @@ struct WorkerSummary {
 
 /// What a worker tells its coordinator about the plan that it ran.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct WorkerReport {
+pub struct WorkerReport {
     /// The plan with all its metrics, for `VERBOSE`.
     pub verbose: String,
     pub operators: Vec<ShownOperator>,
@@ -71,7 +71,7 @@ impl WorkerReport {
 
 /// How long each step of a query took on its coordinator.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Timings {
+pub struct Timings {
     pub snapshot: Duration,
     /// Parsing, planning and optimising.
     pub planning: Duration,

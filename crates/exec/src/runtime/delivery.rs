@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 /// Clones share one outcome, and whichever call comes first decides it.
 #[derive(Clone, Default)]
-pub(crate) struct DeliveryGate {
+pub struct DeliveryGate {
     has_begun: Arc<OnceLock<bool>>,
 }
 

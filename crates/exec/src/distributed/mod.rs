@@ -65,7 +65,7 @@ use tokio::runtime::Handle;
 use tokio::time::Instant;
 
 use self::attempt::AttemptState;
-pub(crate) use self::attempt::{Attempt, AttemptOutcome, FailedAttempt, ResultRace};
+pub use self::attempt::{Attempt, AttemptOutcome, FailedAttempt, ResultRace};
 use self::balancing::{Balancer, GroupLoad};
 use self::codec::{Codec, DividedScan};
 use self::gather::{GatherExec, PendingPages};
@@ -115,7 +115,7 @@ struct DistributionState {
 
 impl Distribution {
     /// Call it on the runtime that serves the network.
-    pub(crate) fn new(
+    pub fn new(
         host: Host,
         me: Member,
         reader: TableReader,
@@ -177,7 +177,7 @@ impl Distribution {
     }
 
     /// This node's queries, and those of every peer that answers soon.
-    pub(crate) async fn running(&self, own: Vec<RunningQuery>) -> Vec<(NodeName, Vec<RunningQuery>)> {
+    pub async fn running(&self, own: Vec<RunningQuery>) -> Vec<(NodeName, Vec<RunningQuery>)> {
         let node = &self.0;
         let catalog = node.reader.latest_catalog();
         let peers = catalog
@@ -202,7 +202,7 @@ impl Distribution {
     }
 
     /// Chooses the nodes to run a query on. Returns `None` if this one had better run it alone.
-    pub(crate) fn choose_workers(&self, estimate: &Estimate, mode: Distribute, hedge: Hedge) -> Option<WorkerSet> {
+    pub fn choose_workers(&self, estimate: &Estimate, mode: Distribute, hedge: Hedge) -> Option<WorkerSet> {
         WorkerSet::choose(|rows| self.available_nodes(rows, mode, hedge), &self.0.me, estimate, mode)
     }
 
@@ -263,13 +263,13 @@ impl Distribution {
         Some(Standby { is_warm: standby.is_warm && !settings.distribute.is_forced(), ..standby })
     }
 
-    pub(crate) fn new_query_id(&self) -> QueryId {
+    pub fn new_query_id(&self) -> QueryId {
         QueryId(self.0.host.random.next_u64())
     }
 
     /// Divides a plan that was [configured](Estimate::configure) for these workers among them. Returns `None` if all of
     /// it has to run on this node after all.
-    pub(crate) async fn plan_attempt(
+    pub async fn plan_attempt(
         &self,
         query: QueryId,
         plan: Arc<dyn ExecutionPlan>,
@@ -299,12 +299,7 @@ impl Distribution {
     }
 
     /// An attempt that runs all of a plan on this node. It is for a hedge that finds no other nodes worth using.
-    pub(crate) fn attempt_alone(
-        &self,
-        query: QueryId,
-        plan: Arc<dyn ExecutionPlan>,
-        context: &Arc<TaskContext>,
-    ) -> Attempt {
+    pub fn attempt_alone(&self, query: QueryId, plan: Arc<dyn ExecutionPlan>, context: &Arc<TaskContext>) -> Attempt {
         Attempt::new(self.new_attempt(query, context, None, false), plan, context.clone())
     }
 
@@ -398,7 +393,7 @@ impl Distribution {
 }
 
 /// A plan as `EXPLAIN` shows it, with the parts that run on other nodes.
-pub(crate) async fn explain(plan: &Arc<dyn ExecutionPlan>, has_run: bool) -> Result<String> {
+pub async fn explain(plan: &Arc<dyn ExecutionPlan>, has_run: bool) -> Result<String> {
     if plan.is::<DistributedExec>() && has_run {
         let explained = datafusion_distributed::explain_analyze(plan.clone(), DistributedMetricsFormat::PerTask);
         return explained.await.map_err(from_datafusion);
@@ -415,7 +410,7 @@ pub(crate) async fn explain(plan: &Arc<dyn ExecutionPlan>, has_run: bool) -> Res
 }
 
 /// The operators of a plan, with those that other nodes ran or would run.
-pub(crate) async fn operators(plan: &Arc<dyn ExecutionPlan>, has_run: bool) -> Result<Vec<ShownOperator>> {
+pub async fn operators(plan: &Arc<dyn ExecutionPlan>, has_run: bool) -> Result<Vec<ShownOperator>> {
     let mut plan = Arc::clone(plan);
     if plan.is::<DistributedExec>() && has_run {
         let measured = rewrite_distributed_plan_with_metrics(plan, DistributedMetricsFormat::Aggregated);

@@ -25,16 +25,16 @@ impl StatementValues {
         Self { now: OnceLock::new(), common_tables: Some(Mutex::default()) }
     }
 
-    pub(crate) fn now(&self) -> DateTime<Utc> {
+    pub fn now(&self) -> DateTime<Utc> {
         *self.now.get_or_init(Utc::now)
     }
 
-    pub(crate) fn keeps_common_tables(&self) -> bool {
+    pub fn keeps_common_tables(&self) -> bool {
         self.common_tables.is_some()
     }
 
     /// The rows that an earlier query has computed under this name, or else `planned`, which later ones will then be given.
-    pub(crate) fn common_table(&self, name: &str, planned: Arc<Materialized>) -> Result<Arc<Materialized>> {
+    pub fn common_table(&self, name: &str, planned: Arc<Materialized>) -> Result<Arc<Materialized>> {
         let Some(mut tables) = self.common_tables.as_ref().map(Mutex::lock) else { return Ok(planned) };
         match tables.get(name).filter(|earlier| earlier.has_rows()) {
             Some(earlier) if earlier.has_columns_of(&planned) => Ok(Arc::clone(earlier)),

@@ -196,7 +196,7 @@ impl Default for SettingChanges {
 impl SettingChanges {
     const MAX: usize = 1_000;
 
-    pub(crate) fn push(&self, change: SettingChange) -> Result<()> {
+    pub fn push(&self, change: SettingChange) -> Result<()> {
         let mut changes = self.asked.lock();
         let changes = changes.as_mut().filter(|changes| changes.len() < Self::MAX);
         let refusal = || Error::invalid(SqlState::LIMIT_EXCEEDED, "a query that calls set_config has too many rows");
@@ -204,7 +204,7 @@ impl SettingChanges {
     }
 
     /// The value that the query has given a setting so far, if any.
-    pub(crate) fn value_of(&self, name: &str) -> Result<Option<String>> {
+    pub fn value_of(&self, name: &str) -> Result<Option<String>> {
         let changes = self.asked.lock();
         let values = Vec::from_iter(changes.iter().flatten().filter(|it| it.name == name).map(|it| &it.value));
         match values[..] {
@@ -222,7 +222,7 @@ impl SettingChanges {
         self.asked.lock().take().unwrap_or_default()
     }
 
-    pub(crate) fn note_zone_use(&self, zone_use: ZoneUse) {
+    pub fn note_zone_use(&self, zone_use: ZoneUse) {
         *self.zone_use.lock() = zone_use;
     }
 
@@ -238,7 +238,7 @@ impl QuerySettings {
     }
 
     /// A setting as `SHOW` shows it. The name must be in lower case.
-    pub(crate) fn variable(&self, name: &str) -> Option<&str> {
+    pub fn variable(&self, name: &str) -> Option<&str> {
         let own = self.transaction_variables.iter().find(|(own, _)| *own == name).map(|(_, value)| value);
         own.or_else(|| self.variables.get(name)).map(String::as_str)
     }
@@ -301,7 +301,7 @@ pub enum Distribute {
 
 impl Distribute {
     /// Whether every node is to take part in every query.
-    pub(crate) fn is_forced(self) -> bool {
+    pub fn is_forced(self) -> bool {
         matches!(self, Self::Always | Self::Shuffle)
     }
 }

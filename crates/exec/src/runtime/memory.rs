@@ -64,7 +64,7 @@ pub struct QueryId(pub u64);
 
 /// The node's memory budget for queries, and the pools that draw on it. It is cheap to clone.
 #[derive(Clone)]
-pub(crate) struct QueryMemory {
+pub struct QueryMemory {
     node: RoleShares,
     shortage: BudgetShortage,
     account_limit_bytes: u64,
@@ -81,7 +81,7 @@ pub(crate) struct QueryMemory {
 }
 
 impl QueryMemory {
-    pub(crate) fn new(settings: &EngineSettings, spill_folder: Option<&Path>) -> Result<Self> {
+    pub fn new(settings: &EngineSettings, spill_folder: Option<&Path>) -> Result<Self> {
         let folder = SpillFolder::open(spill_folder, settings.spill_bytes, settings.stall_timeout)?;
         let disk = DiskManagerBuilder::default()
             .with_temp_file_factory(Arc::new(folder))
@@ -109,17 +109,17 @@ impl QueryMemory {
         })
     }
 
-    pub(crate) fn new_account(&self) -> MemoryAccount {
+    pub fn new_account(&self) -> MemoryAccount {
         MemoryAccount::new(self.account_limit_bytes)
     }
 
     /// An environment with a new pool, for the query that this node coordinates and this task is running.
-    pub(crate) fn for_query(&self, role: RoleId) -> Arc<RuntimeEnv> {
+    pub fn for_query(&self, role: RoleId) -> Arc<RuntimeEnv> {
         self.environment(self.new_pool(role, MemoryAccount::current().unwrap_or_else(|| self.new_account())))
     }
 
     /// Makes a query's pool, on its coordinator, the one that its tasks on this node will be given.
-    pub(crate) fn register(&self, query: QueryId, pool: &Arc<dyn MemoryPool>) {
+    pub fn register(&self, query: QueryId, pool: &Arc<dyn MemoryPool>) {
         self.pool_of(query, || Arc::clone(pool));
     }
 
@@ -172,13 +172,13 @@ impl QueryMemory {
 
 impl QueryProgress {
     /// That of the query that `context` belongs to, on this node.
-    pub(crate) fn of(context: &TaskContext) -> Arc<Self> {
+    pub fn of(context: &TaskContext) -> Arc<Self> {
         context.memory_pool().downcast_ref::<QueryPool>().expect("every query has such a pool").progress.clone()
     }
 }
 
 /// That of the query that `context` belongs to, on this node.
-pub(crate) fn batch_row_limit(context: &TaskContext) -> Arc<BatchRowLimit> {
+pub fn batch_row_limit(context: &TaskContext) -> Arc<BatchRowLimit> {
     match context.memory_pool().downcast_ref::<QueryPool>() {
         Some(pool) => pool.batch_rows.clone(),
         None => Arc::new(BatchRowLimit::new(usize::MAX, 1)),
@@ -187,7 +187,7 @@ pub(crate) fn batch_row_limit(context: &TaskContext) -> Arc<BatchRowLimit> {
 
 /// Starts a stream of a query's batches. What it allocates, and the time that it takes, are charged to the query that
 /// `context` belongs to. It ends with an error if that query's memory account fails.
-pub(crate) fn execute_counted(
+pub fn execute_counted(
     context: &TaskContext,
     start: impl FnOnce() -> DataFusionResult<SendableRecordBatchStream>,
 ) -> DataFusionResult<SendableRecordBatchStream> {

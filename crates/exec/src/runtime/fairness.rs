@@ -61,7 +61,7 @@ pub(super) fn join_demoted_pool() {
 }
 
 /// The time that queries have spent running on one node.
-pub(crate) struct CpuLedger {
+pub struct CpuLedger {
     cores: usize,
     /// Absent if nothing is ever demoted.
     demotion: Option<Demotion>,
@@ -120,7 +120,7 @@ impl CpuLedger {
 
 /// The time that one query, or one of its tasks, has spent running on this node. Clones share one account.
 #[derive(Clone)]
-pub(crate) struct CpuAccount(Arc<CpuAccountState>);
+pub struct CpuAccount(Arc<CpuAccountState>);
 
 struct CpuAccountState {
     ledger: Arc<CpuLedger>,
@@ -134,7 +134,7 @@ struct CpuAccountState {
 }
 
 impl CpuAccount {
-    pub(crate) fn of(context: &TaskContext) -> Option<Self> {
+    pub fn of(context: &TaskContext) -> Option<Self> {
         context.session_config().get_extension::<Self>().as_deref().cloned()
     }
 
@@ -175,7 +175,7 @@ impl CpuAccount {
     }
 
     /// The time of the stints that have ended.
-    pub(crate) fn used(&self) -> Duration {
+    pub fn used(&self) -> Duration {
         Duration::from_nanos(self.0.used_ns.load(Relaxed))
     }
 

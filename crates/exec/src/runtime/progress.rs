@@ -55,7 +55,7 @@ impl BudgetShortage {
 
 /// How one query is doing on this node, and on its workers if this is its coordinator.
 #[derive(Debug)]
-pub(crate) struct QueryProgress {
+pub struct QueryProgress {
     pub(super) waits: StallWatch,
     memory: MemoryAccount,
     /// What its operators hold of the node's budget.
@@ -117,7 +117,7 @@ impl QueryProgress {
     }
 
     /// How often the query has advanced on its workers, as far as they have said.
-    pub(crate) fn advances_elsewhere(&self) -> u64 {
+    pub fn advances_elsewhere(&self) -> u64 {
         self.advances_heard.load(Relaxed)
     }
 
@@ -139,7 +139,7 @@ impl QueryProgress {
     }
 
     /// Takes a worker's answer to a heartbeat. It has no report if it has none of the query's work.
-    pub(crate) fn hear_from(&self, worker: &NodeName, report: Option<ProgressReport>) {
+    pub fn hear_from(&self, worker: &NodeName, report: Option<ProgressReport>) {
         let mut workers = self.workers.lock();
         let before = workers.remove(worker);
         let Some(report) = report else { return };
@@ -161,7 +161,7 @@ impl QueryProgress {
     }
 
     /// Runs the query's `work`, and drops it if the query must fail. With a `stall_timeout` of zero it may stall for ever.
-    pub(crate) async fn watch(
+    pub async fn watch(
         self: Arc<Self>,
         stall_timeout: Duration,
         waits_for_client: impl Fn() -> bool,

@@ -5,7 +5,7 @@ use serde_json::{Map, Value, json};
 use super::{ShownOperator, Timings, milliseconds};
 
 /// A query has timings only if it was run. All times are in milliseconds.
-pub(crate) fn json(roots: &[ShownOperator], timings: Option<&Timings>) -> String {
+pub fn json(roots: &[ShownOperator], timings: Option<&Timings>) -> String {
     let plan = match roots {
         [root] => operator(root),
         _ => json!({ "Node Type": "Result", "Plans": Vec::from_iter(roots.iter().map(operator)) }),

@@ -12,7 +12,7 @@ use silt_host::rpc::Request;
 use crate::settings::QuerySettings;
 
 #[derive(Default)]
-pub(crate) struct Activity(Mutex<ActivityState>);
+pub struct Activity(Mutex<ActivityState>);
 
 #[derive(Default)]
 struct ActivityState {
@@ -22,7 +22,7 @@ struct ActivityState {
 
 /// Asks a node what it is running.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct ListQueries;
+pub struct ListQueries;
 
 impl Request for ListQueries {
     const METHOD: &'static str = "query.list";
@@ -30,7 +30,7 @@ impl Request for ListQueries {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct RunningQuery {
+pub struct RunningQuery {
     pub id: u64,
     pub connection: i32,
     pub role: RoleId,
@@ -41,13 +41,13 @@ pub(crate) struct RunningQuery {
 }
 
 /// The query is listed until this is dropped.
-pub(crate) struct ActivityEntry<'a> {
+pub struct ActivityEntry<'a> {
     activity: &'a Activity,
     id: u64,
 }
 
 impl Activity {
-    pub(crate) fn register(&self, text: Option<Arc<str>>, settings: &QuerySettings) -> ActivityEntry<'_> {
+    pub fn register(&self, text: Option<Arc<str>>, settings: &QuerySettings) -> ActivityEntry<'_> {
         let mut state = self.0.lock();
         state.last_id += 1;
         let id = state.last_id;
@@ -58,7 +58,7 @@ impl Activity {
         ActivityEntry { activity: self, id }
     }
 
-    pub(crate) fn running(&self) -> Vec<RunningQuery> {
+    pub fn running(&self) -> Vec<RunningQuery> {
         let running: Vec<_> = self.0.lock().running.values().cloned().collect();
         let shown = |text: Arc<str>| before_password(&text).map(|safe| format!("{safe} …").into()).unwrap_or(text);
         let listed = |(started, query): (Instant, RunningQuery)| RunningQuery {

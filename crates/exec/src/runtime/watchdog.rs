@@ -14,7 +14,7 @@ use silt_core::error::SqlState;
 use tokio::sync::{SetOnce, mpsc};
 use tokio::time::sleep;
 
-use crate::runtime::{CpuAccount, QueryProgress};
+use super::{CpuAccount, QueryProgress};
 
 /// A query is still working if it uses a tenth of a core over this time.
 const SAMPLE: Duration = Duration::from_millis(200);
@@ -24,7 +24,7 @@ const WORKERS_SAMPLE: Duration = Duration::from_secs(2);
 const WORKERS_ADVANCES: u64 = 4;
 
 #[derive(Default)]
-pub(super) struct Watchdog {
+pub struct Watchdog {
     pub limit: SetOnce<Duration>,
     pub cpu: OnceLock<CpuAccount>,
     pub progress: OnceLock<Arc<QueryProgress>>,

@@ -22,7 +22,7 @@ use crate::settings::QuerySettings;
 
 /// What the planner adds to every session.
 #[derive(Clone, Copy)]
-pub(crate) struct PlannerHooks {
+pub struct PlannerHooks {
     /// Starts a session for a number of threads, with the planner's options and rules.
     pub builder: fn(usize, Arc<RuntimeEnv>) -> SessionStateBuilder,
     /// The aggregates that its rules put into plans, and that are on no list.
@@ -69,12 +69,12 @@ fn with_aggregates(planner: PlannerHooks, builder: SessionStateBuilder) -> Sessi
 
 /// A context to run a plan in. It has no functions, because a plan holds its own, and copying hundreds of names would
 /// cost more than a small scan.
-pub(crate) fn context(config: SessionConfig, memory: Arc<RuntimeEnv>) -> Arc<TaskContext> {
+pub fn context(config: SessionConfig, memory: Arc<RuntimeEnv>) -> Arc<TaskContext> {
     let (scalar, higher_order, aggregate, window) = Default::default();
     Arc::new(TaskContext::new(None, String::new(), config, scalar, higher_order, aggregate, window, memory))
 }
 
-pub(crate) fn set_settings(config: &mut SessionConfig, settings: &Arc<QuerySettings>) {
+pub fn set_settings(config: &mut SessionConfig, settings: &Arc<QuerySettings>) {
     config.set_extension(Arc::clone(settings));
     if config.batch_size() != settings.batch_rows {
         *config = config.clone().with_batch_size(settings.batch_rows.max(1));
@@ -83,7 +83,7 @@ pub(crate) fn set_settings(config: &mut SessionConfig, settings: &Arc<QuerySetti
 
 /// Makes the sessions of queries, and of the tasks that run their parts. Cheap to clone.
 #[derive(Clone)]
-pub(crate) struct Sessions {
+pub struct Sessions {
     planner: PlannerHooks,
     threads: usize,
     functions: Arc<SessionState>,
@@ -94,7 +94,7 @@ pub(crate) struct Sessions {
 }
 
 impl Sessions {
-    pub(crate) fn new(planner: PlannerHooks, threads: usize, memory: QueryMemory, ledger: Arc<CpuLedger>) -> Self {
+    pub fn new(planner: PlannerHooks, threads: usize, memory: QueryMemory, ledger: Arc<CpuLedger>) -> Self {
         let functions = Arc::new(build(planner, threads, memory.for_query(RoleId::ADMIN)));
         let mut base = with_aggregates(planner, (planner.builder)(threads, memory.for_query(RoleId::ADMIN)));
         base.config_mut().set_extension(memory.summary_cache.clone());
@@ -102,11 +102,11 @@ impl Sessions {
         Self { planner, threads, functions, base: Arc::new(base), memory, ledger }
     }
 
-    pub(crate) fn for_query(&self, settings: &Arc<QuerySettings>) -> SessionState {
+    pub fn for_query(&self, settings: &Arc<QuerySettings>) -> SessionState {
         self.apply(SessionState::clone(&self.base), settings)
     }
 
-    pub(crate) fn functions(&self) -> &Arc<SessionState> {
+    pub fn functions(&self) -> &Arc<SessionState> {
         &self.functions
     }
 
@@ -117,7 +117,7 @@ impl Sessions {
 
     /// A context for a gather's task, whose plan is already made. Its operators can find `extension` in the
     /// configuration.
-    pub(crate) fn context<T: Send + Sync + 'static>(
+    pub fn context<T: Send + Sync + 'static>(
         &self,
         query: QueryId,
         settings: &Arc<QuerySettings>,

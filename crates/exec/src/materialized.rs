@@ -36,11 +36,11 @@ const MAX_BYTES_IN_MEMORY: usize = 16 << 20;
 
 /// Until it is replaced, each copy of such a query is under a mark.
 /// That is an alias in one of these schemas. A client's aliases have no schema, so none can pass for a mark.
-pub(crate) const MARKS: &str = "WITH";
+pub const MARKS: &str = "WITH";
 /// The other queries of the statement may read these too. They go by the names that they were written with.
-pub(crate) const STATEMENT_MARKS: &str = "WITH of the statement";
+pub const STATEMENT_MARKS: &str = "WITH of the statement";
 
-pub(crate) fn as_marked(node: &LogicalPlan) -> Option<&SubqueryAlias> {
+pub fn as_marked(node: &LogicalPlan) -> Option<&SubqueryAlias> {
     match node {
         LogicalPlan::SubqueryAlias(copy) if matches!(copy.alias.schema(), Some(MARKS | STATEMENT_MARKS)) => Some(copy),
         _ => None,
@@ -48,7 +48,7 @@ pub(crate) fn as_marked(node: &LogicalPlan) -> Option<&SubqueryAlias> {
 }
 
 #[derive(Debug)]
-pub(crate) struct Materialized {
+pub struct Materialized {
     /// It has been through all the planner's passes, but not the optimiser.
     pub query: LogicalPlan,
     schema: SchemaRef,

@@ -22,7 +22,7 @@ const FREE_BYTES: u64 = 64 << 10;
 const MAX_WAIT: Duration = Duration::from_secs(30);
 
 /// A write keeps its tree for as long as it runs, so each role has only a share.
-pub(crate) struct ParseBudget(RoleShares);
+pub struct ParseBudget(RoleShares);
 
 /// Room for one statement's syntax tree, which is given back when this is dropped.
 pub struct ParsePermit {
@@ -30,11 +30,11 @@ pub struct ParsePermit {
 }
 
 impl ParseBudget {
-    pub(crate) fn new(limit_bytes: u64) -> Self {
+    pub fn new(limit_bytes: u64) -> Self {
         Self(RoleShares::new(ByteBudget::new(limit_bytes)))
     }
 
-    pub(crate) async fn reserve(&self, role: RoleId, sql: &str, parameters: &[Parameter]) -> Result<ParsePermit> {
+    pub async fn reserve(&self, role: RoleId, sql: &str, parameters: &[Parameter]) -> Result<ParsePermit> {
         let bytes = tree_bytes(sql, parameters);
         if bytes <= FREE_BYTES {
             return Ok(ParsePermit { _held: None });

@@ -1,0 +1,29 @@
+//! What queries run on: this node's threads, its memory budget and DataFusion's sessions.
+//!
+//! The queries that this node coordinates and the tasks that it runs for other nodes draw on the same ones.
+
+mod admission;
+mod collecting;
+mod decaying_rate;
+mod delivery;
+mod disk_calls;
+mod fairness;
+mod memory;
+mod parsing;
+mod progress;
+mod queue_length;
+pub mod sessions;
+mod spill;
+mod threads;
+mod watchdog;
+
+pub use self::delivery::DeliveryGate;
+pub use self::fairness::CpuAccount;
+pub use self::memory::{QueryId, QueryMemory, batch_row_limit, execute_counted};
+pub use self::parsing::ParseBudget;
+pub use self::parsing::ParsePermit;
+pub(crate) use self::progress::ProgressReport;
+pub use self::progress::QueryProgress;
+pub use self::sessions::Sessions;
+pub use self::threads::{TaskThreads, Threads};
+pub use self::watchdog::Watchdog;
