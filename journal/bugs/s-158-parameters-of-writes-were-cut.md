@@ -6,7 +6,7 @@ In a query, `WHERE at >= $1 HAVING max(day) < $1` and `at >= $1 AND day <= $1::d
 
 **Cause.** A write gave a parameter the type of its column, where PostgreSQL reads `FROM`, `WHERE` and earlier values first. In a query, S-155 had corrected only integers.
 
-**Fix.** A write also describes [the query that only chooses its rows](../../crates/txn/src/sql/parameters.rs), and a query finds the first place of a time as it does that of a number.
+**Fix.** A write also describes [the query that only chooses its rows](../../crates/statements/src/sql/parameters.rs), and a query finds the first place of a time as it does that of a number.
 That place wins if its type keeps more of a value. Where PostgreSQL's type is the narrower one, Silt's is left as it was, so the value is used as it was sent.
 
 **Tests.** The cases.

@@ -7,7 +7,7 @@ to the outer after `RENAME` or `DROP`. `x / 2` went from 0 to 0.5 after a wideni
 
 **Cause.** A view is text, and was rewritten only if the names of its result's columns would change.
 
-**Fix.** `crates/txn/src/ddl/column_uses.rs` finds the columns that a view uses, and the names and wildcards that a new column could capture. The view is rewritten if any
+**Fix.** `crates/statements/src/ddl/column_uses.rs` finds the columns that a view uses, and the names and wildcards that a new column could capture. The view is rewritten if any
 is touched. A column that it uses cannot be dropped, or become another kind of number. A view that gains columns is treated like a table that does.
 A rewritten table keeps its key for `GROUP BY`, for want of which some `ALTER`s used to be refused.
 

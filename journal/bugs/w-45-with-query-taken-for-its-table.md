@@ -7,7 +7,7 @@ sorted by, or for a column of an inner view, subquery or `WITH` query (W-46).
 **Cause.** Neither the search for uses nor the rewrite knew that a `WITH` query hides the table of its name. The search knew only the columns of tables, and
 looked a subquery's sort keys up in the outer query too.
 
-**Fix.** Both follow the scopes of `WITH` (`crates/txn/src/ddl/with_scopes.rs`). The search knows the columns that a select list spells out, and sees sort keys
+**Fix.** Both follow the scopes of `WITH` (`crates/statements/src/ddl/with_scopes.rs`). The search knows the columns that a select list spells out, and sees sort keys
 once, inside their `SELECT`.
 
 **Test.** `write_under_views.slt`.

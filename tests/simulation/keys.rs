@@ -19,7 +19,8 @@ use silt_fold::Context;
 use silt_log::{CommitDelay, SourcePosition};
 use silt_query::{Engine, EngineSettings, Query, QuerySettings};
 use silt_scan::reader::TableReader;
-use silt_txn::{SqlWriter, TransactionManager};
+use silt_statements::SqlWriter;
+use silt_txn::TransactionManager;
 use tokio::time::sleep;
 
 use crate::harness::{Cluster, LOG_NODES, eventually, simulate};

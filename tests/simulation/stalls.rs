@@ -13,7 +13,8 @@ use silt_host::stall::StallWatch;
 use silt_log::{CommitDelay, ReadSet, ReadSetKind};
 use silt_query::{Engine, Query, QuerySettings};
 use silt_scan::reader::TableReader;
-use silt_txn::{SqlWriter, TransactionManager};
+use silt_statements::SqlWriter;
+use silt_txn::TransactionManager;
 use tokio::time::{sleep, timeout};
 
 use crate::harness::{Cluster, ClusterSettings, Table, Write, simulate};

@@ -43,7 +43,7 @@ impl Database {
         let create =
             Ddl::CreateTable { name: "t".into(), schema, tablets: None, if_not_exists: false, alias: Ddl::alias(0) };
         let mut transaction = database.begin();
-        assert!(transaction.apply_ddl(create).await.unwrap());
+        assert!(silt_statements::apply_ddl(&mut transaction, create).await.unwrap());
         transaction.commit().await.unwrap();
         database
     }
@@ -152,7 +152,10 @@ fn values_and_constraints_are_checked() {
         let table = transaction.catalog().await.unwrap().table_named("t").unwrap().id;
         let alterations = vec![Alteration::SetNotNull { table, column: ColumnId(2), name: "n".into() }];
         let alter = Ddl::AlterTable { name: "t".into(), if_exists: false, alterations };
-        assert_eq!(transaction.apply_ddl(alter).await.unwrap_err().sql_state().as_str(), "23502");
+        assert_eq!(
+            silt_statements::apply_ddl(&mut transaction, alter).await.unwrap_err().sql_state().as_str(),
+            "23502"
+        );
     });
 }
 
@@ -168,7 +171,7 @@ fn the_typed_api_needs_the_same_privileges_as_sql() {
             is_granted: true,
         };
         for change in [AccessDdl::CreateRole { name: "feed".into(), options: Vec::new() }, grant] {
-            setup.apply_ddl(Ddl::Access(change)).await.unwrap();
+            silt_statements::apply_ddl(&mut setup, Ddl::Access(change)).await.unwrap();
         }
         setup.commit().await.unwrap();
         let feed = database.begin().catalog().await.unwrap().access.id_of("feed").unwrap();
@@ -178,7 +181,7 @@ fn the_typed_api_needs_the_same_privileges_as_sql() {
             let error = transaction.write_rows("t", mode, ALL, &[row(1, 1, "a")]).await.unwrap_err();
             assert_eq!(error.sql_state().as_str(), "42501");
         }
-        let error = transaction.apply_ddl(Ddl::Truncate { name: "t".into() }).await.unwrap_err();
+        let error = silt_statements::apply_ddl(&mut transaction, Ddl::Truncate { name: "t".into() }).await.unwrap_err();
         assert_eq!(error.sql_state().as_str(), "42501");
         transaction.write_rows("t", Upsert, ALL, &[row(1, 1, "a")]).await.unwrap();
         transaction.commit().await.unwrap();
@@ -194,11 +197,11 @@ fn create_table(name: RelationName) -> Ddl {
 /// Replaces `t` with a new table that has only this key.
 async fn swap_in(mut transaction: Transaction, key: i64) -> silt_core::Result<()> {
     let rename = |name: &str, to: &str| Ddl::Naming(NamingDdl::Rename { name: name.into(), to: to.into() });
-    transaction.apply_ddl(create_table("new".into())).await?;
+    silt_statements::apply_ddl(&mut transaction, create_table("new".into())).await?;
     transaction.write_rows("new", Upsert, &["k"], &[[Value::Int(key)]]).await?;
     let drop_old = Ddl::DropTable { name: "old".into(), if_exists: false, cascade: true };
     for ddl in [rename("t", "old"), rename("new", "t"), drop_old] {
-        transaction.apply_ddl(ddl).await?;
+        silt_statements::apply_ddl(&mut transaction, ddl).await?;
     }
     transaction.commit().await
 }
@@ -243,7 +246,7 @@ fn a_new_leader_drops_the_temporary_tables_of_a_node_that_is_gone() {
         let mut transaction = database.begin();
         let schema = NamingDdl::CreateTemporarySchema { name: "pg_temp_1".into(), node: "gone".into() };
         for ddl in [Ddl::Naming(schema), create_table(RelationName::new("pg_temp_1", "t"))] {
-            transaction.apply_ddl(ddl).await.unwrap();
+            silt_statements::apply_ddl(&mut transaction, ddl).await.unwrap();
         }
         transaction.commit().await.unwrap();
         let leader = database.cluster.leader().await;

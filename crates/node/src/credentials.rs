@@ -38,7 +38,11 @@ pub async fn set_first_password(transactions: &TransactionManager, password: &Fi
                 }
             };
             let options = vec![RoleOption::Password(Some(verifier.clone()))];
-            transaction.apply_ddl(Ddl::Access(AccessDdl::AlterRole { name: ADMIN_NAME.to_owned(), options })).await?;
+            silt_statements::apply_ddl(
+                &mut transaction,
+                Ddl::Access(AccessDdl::AlterRole { name: ADMIN_NAME.to_owned(), options }),
+            )
+            .await?;
         }
         transaction.commit().await
     };

@@ -172,7 +172,12 @@ impl RunningNode {
         });
         let Settings { postgres, txn, rosters, .. } = self.settings.clone();
         let transactions = TransactionManager::new(engine.clone(), self.host.clone(), txn);
-        transactions.serve_loads(self.loader(log.clone()), self.external_stores.clone(), &mut routes);
+        silt_statements::serve_loads(
+            &transactions,
+            self.loader(log.clone()),
+            self.external_stores.clone(),
+            &mut routes,
+        );
         if let Some(password) = &self.credentials.first_password {
             self.stop.run_until_cancelled(set_first_password(&transactions, password)).await.transpose()?;
         }

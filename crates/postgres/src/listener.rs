@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use silt_core::NodeName;
 use silt_query::Engine;
-use silt_txn::{SqlWriter, TransactionManager};
+use silt_statements::SqlWriter;
+use silt_txn::TransactionManager;
 use tokio::net::TcpListener;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;

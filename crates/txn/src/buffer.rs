@@ -21,7 +21,7 @@ const MAP_ENTRY_BYTES: u64 = 48;
 
 /// The node's bounds on what all its open transactions hold.
 #[derive(Clone)]
-pub(crate) struct Budgets {
+pub struct Budgets {
     memory: ByteBudget,
     disk: ByteBudget,
     working: ByteBudget,
@@ -60,7 +60,7 @@ impl Budgets {
 }
 
 /// Grows a reservation or fails. The error is retryable only if it is mostly other transactions that fill the budget.
-pub(crate) fn reserve(reservation: &Reservation, bytes: u64) -> Result<()> {
+pub fn reserve(reservation: &Reservation, bytes: u64) -> Result<()> {
     if reservation.try_grow(bytes) {
         Ok(())
     } else if reservation.bytes() + bytes > reservation.budget().limit_bytes() / 2 {
@@ -70,12 +70,12 @@ pub(crate) fn reserve(reservation: &Reservation, bytes: u64) -> Result<()> {
     }
 }
 
-pub(crate) fn too_large() -> Error {
+pub fn too_large() -> Error {
     Error::invalid(SqlState::LIMIT_EXCEEDED, "the transaction is too large: divide it into several")
 }
 
 /// Keys that a statement must remember, in working memory.
-pub(crate) struct KeySet {
+pub struct KeySet {
     keys: HashSet<Box<[u8]>>,
     memory: Reservation,
 }
@@ -105,7 +105,7 @@ impl KeySet {
 }
 
 /// One transaction's space. It only grows.
-pub(crate) struct Buffer {
+pub struct Buffer {
     memory: Reservation,
     disk: Reservation,
     hashes: Reservation,
@@ -160,7 +160,7 @@ impl Buffer {
 
 /// A batch that is being kept. Its hashes stay in memory, for read sets and to find keys without reading it.
 #[derive(Clone)]
-pub(crate) struct BufferedBatch {
+pub struct BufferedBatch {
     pub hashes: KeyHashes,
     pub footprint: Footprint,
     changes: BatchLocation,

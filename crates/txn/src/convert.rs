@@ -7,18 +7,18 @@ use silt_core::change::{Action, Batch, BatchBuilder, Change};
 use silt_core::{Column, ColumnDefault, ColumnType, Datum, Error, Result, Schema, Value, row};
 
 /// A column's value in a row of an older schema, by the rule that stored parts are read by.
-pub(crate) fn value_in<'a>(column: &'a Column, older: &Schema, value_at: impl FnOnce(usize) -> Datum<'a>) -> Datum<'a> {
+pub fn value_in<'a>(column: &'a Column, older: &Schema, value_at: impl FnOnce(usize) -> Datum<'a>) -> Datum<'a> {
     match older.index_of(column.id) {
         Some(index) => older.columns[index].ty.widen(value_at(index), column.ty),
         None => column.backfill.as_datum(),
     }
 }
 
-pub(crate) fn is_named(named: &[u8], index: usize) -> bool {
+pub fn is_named(named: &[u8], index: usize) -> bool {
     named[index / 8] & (1 << (index % 8)) != 0
 }
 
-pub(crate) fn named_bits(schema: &Schema, mut is_named: impl FnMut(usize, &Column) -> bool) -> Vec<u8> {
+pub fn named_bits(schema: &Schema, mut is_named: impl FnMut(usize, &Column) -> bool) -> Vec<u8> {
     let mut named = vec![0; schema.columns.len().div_ceil(8)];
     for (index, column) in schema.columns.iter().enumerate() {
         named[index / 8] |= u8::from(is_named(index, column)) << (index % 8);
@@ -27,7 +27,7 @@ pub(crate) fn named_bits(schema: &Schema, mut is_named: impl FnMut(usize, &Colum
 }
 
 /// Whether a statement that wrote a row to the table as it was would have written the same to the table as it becomes.
-pub(crate) fn takes_same_writes(before: &Table, after: &Table) -> bool {
+pub fn takes_same_writes(before: &Table, after: &Table) -> bool {
     let is_alike = |new: &Column| match before.schema.column(new.id) {
         Some(old) => {
             // `setval` usually reads the table, and does not keep writers out in PostgreSQL either.
@@ -50,7 +50,7 @@ pub(crate) fn takes_same_writes(before: &Table, after: &Table) -> bool {
 }
 
 /// Fails if a batch, once converted, has a null in a column that has become `NOT NULL` since it was written.
-pub(crate) fn check_nulls(batch: &Batch, written_in: &Schema, table: &Table) -> Result<()> {
+pub fn check_nulls(batch: &Batch, written_in: &Schema, table: &Table) -> Result<()> {
     let is_stricter = |(_, column): &(usize, &Column)| {
         !column.nullable && written_in.column(column.id).is_none_or(|old| old.nullable)
     };
@@ -72,7 +72,7 @@ pub(crate) fn check_nulls(batch: &Batch, written_in: &Schema, table: &Table) -> 
 }
 
 /// Upserts, as partial updates that set every column of their schema. They have no hints yet.
-pub(crate) fn as_partial_updates(batch: &Batch, schema: &Schema) -> Result<Batch> {
+pub fn as_partial_updates(batch: &Batch, schema: &Schema) -> Result<Batch> {
     let named = named_bits(schema, |_, _| true);
     let mut merges = BatchBuilder::default();
     for change in batch.iter() {
@@ -84,7 +84,7 @@ pub(crate) fn as_partial_updates(batch: &Batch, schema: &Schema) -> Result<Batch
 }
 
 /// The same changes under a later schema, as if they had been written just before the `ALTER`.
-pub(crate) fn convert(batch: &Batch, from: &Schema, to: &Schema) -> Result<Batch> {
+pub fn convert(batch: &Batch, from: &Schema, to: &Schema) -> Result<Batch> {
     let convert_row = |bytes| -> Result<Vec<u8>> {
         let mut values = Vec::new();
         let mut converted = Vec::new();

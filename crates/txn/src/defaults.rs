@@ -27,7 +27,7 @@ const MAX_DRAW: u64 = 8192;
 const MAX_DRAW_BYTES: usize = 16 << 20;
 
 /// Readies the writer for its next row: moves a full batch to the buffer, and draws more defaults.
-pub(crate) async fn refill(
+pub async fn refill(
     workspace: &mut Workspace,
     writer: &mut RowWriter,
     write: &mut TableWrite,
@@ -55,7 +55,7 @@ pub(crate) async fn refill(
     Ok(())
 }
 
-pub(crate) async fn draw_defaults(
+pub async fn draw_defaults(
     workspace: &mut Workspace,
     column: &Column,
     count: u64,
@@ -94,19 +94,14 @@ pub(crate) async fn draw_defaults(
 
 /// What a statement puts in a column.
 #[expect(clippy::large_enum_variant, reason = "it is matched at once, and never stored")]
-pub(crate) enum Assigned<'a> {
+pub enum Assigned<'a> {
     Value(Value),
     Expression(Cow<'a, Expr>),
     /// The next value of the column's sequence.
     Generated,
 }
 
-pub(crate) fn assigned<'a>(
-    expr: &'a Expr,
-    column: &Column,
-    is_plain_key: bool,
-    bindings: &Bindings,
-) -> Result<Assigned<'a>> {
+pub fn assigned<'a>(expr: &'a Expr, column: &Column, is_plain_key: bool, bindings: &Bindings) -> Result<Assigned<'a>> {
     let expr = match &column.default {
         _ if !syntax::is_default_keyword(expr) => Cow::Borrowed(expr),
         ColumnDefault::Constant(value) => return Ok(Assigned::Value(value.clone())),
@@ -131,7 +126,7 @@ pub(crate) fn assigned<'a>(
 
 /// Whether an `INSERT` ignores the value that it gives to a column, in favour of the column's sequence. It fails if the
 /// column may not be given one.
-pub(crate) fn is_overridden(column: &Column, overriding: Overriding) -> Result<bool> {
+pub fn is_overridden(column: &Column, overriding: Overriding) -> Result<bool> {
     match (column.sequence().map(|sequence| sequence.kind), overriding) {
         (Some(SequenceKind::Always), Overriding::Nothing) => Err(syntax::generated_always(column)),
         (Some(SequenceKind::Always | SequenceKind::ByDefault), Overriding::UserValue) => Ok(true),
@@ -140,7 +135,7 @@ pub(crate) fn is_overridden(column: &Column, overriding: Overriding) -> Result<b
 }
 
 /// What an `INSERT` puts in a column, given this expression for it.
-pub(crate) fn inserted<'a>(
+pub fn inserted<'a>(
     expr: &'a Expr,
     column: &Column,
     is_plain_key: bool,

@@ -17,21 +17,13 @@ use crate::workspace::Workspace;
 
 /// Checks that the keys that `writer` generated for a write are new, and makes the commit depend on that. The write is to be
 /// the next step.
-pub(crate) async fn require_new(
-    workspace: &mut Workspace,
-    writer: &mut RowWriter,
-    write: &mut TableWrite,
-) -> Result<()> {
+pub async fn require_new(workspace: &mut Workspace, writer: &mut RowWriter, write: &mut TableWrite) -> Result<()> {
     let Some(keys) = writer.take_generated_keys() else { return Ok(()) };
     require_absent(workspace, keys, write).await
 }
 
 /// The same for these keys of the write, wherever they were generated.
-pub(crate) async fn require_absent(
-    workspace: &mut Workspace,
-    keys: KeySelection,
-    write: &mut TableWrite,
-) -> Result<()> {
+pub async fn require_absent(workspace: &mut Workspace, keys: KeySelection, write: &mut TableWrite) -> Result<()> {
     // Generated keys differ from each other, but not from those that the statement's other rows give.
     if let KeySelection::Only(generated) = &keys {
         let mut seen = HashSet::new();
@@ -50,7 +42,7 @@ pub(crate) async fn require_absent(
 
 /// Fails if any of these keys of a write has a row after the first `steps`, at the present snapshot. A key that was deleted at a
 /// higher version counts as taken too, since the new row would be ignored.
-pub(crate) async fn check_absent(
+pub async fn check_absent(
     workspace: &mut Workspace,
     write: &TableWrite,
     keys: &KeySelection,
@@ -76,7 +68,7 @@ pub(crate) async fn check_absent(
     Ok(())
 }
 
-pub(crate) fn was_deleted(table: &Table) -> Error {
+pub fn was_deleted(table: &Table) -> Error {
     let message =
         format!("a key that was generated for {} was deleted at a higher version; nothing was written", table.name);
     Error::invalid(SqlState::UNIQUE_VIOLATION, message)

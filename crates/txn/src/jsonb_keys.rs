@@ -18,7 +18,7 @@ fn key_columns(schema: &Schema) -> impl Iterator<Item = &Column> {
     schema.key.iter().filter_map(|&id| schema.column(id))
 }
 
-pub(crate) fn is_in(schema: &Schema) -> bool {
+pub fn is_in(schema: &Schema) -> bool {
     key_columns(schema).any(|column| column.ty == ColumnType::Jsonb)
 }
 

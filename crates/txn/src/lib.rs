@@ -5,59 +5,47 @@
 //! records a read set, which the log validates at the commit.
 //!
 //! ```text
-//! rows, Arrow batches, DDL ─▶ Transaction ─┬─▶ Workspace ─▶ OptimisticCommit ─▶ log
-//! SQL text ─────────────────▶ SqlWriter ───┘       ▲               │
+//! rows, Arrow batches ──────▶ Transaction ─┬─▶ Workspace ─▶ OptimisticCommit ─▶ log
+//! SQL text, DDL ────────────▶ statements ──┘       ▲               │
 //!                                                  └───────────────┘ a conflict: repair those keys, and try again
 //! ```
 //!
 //! Read `transaction`, `workspace`, `write_set` and `commit` first. `overlay` is how later statements see earlier ones.
+//! The public modules are for the crate `statements`. Every other user needs only what is exported here.
 
-// The compiler must look through a task of a load, and the query that computes its defaults, to see that it is `Send`.
-#![recursion_limit = "256"]
-
-mod buffer;
+pub mod buffer;
 mod catalog_view;
-mod commit;
-mod convert;
-mod ddl;
-mod defaults;
-mod generated_keys;
-mod jsonb_keys;
-mod overlay;
-mod partial_update;
-mod resources;
-mod sequences;
-mod sql;
+pub mod commit;
+pub mod convert;
+pub mod defaults;
+pub mod generated_keys;
+pub mod jsonb_keys;
+pub mod overlay;
+pub mod partial_update;
+pub mod resources;
+pub mod sequences;
 mod stored_versions;
-mod table_write;
-mod table_writer;
+pub mod table_write;
+pub mod table_writer;
 mod transaction;
-mod values;
-mod versions;
-mod workspace;
-mod write_set;
+pub mod values;
+pub mod versions;
+pub mod workspace;
+pub mod write_set;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use silt_core::Result;
 use silt_core::access::{RoleId, denied, stored_source_name};
-use silt_fold::load::TableLoader;
 use silt_host::Host;
-use silt_host::rpc::Routes;
 use silt_log::{CommitDelay, Maintenance, SourcePosition};
 use silt_query::Engine;
-use silt_store::ExternalStores;
 
 use self::buffer::Budgets;
-pub use self::ddl::access::verifier_of;
-use self::resources::{ObjectAccess, Resources};
+use self::resources::Resources;
 pub use self::sequences::CurrentValues;
 use self::sequences::NodeSequences;
-pub use self::sql::{
-    CopyFormat, CopyHeader, CopyIn, CopyOptions, Done, Export, Returned, SqlWriter, check_page_checksums, exact_footer,
-    parquet_values,
-};
 pub use self::table_writer::WriteMode;
 pub use self::transaction::Transaction;
 pub use self::write_set::Savepoint;
@@ -104,16 +92,8 @@ impl TransactionManager {
         }))
     }
 
-    /// From now on, lets `COPY` use these stores, and runs tasks of every node's loads.
-    pub fn serve_loads(&self, loader: TableLoader, stores: Arc<ExternalStores>, routes: &mut Routes) {
-        loader.serve(routes);
-        sql::serve_loads(&self.0, routes);
-        self.0.objects.get_or_init(|| ObjectAccess { loader, stores });
-    }
-
-    /// Begins a `COPY … TO` a location, if the role may write there and nothing is there yet.
-    pub async fn export(&self, role: RoleId, url: &str) -> Result<Export> {
-        Export::begin(&self.0, role, url).await
+    pub fn resources(&self) -> &Arc<Resources> {
+        &self.0
     }
 
     /// Begins a transaction that has the rights of `role`. It costs nothing until the first statement.

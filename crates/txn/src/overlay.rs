@@ -41,20 +41,20 @@ const ENTRY_BYTES: u64 = 128;
 const MIN_PIECE_BYTES: u64 = 1 << 20;
 const MAX_PIECE_BYTES: u64 = 64 << 20;
 
-pub(crate) type Substitute = (RelationName, Arc<dyn TableProvider>);
+pub type Substitute = (RelationName, Arc<dyn TableProvider>);
 
 /// The keys that a transaction has changed, with their rows in the table's latest schema.
 type ChangedKeys = HashMap<Bytes, KeyState>;
 
 #[derive(Clone, Default)]
-pub(crate) struct KeyState {
+pub struct KeyState {
     pub row: Option<Bytes>,
     /// A deleted key has one too.
     version: Option<i64>,
 }
 
 /// What some steps have done to one table.
-pub(crate) struct OwnWrites<'a> {
+pub struct OwnWrites<'a> {
     pub writes: Vec<&'a TableWrite>,
     /// The snapshot's rows still count: the steps have neither created nor truncated it.
     pub keeps_stored: bool,
@@ -71,7 +71,7 @@ impl OwnWrites<'_> {
 
 /// Reads tables through a write set.
 #[derive(Clone, Copy)]
-pub(crate) struct Overlay<'a> {
+pub struct Overlay<'a> {
     resources: &'a Resources,
     writes: &'a WriteSet,
     /// Reading more stored rows than this at once fails with `54000`.
@@ -165,7 +165,7 @@ impl<'a> Overlay<'a> {
     }
 
     /// The same for a caller that only asks whether each key has a row. The rows are left empty.
-    pub(crate) async fn presence_after(
+    pub async fn presence_after(
         &self,
         steps: usize,
         table: &Table,
@@ -341,7 +341,7 @@ impl<'a> Overlay<'a> {
 
 /// Reads the rows of some keys after the first `steps`, in order, a piece at a time. A batch of short keys can stand for gigabytes of
 /// rows, and only reading tells how wide they are. So a piece that turns out to be too large is read again with fewer keys.
-pub(crate) struct RowsByKey<'a> {
+pub struct RowsByKey<'a> {
     steps: usize,
     table: &'a Table,
     snapshot: &'a ReadSnapshot,
@@ -440,7 +440,7 @@ impl KeyState {
 }
 
 /// What a partial update makes of the `old` row.
-pub(crate) fn merged(schema: &Schema, old: &[u8], new: &[u8], named: &[u8]) -> Result<Bytes> {
+pub fn merged(schema: &Schema, old: &[u8], new: &[u8], named: &[u8]) -> Result<Bytes> {
     let pairs = decoded(schema, old)?.into_iter().zip(decoded(schema, new)?).enumerate();
     Ok(encoded(pairs.map(|(index, (old, new))| if convert::is_named(named, index) { new } else { old })))
 }
@@ -469,7 +469,7 @@ fn stored_column(column: &Column, stored: &Schema) -> Result<Expr> {
 }
 
 /// Encoded rows, for a query to read. `shown` is a prefix of the schema's columns.
-pub(crate) fn table_of(shown: &[Column], schema: &Schema, rows: &[Bytes]) -> Result<Arc<dyn TableProvider>> {
+pub fn table_of(shown: &[Column], schema: &Schema, rows: &[Bytes]) -> Result<Arc<dyn TableProvider>> {
     let fields = shown.iter().map(|column| Field::new(&column.name, arrow_type(column.ty), true));
     let fields = Arc::new(ArrowSchema::new(fields.collect::<Vec<_>>()));
     let batch = |rows: &[Bytes]| {
@@ -488,7 +488,7 @@ pub(crate) fn table_of(shown: &[Column], schema: &Schema, rows: &[Bytes]) -> Res
 }
 
 /// The tables and views that a statement names, itself or through views. A `WITH` query of the same name counts too, harmlessly.
-pub(crate) fn relations_behind<'a>(
+pub fn relations_behind<'a>(
     statement: &impl Tree,
     catalog: &'a Catalog,
     find: impl Fn(&WrittenName) -> Option<RelationName>,
@@ -502,7 +502,7 @@ pub(crate) fn relations_behind<'a>(
 }
 
 /// These tables and views, and all that those views read, however indirectly.
-pub(crate) fn with_all_under(mut unexplored: Vec<RelationName>, catalog: &Catalog) -> Vec<(RelationName, &Relation)> {
+pub fn with_all_under(mut unexplored: Vec<RelationName>, catalog: &Catalog) -> Vec<(RelationName, &Relation)> {
     let mut seen = BTreeSet::new();
     let mut relations = Vec::new();
     while let Some(name) = unexplored.pop() {

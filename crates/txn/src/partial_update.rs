@@ -16,20 +16,20 @@ use crate::workspace::Workspace;
 
 /// The bitmap of the columns that a partial update sets. The key is among them. So is the version column: the
 /// change is ordered by the version that it carries, so the row must show that version too.
-pub(crate) fn named_columns(schema: &Schema, is_assigned: impl Fn(usize) -> bool) -> Vec<u8> {
+pub fn named_columns(schema: &Schema, is_assigned: impl Fn(usize) -> bool) -> Vec<u8> {
     convert::named_bits(schema, |index, column| {
         schema.key.contains(&column.id) || schema.version_column == Some(column.id) || is_assigned(index)
     })
 }
 
 /// Whether a new row must be given a value for this column.
-pub(crate) fn is_required(column: &Column) -> bool {
+pub fn is_required(column: &Column) -> bool {
     !column.nullable && column.default == ColumnDefault::Constant(Value::Null)
 }
 
 /// Turns changes into partial updates with fresh hints, to follow the first `steps`. Upserts among them will set the
 /// columns in `named`. `missing` is a required column that the rows lack, so that their keys must already exist.
-pub(crate) async fn hint(
+pub async fn hint(
     workspace: &mut Workspace,
     from: &TableWrite,
     named: &[u8],
@@ -80,7 +80,7 @@ pub(crate) async fn hint(
     Ok(write)
 }
 
-pub(crate) fn cannot_insert(table: &Table, missing: ColumnId, row: u64) -> Error {
+pub fn cannot_insert(table: &Table, missing: ColumnId, row: u64) -> Error {
     let error = Error::invalid(SqlState::NOT_NULL_VIOLATION, "the key is new, so it may not be left out");
     rows::locate(&table.name, table.schema.column(missing).map(|column| column.name.as_str()), row, error)
 }

@@ -14,13 +14,13 @@ use crate::sequences::NodeSequences;
 use crate::stored_versions::StoredVersions;
 
 #[derive(Clone)]
-pub(crate) struct Resources {
+pub struct Resources {
     pub engine: Engine,
     pub host: Host,
     pub settings: TxnSettings,
     pub budgets: Budgets,
-    pub sequences: Arc<NodeSequences>,
-    pub stored_versions: Arc<StoredVersions>,
+    pub(crate) sequences: Arc<NodeSequences>,
+    pub(crate) stored_versions: Arc<StoredVersions>,
     /// Without it, `COPY` can use no object storage.
     pub objects: Arc<OnceLock<ObjectAccess>>,
 }
@@ -36,7 +36,7 @@ impl Resources {
 }
 
 /// What `COPY` needs to read and write objects.
-pub(crate) struct ObjectAccess {
+pub struct ObjectAccess {
     pub loader: TableLoader,
     pub stores: Arc<ExternalStores>,
 }

@@ -68,16 +68,16 @@ impl CurrentValues {
         *self.0.lock() = CurrentValuesState::default();
     }
 
-    pub(crate) fn of(&self, name: &RelationName, sequence: &Sequence) -> Option<i64> {
+    pub fn of(&self, name: &RelationName, sequence: &Sequence) -> Option<i64> {
         self.0.lock().by_name.get(name).filter(|(id, _)| *id == sequence.id).map(|&(_, value)| value)
     }
 
-    pub(crate) fn of_last_used(&self) -> Option<i64> {
+    pub fn of_last_used(&self) -> Option<i64> {
         let state = self.0.lock();
         Some(state.by_name.get(state.last_used.as_ref()?)?.1)
     }
 
-    pub(crate) fn set(&self, name: RelationName, sequence: &Sequence, value: i64) {
+    pub fn set(&self, name: RelationName, sequence: &Sequence, value: i64) {
         let by_name = &mut self.0.lock().by_name;
         if by_name.len() >= MAX_SEQUENCES {
             by_name.pop_first();
@@ -87,7 +87,7 @@ impl CurrentValues {
 }
 
 /// Values that only one statement may use.
-pub(crate) struct BorrowedValues {
+pub struct BorrowedValues {
     sequence: Sequence,
     ordinals: Range<u64>,
     lender: Arc<FreeRange>,
@@ -174,7 +174,7 @@ async fn reserve(log: &LogClient, table: TableId, sequence: SequenceId, count: u
 
 /// The sequences that a transaction has created and used. A rollback to a savepoint gives none of their values back.
 #[derive(Default)]
-pub(crate) struct PrivateSequences(BTreeMap<(TableId, SequenceId), Arc<FreeRange>>);
+pub struct PrivateSequences(BTreeMap<(TableId, SequenceId), Arc<FreeRange>>);
 
 impl PrivateSequences {
     pub fn borrow(&mut self, table: TableId, sequence: &Sequence, wanted: u64) -> BorrowedValues {

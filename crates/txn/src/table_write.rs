@@ -17,7 +17,7 @@ use silt_scan::reader::ReadSnapshot;
 use crate::buffer::BufferedBatch;
 
 #[derive(Clone)]
-pub(crate) struct TableWrite {
+pub struct TableWrite {
     pub table: Arc<Table>,
     pub batches: Vec<BufferedBatch>,
     /// Absent if the changes were made without reading.
@@ -32,7 +32,7 @@ pub(crate) struct TableWrite {
 
 /// Whether a write also sets the columns that someone adds to its table before it commits.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum ColumnCoverage {
+pub enum ColumnCoverage {
     /// Each change says so itself: an upsert does, and a partial update does not.
     AsEncoded,
     /// It does not. Its changes are upserts only because the columns that its statement named are all that there are.
@@ -44,7 +44,7 @@ pub(crate) enum ColumnCoverage {
 
 /// The read that a write was computed from. The keys that were read are exactly the keys that it changes.
 #[derive(Clone)]
-pub(crate) struct ReadBasis {
+pub struct ReadBasis {
     pub snapshot: ReadSnapshot,
     /// What was read is known to be still true at this LSN.
     pub since: Lsn,
@@ -55,7 +55,7 @@ pub(crate) struct ReadBasis {
 
 /// What to do about keys that someone else has written since.
 #[derive(Clone)]
-pub(crate) enum ConflictRepair {
+pub enum ConflictRepair {
     /// Fetch the hints of these partial updates again. If they lack a column that a new row needs, their keys must
     /// still exist.
     Hint { missing: Option<ColumnId> },
@@ -89,7 +89,7 @@ impl ReadBasis {
 }
 
 /// Some keys, by hash, or all of them.
-pub(crate) enum KeySelection {
+pub enum KeySelection {
     All,
     Only(HashSet<KeyHash>),
 }
@@ -118,6 +118,7 @@ impl TableWrite {
     }
 
     /// How many changes it holds, void ones included.
+    #[expect(clippy::len_without_is_empty, reason = "callers ask `is_void` instead")]
     pub fn len(&self) -> usize {
         self.batches.iter().map(|buffered| buffered.hashes.len()).sum()
     }
@@ -173,6 +174,6 @@ impl TableWrite {
     }
 }
 
-pub(crate) fn keys_of(batch: &Batch) -> Result<Vec<Bytes>> {
+pub fn keys_of(batch: &Batch) -> Result<Vec<Bytes>> {
     batch.iter().map(|change| Ok(batch.changes.slice_ref(change?.1.key))).collect()
 }

@@ -25,7 +25,7 @@ pub enum WriteMode {
     Delete,
 }
 
-pub(crate) struct TableWriter<'a> {
+pub struct TableWriter<'a> {
     workspace: &'a mut Workspace,
     mode: WriteMode,
     columns: Vec<usize>,

@@ -25,7 +25,7 @@ use crate::write_set::WriteSet;
 const ENTRY_BYTES: u64 = 48;
 
 /// What a client is told of a blind write.
-pub(crate) struct WriteCount {
+pub struct WriteCount {
     pub rows: u64,
     /// Present if the ignored changes could not be told, so that all are counted.
     pub notice: Option<String>,
@@ -33,7 +33,7 @@ pub(crate) struct WriteCount {
 
 /// Counts the blind writes of one transaction.
 #[derive(Default)]
-pub(crate) struct WriteCounter {
+pub struct WriteCounter {
     tables: HashMap<TableId, OwnVersions>,
     /// Why a count has failed. The transaction's later statements then do not wait as well.
     failure: Option<Error>,

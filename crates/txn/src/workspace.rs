@@ -33,7 +33,7 @@ use crate::values::literal::Bindings;
 use crate::versions::{WriteCount, WriteCounter};
 use crate::write_set::{Savepoint, WriteSet, WriteStep};
 
-pub(crate) struct Workspace {
+pub struct Workspace {
     resources: Arc<Resources>,
     role: RoleId,
     /// The login of its session, unless that [is simply](Login::is_simply) the role. Each snapshot is checked for it, and so
@@ -71,7 +71,7 @@ pub(crate) struct Workspace {
 }
 
 /// A lone statement that can compute some of its keys again, after another transaction has written them.
-pub(crate) trait Redo: Send + Sync {
+pub trait Redo: Send + Sync {
     /// `conflicting` has the changes to those keys that the statement made in `step`, from what it read at `first_read`.
     /// Returns the changes to make instead, or `None` if the whole statement must start over.
     fn redo<'a>(

@@ -22,7 +22,7 @@ use crate::table_write::{ColumnCoverage, ConflictRepair, KeySelection, TableWrit
 /// How far back a new premise is looked for.
 const RECENT_PREMISES: usize = 32;
 
-pub(crate) struct WriteSet {
+pub struct WriteSet {
     steps: Vec<WriteStep>,
     /// How many of the steps are DDL.
     ddl_steps: usize,
@@ -38,7 +38,7 @@ pub(crate) struct WriteSet {
     incoming: Incoming,
 }
 
-pub(crate) enum WriteStep {
+pub enum WriteStep {
     /// With the table that it truncates, if it does.
     Ddl(Ddl, Option<TableId>),
     Write(TableWrite),

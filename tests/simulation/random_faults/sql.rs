@@ -30,8 +30,9 @@ use silt_host::rpc::Routes;
 use silt_log::{CommitDelay, SourcePosition};
 use silt_query::{Engine, EngineSettings, Query, QueryScope, QuerySettings};
 use silt_scan::reader::{ReadSnapshot, TableReader};
+use silt_statements::SqlWriter;
 use silt_store::CacheSettings;
-use silt_txn::{SqlWriter, Transaction, TransactionManager};
+use silt_txn::{Transaction, TransactionManager};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 

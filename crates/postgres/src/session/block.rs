@@ -291,12 +291,16 @@ impl Session {
                     }
                     Sql::Parsed(statement) | Sql::Within(statement, _) => &**statement,
                 };
-                let scope = self.client.watch(writes.scope(statement, &self.variables.query)).await?;
-                if writes.shows_lasting_changes(statement, &scope)
+                let scope = self.client.watch(silt_statements::scope(writes, statement, &self.variables.query)).await?;
+                if silt_statements::shows_lasting_changes(writes, statement, &scope)
                     && self.hides_own_writes().await?
                     && let Some(writes) = &mut self.block.writes
                 {
-                    return self.client.watch(writes.scope_of_resend(statement, &self.variables.query)).await.map(Some);
+                    return self
+                        .client
+                        .watch(silt_statements::scope_of_resend(writes, statement, &self.variables.query))
+                        .await
+                        .map(Some);
                 }
                 Ok(Some(scope))
             }

@@ -11,7 +11,8 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_query::{ParsePermit, Sql};
 use silt_sql::types::output::Printer;
-use silt_txn::{CopyFormat, CopyHeader, CopyOptions, Done, Transaction};
+use silt_statements::{CopyFormat, CopyHeader, CopyOptions, Done};
+use silt_txn::Transaction;
 
 use super::Session;
 use super::block::BlockState;
@@ -149,7 +150,7 @@ impl Session {
 
     async fn export(&mut self, query: Sql, permit: ParsePermit, url: &str) -> Result<u64> {
         let role = self.confirmed_role().await?;
-        let export = self.client.watch(self.server.transactions.export(role, url)).await?;
+        let export = self.client.watch(silt_statements::export(&self.server.transactions, role, url)).await?;
         let mut query = self.query_request(query, &[]).await?;
         // A column of Parquet has one scale.
         Arc::make_mut(&mut query.settings).is_shown = false;

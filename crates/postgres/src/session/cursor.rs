@@ -10,7 +10,7 @@ use silt_core::{Error, Result};
 use silt_query::{ResultColumn, RowStream};
 use silt_sql::types::output::Printer;
 use silt_sql::{PgType, TimeZone};
-use silt_txn::Returned;
+use silt_statements::Returned;
 
 use super::prepared::{Described, ResultShape};
 use crate::wire::{CHANGED_RESULT, Client, FREE_BYTES, Formats, ReplyBuffer, SessionBudgets};

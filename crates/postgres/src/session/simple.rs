@@ -2,7 +2,7 @@
 
 use silt_core::Result;
 use silt_core::error::SqlState;
-use silt_txn::SqlWriter;
+use silt_statements::SqlWriter;
 
 use super::copy::parse_copy_out;
 use super::cursor::ExpectedResult;

@@ -13,7 +13,8 @@ use futures::FutureExt;
 use silt_core::Result;
 use silt_log::SourcePosition;
 use silt_sql::Parameter;
-use silt_txn::{Done, Returned, Transaction};
+use silt_statements::{Done, Returned};
+use silt_txn::Transaction;
 use tokio::time::timeout;
 
 use super::block::BlockState;

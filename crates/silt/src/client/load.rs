@@ -247,8 +247,8 @@ impl FileLoad<'_> {
     /// Parquet is not a stream, so it is decoded here and sent as CSV.
     async fn send_parquet(&self, path: &Path, table: &Statement, mut show: impl FnMut(f64)) -> Result<u64> {
         let file = std::fs::File::open(path)?;
-        let footer = silt_txn::exact_footer(ParquetMetaDataReader::new().parse_and_finish(&file)?)?;
-        silt_txn::check_page_checksums(footer.metadata().row_groups(), |range| {
+        let footer = silt_statements::exact_footer(ParquetMetaDataReader::new().parse_and_finish(&file)?)?;
+        silt_statements::check_page_checksums(footer.metadata().row_groups(), |range| {
             file.get_bytes(range.start, (range.end - range.start) as usize).map_err(silt_core::Error::corrupt)
         })?;
         let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file, footer);
@@ -316,7 +316,7 @@ impl EndMarkers {
 /// Every value is quoted, so that only a null is empty.
 fn as_csv(batch: &RecordBatch, types: &[ColumnType]) -> Result<Vec<u8>> {
     let printer = |(column, &to): (usize, &ColumnType)| {
-        let values = silt_txn::parquet_values(batch.schema_ref().field(column), batch.column(column), to)?;
+        let values = silt_statements::parquet_values(batch.schema_ref().field(column), batch.column(column), to)?;
         Printer::new(inference::type_of(values.data_type()), &values, &TimeZone::utc())
     };
     let printers = types.iter().enumerate().map(printer).collect::<Result<Vec<_>, _>>()?;

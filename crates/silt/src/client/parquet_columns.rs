@@ -155,7 +155,7 @@ impl FileColumn<'_> {
         if !needs_reading(&self.ty) {
             return Ok(true);
         }
-        let footer = silt_txn::exact_footer(self.file.parquet_footer().await?)?;
+        let footer = silt_statements::exact_footer(self.file.parquet_footer().await?)?;
         // An `INT96` is read in microseconds.
         if !needs_reading(footer.schema().field(self.index).data_type()) {
             return Ok(true);

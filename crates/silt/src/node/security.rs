@@ -55,7 +55,7 @@ impl SecurityOptions {
         let first_password = match &self.admin_password_file {
             None => None,
             Some(path) if matches!(path.try_exists(), Ok(false)) => Some(FirstPassword::Absent(path.clone())),
-            Some(path) => silt_txn::verifier_of(&read_password(path)?)?.map(FirstPassword::Given),
+            Some(path) => silt_statements::verifier_of(&read_password(path)?)?.map(FirstPassword::Given),
         };
         Ok(Credentials { clients, first_password })
     }

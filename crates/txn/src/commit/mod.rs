@@ -37,7 +37,7 @@ use crate::write_set::{WriteSet, WriteStep};
 /// A write with more void keys than this is staged again without them.
 const MAX_VOID_KEYS: usize = 1 << 20;
 
-pub(crate) enum CommitEnding {
+pub enum CommitEnding {
     /// Some rows of a lone statement may no longer have qualified when they were checked again.
     Committed {
         rows_dropped: u64,
@@ -45,7 +45,7 @@ pub(crate) enum CommitEnding {
     StartOver,
 }
 
-pub(crate) struct OptimisticCommit {
+pub struct OptimisticCommit {
     source: Option<SourcePosition>,
     pub error_if_resent: Option<Error>,
     /// Used only if the commit has no read set, and so can meet no conflict.

@@ -17,26 +17,26 @@ use silt_sql::types::{self, PgType, TimeZone, input};
 
 const DAY_MICROS: i64 = 86_400_000_000;
 
-pub(crate) fn is_text(ty: ColumnType) -> bool {
+pub fn is_text(ty: ColumnType) -> bool {
     matches!(ty, ColumnType::Text | ColumnType::Varchar { .. } | ColumnType::Char { .. })
 }
 
-pub(crate) fn is_integer(ty: ColumnType) -> bool {
+pub fn is_integer(ty: ColumnType) -> bool {
     matches!(ty, ColumnType::SmallInt | ColumnType::Int | ColumnType::BigInt)
 }
 
-pub(crate) fn is_number(ty: ColumnType) -> bool {
+pub fn is_number(ty: ColumnType) -> bool {
     is_integer(ty) || matches!(ty.class(), Class::Float | Class::Decimal)
 }
 
-pub(crate) fn mismatch(from: impl std::fmt::Display, to: ColumnType) -> Error {
+pub fn mismatch(from: impl std::fmt::Display, to: ColumnType) -> Error {
     Error::invalid(
         SqlState::DATATYPE_MISMATCH,
         format!("a value of type {from} cannot be stored as {to} without a cast"),
     )
 }
 
-pub(crate) fn value<'a>(
+pub fn value<'a>(
     from: ColumnType,
     datum: Datum<'a>,
     to: ColumnType,
@@ -146,7 +146,7 @@ fn spell_number(from: ColumnType, datum: Datum<'_>, to: ColumnType) -> Result<Ve
 }
 
 /// A number from its digits. Unlike text, it is rounded to fit an integer column.
-pub(crate) fn number(digits: &[u8], to: ColumnType, zone: &TimeZone) -> Result<Datum<'static>> {
+pub fn number(digits: &[u8], to: ColumnType, zone: &TimeZone) -> Result<Datum<'static>> {
     let read_as = if is_integer(to) { ColumnType::Numeric { precision: 38, scale: 0 } } else { to };
     let explain = |error| if to == PLAIN_NUMERIC { error } else { too_large(digits, to) };
     match input::text(read_as, digits, zone, &mut Vec::new()).map_err(explain)? {
@@ -165,12 +165,12 @@ fn too_large(digits: &[u8], to: ColumnType) -> Error {
 }
 
 /// Whether the column is a plain `NUMERIC` in the key. Not even a float may be rounded there, or two keys could become one.
-pub(crate) fn is_plain_key(schema: &Schema, column: &Column) -> bool {
+pub fn is_plain_key(schema: &Schema, column: &Column) -> bool {
     column.ty == PLAIN_NUMERIC && schema.key.contains(&column.id)
 }
 
 /// How exact a query must keep a value for this column. A key that holds 16 places must get all that the value has.
-pub(crate) fn exactness(schema: &Schema, column: &Column) -> Exactness {
+pub fn exactness(schema: &Schema, column: &Column) -> Exactness {
     match column.ty {
         _ if !schema.key.contains(&column.id) => Exactness::Approximate,
         ColumnType::Numeric { scale: PLAIN_SCALE.., .. } => Exactness::Arithmetic,
@@ -180,13 +180,13 @@ pub(crate) fn exactness(schema: &Schema, column: &Column) -> Exactness {
 }
 
 /// The name and the [`exactness`] of each column of the key.
-pub(crate) fn key_demands(schema: &Schema) -> Vec<(String, Exactness)> {
+pub fn key_demands(schema: &Schema) -> Vec<(String, Exactness)> {
     let columns = schema.key.iter().filter_map(|&id| schema.column(id));
     columns.map(|column| (column.name.to_string(), exactness(schema, column))).collect()
 }
 
 /// Refuses the digits of a value of a [plain key](is_plain_key), if it cannot hold them all.
-pub(crate) fn check_key_digits(digits: &[u8]) -> Result<()> {
+pub fn check_key_digits(digits: &[u8]) -> Result<()> {
     match input::is_rounded_at(digits, PLAIN_SCALE) {
         true => Err(input::too_many_places(format_args!("the key {}", String::from_utf8_lossy(digits)))),
         false => Ok(()),
@@ -194,7 +194,7 @@ pub(crate) fn check_key_digits(digits: &[u8]) -> Result<()> {
 }
 
 /// The same, for a value that has a type.
-pub(crate) fn check_key_value(from: ColumnType, datum: Datum<'_>) -> Result<()> {
+pub fn check_key_value(from: ColumnType, datum: Datum<'_>) -> Result<()> {
     match datum {
         Datum::Null => Ok(()),
         Datum::Bytes(digits) => check_key_digits(digits),
@@ -203,7 +203,7 @@ pub(crate) fn check_key_value(from: ColumnType, datum: Datum<'_>) -> Result<()> 
 }
 
 /// A column of a query's result.
-pub(crate) struct OutputColumn {
+pub struct OutputColumn {
     pub ty: ColumnType,
     pub values: Vector,
     /// Whether its decimal places come from arithmetic, so that a plain `NUMERIC` may round them as it does a quotient's.
@@ -226,7 +226,7 @@ impl OutputColumn {
 }
 
 /// The [outputs] of a query that has these columns.
-pub(crate) fn results(batch: &RecordBatch, columns: &[ResultColumn], zone: &TimeZone) -> Result<Vec<OutputColumn>> {
+pub fn results(batch: &RecordBatch, columns: &[ResultColumn], zone: &TimeZone) -> Result<Vec<OutputColumn>> {
     let described = |(array, column): (&ArrayRef, &ResultColumn)| {
         let (output, declared) = (output(array, zone)?, column.ty.stored());
         // Arrow's type does not say that a text is a `CHAR`.
@@ -237,7 +237,7 @@ pub(crate) fn results(batch: &RecordBatch, columns: &[ResultColumn], zone: &Time
     batch.columns().iter().zip(columns).map(described).collect()
 }
 
-pub(crate) fn outputs(batch: &RecordBatch, zone: &TimeZone) -> Result<Vec<OutputColumn>> {
+pub fn outputs(batch: &RecordBatch, zone: &TimeZone) -> Result<Vec<OutputColumn>> {
     batch.columns().iter().map(|array| output(array, zone)).collect()
 }
 

@@ -11,7 +11,7 @@ use silt_host::Host;
 
 const RANDOM_BITS: u32 = 72;
 
-pub(crate) struct HiddenKeys {
+pub struct HiddenKeys {
     next: u128,
 }
 

@@ -17,7 +17,7 @@ use super::{assign, syntax};
 
 /// What a statement can refer to besides the catalog: its parameters, its session's settings, and the time.
 #[derive(Clone)]
-pub(crate) struct Bindings {
+pub struct Bindings {
     pub parameters: Vec<Parameter>,
     pub settings: Arc<QuerySettings>,
     /// When the transaction began.
@@ -265,11 +265,11 @@ fn bare(mut expr: &Expr) -> &Expr {
 }
 
 /// `$1` is 0.
-pub(crate) fn parameter_index(name: &str) -> Option<usize> {
+pub fn parameter_index(name: &str) -> Option<usize> {
     usize::from(name.strip_prefix('$')?.parse::<u16>().ok()?).checked_sub(1)
 }
 
-pub(crate) fn is_now(expr: &Expr) -> bool {
+pub fn is_now(expr: &Expr) -> bool {
     let Expr::Function(function) = expr else { return false };
     let has_arguments = match &function.args {
         FunctionArguments::None => false,
@@ -280,14 +280,14 @@ pub(crate) fn is_now(expr: &Expr) -> bool {
     !has_arguments && ["now", "current_timestamp", "transaction_timestamp"].contains(&name.as_str())
 }
 
-pub(crate) fn as_parameter(expr: &Expr) -> Option<usize> {
+pub fn as_parameter(expr: &Expr) -> Option<usize> {
     match expr {
         Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) => parameter_index(name),
         _ => None,
     }
 }
 
-pub(crate) fn parameters_in(tree: &impl Tree) -> Vec<usize> {
+pub fn parameters_in(tree: &impl Tree) -> Vec<usize> {
     let mut indexes = Vec::new();
     let _ = walk_expressions(tree, |expr| {
         indexes.extend(as_parameter(expr));

@@ -18,9 +18,9 @@ use crate::sequences::BorrowedValues;
 use crate::table_write::KeySelection;
 
 /// The pseudo-column of `COPY` that makes a row a delete.
-pub(crate) const DELETED: &str = "_deleted";
+pub const DELETED: &str = "_deleted";
 
-pub(crate) struct RowWriter {
+pub struct RowWriter {
     pub table: Arc<Table>,
     pub zone: TimeZone,
     key: Vec<usize>,
@@ -56,7 +56,7 @@ pub(crate) struct RowWriter {
 }
 
 /// Fills a column in the rows that want it to.
-pub(crate) struct Generator {
+pub struct Generator {
     pub column: usize,
     /// If so, every row wants a value.
     is_left_out: bool,
@@ -64,7 +64,7 @@ pub(crate) struct Generator {
     pub supply: Option<Supply>,
 }
 
-pub(crate) enum Supply {
+pub enum Supply {
     HiddenKeys(HiddenKeys),
     Sequence(BorrowedValues),
 }
@@ -419,11 +419,11 @@ impl RowWriter {
     }
 }
 
-pub(crate) fn too_long(max_row_bytes: usize) -> Error {
+pub fn too_long(max_row_bytes: usize) -> Error {
     Error::invalid(SqlState::LIMIT_EXCEEDED, format!("a row may have at most {max_row_bytes} bytes"))
 }
 
-pub(crate) fn locate(table: &RelationName, column: Option<&str>, row: u64, error: Error) -> Error {
+pub fn locate(table: &RelationName, column: Option<&str>, row: u64, error: Error) -> Error {
     let column = column.map_or(String::new(), |name| format!(".{name}"));
     Error::new(error.kind, format!("{table}{column}, row {row}: {}; nothing was written", error.message))
 }

@@ -16,15 +16,15 @@ use silt_sql::print::print;
 use silt_sql::types::declared::MAX_VARCHAR;
 use silt_sql::walk::{walk, walk_expressions_mut};
 
-pub(crate) fn view(query: ast::Query, bound_names: BTreeMap<WrittenName, RelationName>) -> Result<View> {
+pub fn view(query: ast::Query, bound_names: BTreeMap<WrittenName, RelationName>) -> Result<View> {
     Ok(View::new(print(query, query_in)?, bound_names))
 }
 
-pub(crate) fn query_of(view: &View) -> Result<ast::Query> {
+pub fn query_of(view: &View) -> Result<ast::Query> {
     query_in(&view.query)
 }
 
-pub(crate) fn default(expr: Expr) -> Result<ColumnDefault> {
+pub fn default(expr: Expr) -> Result<ColumnDefault> {
     if without_refused_sizes(expr.clone())? != expr {
         return Err(Error::invalid(SqlState::INVALID_PARAMETER, "a cast in the default has a bad length or precision"));
     }
@@ -33,7 +33,7 @@ pub(crate) fn default(expr: Expr) -> Result<ColumnDefault> {
 
 /// A default that ends in spaces, which keeps the kind of string that it was written for. That decides whether a column of
 /// another type gets the spaces.
-pub(crate) fn spaced_default(text: &[u8], written_for: ColumnType) -> Result<ColumnDefault> {
+pub fn spaced_default(text: &[u8], written_for: ColumnType) -> Result<ColumnDefault> {
     let mut cast =
         expression_in(if matches!(written_for, ColumnType::Char { .. }) { "''::bpchar" } else { "''::text" })?;
     if let Expr::Cast { expr, .. } = &mut cast {
@@ -44,7 +44,7 @@ pub(crate) fn spaced_default(text: &[u8], written_for: ColumnType) -> Result<Col
 
 /// Parses the text of a [`ColumnDefault::Expression`]. A default is computed with the names and the rights of whoever
 /// writes, so it must name no relation. No new one can, but an old one may have an `ARRAY(SELECT …)`.
-pub(crate) fn expression(sql: &str) -> Result<Expr> {
+pub fn expression(sql: &str) -> Result<Expr> {
     struct RelationFinder;
     impl ast::Visitor for RelationFinder {
         type Break = ();
@@ -106,7 +106,7 @@ fn expression_in(sql: &str) -> Result<Expr> {
     Err(Error::corrupt(format!("{sql} is not an expression")))
 }
 
-pub(crate) fn query_in(sql: &str) -> Result<ast::Query> {
+pub fn query_in(sql: &str) -> Result<ast::Query> {
     match silt_query::parse_stored(sql)? {
         Statement::Query(query) => Ok(*query),
         _ => Err(Error::corrupt(format!("{sql} is not a query"))),

@@ -12,38 +12,38 @@ use silt_core::names::{WrittenName, no_such_relation};
 use silt_core::{Column, Error, RelationName, Result, SequenceKind};
 use silt_sql::walk::walk_expressions;
 
-pub(crate) fn refuse(is_used: bool, feature: impl std::fmt::Display) -> Result<()> {
+pub fn refuse(is_used: bool, feature: impl std::fmt::Display) -> Result<()> {
     if is_used { Err(unsupported(feature)) } else { Ok(()) }
 }
 
-pub(crate) fn unsupported(feature: impl std::fmt::Display) -> Error {
+pub fn unsupported(feature: impl std::fmt::Display) -> Error {
     Error::unsupported(format!("{feature} is not supported"))
 }
 
 /// Refuses a feature that names rows by their keys, if the table has no primary key.
-pub(crate) fn require_key(table: &Table, feature: &str) -> Result<()> {
+pub fn require_key(table: &Table, feature: &str) -> Result<()> {
     let refusal = || Error::unsupported(format!("{feature} needs a primary key, and {} has none", table.name));
     if table.schema.has_hidden_key() { Err(refusal()) } else { Ok(()) }
 }
 
-pub(crate) fn syntax_error(message: impl ToString) -> Error {
+pub fn syntax_error(message: impl ToString) -> Error {
     Error::invalid(SqlState::SYNTAX_ERROR, message)
 }
 
 /// Names that are not quoted are lower case.
-pub(crate) fn name(ident: &Ident) -> String {
+pub fn name(ident: &Ident) -> String {
     if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
 }
 
-pub(crate) fn parts(object: &ObjectName) -> Vec<String> {
+pub fn parts(object: &ObjectName) -> Vec<String> {
     object.0.iter().filter_map(|part| part.as_ident().map(name)).collect()
 }
 
-pub(crate) fn written(object: &ObjectName) -> Result<WrittenName> {
+pub fn written(object: &ObjectName) -> Result<WrittenName> {
     WrittenName::from_parts(&parts(object))
 }
 
-pub(crate) fn table(catalog: &Catalog, name: &RelationName) -> Result<Arc<Table>> {
+pub fn table(catalog: &Catalog, name: &RelationName) -> Result<Arc<Table>> {
     match catalog.names.get(name) {
         Some(Relation::Table(id)) => Ok(catalog.tables[id].clone()),
         Some(Relation::View(_)) => Err(unsupported(format_args!("writing to the view \"{name}\""))),
@@ -52,7 +52,7 @@ pub(crate) fn table(catalog: &Catalog, name: &RelationName) -> Result<Arc<Table>
 }
 
 /// A column's index.
-pub(crate) fn column(table: &Table, name: &str) -> Result<usize> {
+pub fn column(table: &Table, name: &str) -> Result<usize> {
     table
         .schema
         .visible_columns()
@@ -61,11 +61,11 @@ pub(crate) fn column(table: &Table, name: &str) -> Result<usize> {
         .ok_or_else(|| no_such_column(&table.name, name))
 }
 
-pub(crate) fn no_such_column(relation: &RelationName, name: &str) -> Error {
+pub fn no_such_column(relation: &RelationName, name: &str) -> Error {
     Error::invalid(SqlState::UNDEFINED_COLUMN, format!("column \"{name}\" of relation \"{relation}\" does not exist"))
 }
 
-pub(crate) fn columns(table: &Table, names: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Vec<usize>> {
+pub fn columns(table: &Table, names: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Vec<usize>> {
     let mut indexes = Vec::new();
     for name in names {
         // They usually come in the table's order.
@@ -82,7 +82,7 @@ pub(crate) fn columns(table: &Table, names: impl IntoIterator<Item = impl AsRef<
 }
 
 /// `SET a = x, (b, c) = (y, z)` as column indexes and expressions.
-pub(crate) fn assignments<'a>(table: &Table, list: &'a [ast::Assignment]) -> Result<Vec<(usize, &'a Expr)>> {
+pub fn assignments<'a>(table: &Table, list: &'a [ast::Assignment]) -> Result<Vec<(usize, &'a Expr)>> {
     let mut pairs = Vec::new();
     for assignment in list {
         match (&assignment.target, &assignment.value) {
@@ -107,14 +107,14 @@ pub(crate) fn assignments<'a>(table: &Table, list: &'a [ast::Assignment]) -> Res
 
 /// Refuses a function that would make several rows of the one that is being written, or that would read the others. A write
 /// takes its rows a batch at a time, and computes some of them again after a conflict.
-pub(crate) fn require_one_row(value: &Expr, clause: &str) -> Result<()> {
+pub fn require_one_row(value: &Expr, clause: &str) -> Result<()> {
     refuse_aggregates(value, clause)?;
     let refusal = || Error::unsupported(format!("set-returning functions are not allowed in {clause}"));
     if silt_query::returns_set(value) { Err(refusal()) } else { Ok(()) }
 }
 
 /// Refuses an aggregate or a window function, which would see whatever rows happen to be computed together.
-pub(crate) fn refuse_aggregates(value: &Expr, clause: &str) -> Result<()> {
+pub fn refuse_aggregates(value: &Expr, clause: &str) -> Result<()> {
     let refusal = |state, kind| Err(Error::invalid(state, format!("{kind} functions are not allowed in {clause}")));
     if silt_query::has_own_call(value, |call| call.over.is_some()) {
         refusal(SqlState::WINDOWING_ERROR, "window")
@@ -125,7 +125,7 @@ pub(crate) fn refuse_aggregates(value: &Expr, clause: &str) -> Result<()> {
     }
 }
 
-pub(crate) fn calls_any(expr: &Expr, functions: &[&str]) -> bool {
+pub fn calls_any(expr: &Expr, functions: &[&str]) -> bool {
     let found = walk_expressions(expr, |part| match part {
         Expr::Function(call) if parts(&call.name).last().is_some_and(|name| functions.contains(&&**name)) => {
             ControlFlow::Break(())
@@ -135,33 +135,33 @@ pub(crate) fn calls_any(expr: &Expr, functions: &[&str]) -> bool {
     found.is_break()
 }
 
-pub(crate) fn generated_always(column: &Column) -> Error {
+pub fn generated_always(column: &Column) -> Error {
     let message = format!("column \"{}\" is GENERATED ALWAYS, so it can only be given DEFAULT", column.name);
     Error::invalid(SqlState::GENERATED_ALWAYS, message)
 }
 
-pub(crate) fn is_default_keyword(expr: &Expr) -> bool {
+pub fn is_default_keyword(expr: &Expr) -> bool {
     matches!(expr, Expr::Identifier(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("default"))
 }
 
-pub(crate) fn quoted(name: &str) -> Ident {
+pub fn quoted(name: &str) -> Ident {
     Ident::with_quote('"', name)
 }
 
-pub(crate) fn field(relation: &str, column: &Column) -> Expr {
+pub fn field(relation: &str, column: &Column) -> Expr {
     Expr::CompoundIdentifier(vec![quoted(relation), quoted(&column.name)])
 }
 
 /// Parses a query whose text is fixed. Names and values are then put in its tree.
 #[expect(clippy::disallowed_methods, reason = "the text is fixed")]
-pub(crate) fn query(sql: &'static str) -> ast::Query {
+pub fn query(sql: &'static str) -> ast::Query {
     match silt_query::parse(sql) {
         Ok(Statement::Query(query)) => *query,
         _ => panic!("{sql} is not a query"),
     }
 }
 
-pub(crate) fn select_of(query: &mut ast::Query) -> &mut ast::Select {
+pub fn select_of(query: &mut ast::Query) -> &mut ast::Select {
     match &mut *query.body {
         SetExpr::Select(select) => select,
         _ => panic!("the queries that writes build are plain SELECTs"),
@@ -169,33 +169,33 @@ pub(crate) fn select_of(query: &mut ast::Query) -> &mut ast::Select {
 }
 
 /// `relation AS alias`, for a `FROM`. The name has its schema, so neither a `WITH` query nor the search path can hide it.
-pub(crate) fn from(relation: impl Into<RelationName>, alias: &str) -> TableWithJoins {
+pub fn from(relation: impl Into<RelationName>, alias: &str) -> TableWithJoins {
     let relation = relation.into();
     silt_query::table_named(vec![quoted(relation.schema()), quoted(relation.name())].into(), Some(self::alias(alias)))
 }
 
 /// The name of rows that a statement hands to its own query. It is in a schema where no table can be, so no view is bound to it.
-pub(crate) fn private_name(name: &str) -> RelationName {
+pub fn private_name(name: &str) -> RelationName {
     RelationName::new("silt", name)
 }
 
-pub(crate) fn alias(name: &str) -> ast::TableAlias {
+pub fn alias(name: &str) -> ast::TableAlias {
     ast::TableAlias { explicit: true, name: quoted(name), columns: Vec::new(), at: None }
 }
 
 /// `(query) AS alias`.
-pub(crate) fn derived(query: ast::Query, alias: ast::TableAlias) -> ast::TableFactor {
+pub fn derived(query: ast::Query, alias: ast::TableAlias) -> ast::TableFactor {
     ast::TableFactor::Derived { lateral: false, subquery: query.into(), alias: Some(alias), sample: None }
 }
 
 /// `SELECT * FROM from`.
-pub(crate) fn select_all(from: TableWithJoins) -> ast::Query {
+pub fn select_all(from: TableWithJoins) -> ast::Query {
     let mut query = query("SELECT *");
     select_of(&mut query).from.push(from);
     query
 }
 
-pub(crate) fn select(outputs: Vec<Expr>, from: Vec<TableWithJoins>, filter: Option<Expr>) -> ast::Query {
+pub fn select(outputs: Vec<Expr>, from: Vec<TableWithJoins>, filter: Option<Expr>) -> ast::Query {
     static BARE: LazyLock<ast::Query> = LazyLock::new(|| query("SELECT 1"));
     let mut query = BARE.clone();
     let select = select_of(&mut query);

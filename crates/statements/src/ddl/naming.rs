@@ -1,0 +1,343 @@
+//! The statements about schemas, names and comments, and `LOCK` and `DROP INDEX`.
+//!
+//! The general SQL parser lacks several of them, and none has an expression, so they are read from their tokens.
+
+use silt_core::access::{Object, Privileges, denied};
+use silt_core::catalog::Catalog;
+use silt_core::error::SqlState;
+use silt_core::names::{WrittenName, is_temporary_schema, no_such_relation};
+use silt_core::{ColumnId, Error, RelationName, Result};
+use silt_log::ddl::wrong_kind;
+use silt_log::{AccessDdl, Ddl, NamingDdl, Premise};
+use silt_txn::values::literal::Bindings;
+use silt_txn::values::syntax;
+use silt_txn::workspace::Workspace;
+
+use super::sequence::{self, SequenceChange};
+use super::tokens::Tokens;
+use super::{Defined, does_not_exist, view};
+
+/// What a statement asks for, before any of its names is looked up.
+#[derive(Debug)]
+pub(super) enum NamingRequest {
+    /// Without a name, the schema is named after its owner.
+    CreateSchema {
+        name: Option<String>,
+        owner: Option<RoleName>,
+        if_not_exists: bool,
+    },
+    DropSchemas {
+        names: Vec<String>,
+        if_exists: bool,
+        cascade: bool,
+    },
+    RenameSchema {
+        name: String,
+        to: String,
+    },
+    SetSchemaOwner {
+        name: String,
+        owner: RoleName,
+    },
+    /// `ALTER TABLE` or `ALTER VIEW`, with `RENAME TO`, `SET SCHEMA` or `OWNER TO`.
+    AlterRelation {
+        is_view: bool,
+        if_exists: bool,
+        name: WrittenName,
+        change: RelationChange,
+    },
+    Comment {
+        subject: Subject,
+        comment: Option<String>,
+    },
+    Lock(Vec<WrittenName>),
+    DropIndexes(Vec<WrittenName>),
+}
+
+#[derive(Debug)]
+pub(super) enum RelationChange {
+    Name(String),
+    Schema(String),
+    Owner(RoleName),
+}
+
+#[derive(Debug)]
+pub(super) enum Subject {
+    Schema(String),
+    Table(WrittenName),
+    View(WrittenName),
+    Column(WrittenName, String),
+}
+
+/// `None` is `CURRENT_USER`.
+type RoleName = Option<String>;
+
+/// Returns `None`, having read nothing, if the statement is not one of these.
+pub(super) fn parse(tokens: &mut Tokens) -> Result<Option<NamingRequest>> {
+    let request = if tokens.eat("create schema") {
+        let if_not_exists = tokens.eat("if not exists");
+        let mut has_owner = tokens.eat("authorization");
+        let name = (!has_owner).then(|| tokens.name()).transpose()?;
+        has_owner = has_owner || tokens.eat("authorization");
+        let owner = has_owner.then(|| tokens.role()).transpose()?;
+        syntax::refuse(tokens.eat_any(&["create", "grant"]), "a statement inside CREATE SCHEMA")?;
+        NamingRequest::CreateSchema { name, owner, if_not_exists }
+    } else if tokens.eat("drop schema") {
+        let if_exists = tokens.eat("if exists");
+        let names = tokens.list(Tokens::name)?;
+        NamingRequest::DropSchemas { names, if_exists, cascade: !tokens.eat("restrict") && tokens.eat("cascade") }
+    } else if tokens.eat("alter schema") {
+        let name = tokens.name()?;
+        if tokens.eat("owner to") {
+            NamingRequest::SetSchemaOwner { name, owner: tokens.role()? }
+        } else {
+            tokens.expect("rename to")?;
+            NamingRequest::RenameSchema { name, to: tokens.name()? }
+        }
+    } else if tokens.eat("alter table") {
+        parse_alteration(tokens, false)?
+    } else if tokens.eat("alter view") {
+        parse_alteration(tokens, true)?
+    } else if tokens.eat("comment on") {
+        let subject = parse_subject(tokens)?;
+        tokens.expect("is")?;
+        let comment = if tokens.eat("null") { None } else { Some(tokens.string()?) };
+        NamingRequest::Comment { subject, comment: comment.filter(|text| !text.is_empty()) }
+    } else if tokens.eat_any(&["lock table", "lock"]) {
+        let names = tokens.list(|tokens| {
+            tokens.eat("only");
+            tokens.relation()
+        })?;
+        // The session runs the weak modes itself, since they keep no writer out.
+        let weak = ["access share", "row share", "row exclusive", "share update exclusive"];
+        let strong = ["share", "share row exclusive", "exclusive", "access exclusive"];
+        _ = weak.iter().chain(&strong).any(|mode| tokens.eat(&format!("in {mode} mode")));
+        tokens.eat("nowait");
+        NamingRequest::Lock(names)
+    } else if tokens.eat("drop index") {
+        tokens.eat("concurrently");
+        tokens.eat("if exists");
+        let names = tokens.list(Tokens::relation)?;
+        tokens.eat_any(&["cascade", "restrict"]);
+        NamingRequest::DropIndexes(names)
+    } else {
+        return Ok(None);
+    };
+    if tokens.is_at_end() { Ok(Some(request)) } else { Err(tokens.expected("the end of the statement")) }
+}
+
+fn parse_alteration(tokens: &mut Tokens, is_view: bool) -> Result<NamingRequest> {
+    let if_exists = tokens.eat("if exists");
+    tokens.eat("only");
+    let name = tokens.relation()?;
+    let change = if tokens.eat("rename to") {
+        RelationChange::Name(tokens.name()?)
+    } else if tokens.eat("set schema") {
+        RelationChange::Schema(tokens.name()?)
+    } else if tokens.eat("owner to") {
+        RelationChange::Owner(tokens.role()?)
+    } else {
+        return Err(syntax::unsupported("altering anything of a view but its name, schema or owner"));
+    };
+    Ok(NamingRequest::AlterRelation { is_view, if_exists, name, change })
+}
+
+fn parse_subject(tokens: &mut Tokens) -> Result<Subject> {
+    Ok(if tokens.eat("schema") {
+        Subject::Schema(tokens.name()?)
+    } else if tokens.eat("table") {
+        Subject::Table(tokens.relation()?)
+    } else if tokens.eat("view") {
+        Subject::View(tokens.relation()?)
+    } else if tokens.eat("column") {
+        let (relation, column) = tokens.column()?;
+        Subject::Column(relation, column)
+    } else {
+        return Err(syntax::unsupported("a comment on anything but a schema, a table, a view or a column"));
+    })
+}
+
+pub(super) async fn perform(workspace: &mut Workspace, request: NamingRequest, bindings: &Bindings) -> Result<Defined> {
+    let catalog = workspace.fresh_catalog().await?;
+    let actor = workspace.role();
+    let role_name =
+        |name: RoleName| name.map_or_else(|| Ok(catalog.access.acting(actor)?.name.clone()), Ok::<_, Error>);
+    let mut notice = None;
+    let verb = match request {
+        NamingRequest::CreateSchema { name, owner, if_not_exists } => {
+            let owner = role_name(owner.flatten())?;
+            let name = name.unwrap_or_else(|| owner.clone());
+            let skipped = format!("schema \"{name}\" already exists, skipping");
+            let is_given = catalog.access.id_of(&owner)? != actor;
+            let create = NamingDdl::CreateSchema { name: name.clone(), owner: actor, if_not_exists };
+            if !workspace.push_ddl(Ddl::Naming(create)).await? {
+                notice = Some(skipped);
+            } else if is_given {
+                // The owner goes by its name, because the id of a role that this transaction creates is only a prediction.
+                workspace.push_ddl(Ddl::Access(AccessDdl::SetSchemaOwner { schema: name, owner })).await?;
+            }
+            "CREATE SCHEMA"
+        }
+        NamingRequest::DropSchemas { names, if_exists, cascade } => {
+            for name in names {
+                let skipped = format!("schema \"{name}\" does not exist, skipping");
+                let drop = NamingDdl::DropSchema { name: permanent(name)?, if_exists, cascade };
+                if !workspace.push_ddl(Ddl::Naming(drop)).await? {
+                    notice = Some(skipped);
+                }
+            }
+            "DROP SCHEMA"
+        }
+        NamingRequest::RenameSchema { name, to } => {
+            workspace.push_ddl(Ddl::Naming(NamingDdl::RenameSchema { name: permanent(name)?, to })).await?;
+            "ALTER SCHEMA"
+        }
+        NamingRequest::SetSchemaOwner { name, owner } => {
+            workspace
+                .push_ddl(Ddl::Access(AccessDdl::SetSchemaOwner { schema: name, owner: role_name(owner)? }))
+                .await?;
+            "ALTER SCHEMA"
+        }
+        NamingRequest::AlterRelation { is_view, if_exists, name: written, change } => {
+            let verb = if is_view { "ALTER VIEW" } else { "ALTER TABLE" };
+            let name = match bindings.find(&catalog, &written)? {
+                Some(name) if is_view && catalog.view_named(&name).is_none() => return Err(wrong_kind(&name, "view")),
+                Some(name) => name,
+                // This is how `pg_dump` gives a sequence its owner.
+                None if let (false, RelationChange::Owner(owner)) = (is_view, &change)
+                    && let Some(found) = sequence::find(&catalog, &written, bindings)? =>
+                {
+                    sequence::alter(workspace, found, SequenceChange::Owner(owner.clone()), bindings).await?;
+                    return Ok(Defined::noting(verb, None));
+                }
+                None if if_exists => {
+                    workspace.rely_on_absence(&catalog, &written)?;
+                    return Ok(Defined::noting(verb, Some(does_not_exist(&written))));
+                }
+                None => return Err(no_such_relation(written)),
+            };
+            let rename = |to| Ddl::Naming(NamingDdl::Rename { name: name.clone(), to });
+            let ddl = match change {
+                RelationChange::Name(to) => rename(RelationName::new(name.schema(), to)),
+                RelationChange::Schema(schema) if schema == name.schema() => {
+                    catalog.access.check_owner(actor, &Object::Relation(name))?;
+                    return Ok(Defined::noting(verb, None));
+                }
+                RelationChange::Schema(schema) => {
+                    let moved = WrittenName { schema: Some(schema), name: name.name().to_owned() };
+                    rename(bindings.settings.search_path.place(&catalog, actor, &moved)?)
+                }
+                RelationChange::Owner(owner) => {
+                    Ddl::Access(AccessDdl::SetOwner { relation: name.clone(), owner: role_name(owner)? })
+                }
+            };
+            workspace.push_ddl(ddl).await?;
+            verb
+        }
+        NamingRequest::Comment { subject, comment } => {
+            let ddl = comment_on(workspace, &catalog, subject, comment, bindings).await?;
+            workspace.push_ddl(Ddl::Naming(ddl)).await?;
+            "COMMENT"
+        }
+        NamingRequest::Lock(names) => {
+            for written in names {
+                lock(workspace, &catalog, &bindings.existing(&catalog, &written)?).await?;
+            }
+            notice = Some(
+                "nobody is kept waiting: if others write the table first, this transaction's writes fail with 40001"
+                    .into(),
+            );
+            "LOCK TABLE"
+        }
+        NamingRequest::DropIndexes(names) => {
+            for index in names {
+                check_is_no_key(&catalog, &index, bindings)?;
+                match super::index::drop_index(&catalog, &index, bindings)? {
+                    Some(ddl) => _ = workspace.push_ddl(ddl).await?,
+                    None => {
+                        notice = Some("there is nothing to drop: Silt keeps no index but that of a primary key".into())
+                    }
+                }
+            }
+            "DROP INDEX"
+        }
+    };
+    Ok(Defined::noting(verb, notice))
+}
+
+fn permanent(schema: String) -> Result<String> {
+    if is_temporary_schema(&schema) { Err(denied("a temporary schema cannot be changed")) } else { Ok(schema) }
+}
+
+async fn comment_on(
+    workspace: &mut Workspace,
+    catalog: &Catalog,
+    subject: Subject,
+    comment: Option<String>,
+    bindings: &Bindings,
+) -> Result<NamingDdl> {
+    let (name, column) = match &subject {
+        Subject::Schema(name) => return Ok(NamingDdl::CommentOnSchema { name: permanent(name.clone())?, comment }),
+        Subject::Table(written) | Subject::View(written) => {
+            let name = bindings.existing(catalog, written)?;
+            let wants_view = matches!(subject, Subject::View(_));
+            if catalog.view_named(&name).is_some() != wants_view {
+                return Err(wrong_kind(&name, if wants_view { "view" } else { "table" }));
+            }
+            (name, None)
+        }
+        Subject::Column(written, column) => {
+            let name = bindings.existing(catalog, written)?;
+            let id = match catalog.table_named(&name) {
+                Some(table) => table.schema.columns[syntax::column(table, column)?].id,
+                None => {
+                    let columns = view::columns_of(workspace, &name, bindings).await?;
+                    let index = columns.iter().position(|known| known.name == *column);
+                    ColumnId(index.ok_or_else(|| syntax::no_such_column(&name, column))? as u32 + 1)
+                }
+            };
+            (name, Some(id))
+        }
+    };
+    Ok(NamingDdl::Comment { name, column, comment })
+}
+
+/// Puts the whole table in the read set. A transaction that commits has then had the table to itself since this statement,
+/// which is what the lock promises.
+async fn lock(workspace: &mut Workspace, catalog: &Catalog, name: &RelationName) -> Result<()> {
+    let table = catalog.table_named(name).ok_or_else(|| syntax::unsupported("locking a view"))?;
+    let has = |privilege| catalog.access.check_named(workspace.role(), name, privilege);
+    has(Privileges::TRUNCATE).or_else(|_| has(Privileges::DELETE)).or_else(|_| has(Privileges::UPDATE))?;
+    workspace.rely_on([Premise::identity(catalog, name)]);
+    workspace.read_whole_table(table.id).await
+}
+
+/// The catalog views list a table's primary key as the index `table_pkey`.
+fn check_is_no_key(catalog: &Catalog, index: &WrittenName, bindings: &Bindings) -> Result<()> {
+    let Some(name) = index.name.strip_suffix("_pkey") else { return Ok(()) };
+    let table = bindings.find(catalog, &WrittenName { schema: index.schema.clone(), name: name.to_owned() })?;
+    if table.and_then(|name| catalog.table_named(name)).is_some_and(|table| !table.schema.has_hidden_key()) {
+        let message = format!("cannot drop index {index} because the primary key of {name} needs it");
+        return Err(Error::invalid(SqlState::DEPENDENT_OBJECTS, message));
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_naming_statement() {
+        let examples = [
+            "CREATE SCHEMA IF NOT EXISTS \"a\" AUTHORIZATION current_user",
+            "DROP SCHEMA IF EXISTS a, b CASCADE;",
+            "ALTER VIEW IF EXISTS silt.a.v SET SCHEMA b",
+            "COMMENT ON COLUMN a.t.c IS $x$it's$x$",
+            "LOCK TABLE ONLY t, u IN SHARE MODE NOWAIT",
+        ];
+        silt_fuzz::fuzz(&examples.map(Vec::from), |input| {
+            drop(Tokens::of(&String::from_utf8_lossy(input)).and_then(|mut tokens| parse(&mut tokens)));
+        });
+    }
+}

@@ -1,0 +1,40 @@
+//! Making a column `NOT NULL`, which depends on the table's rows.
+//!
+//! The transaction looks for a null, and puts the whole table in its read set. A transaction that was open meanwhile
+//! meets the new schema at its own commit, and [has its rows checked](silt_txn::convert::check_nulls) then.
+
+use datafusion::sql::sqlparser::ast::Expr;
+use futures::TryStreamExt;
+use silt_core::error::SqlState;
+use silt_core::{Error, RelationName, Result};
+use silt_log::{Alteration, Ddl};
+use silt_txn::table_write::KeySelection;
+use silt_txn::values::literal::Bindings;
+use silt_txn::values::syntax;
+use silt_txn::workspace::Workspace;
+
+pub(super) async fn set_not_null(
+    workspace: &mut Workspace,
+    table: &RelationName,
+    name: &str,
+    bindings: &Bindings,
+) -> Result<()> {
+    let table = syntax::table(&*workspace.fresh_catalog().await?, table)?;
+    let column = &table.schema.columns[syntax::column(&table, name)?];
+    if !column.nullable {
+        return Ok(());
+    }
+    let mut search = syntax::query("SELECT 1 LIMIT 1");
+    let select = syntax::select_of(&mut search);
+    select.from.push(syntax::from(&table.name, "searched"));
+    select.selection = Some(Expr::IsNull(syntax::field("searched", column).into()));
+    let scope = workspace.scope_without_noting(&search, &KeySelection::All).await?;
+    let nulls: Vec<_> = workspace.resources().engine.run(bindings.query(search, &scope)).await?.try_collect().await?;
+    if nulls.iter().any(|batch| batch.num_rows() > 0) {
+        let message = format!("column \"{name}\" of relation \"{}\" contains null values", table.name);
+        return Err(Error::invalid(SqlState::NOT_NULL_VIOLATION, message));
+    }
+    workspace.read_whole_table(table.id).await?;
+    let alterations = vec![Alteration::SetNotNull { table: table.id, column: column.id, name: name.to_owned() }];
+    workspace.push_ddl(Ddl::AlterTable { name: table.name.clone(), if_exists: false, alterations }).await.map(drop)
+}

@@ -1,0 +1,55 @@
+//! Where a statement that writes back the rows of a query gets each column of a row.
+
+use datafusion::sql::sqlparser::ast::Expr;
+use silt_core::{ColumnType, Result, Schema, Value};
+use silt_query::{Exactness, WriteDemands};
+use silt_txn::defaults::Assigned;
+use silt_txn::values::assign::{self, OutputColumn};
+use silt_txn::values::rows::RowWriter;
+
+pub(super) enum ColumnSource {
+    Value(Value),
+    /// An output that is the column's old value.
+    Kept(usize),
+    Computed(usize),
+    /// The column's sequence, or a new hidden key.
+    Generated,
+}
+
+/// What a statement that changes the rows it finds asks of its query, given the sources of the columns that it writes.
+pub(super) fn demands<'a>(
+    schema: &Schema,
+    outputs: usize,
+    sources: impl Iterator<Item = (usize, &'a ColumnSource)>,
+) -> WriteDemands {
+    let (mut outputs, mut byte_outputs) = (vec![Exactness::Approximate; outputs], Vec::new());
+    for (column, source) in sources {
+        if let ColumnSource::Computed(output) = *source {
+            outputs[output] = assign::exactness(schema, &schema.columns[column]);
+            byte_outputs.extend((schema.columns[column].ty == ColumnType::Bytea).then_some(output));
+        }
+    }
+    WriteDemands { outputs, chooses_rows: true, keys: assign::key_demands(schema), byte_outputs }
+}
+
+impl ColumnSource {
+    /// `output` adds an expression to the query, and returns its index there.
+    pub fn of(assigned: Assigned<'_>, output: impl FnOnce(Expr) -> usize) -> Self {
+        match assigned {
+            Assigned::Value(value) => Self::Value(value),
+            Assigned::Expression(expr) => Self::Computed(output(expr.into_owned())),
+            Assigned::Generated => Self::Generated,
+        }
+    }
+
+    /// Sets a column of the writer's present row, for one row of the query.
+    pub fn set(&self, writer: &mut RowWriter, column: usize, outputs: &[OutputColumn], row: usize) -> Result<()> {
+        match *self {
+            Self::Value(ref value) => writer.set(column, value.as_datum()),
+            Self::Kept(output) => writer.set(column, outputs[output].values.get(row)),
+            Self::Computed(output) => writer.set_output(column, &outputs[output], row)?,
+            Self::Generated => writer.generate(column),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,279 @@
+//! `COPY … FROM 's3://…'`, on the node that coordinates it.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use parquet::arrow::arrow_reader::ArrowReaderMetadata;
+use silt_core::catalog::{OnCommit, Table};
+use silt_core::error::SqlState;
+use silt_core::{Column, Error, ErrorKind, Result};
+use silt_fold::load::{ShuffleObject, TableLoader};
+use silt_fold::probe;
+use silt_log::{LoadCommand, LoadPhase, OpenLoad, Snapshot};
+use silt_store::{ExternalObject, ExternalStore};
+use silt_txn::table_write::{KeySelection, TableWrite};
+use silt_txn::values::literal::Bindings;
+use silt_txn::values::syntax;
+use silt_txn::versions::WriteCount;
+use silt_txn::workspace::Workspace;
+use silt_txn::{buffer, generated_keys, jsonb_keys};
+
+use super::pages::too_large;
+use super::read::{LoadStatement, ReadSections};
+use super::section::Section;
+use super::{access, lines, row_groups, uploads};
+use crate::sql::copy::options::CopyFormat;
+use crate::sql::copy::row::CopyRow;
+use crate::sql::copy::statement::CopyStatement;
+
+/// How many objects have their footers read, or their versions checked, at once.
+const OBJECTS_AT_ONCE: usize = 32;
+/// A task reads its sections one after another, so it is given no more than this many, however small they are.
+const MAX_SECTIONS_PER_TASK: usize = 16;
+/// A guess at the size of a row of text, from which the table's number of tablets follows.
+const TEXT_ROW_BYTES: u64 = 100;
+
+/// Adds the objects' rows to the transaction, and counts them. `is_last` says that it commits straight afterwards.
+pub(crate) async fn load(
+    workspace: &mut Workspace,
+    sql: &str,
+    bindings: &Bindings,
+    is_last: bool,
+) -> Result<WriteCount> {
+    let outcome = Box::pin(load_objects(workspace, sql, bindings, is_last)).await;
+    // The input also seems to be absent or changed if this node's endpoint leads to a copy, which is no fault of the statement's.
+    let blames_input =
+        |error: &Error| ExternalStore::is_change(error) || error.kind == ErrorKind::Invalid(SqlState::UNDEFINED_FILE);
+    if outcome.as_ref().is_err_and(blames_input)
+        && let Some(objects) = workspace.resources().objects.get()
+    {
+        probe::check_still_shared(&objects.loader.context).await?;
+    }
+    outcome
+}
+
+async fn load_objects(workspace: &mut Workspace, sql: &str, bindings: &Bindings, is_last: bool) -> Result<WriteCount> {
+    let resources = workspace.resources().clone();
+    let statement = {
+        let _permit = resources.engine.admit(workspace.role(), sql).await?;
+        CopyStatement::parse(sql)?
+    };
+    let location = statement.location.as_ref().ok_or_else(|| syntax::syntax_error("COPY needs a location here"))?;
+    let snapshot = resources.engine.log().snapshot().await?;
+    let catalog = workspace.move_to(snapshot.clone()).await?;
+    access::check_role(&snapshot.catalog, workspace.role())?;
+    let (loader, store) = access::open(&resources, location)?;
+    let table = syntax::table(&catalog, &bindings.existing(&catalog, &statement.table)?)?;
+    let row_of = |names: &[String]| CopyRow::new(&table, names, bindings.zone(), &resources.settings);
+    let row = row_of(&statement.columns)?;
+    workspace.authorize(&table, row.privileges()).await?;
+    let is_empty = !row.may_delete() && is_empty(loader, workspace, &snapshot, &table).await?;
+
+    let mut objects = store.list(location).await?;
+    objects.retain(|object| !statement.is_folder || object.key != location.path());
+    if objects.is_empty() {
+        let place = if statement.is_folder { "under" } else { "at or under" };
+        return Err(Error::invalid(SqlState::UNDEFINED_FILE, format!("there is no object {place} {location}")));
+    }
+    uploads::refuse_mixed_exports(&store, &objects)?;
+    Box::pin(uploads::refuse_unfinished_exports(&store, location, &objects)).await?;
+    let input_bytes: u64 = objects.iter().map(|object| object.size_bytes).sum();
+    // A bulk load's keys do not pass through this node, which must check those that have `JSONB`.
+    let is_bulk = is_empty
+        && !jsonb_keys::is_in(&table.schema)
+        && (is_last || input_bytes >= loader.settings.min_bulk_in_block_bytes);
+    let begin = |rows| {
+        let bulk = is_bulk.then(|| loader.bulk_terms(&snapshot, &table, rows));
+        loader.context.log.begin_load(loader.context.name.clone(), table.id, bulk)
+    };
+    let (open, sections, generated) = if statement.options.format == CopyFormat::Parquet {
+        let generated_in = |footer: &_| {
+            let (_, names) = row_groups::match_columns(footer, &table, &statement.columns)?;
+            Ok(row_of(&names)?.generated_columns())
+        };
+        let ParquetInput { sections, rows, generated } =
+            divide_parquet(loader, &store, &objects, &generated_in).await?;
+        (begin(rows).await?, sections, generated)
+    } else {
+        let open = begin(input_bytes / TEXT_ROW_BYTES).await?;
+        let sections = lines::divide(loader, &open, location, &objects, &statement.options).await;
+        let sections = confirm_change(&store, &objects, sections).await?;
+        (open, sections, row.generated_columns())
+    };
+    let generates_keys = check_generated(&snapshot, &table, &generated)?;
+
+    let common = LoadStatement {
+        sql: sql.into(),
+        table: table.clone(),
+        role: workspace.role(),
+        settings: bindings.settings.clone(),
+        now_micros: bindings.now_micros,
+    };
+    let max_bytes = if is_bulk { u64::MAX } else { resources.settings.max_transaction_bytes };
+    let shuffled = read(loader, &open, &common, sections, max_bytes).await;
+    let shuffled = confirm_change(&store, &objects, shuffled).await?;
+    let rows: u64 = shuffled.iter().map(ShuffleObject::rows).sum();
+    // A copy of the store may have only a part of the input. With no rows, there are no files or shuffle that would show it.
+    if rows == 0 && access::shares_the_clusters_endpoint(&resources) {
+        Box::pin(probe::confirm_endpoint(&loader.context)).await?;
+    }
+    let count = if is_bulk {
+        let keys = loader.prepare(&open, &table.schema, &shuffled).await?;
+        let mut count = WriteCount { rows, notice: None };
+        // Only a key that repeats can be outranked.
+        if table.schema.version_column.is_some() && keys < rows {
+            let memory = loader.reserve(loader.shuffle_target(&open).memory_bytes());
+            let tablets = (0..open.load.hash_ranges().len()).map(|tablet| loader.read_shuffled(&shuffled, tablet));
+            count = Box::pin(workspace.counter.count_bulk_load(&resources, rows, memory, tablets.collect())).await;
+        }
+        check_unchanged(&store, &objects).await?;
+        workspace.writes_mut().push_load(open);
+        count
+    } else {
+        let mut write = gather(loader, &open, workspace, &table, &shuffled).await?;
+        if generates_keys {
+            generated_keys::require_absent(workspace, KeySelection::All, &mut write).await?;
+        }
+        // A bulk load confirms its files instead.
+        if rows > 0 && access::shares_the_clusters_endpoint(&resources) {
+            Box::pin(loader.confirm_shuffled(&shuffled)).await?;
+        }
+        check_unchanged(&store, &objects).await?;
+        let count = workspace.push_and_count(write).await;
+        // If this is lost, the scheduler does it once the handle has been dropped.
+        loader.context.log.advance_load(LoadCommand::Abort { load: open.load.id }).await.ok();
+        count
+    };
+    metrics::counter!("silt_load_rows_total", "method" => if is_bulk { "bulk" } else { "log" }).increment(rows);
+    Ok(count)
+}
+
+/// Whether the table is empty at the snapshot, and the transaction has done nothing that a bulk load could not precede.
+async fn is_empty(loader: &TableLoader, workspace: &Workspace, snapshot: &Snapshot, table: &Table) -> Result<bool> {
+    // `ON COMMIT DELETE ROWS` works by leaving writes out of the commit, and a bulk load is not among those.
+    let keeps_rows =
+        snapshot.catalog.annotations.get(&table.name).is_none_or(|it| it.on_commit == OnCommit::PreserveRows);
+    Ok(keeps_rows && workspace.writes().may_bulk_load(table.id) && loader.is_empty(snapshot, table).await?)
+}
+
+/// Checks that other nodes can take values from the sequences of these columns. Returns whether one is a part of the key.
+fn check_generated(snapshot: &Snapshot, table: &Table, generated: &[usize]) -> Result<bool> {
+    let committed = snapshot.catalog.tables.get(&table.id);
+    let mut columns = generated.iter().map(|&index| &table.schema.columns[index]);
+    let is_private = columns
+        .clone()
+        .filter_map(Column::sequence)
+        .any(|sequence| committed.is_none_or(|committed| !committed.schema.has_sequence(sequence.id)));
+    syntax::refuse(is_private, "loading values from a sequence that this transaction has created")?;
+    Ok(columns.any(|column| table.schema.key.contains(&column.id)))
+}
+
+/// What the footers of Parquet objects say.
+#[derive(Default)]
+struct ParquetInput {
+    sections: Vec<Section>,
+    rows: u64,
+    /// The columns that take the values of their sequences.
+    generated: Vec<usize>,
+}
+
+/// All the objects must leave out the same generated columns. Otherwise a generated key could replace a row of the input.
+async fn divide_parquet(
+    loader: &TableLoader,
+    store: &ExternalStore,
+    objects: &[ExternalObject],
+    generated_in: &(impl Fn(&ArrowReaderMetadata) -> Result<Vec<usize>> + Sync),
+) -> Result<ParquetInput> {
+    let describe = |object: &ExternalObject, footer: &ArrowReaderMetadata| {
+        let (sections, rows) = row_groups::divide(object, footer, loader.settings.task_input_bytes)?;
+        if let Some(bytes) = sections.iter().map(Section::size_bytes).find(|&it| it > loader.settings.memory_bytes) {
+            return Err(too_large("a row group", bytes));
+        }
+        Ok(ParquetInput { sections, rows, generated: generated_in(footer)? })
+    };
+    let reads = objects.iter().map(|object| async move {
+        let footer = row_groups::read_footer(loader, store, object).await?;
+        describe(object, &footer).map_err(|error| error.context(store.url_of(&object.key)))
+    });
+    let mut described = stream::iter(Vec::from_iter(reads)).buffered(OBJECTS_AT_ONCE);
+    let mut all = described.try_next().await?.unwrap_or_default();
+    while let Some(next) = described.try_next().await? {
+        if next.generated != all.generated {
+            let message = "some objects have a column with a sequence, and others lack it; list the columns to read";
+            return Err(Error::invalid(SqlState::UNDEFINED_COLUMN, message));
+        }
+        all.sections.extend(next.sections);
+        all.rows = all.rows.saturating_add(next.rows);
+    }
+    Ok(all)
+}
+
+/// Has the query nodes read the sections. It stops as soon as their rows come to more than `max_bytes`.
+async fn read(
+    loader: &TableLoader,
+    open: &OpenLoad,
+    statement: &LoadStatement,
+    sections: Vec<Section>,
+    max_bytes: u64,
+) -> Result<Vec<ShuffleObject>> {
+    let mut tasks = Vec::<ReadSections>::new();
+    for section in sections {
+        let has_room = |task: &&mut ReadSections| {
+            let size_bytes: u64 = task.sections.iter().chain([&section]).map(Section::size_bytes).sum();
+            size_bytes <= loader.settings.task_input_bytes && task.sections.len() < MAX_SECTIONS_PER_TASK
+        };
+        match tasks.last_mut().filter(has_room) {
+            Some(task) => task.sections.push(section),
+            None => {
+                let target = loader.shuffle_target(open);
+                tasks.push(ReadSections { statement: statement.clone(), target, sections: vec![section] });
+            }
+        }
+    }
+    let mut size_bytes = 0;
+    let count = |objects: &Vec<ShuffleObject>| {
+        open.note_progress(|it| it.rows_read += objects.iter().map(ShuffleObject::rows).sum::<u64>());
+        size_bytes += objects.iter().map(ShuffleObject::plain_bytes).sum::<u64>();
+        if size_bytes > max_bytes { Err(buffer::too_large()) } else { Ok(()) }
+    };
+    Ok(loader.run_phase(open, LoadPhase::Reading, &tasks, count).await?.into_iter().flatten().collect())
+}
+
+/// Reads the shuffled rows back in order, into the transaction's buffer.
+async fn gather(
+    loader: &TableLoader,
+    open: &OpenLoad,
+    workspace: &mut Workspace,
+    table: &Arc<Table>,
+    shuffled: &[ShuffleObject],
+) -> Result<TableWrite> {
+    open.note_progress(|it| (it.phase, it.tasks_done, it.tasks) = (LoadPhase::Writing, 0, shuffled.len() as u64));
+    let _memory = loader.reserve(loader.shuffle_target(open).memory_bytes() * 2).await?;
+    let mut write = TableWrite::new(table, None);
+    let mut batches = loader.read_shuffled(shuffled, 0);
+    loop {
+        match batches.try_next().await {
+            Ok(Some(batch)) => workspace.keep(&mut write, batch).await?,
+            Ok(None) => return Ok(write),
+            Err(error) => return Err(loader.explain(open, error).await),
+        }
+        open.note_progress(|it| it.tasks_done += 1);
+    }
+}
+
+/// Each read has checked its own object. This catches one that changed after its last read.
+async fn check_unchanged(store: &ExternalStore, objects: &[ExternalObject]) -> Result<()> {
+    let checks = Vec::from_iter(objects.iter().map(|object| store.check_unchanged(object)));
+    stream::iter(checks).buffer_unordered(OBJECTS_AT_ONCE).try_collect().await
+}
+
+/// A task's node may find an object changed only because its endpoint leads to another store than this node's.
+async fn confirm_change<T>(store: &ExternalStore, objects: &[ExternalObject], outcome: Result<T>) -> Result<T> {
+    if !outcome.as_ref().is_err_and(ExternalStore::is_change) {
+        return outcome;
+    }
+    check_unchanged(store, objects).await?;
+    Err(Error::retry(
+        "the query nodes do not all see the same input; nothing was written. Make every node's endpoint lead to the same store",
+    ))
+}

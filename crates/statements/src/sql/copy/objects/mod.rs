@@ -1,0 +1,57 @@
+//! `COPY` from and to object storage.
+//!
+//! A `COPY … FROM 's3://…'` is a [load](silt_fold::load). Its coordinator lists the objects once, divides them into
+//! **sections**, and has the query nodes decode those into changes. What becomes of the changes depends on the table:
+//!
+//! - If it has no rows and no markers, they are written straight into base files, and the transaction commits those.
+//! - Otherwise the coordinator reads them back in order into the transaction's write set, like any other upserts.
+//!
+//! Either way the table ends up as if the objects had been upserted in order of name and then of row, in one commit.
+//!
+//! | module | what it holds |
+//! |---|---|
+//! | `load` | The statement, on its coordinator. |
+//! | `read` | The task that decodes some sections. |
+//! | `lines`, `row_groups` | How text objects and Parquet objects are divided into sections, and how Parquet is decoded. |
+//! | `parquet_types`, `pages` | What keeps a Parquet file's values from being read as others, and its pages from filling the memory. |
+//! | `gzip` | Compressed text. |
+//! | `export`, `uploads` | `COPY … TO`: how its objects are encoded, and how they are named, stored and cleaned up. |
+//! | `access` | Who may use which location. |
+
+mod access;
+mod export;
+mod gzip;
+mod lines;
+mod load;
+mod pages;
+mod parquet_types;
+mod read;
+mod row_groups;
+mod section;
+mod thrift;
+mod uploads;
+
+use std::sync::Arc;
+
+use silt_host::rpc::Routes;
+use silt_txn::resources::Resources;
+
+pub use self::export::Export;
+pub(crate) use self::load::load;
+pub use self::pages::check_page_checksums;
+pub use self::parquet_types::{exact_footer, parquet_values};
+
+pub(crate) fn serve_loads(resources: &Arc<Resources>, routes: &mut Routes) {
+    routes.on(resources, lines::count_lines);
+    routes.on(resources, read::read_sections);
+}
+
+#[cfg(test)]
+mod formats {
+    use silt_formats::Record;
+
+    #[test]
+    fn load_messages() {
+        Record::sent("copy").request::<super::lines::CountLines>().request::<super::read::ReadSections>().check();
+    }
+}

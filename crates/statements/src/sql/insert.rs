@@ -1,0 +1,314 @@
+//! `INSERT`: rows from `VALUES` or a query, as upserts. [`on_conflict`](super::on_conflict) may then turn them into
+//! something else.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use datafusion::sql::sqlparser::ast::{
+    self, Expr, Insert, OnConflictAction, OnInsert, SelectItem, SetExpr, TableObject,
+};
+use futures::TryStreamExt;
+use silt_core::access::Privileges;
+use silt_core::catalog::{Catalog, Table};
+use silt_core::{Column, ColumnType, Error, Result, Value};
+use silt_query::{Overriding, WriteDemands};
+use silt_sql::types::{Parameter, PgType};
+use silt_txn::defaults::{Assigned, inserted, is_overridden, refill};
+use silt_txn::table_write::TableWrite;
+use silt_txn::values::assign;
+use silt_txn::values::literal::{Bindings, as_parameter, parameters_in};
+use silt_txn::values::rows::{self, RowWriter};
+use silt_txn::values::syntax;
+use silt_txn::workspace::Workspace;
+use silt_txn::{buffer, generated_keys};
+
+use super::Done;
+use super::on_conflict::{self, OnConflict, apply_on_conflict};
+use super::parameters::ParameterPlaces;
+
+/// How many rows of `VALUES` are evaluated together, and how many expressions one query to the engine takes.
+const ROWS_AT_A_TIME: usize = 256;
+const EXPRESSIONS_AT_A_TIME: usize = 256;
+
+struct InsertTarget<'a> {
+    table: Arc<Table>,
+    columns: Vec<usize>,
+    /// Without a column list, there may be fewer values than columns.
+    has_list: bool,
+    source: InsertSource<'a>,
+    /// The queries that the expressions of `VALUES` may name.
+    with: Option<ast::With>,
+}
+
+enum InsertSource<'a> {
+    Values(Vec<&'a [Expr]>),
+    Query(Box<ast::Query>),
+}
+
+impl<'a> InsertTarget<'a> {
+    fn read(catalog: &Catalog, insert: &'a Insert, with: Option<&ast::With>, bindings: &Bindings) -> Result<Self> {
+        syntax::refuse(insert.output.is_some(), "OUTPUT")?;
+        let is_foreign = insert.or.is_some() || insert.ignore || insert.overwrite || insert.replace_into;
+        syntax::refuse(is_foreign || insert.partitioned.is_some() || !insert.assignments.is_empty(), "this INSERT")?;
+        let TableObject::TableName(name) = &insert.table else { return Err(syntax::unsupported("this INSERT")) };
+        let table = bindings.table(catalog, name)?;
+        let has_list = !insert.columns.is_empty();
+        let columns = match has_list {
+            true => syntax::columns(&table, insert.columns.iter().map(|name| syntax::parts(name).join(".")))?,
+            false => (0..table.schema.visible_columns().len()).collect(),
+        };
+        let inner_with = insert.source.as_ref().and_then(|query| query.with.as_ref());
+        syntax::refuse(with.is_some() && inner_with.is_some(), "WITH both before and inside an INSERT")?;
+        let with = with.or(inner_with).cloned();
+        let source = match insert.source.as_deref() {
+            None => InsertSource::Values(vec![&[]]),
+            Some(ast::Query { body, order_by: None, limit_clause: None, fetch: None, .. })
+                if let SetExpr::Values(values) = &**body =>
+            {
+                InsertSource::Values(values.rows.iter().map(|row| &row.content[..]).collect())
+            }
+            Some(query) => InsertSource::Query(Box::new(ast::Query { with: with.clone(), ..query.clone() })),
+        };
+        Ok(Self { table, columns, has_list, source, with })
+    }
+
+    /// The columns that rows of this many values fill.
+    fn given(&self, values: usize) -> Result<&[usize]> {
+        match self.columns.get(..values) {
+            None => Err(syntax::syntax_error("INSERT has more expressions than target columns")),
+            Some(_) if self.has_list && values < self.columns.len() => {
+                Err(syntax::syntax_error("INSERT has more target columns than expressions"))
+            }
+            Some(given) => Ok(given),
+        }
+    }
+
+    /// A query of one row, which has the values of these expressions.
+    fn select(&self, expressions: Vec<Expr>) -> ast::Query {
+        ast::Query { with: self.with.clone(), ..syntax::select(expressions, vec![], None) }
+    }
+
+    /// The bindings for a query whose outputs go to these columns.
+    fn bindings_for<'c>(&self, columns: impl Iterator<Item = &'c Column>, bindings: &Bindings) -> Bindings {
+        let (schema, columns) = (&self.table.schema, Vec::from_iter(columns));
+        let outputs = columns.iter().map(|column| assign::exactness(schema, column)).collect();
+        let byte_outputs = (0..columns.len()).filter(|&index| columns[index].ty == ColumnType::Bytea).collect();
+        bindings.demanding(WriteDemands {
+            outputs,
+            chooses_rows: false,
+            keys: assign::key_demands(schema),
+            byte_outputs,
+        })
+    }
+
+    fn schema_columns(&self) -> impl Iterator<Item = &Column> {
+        self.columns.iter().map(|&index| &self.table.schema.columns[index])
+    }
+}
+
+pub(super) fn places(
+    catalog: &Catalog,
+    insert: &Insert,
+    with: Option<&ast::With>,
+    bindings: &Bindings,
+) -> Result<ParameterPlaces> {
+    let target = InsertTarget::read(catalog, insert, with, bindings)?;
+    let mut places = ParameterPlaces::default();
+    match &target.source {
+        InsertSource::Values(rows) => {
+            let positions = rows.iter().flat_map(|row| row.iter().zip(target.schema_columns()));
+            let others =
+                positions.filter(|(expr, column)| !places.take(expr, column) && !syntax::is_default_keyword(expr));
+            let others = others.map(|(expr, _)| expr.clone()).collect();
+            places.queries.push(target.select(others));
+        }
+        InsertSource::Query(query) => {
+            query.with.iter().flat_map(|with| &with.cte_tables).for_each(|cte| places.note_computed(&cte.query));
+            query.body.as_select().iter().for_each(|select| places.note_computed(&select.from));
+            let items = query.body.as_select().map_or(&[][..], |select| &select.projection);
+            for (item, column) in items.iter().zip(target.schema_columns()) {
+                let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = item else { break };
+                places.take(expr, column);
+            }
+            places.queries.push((**query).clone());
+        }
+    }
+    if let OnConflict::Update(request) = OnConflict::read(&target.table, insert, with, false)? {
+        request.add_places(&mut places)?;
+        places.substitutes.push(on_conflict::no_proposed_rows(&target.table)?);
+    }
+    Ok(places)
+}
+
+/// The bindings for `DO UPDATE`, if a parameter that ends in a space has been made a `CHAR` or a text as a plain value of `VALUES`.
+fn typed_by_values(target: &InsertTarget<'_>, bindings: &Bindings) -> Option<Bindings> {
+    let InsertSource::Values(rows) = &target.source else { return None };
+    let mut typed = bindings.parameters.iter().any(Parameter::has_open_spaces).then(|| bindings.clone())?;
+    let cells = || rows.iter().flat_map(|row| row.iter().zip(target.schema_columns()));
+    // The expressions of a row are typed before its plain values are.
+    let expressions = cells().filter(|(cell, _)| as_parameter(cell).is_none());
+    let mut seen: HashSet<_> = expressions.flat_map(|(cell, _)| parameters_in(cell)).collect();
+    for (cell, column) in cells() {
+        let first = as_parameter(cell).filter(|&index| seen.insert(index));
+        match (first.and_then(|index| typed.parameters.get_mut(index)).filter(|it| it.has_open_spaces()), column.ty) {
+            (Some(parameter), ColumnType::Char { .. }) => parameter.ty = Some(PgType::of_column(ColumnType::BPCHAR)),
+            (Some(parameter), ColumnType::Text) => parameter.is_declared_text = true,
+            _ => {}
+        }
+    }
+    Some(typed)
+}
+
+pub(super) async fn insert(
+    workspace: &mut Workspace,
+    insert: &Insert,
+    with: Option<&ast::With>,
+    bindings: &Bindings,
+) -> Result<Done> {
+    let target = InsertTarget::read(&*workspace.fresh_catalog().await?, insert, with, bindings)?;
+    let mut on_conflict = OnConflict::read(&target.table, insert, with, false)?;
+    workspace.authorize(&target.table, privileges_for(insert)).await?;
+    let mut write = TableWrite::new(&target.table, None);
+    let resources = workspace.resources().clone();
+    let start = |values| -> Result<_> {
+        let given = target.given(values)?;
+        let mut writer = RowWriter::new(&target.table, given, bindings.zone(), &resources.settings);
+        let missing = on_conflict.may_leave_out(&target.table.schema, given);
+        writer.excuse(&missing);
+        Ok((writer, given, missing.first().map(|&index| target.table.schema.columns[index].id)))
+    };
+    let overriding = Overriding::of_insert(insert);
+    let (mut writer, given, missing);
+    match &target.source {
+        InsertSource::Values(rows) => {
+            let width = rows.first().map_or(0, |row| row.len());
+            if rows.iter().any(|row| row.len() != width) {
+                return Err(syntax::syntax_error("VALUES lists must all be the same length"));
+            }
+            if target.with.is_some() {
+                // The engine must check the queries of `WITH` even if no value uses them.
+                drop(workspace.query(target.select(vec![Expr::value(ast::Value::Null)]), bindings).await?);
+            }
+            (writer, given, missing) = start(width)?;
+            for rows in rows.chunks(ROWS_AT_A_TIME) {
+                let values = evaluate(workspace, &target, rows, given, overriding, &writer, bindings).await?;
+                for row in 0..rows.len() {
+                    for (&column, value) in given.iter().zip(&values[row * width..]) {
+                        match value {
+                            Some(value) => writer.set(column, value.as_datum()),
+                            None => writer.generate(column),
+                        }
+                    }
+                    refill(workspace, &mut writer, &mut write, bindings).await?;
+                    writer.upsert()?;
+                }
+            }
+        }
+        InsertSource::Query(query) => {
+            let demanding = target.bindings_for(target.schema_columns(), bindings);
+            let mut rows = workspace.query((**query).clone(), &demanding).await?;
+            (writer, given, missing) = start(rows.columns().len())?;
+            let overridden = given.iter().map(|&index| is_overridden(&target.table.schema.columns[index], overriding));
+            let overridden = overridden.collect::<Result<Vec<_>>>()?;
+            while let Some(batch) = rows.try_next().await? {
+                let outputs = assign::results(&batch, rows.columns(), bindings.zone())?;
+                for row in 0..batch.num_rows() {
+                    for ((&column, output), is_overridden) in given.iter().zip(&outputs).zip(&overridden) {
+                        match is_overridden {
+                            false => writer.set_output(column, output, row)?,
+                            true => writer.generate(column),
+                        }
+                    }
+                    if writer.needs_refill() {
+                        refill(workspace, &mut writer, &mut write, bindings).await?;
+                    }
+                    writer.upsert()?;
+                }
+            }
+        }
+    }
+    workspace.keep(&mut write, writer.take_batch()).await?;
+    if insert.on.is_none() {
+        generated_keys::require_new(workspace, &mut writer, &mut write).await?;
+    }
+    // The stored key may have the other zero.
+    if writer.has_zero_in_key {
+        on_conflict = OnConflict::read(&target.table, insert, with, true)?;
+    }
+    let is_blind = !matches!(on_conflict, OnConflict::Nothing | OnConflict::Update(_));
+    let typed = matches!(on_conflict, OnConflict::Update(_)).then(|| typed_by_values(&target, bindings)).flatten();
+    let write = apply_on_conflict(workspace, on_conflict, write, missing, typed.as_ref().unwrap_or(bindings)).await?;
+    // `RETURNING` reads the rows, and counts those that it returns.
+    if is_blind && insert.returning.is_none() {
+        return Ok(Done::of_blind_write("INSERT 0", workspace.push_and_count(write).await));
+    }
+    let count = write.len() as u64;
+    workspace.writes_mut().push(write);
+    Ok(Done::counted("INSERT 0", count))
+}
+
+/// What an `INSERT` needs on its own table. The engine checks whatever else it reads.
+fn privileges_for(insert: &Insert) -> Privileges {
+    match &insert.on {
+        Some(OnInsert::OnConflict(clause)) if clause.action != OnConflictAction::DoNothing => {
+            Privileges::INSERT | Privileges::UPDATE | Privileges::SELECT
+        }
+        _ => Privileges::INSERT,
+    }
+}
+
+/// The values of these rows, one row after another, with `None` for those to be generated. Only those that are not literals
+/// go to the engine.
+async fn evaluate(
+    workspace: &mut Workspace,
+    target: &InsertTarget<'_>,
+    rows: &[&[Expr]],
+    given: &[usize],
+    overriding: Overriding,
+    writer: &RowWriter,
+    bindings: &Bindings,
+) -> Result<Vec<Option<Value>>> {
+    let column_of = |position: usize| &writer.table.schema.columns[given[position % given.len()]];
+    let is_plain_key = |position| assign::is_plain_key(&writer.table.schema, column_of(position));
+    let at = |position: usize, error| {
+        let row = writer.rows_ended + (position / given.len()) as u64 + 1;
+        rows::locate(&writer.table.name, Some(&column_of(position).name), row, error)
+    };
+    let mut values = Vec::with_capacity(rows.len() * given.len());
+    let mut computed = Vec::new();
+    for (position, expr) in rows.iter().copied().flatten().enumerate() {
+        values.push(
+            match inserted(expr, column_of(position), is_plain_key(position), overriding, bindings)
+                .map_err(|error| at(position, error))?
+            {
+                Assigned::Value(value) => Some(value),
+                Assigned::Generated => None,
+                Assigned::Expression(value) => {
+                    syntax::refuse_aggregates(expr, "VALUES")?;
+                    computed.push((position, value));
+                    None
+                }
+            },
+        );
+    }
+    let memory = workspace.resources().budgets.working_memory();
+    for computed in computed.chunks(EXPRESSIONS_AT_A_TIME) {
+        let query = target.select(computed.iter().map(|(_, expr)| Expr::clone(expr)).collect());
+        let demanding = target.bindings_for(computed.iter().map(|&(position, _)| column_of(position)), bindings);
+        let result = workspace.query(query, &demanding).await?;
+        let columns = result.columns().to_vec();
+        let batches: Vec<_> = result.try_collect().await?;
+        let batches: Vec<_> = batches.iter().filter(|batch| batch.num_rows() > 0).collect();
+        let batch = batches.first().filter(|batch| batches.len() == 1 && batch.num_rows() == 1);
+        let batch = batch.ok_or_else(|| Error::unsupported("an expression in VALUES must give exactly one row"))?;
+        for (&(position, _), output) in computed.iter().zip(assign::results(batch, &columns, bindings.zone())?) {
+            let value = output.value_for(0, column_of(position), is_plain_key(position), bindings.zone());
+            let value = value.map_err(|error| at(position, error))?;
+            if let Value::Bytes(bytes) = &value {
+                buffer::reserve(&memory, bytes.len() as u64)?;
+            }
+            values[position] = Some(value);
+        }
+    }
+    Ok(values)
+}

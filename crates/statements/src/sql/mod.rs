@@ -1,0 +1,340 @@
+//! SQL's write statements, as users of a [`Transaction`]: `INSERT`, `UPDATE`, `DELETE`, `MERGE`, `COPY … FROM STDIN` and DDL.
+
+mod cache;
+mod column_source;
+mod copy;
+mod insert;
+mod merge;
+mod on_conflict;
+mod parameters;
+mod point;
+mod request;
+mod returning;
+mod sequence_calls;
+mod shared_with;
+mod target;
+mod update;
+
+use std::sync::Arc;
+
+use datafusion::sql::sqlparser::ast::{self, SetExpr, Statement};
+use silt_core::Result;
+use silt_core::access::{Privileges, RoleId};
+use silt_log::sequence_gone;
+use silt_query::{ParsePermit, Query, QuerySettings, ResultColumn, StatementValues};
+use silt_sql::types::{Parameter, PgType};
+use silt_txn::Transaction;
+use silt_txn::TransactionManager;
+use silt_txn::commit::CommitEnding;
+use silt_txn::values::literal::Bindings;
+use silt_txn::versions::WriteCount;
+use silt_txn::workspace::Workspace;
+
+use self::cache::ParseCache;
+pub(crate) use self::copy::serve_loads;
+pub use self::copy::{
+    CopyFormat, CopyHeader, CopyIn, CopyOptions, Export, check_page_checksums, exact_footer, parquet_values,
+};
+use self::merge::MergeRequest;
+use self::parameters::ParameterPlaces;
+use self::request::UpdateRequest;
+pub use self::returning::Returned;
+use self::returning::Returning;
+use self::sequence_calls::SequenceCalls;
+use crate::ddl;
+
+type StatementTypes = (Vec<Option<PgType>>, Option<Vec<ResultColumn>>);
+
+/// What the client is told of a statement.
+pub struct Done {
+    /// Such as `INSERT 0`, which a count may follow.
+    pub verb: &'static str,
+    pub rows: Option<u64>,
+    pub notice: Option<String>,
+    pub returned: Option<Returned>,
+}
+
+impl Done {
+    pub(super) fn counted(verb: &'static str, rows: u64) -> Self {
+        Self { verb, rows: Some(rows), notice: None, returned: None }
+    }
+
+    fn of_blind_write(verb: &'static str, WriteCount { rows, notice }: WriteCount) -> Self {
+        Self { notice, ..Self::counted(verb, rows) }
+    }
+
+    pub fn tag(&self) -> String {
+        self.rows.map_or_else(|| self.verb.to_owned(), |rows| format!("{} {rows}", self.verb))
+    }
+}
+
+impl From<ddl::Defined> for Done {
+    fn from(ddl::Defined { verb, rows, notice }: ddl::Defined) -> Self {
+        Self { verb, rows, notice, returned: None }
+    }
+}
+
+/// Runs write statements from their text. Clones share one parse cache.
+#[derive(Clone)]
+pub struct SqlWriter {
+    cache: Arc<ParseCache>,
+}
+
+impl Default for SqlWriter {
+    fn default() -> Self {
+        Self { cache: Arc::new(ParseCache::new()) }
+    }
+}
+
+impl SqlWriter {
+    /// Runs DDL, `INSERT`, `UPDATE` or `DELETE`. After an error, the transaction must be dropped or rolled back.
+    pub async fn execute(
+        &self,
+        transaction: &mut Transaction,
+        sql: &str,
+        parameters: &[Parameter],
+        settings: &Arc<QuerySettings>,
+    ) -> Result<Done> {
+        let workspace = transaction.workspace();
+        let (statement, _permit) = self.parse(workspace, sql, parameters).await?;
+        let bindings = workspace.begin_statement(parameters, settings);
+        perform(workspace, &statement, &bindings).await
+    }
+
+    /// Runs a last statement, and commits. If it is also the first, other writers cannot make it fail.
+    pub async fn execute_and_commit(
+        &self,
+        transaction: Transaction,
+        sql: &str,
+        parameters: &[Parameter],
+        settings: &Arc<QuerySettings>,
+    ) -> Result<Done> {
+        self.execute_check_and_commit(transaction, sql, parameters, settings, |_| Ok(())).await
+    }
+
+    /// The same, but `check` sees the result before the commit, and can still fail the statement.
+    pub async fn execute_check_and_commit(
+        &self,
+        mut transaction: Transaction,
+        sql: &str,
+        parameters: &[Parameter],
+        settings: &Arc<QuerySettings>,
+        check: impl Fn(&Done) -> Result<()>,
+    ) -> Result<Done> {
+        if !transaction.workspace().try_make_lone() {
+            let done = self.execute(&mut transaction, sql, parameters, settings).await?;
+            check(&done)?;
+            transaction.commit().await?;
+            return Ok(done);
+        }
+        let (statement, _permit) = self.parse(transaction.workspace(), sql, parameters).await?;
+        let (mut workspace, mut commit) = transaction.begin_commit();
+        loop {
+            let bindings = workspace.begin_statement(parameters, settings);
+            workspace.fresh_catalog().await?;
+            let mut done = match perform(&mut workspace, &statement, &bindings).await {
+                // Someone's DDL has replaced the sequence since this round's snapshot.
+                Err(error) if error == sequence_gone() => {
+                    workspace.start_over();
+                    continue;
+                }
+                done => done?,
+            };
+            check(&done)?;
+            match commit.attempt(&mut workspace).await? {
+                CommitEnding::Committed { rows_dropped } => {
+                    done.rows = done.rows.map(|rows| rows.saturating_sub(rows_dropped));
+                    return Ok(done);
+                }
+                CommitEnding::StartOver => workspace.start_over(),
+            }
+        }
+    }
+
+    /// Runs a statement that the general SQL parser does not read: one about roles, privileges, schemas, names or comments.
+    /// Its text may hold a password, so it is never cached or quoted.
+    pub async fn execute_command(
+        &self,
+        transaction: &mut Transaction,
+        sql: &str,
+        settings: &Arc<QuerySettings>,
+    ) -> Result<Done> {
+        let workspace = transaction.workspace();
+        let bindings = workspace.begin_statement(&[], settings);
+        ddl::define_from_text(workspace, sql, &bindings).await.map(Done::from)
+    }
+
+    /// Runs such a statement as the last, and commits. If it is also the first, other writers cannot make it fail.
+    pub async fn execute_command_and_commit(
+        &self,
+        mut transaction: Transaction,
+        sql: &str,
+        settings: &Arc<QuerySettings>,
+    ) -> Result<Done> {
+        transaction.workspace().try_make_lone();
+        let (mut workspace, mut commit) = transaction.begin_commit();
+        loop {
+            let bindings = workspace.begin_statement(&[], settings);
+            let defined = ddl::define_from_text(&mut workspace, sql, &bindings).await?;
+            match commit.attempt(&mut workspace).await? {
+                CommitEnding::Committed { .. } => return Ok(defined.into()),
+                CommitEnding::StartOver => workspace.start_over(),
+            }
+        }
+    }
+
+    /// Starts a `COPY … FROM STDIN`.
+    pub async fn copy_in(
+        &self,
+        transaction: &mut Transaction,
+        sql: &str,
+        settings: &Arc<QuerySettings>,
+    ) -> Result<CopyIn> {
+        let _permit = transaction.workspace().resources().engine.admit(settings.role, sql).await?;
+        CopyIn::begin(transaction, &self.cache.copy(sql)?, settings).await
+    }
+
+    /// Runs a `COPY … FROM 's3://…'`. `is_last` says that the transaction will commit straight after it.
+    pub async fn load(
+        &self,
+        transaction: &mut Transaction,
+        sql: &str,
+        settings: &Arc<QuerySettings>,
+        is_last: bool,
+    ) -> Result<Done> {
+        let workspace = transaction.workspace();
+        let bindings = workspace.begin_statement(&[], settings);
+        Ok(Done::of_blind_write("COPY", copy::load(workspace, sql, &bindings, is_last).await?))
+    }
+
+    /// Fails if a query or a write cannot be parsed.
+    pub async fn check_syntax(&self, manager: &TransactionManager, role: RoleId, sql: &str) -> Result<()> {
+        let _permit = manager.resources().engine.admit(role, sql).await?;
+        self.cache.statement(sql, &manager.resources().host.cores).await.map(drop)
+    }
+
+    /// Fails if a statement for [`Self::execute_command`] cannot be parsed.
+    pub fn check_command_syntax(sql: &str) -> Result<()> {
+        ddl::check_syntax(sql)
+    }
+
+    /// Whether a `COPY` is binary, and how many columns it names. Its table need not exist.
+    pub fn copy_format(&self, sql: &str) -> Result<(bool, usize)> {
+        Ok(self.cache.copy(sql)?.outline())
+    }
+
+    /// The types that a statement's parameters take from their places in it, and the columns that it returns. `declared`
+    /// has the types that the client gave.
+    pub async fn describe(
+        &self,
+        transaction: &mut Transaction,
+        sql: &str,
+        declared: &[Parameter],
+        settings: &Arc<QuerySettings>,
+    ) -> Result<StatementTypes> {
+        let workspace = transaction.workspace();
+        let (statement, _permit) = self.parse(workspace, sql, &[]).await?;
+        let bindings = workspace.begin_statement(&[], settings);
+        let (with, statement) = split_with(&statement);
+        let catalog = workspace.fresh_catalog().await?;
+        let mut columns = None;
+        let mut places = match statement {
+            Statement::Merge(merge) => MergeRequest::read(&catalog, merge, with, &bindings)?.places()?,
+            Statement::Query(query) if ddl::query_in(statement).is_none() => {
+                let calls = SequenceCalls::read(query)?;
+                columns = Some(calls.columns.clone());
+                calls.places()
+            }
+            Statement::Insert(insert) => insert::places(&catalog, insert, with, &bindings)?,
+            Statement::Update(_) | Statement::Delete(_) => {
+                let request = UpdateRequest::read(&catalog, statement, with, &bindings)?;
+                let earlier = vec![request.query(request.key_fields())?];
+                let mut places = ParameterPlaces { earlier, ..Default::default() };
+                request.add_places(&mut places)?;
+                places
+            }
+            statement => ParameterPlaces { queries: Vec::from_iter(ddl::query_in(statement)), ..Default::default() },
+        };
+        if let Some(returning) = Returning::read(&catalog, statement, with, &bindings)? {
+            let mut scope = workspace.scope_of(&returning.query).await?;
+            scope.substitutes.push(returning.substitute(&[])?);
+            let query = Query { parameters: declared.to_vec(), ..bindings.query(returning.query.clone(), &scope) };
+            columns = Some(workspace.resources().engine.describe(query).await?.columns);
+            places.substitutes.push(returning.substitute(&[])?);
+            if matches!(statement, Statement::Update(_)) {
+                places.earlier.push(returning.query.clone());
+            }
+            places.queries.push(returning.query);
+        }
+        Ok((places.types(workspace, &bindings).await?, columns))
+    }
+
+    /// Waits until the node has memory for the statement, and parses it.
+    async fn parse(
+        &self,
+        workspace: &mut Workspace,
+        sql: &str,
+        parameters: &[Parameter],
+    ) -> Result<(Arc<Statement>, ParsePermit)> {
+        let resources = workspace.resources();
+        let permit = resources.engine.admit_with(workspace.role(), sql, parameters).await?;
+        Ok((self.cache.statement(sql, &resources.host.cores).await?, permit))
+    }
+}
+
+async fn perform(workspace: &mut Workspace, statement: &Statement, bindings: &Bindings) -> Result<Done> {
+    let (with, statement) = split_with(statement);
+    let sharing = shared_with::may_read_again(with, statement)
+        .then(|| Bindings { statement: Arc::new(StatementValues::with_common_tables()), ..bindings.clone() });
+    let bindings = sharing.as_ref().unwrap_or(bindings);
+    if Returning::is_in(statement)
+        && let Some(returning) = Returning::read(&*workspace.fresh_catalog().await?, statement, with, bindings)?
+    {
+        workspace.authorize(&returning.table, Privileges::SELECT).await?;
+        Box::pin(returning.refuse_other_columns(workspace, statement, bindings)).await?;
+        let scope = workspace.scope_of(&returning.query).await?;
+        // The savepoint keeps this statement's changes in steps of their own.
+        workspace.writes_mut().savepoint();
+        let first = workspace.writes().len();
+        let done = add_steps(workspace, statement, with, bindings).await?;
+        let returned = Box::pin(returning::returned(workspace, &returning, first, &scope, bindings)).await?;
+        return Ok(Done { returned: Some(returned), ..done });
+    }
+    add_steps(workspace, statement, with, bindings).await
+}
+
+async fn add_steps(
+    workspace: &mut Workspace,
+    statement: &Statement,
+    with: Option<&ast::With>,
+    bindings: &Bindings,
+) -> Result<Done> {
+    match (with, statement) {
+        (with, Statement::Insert(insert)) => insert::insert(workspace, insert, with, bindings).await,
+        (with, change @ (Statement::Update(_) | Statement::Delete(_))) => {
+            target::refuse_hidden_key(change)?;
+            update::update(workspace, change, with, bindings).await
+        }
+        (with, Statement::Merge(merge)) => {
+            target::refuse_hidden_key(statement)?;
+            Box::pin(merge::merge(workspace, merge, with, bindings)).await
+        }
+        (_, Statement::Query(query)) if ddl::query_in(statement).is_none() => {
+            Box::pin(SequenceCalls::read(query)?.run(workspace, bindings)).await
+        }
+        (_, statement) => Box::pin(ddl::define(workspace, statement, bindings)).await.map(Done::from),
+    }
+}
+
+/// `WITH … UPDATE …` is parsed as a query around the statement.
+fn split_with(statement: &Statement) -> (Option<&ast::With>, &Statement) {
+    match statement {
+        Statement::Query(query) => match &*query.body {
+            SetExpr::Insert(inner) | SetExpr::Update(inner) | SetExpr::Delete(inner) | SetExpr::Merge(inner) => {
+                (query.with.as_ref(), inner)
+            }
+            _ => (None, statement),
+        },
+        _ => (None, statement),
+    }
+}

@@ -1,0 +1,294 @@
+//! `UPDATE` and `DELETE`: a query whose rows are written back by key.
+//!
+//! ```text
+//! UPDATE t SET n = n + 1, s = 'x' FROM u WHERE …     SELECT t.id, n + 1, t.other FROM t, u WHERE …
+//! ```
+//!
+//! To check some rows again, the same query runs in the same scope, with only its target replaced by those rows as
+//! they now are. So subqueries and other tables are as first read, which is PostgreSQL's `READ COMMITTED`.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use datafusion::sql::sqlparser::ast::{self, Statement};
+use futures::TryStreamExt;
+use futures::future::BoxFuture;
+use silt_core::access::Privileges;
+use silt_core::catalog::Table;
+use silt_core::error::SqlState;
+use silt_core::{Datum, Error, Result, key};
+use silt_query::{QueryScope, WriteDemands};
+use silt_scan::reader::DeferredPin;
+use silt_scan::reader::ReadSnapshot;
+use silt_txn::buffer::KeySet;
+use silt_txn::defaults::{self, refill};
+use silt_txn::overlay::{self, RowsByKey, Substitute};
+use silt_txn::table_write::{ConflictRepair, ReadBasis, TableWrite};
+use silt_txn::values::literal::Bindings;
+use silt_txn::values::rows::RowWriter;
+use silt_txn::values::{assign, syntax};
+use silt_txn::workspace::{Redo, Workspace};
+
+use super::column_source::{self, ColumnSource};
+use super::request::UpdateRequest;
+use super::{Done, point, target};
+
+/// The relation that takes the target's place when only some of its rows are read.
+const CHOSEN: &str = "chosen rows";
+
+/// A request that is ready to run, and to run again.
+pub(super) struct PreparedUpdate {
+    table: Arc<Table>,
+    alias: String,
+    /// Its first outputs are the old key.
+    query: ast::Query,
+    columns: Vec<(usize, ColumnSource)>,
+    /// The output that is the row's old version, if the statement sets a new one.
+    old_version: Option<usize>,
+    deletes: bool,
+    moves_keys: bool,
+    /// A join can give a target row more than once. As in PostgreSQL, only one of them counts.
+    joins: bool,
+    scope: QueryScope,
+    bindings: Bindings,
+    demands: WriteDemands,
+    /// Other writers can fill the delta, and so end an ordinary snapshot. They must not fail a lone statement.
+    _durable_pin: Option<DeferredPin>,
+}
+
+pub(super) async fn update(
+    workspace: &mut Workspace,
+    statement: &Statement,
+    with: Option<&ast::With>,
+    bindings: &Bindings,
+) -> Result<Done> {
+    let request = UpdateRequest::read(&*workspace.fresh_catalog().await?, statement, with, bindings)?;
+    let needed = if request.assignments.is_some() { Privileges::UPDATE } else { Privileges::DELETE };
+    workspace.authorize(&request.table, needed).await?;
+    let update = Arc::new(prepare(workspace, &request, bindings).await?);
+    let repair = match (workspace.is_lone(), update.moves_keys) {
+        (false, _) => ConflictRepair::Verify,
+        (true, false) => {
+            workspace.set_redo(update.clone());
+            ConflictRepair::Redo
+        }
+        (true, true) => ConflictRepair::StartOver,
+    };
+    let basis = ReadBasis::new(&update.scope.snapshot, repair);
+    let [mut departures, mut write] = [(); 2].map(|()| TableWrite::new(&update.table, Some(basis.clone())));
+    let old_keys =
+        write_back(workspace, &update, update.query.clone(), &update.scope, &mut write, &mut departures).await?;
+    if update.moves_keys {
+        check_arrivals(workspace, &write, &old_keys).await?;
+    }
+    let count = write.len() as u64;
+    // All leave before any arrives, so that `SET id = id + 1` does not delete what it has just written.
+    departures.rekeys = true;
+    workspace.writes_mut().push(departures);
+    workspace.writes_mut().push(write);
+    Ok(Done::counted(if update.deletes { "DELETE" } else { "UPDATE" }, count))
+}
+
+pub(super) async fn prepare(
+    workspace: &mut Workspace,
+    request: &UpdateRequest<'_>,
+    bindings: &Bindings,
+) -> Result<PreparedUpdate> {
+    let UpdateRequest { table, alias, assignments, .. } = request;
+    let mut outputs = request.key_fields();
+    let mut columns = Vec::new();
+    let mut moves_keys = false;
+    for (index, column) in table.schema.columns.iter().enumerate() {
+        let key_output = table.schema.key.iter().position(|&id| id == column.id);
+        let mut output = |expr| {
+            outputs.push(expr);
+            outputs.len() - 1
+        };
+        let source = match (assignments.iter().flatten().find(|&&(assigned, _)| assigned == index), key_output) {
+            (Some((_, expr)), None)
+                if request.filter.as_ref().is_some_and(|it| bindings.may_lose_spaces(expr, column, it)) =>
+            {
+                ColumnSource::of(defaults::Assigned::Expression(Cow::Borrowed(expr)), output)
+            }
+            (Some((_, expr)), _) => {
+                moves_keys |= key_output.is_some();
+                let place = || format!("{}.{}", table.name, column.name);
+                ColumnSource::of(
+                    defaults::assigned(expr, column, assign::is_plain_key(&table.schema, column), bindings)
+                        .map_err(|error| error.context(place()))?,
+                    output,
+                )
+            }
+            (None, Some(key_output)) => ColumnSource::Kept(key_output),
+            (None, None) if assignments.is_none() && table.schema.version_column != Some(column.id) => continue,
+            (None, None) => ColumnSource::Kept(output(syntax::field(alias, column))),
+        };
+        columns.push((index, source));
+    }
+    let mut assigned = assignments.iter().flatten().map(|&(index, _)| &table.schema.columns[index]);
+    let old_version = assigned.find(|column| Some(column.id) == table.schema.version_column).map(|column| {
+        outputs.push(syntax::field(alias, column));
+        outputs.len() - 1
+    });
+    let demands = column_source::demands(&table.schema, outputs.len(), columns.iter().map(|(at, it)| (*at, it)));
+    let query = request.query(outputs)?;
+    // A statement such as `DELETE FROM t` shows its client nothing of the rows, so it needs no SELECT privilege.
+    let computes = columns.iter().any(|(_, source)| matches!(source, ColumnSource::Computed(_)));
+    let shows_nothing = !computes && request.filter.is_none() && request.others.is_empty() && request.with.is_none();
+    if !shows_nothing && table.schema.has_hidden_key() {
+        workspace.authorize(table, Privileges::SELECT).await?;
+    }
+    // So that the cost of a statement on one key does not grow with the transaction's other changes.
+    let keys = point::keys_read(&query, request, bindings);
+    let mut scope = workspace.scope_for(&query, &keys).await?;
+    scope.unchecked_read = shows_nothing.then(|| table.name.clone());
+    scope.substitutes.extend(target::rows_with_key(workspace, table).await?);
+    let is_promised = workspace.is_lone() && !request.is_given_rows;
+    Ok(PreparedUpdate {
+        _durable_pin: is_promised.then(|| workspace.resources().engine.reader().pin_durably(scope.snapshot.clone())),
+        table: table.clone(),
+        alias: alias.clone(),
+        scope,
+        query,
+        columns,
+        old_version,
+        deletes: assignments.is_none(),
+        moves_keys,
+        joins: !request.others.is_empty(),
+        bindings: bindings.clone(),
+        demands,
+    })
+}
+
+/// Does the update for these rows alone.
+pub(super) async fn update_rows(
+    workspace: &mut Workspace,
+    update: &PreparedUpdate,
+    rows: &[Bytes],
+    other: Option<Substitute>,
+    write: &mut TableWrite,
+) -> Result<()> {
+    if !rows.is_empty() {
+        let mut query = update.query.clone();
+        let mut scope = update.scope.clone();
+        syntax::select_of(&mut query).from[0] = syntax::from(syntax::private_name(CHOSEN), &update.alias);
+        let schema = &update.table.schema;
+        scope.substitutes.push((syntax::private_name(CHOSEN), overlay::table_of(&schema.columns, schema, rows)?));
+        scope.substitutes.extend(other);
+        write_back(workspace, update, query, &scope, write, &mut TableWrite::new(&update.table, None)).await?;
+    }
+    Ok(())
+}
+
+/// Puts the new rows or the deletes in `write`, and deletes of the keys that rows have moved from in `departures`.
+/// If keys may move, returns all the old ones.
+async fn write_back(
+    workspace: &mut Workspace,
+    update: &PreparedUpdate,
+    query: ast::Query,
+    scope: &QueryScope,
+    write: &mut TableWrite,
+    departures: &mut TableWrite,
+) -> Result<KeySet> {
+    let PreparedUpdate { table, bindings, .. } = update;
+    let key: Vec<_> = table.schema.key.iter().filter_map(|&id| table.schema.index_of(id)).collect();
+    let every_column: Vec<_> = (0..table.schema.columns.len()).collect();
+    let [mut writer, mut leaver] =
+        [(); 2].map(|()| RowWriter::new(table, &every_column, bindings.zone(), &workspace.resources().settings));
+    let mut old_keys = KeySet::new(&workspace.resources().budgets);
+    let mut old_key = Vec::new();
+    let query = bindings.demanding(update.demands.clone()).query(query, scope);
+    let mut rows = workspace.resources().engine.run(query).await?;
+    while let Some(batch) = rows.try_next().await? {
+        let outputs = assign::results(&batch, rows.columns(), bindings.zone())?;
+        for row in 0..batch.num_rows() {
+            let old_values = || outputs[..key.len()].iter().map(|output| output.values.get(row));
+            if update.joins || update.moves_keys {
+                old_key.clear();
+                key::encode(old_values(), &mut old_key);
+                if !old_keys.insert(&old_key)? {
+                    continue;
+                }
+            }
+            for (column, source) in &update.columns {
+                source.set(&mut writer, *column, &outputs, row)?;
+            }
+            // Apply would ignore it, so it must not be counted.
+            if let Some(Datum::Int(old)) = update.old_version.map(|output| outputs[output].values.get(row))
+                && writer.version().is_some_and(|new| new < old)
+            {
+                writer.skip();
+                continue;
+            }
+            if writer.needs_refill() {
+                refill(workspace, &mut writer, write, bindings).await?;
+            }
+            if update.deletes { writer.delete() } else { writer.upsert() }?;
+            if update.moves_keys && writer.last_key() != old_key {
+                // The new key may remember a higher version, and the row would be deleted but never arrive.
+                syntax::refuse(
+                    table.schema.version_column.is_some(),
+                    "changing a key in a table with a version_column",
+                )?;
+                key.iter().zip(old_values()).for_each(|(&column, datum)| leaver.set(column, datum));
+                leaver.delete()?;
+            }
+            if leaver.is_full() {
+                refill(workspace, &mut leaver, departures, bindings).await?;
+            }
+        }
+    }
+    workspace.keep(write, writer.take_batch()).await?;
+    workspace.keep(departures, leaver.take_batch()).await?;
+    Ok(old_keys)
+}
+
+/// A row that moves must not land on another, which would silently be lost.
+async fn check_arrivals(workspace: &mut Workspace, write: &TableWrite, old_keys: &KeySet) -> Result<()> {
+    let snapshot = workspace.snapshot().await?;
+    let mut new_keys = KeySet::new(&workspace.resources().budgets);
+    for buffered in &write.batches {
+        let mut keys = write.keys_in(buffered, &workspace.resources().host.cores).await?;
+        let are_distinct = keys.iter().try_fold(true, |all, key| Ok::<_, Error>(all & new_keys.insert(key)?))?;
+        keys.retain(|key| !old_keys.contains(key));
+        let present =
+            workspace.overlay().presence_after(workspace.writes().len(), &write.table, &snapshot, &keys).await?;
+        if !are_distinct || present.iter().any(|entry| entry.row.is_some()) {
+            let message =
+                format!("the UPDATE would give two rows of {} the same key; nothing was written", write.table.name);
+            return Err(Error::invalid(SqlState::UNIQUE_VIOLATION, message));
+        }
+    }
+    Ok(())
+}
+
+impl Redo for PreparedUpdate {
+    fn redo<'a>(
+        &'a self,
+        workspace: &'a mut Workspace,
+        _: usize,
+        conflicting: &'a TableWrite,
+        first_read: &'a ReadSnapshot,
+    ) -> BoxFuture<'a, Result<Option<TableWrite>>> {
+        Box::pin(async move {
+            let resources = workspace.resources().clone();
+            let table = &conflicting.table;
+            let now = workspace.snapshot().await?;
+            // If someone has changed keys in the table, the statement's rows may now be under other keys.
+            if now.catalog().tables.get(&table.id).is_some_and(|table| table.rekeyed_at > first_read.lsn()) {
+                return Ok(None);
+            }
+            let mut redone = TableWrite::new(table, Some(ReadBasis::new(&now, ConflictRepair::Redo)));
+            for buffered in &conflicting.batches {
+                let keys = conflicting.keys_in(buffered, &resources.host.cores).await?;
+                let mut stored = RowsByKey::new(0, table, &now, &keys);
+                while let Some(piece) = stored.next_piece(workspace.overlay()).await? {
+                    let rows = Vec::from_iter(piece.into_iter().filter_map(|entry| entry.row));
+                    update_rows(workspace, self, &rows, None, &mut redone).await?;
+                }
+            }
+            Ok(Some(redone))
+        })
+    }
+}
