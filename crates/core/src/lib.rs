@@ -12,6 +12,7 @@ pub mod error;
 pub mod ids;
 pub mod key;
 pub mod names;
+pub mod numeric;
 pub mod object;
 pub mod row;
 pub mod schema;
@@ -29,6 +30,7 @@ pub use ids::{
 };
 pub use key::{HashRange, KeyHash};
 pub use names::RelationName;
+pub use numeric::Numeric;
 pub use object::{Extent, ObjectName};
 pub use schema::{Column, ColumnDefault, Constraint, ConstraintKind, HIDDEN_KEY, Schema};
 pub use sequence::{Sequence, SequenceKind};
