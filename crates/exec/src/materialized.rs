@@ -7,7 +7,6 @@
 use std::fmt;
 use std::sync::{Arc, OnceLock};
 
-use async_trait::async_trait;
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
 use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
@@ -27,6 +26,7 @@ use datafusion::physical_plan::spill::{SpillManager, get_record_batch_memory_siz
 use datafusion::physical_plan::statistics::StatisticsArgs;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties};
+use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
 use tokio::sync::mpsc;
 
@@ -125,7 +125,29 @@ impl Materialized {
     }
 }
 
-#[async_trait]
+impl Materialized {
+    fn plan_scan<'a>(
+        &'a self,
+        _: &'a dyn Session,
+        columns: Option<&'a Vec<usize>>,
+        _: &'a [Expr],
+        _: Option<usize>,
+    ) -> BoxFuture<'a, Result<Plan>> {
+        Box::pin(async move {
+            let rows =
+                self.rows.get().ok_or_else(|| internal_datafusion_err!("a WITH query was read before it had run"))?;
+            let properties = PlanProperties::new(
+                EquivalenceProperties::new(project_schema(&self.schema, columns)?),
+                Partitioning::UnknownPartitioning(1),
+                EmissionType::Incremental,
+                Boundedness::Bounded,
+            );
+            let columns = columns.map_or_else(|| (0..self.schema.fields().len()).collect(), |it| it[..].into());
+            Ok(Arc::new(MaterializedScanExec { rows: rows.clone(), columns, properties: Arc::new(properties) }) as _)
+        })
+    }
+}
+
 impl TableProvider for Materialized {
     fn schema(&self) -> SchemaRef {
         self.schema.clone()
@@ -135,18 +157,7 @@ impl TableProvider for Materialized {
         TableType::Temporary
     }
 
-    async fn scan(&self, _: &dyn Session, columns: Option<&Vec<usize>>, _: &[Expr], _: Option<usize>) -> Result<Plan> {
-        let rows =
-            self.rows.get().ok_or_else(|| internal_datafusion_err!("a WITH query was read before it had run"))?;
-        let properties = PlanProperties::new(
-            EquivalenceProperties::new(project_schema(&self.schema, columns)?),
-            Partitioning::UnknownPartitioning(1),
-            EmissionType::Incremental,
-            Boundedness::Bounded,
-        );
-        let columns = columns.map_or_else(|| (0..self.schema.fields().len()).collect(), |it| it[..].into());
-        Ok(Arc::new(MaterializedScanExec { rows: rows.clone(), columns, properties: Arc::new(properties) }))
-    }
+    silt_scan::scan_by!(plan_scan);
 }
 
 #[derive(Debug)]

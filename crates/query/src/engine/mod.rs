@@ -17,10 +17,10 @@ mod subqueries;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
-use async_trait::async_trait;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast;
+use futures::future::BoxFuture;
 use silt_core::access::RoleId;
 use silt_core::catalog::{Catalog, Member, View};
 use silt_core::{NodeName, RelationName, Result};
@@ -333,7 +333,6 @@ impl Engine {
     }
 }
 
-#[async_trait]
 impl Introspection for Engine {
     fn stored_parser(&self) -> StoredParser {
         planner::parse_to_show
@@ -347,18 +346,20 @@ impl Introspection for Engine {
         &self.0.delta
     }
 
-    async fn running_queries(&self) -> Vec<(Option<NodeName>, Vec<RunningQuery>)> {
-        let own = self.0.activity.running();
-        let Some(distribution) = self.0.distribution.get() else { return vec![(None, own)] };
-        distribution.running(own).await.into_iter().map(|(node, queries)| (Some(node), queries)).collect()
+    fn running_queries(&self) -> BoxFuture<'_, Vec<(Option<NodeName>, Vec<RunningQuery>)>> {
+        Box::pin(async move {
+            let own = self.0.activity.running();
+            let Some(distribution) = self.0.distribution.get() else { return vec![(None, own)] };
+            distribution.running(own).await.into_iter().map(|(node, queries)| (Some(node), queries)).collect()
+        })
     }
 
     fn fetch_settings(&self) -> Option<&FetchSettings> {
         self.0.fetch_settings.get()
     }
 
-    async fn describe(&self, query: Query) -> Result<QueryDescription> {
-        Engine::describe(self, query).await
+    fn describe(&self, query: Query) -> BoxFuture<'_, Result<QueryDescription>> {
+        Box::pin(Engine::describe(self, query))
     }
 
     fn view_columns(&self) -> &ViewColumns {

@@ -21,7 +21,6 @@ mod view_columns;
 
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use futures::future::BoxFuture;
 use silt_core::access::Privileges;
 use silt_core::catalog::{Catalog, Member, View};
@@ -48,14 +47,13 @@ use crate::request::{Query, QueryDescription};
 pub type FetchSettings = Box<dyn Fn(&Member) -> BoxFuture<'static, Vec<ReportedSetting>> + Send + Sync>;
 
 /// What the system tables ask of the node, beyond the catalog of the query's snapshot.
-#[async_trait]
 pub(crate) trait Introspection: Send + Sync {
     fn log(&self) -> &LogClient;
 
     fn delta(&self) -> &DeltaClient;
 
     /// What each query node is running. An engine that is not part of a cluster has no name.
-    async fn running_queries(&self) -> Vec<(Option<NodeName>, Vec<RunningQuery>)>;
+    fn running_queries(&self) -> BoxFuture<'_, Vec<(Option<NodeName>, Vec<RunningQuery>)>>;
 
     /// An engine that is not part of a cluster cannot ask nodes for their settings.
     fn fetch_settings(&self) -> Option<&FetchSettings>;
@@ -63,7 +61,7 @@ pub(crate) trait Introspection: Send + Sync {
     fn stored_parser(&self) -> StoredParser;
 
     /// Plans a query without running it, which is how the columns of a view are found.
-    async fn describe(&self, query: Query) -> Result<QueryDescription>;
+    fn describe(&self, query: Query) -> BoxFuture<'_, Result<QueryDescription>>;
 
     fn view_columns(&self) -> &ViewColumns;
 

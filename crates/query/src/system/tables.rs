@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use datafusion::arrow::array::{
     ArrayRef, BooleanArray, Float64Array, Int64Array, RecordBatch, RecordBatchOptions, StringViewArray,
 };
@@ -142,7 +141,31 @@ struct SystemTable {
     source: RowSource,
 }
 
-#[async_trait]
+impl SystemTable {
+    fn plan_scan<'a>(
+        &'a self,
+        state: &'a dyn Session,
+        projection: Option<&'a Vec<usize>>,
+        filters: &'a [Expr],
+        _: Option<usize>,
+    ) -> BoxFuture<'a, DataFusionResult<Arc<dyn ExecutionPlan>>> {
+        Box::pin(async move {
+            let indices = projection.cloned().unwrap_or_else(|| (0..self.schema.fields().len()).collect());
+            let schema = Arc::new(self.schema.project(&indices)?);
+            let needed = schema.fields().iter().map(|field| field.name().clone()).collect();
+            let wanted = filters.iter().filter_map(wanted_values).collect();
+            let rows = fill_of(self.name)(&RowSource { needed, wanted, ..self.source.clone() })
+                .await
+                .map_err(to_datafusion)?;
+            let columns = indices.iter().map(|&index| column(&rows, index, self.schema.field(index).data_type()));
+            let columns = columns.collect::<Result<_>>().map_err(to_datafusion)?;
+            let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
+            let batch = RecordBatch::try_new_with_options(Arc::clone(&schema), columns, &options)?;
+            MemTable::try_new(schema, vec![vec![batch]])?.scan(state, None, &[], None).await
+        })
+    }
+}
+
 impl TableProvider for SystemTable {
     fn schema(&self) -> SchemaRef {
         Arc::clone(&self.schema)
@@ -157,25 +180,7 @@ impl TableProvider for SystemTable {
         Ok(filters.iter().map(|filter| if wanted_values(filter).is_some() { Inexact } else { Unsupported }).collect())
     }
 
-    async fn scan(
-        &self,
-        state: &dyn Session,
-        projection: Option<&Vec<usize>>,
-        filters: &[Expr],
-        _: Option<usize>,
-    ) -> DataFusionResult<Arc<dyn ExecutionPlan>> {
-        let indices = projection.cloned().unwrap_or_else(|| (0..self.schema.fields().len()).collect());
-        let schema = Arc::new(self.schema.project(&indices)?);
-        let needed = schema.fields().iter().map(|field| field.name().clone()).collect();
-        let wanted = filters.iter().filter_map(wanted_values).collect();
-        let rows =
-            fill_of(self.name)(&RowSource { needed, wanted, ..self.source.clone() }).await.map_err(to_datafusion)?;
-        let columns = indices.iter().map(|&index| column(&rows, index, self.schema.field(index).data_type()));
-        let columns = columns.collect::<Result<_>>().map_err(to_datafusion)?;
-        let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
-        let batch = RecordBatch::try_new_with_options(Arc::clone(&schema), columns, &options)?;
-        MemTable::try_new(schema, vec![vec![batch]])?.scan(state, None, &[], None).await
-    }
+    silt_scan::scan_by!(plan_scan);
 }
 
 /// The column and the values of a filter such as `name = 't'` or `oid IN (1, 2)`.

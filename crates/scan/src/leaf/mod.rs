@@ -15,6 +15,7 @@
 //! prunes the blocks of a few files, which are the scan's [`edges`].
 
 mod blocks;
+mod boxed_scan;
 mod condition;
 mod counters;
 mod edges;

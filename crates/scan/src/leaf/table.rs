@@ -3,7 +3,6 @@
 use std::any::Any;
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use datafusion::arrow::array::ArrayRef;
 use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::SchemaRef;
@@ -12,6 +11,7 @@ use datafusion::common::ScalarValue;
 use datafusion::error::Result as DataFusionResult;
 use datafusion::logical_expr::{Expr, Operator, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
+use futures::future::BoxFuture;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use silt_core::catalog::{SortKeyRange, Table};
@@ -248,7 +248,36 @@ impl SiltTable {
     }
 }
 
-#[async_trait]
+impl SiltTable {
+    /// The limit is ignored here. It counts live rows, so an operator above the scan applies it.
+    fn plan_scan<'a>(
+        &'a self,
+        session: &'a dyn Session,
+        projection: Option<&'a Vec<usize>>,
+        filters: &'a [Expr],
+        _limit: Option<usize>,
+    ) -> BoxFuture<'a, DataFusionResult<Arc<dyn ExecutionPlan>>> {
+        Box::pin(async move {
+            let mut spec = ScanSpec::clone(&*self.prune(filters).await.map_err(to_datafusion)?);
+            let columns = self.columns();
+            spec.columns = match projection {
+                Some(indexes) => indexes.iter().map(|&index| columns[index].clone()).collect(),
+                None => columns.to_vec(),
+            };
+            spec.expected_rows = self.expected_rows;
+            for (name, keys) in &self.key_filters {
+                let Some((index, column)) = spec.columns.iter().find_position(|it| it.name == *name) else { continue };
+                spec.condition = Condition::All(vec![spec.condition, keys.bounds(column.id, column.ty)]);
+                spec.key_filters.push((index, keys.clone()));
+            }
+            let worth_having = spec.rows_visited().div_ceil(MIN_PARTITION_ROWS) as usize;
+            let fewest = if session.config().get_extension::<WillBeDivided>().is_some() { 2 } else { 1 };
+            spec.partitions = worth_having.min(session.config().target_partitions()).max(fewest);
+            Ok(Arc::new(ScanExec::new(self.reader.clone(), Arc::new(spec), None)) as _)
+        })
+    }
+}
+
 impl TableProvider for SiltTable {
     fn schema(&self) -> SchemaRef {
         self.schema.clone()
@@ -262,29 +291,5 @@ impl TableProvider for SiltTable {
         Ok(vec![TableProviderFilterPushDown::Inexact; filters.len()])
     }
 
-    /// The limit is ignored here. It counts live rows, so an operator above the scan applies it.
-    async fn scan(
-        &self,
-        session: &dyn Session,
-        projection: Option<&Vec<usize>>,
-        filters: &[Expr],
-        _limit: Option<usize>,
-    ) -> DataFusionResult<Arc<dyn ExecutionPlan>> {
-        let mut spec = ScanSpec::clone(&*self.prune(filters).await.map_err(to_datafusion)?);
-        let columns = self.columns();
-        spec.columns = match projection {
-            Some(indexes) => indexes.iter().map(|&index| columns[index].clone()).collect(),
-            None => columns.to_vec(),
-        };
-        spec.expected_rows = self.expected_rows;
-        for (name, keys) in &self.key_filters {
-            let Some((index, column)) = spec.columns.iter().find_position(|it| it.name == *name) else { continue };
-            spec.condition = Condition::All(vec![spec.condition, keys.bounds(column.id, column.ty)]);
-            spec.key_filters.push((index, keys.clone()));
-        }
-        let worth_having = spec.rows_visited().div_ceil(MIN_PARTITION_ROWS) as usize;
-        let fewest = if session.config().get_extension::<WillBeDivided>().is_some() { 2 } else { 1 };
-        spec.partitions = worth_having.min(session.config().target_partitions()).max(fewest);
-        Ok(Arc::new(ScanExec::new(self.reader.clone(), Arc::new(spec), None)))
-    }
+    crate::scan_by!(plan_scan);
 }

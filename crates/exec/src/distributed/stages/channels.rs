@@ -11,7 +11,6 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
@@ -21,6 +20,7 @@ use datafusion_distributed::{
     ChannelResolver, CoordinatorToWorkerMsg, ExecuteTaskRequest, GetWorkerInfoRequest, GetWorkerInfoResponse,
     SetPlanRequest, WorkerChannel, WorkerToCoordinatorMsg,
 };
+use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use http::HeaderMap;
 use parking_lot::Mutex;
@@ -80,10 +80,19 @@ impl Channels {
     }
 }
 
-#[async_trait]
+impl Channels {
+    fn worker_client<'a>(&'a self, url: &'a Url) -> BoxFuture<'a, Result<Box<dyn WorkerChannel>>> {
+        Box::pin(async move { Ok(Box::new(WorkerClient { channels: self.clone(), url: url.clone() }) as _) })
+    }
+}
+
+// `silt_scan::scan_by` says why this only forwards.
 impl ChannelResolver for Channels {
-    async fn get_worker_client_for_url(&self, url: &Url) -> Result<Box<dyn WorkerChannel>> {
-        Ok(Box::new(WorkerClient { channels: self.clone(), url: url.clone() }))
+    fn get_worker_client_for_url<'a: 'f, 'b: 'f, 'f>(
+        &'a self,
+        url: &'b Url,
+    ) -> BoxFuture<'f, Result<Box<dyn WorkerChannel>>> {
+        self.worker_client(url)
     }
 }
 
@@ -93,48 +102,82 @@ struct WorkerClient {
     url: Url,
 }
 
-#[async_trait]
-impl WorkerChannel for WorkerClient {
-    async fn coordinator_channel(
-        &mut self,
+impl WorkerClient {
+    fn send_plan<'a>(
+        &'a mut self,
         headers: HeaderMap,
         request: SetPlanRequest,
         messages: BoxStream<'static, CoordinatorToWorkerMsg>,
         metrics: ExecutionPlanMetricsSet,
-        context: &Arc<TaskContext>,
-    ) -> Result<BoxStream<'static, Result<WorkerToCoordinatorMsg>>> {
-        let mut client = self.channels.client_for_stream(&self.url)?;
-        let replies = client.coordinator_channel(headers, request, messages, metrics, context).await;
-        if let Err(error) = &replies {
-            let cause = network_failure(error).unwrap_or_else(|| Error::unsupported(error));
-            self.channels.delivery_error.set(cause).ok();
-        }
-        replies
+        context: &'a Arc<TaskContext>,
+    ) -> BoxFuture<'a, Result<BoxStream<'static, Result<WorkerToCoordinatorMsg>>>> {
+        Box::pin(async move {
+            let mut client = self.channels.client_for_stream(&self.url)?;
+            let replies = client.coordinator_channel(headers, request, messages, metrics, context).await;
+            if let Err(error) = &replies {
+                let cause = network_failure(error).unwrap_or_else(|| Error::unsupported(error));
+                self.channels.delivery_error.set(cause).ok();
+            }
+            replies
+        })
     }
 
-    async fn execute_task(
-        &mut self,
+    fn open_partitions<'a>(
+        &'a mut self,
         headers: HeaderMap,
         request: ExecuteTaskRequest,
         metrics: ExecutionPlanMetricsSet,
-        context: &Arc<TaskContext>,
-    ) -> Result<Vec<BoxStream<'static, Result<RecordBatch>>>> {
-        let mut streams = Vec::new();
-        for partition in request.target_partition_start..request.target_partition_end {
-            let request = ExecuteTaskRequest {
-                task_key: request.task_key,
-                target_partition_start: partition,
-                target_partition_end: partition + 1,
-                producer_head: request.producer_head.clone(),
-            };
-            // This does not wait for the worker. The request is sent when its stream is first read.
-            let mut client = self.channels.client_for_stream(&self.url)?;
-            streams.extend(client.execute_task(headers.clone(), request, metrics.clone(), context).await?);
-        }
-        Ok(streams)
+        context: &'a Arc<TaskContext>,
+    ) -> BoxFuture<'a, Result<Vec<BoxStream<'static, Result<RecordBatch>>>>> {
+        Box::pin(async move {
+            let mut streams = Vec::new();
+            for partition in request.target_partition_start..request.target_partition_end {
+                let request = ExecuteTaskRequest {
+                    task_key: request.task_key,
+                    target_partition_start: partition,
+                    target_partition_end: partition + 1,
+                    producer_head: request.producer_head.clone(),
+                };
+                // This does not wait for the worker. The request is sent when its stream is first read.
+                let mut client = self.channels.client_for_stream(&self.url)?;
+                streams.extend(client.execute_task(headers.clone(), request, metrics.clone(), context).await?);
+            }
+            Ok(streams)
+        })
     }
 
-    async fn get_worker_info(&mut self, request: GetWorkerInfoRequest) -> Result<GetWorkerInfoResponse> {
-        self.channels.client_for_stream(&self.url)?.get_worker_info(request).await
+    fn ask_for_info(&mut self, request: GetWorkerInfoRequest) -> BoxFuture<'_, Result<GetWorkerInfoResponse>> {
+        Box::pin(async move { self.channels.client_for_stream(&self.url)?.get_worker_info(request).await })
+    }
+}
+
+// `silt_scan::scan_by` says why this only forwards.
+impl WorkerChannel for WorkerClient {
+    fn coordinator_channel<'a: 'f, 'b: 'f, 'f>(
+        &'a mut self,
+        headers: HeaderMap,
+        request: SetPlanRequest,
+        messages: BoxStream<'static, CoordinatorToWorkerMsg>,
+        metrics: ExecutionPlanMetricsSet,
+        context: &'b Arc<TaskContext>,
+    ) -> BoxFuture<'f, Result<BoxStream<'static, Result<WorkerToCoordinatorMsg>>>> {
+        self.send_plan(headers, request, messages, metrics, context)
+    }
+
+    fn execute_task<'a: 'f, 'b: 'f, 'f>(
+        &'a mut self,
+        headers: HeaderMap,
+        request: ExecuteTaskRequest,
+        metrics: ExecutionPlanMetricsSet,
+        context: &'b Arc<TaskContext>,
+    ) -> BoxFuture<'f, Result<Vec<BoxStream<'static, Result<RecordBatch>>>>> {
+        self.open_partitions(headers, request, metrics, context)
+    }
+
+    fn get_worker_info<'a: 'f, 'f>(
+        &'a mut self,
+        request: GetWorkerInfoRequest,
+    ) -> BoxFuture<'f, Result<GetWorkerInfoResponse>> {
+        self.ask_for_info(request)
     }
 }

@@ -13,7 +13,6 @@ pub(super) mod worker;
 
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use datafusion::catalog::Session;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, internal_datafusion_err};
@@ -35,6 +34,7 @@ use datafusion_distributed::{
     NetworkBoundaryExt, NetworkBroadcastExec, RouteTasksEvent, RouteTasksEventResponse, ScaleUpLeafNodeEvent,
     ScaleUpLeafNodeEventResponse, SessionStateBuilderExt, WorkerResolver,
 };
+use futures::future::BoxFuture;
 use itertools::Itertools;
 use silt_core::catalog::Member;
 use silt_scan::leaf::ScanExec;
@@ -209,10 +209,22 @@ struct AlreadyPlanned;
 
 struct UndividedPlan(Plan);
 
-#[async_trait]
+impl AlreadyPlanned {
+    fn undivided_plan<'a>(&'a self, _: &'a LogicalPlan, session: &'a dyn Session) -> BoxFuture<'a, Result<Plan>> {
+        Box::pin(async move {
+            Ok(session.config().get_extension::<UndividedPlan>().expect("it is set just before").0.clone())
+        })
+    }
+}
+
+// `silt_scan::scan_by` says why this only forwards.
 impl QueryPlanner for AlreadyPlanned {
-    async fn create_physical_plan(&self, _: &LogicalPlan, session: &dyn Session) -> Result<Plan> {
-        Ok(session.config().get_extension::<UndividedPlan>().expect("it is set just before").0.clone())
+    fn create_physical_plan<'a: 'f, 'b: 'f, 'c: 'f, 'f>(
+        &'a self,
+        plan: &'b LogicalPlan,
+        session: &'c dyn Session,
+    ) -> BoxFuture<'f, Result<Plan>> {
+        self.undivided_plan(plan, session)
     }
 }
 

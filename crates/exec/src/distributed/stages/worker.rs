@@ -4,7 +4,6 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use axum::extract::{Request, State};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
@@ -13,6 +12,7 @@ use datafusion::execution::SessionState;
 use datafusion_distributed::{
     DistributedExt, ExecuteTaskRequest, ProducerHead, TaskKey, Worker, WorkerQueryContext, WorkerSessionBuilder,
 };
+use futures::future::BoxFuture;
 use http::{HeaderMap, HeaderValue};
 use serde::{Deserialize, Serialize};
 use silt_core::{Epoch, Error, Result};
@@ -72,24 +72,35 @@ pub struct TaskSessions {
     pub channels: Channels,
 }
 
-#[async_trait]
+impl TaskSessions {
+    fn session_of(&self, mut task: WorkerQueryContext) -> BoxFuture<'_, DataFusionResult<SessionState>> {
+        Box::pin(async move {
+            let header = TaskHeader::from_headers(&task.headers).map_err(to_datafusion)?;
+            if header.epoch != self.reader.latest_catalog().epoch {
+                return Err(to_datafusion(Error::retry("a query of another epoch")));
+            }
+            silt_host::memory::admit().await.map_err(to_datafusion)?;
+            metrics::counter!("silt_query_tasks_total").increment(1);
+            let mut config = task.builder.config().take().unwrap_or_default();
+            config.set_extension(self.leases.acquire(header.attempt));
+            config.set_distributed_user_codec(Codec {
+                reader: self.reader.clone(),
+                functions: self.sessions.functions().clone(),
+                divided: DividedScan::None,
+            });
+            config.set_distributed_channel_resolver(self.channels.clone());
+            Ok(self.sessions.for_task(header.query, config, &header.settings))
+        })
+    }
+}
+
+// `silt_scan::scan_by` says why this only forwards.
 impl WorkerSessionBuilder for TaskSessions {
-    async fn build_session_state(&self, mut task: WorkerQueryContext) -> DataFusionResult<SessionState> {
-        let header = TaskHeader::from_headers(&task.headers).map_err(to_datafusion)?;
-        if header.epoch != self.reader.latest_catalog().epoch {
-            return Err(to_datafusion(Error::retry("a query of another epoch")));
-        }
-        silt_host::memory::admit().await.map_err(to_datafusion)?;
-        metrics::counter!("silt_query_tasks_total").increment(1);
-        let mut config = task.builder.config().take().unwrap_or_default();
-        config.set_extension(self.leases.acquire(header.attempt));
-        config.set_distributed_user_codec(Codec {
-            reader: self.reader.clone(),
-            functions: self.sessions.functions().clone(),
-            divided: DividedScan::None,
-        });
-        config.set_distributed_channel_resolver(self.channels.clone());
-        Ok(self.sessions.for_task(header.query, config, &header.settings))
+    fn build_session_state<'a: 'f, 'f>(
+        &'a self,
+        task: WorkerQueryContext,
+    ) -> BoxFuture<'f, DataFusionResult<SessionState>> {
+        self.session_of(task)
     }
 }
 

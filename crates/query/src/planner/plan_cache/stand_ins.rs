@@ -1,10 +1,10 @@
 //! What a generic plan holds in place of tables, and the physical plans that it keeps for each size of their scans.
 
-use async_trait::async_trait;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::logical_expr::{Expr, TableType};
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use silt_core::TableId;
 use silt_scan::leaf::SiltTable;
@@ -42,7 +42,20 @@ impl StandIn {
     }
 }
 
-#[async_trait]
+impl StandIn {
+    fn plan_scan<'a>(
+        &'a self,
+        _: &'a dyn Session,
+        _: Option<&'a Vec<usize>>,
+        _: &'a [Expr],
+        _: Option<usize>,
+    ) -> BoxFuture<'a, Result<Plan>> {
+        Box::pin(async move {
+            self.scan.clone().ok_or_else(|| internal_datafusion_err!("a generic plan was given no table"))
+        })
+    }
+}
+
 impl TableProvider for StandIn {
     fn schema(&self) -> SchemaRef {
         self.schema.clone()
@@ -52,7 +65,5 @@ impl TableProvider for StandIn {
         TableType::Base
     }
 
-    async fn scan(&self, _: &dyn Session, _: Option<&Vec<usize>>, _: &[Expr], _: Option<usize>) -> Result<Plan> {
-        self.scan.clone().ok_or_else(|| internal_datafusion_err!("a generic plan was given no table"))
-    }
+    silt_scan::scan_by!(plan_scan);
 }

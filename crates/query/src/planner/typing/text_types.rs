@@ -27,6 +27,7 @@ use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Subquery, TableScan};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::sql::sqlparser::ast;
+use futures::future::BoxFuture;
 use silt_core::ColumnType;
 
 use silt_scan::leaf::SiltTable;
@@ -55,7 +56,18 @@ pub struct TypedRows {
     pub types: Vec<ColumnType>,
 }
 
-#[async_trait::async_trait]
+impl TypedRows {
+    fn plan_scan<'a>(
+        &'a self,
+        session: &'a dyn Session,
+        projection: Option<&'a Vec<usize>>,
+        filters: &'a [Expr],
+        limit: Option<usize>,
+    ) -> BoxFuture<'a, Result<Arc<dyn ExecutionPlan>>> {
+        self.rows.scan(session, projection, filters, limit)
+    }
+}
+
 impl TableProvider for TypedRows {
     fn schema(&self) -> SchemaRef {
         self.rows.schema()
@@ -65,15 +77,7 @@ impl TableProvider for TypedRows {
         self.rows.table_type()
     }
 
-    async fn scan(
-        &self,
-        session: &dyn Session,
-        projection: Option<&Vec<usize>>,
-        filters: &[Expr],
-        limit: Option<usize>,
-    ) -> Result<Arc<dyn ExecutionPlan>> {
-        self.rows.scan(session, projection, filters, limit).await
-    }
+    silt_scan::scan_by!(plan_scan);
 }
 
 /// Returns the plan with its JSON operations settled, and the types of its columns.
