@@ -11,6 +11,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use axum::extract::{Path, State};
 use bytes::{Buf, BufMut, Bytes};
+use futures::future::BoxFuture;
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use silt_core::{Error, Result};
@@ -129,24 +130,26 @@ fn failed_to_connect(status: &Status) -> bool {
 }
 
 /// Answers `routes`, and any `other` gRPC services, until it is dropped.
-pub async fn serve(listener: TcpListener, routes: Routes, other: tonic::service::Routes) -> Result<()> {
-    #[cfg(target_os = "linux")]
-    set_write_timeout(&listener, PING_INTERVAL + PING_TIMEOUT)?;
-    let ours = axum::routing::post(answer).with_state(Arc::new(routes));
-    let server = Server::builder()
-        .http2_keepalive_interval(Some(SERVER_PING_INTERVAL))
-        .http2_keepalive_timeout(Some(PING_TIMEOUT))
-        .initial_stream_window_size(STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-        .max_frame_size(FRAME_BYTES)
-        // Hedged and timed-out calls are cancelled all the time; that is not an attack.
-        .http2_max_pending_accept_reset_streams(Some(1 << 16))
-        .add_routes(other.into_axum_router().route("/silt/{method}", ours).into());
-    let served = match TLS.get() {
-        Some((_, acceptor)) => server.serve_with_incoming(handshakes::admitted(listener, acceptor.clone())).await,
-        None => server.serve_with_incoming(TcpIncoming::from(listener).with_nodelay(Some(true))).await,
-    };
-    served.map_err(Error::internal)
+pub fn serve(listener: TcpListener, routes: Routes, other: tonic::service::Routes) -> BoxFuture<'static, Result<()>> {
+    Box::pin(async move {
+        #[cfg(target_os = "linux")]
+        set_write_timeout(&listener, PING_INTERVAL + PING_TIMEOUT)?;
+        let ours = axum::routing::post(answer).with_state(Arc::new(routes));
+        let server = Server::builder()
+            .http2_keepalive_interval(Some(SERVER_PING_INTERVAL))
+            .http2_keepalive_timeout(Some(PING_TIMEOUT))
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .max_frame_size(FRAME_BYTES)
+            // Hedged and timed-out calls are cancelled all the time; that is not an attack.
+            .http2_max_pending_accept_reset_streams(Some(1 << 16))
+            .add_routes(other.into_axum_router().route("/silt/{method}", ours).into());
+        let served = match TLS.get() {
+            Some((_, acceptor)) => server.serve_with_incoming(handshakes::admitted(listener, acceptor.clone())).await,
+            None => server.serve_with_incoming(TcpIncoming::from(listener).with_nodelay(Some(true))).await,
+        };
+        served.map_err(Error::internal)
+    })
 }
 
 /// Has the kernel close each of its connections whose caller takes no bytes for this long. After an unanswered ping the library

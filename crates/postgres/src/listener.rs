@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use silt_core::NodeName;
 use silt_query::Engine;
 use silt_statements::SqlWriter;
@@ -42,7 +43,7 @@ impl Strangers {
 
 /// Serves SQL until `drain` is cancelled. Then each session is closed as soon as it is between transactions, and this
 /// returns when none is left or their time is up.
-pub async fn serve(
+pub fn serve(
     listener: TcpListener,
     node: NodeName,
     engine: Engine,
@@ -50,53 +51,55 @@ pub async fn serve(
     settings: PostgresSettings,
     security: ClientSecurity,
     drain: CancellationToken,
-) {
-    let server = Arc::new(Server {
-        node,
-        engine,
-        transactions,
-        sql_writer: SqlWriter::default(),
-        budgets: SessionBudgets::new(&settings),
-        settings,
-        security,
-        sessions: SessionList::default(),
-        drain,
-    });
-    let mut sessions = JoinSet::new();
-    let mut strangers = Strangers::default();
-    let mut sweeping = std::pin::pin!(server.keep_dropping_abandoned_tables());
-    loop {
-        // Past the limit, newcomers are told so. Far past it, they wait in the kernel's queue for a stranger to go.
-        let has_room = sessions.len() < 2 * server.settings.max_connections;
-        tokio::select! {
-            biased;
-            () = server.drain.cancelled() => break,
-            never = &mut sweeping => never,
-            Some(_) = sessions.join_next() => {}
-            accepted = listener.accept(), if has_room => match accepted {
-                Ok((socket, _)) => {
-                    if sessions.len() + 1 >= 2 * server.settings.max_connections {
-                        strangers.close_oldest();
+) -> BoxFuture<'static, ()> {
+    Box::pin(async move {
+        let server = Arc::new(Server {
+            node,
+            engine,
+            transactions,
+            sql_writer: SqlWriter::default(),
+            budgets: SessionBudgets::new(&settings),
+            settings,
+            security,
+            sessions: SessionList::default(),
+            drain,
+        });
+        let mut sessions = JoinSet::new();
+        let mut strangers = Strangers::default();
+        let mut sweeping = std::pin::pin!(server.keep_dropping_abandoned_tables());
+        loop {
+            // Past the limit, newcomers are told so. Far past it, they wait in the kernel's queue for a stranger to go.
+            let has_room = sessions.len() < 2 * server.settings.max_connections;
+            tokio::select! {
+                biased;
+                () = server.drain.cancelled() => break,
+                never = &mut sweeping => never,
+                Some(_) = sessions.join_next() => {}
+                accepted = listener.accept(), if has_room => match accepted {
+                    Ok((socket, _)) => {
+                        if sessions.len() + 1 >= 2 * server.settings.max_connections {
+                            strangers.close_oldest();
+                        }
+                        sessions.spawn(session::run(socket, Arc::clone(&server), strangers.add()));
                     }
-                    sessions.spawn(session::run(socket, Arc::clone(&server), strangers.add()));
-                }
-                Err(error) => {
-                    // Usually the process is out of file descriptors, which trying again at once will not cure.
-                    tracing::warn!(%error, "could not accept a connection");
-                    if strangers.close_oldest() {
-                        tokio::time::timeout(ACCEPT_PAUSE, sessions.join_next()).await.ok();
-                    } else {
-                        tokio::time::sleep(ACCEPT_PAUSE).await;
+                    Err(error) => {
+                        // Usually the process is out of file descriptors, which trying again at once will not cure.
+                        tracing::warn!(%error, "could not accept a connection");
+                        if strangers.close_oldest() {
+                            tokio::time::timeout(ACCEPT_PAUSE, sessions.join_next()).await.ok();
+                        } else {
+                            tokio::time::sleep(ACCEPT_PAUSE).await;
+                        }
                     }
-                }
-            },
+                },
+            }
+            metrics::gauge!("silt_connections").set(sessions.len() as f64);
         }
-        metrics::gauge!("silt_connections").set(sessions.len() as f64);
-    }
-    drop(listener);
-    let all_ended = async {
-        while sessions.join_next().await.is_some() {}
-        server.drop_abandoned_tables().await;
-    };
-    tokio::time::timeout(server.settings.drain_timeout, all_ended).await.ok();
+        drop(listener);
+        let all_ended = async {
+            while sessions.join_next().await.is_some() {}
+            server.drop_abandoned_tables().await;
+        };
+        tokio::time::timeout(server.settings.drain_timeout, all_ended).await.ok();
+    })
 }

@@ -22,6 +22,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
@@ -55,27 +56,29 @@ impl Emulator {
     }
 
     /// Answers until it is dropped.
-    pub async fn serve(self, listener: TcpListener) {
-        let mut connections = JoinSet::new();
-        loop {
-            while connections.try_join_next().is_some() {}
-            let socket = match listener.accept().await {
-                Ok((socket, _)) => socket,
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection");
-                    tokio::time::sleep(Duration::from_millis(100)).await;
-                    continue;
-                }
-            };
-            socket.set_nodelay(true).ok();
-            let front = self.0.clone();
-            let service = tower::service_fn(move |request: http::Request<_>| {
-                front.clone().answer(request.map(s3s::Body::http_body))
-            });
-            connections.spawn(async move {
-                let server = Builder::new(TokioExecutor::new());
-                server.serve_connection(TokioIo::new(socket), TowerToHyperService::new(service)).await.ok();
-            });
-        }
+    pub fn serve(self, listener: TcpListener) -> BoxFuture<'static, ()> {
+        Box::pin(async move {
+            let mut connections = JoinSet::new();
+            loop {
+                while connections.try_join_next().is_some() {}
+                let socket = match listener.accept().await {
+                    Ok((socket, _)) => socket,
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot accept a connection");
+                        tokio::time::sleep(Duration::from_millis(100)).await;
+                        continue;
+                    }
+                };
+                socket.set_nodelay(true).ok();
+                let front = self.0.clone();
+                let service = tower::service_fn(move |request: http::Request<_>| {
+                    front.clone().answer(request.map(s3s::Body::http_body))
+                });
+                connections.spawn(async move {
+                    let server = Builder::new(TokioExecutor::new());
+                    server.serve_connection(TokioIo::new(socket), TowerToHyperService::new(service)).await.ok();
+                });
+            }
+        })
     }
 }

@@ -51,6 +51,7 @@ use datafusion_distributed::{
     DistributedCodec, DistributedExec, DistributedExt, DistributedMetricsFormat, Worker,
     rewrite_distributed_plan_with_metrics,
 };
+use futures::future::BoxFuture;
 use http::HeaderMap;
 use parking_lot::Mutex;
 use silt_core::catalog::{Catalog, Member, MemberState, Role};
@@ -269,33 +270,35 @@ impl Distribution {
 
     /// Divides a plan that was [configured](Estimate::configure) for these workers among them. Returns `None` if all of
     /// it has to run on this node after all.
-    pub async fn plan_attempt(
-        &self,
+    pub fn plan_attempt<'a>(
+        &'a self,
         query: QueryId,
         plan: Arc<dyn ExecutionPlan>,
         workers: WorkerSet,
         state: SessionState,
-        context: &Arc<TaskContext>,
+        context: &'a Arc<TaskContext>,
         with_metrics: bool,
-    ) -> Result<Option<Attempt>> {
-        // DataFusion encodes a limit in 32 bits, and silently drops the rest.
-        let has_huge_limit = plan.exists(|node| {
-            let skip = node.downcast_ref().map(GlobalLimitExec::skip);
-            Ok(node.fetch().max(skip).is_some_and(|rows| u32::try_from(rows).is_err()))
-        });
-        if has_huge_limit.map_err(from_datafusion)? {
-            return Ok(None);
-        }
-        let workers = Arc::new(workers);
-        let attempt = self.new_attempt(query, context, Some(workers.clone()), with_metrics);
-        // An error here means that the plan cannot be sent. Stages will meet the same error, and report it in a way
-        // that makes the query run on this node alone.
-        if workers.may_gather()
-            && let Ok(Some(gathered)) = gather::distribute(&plan, &workers, &attempt)
-        {
-            return Ok(Some(Attempt::new(attempt, gathered, context.clone())));
-        }
-        self.plan_stages(plan, &workers, attempt, state, context).await
+    ) -> BoxFuture<'a, Result<Option<Attempt>>> {
+        Box::pin(async move {
+            // DataFusion encodes a limit in 32 bits, and silently drops the rest.
+            let has_huge_limit = plan.exists(|node| {
+                let skip = node.downcast_ref().map(GlobalLimitExec::skip);
+                Ok(node.fetch().max(skip).is_some_and(|rows| u32::try_from(rows).is_err()))
+            });
+            if has_huge_limit.map_err(from_datafusion)? {
+                return Ok(None);
+            }
+            let workers = Arc::new(workers);
+            let attempt = self.new_attempt(query, context, Some(workers.clone()), with_metrics);
+            // An error here means that the plan cannot be sent. Stages will meet the same error, and report it in a way
+            // that makes the query run on this node alone.
+            if workers.may_gather()
+                && let Ok(Some(gathered)) = gather::distribute(&plan, &workers, &attempt)
+            {
+                return Ok(Some(Attempt::new(attempt, gathered, context.clone())));
+            }
+            self.plan_stages(plan, &workers, attempt, state, context).await
+        })
     }
 
     /// An attempt that runs all of a plan on this node. It is for a hedge that finds no other nodes worth using.

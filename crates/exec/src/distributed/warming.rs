@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -124,12 +125,14 @@ impl Distribution {
     }
 
     /// Keeps this node's share warm, and publishes the heat of its queries, until the future is dropped.
-    pub async fn keep_warm(&self) -> Infallible {
-        tokio::select! {
-            never = self.follow_jobs() => never,
-            never = self.keep_topping_up() => never,
-            never = self.0.reader.publish_heat() => never,
-        }
+    pub fn keep_warm(&self) -> BoxFuture<'_, Infallible> {
+        Box::pin(async move {
+            tokio::select! {
+                never = self.follow_jobs() => never,
+                never = self.keep_topping_up() => never,
+                never = self.0.reader.publish_heat() => never,
+            }
+        })
     }
 
     async fn keep_topping_up(&self) -> Infallible {

@@ -155,75 +155,85 @@ impl Engine {
     }
 
     /// Returns once the query is planned and its columns are known. Dropping the future or the rows stops it.
-    pub async fn run(&self, mut query: Query) -> Result<RowStream> {
-        let _permit = self.admit_query(&query).await?;
-        let (engine, role) = (self.clone(), query.settings.role);
-        RowStream::from_task(&self.0.threads, role, self.0.memory.new_account(), async move |output| {
-            let _registration = engine.0.activity.register(query.sql.text().cloned(), &query.settings);
-            let state = engine.0.sessions.for_query(&query.settings);
-            let rights = Rights::of(&mut query, &engine.0.log).await?;
-            let text = cacheable_sql(&query).and_then(|sql| QueryText::of(sql, &query.parameters, &query.settings));
-            let cached = match engine.plan_of_text(text.as_ref(), &mut query, &rights).await? {
-                Some(bound) => Some(bound),
-                None => engine.generic_plan(&mut query, &state, &rights).await?,
-            };
-            if let Some(bound) = cached {
+    pub fn run(&self, mut query: Query) -> BoxFuture<'_, Result<RowStream>> {
+        Box::pin(async move {
+            let _permit = self.admit_query(&query).await?;
+            let (engine, role) = (self.clone(), query.settings.role);
+            RowStream::from_task(&self.0.threads, role, self.0.memory.new_account(), async move |output| {
+                let _registration = engine.0.activity.register(query.sql.text().cloned(), &query.settings);
+                let state = engine.0.sessions.for_query(&query.settings);
+                let rights = Rights::of(&mut query, &engine.0.log).await?;
+                let text = cacheable_sql(&query).and_then(|sql| QueryText::of(sql, &query.parameters, &query.settings));
+                let cached = match engine.plan_of_text(text.as_ref(), &mut query, &rights).await? {
+                    Some(bound) => Some(bound),
+                    None => engine.generic_plan(&mut query, &state, &rights).await?,
+                };
+                if let Some(bound) = cached {
+                    let execution = Execution::new(engine.clone(), state);
+                    output.watch(execution.context());
+                    let rows = output.begin(bound.generic.columns.clone());
+                    return execution.send_bound_rows(bound, rows).await;
+                }
+                let (began, mut timings) = (Instant::now(), Timings::default());
+                let (syntax, mut wanted, scope) =
+                    engine.parse_and_take_snapshot(query.sql, query.scope, &query.settings, &mut timings).await?;
+                let (plan, columns, optimised) = {
+                    let relations = Relations::new(engine.sources(), &state, &query.settings, scope.as_ref());
+                    let (plan, columns) = planner::plan(syntax, &query.parameters, &relations)?;
+                    if let Some(scope) = &scope {
+                        rights.check(&relations.named().reads, &scope.catalog)?;
+                        if let WantedResult::Plan(options) = &mut wanted {
+                            options.hides_details =
+                                !rights.sees_through_views(&relations.named().reads, &scope.catalog);
+                        }
+                    }
+                    let text = text.filter(|_| matches!(wanted, WantedResult::Rows));
+                    let optimised = text.and_then(|text| engine.optimise_and_keep(text, &plan, &columns, &relations));
+                    (plan, columns, optimised)
+                };
                 let execution = Execution::new(engine.clone(), state);
                 output.watch(execution.context());
-                let rows = output.begin(bound.generic.columns.clone());
-                return execution.send_bound_rows(bound, rows).await;
-            }
-            let (began, mut timings) = (Instant::now(), Timings::default());
-            let (syntax, mut wanted, scope) =
-                engine.parse_and_take_snapshot(query.sql, query.scope, &query.settings, &mut timings).await?;
-            let (plan, columns, optimised) = {
-                let relations = Relations::new(engine.sources(), &state, &query.settings, scope.as_ref());
-                let (plan, columns) = planner::plan(syntax, &query.parameters, &relations)?;
-                if let Some(scope) = &scope {
-                    rights.check(&relations.named().reads, &scope.catalog)?;
-                    if let WantedResult::Plan(options) = &mut wanted {
-                        options.hides_details = !rights.sees_through_views(&relations.named().reads, &scope.catalog);
+                match wanted {
+                    _ if let Some(plan) = optimised => execution.send_optimised_rows(plan, output.begin(columns)).await,
+                    WantedResult::Rows => execution.send_rows(plan, output.begin(columns)).await,
+                    WantedResult::Plan(options) => {
+                        timings.planning = began.elapsed().saturating_sub(timings.snapshot);
+                        execution.send_plan(plan, options, timings, output.begin(plan_columns(options))).await
                     }
                 }
-                let text = text.filter(|_| matches!(wanted, WantedResult::Rows));
-                let optimised = text.and_then(|text| engine.optimise_and_keep(text, &plan, &columns, &relations));
-                (plan, columns, optimised)
-            };
-            let execution = Execution::new(engine.clone(), state);
-            output.watch(execution.context());
-            match wanted {
-                _ if let Some(plan) = optimised => execution.send_optimised_rows(plan, output.begin(columns)).await,
-                WantedResult::Rows => execution.send_rows(plan, output.begin(columns)).await,
-                WantedResult::Plan(options) => {
-                    timings.planning = began.elapsed().saturating_sub(timings.snapshot);
-                    execution.send_plan(plan, options, timings, output.begin(plan_columns(options))).await
-                }
-            }
+            })
+            .await
         })
-        .await
     }
 
     /// Plans a query to find its columns and the types of its parameters. The values of the parameters are not used,
     /// and their types may be missing. As in PostgreSQL, this needs no privilege: the names and types of columns are public
     /// to whoever may log in.
-    pub async fn describe(&self, mut query: Query) -> Result<QueryDescription> {
-        let _permit = self.admit_query(&query).await?;
-        let (engine, role) = (self.clone(), query.settings.role);
-        let description = Box::pin(async move {
-            Rights::of(&mut query, &engine.0.log).await?;
-            let (syntax, wanted, scope) = engine
-                .parse_and_take_snapshot(query.sql, query.scope, &query.settings, &mut Timings::default())
-                .await?;
-            let state = engine.0.sessions.for_query(&query.settings);
-            let relations = Relations::new(engine.sources(), &state, &query.settings, scope.as_ref());
-            let (parameters, columns) =
-                planner::stoppable(|| planner::describe_parameters(syntax, &query.parameters, &relations))?;
-            let columns = if let WantedResult::Plan(options) = wanted { plan_columns(options) } else { columns };
-            let named = relations.named();
-            Ok(QueryDescription { parameters, columns, relations: named.directly, instants: relations.instants.take() })
-        });
-        let account = self.0.memory.new_account();
-        self.0.threads.spawn_small(role, async move { account.run(description).await }).await
+    pub fn describe(&self, mut query: Query) -> BoxFuture<'_, Result<QueryDescription>> {
+        Box::pin(async move {
+            let _permit = self.admit_query(&query).await?;
+            let (engine, role) = (self.clone(), query.settings.role);
+            let description = Box::pin(async move {
+                Rights::of(&mut query, &engine.0.log).await?;
+                let (syntax, wanted, scope) = engine
+                    .parse_and_take_snapshot(query.sql, query.scope, &query.settings, &mut Timings::default())
+                    .await?;
+                let state = engine.0.sessions.for_query(&query.settings);
+                let relations = Relations::new(engine.sources(), &state, &query.settings, scope.as_ref());
+                let (parameters, columns) =
+                    planner::stoppable(|| planner::describe_parameters(syntax, &query.parameters, &relations))?;
+                let columns = if let WantedResult::Plan(options) = wanted { plan_columns(options) } else { columns };
+                let named = relations.named();
+                Ok(QueryDescription {
+                    parameters,
+                    columns,
+                    relations: named.directly,
+                    instants: relations.instants.take(),
+                })
+            });
+            let account = self.0.memory.new_account();
+            self.0.threads.spawn_small(role, async move { account.run(description).await }).await
+        })
     }
 
     /// Returns the plan of an earlier query with the same text, if it still holds. A snapshot that this takes is left in `query`.
@@ -359,7 +369,7 @@ impl Introspection for Engine {
     }
 
     fn describe(&self, query: Query) -> BoxFuture<'_, Result<QueryDescription>> {
-        Box::pin(Engine::describe(self, query))
+        Engine::describe(self, query)
     }
 
     fn view_columns(&self) -> &ViewColumns {

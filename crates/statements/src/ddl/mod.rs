@@ -21,6 +21,7 @@ mod view;
 mod with_scopes;
 
 use datafusion::sql::sqlparser::ast::{self, ObjectType, Statement};
+use futures::future::BoxFuture;
 use itertools::Itertools;
 use silt_core::catalog::Catalog;
 use silt_core::names::{WrittenName, no_such_relation};
@@ -141,15 +142,21 @@ pub(crate) async fn define(workspace: &mut Workspace, statement: &Statement, bin
 }
 
 /// Runs one of the statements that are read from their tokens.
-pub(crate) async fn define_from_text(workspace: &mut Workspace, sql: &str, bindings: &Bindings) -> Result<Defined> {
-    let mut tokens = Tokens::of(sql)?;
-    if let Some(request) = sequence::parse(&mut tokens)? {
-        return sequence::perform(workspace, request, bindings).await;
-    }
-    match naming::parse(&mut tokens)? {
-        Some(request) => naming::perform(workspace, request, bindings).await,
-        None => access::define(workspace, tokens, bindings).await,
-    }
+pub(crate) fn define_from_text<'a>(
+    workspace: &'a mut Workspace,
+    sql: &'a str,
+    bindings: &'a Bindings,
+) -> BoxFuture<'a, Result<Defined>> {
+    Box::pin(async move {
+        let mut tokens = Tokens::of(sql)?;
+        if let Some(request) = sequence::parse(&mut tokens)? {
+            return sequence::perform(workspace, request, bindings).await;
+        }
+        match naming::parse(&mut tokens)? {
+            Some(request) => naming::perform(workspace, request, bindings).await,
+            None => access::define(workspace, tokens, bindings).await,
+        }
+    })
 }
 
 /// Reads a statement as [`define_from_text`] does, but looks up none of its names.

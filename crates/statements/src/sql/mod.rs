@@ -18,6 +18,7 @@ mod update;
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{self, SetExpr, Statement};
+use futures::future::BoxFuture;
 use silt_core::Result;
 use silt_core::access::{Privileges, RoleId};
 use silt_log::sequence_gone;
@@ -225,48 +226,52 @@ impl SqlWriter {
 
     /// The types that a statement's parameters take from their places in it, and the columns that it returns. `declared`
     /// has the types that the client gave.
-    pub async fn describe(
-        &self,
-        transaction: &mut Transaction,
-        sql: &str,
-        declared: &[Parameter],
-        settings: &Arc<QuerySettings>,
-    ) -> Result<StatementTypes> {
-        let workspace = transaction.workspace();
-        let (statement, _permit) = self.parse(workspace, sql, &[]).await?;
-        let bindings = workspace.begin_statement(&[], settings);
-        let (with, statement) = split_with(&statement);
-        let catalog = workspace.fresh_catalog().await?;
-        let mut columns = None;
-        let mut places = match statement {
-            Statement::Merge(merge) => MergeRequest::read(&catalog, merge, with, &bindings)?.places()?,
-            Statement::Query(query) if ddl::query_in(statement).is_none() => {
-                let calls = SequenceCalls::read(query)?;
-                columns = Some(calls.columns.clone());
-                calls.places()
+    pub fn describe<'a>(
+        &'a self,
+        transaction: &'a mut Transaction,
+        sql: &'a str,
+        declared: &'a [Parameter],
+        settings: &'a Arc<QuerySettings>,
+    ) -> BoxFuture<'a, Result<StatementTypes>> {
+        Box::pin(async move {
+            let workspace = transaction.workspace();
+            let (statement, _permit) = self.parse(workspace, sql, &[]).await?;
+            let bindings = workspace.begin_statement(&[], settings);
+            let (with, statement) = split_with(&statement);
+            let catalog = workspace.fresh_catalog().await?;
+            let mut columns = None;
+            let mut places = match statement {
+                Statement::Merge(merge) => MergeRequest::read(&catalog, merge, with, &bindings)?.places()?,
+                Statement::Query(query) if ddl::query_in(statement).is_none() => {
+                    let calls = SequenceCalls::read(query)?;
+                    columns = Some(calls.columns.clone());
+                    calls.places()
+                }
+                Statement::Insert(insert) => insert::places(&catalog, insert, with, &bindings)?,
+                Statement::Update(_) | Statement::Delete(_) => {
+                    let request = UpdateRequest::read(&catalog, statement, with, &bindings)?;
+                    let earlier = vec![request.query(request.key_fields())?];
+                    let mut places = ParameterPlaces { earlier, ..Default::default() };
+                    request.add_places(&mut places)?;
+                    places
+                }
+                statement => {
+                    ParameterPlaces { queries: Vec::from_iter(ddl::query_in(statement)), ..Default::default() }
+                }
+            };
+            if let Some(returning) = Returning::read(&catalog, statement, with, &bindings)? {
+                let mut scope = workspace.scope_of(&returning.query).await?;
+                scope.substitutes.push(returning.substitute(&[])?);
+                let query = Query { parameters: declared.to_vec(), ..bindings.query(returning.query.clone(), &scope) };
+                columns = Some(workspace.resources().engine.describe(query).await?.columns);
+                places.substitutes.push(returning.substitute(&[])?);
+                if matches!(statement, Statement::Update(_)) {
+                    places.earlier.push(returning.query.clone());
+                }
+                places.queries.push(returning.query);
             }
-            Statement::Insert(insert) => insert::places(&catalog, insert, with, &bindings)?,
-            Statement::Update(_) | Statement::Delete(_) => {
-                let request = UpdateRequest::read(&catalog, statement, with, &bindings)?;
-                let earlier = vec![request.query(request.key_fields())?];
-                let mut places = ParameterPlaces { earlier, ..Default::default() };
-                request.add_places(&mut places)?;
-                places
-            }
-            statement => ParameterPlaces { queries: Vec::from_iter(ddl::query_in(statement)), ..Default::default() },
-        };
-        if let Some(returning) = Returning::read(&catalog, statement, with, &bindings)? {
-            let mut scope = workspace.scope_of(&returning.query).await?;
-            scope.substitutes.push(returning.substitute(&[])?);
-            let query = Query { parameters: declared.to_vec(), ..bindings.query(returning.query.clone(), &scope) };
-            columns = Some(workspace.resources().engine.describe(query).await?.columns);
-            places.substitutes.push(returning.substitute(&[])?);
-            if matches!(statement, Statement::Update(_)) {
-                places.earlier.push(returning.query.clone());
-            }
-            places.queries.push(returning.query);
-        }
-        Ok((places.types(workspace, &bindings).await?, columns))
+            Ok((places.types(workspace, &bindings).await?, columns))
+        })
     }
 
     /// Waits until the node has memory for the statement, and parses it.
@@ -282,25 +287,31 @@ impl SqlWriter {
     }
 }
 
-async fn perform(workspace: &mut Workspace, statement: &Statement, bindings: &Bindings) -> Result<Done> {
-    let (with, statement) = split_with(statement);
-    let sharing = shared_with::may_read_again(with, statement)
-        .then(|| Bindings { statement: Arc::new(StatementValues::with_common_tables()), ..bindings.clone() });
-    let bindings = sharing.as_ref().unwrap_or(bindings);
-    if Returning::is_in(statement)
-        && let Some(returning) = Returning::read(&*workspace.fresh_catalog().await?, statement, with, bindings)?
-    {
-        workspace.authorize(&returning.table, Privileges::SELECT).await?;
-        Box::pin(returning.refuse_other_columns(workspace, statement, bindings)).await?;
-        let scope = workspace.scope_of(&returning.query).await?;
-        // The savepoint keeps this statement's changes in steps of their own.
-        workspace.writes_mut().savepoint();
-        let first = workspace.writes().len();
-        let done = add_steps(workspace, statement, with, bindings).await?;
-        let returned = Box::pin(returning::returned(workspace, &returning, first, &scope, bindings)).await?;
-        return Ok(Done { returned: Some(returned), ..done });
-    }
-    add_steps(workspace, statement, with, bindings).await
+fn perform<'a>(
+    workspace: &'a mut Workspace,
+    statement: &'a Statement,
+    bindings: &'a Bindings,
+) -> BoxFuture<'a, Result<Done>> {
+    Box::pin(async move {
+        let (with, statement) = split_with(statement);
+        let sharing = shared_with::may_read_again(with, statement)
+            .then(|| Bindings { statement: Arc::new(StatementValues::with_common_tables()), ..bindings.clone() });
+        let bindings = sharing.as_ref().unwrap_or(bindings);
+        if Returning::is_in(statement)
+            && let Some(returning) = Returning::read(&*workspace.fresh_catalog().await?, statement, with, bindings)?
+        {
+            workspace.authorize(&returning.table, Privileges::SELECT).await?;
+            Box::pin(returning.refuse_other_columns(workspace, statement, bindings)).await?;
+            let scope = workspace.scope_of(&returning.query).await?;
+            // The savepoint keeps this statement's changes in steps of their own.
+            workspace.writes_mut().savepoint();
+            let first = workspace.writes().len();
+            let done = add_steps(workspace, statement, with, bindings).await?;
+            let returned = Box::pin(returning::returned(workspace, &returning, first, &scope, bindings)).await?;
+            return Ok(Done { returned: Some(returned), ..done });
+        }
+        add_steps(workspace, statement, with, bindings).await
+    })
 }
 
 async fn add_steps(

@@ -18,6 +18,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
 use silt_core::catalog::Catalog;
 use silt_core::{Error, Lsn, Result};
@@ -69,14 +70,16 @@ impl OptimisticCommit {
     }
 
     /// Proposes the write set, and repairs it after each conflict, until it commits or cannot be repaired.
-    pub async fn attempt(&mut self, workspace: &mut Workspace) -> Result<CommitEnding> {
-        let ending = self.rounds(workspace).await;
-        if !matches!(ending, Ok(CommitEnding::StartOver))
-            && let Some(lock) = self.lock.take()
-        {
-            workspace.resources().engine.log().unlock_tables(lock).await;
-        }
-        ending
+    pub fn attempt<'a>(&'a mut self, workspace: &'a mut Workspace) -> BoxFuture<'a, Result<CommitEnding>> {
+        Box::pin(async move {
+            let ending = self.rounds(workspace).await;
+            if !matches!(ending, Ok(CommitEnding::StartOver))
+                && let Some(lock) = self.lock.take()
+            {
+                workspace.resources().engine.log().unlock_tables(lock).await;
+            }
+            ending
+        })
     }
 
     async fn rounds(&mut self, workspace: &mut Workspace) -> Result<CommitEnding> {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use parquet::arrow::arrow_reader::ArrowReaderMetadata;
 use silt_core::catalog::{OnCommit, Table};
@@ -34,22 +35,25 @@ const MAX_SECTIONS_PER_TASK: usize = 16;
 const TEXT_ROW_BYTES: u64 = 100;
 
 /// Adds the objects' rows to the transaction, and counts them. `is_last` says that it commits straight afterwards.
-pub(crate) async fn load(
-    workspace: &mut Workspace,
-    sql: &str,
-    bindings: &Bindings,
+pub(crate) fn load<'a>(
+    workspace: &'a mut Workspace,
+    sql: &'a str,
+    bindings: &'a Bindings,
     is_last: bool,
-) -> Result<WriteCount> {
-    let outcome = Box::pin(load_objects(workspace, sql, bindings, is_last)).await;
-    // The input also seems to be absent or changed if this node's endpoint leads to a copy, which is no fault of the statement's.
-    let blames_input =
-        |error: &Error| ExternalStore::is_change(error) || error.kind == ErrorKind::Invalid(SqlState::UNDEFINED_FILE);
-    if outcome.as_ref().is_err_and(blames_input)
-        && let Some(objects) = workspace.resources().objects.get()
-    {
-        probe::check_still_shared(&objects.loader.context).await?;
-    }
-    outcome
+) -> BoxFuture<'a, Result<WriteCount>> {
+    Box::pin(async move {
+        let outcome = Box::pin(load_objects(workspace, sql, bindings, is_last)).await;
+        // The input also seems to be absent or changed if this node's endpoint leads to a copy, which is no fault of the statement's.
+        let blames_input = |error: &Error| {
+            ExternalStore::is_change(error) || error.kind == ErrorKind::Invalid(SqlState::UNDEFINED_FILE)
+        };
+        if outcome.as_ref().is_err_and(blames_input)
+            && let Some(objects) = workspace.resources().objects.get()
+        {
+            probe::check_still_shared(&objects.loader.context).await?;
+        }
+        outcome
+    })
 }
 
 async fn load_objects(workspace: &mut Workspace, sql: &str, bindings: &Bindings, is_last: bool) -> Result<WriteCount> {
