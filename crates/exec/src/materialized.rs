@@ -28,6 +28,7 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties};
 use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
+use silt_sql::plan_walk::WalkPlan;
 use tokio::sync::mpsc;
 
 use crate::Plan;
@@ -74,7 +75,7 @@ impl Materialized {
     /// Those that a plan or its subqueries read. One that is read twice is listed twice.
     pub fn read_by(plan: &LogicalPlan) -> Result<Vec<Arc<Self>>> {
         let mut found = Vec::new();
-        plan.apply_with_subqueries(|node| {
+        plan.apply_throughout(|node| {
             if let LogicalPlan::TableScan(scan) = node
                 && let Ok(table) = source_as_provider(&scan.source)
             {

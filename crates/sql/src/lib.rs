@@ -10,6 +10,7 @@ pub mod cancel;
 pub mod error;
 pub mod functions;
 pub mod long_numbers;
+pub mod plan_walk;
 pub mod print;
 pub mod scratch;
 pub mod stored_dates;

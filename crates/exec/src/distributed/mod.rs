@@ -40,7 +40,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::execution::{SessionState, TaskContext};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::display::DisplayableExecutionPlan;
@@ -62,6 +62,7 @@ use silt_scan::leaf::Estimate;
 use silt_scan::reader::TableReader;
 use silt_scan::warming::{Loader, WarmingSettings};
 use silt_sql::error::from_datafusion;
+use silt_sql::plan_walk::Walk;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 

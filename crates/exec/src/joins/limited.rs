@@ -8,10 +8,11 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::RecordBatch;
 use datafusion::common::ScalarValue;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::logical_expr::{EmptyRelation, Expr, FetchType, LogicalPlan, Values, lit};
 use silt_core::Result;
 use silt_sql::error::from_datafusion;
+use silt_sql::plan_walk::Walk;
 use tokio::sync::mpsc;
 
 use super::scans::Scan;

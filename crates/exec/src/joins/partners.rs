@@ -6,11 +6,11 @@
 //! sources may filter that side's dependants.
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, JoinType, NullEquality};
 use datafusion::logical_expr::{Expr, ExprSchemable, Join, LogicalPlan, Window};
 use itertools::Itertools;
 use silt_scan::leaf::KeyFilter;
+use silt_sql::plan_walk::Walk;
 
 /// A plan that can be run for its keys: a scan, a list of values, or groups with a `HAVING`.
 pub struct JoinInput<'a> {

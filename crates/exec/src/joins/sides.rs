@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{JoinType, Result, extensions_options};
 use datafusion::config::{ConfigExtension, ConfigOptions};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
@@ -16,6 +16,7 @@ use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJo
 use datafusion::physical_plan::statistics::{StatisticsArgs, StatisticsContext};
 
 use silt_scan::leaf::ScanExec;
+use silt_sql::plan_walk::Walk;
 
 use crate::Plan;
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use datafusion::arrow::array::{ArrayRef, RecordBatch};
 use datafusion::arrow::compute::concat_batches;
 use datafusion::common::Result as DataFusionResult;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
@@ -18,6 +18,7 @@ use itertools::Itertools;
 use silt_core::Result;
 use silt_scan::leaf::KeyFilter;
 use silt_sql::error::from_datafusion;
+use silt_sql::plan_walk::Walk;
 use tokio::sync::mpsc;
 
 use super::partners::{JoinInput, PartnerLink, Partners};

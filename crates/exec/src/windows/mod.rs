@@ -25,7 +25,7 @@ use std::sync::Arc;
 use datafusion::arrow::array::{Array, AsArray, RecordBatch};
 use datafusion::arrow::compute::concat_batches;
 use datafusion::arrow::datatypes::SchemaRef;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::common::utils::evaluate_partition_ranges;
 use datafusion::common::{DataFusionError, Result, ScalarValue, internal_err};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
@@ -42,6 +42,7 @@ use parking_lot::Mutex;
 
 use silt_scan::fused::read_once_in_order;
 use silt_sql::batch_rows::MAX_BATCH_ROWS;
+use silt_sql::plan_walk::Walk;
 
 use self::copied_texts::{copy_texts, with_types};
 use crate::Plan;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::RecordBatch;
 use datafusion::common::ScalarValue;
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::{Expr, LogicalPlan, Subquery, lit};
 use futures::future::{BoxFuture, FutureExt};
@@ -20,6 +20,7 @@ use silt_core::Result;
 use silt_exec::materialized::Materialized;
 use silt_sql::error::from_datafusion;
 use silt_sql::functions::limits::{RAISE_ERROR, more_than_one_row};
+use silt_sql::plan_walk::{Walk, WalkPlan};
 use tokio::sync::{OnceCell, mpsc};
 
 use crate::planner::rewrite::each_expr;
@@ -122,7 +123,7 @@ impl Independent {
 /// Finds the outermost uncorrelated subqueries. Those inside them are found when they are run.
 fn independent(plan: &LogicalPlan) -> datafusion::common::Result<HashMap<usize, Independent>> {
     let mut queries = HashMap::new();
-    plan.apply_with_subqueries(|node| {
+    plan.apply_throughout(|node| {
         if matches!(node, LogicalPlan::Subquery(query) if queries.contains_key(&address(query))) {
             return Ok(TreeNodeRecursion::Jump);
         }
@@ -156,7 +157,7 @@ fn each_with_guard(node: &LogicalPlan, look: &mut dyn FnMut(&Expr, bool)) {
         let mut is_first = true;
         expr.apply_children(|operand| visit(operand, is_guarded | (guards & !std::mem::take(&mut is_first)), look))
     }
-    node.apply_expressions(|root| visit(root, false, look)).expect("the walk cannot fail");
+    node.apply_exprs(|root| visit(root, false, look)).expect("the walk cannot fail");
 }
 
 fn null_of(query: &LogicalPlan) -> Result<ScalarValue> {
@@ -184,12 +185,12 @@ fn value_of<'a>(query: &Subquery, runner: &'a impl SubqueryRunner) -> BoxFuture<
 }
 
 fn substitute(plan: LogicalPlan, values: &HashMap<usize, Expr>) -> datafusion::common::Result<LogicalPlan> {
-    let substituted = plan.transform_down_with_subqueries(|node| {
+    let substituted = plan.transform_down_throughout(|node| {
         each_expr(node, |expr| match &expr {
             Expr::ScalarSubquery(query) if let Some(value) = values.get(&address(query)) => Ok(value.clone()),
             _ => Ok(expr),
         })
     })?;
     // The schemas are computed again, because a subquery whose column cannot be null still gives null if it has no row.
-    Ok(substituted.data.transform_up_with_subqueries(|node| node.recompute_schema().map(Transformed::yes))?.data)
+    Ok(substituted.data.transform_up_throughout(|node| node.recompute_schema().map(Transformed::yes))?.data)
 }

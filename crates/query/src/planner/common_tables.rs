@@ -17,6 +17,7 @@ use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, SubqueryAlias};
 use silt_exec::materialized::{MARKS, Materialized, STATEMENT_MARKS, as_marked};
 use silt_exec::statement::StatementValues;
+use silt_sql::plan_walk::WalkPlan;
 
 use super::decorrelation::{is_correlated, is_repeatable_step, reads_work_table};
 use super::dialect::with_names::Declarations;
@@ -61,7 +62,7 @@ pub(super) fn mark(
     if marks.is_empty() {
         return Ok(plan);
     }
-    let marked = plan.transform_down_with_subqueries(|node| match node {
+    let marked = plan.transform_down_throughout(|node| match node {
         LogicalPlan::SubqueryAlias(copy) if let Some(mark) = marks.get(&copy.alias) => {
             Ok(Transformed::yes(aliased(aliased(Arc::unwrap_or_clone(copy.input), mark.clone())?, copy.alias)?))
         }
@@ -79,7 +80,7 @@ fn new_mark(numbers: &Cell<usize>) -> TableReference {
 pub(super) fn for_another_reading(view: &LogicalPlan, numbers: &Cell<usize>) -> Result<Option<LogicalPlan>> {
     let mut marks = BTreeMap::new();
     let mut is_volatile = false;
-    view.apply_with_subqueries(|node| {
+    view.apply_throughout(|node| {
         marks.extend(as_marked(node).map(|copy| (copy.alias.clone(), new_mark(numbers))));
         is_volatile |= has_volatile_expression(node);
         Ok(TreeNodeRecursion::Continue)
@@ -87,7 +88,7 @@ pub(super) fn for_another_reading(view: &LogicalPlan, numbers: &Cell<usize>) -> 
     if marks.is_empty() || !is_volatile {
         return Ok(None);
     }
-    let marked = view.clone().transform_down_with_subqueries(|node| match node {
+    let marked = view.clone().transform_down_throughout(|node| match node {
         LogicalPlan::SubqueryAlias(copy) if let Some(mark) = marks.get(&copy.alias) => {
             aliased(Arc::unwrap_or_clone(copy.input), mark.clone()).map(Transformed::yes)
         }
@@ -116,7 +117,7 @@ fn count_reads(
     repeats: bool,
     reads: &mut BTreeMap<TableReference, Reads>,
 ) -> Result<()> {
-    plan.apply_with_subqueries(|node| {
+    plan.apply_throughout(|node| {
         match node {
             LogicalPlan::RecursiveQuery(recursion) => {
                 count_reads(&recursion.static_term, declared, repeats, reads)?;
@@ -139,7 +140,7 @@ fn count_reads(
 }
 
 fn is_repeatable(plan: &LogicalPlan) -> Result<bool> {
-    let walked = plan.apply_with_subqueries(|node| {
+    let walked = plan.apply_throughout(|node| {
         Ok(if is_repeatable_step(node) { TreeNodeRecursion::Continue } else { TreeNodeRecursion::Stop })
     })?;
     Ok(walked != TreeNodeRecursion::Stop)
@@ -154,7 +155,7 @@ pub(super) fn materialize(
 ) -> Result<LogicalPlan> {
     // A reader that depends on the order of its copy has given it more columns, with the sort's keys.
     let mut widest = BTreeMap::<TableReference, Arc<LogicalPlan>>::new();
-    plan.apply_with_subqueries(|node| {
+    plan.apply_throughout(|node| {
         if let Some(copy) = as_marked(node) {
             let width = |plan: &LogicalPlan| plan.schema().fields().len();
             if widest.get(&copy.alias).is_none_or(|other| width(other) < width(&copy.input)) {
@@ -178,14 +179,14 @@ struct Replacer<'a> {
 
 impl Replacer<'_> {
     fn replace(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
-        let replaced = plan.transform_down_with_subqueries(|node| {
+        let replaced = plan.transform_down_throughout(|node| {
             let Some(copy) = as_marked(&node) else { return Ok(Transformed::no(node)) };
             let rows =
                 LogicalPlanBuilder::scan(copy.alias.clone(), provider_as_source(self.table(&copy.alias)?), None)?;
             Ok(Transformed::yes(rows.project(copy.schema.columns().into_iter().map(Expr::Column))?.build()?))
         })?;
         // The columns of the scans may all be null.
-        let plan = replaced.data.transform_up_with_subqueries(|node| node.recompute_schema().map(Transformed::yes))?;
+        let plan = replaced.data.transform_up_throughout(|node| node.recompute_schema().map(Transformed::yes))?;
         (self.finish)(plan.data)
     }
 

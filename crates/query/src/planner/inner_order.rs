@@ -4,14 +4,15 @@
 //! their order, and queries rely on it. So they are sorted again where their order shows: in the result, and below a limit.
 
 use datafusion::common::Result;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::logical_expr::{Expr, Limit, LogicalPlan, LogicalPlanBuilder, Sort};
+use silt_sql::plan_walk::{Walk, WalkPlan};
 
 use super::decorrelation::is_correlated;
 use super::workarounds::ordering::{by_key_columns, with_sort_keys};
 
 pub(super) fn keep(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let limited = plan.transform_up_with_subqueries(|node| match node {
+    let limited = plan.transform_up_throughout(|node| match node {
         LogicalPlan::Limit(limit) if is_shuffled(&limit.input, false) => limited_in_order(limit).map(Transformed::yes),
         other => Ok(Transformed::no(other)),
     })?;

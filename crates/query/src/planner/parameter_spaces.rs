@@ -14,7 +14,7 @@ use std::borrow::Cow;
 use std::cell::RefCell;
 use std::ops::ControlFlow;
 
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::{self as logical, LogicalPlan};
 use datafusion::sql::sqlparser::ast::BinaryOperator::*;
 use datafusion::sql::sqlparser::ast::{self, Expr, SelectItem};
@@ -22,6 +22,7 @@ use itertools::Itertools;
 use silt_core::{ColumnType, Error, Result};
 use silt_sql::error::from_datafusion;
 use silt_sql::functions::lists::{Kind, LISTS};
+use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::types::declared::column_type;
 use silt_sql::types::{Parameter, PgType};
 use silt_sql::walk::{walk_expressions, walk_expressions_mut};
@@ -169,7 +170,7 @@ fn places_of(
         }
     }
     let mut note = |node: &LogicalPlan| {
-        node.apply_expressions(|root| {
+        node.apply_exprs(|root| {
             root.apply(|expr| {
                 let trimmed = expr.as_literal().and_then(|it| it.try_as_str()?).filter(|text| !text.ends_with(' '));
                 place_of(trimmed, &mut places).into_iter().for_each(|place| place.wanted = Some(Wanted::Char));
@@ -177,7 +178,7 @@ fn places_of(
             })
         })
     };
-    plan.apply_with_subqueries(&mut note).map_err(from_datafusion)?;
+    plan.apply_throughout(&mut note).map_err(from_datafusion)?;
     Ok(places)
 }
 

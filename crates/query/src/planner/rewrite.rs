@@ -1,10 +1,11 @@
 //! Changing a plan's expressions while its columns keep their names.
 
 use datafusion::common::Result;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use silt_host::memory::stop_point;
+use silt_sql::plan_walk::{Walk, WalkPlan};
 
 /// Applies `change` to every expression of one node, innermost first.
 pub(crate) fn each_expr(
@@ -31,7 +32,7 @@ pub(crate) fn each_root(
         let name = names.save(&root);
         Ok(Transformed::yes(name.restore(change(root)?)))
     };
-    node.map_expressions(|root| match root {
+    node.map_exprs(|root| match root {
         // Each member of a grouping set is a column of the result, so each must keep its own name.
         Expr::GroupingSet(_) => root.map_children(&mut rewrite),
         _ => rewrite(root),

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use datafusion::arrow::array::BooleanBufferBuilder;
 use datafusion::arrow::buffer::BooleanBuffer;
 use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
-use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DataFusionError, JoinSide, JoinType, Result};
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
@@ -26,6 +25,7 @@ use silt_core::{Class, ColumnType};
 use silt_host::Flight;
 use silt_part::{Vector, arrow_type};
 use silt_sql::error::{from_datafusion, to_datafusion};
+use silt_sql::plan_walk::Walk;
 
 use super::direct_join::Layout;
 use super::filter::CodeFilter;

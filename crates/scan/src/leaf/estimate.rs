@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan};
 use datafusion::prelude::SessionConfig;
@@ -14,6 +14,7 @@ use futures::future::try_join_all;
 use silt_core::Result;
 use silt_sql::error::from_datafusion;
 use silt_sql::functions::bitmaps::{BITMAP_WORD, WORD_BITS};
+use silt_sql::plan_walk::{Walk, WalkPlan};
 
 use super::spec::ScanSpec;
 use super::table::{SiltTable, WillBeDivided};
@@ -173,7 +174,7 @@ impl Estimate {
 fn expression_nodes(operator: &LogicalPlan) -> datafusion::common::Result<u64> {
     let mut nodes = 0;
     if matches!(operator, LogicalPlan::Aggregate(_) | LogicalPlan::Filter(_) | LogicalPlan::Projection(_)) {
-        operator.apply_expressions(|root| {
+        operator.apply_exprs(|root| {
             root.apply(|expr| {
                 nodes += u64::from(!matches!(expr, Expr::Column(_) | Expr::Alias(_)));
                 Ok(if matches!(expr, Expr::InList(_)) { TreeNodeRecursion::Jump } else { TreeNodeRecursion::Continue })

@@ -14,7 +14,7 @@ pub(super) mod worker;
 use std::sync::Arc;
 
 use datafusion::catalog::Session;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::context::QueryPlanner;
 use datafusion::execution::memory_pool::MemoryLimit;
@@ -38,6 +38,7 @@ use futures::future::BoxFuture;
 use itertools::Itertools;
 use silt_core::catalog::Member;
 use silt_scan::leaf::ScanExec;
+use silt_sql::plan_walk::Walk;
 use url::Url;
 
 use super::task_root::TaskRootExec;

@@ -13,6 +13,7 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast::{Query, TableFactor, Visitor};
 use silt_core::{Error, Result};
 use silt_sql::error::{from_datafusion, to_datafusion};
+use silt_sql::plan_walk::WalkPlan;
 use silt_sql::walk::walk;
 
 use crate::planner::tree::parse::too_complex;
@@ -69,7 +70,7 @@ pub(crate) fn check_size(query: &Query) -> Result<()> {
 
 pub(crate) fn check(plan: &LogicalPlan) -> Result<()> {
     let mut nodes = 0;
-    let checked = plan.apply_with_subqueries(|node| {
+    let checked = plan.apply_throughout(|node| {
         use LogicalPlan::*;
         nodes += 1;
         match node {

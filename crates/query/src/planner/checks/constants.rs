@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::Schema;
-use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::execution_props::ExecutionProps;
 use datafusion::logical_expr::{Case, Expr};
 use datafusion::physical_expr::create_physical_expr;
 use itertools::Itertools;
+use silt_sql::plan_walk::Walk;
 
 /// PostgreSQL computes the constant results of a `CASE` before it reads a row, so one that fails is an error even if no
 /// row would reach it. A constant condition may rule out a result first, so the check stops at one of those.

@@ -8,10 +8,11 @@
 use std::collections::HashSet;
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Column, DFSchema, Result, not_impl_err};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, LogicalPlan, SortExpr};
+use silt_sql::plan_walk::{Walk, WalkPlan};
 
 /// The functions that compare their arguments, or the elements of them.
 const COMPARING: &str = "min max greatest least nullif array_sort compare_with_any array_position array_positions \
@@ -24,7 +25,7 @@ pub(crate) fn check(plan: &LogicalPlan, texts: HashSet<String>) -> Result<()> {
     let mut foreign = ForeignValues { texts, columns: HashSet::new() };
     // The columns are noted from the tables upwards. A subquery may come before the outer rows that it reads, so this is repeated.
     let mut nodes = Vec::new();
-    plan.apply_with_subqueries(|node| {
+    plan.apply_throughout(|node| {
         nodes.push(node.clone());
         Ok(TreeNodeRecursion::Continue)
     })?;
@@ -51,7 +52,7 @@ impl ForeignValues {
             return not_impl_err!("{REFUSAL}");
         }
         let mut found = Vec::new();
-        node.apply_expressions(|root| {
+        node.apply_exprs(|root| {
             let is_foreign = self.is_foreign(root, &schema)?;
             if is_foreign && matches!(node, LogicalPlan::Sort(_)) {
                 return not_impl_err!("{REFUSAL}");

@@ -9,13 +9,14 @@ use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Case, Expr, ExprSchemable, LogicalPlan};
 use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
 use silt_sql::error::to_datafusion;
+use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::walk::{Tree, walk, walk_expressions};
 
 use crate::planner::tree::names;
@@ -37,9 +38,9 @@ const MAX_CHECKED_NODES: u64 = 1 << 28;
 /// Refuses a plan whose expressions would grow too much.
 pub(crate) fn check(plan: &LogicalPlan) -> Result<()> {
     let (mut before, mut after) = (0_u64, 0_u64);
-    plan.apply_with_subqueries(|node| {
+    plan.apply_throughout(|node| {
         let schema = LazyCell::new(|| merge_schema(&node.inputs()));
-        node.apply_expressions(|root| {
+        node.apply_exprs(|root| {
             before += plain_size(root);
             after = after.saturating_add(size(root, &|expr, position| copies(expr, position, &|| &schema), &|_| 1));
             Ok(TreeNodeRecursion::Continue)
@@ -170,7 +171,7 @@ pub(crate) fn check_subqueries(plan: &LogicalPlan) -> Result<()> {
 fn checked_nodes(plan: &LogicalPlan) -> Result<u64> {
     let mut nodes = 0_u64;
     plan.apply(|node| {
-        node.apply_expressions(|root| {
+        node.apply_exprs(|root| {
             nodes = nodes.saturating_add(plain_size(root));
             Ok(TreeNodeRecursion::Continue)
         })?;

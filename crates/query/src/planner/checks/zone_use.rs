@@ -4,22 +4,23 @@
 //! the new zone. Here one query has one zone, and its session can run it again in the new one, if nothing needs the old.
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
 use silt_core::ColumnType;
 use silt_exec::settings::ZoneUse;
+use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::types::{TimeZone, input};
 
 pub(crate) fn of(plan: &LogicalPlan) -> Result<ZoneUse> {
     let top = if let LogicalPlan::Limit(limit) = plan { &*limit.input } else { plan };
     let mut found = ZoneUse::None;
-    plan.apply_with_subqueries(|node| {
+    plan.apply_throughout(|node| {
         let schema = merge_schema(&node.inputs());
         let is_select_list = std::ptr::eq(node, top) && matches!(node, LogicalPlan::Projection(_));
         let mut follows_call = false;
-        node.apply_expressions(|item| {
+        node.apply_exprs(|item| {
             item.apply(|expr| {
                 if uses_zone(expr, &schema)? {
                     let sees_new_zone = follows_call && !has_local_literal(expr)?;

@@ -24,7 +24,7 @@ pub(super) mod simple;
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Result, ScalarValue, not_impl_err};
 use datafusion::functions_aggregate::expr_fn::{count, first_value};
 use datafusion::logical_expr::expr::{Case, SetQuantifier};
@@ -35,6 +35,7 @@ use datafusion::logical_expr::{
 };
 use silt_sql::error::to_datafusion;
 use silt_sql::functions::limits::ONLY_ROW;
+use silt_sql::plan_walk::Walk;
 
 use self::domain::{Domain, FreshNames, column, columns_of, filtered, has_rows, joined, projected, relabelled};
 pub(super) use self::domain::{is_repeatable_step, reads_work_table};

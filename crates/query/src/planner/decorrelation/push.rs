@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, NullEquality, Result, ScalarValue, not_impl_err};
 use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::provider_as_source;
@@ -18,6 +18,7 @@ use datafusion::logical_expr::{
     RecursiveQuery, SortExpr, TableScan, Union, Unnest, Values, Window, binary_expr, cast, lit, when,
 };
 use silt_sql::functions::arrays::ORDINALS;
+use silt_sql::plan_walk::Walk;
 
 use super::domain::{
     Domain, FreshNames, column, columns_of, filtered, is_work_table, joined, numbered, projected, relabelled,

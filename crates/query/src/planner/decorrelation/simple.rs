@@ -10,10 +10,11 @@
 //! DataFusion accepts many more, and answers some of them wrongly. [`crate::planner::workarounds::correlated`] recasts
 //! the ones above as it needs them.
 
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::utils::{merge_schema, split_conjunction};
 use datafusion::logical_expr::{BinaryExpr, Expr, FetchType, LogicalPlan, Operator};
 use itertools::Itertools;
+use silt_sql::plan_walk::{Walk, WalkPlan};
 
 use super::references::{
     draws_for_each_row, each_subexpression, free_references, has_fallible_subquery, is_correlated, is_risky, provides,
@@ -30,7 +31,7 @@ pub(crate) fn are_all_simple(plan: &LogicalPlan) -> bool {
 /// Whether DataFusion could meet an error that the query keeps away. It computes a subquery for every key that its tables have,
 /// and the outer side of its conditions for every outer row, whatever `CASE` it is in.
 pub(crate) fn has_risks(plan: &LogicalPlan) -> bool {
-    let found = plan.apply_with_subqueries(|node| {
+    let found = plan.apply_throughout(|node| {
         let subqueries = subqueries_of(node);
         if subqueries.is_empty() {
             return Ok(TreeNodeRecursion::Continue);

@@ -22,6 +22,7 @@ use datafusion::sql::sqlparser::ast::{
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
+use silt_sql::plan_walk::WalkPlan;
 use silt_sql::walk::{walk, walk_expressions};
 
 use crate::planner::tree::columns::SCALAR_RESULT;
@@ -334,7 +335,7 @@ pub(crate) fn refuse_sets_of_rows(plan: &LogicalPlan) -> Result<()> {
         let is_numbered = field.name().strip_prefix("column ").is_some_and(|index| index.parse::<usize>().is_ok());
         matches!(field.data_type(), ArrowType::Struct(_)) && (is_numbered || field.name() == SCALAR_RESULT)
     };
-    let walked = plan.apply_with_subqueries(|node| {
+    let walked = plan.apply_throughout(|node| {
         let is_set = matches!(node, LogicalPlan::Projection(it) if matches!(*it.input, LogicalPlan::Unnest(_)));
         let has_rows = is_set && node.schema().fields().iter().any(is_row);
         Ok(if has_rows { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::catalog::TableProvider;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
 use datafusion::datasource::{provider_as_source, source_as_provider};
 use datafusion::logical_expr::{Between, BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, Volatility, lit};
@@ -17,6 +17,7 @@ use silt_exec::materialized::Materialized;
 use silt_exec::settings::QuerySettings;
 use silt_scan::leaf::SiltTable;
 use silt_scan::reader::{ReadSnapshot, TableReader};
+use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::types::TimeZone;
 
 use super::shape::{QueryShape, ValueSpelling};
@@ -159,7 +160,7 @@ pub(super) fn rewrite(
             let other = table(source_as_provider(&scan.source)?);
             scan.source = provider_as_source(other.ok_or_else(|| internal_datafusion_err!("a strange table"))?);
         }
-        Ok(Transformed::yes(node.map_expressions(|root| root.transform_up(replace))?.data))
+        Ok(Transformed::yes(node.map_exprs(|root| root.transform_up(replace))?.data))
     });
     rewritten.data()
 }
@@ -196,7 +197,7 @@ fn types_of_placeholders(plan: &LogicalPlan, spellings: &[ValueSpelling]) -> Opt
         Some(())
     };
     let visited = plan.apply(|node| {
-        node.apply_expressions(|root| {
+        node.apply_exprs(|root| {
             root.apply(|expr| {
                 visit(node, expr);
                 Ok(TreeNodeRecursion::Continue)
@@ -216,8 +217,7 @@ fn depends_on_moment(plan: &LogicalPlan) -> Result<bool> {
         })
     };
     let stop_at = |found: bool| if found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue };
-    let walked =
-        plan.apply_with_subqueries(|node| node.apply_expressions(|root| root.exists(is_evaluated_early).map(stop_at)));
+    let walked = plan.apply_throughout(|node| node.apply_exprs(|root| root.exists(is_evaluated_early).map(stop_at)));
     Ok(walked? == TreeNodeRecursion::Stop || !Materialized::read_by(plan)?.is_empty())
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, SchemaRef};
 use datafusion::catalog::TableProvider;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue, internal_datafusion_err, internal_err};
 use datafusion::datasource::source_as_provider;
 use datafusion::execution::SessionState;
@@ -31,6 +31,7 @@ use itertools::Itertools;
 use silt_core::TableId;
 use silt_scan::known_order::KnownOrderExec;
 use silt_scan::leaf::ScanExec;
+use silt_sql::plan_walk::Walk;
 
 use super::logical::{BoundPlan, rewrite};
 use super::stand_ins::{Sizes, StandIn};

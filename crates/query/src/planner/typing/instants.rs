@@ -5,17 +5,18 @@
 use std::collections::HashSet;
 
 use datafusion::common::Result;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use silt_core::ColumnType;
+use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::types::{BaseType, PgType};
 
 use super::sides::literal_in;
 
 pub(crate) fn note(plan: &LogicalPlan, found: &mut HashSet<String>) -> Result<()> {
-    plan.apply_with_subqueries(|node| {
+    plan.apply_throughout(|node| {
         let inputs = node.inputs();
-        node.apply_expressions(|root| note_in(root, &inputs, found))
+        node.apply_exprs(|root| note_in(root, &inputs, found))
     })
     .map(drop)
 }

@@ -10,6 +10,7 @@ use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{self as logical, JoinType, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, Query};
 use itertools::Itertools;
+use silt_sql::plan_walk::WalkPlan;
 use silt_sql::walk::walk_expressions_mut;
 
 use super::nominal::{Nominal, TextType};
@@ -31,7 +32,7 @@ pub(crate) fn joined_strings(
     types_of: impl Fn(&LogicalPlan) -> Vec<TextType>,
 ) -> Vec<JoinedStrings> {
     let mut pairs = Vec::new();
-    let _ = plan.apply_with_subqueries(|node| {
+    let _ = plan.apply_throughout(|node| {
         let LogicalPlan::Join(join) = node else { return Ok(TreeNodeRecursion::Continue) };
         let types = LazyCell::new(|| types_of(node));
         let is_string = |column: &&Column| join.schema.data_type(column).is_ok_and(DataType::is_string);

@@ -13,12 +13,13 @@
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, FieldRef};
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{DFSchema, DFSchemaRef, NullEquality, Result, ScalarValue};
 use datafusion::logical_expr::Operator::{self, *};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, LogicalPlan, Projection, Subquery, cast, lit};
 use silt_sql::functions::bpchar;
+use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::types::PgType;
 
 use super::nominal::Nominal;
@@ -206,8 +207,8 @@ fn goes_on(holds: bool) -> TreeNodeRecursion {
 }
 
 pub(super) fn makes_rows(plan: &LogicalPlan) -> Result<bool> {
-    let walked = plan.apply_with_subqueries(|node| {
-        node.apply_expressions(|root| root.exists(|it| Ok(function_name(it) == "record")).map(|has| goes_on(!has)))
+    let walked = plan.apply_throughout(|node| {
+        node.apply_exprs(|root| root.exists(|it| Ok(function_name(it) == "record")).map(|has| goes_on(!has)))
     })?;
     Ok(walked == TreeNodeRecursion::Stop)
 }
@@ -215,7 +216,7 @@ pub(super) fn makes_rows(plan: &LogicalPlan) -> Result<bool> {
 /// Whether nothing in a plan compares a row or takes one apart. Then each is padded where it is made.
 pub(super) fn only_prints_rows(plan: &LogicalPlan) -> Result<bool> {
     use TreeNodeRecursion::{Continue, Stop};
-    let walked = plan.apply_with_subqueries(|node| {
+    let walked = plan.apply_throughout(|node| {
         let schema = merge_schema(&node.inputs());
         let is_row = |value: &Expr| value.get_type(&schema).ok().is_none_or(|ty| holds_rows(&ty));
         let compares_columns = match node {
@@ -228,7 +229,7 @@ pub(super) fn only_prints_rows(plan: &LogicalPlan) -> Result<bool> {
             return Ok(Stop);
         }
         let has_keys = matches!(node, LogicalPlan::Sort(_) | LogicalPlan::Join(_) | LogicalPlan::Distinct(_));
-        node.apply_expressions(|root| {
+        node.apply_exprs(|root| {
             if has_keys && is_row(root) {
                 return Ok(Stop);
             }

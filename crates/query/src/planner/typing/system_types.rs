@@ -7,11 +7,12 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, AsArray};
 use datafusion::arrow::datatypes::{DataType, Int32Type};
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, ScalarUDF, cast, lit};
 use silt_sql::functions::lists::{Kind, LISTS};
 use silt_sql::functions::{Function, LazyUdf, Nulls};
+use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::types::PgType;
 
 use crate::system::{SystemType, is_system_scan, looks_up_names, map_items};
@@ -48,11 +49,11 @@ pub(super) fn asks_catalog(plan: &LogicalPlan) -> Result<bool> {
         let finds_oid = matches!(SystemType::named(name), Some(SystemType::OidAlias(_)));
         Ok(finds_oid || SystemType::is_mark(expr) || looks_up_names(call.name()))
     };
-    let walked = plan.apply_with_subqueries(|node| {
+    let walked = plan.apply_throughout(|node| {
         if is_system_scan(node) {
             return Ok(Stop);
         }
-        node.apply_expressions(|root| Ok(if root.exists(asks)? { Stop } else { Continue }))
+        node.apply_exprs(|root| Ok(if root.exists(asks)? { Stop } else { Continue }))
     })?;
     Ok(walked == Stop)
 }

@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, SchemaRef};
 use datafusion::catalog::{Session, TableProvider};
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, DFSchema, DFSchemaRef, Result, not_impl_err};
 use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::{MemTable, TableType, source_as_provider};
@@ -34,6 +34,7 @@ use silt_scan::leaf::SiltTable;
 use silt_sql::functions::bpchar::UNRANKED;
 use silt_sql::functions::casts::{NAMED_CAST, TO_JSON, TO_JSONB};
 use silt_sql::functions::overloads::Overloads;
+use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::types::declared::column_type;
 
 use super::json_rules::{by_signature, common_column_type, is_json, over_json, refusal, require, unify};
@@ -212,7 +213,7 @@ impl Resolver<'_> {
             computed.push(ty.map(|ty| (ty, root.qualified_name())));
             Ok(Transformed::yes(root))
         };
-        let node = node.data.map_expressions(|root| match root {
+        let node = node.data.map_exprs(|root| match root {
             Expr::GroupingSet(_) => root.map_children(&mut resolve_root),
             _ => resolve_root(root),
         })?;

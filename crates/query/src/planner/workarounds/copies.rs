@@ -5,11 +5,12 @@
 //! nesting in `fatal_statements.rs` show when this can go.
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::{Between, Case, Expr, ExprSchemable, lit, not};
 use silt_sql::functions::casts::{IS_BETWEEN, NAMED_CAST};
 use silt_sql::functions::lazy::LazyOperator;
+use silt_sql::plan_walk::Walk;
 
 use crate::planner::checks::growth::has_grown;
 

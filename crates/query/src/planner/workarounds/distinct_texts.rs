@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 
 use datafusion::arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, ListBuilder, StringViewBuilder};
 use datafusion::arrow::datatypes::{DataType, FieldRef};
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
@@ -17,6 +17,7 @@ use datafusion::logical_expr::{
     Signature, Volatility,
 };
 use hashbrown::HashSet;
+use silt_sql::plan_walk::{Walk, WalkPlan};
 
 /// What a string costs besides its bytes: its place in a set that may be half empty, and the allocator's rounding.
 const STRING_OVERHEAD_BYTES: usize = 48;
@@ -44,7 +45,7 @@ pub(super) fn rewrite(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         other => Ok(Transformed::no(other)),
     };
     let names = NamePreserver::new(&node);
-    node.map_expressions(|expr| {
+    node.map_exprs(|expr| {
         let name = names.save(&expr);
         Ok(expr.transform_up(replace)?.update_data(|expr| name.restore(expr)))
     })

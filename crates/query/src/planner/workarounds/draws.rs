@@ -11,12 +11,13 @@
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result, not_impl_err};
 use datafusion::logical_expr::expr::{InSubquery, SetComparison};
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, merge_schema};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder};
 use itertools::Itertools;
+use silt_sql::plan_walk::{Walk, WalkPlan};
 
 use crate::planner::rewrite::{each_expr, each_root};
 
@@ -88,9 +89,8 @@ fn draw_keys(node: LogicalPlan) -> Result<LogicalPlan> {
 }
 
 pub(crate) fn has_volatile_expression(node: &LogicalPlan) -> bool {
-    let found = node.apply_expressions(|root| {
-        Ok(if root.is_volatile() { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
-    });
+    let found = node
+        .apply_exprs(|root| Ok(if root.is_volatile() { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue }));
     found.is_ok_and(|walk| walk == TreeNodeRecursion::Stop)
 }
 

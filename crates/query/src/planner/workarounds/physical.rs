@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{Result, internal_err};
 use datafusion::config::ConfigOptions;
 use datafusion::physical_expr::expressions::{Column, Literal};
@@ -21,6 +21,7 @@ use datafusion::physical_plan::unnest::UnnestExec;
 use silt_exec::joins::ChooseSides;
 use silt_scan::leaf::ScanExec;
 use silt_sql::functions::limits::ROOM_TO_REPEAT;
+use silt_sql::plan_walk::Walk;
 
 use super::{conjuncts, limits, projections, recursive_union, requirements};
 use crate::Plan;

@@ -18,7 +18,7 @@
 use std::sync::Arc;
 
 use datafusion::arrow::compute::SortOptions;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{Result, internal_err};
 use datafusion::config::ConfigOptions;
 use datafusion::physical_expr::expressions::Column;
@@ -43,6 +43,7 @@ use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{ChildSatisfactionOptions, ExecutionPlanProperties, Partitioning};
 use itertools::{Itertools, izip};
 use silt_scan::known_order::KnownOrderExec;
+use silt_sql::plan_walk::Walk;
 
 use crate::Plan;
 

@@ -5,12 +5,13 @@
 
 use std::collections::BTreeSet;
 
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::utils::{conjunction, merge_schema, split_binary_owned, split_conjunction};
 use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, binary_expr, lit};
 use itertools::Itertools;
 use silt_sql::functions::lazy::LazyOperator;
+use silt_sql::plan_walk::{Walk, WalkPlan};
 
 use super::filters::may_fail;
 use crate::planner::rewrite::each_root;
@@ -81,7 +82,7 @@ fn equates_two_tables(condition: &Expr) -> bool {
 }
 
 fn has_logic(node: &LogicalPlan) -> Result<bool> {
-    let found = node.apply_expressions(|root| {
+    let found = node.apply_exprs(|root| {
         let is_found = root.exists(|expr| Ok(matches!(expr, Expr::BinaryExpr(both) if both.op.is_logic_operator())))?;
         Ok(if is_found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
     })?;

@@ -12,6 +12,7 @@ use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{LogicalPlan, Union};
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
+use silt_sql::plan_walk::WalkPlan;
 
 /// It is given the whole plan, and must run after all of DataFusion's rules.
 #[derive(Debug)]
@@ -25,7 +26,7 @@ impl OptimizerRule for RefreshUnionNulls {
     fn rewrite(&self, plan: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
         // Once one node's columns have changed, so may those of any above it.
         let mut is_stale = false;
-        plan.transform_up_with_subqueries(|node| match node {
+        plan.transform_up_throughout(|node| match node {
             LogicalPlan::Union(union) => {
                 let union = with_nulls_of_sides(union)?;
                 is_stale |= union.transformed;

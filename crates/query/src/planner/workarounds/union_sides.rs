@@ -9,9 +9,10 @@
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, Projection, Union};
+use silt_sql::plan_walk::Walk;
 
 /// If the first side is empty, names the one that will take its place.
 pub(super) fn name_successor(mut union: Union) -> Result<Union> {

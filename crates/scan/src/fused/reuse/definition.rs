@@ -16,7 +16,6 @@
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::Volatility;
 use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_expr::expressions::Column;
@@ -27,6 +26,7 @@ use datafusion_proto::physical_plan::to_proto::serialize_physical_expr;
 use itertools::Itertools;
 use prost::Message;
 use silt_core::ColumnType;
+use silt_sql::plan_walk::Walk;
 
 use super::ReusableAggregate;
 use super::measures::{Measures, stored_as};
