@@ -14,7 +14,10 @@ macro_rules! scan_by {
             projection: Option<&'c Vec<usize>>,
             filters: &'d [datafusion::logical_expr::Expr],
             limit: Option<usize>,
-        ) -> futures::future::BoxFuture<'f, datafusion::common::Result<$crate::fused::Plan>> {
+        ) -> futures::future::BoxFuture<
+            'f,
+            datafusion::common::Result<std::sync::Arc<dyn datafusion::physical_plan::ExecutionPlan>>,
+        > {
             self.$method(session, projection, filters, limit)
         }
     };
