@@ -158,10 +158,17 @@ def verdict_of(function):
         return "error", repr(error)
 
 
-def main():
-    name, report = sys.argv[1:]
+def judge(name, report):
+    """Runs a case, and adds a line to the report."""
     module, function = name.split(".")
-    with open(report, "w") as file:
-        json.dump(verdict_of(getattr(importlib.import_module(module), function)), file)
+    began = time.monotonic()
+    verdict = verdict_of(getattr(importlib.import_module(module), function))
+    with open(report, "a") as file:
+        print(json.dumps([time.monotonic() - began, *verdict]), file=file)
+
+
+def main():
+    report, name = sys.argv[1:]
+    judge(name, report)
     # The end of the namespaces ends every server and thread, and `run.py` removes their folders.
     os._exit(0)

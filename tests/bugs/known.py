@@ -12,15 +12,16 @@ from harness import Cluster, Postgres, case, happens, outcome, until
 
 SMALL = ("--query-memory", "1GiB", "--delta-memory", "1GiB")
 _stack = contextlib.ExitStack()
+lent_servers = None  # By shared_servers.py.
 
 
 @functools.cache
 def servers():
-    return _stack.enter_context(Cluster(*SMALL)), _stack.enter_context(Postgres())
+    return lent_servers or (_stack.enter_context(Cluster(*SMALL)), _stack.enter_context(Postgres()))
 
 
 def sql_case(function):
-    """A case that may call `servers`, which are removed after it."""
+    """A case that may call `servers`. They are empty, but other cases may have used them. One that needs new ones is a plain `@case`."""
 
     @functools.wraps(function)
     def run():
@@ -28,6 +29,7 @@ def sql_case(function):
         with _stack:
             function()
 
+    run.is_sql_case = True
     return case(run)
 
 

@@ -3,12 +3,14 @@
     .venv/bin/python tests/bugs/run.py target/debug/silt [ID | CASE]…
 
 Each case has network, process and mount namespaces of its own, and a folder that is removed afterwards unless KEEP=1. So it
-takes no ports and leaves nothing behind. That needs root. `Case.result` in expectations.py says what fails the run.
+takes no ports and leaves nothing behind. That needs root. Only the SQL cases of fixed bugs take turns in one such place, and
+share its servers: see shared_servers.py. `Case.result` in expectations.py says what fails the run.
 """
 
 import argparse
 import collections
 import functools
+import importlib
 import json
 import os
 import re
@@ -25,6 +27,7 @@ from expectations import HERE, cases, open_bugs
 LIMIT_S = 420
 MOST_GB = 60
 IDLE_CORES = 6
+MOST_SHARING = 12
 # The shell is process 1 there: it reaps the nodes that are killed, and its end ends the rest. So does the end of this process.
 ISOLATED = ["setpriv", "--pdeathsig", "KILL", "unshare", "--net", "--pid", "--kill-child", "--mount-proc"]
 ISOLATED += ["sh", "-c", 'ip link set lo up && "$@"; exit $?', "sh"]
@@ -47,14 +50,14 @@ def has(need):
             return False
 
 
-def idle_cores():
+def idle_cores(seconds=2):
     def idle_ticks():
         lines = (line.split() for line in Path("/proc/stat").read_text().splitlines())
         return sum(int(words[4]) for words in lines if words[0] in {f"cpu{core}" for core in os.sched_getaffinity(0)})
 
     before = idle_ticks()
-    time.sleep(2)
-    return (idle_ticks() - before) / os.sysconf("SC_CLK_TCK") / 2
+    time.sleep(seconds)
+    return (idle_ticks() - before) / os.sysconf("SC_CLK_TCK") / seconds
 
 
 def lacking(case):
@@ -71,11 +74,25 @@ def available_gigabytes():
     return int(re.search(r"MemAvailable: +(\d+)", Path("/proc/meminfo").read_text())[1]) / 1e6
 
 
+@functools.cache
+def is_sql_case(name):
+    module, function = name.split(".")
+    return hasattr(getattr(importlib.import_module(module), function), "is_sql_case")
+
+
+def may_share(case):
+    """An open bug may harm the servers, and a case that has met an error is tried again with servers of its own."""
+    return case.expected == "holds" and not case.traits and not case.verdicts and is_sql_case(case.name)
+
+
 class Attempt:
-    def __init__(self, case):
-        self.case, self.began, self.folder = case, time.monotonic(), Path(tempfile.mkdtemp(prefix="silt-bugs-"))
+    """One case, or several that share their servers."""
+
+    def __init__(self, cases):
+        self.cases, self.began, self.folder = cases, time.monotonic(), Path(tempfile.mkdtemp(prefix="silt-bugs-"))
         self.folder.chmod(0o755)  # PostgreSQL runs as another user.
-        line = [*ISOLATED, sys.executable, "-Buc", "import harness; harness.main()", case.name, self.folder / "verdict"]
+        main = "harness" if len(cases) == 1 else "shared_servers"
+        line = [*ISOLATED, sys.executable, "-Buc", f"import {main}; {main}.main()", self.folder / "verdicts", *(it.name for it in cases)]
         environment = {**os.environ, "TMPDIR": str(self.folder), "PYTHONPATH": str(HERE)}
         with open(self.folder / "output", "w") as output:
             streams = {"stdin": subprocess.DEVNULL, "stdout": output, "stderr": output}
@@ -88,23 +105,26 @@ class Attempt:
         return self.process.poll() is not None or self.seconds() > LIMIT_S
 
     def end(self):
-        """Its verdict, the reason, and what it printed."""
+        """For each case that was begun: the case, its seconds, its verdict, the reason, and what was printed."""
         self.process.kill()
         self.process.wait()
-        try:
-            verdict, why = json.loads((self.folder / "verdict").read_text())
-        except (OSError, ValueError):
-            verdict, why = "error", "it ended with no verdict" if self.seconds() < LIMIT_S else "it ran out of time"
+        report = self.folder / "verdicts"
+        verdicts = [json.loads(line) for line in report.read_text().split("\n")[:-1]] if report.exists() else []
+        if len(verdicts) < len(self.cases):
+            why = "it ended with no verdict" if self.seconds() < LIMIT_S else "it ran out of time"
+            verdicts.append((self.seconds() - sum(it[0] for it in verdicts), "error", why))
         output = (self.folder / "output").read_text(errors="replace")
-        if os.environ.get("KEEP"):
-            return verdict, f"(kept in {self.folder}) {why}", output
+        kept = f"(kept in {self.folder}) " if os.environ.get("KEEP") else ""
+        ended = [(case, seconds, verdict, kept + why, output) for case, (seconds, verdict, why) in zip(self.cases, verdicts)]
+        if kept:
+            return ended
         # The nodes of a case that was killed may go on writing for a moment.
         for _ in range(50):
             shutil.rmtree(self.folder, ignore_errors=True)
             if not self.folder.exists():
                 break
             time.sleep(0.2)
-        return verdict, why, output
+        return ended
 
 
 def record(case, seconds, verdict, why, output=""):
@@ -115,25 +135,32 @@ def record(case, seconds, verdict, why, output=""):
         print("".join(f"        {line[:400]}\n" for line in output.splitlines()[-25:]), end="", flush=True)
 
 
-def run(waiting, jobs):
+def run(waiting, jobs, budget):
     """Tries each case once, with as many at a time as the cores and the memory allow."""
-    running, budget = [], min(MOST_GB, available_gigabytes() * 0.7)
+    running = []
 
     def fits(case):
-        return not running or len(running) < jobs and sum(gigabytes(it.case) for it in running) + gigabytes(case) <= budget
+        return not running or len(running) < jobs and sum(gigabytes(it.cases[0]) for it in running) + gigabytes(case) <= budget
+
+    def is_crowded():
+        """Other suites may be running too. The cases have time limits, so no more are started while the cores are all busy."""
+        return len(running) >= max(4, jobs // 2) and idle_cores(0.1) < 3
 
     try:
         while waiting or running:
-            if case := next(filter(fits, waiting), None):
+            if (case := next(filter(fits, waiting), None)) and not is_crowded():
                 waiting.remove(case)
                 if need := lacking(case):
                     record(case, 0, "lacks", need)
                 else:
-                    running.append(Attempt(case))
+                    others = list(filter(may_share, waiting))[: MOST_SHARING - 1] if may_share(case) else []
+                    waiting = [it for it in waiting if it not in others]
+                    running.append(Attempt([case, *others]))
             time.sleep(0.05)
             for attempt in [it for it in running if it.is_over()]:
                 running.remove(attempt)
-                record(attempt.case, attempt.seconds(), *attempt.end())
+                for ended in attempt.end():
+                    record(*ended)
     finally:
         for attempt in running:
             attempt.end()
@@ -144,11 +171,14 @@ def main():
     parser.add_argument("silt")
     parser.add_argument("only", nargs="*", help="ids of bugs, or names of cases")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) * 5 // 8), help="cases at a time")
+    parser.add_argument("--gigabytes", type=float, default=min(MOST_GB, available_gigabytes() * 0.7), help="for all cases together")
+    parser.add_argument("--part", choices=["alone", "crowd"], help="only the cases that are marked `alone`, or only the others")
     options = parser.parse_intermixed_args()
     names = lambda case: {case.bug, case.name, case.name.partition(".")[2]}
     chosen = [case for case in cases() if not options.only or names(case) & set(options.only)]
     if unknown := set(options.only).difference(*map(names, chosen)):
         parser.error(f"no such bug or case: {', '.join(sorted(unknown))}")
+    chosen = [case for case in chosen if options.part in (None, "alone" if "alone" in case.traits else "crowd")]
     if not os.access(options.silt, os.X_OK):
         parser.error(f"{options.silt} is not a program")
     os.environ.update(SILT=os.path.abspath(options.silt), PATH=os.environ["PATH"] + ":/usr/sbin:/sbin")
@@ -158,8 +188,8 @@ def main():
     chosen.sort(key=lambda case: case.bug[0] in "NQW" and "large" not in case.traits)
     jobs = options.jobs
     while waiting := [case for case in chosen if not case.result()]:
-        run([case for case in waiting if "alone" not in case.traits], jobs)
-        run([case for case in waiting if "alone" in case.traits], 1)
+        run([case for case in waiting if "alone" not in case.traits], jobs, options.gigabytes)
+        run([case for case in waiting if "alone" in case.traits], 1, options.gigabytes)
         jobs = max(1, jobs // 3)  # What a busy machine has spoiled is tried again on a calmer one.
 
     for bug in open_bugs():
