@@ -1,6 +1,4 @@
 # `make test` installs what the tests need and runs them all. `make quick` skips those that start real clusters.
-#
-# Every command names the whole workspace: with `-p`, cargo picks other features, and builds DataFusion again.
 
 export PATH := $(CURDIR)/.venv/bin:$(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 
@@ -12,21 +10,9 @@ endif
 
 .PHONY: test quick formats settings fuzz lint tools compare oracle regress dbt-suite tpch tpcds
 
-test: tools lint
-	cargo test --workspace --locked --no-fail-fast
-	tests/simulation/random_faults/planted_bugs.py --check
-	.venv/bin/python tests/differential/written.py
-	.venv/bin/python tests/differential/edges.py target/debug/silt
-	.venv/bin/python tests/differential/shapes.py target/debug/silt
-	.venv/bin/python tests/races/run.py target/debug/silt
-	.venv/bin/python tests/dbt/run.py target/debug/silt
-	.venv/bin/python tests/superset/run.py target/debug/silt
-	.venv/tools/bin/python -m unittest discover tests/tools
-	.venv/bin/python -m unittest discover tools/peers
-	.venv/bin/python -m unittest discover tests/audit
-	.venv/bin/python -m unittest discover tests/repository
-	.venv/bin/python -m unittest discover tests/bugs
-	.venv/bin/python tests/bugs/run.py target/debug/silt
+# For example: make test SUITES="unit edges". tools/suites/suites.py lists them.
+test: tools
+	.venv/bin/python tools/suites/run.py $(SUITES)
 
 quick:
 	cargo fmt --all --check
