@@ -2,10 +2,15 @@
 
 use std::time::Duration;
 
+use silt_core::error::SqlState;
 use silt_core::settings::MIB;
+use silt_core::{Error, Result};
 
 /// How many requests of one long read or one multipart upload are in flight at once.
 pub(crate) const MAX_REQUESTS_PER_CALL: usize = 16;
+
+/// S3's limit, for all parts but the last.
+const MIN_PART_BYTES: usize = 5 << 20;
 
 silt_core::settings! {
     pub struct StoreSettings {
@@ -25,5 +30,15 @@ silt_core::settings! {
         pub min_bytes_per_second: u64 = MIB,
         /// How many of each hundred requests may be sent a second time because the first attempt is slow.
         pub max_hedge_percent: u32 = 10,
+    }
+}
+
+impl StoreSettings {
+    /// Refuses values with which every large upload would fail.
+    pub fn check(&self) -> Result<()> {
+        if self.upload_part_bytes < MIN_PART_BYTES {
+            return Err(Error::invalid(SqlState::INVALID_PARAMETER, "store.upload_part_bytes must be at least 5MiB"));
+        }
+        Ok(())
     }
 }

@@ -3,13 +3,13 @@
 
 #[cfg(test)]
 mod reference;
-mod renamed;
+pub mod renamed;
 pub mod report;
 
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail};
 use silt_core::settings::{Configurable, ReportedSetting, Setting};
 use silt_delta::{DeltaClientSettings, DeltaSettings};
 use silt_fold::{FoldSettings, LoadSettings, RosterSettings};
@@ -68,6 +68,7 @@ impl Settings {
         for text in overrides {
             self.set(text).with_context(|| format!("cannot set {text}"))?;
         }
+        self.store.check()?;
         Ok(self)
     }
 
@@ -83,10 +84,13 @@ impl Settings {
 
     fn set(&mut self, text: &str) -> Result<()> {
         let (name, value) = text.split_once('=').context("expected NAME=VALUE")?;
-        let (name, value) = renamed::translate(name.trim(), value);
+        let name = name.trim();
+        if renamed::is_old(name) {
+            bail!("{name} has been renamed; write {}", renamed::translate(text));
+        }
         let setting = self.all().into_iter().find(|setting| setting.name == name);
         let mut setting = setting.with_context(|| format!("there is no setting {name}; `silt settings` lists them"))?;
-        setting.set(&value).map_err(|reason| anyhow!(reason))
+        setting.set(value).map_err(|reason| anyhow!(reason))
     }
 
     pub fn all(&mut self) -> Vec<Setting<'_>> {
@@ -116,8 +120,8 @@ impl Overrides {
             None => String::new(),
         };
         let lines = file.lines().map(|line| line.split_once('#').map_or(line, |(setting, _comment)| setting));
-        let overrides = lines.chain(self.set.iter().map(String::as_str)).map(str::trim);
-        Ok(Some(overrides.filter(|text| !text.is_empty()).map(str::to_owned).collect()))
+        let overrides = lines.map(renamed::translate).chain(self.set.iter().cloned());
+        Ok(Some(overrides.map(|text| text.trim().to_owned()).filter(|text| !text.is_empty()).collect()))
     }
 }
 
@@ -136,6 +140,7 @@ mod tests {
         assert_eq!(set("log.commit_delay=500ms").unwrap().log.commit_delay, Duration::from_millis(500));
         let bad_names = ["store.max_requests", "store.max_request=7", "shop.max_requests=7", "store=7"];
         let bad_values = ["store.max_requests=many", "store.max_requests=7MiB", "log.commit_delay=500"];
+        assert!(set("store.upload_part_bytes=5MiB").is_ok() && set("store.upload_part_bytes=1MiB").is_err());
         for bad in bad_names.into_iter().chain(bad_values) {
             assert!(set(bad).is_err(), "{bad}");
         }
@@ -150,11 +155,16 @@ mod tests {
     }
 
     #[test]
-    fn old_names_are_still_accepted() {
-        assert_eq!(set("fold.cut_interval_ms=1500").unwrap().fold.checkpoint_interval, Duration::from_millis(1500));
-        for (old, _) in renamed::RENAMED {
-            set(&format!("{old}=1")).unwrap();
-        }
+    fn old_names_are_read_from_files_and_refused_in_flags() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let every_name = String::from_iter(renamed::RENAMED.iter().map(|(old, _)| format!("{old}=1\n")));
+        std::fs::write(&file, every_name + " fold.cut_interval_ms = 1500 # A comment.").unwrap();
+        let overrides = Overrides { set: Vec::new(), config: Some(file.path().into()) };
+        let settings = Settings::default().with(&overrides.read().unwrap().unwrap()).unwrap();
+        assert_eq!(settings.fold.checkpoint_interval, Duration::from_millis(1500));
+
+        let refusal = format!("{:#}", set("fold.cut_interval_ms=1500").unwrap_err());
+        assert!(refusal.ends_with("write fold.checkpoint_interval=1500ms"), "{refusal}");
     }
 
     #[test]

@@ -1,13 +1,18 @@
-//! The names that settings used to have. They are still accepted, because a cluster's `cluster.json` or a node's
-//! command line may have been written for an older build.
+//! The names that settings used to have. They are read only from files, since a cluster's `cluster.json` or a `--config` may
+//! have been written for an older build.
 
-/// The present name of a setting and its value. An old name that ends in `_ms` took a bare number of milliseconds.
-pub fn translate<'a>(name: &'a str, value: &str) -> (&'a str, String) {
-    match RENAMED.iter().find(|(old, _)| *old == name) {
-        Some((old, new)) if old.ends_with("_ms") => (new, format!("{value}ms")),
-        Some((_, new)) => (new, value.to_owned()),
-        None => (name, value.to_owned()),
+/// Gives `NAME=VALUE` its present name. An old name that ends in `_ms` took a bare number of milliseconds.
+pub fn translate(text: &str) -> String {
+    let Some((name, value)) = text.split_once('=') else { return text.to_owned() };
+    match RENAMED.iter().find(|(old, _)| *old == name.trim()) {
+        Some((old, new)) if old.ends_with("_ms") => format!("{new}={}ms", value.trim()),
+        Some((_, new)) => format!("{new}={value}"),
+        None => text.to_owned(),
     }
+}
+
+pub(super) fn is_old(name: &str) -> bool {
+    RENAMED.iter().any(|(old, _)| *old == name)
 }
 
 pub(super) const RENAMED: &[(&str, &str)] = &[

@@ -75,7 +75,8 @@ impl ClusterSpec {
             return Ok(None);
         }
         let plan = Self::from_json(&fs::read(&path)?).with_context(|| path.display().to_string())?;
-        Ok(Some(Self { dir: std::path::absolute(dir)?, ..plan }))
+        let overrides = plan.overrides.iter().map(|text| silt_node::settings::renamed::translate(text)).collect();
+        Ok(Some(Self { dir: std::path::absolute(dir)?, overrides, ..plan }))
     }
 
     pub fn save(&self) -> Result<()> {
