@@ -36,6 +36,7 @@ PROBES = {
     "bridge": "ip link add br0 type bridge && ip link add type veth && nft 'table bridge t { chain c { type filter hook forward priority 0; }; }'",
     "faketime": "ls /usr/lib/*/faketime/libfaketimeMT.so.1",
     "loop": "truncate -s 16M image && mkfs.ext4 -q image && mkdir guest && mount -o loop image guest && fstrim guest",
+    "minio": f"test -x {HERE}/../../.venv/minio/bin/minio",
     "nft": "nft 'table inet t { chain c { type filter hook output priority 0; meta skgid 1 drop; }; }'",
     "strace": "strace -o /dev/null true",
 }

@@ -34,7 +34,7 @@ pub use self::client::{DurablePin, Incoming, LogClient, OpenLoad, Stager, TableL
 pub use self::commit_delay::CommitDelay;
 pub use self::ddl::{Alteration, Ddl, NamingDdl, Premise, SequenceDdl};
 pub use self::maintenance::{Accepted, FoldEverything, JobPlan, LoadCommand, Maintenance, WarmOutput};
-pub use self::node::{LogNode, epoch_of};
+pub use self::node::{LogNode, check_store_features, epoch_of};
 pub use self::record::{Feed, Record, Step};
 pub use self::report::{CacheReport, DeltaReport, DeltaUse, LoadPhase, LoadProgress, Progress, Report, Reports};
 pub use self::settings::LogSettings;

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use silt_core::catalog::{Member, Role};
-use silt_core::{Error, NodeName};
+use silt_core::{Error, ErrorKind, NodeName};
 use silt_fold::line::{Line, is_mismatch};
 use silt_fold::probe::{self, PutProbe};
 use silt_fold::witness::{LookFor, Sighting};
@@ -95,7 +95,15 @@ impl StoreCheck {
             Err(why) => tracing::warn!("cannot use {} yet: {why}", self.url),
             Ok(()) => {}
         }
-        Ok(())
+        if self.role != Role::Log {
+            return Ok(());
+        }
+        loop {
+            match silt_log::check_store_features(&self.store).await {
+                Err(error) if error.is_retry() || error.kind == ErrorKind::Corrupt => sleep(ASKING_PAUSE).await,
+                outcome => return Ok(outcome?),
+            }
+        }
     }
 
     async fn check_owner(&self) -> Result<()> {

@@ -9,11 +9,13 @@ use parking_lot::Mutex;
 const FAILURES_OF_AN_OUTAGE: u32 = 3;
 
 /// S3's codes for a request that cannot succeed until the operator changes something, and what that is.
-const REFUSALS: [(&str, &str); 8] = [
+const REFUSALS: [(&str, &str); 10] = [
     ("InvalidAccessKeyId", "the access key is unknown; check AWS_ACCESS_KEY_ID"),
     ("SignatureDoesNotMatch", "the secret key is wrong; check AWS_SECRET_ACCESS_KEY"),
     ("NotSignedUp", "the access key is unknown; check AWS_ACCESS_KEY_ID"),
     ("InvalidToken", "the session token is not valid; check AWS_SESSION_TOKEN"),
+    ("ExpiredToken", "the session token has expired; renew AWS_SESSION_TOKEN and restart, or use a role"),
+    ("InvalidObjectState", "the object is archived; restore it in the store first"),
     ("AccessDenied", "access is denied; check the key and the bucket's policy"),
     ("NoSuchBucket", "the bucket does not exist"),
     ("InvalidBucketName", "that is not a valid name for a bucket"),
@@ -36,7 +38,7 @@ pub enum StoreProblem {
 impl StoreProblem {
     pub(crate) fn of(error: &object_store::Error) -> Self {
         let message = error.to_string();
-        if let Some(code) = between(&message, "<Code>", "</Code>") {
+        if let Some(code) = s3_code(&message) {
             return match REFUSALS.iter().find(|(known, _)| *known == code) {
                 Some((_, advice)) => Self::Refused(format!("{advice} ({code})")),
                 None => Self::Away(format!("{code}: {}", between(&message, "<Message>", "</Message>").unwrap_or(""))),
@@ -49,12 +51,41 @@ impl StoreProblem {
         let cause = causes.last().map_or(String::new(), |cause| cause.to_string());
         let cause = cause.lines().next().unwrap_or_default();
         match between(&message, "://", "/") {
+            Some(endpoint) if cause.contains("invalid peer certificate") => Self::Away(format!(
+                "{endpoint} cannot be trusted: {cause}; give its authority's certificate in SSL_CERT_FILE"
+            )),
+            _ if cause.contains("URL scheme is not allowed") && message.contains("POST REDACTED") => {
+                Self::Refused("a web identity is sent only over HTTPS; check AWS_ENDPOINT_URL_STS".into())
+            }
             Some(endpoint) if message.contains("error sending request") => {
                 Self::Away(format!("{endpoint} cannot be reached: {cause}; check AWS_ENDPOINT_URL"))
             }
             _ => Self::Away(message.lines().next().unwrap_or_default().to_owned()),
         }
     }
+}
+
+/// The HTTP status of a reply. The library keeps it private, so it is read from the message.
+pub(crate) fn http_status(message: &str) -> Option<u16> {
+    message.split_once("status code: ")?.1.get(..3)?.parse().ok()
+}
+
+/// The code in the body of S3's reply. The reply to a `HEAD` has none, and nor has that of a gateway.
+pub(crate) fn s3_code(message: &str) -> Option<&str> {
+    between(message, "<Code>", "</Code>")
+}
+
+/// Whether the store itself says that the object is not there. A missing bucket and a gateway with no route have the same
+/// status, but say nothing about the object (I7).
+pub(crate) fn is_absent_object(error: &object_store::Error) -> bool {
+    let message = error.to_string();
+    matches!(error, object_store::Error::NotFound { .. })
+        && (http_status(&message).is_none() || s3_code(&message) == Some("NoSuchKey"))
+}
+
+/// Whether this is a 404 that the store itself may not have sent.
+pub(crate) fn is_bare_404(message: &str) -> bool {
+    http_status(message) == Some(404) && s3_code(message).is_none()
 }
 
 fn between<'a>(text: &'a str, start: &str, end: &str) -> Option<&'a str> {

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use silt_core::error::SqlState;
 use silt_core::{Error, ErrorKind, Result};
 
+use crate::diagnosis::{StoreProblem, http_status, is_absent_object, is_bare_404, s3_code};
 use crate::location::{BucketLocation, LocationPolicy};
 use crate::request::AttemptFailure;
 use crate::store::if_present;
@@ -160,7 +161,18 @@ impl ExternalStore {
 
     pub async fn head(&self, key: &str) -> Result<Option<ExternalObject>> {
         let path = &parse(key)?;
-        let head = || async { if_present(self.s3.head(path).await).map_err(failure) };
+        let head = || async {
+            let error = match self.s3.head(path).await {
+                Ok(object) => return Ok(Some(object)),
+                Err(error) => error,
+            };
+            if !matches!(http_status(&error.to_string()), Some(400..=404)) {
+                return Err(failure(error));
+            }
+            // The reply to a `HEAD` has no body, so only a `GET` can say what is wrong.
+            let options = GetOptions { range: Some((0..1).into()), ..GetOptions::default() };
+            Ok(if_present(self.s3.get_opts(path, options).await).map_err(failure)?.map(|reply| reply.meta))
+        };
         let found = self.store.sender.send(self.store.request("get", 0, true), head).await;
         Ok(found.map_err(|error| error.context(self.url_of(key)))?.map(ExternalObject::from))
     }
@@ -174,9 +186,8 @@ impl ExternalStore {
             let reply = match self.s3.get_opts(path, options).await {
                 // Not every server honours the condition, so the reply's own version is compared too.
                 Ok(reply) if ExternalObject::from(reply.meta.clone()) == *object => reply,
-                Ok(_) | Err(object_store::Error::Precondition { .. } | object_store::Error::NotFound { .. }) => {
-                    return Ok(None);
-                }
+                Ok(_) | Err(object_store::Error::Precondition { .. }) => return Ok(None),
+                Err(error) if is_absent_object(&error) => return Ok(None),
                 Err(error) => return Err(failure(error)),
             };
             let found = reply.bytes().await.map_err(failure)?;
@@ -221,15 +232,18 @@ fn parse(key: &str) -> Result<Path> {
     Path::parse(key).map_err(|error| Error::invalid(SqlState::INVALID_PARAMETER, error))
 }
 
-/// A refusal or a redirect will be the same the next time. The library keeps HTTP statuses private, so they are read from
-/// its message.
+/// A refusal or a redirect will be the same the next time.
 fn failure(error: object_store::Error) -> AttemptFailure {
     let message = error.to_string();
-    let status = message.split_once("status code: ").and_then(|(_, rest)| rest.get(..3)?.parse::<u16>().ok());
+    let status = http_status(&message);
+    let advice = || StoreProblem::of(&error).to_string();
     let refusal = |code, why: &str| AttemptFailure::Permanent(Error::invalid(code, why));
     match status {
         // The library cannot list a folder in which a name has `//`, `/./` or a control character.
         _ if matches!(error, object_store::Error::InvalidPath { .. }) => refusal(SqlState::INVALID_PARAMETER, &message),
+        _ if is_bare_404(&message) => error.into(),
+        _ if s3_code(&message) == Some("InvalidObjectState") => refusal(SqlState::OUT_OF_SEQUENCE, &advice()),
+        _ if s3_code(&message) == Some("ExpiredToken") => refusal(SqlState::NOT_ALLOWED, &advice()),
         Some(401 | 403) => refusal(SqlState::NOT_ALLOWED, "the store refuses the node's credentials"),
         Some(404) => refusal(SqlState::UNDEFINED_FILE, "there is no such bucket"),
         Some(300..400) => refusal(SqlState::IO_ERROR, REDIRECTED),

@@ -32,6 +32,8 @@ fn client(options: &ClientOptions) -> reqwest::Result<Client> {
         .user_agent(option(ClientConfigKey::UserAgent).unwrap_or("silt".into()))
         .connect_timeout(connect_timeout.unwrap_or(CONNECT_TIMEOUT))
         .danger_accept_invalid_certs(option(ClientConfigKey::AllowInvalidCertificates).is_some_and(is_on))
+        // The library forbids plain HTTP where it exchanges a token for credentials.
+        .https_only(!option(ClientConfigKey::AllowHttp).is_some_and(is_on))
         .http1_only();
     if let Some(url) = option(ClientConfigKey::ProxyUrl) {
         let excluded = option(ClientConfigKey::ProxyExcludes).and_then(|hosts| NoProxy::from_string(&hosts));

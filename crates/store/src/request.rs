@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::StoreSettings;
 use crate::concurrency::ConcurrencyLimit;
-use crate::diagnosis::{RecentFailures, StoreProblem};
+use crate::diagnosis::{RecentFailures, StoreProblem, is_bare_404};
 use crate::hedging::{Hedging, LatencyClass};
 use crate::pacing::Pacer;
 use crate::window::TransferWindow;
@@ -72,6 +72,9 @@ impl From<object_store::Error> for AttemptFailure {
             problem => problem.to_string(),
         };
         match error {
+            NotFound { .. } if is_bare_404(&message) => {
+                Self::Transient("something other than S3 answers 404; check AWS_ENDPOINT_URL".into())
+            }
             NotFound { .. } => Self::Permanent(Error::corrupt(message)),
             PermissionDenied { .. } | Unauthenticated { .. } => Self::Refused(explanation),
             InvalidPath { .. } | NotImplemented { .. } => Self::Permanent(Error::internal(message)),

@@ -21,7 +21,7 @@ use silt_host::Random;
 use silt_host::stall::waiting_for;
 
 use crate::StoreSettings;
-use crate::diagnosis::StoreProblem;
+use crate::diagnosis::{StoreProblem, is_absent_object};
 use crate::folder::FolderStore;
 use crate::http::NoRedirects;
 use crate::permit::WritePermit;
@@ -200,6 +200,14 @@ impl Store {
             Err(_) => StoreProblem::Silent,
         };
         Err(self.problem().unwrap_or(otherwise))
+    }
+
+    /// Whether the bucket keeps versions, judged by an object that exists.
+    pub async fn keeps_versions(&self, existing: &ObjectName) -> Result<bool> {
+        let path = &self.path(existing);
+        let head = || async { Ok(self.objects.head(path).await?.version) };
+        let version = self.sender.send(self.request("get", 0, true), head).await?;
+        Ok(version.is_some_and(|id| id != "null"))
     }
 
     /// A whole object, which must exist.
@@ -384,8 +392,7 @@ where
 
 pub(crate) fn if_present<T>(outcome: object_store::Result<T>) -> object_store::Result<Option<T>> {
     match outcome {
-        // A missing bucket has the same status as a missing object, but says nothing about that object (I7).
-        Err(error @ object_store::Error::NotFound { .. }) if !error.to_string().contains("NoSuchBucket") => Ok(None),
+        Err(error) if is_absent_object(&error) => Ok(None),
         outcome => outcome.map(Some),
     }
 }

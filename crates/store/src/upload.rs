@@ -20,6 +20,7 @@ use silt_core::{Error, ErrorKind, ObjectName, Result};
 use tokio::sync::oneshot;
 
 use crate::Store;
+use crate::diagnosis::s3_code;
 use crate::request::AttemptFailure;
 use crate::settings::MAX_REQUESTS_PER_CALL;
 use crate::store::{gather, if_present};
@@ -56,6 +57,22 @@ impl Store {
             .map_err(|error| error.context(name))
     }
 
+    /// Makes sure that the store refuses to replace an object, which everything that races for a name relies on. `bytes` must
+    /// be what `existing` holds, so that a store which fails the test loses nothing, and one which passes keeps no trace.
+    pub async fn check_conditional_puts(&self, existing: &ObjectName, bytes: Bytes) -> Result<()> {
+        let path = &self.path(existing);
+        let put = || async {
+            match self.objects.put_opts(path, bytes.clone().into(), PutMode::Create.into()).await {
+                Err(object_store::Error::AlreadyExists { .. }) => Ok(true),
+                Ok(_) => Ok(false),
+                Err(error) if refuses_conditions(&error) => Ok(false),
+                Err(error) => Err(error.into()),
+            }
+        };
+        let is_refused = self.sender.send(self.request("put", bytes.len() as u64, true), put).await?;
+        if is_refused { Ok(()) } else { Err(no_conditional_puts()) }
+    }
+
     /// `failure` says what to do about an error of the put itself.
     pub(crate) async fn put_at_if_absent(
         &self,
@@ -71,6 +88,9 @@ impl Store {
             match self.objects.put_opts(path, bytes.clone().into(), PutMode::Create.into()).await {
                 Ok(_) => return Ok(PutOutcome::Won),
                 Err(object_store::Error::AlreadyExists { .. }) => {}
+                Err(error) if refuses_conditions(&error) => {
+                    return Err(AttemptFailure::Permanent(no_conditional_puts()));
+                }
                 Err(error) => return Err(failure(error)),
             }
             // S3 also refuses a put while a rival is under way, and the rival may yet fail.
@@ -129,9 +149,10 @@ impl Store {
         let complete = || async {
             let Err(error) = s3.complete_multipart(path, upload, parts.clone()).await else { return Ok(()) };
             // An upload that has completed is forgotten. Nobody else writes this name, so an object there is ours.
-            match if_present(s3.head(path).await)? {
-                Some(object) if object.size == size_bytes => Ok(()),
-                _ => Err(error.into()),
+            match s3.head(path).await {
+                Ok(object) if object.size == size_bytes => Ok(()),
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => Err(error.into()),
+                Err(unknown) => Err(unknown.into()),
             }
         };
         // Joining parts takes a store some time, though far less than receiving them.
@@ -139,4 +160,12 @@ impl Store {
         counter!("silt_store_written_bytes_total").increment(size_bytes);
         Ok(())
     }
+}
+
+fn refuses_conditions(error: &object_store::Error) -> bool {
+    matches!(error, object_store::Error::NotImplemented { .. }) || s3_code(&error.to_string()) == Some("NotImplemented")
+}
+
+fn no_conditional_puts() -> Error {
+    Error::unsupported("the store has no conditional puts (`If-None-Match: *`), which Silt needs to keep its data safe")
 }

@@ -16,6 +16,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use silt_core::envelope::Format;
@@ -103,9 +104,14 @@ impl Cluster {
             return Err(Error::internal(format!("two log nodes are called {}", twins[0].name)));
         }
         let ours = Self { epoch: Epoch(host.random.next_u64()), limits, voters };
-        let PutOutcome::Lost(bytes) = store.put_if_absent(&ObjectName::cluster(), CLUSTER.encode(&ours).into()).await?
-        else {
-            return Ok(ours);
+        let (name, our_bytes) = (ObjectName::cluster(), Bytes::from(CLUSTER.encode(&ours)));
+        // It is read first, because a store that ignores conditions would let the put replace another cluster's record.
+        let bytes = match store.get_if_present(&name).await? {
+            Some(bytes) => bytes,
+            None => match store.put_if_absent(&name, our_bytes.clone()).await? {
+                PutOutcome::Won => our_bytes,
+                PutOutcome::Lost(bytes) => bytes,
+            },
         };
         let theirs: Self = CLUSTER.decode(&bytes)?;
         let present = |voter: &&Voter| ours.voters.iter().any(|ours| ours.first_disk == voter.first_disk);
@@ -115,6 +121,7 @@ impl Cluster {
                  Bring back their disks, or use an empty bucket",
             ));
         }
+        store.check_conditional_puts(&name, bytes).await?;
         Ok(theirs)
     }
 }
@@ -236,4 +243,15 @@ impl IdentityFile {
 pub async fn epoch_of(store: &Store) -> Result<Option<Epoch>> {
     let bytes = store.get_if_present(&ObjectName::cluster()).await?.unwrap_or_default();
     Ok(CLUSTER.decode_unless_damaged::<Cluster>(&bytes)?.map(|cluster| cluster.epoch))
+}
+
+/// Fails if a cluster's store has no conditional puts, and warns if it keeps versions.
+pub async fn check_store_features(store: &Store) -> Result<()> {
+    let name = ObjectName::cluster();
+    let bytes = store.get_if_present(&name).await?.ok_or_else(|| Error::retry("the store has no cluster yet"))?;
+    store.check_conditional_puts(&name, bytes).await?;
+    if store.keeps_versions(&name).await? {
+        tracing::warn!("the bucket keeps versions, so all that Silt deletes is still stored; turn versioning off");
+    }
+    Ok(())
 }

@@ -40,7 +40,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::applier::{Applier, StateImage};
 use self::cluster::IdentityFile;
-pub use self::cluster::epoch_of;
+pub use self::cluster::{check_store_features, epoch_of};
 use self::downloads::Downloads;
 use self::leader::Leadership;
 use self::peers::Peer;
