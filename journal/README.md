@@ -15,6 +15,7 @@ Many early figures come from a machine that was busy with other work, and say so
 
 **Writing**
 - [Read-modify-write is validated by key](guards-by-key.md), and [what a statement does when its guard fails](when-to-hold.md)
+- [What a blind write may promise](what-blind-writes-promise.md): its count, old defaults, reloads, locks and the right to replace
 - [Reading `COPY`](copy-and-buffers.md), and [a session that nothing can hurt](sessions.md)
 - The log: [recovery](log-recovery.md), [admission](log-admission.md) and [speed](log-speed.md)
 - [Schemas, views that follow their tables, and temporary tables](schemas-and-temporary-tables.md)
@@ -102,7 +103,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-111: Under `REPEATABLE READ`, an upsert overwrote a newer change](bugs/a-111-a-repeatable-upsert-loses-an-update.md)
 - [A-112: A `REPEATABLE READ` transaction took a second snapshot after a write of no rows](bugs/a-112-a-second-snapshot-after-an-empty-write.md)
 - [A-113: After failed writes, the disk cache is never written again (open)](bugs/a-113-the-disk-cache-after-failed-writes.md)
-- [A-114: An upsert that was not counted is written after another's `TRUNCATE` (open)](bugs/a-114-an-uncounted-upsert-after-a-truncate.md)
+- [A-114: An upsert that was not counted is written after another's `TRUNCATE`](bugs/a-114-an-uncounted-upsert-after-a-truncate.md)
 - [A-115: `LOCK` chose the snapshot of a `REPEATABLE READ` transaction](bugs/a-115-a-lock-chose-the-snapshot.md)
 - [A-116: A row with an old default replaces one that was written after `SET DEFAULT` (partly open)](bugs/a-116-an-old-default-replaces-a-newer-row.md)
 - [A-117: A `REPEATABLE READ` transaction took a second snapshot after a `COPY` of no rows](bugs/a-117-a-second-snapshot-after-an-empty-copy.md)

@@ -1,4 +1,4 @@
-# A-114: An upsert that was not counted is written after another's `TRUNCATE` (open)
+# A-114: An upsert that was not counted is written after another's `TRUNCATE`
 
 **How it showed.** An independent tester of the core found it. With version 5 stored, a block upserted version 3 and was told `INSERT 0 0`. Another truncated the table, the block committed, and the row was there.
 The rows are those of the order in which the two committed, so nothing is lost. The count is too low for that order.
@@ -12,4 +12,6 @@ The rows are those of the order in which the two committed, so nothing is lost. 
 
 A fix needs a new premise for the log, that a table has not been emptied since an LSN.
 
-**Test.** Two cases in `tests/bugs/blind_writes.py`. That without `RETURNING` is expected to fail.
+**Test.** Two cases in `tests/bugs/blind_writes.py`.
+
+**Closed.** The count is now that of the changes sent, so it relies on no stored version, and either order of the two transactions gives it. See [what a blind write may promise](../what-blind-writes-promise.md).

@@ -19,7 +19,7 @@ A load of 400,000 rows took 2.4 seconds and not 1. More query nodes do not short
 `RETURNING` was said to be exact, but a whole row stayed blind, so a returned row could be outranked before its commit, and never be written. It now has a read set. If a higher
 version has overtaken a returned row, a lone statement starts over, and a block gets `40001`.
 
-**Still open.** Two counts can be too high. Neither can be true unless blind writes fail more often.
+**What the first fix left.** Two counts can be too high. Neither can be true unless blind writes fail more often.
 
 - With no replica of the tablet in reach, nobody knows the version. Two clusters that differ only in it look the same to the writer, who must give both the same count or refuse both.
 - Inside `BEGIN` the count is told before the commit, and a higher version may commit in between. Only `40001` could take it back. For whole rows the outcome is that of the
@@ -29,9 +29,11 @@ version has overtaken a returned row, a lone statement starts over, and a block 
 **Tried.** That read set would close the race for every upsert, and was measured through `RETURNING`. Eight feeds wrote blocks of 500 out of 100,000 keys, with versions up to 200 ms out of order.
 In ten seconds 132 blocks committed and 244 got `40001`. Blind, 917 committed and none failed. Lone statements never failed, but only 176 committed. Such feeds are what a `version_column` is for, so they stay blind.
 
-**Tests.** `versions::an_upsert_that_a_higher_version_outranks_is_not_counted`, `an_upsert_that_cannot_learn_its_keys_versions_still_commits`, and the cases of K-23. That of the race is expected to fail.
+**Tests.** `versions::an_upsert_that_a_higher_version_outranks_is_not_counted`, `an_upsert_that_cannot_learn_its_keys_versions_still_commits`, and the cases of K-23.
 
 **Cost.** A message (protocol version 13). Each batch of a write to a table with a `version_column` takes a round trip to the log and one to the delta, which looks its keys up twice. While the
 delta lags or is cut off, a transaction waits up to two seconds for each batch that is answered late, and once for one that is not. That time counts towards `statement_timeout`.
 The versions take 48 bytes for each key until the transaction ends, and only while half of `txn.working_bytes` stays free. Other tables pay nothing.
 An upsert with `RETURNING` can conflict, and take a table lock.
+
+**Closed.** The count is now defined as the number of changes that the statement sent, and `RETURNING` stays exact. See [what a blind write may promise](../what-blind-writes-promise.md). The counting above, with its message and its memory, is deleted.

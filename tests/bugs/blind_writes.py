@@ -37,24 +37,25 @@ def a_write_commits_across_a_new_default_alone():
     assert run(client, "COMMIT") and outcome(other, "SELECT n FROM t") == [(1,)], "it did not count as having come first"
 
 
-def is_written_only_if_counted(returning):
+def across_a_truncate(returning):
+    """The count of an upsert that is outranked when it runs, its commit after another's `TRUNCATE`, and the rows."""
     client, other = sessions(cluster(), "CREATE TABLE t (k INT PRIMARY KEY, v INT) WITH (version_column = 'v'); INSERT INTO t VALUES (1, 5)")
     assert run(client, "BEGIN")
-    assert client.execute(f"INSERT INTO t VALUES (1, 3) {returning}").rowcount == 0
+    count = client.execute(f"INSERT INTO t VALUES (1, 3) {returning}").rowcount
     other.execute("TRUNCATE t")
-    done = outcome(client, "COMMIT")
-    rows = outcome(other, "SELECT * FROM t")
-    assert done in ("COMMIT", "40001") and rows == [], f"no row was counted, and {done} left {rows}"
+    return count, outcome(client, "COMMIT"), outcome(other, "SELECT * FROM t")
 
 
 @case
-def an_upsert_that_was_not_counted_is_not_written_after_a_truncate():
-    is_written_only_if_counted("")
+def an_upsert_that_is_written_after_a_truncate_was_counted():
+    got = across_a_truncate("")
+    assert got == (1, "COMMIT", [(1, 3)]), f"the count, the commit and the rows were {got}"
 
 
 @case
 def an_upsert_that_was_not_returned_is_not_written_after_a_truncate():
-    is_written_only_if_counted("RETURNING k")
+    got = across_a_truncate("RETURNING k")
+    assert got in ((0, "COMMIT", []), (0, "40001", [])), f"the count, the commit and the rows were {got}"
 
 
 @case

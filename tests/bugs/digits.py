@@ -328,8 +328,7 @@ def a_parameter_of_a_type_that_silt_lacks_is_still_stored_and_found():
 
 
 @case
-def a_copy_from_a_bucket_does_not_count_what_its_version_voids():
-    """If a busy machine keeps the versions from it, a notice must say so."""
+def a_copy_from_a_bucket_counts_what_its_version_voids():
     with Bucket() as bucket, Cluster(*ALLOW) as cluster:
         db = cluster.connect()
         db.execute("CREATE TABLE t (id INT PRIMARY KEY, v INT) WITH (version_column = 'v'); INSERT INTO t VALUES (1, 5)")
@@ -337,17 +336,17 @@ def a_copy_from_a_bucket_does_not_count_what_its_version_voids():
         notices = []
         db.add_notice_handler(lambda notice: notices.append(notice.message_primary))
         told = outcome(db, "COPY t FROM 's3://data/in' (FORMAT csv)")
-        is_warned = any("version_column ignores" in notice for notice in notices)
-        assert told == ("COPY 3" if is_warned else "COPY 1"), f"a load that changed one row gave {told}, with {notices}"
+        got = told, notices, outcome(db, "SELECT * FROM t ORDER BY id")
+        assert got == ("COPY 3", [], [(1, 5), (2, 4)]), f"the count, the notices and the rows were {got}"
 
 
 @case
-def a_bulk_load_does_not_count_what_its_earlier_rows_outrank():
-    """Of the same rows from STDIN, the third and the last are not counted either."""
+def a_bulk_load_counts_what_its_earlier_rows_outrank():
     with Bucket() as bucket, Cluster(*ALLOW) as cluster:
         db = cluster.connect()
         db.execute("CREATE TABLE t (id INT PRIMARY KEY, v INT) WITH (version_column = 'v')")
         bucket.put("in/a", b"1,3\n2,4\n2,1\n2,4\n")
         bucket.put("in/b", b"1,4\n1,3\n")
         told = outcome(db, "COPY t FROM 's3://data/in' (FORMAT csv)")
-        assert told == "COPY 4", f"a load of which four rows took effect gave {told}"
+        got = told, outcome(db, "SELECT * FROM t ORDER BY id")
+        assert got == ("COPY 6", [(1, 4), (2, 4)]), f"the count and the rows were {got}"

@@ -24,7 +24,6 @@ fn delta_messages() {
         .request::<Ask<Want>>()
         .request::<Ask<Locate>>()
         .request::<Ask<DeletedVersions>>()
-        .request::<Ask<LastVersions>>()
         .request::<Ask<GetJobInput>>()
         .request::<Ask<GetMarkers>>()
         .request::<Ask<GetDeadRows>>()

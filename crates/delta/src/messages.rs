@@ -166,11 +166,6 @@ pub(crate) struct DeletedVersions {
     pub keys: Vec<Bytes>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct LastVersions {
-    pub keys: Vec<Bytes>,
-}
-
 /// Answered with the view, and the numbers of the markers.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct GetJobInput(pub JobId);
@@ -190,7 +185,6 @@ question!(Describe, "delta.describe", Quick, TabletView);
 question!(Want, "delta.fetch", Bulk, Fetched);
 question!(Locate, "delta.locate", Quick, Vec<Option<Location>>);
 question!(DeletedVersions, "delta.deleted_versions", Quick, Vec<Option<i64>>);
-question!(LastVersions, "delta.last_versions", Quick, Vec<Option<i64>>);
 question!(GetJobInput, "delta.job_input", Quick, (TabletView, Range<u64>));
 question!(GetMarkers, "delta.markers", Bulk, Vec<Marker>);
 question!(GetDeadRows, "delta.dead_rows", Bulk, Vec<Position>);

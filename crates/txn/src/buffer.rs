@@ -25,7 +25,6 @@ pub struct Budgets {
     memory: ByteBudget,
     disk: ByteBudget,
     working: ByteBudget,
-    counting: ByteBudget,
     /// A write fails without `disk` or `working`, so one role must not take all of either.
     disk_shares: RoleShares,
     working_shares: RoleShares,
@@ -40,7 +39,6 @@ impl Budgets {
             working_shares: RoleShares::new(working.clone()),
             disk,
             working,
-            counting: ByteBudget::new(settings.working_bytes / 3),
         }
     }
 
@@ -51,11 +49,6 @@ impl Budgets {
     /// An empty reservation, for what cannot spill.
     pub fn working_memory(&self) -> Reservation {
         self.working.reserve(0)
-    }
-
-    /// An empty reservation, for versions that only make a count exact. No write must fail for those.
-    pub fn counting_memory(&self) -> Reservation {
-        self.counting.reserve(0)
     }
 }
 

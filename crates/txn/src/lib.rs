@@ -24,12 +24,10 @@ pub mod overlay;
 pub mod partial_update;
 pub mod resources;
 pub mod sequences;
-mod stored_versions;
 pub mod table_write;
 pub mod table_writer;
 mod transaction;
 pub mod values;
-pub mod versions;
 pub mod workspace;
 pub mod write_set;
 
@@ -85,7 +83,6 @@ impl TransactionManager {
             engine,
             host,
             sequences: Arc::new(NodeSequences::new()),
-            stored_versions: Default::default(),
             budgets: Budgets::new(&settings),
             settings,
             objects: Default::default(),

@@ -54,10 +54,10 @@ pub struct KeyState {
 }
 
 /// What some steps have done to one table.
-pub struct OwnWrites<'a> {
-    pub writes: Vec<&'a TableWrite>,
+struct OwnWrites<'a> {
+    writes: Vec<&'a TableWrite>,
     /// The snapshot's rows still count: the steps have neither created nor truncated it.
-    pub keeps_stored: bool,
+    keeps_stored: bool,
 }
 
 impl OwnWrites<'_> {
@@ -81,10 +81,6 @@ pub struct Overlay<'a> {
 impl<'a> Overlay<'a> {
     pub fn new(resources: &'a Resources, writes: &'a WriteSet) -> Self {
         Self { resources, writes, max_read_bytes: resources.settings.working_bytes }
-    }
-
-    pub fn own_writes(&self, table: TableId) -> OwnWrites<'_> {
-        self.own(self.writes.len(), table)
     }
 
     pub fn has_written(&self, table: TableId) -> bool {

@@ -11,7 +11,6 @@ use silt_store::ExternalStores;
 use crate::TxnSettings;
 use crate::buffer::Budgets;
 use crate::sequences::NodeSequences;
-use crate::stored_versions::StoredVersions;
 
 #[derive(Clone)]
 pub struct Resources {
@@ -20,7 +19,6 @@ pub struct Resources {
     pub settings: TxnSettings,
     pub budgets: Budgets,
     pub(crate) sequences: Arc<NodeSequences>,
-    pub(crate) stored_versions: Arc<StoredVersions>,
     /// Without it, `COPY` can use no object storage.
     pub objects: Arc<OnceLock<ObjectAccess>>,
 }

@@ -12,7 +12,6 @@ use silt_core::catalog::Catalog;
 use silt_core::{Error, RelationName, Result, Value};
 use silt_log::{CommitDelay, SourcePosition};
 use silt_scan::reader::ReadSnapshot;
-use tokio::time::Instant;
 
 use crate::commit::{CommitEnding, OptimisticCommit};
 use crate::resources::Resources;
@@ -67,12 +66,6 @@ impl Transaction {
     /// Leaves the choice of that snapshot to the next statement. No rows may have been read from it.
     pub fn forget_repeated_snapshot(&mut self) {
         self.workspace.forget_repeated_snapshot();
-    }
-
-    /// Tells it when its next statement times out, so that it gives up in time on what it can do without.
-    pub fn with_deadline(mut self, deadline: Option<Instant>) -> Self {
-        self.workspace.counter.deadline = deadline;
-        self
     }
 
     /// The role whose rights it has.

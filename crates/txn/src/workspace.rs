@@ -30,7 +30,6 @@ use crate::sequences::{BorrowedValues, CurrentValues, PrivateSequences};
 use crate::table_write::{KeySelection, TableWrite, keys_of};
 use crate::values::assign;
 use crate::values::literal::Bindings;
-use crate::versions::{WriteCount, WriteCounter};
 use crate::write_set::{Savepoint, WriteSet, WriteStep};
 
 pub struct Workspace {
@@ -48,7 +47,6 @@ pub struct Workspace {
     /// The session's temporary schema, if a step has created it. That step may since have been rolled back.
     new_temporary_schema: Option<Arc<TemporarySchema>>,
     writes: WriteSet,
-    pub counter: WriteCounter,
     /// Absent until the first statement, and after a rollback.
     view: Option<CatalogView>,
     /// Whether all its statements read the rows of one snapshot. Names and privileges are still those of each statement's.
@@ -89,7 +87,6 @@ impl Workspace {
         Self {
             began_micros: resources.host.clock.now_micros(),
             writes: WriteSet::new(&resources),
-            counter: WriteCounter::default(),
             resources,
             role,
             login: None,
@@ -230,11 +227,7 @@ impl Workspace {
     }
 
     pub fn roll_back_to(&mut self, savepoint: Savepoint) {
-        if self.writes.has_ddl_since(savepoint) {
-            self.counter.forget_versions();
-        }
         self.writes.roll_back_to(savepoint);
-        self.counter.roll_back_to(Overlay::new(&self.resources, &self.writes));
         self.view = None;
         self.redo = None;
     }
@@ -352,7 +345,6 @@ impl Workspace {
         let has_effect = view.apply(&ddl, self.role)?;
         if has_effect {
             self.writes.push_ddl(ddl, view.catalog());
-            self.counter.forget_versions();
         }
         Ok(has_effect)
     }
@@ -479,11 +471,11 @@ impl Workspace {
         Ok(())
     }
 
-    /// Makes a blind write the next step, and counts the changes that no higher version outranks.
-    pub async fn push_and_count(&mut self, write: TableWrite) -> WriteCount {
-        let count = self.counter.count(&self.resources, &self.writes, &write).await;
+    /// Makes a write the next step. Returns the number of its changes, with those that a `version_column` will ignore.
+    pub async fn push(&mut self, write: TableWrite) -> Result<u64> {
+        let count = write.len() as u64;
         self.writes.push(write);
-        count
+        Ok(count)
     }
 
     /// A row whose key is from before there was a limit can still be changed and deleted.

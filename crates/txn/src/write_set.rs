@@ -142,15 +142,6 @@ impl WriteSet {
         self.steps.iter().filter_map(|step| if let WriteStep::Ddl(_, truncated) = step { *truncated } else { None })
     }
 
-    /// Whether a rollback could undo later steps, and yet keep some.
-    pub fn has_saved_steps(&self) -> bool {
-        self.saved_steps > 0
-    }
-
-    pub fn has_ddl_since(&self, savepoint: Savepoint) -> bool {
-        self.ddl_steps > savepoint.ddl_steps
-    }
-
     pub fn has_ddl(&self) -> bool {
         self.ddl_steps > 0
     }

@@ -75,7 +75,7 @@ class Book:
         return f"INSERT INTO {self.name} ({', '.join(columns)}) VALUES {values}"
 
     def put(self, row, deletes=False):
-        """Returns whether the change counts."""
+        """Returns whether the change takes effect."""
         k = row["k"]
         if self.is_versioned and row["v"] < (self.rows[k]["v"] if k in self.rows else self.graves.get(k, 0)):
             return False
@@ -102,18 +102,18 @@ class Book:
 
     def upsert(self):
         rows, columns = self.proposal()
-        yield self.insert(rows, columns), sum(map(self.put, rows)), ""
+        yield self.insert(rows, columns), len(list(map(self.put, rows))), ""
 
     def feed(self):
         rows, columns = self.proposal()
         changes = [(row | {"k": (k := self.rng.choice(rows)["k"]), "s": k}, self.rng.random() < 0.3) for row in rows]
         data = "".join("\t".join("\\N" if row[column] is None else str(row[column]) for column in columns) + f"\t{deletes}\n" for row, deletes in changes)
-        yield f"COPY {self.name} ({', '.join(columns)}, _deleted) FROM STDIN", sum(self.put(*change) for change in changes), data
+        yield f"COPY {self.name} ({', '.join(columns)}, _deleted) FROM STDIN", len([self.put(*change) for change in changes]), data
 
     def partial_update(self):
         rows, columns = self.proposal()
         named = ["v", *self.rng.sample(columns[3:], self.rng.randint(1, len(columns) - 3))]
-        count = sum(self.put(self.rows[row["k"]] | {column: row[column] for column in named} if row["k"] in self.rows else row) for row in rows)
+        count = len([self.put(self.rows[row["k"]] | {column: row[column] for column in named} if row["k"] in self.rows else row) for row in rows])
         yield f"{self.insert(rows, columns)} ON CONFLICT ({self.key}) DO UPDATE SET {', '.join(f'{it} = EXCLUDED.{it}' for it in named)}", count, ""
 
     def insert_new(self):
@@ -223,7 +223,7 @@ def perform(client, session, step, promise):
     rows = session.run(sql, copy_data=data.encode())
     if promise and isinstance(due, list):
         client.op.answers.append([promise, sql, digest(due), digest(numbers(rows))])
-    elif promise and due is not None and not session.notices:  # A notice is that of the known issue K-23.
+    elif promise and due is not None:
         client.op.answers.append(["P24", sql[:60] + " … " + sql[-150:], due, int(session.tags[0].split()[-1])])
 
 

@@ -317,7 +317,7 @@ class Workload:
             op.is_sorted = all(a[2] <= b[2] for a, b in itertools.pairwise(rows))
 
     def outrank(self, client):
-        """Ten new keys are written or deleted at version 5. An earlier ten then get one more change each, and only those from 5 up count."""
+        """Ten new keys are written or deleted at version 5. An earlier ten then get one more change each, and only those from 5 up are returned. `COPY` counts all."""
         rng, session, first = client.rng, client.session, next(self.ids) * 10
         with client.operation("rank"):
             session.run("COPY ranks (k, version, _deleted) FROM STDIN", copy_data="".join(f"{first + i}\t5\t{i % 3 == 0}\n" for i in range(10)).encode())
@@ -327,10 +327,11 @@ class Workload:
             changes = [(first + i, rng.randint(3, 7)) for i in range(10)]
             with client.operation("outrank", due=sum(version >= 5 for _, version in changes)) as op:
                 if rng.random() < 0.5:
-                    session.run(f"INSERT INTO ranks VALUES {', '.join(map(str, changes))}")
+                    session.run(f"INSERT INTO ranks VALUES {', '.join(map(str, changes))} RETURNING k")
                 else:
+                    op.due = len(changes)
                     session.run("COPY ranks FROM STDIN", copy_data="".join(f"{k}\t{version}\n" for k, version in changes).encode())
-                op.count, op.notices = int(session.tags[0].split()[-1]), session.notices
+                op.count = int(session.tags[0].split()[-1])
 
     def flood(self, client):
         """Rewrites one part of a table with 10 MB of rows, as fast as the cluster lets it."""
@@ -386,9 +387,7 @@ class Workload:
         yield from (("P2", f"rows are out of order: {op}") for op in history.ok(ops["sort"]) if not op.is_sorted)
         yield from (("P17", f"a dropped table has changed: {op}") for op in history.ok(ops["report"]) if op.rows != [["5050"]])
         miscounted = [op for op in history.ok(ops["outrank"]) if op.count != op.due and op.start > self.upgraded]
-        if announced := [op for op in miscounted if op.notices and op.count > op.due]:
-            self.cluster.say(f"the known issue K-23: {len(announced)} counts were too high, each with a notice")
-        yield from (("P33", f"a wrong count: {op}") for op in miscounted if op not in announced)
+        yield from (("P33", f"a wrong count: {op}") for op in miscounted)
         if not any(op.code == "53000" and "budget" in op.message for op in self.ops):
             yield from (("P18", f"a snapshot was lost: {op}") for op in ops["keep"] + ops["report"] if op.taken and op.code == "40001" and op.start > self.upgraded)
 

@@ -18,8 +18,8 @@ use silt_host::Host;
 
 use self::replicas::Replicas;
 use crate::messages::{
-    Ask, AwaitIndexes, AwaitLoad, DeletedVersions, Describe, GetDeadRows, GetJobInput, GetMarkers, HasApplied,
-    LastVersions, Locate, Stats, TabletRequest,
+    Ask, AwaitIndexes, AwaitLoad, DeletedVersions, Describe, GetDeadRows, GetJobInput, GetMarkers, HasApplied, Locate,
+    Stats, TabletRequest,
 };
 use crate::{Fetched, JobInput, Location, TabletStats, TabletView, Want};
 
@@ -88,17 +88,6 @@ impl DeltaClient {
         at: Lsn,
     ) -> Result<Vec<Option<i64>>> {
         self.ask_by_key(catalog, table, keys, at, |keys| DeletedVersions { keys }).await
-    }
-
-    /// The same for every key that has a version, deleted or not. The key indexes have them, so no row is read.
-    pub async fn last_versions(
-        &self,
-        catalog: &Catalog,
-        table: TableId,
-        keys: &[Bytes],
-        at: Lsn,
-    ) -> Result<Vec<Option<i64>>> {
-        self.ask_by_key(catalog, table, keys, at, |keys| LastVersions { keys }).await
     }
 
     /// Asks each tablet about its own keys. The answers are in the order of `keys`.

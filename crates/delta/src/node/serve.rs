@@ -14,8 +14,8 @@ use crate::Want;
 use crate::checkpoint::StoredTablet;
 use crate::checkpoint::pack::Pack;
 use crate::messages::{
-    Ask, AwaitIndexes, AwaitLoad, DeletedVersions, Describe, GetDeadRows, GetJobInput, GetMarkers, HasApplied,
-    LastVersions, Locate, Stats, TabletRequest,
+    Ask, AwaitIndexes, AwaitLoad, DeletedVersions, Describe, GetDeadRows, GetJobInput, GetMarkers, HasApplied, Locate,
+    Stats, TabletRequest,
 };
 use crate::tablet::Copies;
 
@@ -24,7 +24,6 @@ pub fn add_routes(node: &Arc<DeltaState>, routes: &mut Routes) {
     routes.on(node, answer::<Want>);
     routes.on(node, answer::<Locate>);
     routes.on(node, answer::<DeletedVersions>);
-    routes.on(node, answer::<LastVersions>);
     routes.on(node, answer::<GetJobInput>);
     routes.on(node, answer::<GetMarkers>);
     routes.on(node, answer::<GetDeadRows>);
@@ -181,14 +180,6 @@ impl ReadRequest for GetJobInput {
 impl ReadRequest for DeletedVersions {
     fn read(&self, mailbox: &Mailbox, at: Lsn) -> Result<Self::Answer> {
         let versions = mailbox.read(|tablet| tablet.deleted_versions(at, &self.keys))?;
-        mailbox.mark_dirty();
-        Ok(versions)
-    }
-}
-
-impl ReadRequest for LastVersions {
-    fn read(&self, mailbox: &Mailbox, at: Lsn) -> Result<Self::Answer> {
-        let versions = mailbox.read(|tablet| tablet.last_versions(at, &self.keys))?;
         mailbox.mark_dirty();
         Ok(versions)
     }

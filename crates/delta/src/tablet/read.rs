@@ -131,16 +131,6 @@ impl DeltaTablet {
         Ok(keys.iter().zip(files::probe(self.files.values(), files::NOW, &keys)?).map(version).collect())
     }
 
-    /// The version that a change to each key must reach not to be ignored, as things stand now, which is `at` or later.
-    pub fn last_versions(&self, at: Lsn, keys: &[Bytes]) -> Result<Vec<Option<i64>>> {
-        self.check(at)?;
-        let keys = Vec::from_iter(keys.iter().map(|key| Key::of(key)));
-        let version = |(key, probe): (&Key<'_>, Probe)| {
-            self.last_version(key.bytes, self.keys.get(key.hash, key.bytes, &self.chunks), probe)
-        };
-        Ok(keys.iter().zip(files::probe(self.files.values(), files::NOW, &keys)?).map(version).collect())
-    }
-
     /// The tablet as an open job found it, and the numbers of the markers that it took.
     pub fn job_input(&self, job: JobId) -> Result<(TabletView, Range<u64>)> {
         let inputs = &self.jobs.get(&job).ok_or_else(job_closed)?.inputs;

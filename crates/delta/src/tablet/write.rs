@@ -152,7 +152,7 @@ impl DeltaTablet {
     }
 
     /// The highest version that the tablet has seen for a key, whether it is live or deleted.
-    pub(super) fn last_version(&self, key: &[u8], place: Option<RowPointer>, probe: Probe) -> Option<i64> {
+    fn last_version(&self, key: &[u8], place: Option<RowPointer>, probe: Probe) -> Option<i64> {
         match place {
             Some(place) => self.chunks[&place.serial()].keys.version(place.position()),
             None => self.markers.version(key).or(probe.version),

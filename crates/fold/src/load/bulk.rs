@@ -59,8 +59,8 @@ impl TableLoader {
     }
 
     /// Turns a bulk load's shuffled rows into announced files whose replicas have their indexes. What is left is to commit
-    /// it with an [`Op::Load`](silt_log::Op::Load). Returns how many rows the files have.
-    pub async fn prepare(&self, open: &OpenLoad, schema: &Arc<Schema>, shuffled: &[ShuffleObject]) -> Result<u64> {
+    /// it with an [`Op::Load`](silt_log::Op::Load).
+    pub async fn prepare(&self, open: &OpenLoad, schema: &Arc<Schema>, shuffled: &[ShuffleObject]) -> Result<()> {
         let load = open.load.id;
         let shape = |hashes| OutputShape { job: load, schema: schema.clone(), split_ranges: vec![hashes] };
         let mut serials = 0..;
@@ -101,7 +101,7 @@ impl TableLoader {
         self.place(open).await?;
         confirm_output(&self.context, files.iter().flat_map(|file| file.objects()).collect()).await?;
         open.note_progress(|it| (it.phase, it.tasks_done, it.tasks) = (LoadPhase::Committing, 0, 1));
-        Ok(files.iter().map(|file| u64::from(file.rows)).sum())
+        Ok(())
     }
 
     /// The writing tasks, tablet by tablet and in the order of the input.

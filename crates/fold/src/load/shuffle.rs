@@ -232,9 +232,9 @@ impl TableLoader {
         confirm_output(&self.context, objects.iter().take(1).map(|object| &object.name).collect()).await
     }
 
-    /// The rows of one tablet, in the order of the input. A load that goes through the log has all its rows in the first.
-    pub fn read_shuffled(&self, objects: &[ShuffleObject], tablet: usize) -> BoxStream<'static, Result<Batch>> {
-        self.read_parcels(objects.iter().filter_map(|object| object.parcel(tablet)).collect(), 2)
+    /// The rows of a load that goes through the log, in the order of the input. They are all in the first parcels.
+    pub fn read_shuffled(&self, objects: &[ShuffleObject]) -> BoxStream<'static, Result<Batch>> {
+        self.read_parcels(objects.iter().filter_map(|object| object.parcel(0)).collect(), 2)
     }
 
     pub(super) fn read_parcels(

@@ -242,7 +242,7 @@ impl Session {
             return Err(Error::unsupported("a transaction cannot write as more than one role"));
         }
         self.block.has_only_locked = false;
-        Ok(self.block.writes.take().unwrap_or_else(|| self.begin_writes()).with_deadline(self.client.deadline()))
+        Ok(self.block.writes.take().unwrap_or_else(|| self.begin_writes()))
     }
 
     /// Chooses whether the commit may wait for others to join its group. That delay would slow down a client that writes

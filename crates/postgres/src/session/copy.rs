@@ -11,7 +11,7 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_query::{ParsePermit, Sql};
 use silt_sql::types::output::Printer;
-use silt_statements::{CopyFormat, CopyHeader, CopyOptions, Done};
+use silt_statements::{CopyFormat, CopyHeader, CopyOptions};
 use silt_txn::Transaction;
 
 use super::Session;
@@ -97,18 +97,10 @@ impl Session {
             self.block.writes = Some(writes);
             match loaded {
                 Err(error) => self.fail_unless_resend(error).await?,
-                Ok(done) => return Ok(self.count_of(&done)),
+                Ok(rows) => return Ok(rows),
             }
         }
         Ok(0)
-    }
-
-    /// The count of a `COPY`, after any notice about it.
-    fn count_of(&mut self, done: &Done) -> u64 {
-        if let Some(notice) = &done.notice {
-            self.client.replies.notice(notice);
-        }
-        done.rows.unwrap_or_default()
     }
 
     async fn add_copy(&mut self, writes: &mut Transaction, sql: &str, stage: &mut Stage) -> Result<u64> {
@@ -120,8 +112,7 @@ impl Session {
             self.client.watch(copy.write(writes, data)).await?;
         }
         *stage = Stage::Received;
-        let done = self.client.watch(Box::pin(copy.finish(writes))).await?;
-        Ok(self.count_of(&done))
+        self.client.watch(Box::pin(copy.finish(writes))).await
     }
 
     /// Returns the client's next piece of data, or `None` at the end of the `COPY`.

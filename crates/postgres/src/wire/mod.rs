@@ -292,11 +292,6 @@ impl Client {
         self.deadline = timeout.map(|timeout| Instant::now() + timeout);
     }
 
-    /// When the statement times out.
-    pub fn deadline(&self) -> Option<Instant> {
-        self.deadline
-    }
-
     /// Makes [`Self::watch`] ignore cancellations and the statement's clock, until the next statement.
     pub fn stop_interrupting(&mut self) {
         self.is_interruptible = false;

@@ -66,16 +66,6 @@ impl TableReader {
         self.0.delta.deleted_versions(snapshot.catalog(), table, keys, snapshot.lsn()).await
     }
 
-    /// The same for every key that has a version, deleted or not. It needs the delta, but not the store.
-    pub async fn last_versions(
-        &self,
-        snapshot: &ReadSnapshot,
-        table: TableId,
-        keys: &[Bytes],
-    ) -> Result<Vec<Option<i64>>> {
-        self.0.delta.last_versions(snapshot.catalog(), table, keys, snapshot.lsn()).await
-    }
-
     /// Finds the part and position of each key's live row. Keys that have no live row are left out.
     pub async fn locate(&self, snapshot: &ReadSnapshot, table: &Table, keys: &[Bytes]) -> Result<Vec<LocatedKeys>> {
         let catalog = snapshot.catalog_for_delta();

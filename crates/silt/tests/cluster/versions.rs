@@ -49,19 +49,21 @@ async fn an_insert_that_a_deleted_key_outranks_is_not_counted() {
 }
 
 #[tokio::test]
-async fn an_upsert_that_a_higher_version_outranks_is_not_counted() {
+async fn an_upsert_that_a_higher_version_outranks_is_counted_but_not_returned() {
     let cluster = Cluster::start().await;
     let client = cluster.client(0).await;
     rows(&client, "CREATE TABLE t (id INT PRIMARY KEY, v INT, n INT) WITH (version_column = 'v')").await;
     rows(&client, "INSERT INTO t VALUES (1, 5), (2, 5); DELETE FROM t WHERE id = 2; CHECKPOINT").await;
     rows(&client, "INSERT INTO t VALUES (3, 5), (4, 5); DELETE FROM t WHERE id = 4").await;
     let stale = "INSERT INTO t VALUES (1, 4), (2, 4), (3, 4), (4, 4)";
-    assert_eq!(count(&client, stale).await, 0);
-    assert_eq!(count(&client, &format!("{stale}, (5, 4) ON CONFLICT (id) DO UPDATE SET v = EXCLUDED.v")).await, 1);
-    assert_eq!(count(&client, "INSERT INTO t VALUES (1, 5), (6, 2), (6, 1), (6, 2)").await, 3);
+    assert_eq!(count(&client, stale).await, 4);
+    assert_eq!(count(&client, &format!("{stale} RETURNING id")).await, 0);
+    assert_eq!(count(&client, &format!("{stale}, (5, 4) ON CONFLICT (id) DO UPDATE SET v = EXCLUDED.v")).await, 5);
+    assert_eq!(count(&client, "INSERT INTO t VALUES (1, 5), (6, 2), (6, 1), (6, 2)").await, 4);
     let mut copy = pin!(client.copy_in("COPY t (id, v, _deleted) FROM STDIN").await.unwrap());
     copy.send(Bytes::from("1\t4\tf\n3\t4\tt\n5\t6\tt\n5\t5\tf\n")).await.unwrap();
-    assert_eq!(copy.finish().await.unwrap(), 1);
+    assert_eq!(copy.finish().await.unwrap(), 4);
+    assert_eq!(rows(&client, "SELECT id, v FROM t ORDER BY id").await, ["1|5", "3|5", "6|2"]);
 
     for (sql, expected) in [
         ("BEGIN", 0),
@@ -81,12 +83,13 @@ async fn an_upsert_that_a_higher_version_outranks_is_not_counted() {
         ("INSERT INTO t VALUES (1, 1), (7, 4), (8, 3), (8, 4)", 1),
         ("ROLLBACK", 0),
     ] {
-        assert_eq!(count(&client, sql).await, expected, "{sql}");
+        let returning = if sql.starts_with("INSERT") { " RETURNING id" } else { "" };
+        assert_eq!(count(&client, &format!("{sql}{returning}")).await, expected, "{sql}");
     }
 }
 
 #[tokio::test]
-async fn an_upsert_that_cannot_learn_its_keys_versions_still_commits() {
+async fn an_upsert_commits_while_no_delta_node_answers() {
     let cluster = Cluster::start().await;
     let client = cluster.client(0).await;
     rows(&client, "CREATE TABLE t (id INT PRIMARY KEY, v INT) WITH (version_column = 'v')").await;
@@ -103,12 +106,12 @@ async fn an_upsert_that_cannot_learn_its_keys_versions_still_commits() {
 }
 
 #[tokio::test]
-async fn counting_takes_no_memory_from_other_writes() {
+async fn an_open_upsert_of_versions_takes_no_memory_from_other_writes() {
     let cluster = Cluster::with(&["--set", "txn.working_bytes=4MiB"]).await;
     let (client, other) = (cluster.client(0).await, cluster.client(0).await);
     rows(&client, "CREATE TABLE t (id INT PRIMARY KEY, v INT) WITH (version_column = 'v')").await;
     rows(&client, "CREATE TABLE plain (id INT PRIMARY KEY)").await;
     rows(&client, "BEGIN; INSERT INTO t SELECT generate_series(1, 25000), 5").await;
     assert_eq!(count(&other, "INSERT INTO plain SELECT generate_series(1, 400000)").await, 400_000);
-    assert_eq!(count(&client, "INSERT INTO t VALUES (1, 4)").await, 0);
+    assert_eq!(count(&client, "INSERT INTO t VALUES (1, 4) RETURNING id").await, 0);
 }

@@ -235,16 +235,9 @@ pub(super) async fn insert(
     if writer.has_zero_in_key {
         on_conflict = OnConflict::read(&target.table, insert, with, true)?;
     }
-    let is_blind = !matches!(on_conflict, OnConflict::Nothing | OnConflict::Update(_));
     let typed = matches!(on_conflict, OnConflict::Update(_)).then(|| typed_by_values(&target, bindings)).flatten();
     let write = apply_on_conflict(workspace, on_conflict, write, missing, typed.as_ref().unwrap_or(bindings)).await?;
-    // `RETURNING` reads the rows, and counts those that it returns.
-    if is_blind && insert.returning.is_none() {
-        return Ok(Done::of_blind_write("INSERT 0", workspace.push_and_count(write).await));
-    }
-    let count = write.len() as u64;
-    workspace.writes_mut().push(write);
-    Ok(Done::counted("INSERT 0", count))
+    Ok(Done::counted("INSERT 0", workspace.push(write).await?))
 }
 
 /// What an `INSERT` needs on its own table. The engine checks whatever else it reads.

@@ -28,7 +28,6 @@ use silt_txn::Transaction;
 use silt_txn::TransactionManager;
 use silt_txn::commit::CommitEnding;
 use silt_txn::values::literal::Bindings;
-use silt_txn::versions::WriteCount;
 use silt_txn::workspace::Workspace;
 
 use self::cache::ParseCache;
@@ -58,10 +57,6 @@ pub struct Done {
 impl Done {
     pub(super) fn counted(verb: &'static str, rows: u64) -> Self {
         Self { verb, rows: Some(rows), notice: None, returned: None }
-    }
-
-    fn of_blind_write(verb: &'static str, WriteCount { rows, notice }: WriteCount) -> Self {
-        Self { notice, ..Self::counted(verb, rows) }
     }
 
     pub fn tag(&self) -> String {
@@ -195,17 +190,17 @@ impl SqlWriter {
         CopyIn::begin(transaction, &self.cache.copy(sql)?, settings).await
     }
 
-    /// Runs a `COPY … FROM 's3://…'`. `is_last` says that the transaction will commit straight after it.
+    /// Runs a `COPY … FROM 's3://…'`, and counts its rows. `is_last` says that the transaction will commit straight after it.
     pub async fn load(
         &self,
         transaction: &mut Transaction,
         sql: &str,
         settings: &Arc<QuerySettings>,
         is_last: bool,
-    ) -> Result<Done> {
+    ) -> Result<u64> {
         let workspace = transaction.workspace();
         let bindings = workspace.begin_statement(&[], settings);
-        Ok(Done::of_blind_write("COPY", copy::load(workspace, sql, &bindings, is_last).await?))
+        copy::load(workspace, sql, &bindings, is_last).await
     }
 
     /// Fails if a query or a write cannot be parsed.

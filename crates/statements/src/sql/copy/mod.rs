@@ -33,7 +33,6 @@ pub use self::objects::{Export, check_page_checksums, exact_footer, parquet_valu
 pub(crate) use self::objects::{load, serve_loads};
 pub use self::options::{CopyFormat, CopyHeader, CopyOptions};
 pub(super) use self::statement::CopyStatement;
-use super::Done;
 
 /// A `COPY` in progress. It joins its transaction only when it is done.
 pub struct CopyIn {
@@ -88,14 +87,14 @@ impl CopyIn {
     }
 
     /// Adds the rows to the transaction's write set, and counts them.
-    pub async fn finish(mut self, transaction: &mut Transaction) -> Result<Done> {
+    pub async fn finish(mut self, transaction: &mut Transaction) -> Result<u64> {
         let workspace = transaction.workspace();
         self.load(workspace, true).await?;
         let writer = &mut self.loader.row.writer;
         workspace.keep(&mut self.write, writer.take_batch()).await?;
         generated_keys::require_new(workspace, writer, &mut self.write).await?;
         metrics::counter!("silt_txn_copied_rows_total").increment(writer.rows_ended);
-        Ok(Done::of_blind_write("COPY", workspace.push_and_count(self.write).await))
+        workspace.push(self.write).await
     }
 
     async fn load(&mut self, workspace: &mut Workspace, is_last: bool) -> Result<()> {

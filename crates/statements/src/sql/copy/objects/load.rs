@@ -15,7 +15,6 @@ use silt_store::{ExternalObject, ExternalStore};
 use silt_txn::table_write::{KeySelection, TableWrite};
 use silt_txn::values::literal::Bindings;
 use silt_txn::values::syntax;
-use silt_txn::versions::WriteCount;
 use silt_txn::workspace::Workspace;
 use silt_txn::{buffer, generated_keys, jsonb_keys};
 
@@ -40,7 +39,7 @@ pub(crate) fn load<'a>(
     sql: &'a str,
     bindings: &'a Bindings,
     is_last: bool,
-) -> BoxFuture<'a, Result<WriteCount>> {
+) -> BoxFuture<'a, Result<u64>> {
     Box::pin(async move {
         let outcome = Box::pin(load_objects(workspace, sql, bindings, is_last)).await;
         // The input also seems to be absent or changed if this node's endpoint leads to a copy, which is no fault of the statement's.
@@ -56,7 +55,7 @@ pub(crate) fn load<'a>(
     })
 }
 
-async fn load_objects(workspace: &mut Workspace, sql: &str, bindings: &Bindings, is_last: bool) -> Result<WriteCount> {
+async fn load_objects(workspace: &mut Workspace, sql: &str, bindings: &Bindings, is_last: bool) -> Result<u64> {
     let resources = workspace.resources().clone();
     let statement = {
         let _permit = resources.engine.admit(workspace.role(), sql).await?;
@@ -121,18 +120,10 @@ async fn load_objects(workspace: &mut Workspace, sql: &str, bindings: &Bindings,
     if rows == 0 && access::shares_the_clusters_endpoint(&resources) {
         Box::pin(probe::confirm_endpoint(&loader.context)).await?;
     }
-    let count = if is_bulk {
-        let keys = loader.prepare(&open, &table.schema, &shuffled).await?;
-        let mut count = WriteCount { rows, notice: None };
-        // Only a key that repeats can be outranked.
-        if table.schema.version_column.is_some() && keys < rows {
-            let memory = loader.reserve(loader.shuffle_target(&open).memory_bytes());
-            let tablets = (0..open.load.hash_ranges().len()).map(|tablet| loader.read_shuffled(&shuffled, tablet));
-            count = Box::pin(workspace.counter.count_bulk_load(&resources, rows, memory, tablets.collect())).await;
-        }
+    if is_bulk {
+        loader.prepare(&open, &table.schema, &shuffled).await?;
         check_unchanged(&store, &objects).await?;
         workspace.writes_mut().push_load(open);
-        count
     } else {
         let mut write = gather(loader, &open, workspace, &table, &shuffled).await?;
         if generates_keys {
@@ -143,13 +134,12 @@ async fn load_objects(workspace: &mut Workspace, sql: &str, bindings: &Bindings,
             Box::pin(loader.confirm_shuffled(&shuffled)).await?;
         }
         check_unchanged(&store, &objects).await?;
-        let count = workspace.push_and_count(write).await;
+        workspace.writes_mut().push(write);
         // If this is lost, the scheduler does it once the handle has been dropped.
         loader.context.log.advance_load(LoadCommand::Abort { load: open.load.id }).await.ok();
-        count
-    };
+    }
     metrics::counter!("silt_load_rows_total", "method" => if is_bulk { "bulk" } else { "log" }).increment(rows);
-    Ok(count)
+    Ok(rows)
 }
 
 /// Whether the table is empty at the snapshot, and the transaction has done nothing that a bulk load could not precede.
@@ -254,7 +244,7 @@ async fn gather(
     open.note_progress(|it| (it.phase, it.tasks_done, it.tasks) = (LoadPhase::Writing, 0, shuffled.len() as u64));
     let _memory = loader.reserve(loader.shuffle_target(open).memory_bytes() * 2).await?;
     let mut write = TableWrite::new(table, None);
-    let mut batches = loader.read_shuffled(shuffled, 0);
+    let mut batches = loader.read_shuffled(shuffled);
     loop {
         match batches.try_next().await {
             Ok(Some(batch)) => workspace.keep(&mut write, batch).await?,
