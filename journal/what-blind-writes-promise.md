@@ -12,3 +12,15 @@ so no fix could add a round trip to them.
 | **Count the changes that were sent** | True in every order. `RETURNING` tells which won, and only it pays for a read set. |
 
 The last deletes about 400 lines, a message between nodes, a budget of memory, and the second read of a bulk load's rows.
+
+## A reload, and a lock
+
+A row that was acknowledged between another's `TRUNCATE` and its `COMMIT` was ordered first, and so was gone. The order is valid, but nobody was told, and PostgreSQL keeps the row.
+
+| option | result |
+|---|---|
+| Make the writer wait, under the log's table lock | It is PostgreSQL's outcome. But an idle client would stop a feed for as long as it liked, and a wait of over a minute is `40001` anyway. It was not built. |
+| Fail the writer | It has been acknowledged before the log knows of the reload. |
+| **Fail the reload, by a read set of the whole table** | Writers pay nothing, and no format changes. A table that is written without pause cannot be reloaded in a block. |
+
+`LOCK` already had such a read set, but a transaction with no writes never sent it. It now takes one snapshot at its commit, which has each table's last write.

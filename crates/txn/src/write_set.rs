@@ -15,6 +15,7 @@ use silt_host::Host;
 use silt_log::{Ddl, Incoming, OpenLoad, Premise, ReadSet, Snapshot};
 
 use crate::buffer::Buffer;
+use crate::commit::reload::Displaced;
 use crate::convert;
 use crate::resources::Resources;
 use crate::table_write::{ColumnCoverage, ConflictRepair, KeySelection, TableWrite};
@@ -30,6 +31,7 @@ pub struct WriteSet {
     premises: Vec<(usize, Premise)>,
     /// Tables that it has locked or that it has searched, and that nobody else may write before it commits.
     table_reads: Vec<ReadSet>,
+    displaced: Vec<Displaced>,
     /// Bulk loads that are ready to commit. They come before every step.
     loads: Vec<OpenLoad>,
     /// A savepoint follows this many steps, so later writes must not be appended to any of them.
@@ -56,6 +58,7 @@ pub struct Savepoint {
     ddl_steps: usize,
     premises: usize,
     table_reads: usize,
+    displaced: usize,
     loads: usize,
 }
 
@@ -66,6 +69,7 @@ impl WriteSet {
             ddl_steps: 0,
             premises: Vec::new(),
             table_reads: Vec::new(),
+            displaced: Vec::new(),
             loads: Vec::new(),
             saved_steps: 0,
             buffer: Buffer::new(&resources.budgets, &resources.settings),
@@ -138,6 +142,10 @@ impl WriteSet {
         self.table_reads.push(read);
     }
 
+    pub fn displaced(&self) -> &[Displaced] {
+        &self.displaced
+    }
+
     pub fn truncated_tables(&self) -> impl Iterator<Item = TableId> {
         self.steps.iter().filter_map(|step| if let WriteStep::Ddl(_, truncated) = step { *truncated } else { None })
     }
@@ -172,6 +180,7 @@ impl WriteSet {
             ddl_steps: self.ddl_steps,
             premises: self.premises.len(),
             table_reads: self.table_reads.len(),
+            displaced: self.displaced.len(),
             loads: self.loads.len(),
         }
     }
@@ -181,6 +190,7 @@ impl WriteSet {
         self.ddl_steps = savepoint.ddl_steps;
         self.premises.truncate(savepoint.premises);
         self.table_reads.truncate(savepoint.table_reads);
+        self.displaced.truncate(savepoint.displaced);
         self.loads.truncate(savepoint.loads);
         self.saved_steps = self.steps.len();
     }
@@ -191,7 +201,8 @@ impl WriteSet {
     }
 
     /// `catalog` is as the DDL leaves it.
-    pub fn push_ddl(&mut self, ddl: Ddl, catalog: &Catalog) {
+    pub fn push_ddl(&mut self, ddl: Ddl, catalog: &Catalog, displaced: Vec<Displaced>) {
+        self.displaced.extend(displaced);
         let truncated = truncated_by(&ddl, catalog);
         self.steps.push(WriteStep::Ddl(ddl, truncated));
         self.ddl_steps += 1;

@@ -244,7 +244,7 @@ pub(super) async fn perform(workspace: &mut Workspace, request: NamingRequest, b
                 lock(workspace, &catalog, &bindings.existing(&catalog, &written)?).await?;
             }
             notice = Some(
-                "nobody is kept waiting: if others write the table first, this transaction's writes fail with 40001"
+                "nobody is kept waiting: if others write the table first, this transaction's commit fails with 40001"
                     .into(),
             );
             "LOCK TABLE"

@@ -10,6 +10,7 @@
 
 mod growth;
 mod migration;
+pub(crate) mod reload;
 mod repair;
 mod retry;
 mod temporary;
@@ -87,14 +88,19 @@ impl OptimisticCommit {
         if let Some(schema) = temporary::schema_used(workspace.writes()) {
             Box::pin(temporary::apply_commit_actions(workspace, &schema)).await?;
         }
+        let mut reloaded = 0;
         if workspace.writes().has_ddl() {
             Box::pin(migration::protect(workspace)).await?;
+            reloaded = Box::pin(reload::protect(workspace)).await?;
         }
         let mut stager = None;
         let mut rows_dropped = 0;
         let mut has_moved = false;
         loop {
             if workspace.writes().is_empty() && self.source.is_none() {
+                if !workspace.is_lone() && !workspace.writes().table_reads().is_empty() {
+                    Box::pin(check_locks(workspace)).await?;
+                }
                 return Ok(CommitEnding::Committed { rows_dropped });
             }
             if workspace.writes_mut().table_writes_mut().any(|write| write.coverage == ColumnCoverage::LacksHints) {
@@ -150,13 +156,12 @@ impl OptimisticCommit {
             }
             self.retry.begin_round();
             let searched = workspace.writes().table_reads().len();
-            if (was_altered && searched > 0) || conflicts.iter().any(|conflict| conflict.read_set < searched) {
+            // A reload has read nothing that an `ALTER` could make untrue.
+            if (was_altered && searched > reloaded) || conflicts.iter().any(|conflict| conflict.read_set < searched) {
                 if workspace.is_lone() {
                     return Ok(CommitEnding::StartOver);
                 }
-                return Err(Error::retry(
-                    "another transaction changed a table that this one had locked, searched or rewritten; nothing was written",
-                ));
+                return Err(table_changed());
             }
             match workspace.move_to(log.snapshot().await?).await {
                 // Someone's DDL has left its changes unusable.
@@ -200,6 +205,22 @@ impl OptimisticCommit {
         self.in_flight.store(true, Ordering::Release);
         workspace.resources().engine.log().commit(request).await
     }
+}
+
+/// A transaction that has locked tables and written nothing needs no entry in the log. A snapshot tells whether the locks held.
+async fn check_locks(workspace: &mut Workspace) -> Result<()> {
+    let now = workspace.resources().engine.log().snapshot().await?;
+    if workspace.writes().table_reads().iter().any(|read| now.last_write(read.table) > read.since) {
+        return Err(table_changed());
+    }
+    // This checks the premises, by which each name still means its table.
+    workspace.move_to(now).await.map(drop)
+}
+
+fn table_changed() -> Error {
+    Error::retry(
+        "another transaction changed a table that this one had locked, searched, emptied or replaced; nothing was written",
+    )
 }
 
 /// Has the lock cover the tables that have taken the names of dropped ones, since the statement will start over on those.
