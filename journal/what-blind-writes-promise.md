@@ -24,3 +24,9 @@ A row that was acknowledged between another's `TRUNCATE` and its `COMMIT` was or
 | **Fail the reload, by a read set of the whole table** | Writers pay nothing, and no format changes. A table that is written without pause cannot be reloaded in a block. |
 
 `LOCK` already had such a read set, but a transaction with no writes never sent it. It now takes one snapshot at its commit, which has each table's last write.
+
+## The right to replace
+
+`INSERT` alone could destroy any row, so no keyed table could be append-only. A role that lacks `UPDATE` now takes the path of generated keys: its keys are looked up, and join the read set.
+A role that has it stays blind, and only adds that privilege to those which the log checks again at the commit.
+To have the delta refuse the change would keep every insert blind, but the delta applies an entry after it has been acknowledged, and so can tell nobody.

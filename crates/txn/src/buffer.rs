@@ -85,6 +85,12 @@ impl KeySet {
         Ok(is_new)
     }
 
+    pub fn remove(&mut self, key: &[u8]) {
+        if self.keys.remove(key) {
+            self.memory.shrink(key.len() as u64 + MAP_ENTRY_BYTES);
+        }
+    }
+
     pub fn contains(&self, key: &[u8]) -> bool {
         self.keys.contains(key)
     }

@@ -1,4 +1,4 @@
-//! Rows whose keys come from a sequence, which must never replace other rows.
+//! Rows that must never replace others: those whose keys come from a sequence, and all those of a role that lacks `UPDATE`.
 //!
 //! An `INSERT` is an upsert, and a sequence knows nothing of the keys that clients have chosen themselves. So these keys are
 //! looked up, and go into the read set. If another transaction takes one before the commit, the commit fails as the statement
@@ -8,28 +8,54 @@ use std::sync::Arc;
 
 use hashbrown::HashSet;
 use silt_core::catalog::Table;
+use silt_core::change::Action;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
+use crate::buffer::KeySet;
 use crate::table_write::{self, ConflictRepair, KeySelection, ReadBasis, TableWrite};
 use crate::values::rows::RowWriter;
 use crate::workspace::Workspace;
 
-/// Checks that the keys that `writer` generated for a write are new, and makes the commit depend on that. The write is to be
-/// the next step.
+/// Checks that the keys of an upsert are new where they must be, and makes the commit depend on that. The write is to be the next
+/// step.
 pub async fn require_new(workspace: &mut Workspace, writer: &mut RowWriter, write: &mut TableWrite) -> Result<()> {
-    let Some(keys) = writer.take_generated_keys() else { return Ok(()) };
-    require_absent(workspace, keys, write).await
+    let keys = match workspace.may_replace(&write.table).await? {
+        true => writer.take_generated_keys(),
+        false => Some(Box::pin(keys_not_deleted_first(workspace, write)).await?),
+    };
+    let Some(keys) = keys else { return Ok(()) };
+    Box::pin(require_absent(workspace, keys, write)).await
+}
+
+/// A role that may delete a row may also add it again, in the same `COPY`.
+async fn keys_not_deleted_first(workspace: &Workspace, write: &TableWrite) -> Result<KeySelection> {
+    let resources = workspace.resources();
+    if write.repeats_a_key(&KeySelection::All, resources).await? {
+        return Err(already_exists(&write.table));
+    }
+    if write.batches.iter().all(|buffered| buffered.footprint.rows == buffered.hashes.len() as u64) {
+        return Ok(KeySelection::All);
+    }
+    let (mut added, mut deleted) = (HashSet::new(), KeySet::new(&resources.budgets));
+    for buffered in &write.batches {
+        for change in write.load(buffered, &KeySelection::All, &resources.host.cores).await?.iter() {
+            let (hash, change) = change?;
+            if matches!(change.action, Action::Delete) {
+                deleted.insert(change.key)?;
+            } else if !deleted.contains(change.key) {
+                added.insert(hash);
+            }
+        }
+    }
+    Ok(KeySelection::Only(added))
 }
 
 /// The same for these keys of the write, wherever they were generated.
 pub async fn require_absent(workspace: &mut Workspace, keys: KeySelection, write: &mut TableWrite) -> Result<()> {
     // Generated keys differ from each other, but not from those that the statement's other rows give.
-    if let KeySelection::Only(generated) = &keys {
-        let mut seen = HashSet::new();
-        if !write.live_hashes().filter(|hash| generated.contains(hash)).all(|hash| seen.insert(hash)) {
-            return Err(already_exists(&write.table));
-        }
+    if matches!(keys, KeySelection::Only(_)) && write.repeats_a_key(&keys, workspace.resources()).await? {
+        return Err(already_exists(&write.table));
     }
     // A `COPY` may have begun too long ago for its snapshot to be read.
     workspace.expire_snapshot();
@@ -70,11 +96,12 @@ pub async fn check_absent(
 
 pub fn was_deleted(table: &Table) -> Error {
     let message =
-        format!("a key that was generated for {} was deleted at a higher version; nothing was written", table.name);
+        format!("a key of {} that must be new was deleted at a higher version; nothing was written", table.name);
     Error::invalid(SqlState::UNIQUE_VIOLATION, message)
 }
 
 fn already_exists(table: &Table) -> Error {
-    let message = format!("a key that was generated for {} already exists; nothing was written", table.name);
+    let message = format!("duplicate key value violates the primary key of {}; nothing was written", table.name);
     Error::invalid(SqlState::UNIQUE_VIOLATION, message)
+        .with_hint("A row replaces another only if its key was not generated, and its role has UPDATE.")
 }

@@ -7,14 +7,19 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hashbrown::HashSet;
+use itertools::Itertools;
 use silt_core::catalog::Table;
-use silt_core::change::{Batch, BatchBuilder};
+use silt_core::change::{Action, Batch, BatchBuilder};
 use silt_core::{ColumnId, KeyHash, Lsn, Result};
 use silt_host::Cores;
 use silt_log::{DeltaReport, ReadSetKind, StagingId};
 use silt_scan::reader::ReadSnapshot;
 
-use crate::buffer::BufferedBatch;
+use crate::buffer::{BufferedBatch, KeySet};
+use crate::resources::Resources;
+
+/// How many hashes may be held at once in a search for repeats, however few changes there are.
+const ONE_PASS_HASHES: usize = 1 << 17;
 
 #[derive(Clone)]
 pub struct TableWrite {
@@ -67,7 +72,7 @@ pub enum ConflictRepair {
     Redo,
     /// The statement moved keys, so its rows cannot be redone one by one.
     StartOver,
-    /// These keys were generated, so fail if they now have rows. Any other change is a plain upsert.
+    /// These keys must be new, so fail if they now have rows. Any other change is a plain upsert.
     RequireAbsent(Arc<KeySelection>),
 }
 
@@ -134,6 +139,38 @@ impl TableWrite {
 
     pub fn live_hashes(&self) -> impl Iterator<Item = KeyHash> {
         self.batches.iter().flat_map(|buffered| buffered.hashes.iter()).filter(|hash| !self.void.contains(hash))
+    }
+
+    /// The hashes that several changes have, each once. It sorts a few at a time, so it needs about one byte for each change.
+    pub fn repeated_hashes(&self) -> impl Iterator<Item = KeyHash> {
+        let passes = if self.len() > ONE_PASS_HASHES { 8 } else { 1 };
+        (0..passes).flat_map(move |pass| {
+            let sorted = self.live_hashes().filter(|hash| hash.0 % passes == pass).sorted_unstable();
+            sorted.dedup_with_count().filter(|&(count, _)| count > 1).map(|(_, hash)| hash)
+        })
+    }
+
+    /// Whether some key is written twice, with no delete in between.
+    pub async fn repeats_a_key(&self, keys: &KeySelection, resources: &Resources) -> Result<bool> {
+        let mut repeated = self.repeated_hashes().filter(|&hash| keys.contains(hash));
+        loop {
+            // Two keys can have one hash, so the keys themselves decide.
+            let some = HashSet::from_iter(repeated.by_ref().take(ONE_PASS_HASHES));
+            if some.is_empty() {
+                return Ok(false);
+            }
+            let (some, mut written) = (KeySelection::Only(some), KeySet::new(&resources.budgets));
+            for buffered in &self.batches {
+                for change in self.load(buffered, &some, &resources.host.cores).await?.iter() {
+                    let (_, change) = change?;
+                    if matches!(change.action, Action::Delete) {
+                        written.remove(change.key);
+                    } else if !written.insert(change.key)? {
+                        return Ok(true);
+                    }
+                }
+            }
+        }
     }
 
     /// Whether all its changes are void.

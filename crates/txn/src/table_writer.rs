@@ -18,7 +18,7 @@ use crate::{convert, generated_keys, partial_update};
 /// What a row does to its key. It must always have the key's columns, and the version column if there is one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WriteMode {
-    /// Replaces the whole row. Columns that are left out take their defaults.
+    /// Replaces the whole row, if the role has `UPDATE`. Columns that are left out take their defaults.
     Upsert,
     /// Sets the given columns and keeps the others. If the key is new, the others take their defaults.
     PartialUpdate,
@@ -128,7 +128,9 @@ impl<'a> TableWriter<'a> {
     /// Returns the number of rows.
     pub async fn finish(mut self) -> Result<u64> {
         self.workspace.keep(&mut self.write, self.rows.take_batch()).await?;
-        generated_keys::require_new(self.workspace, &mut self.rows, &mut self.write).await?;
+        if self.mode == WriteMode::Upsert {
+            generated_keys::require_new(self.workspace, &mut self.rows, &mut self.write).await?;
+        }
         if self.mode == WriteMode::PartialUpdate {
             let missing = self.missing.first().map(|&index| self.write.table.schema.columns[index].id);
             let steps = self.workspace.writes().len();

@@ -13,6 +13,7 @@ use futures::future::BoxFuture;
 use silt_core::access::{Login, Privileges, RoleId};
 use silt_core::catalog::{Catalog, Relation, SearchPath, Table, TemporarySchema};
 use silt_core::change::{Batch, MAX_KEY_BYTES, key_too_long};
+use silt_core::error::SqlState;
 use silt_core::names::WrittenName;
 use silt_core::{Column, Error, Lsn, RelationName, Result, TableId};
 use silt_host::Reservation;
@@ -158,6 +159,17 @@ impl Workspace {
         let needs = self.needs.entry(table.id).or_default();
         *needs = *needs | needed;
         Ok(())
+    }
+
+    /// Whether the role's upserts may replace rows, which takes `UPDATE`. If so, the commit needs that privilege too.
+    pub async fn may_replace(&mut self, table: &Table) -> Result<bool> {
+        if self.role == RoleId::ADMIN || table.schema.has_hidden_key() {
+            return Ok(true);
+        }
+        match self.authorize(table, Privileges::UPDATE).await {
+            Err(error) if error.sql_state() == SqlState::NOT_ALLOWED => Ok(false),
+            outcome => outcome.map(|()| true),
+        }
     }
 
     /// The operations that tell the log whose transaction this is. One of `silt` needs none.

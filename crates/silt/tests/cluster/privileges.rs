@@ -108,6 +108,10 @@ async fn each_statement_needs_each_of_its_privileges() {
         ("SET ROLE bob; RESET ROLE", &["bob"]),
     ];
     for (sql, needs) in cases {
+        // Replacing a row would need `UPDATE` too.
+        if sql.contains("INSERT INTO t") && !sql.contains("ON CONFLICT") {
+            rows(&admin, "DELETE FROM t").await;
+        }
         let grants = String::from_iter(needs.iter().map(|need| format!("GRANT {need} TO ann;")));
         for need in *needs {
             rows(&admin, &format!("{grants} REVOKE {need} FROM ann")).await;
