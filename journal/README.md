@@ -105,13 +105,13 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-113: After failed writes, the disk cache is never written again (open)](bugs/a-113-the-disk-cache-after-failed-writes.md)
 - [A-114: An upsert that was not counted is written after another's `TRUNCATE`](bugs/a-114-an-uncounted-upsert-after-a-truncate.md)
 - [A-115: `LOCK` chose the snapshot of a `REPEATABLE READ` transaction](bugs/a-115-a-lock-chose-the-snapshot.md)
-- [A-116: A row with an old default replaces one that was written after `SET DEFAULT` (partly open)](bugs/a-116-an-old-default-replaces-a-newer-row.md)
+- [A-116: A row with an old default replaces one that was written after `SET DEFAULT`](bugs/a-116-an-old-default-replaces-a-newer-row.md)
 - [A-117: A `REPEATABLE READ` transaction took a second snapshot after a `COPY` of no rows](bugs/a-117-a-second-snapshot-after-an-empty-copy.md)
 - [A-118: Under `REPEATABLE READ`, `ON CONFLICT` yielded to a deleted row](bugs/a-118-an-insert-yields-to-a-deleted-row.md)
 - [A-119: A command that does nothing does not choose the snapshot of queries (partly open)](bugs/a-119-a-second-snapshot-after-an-idle-command.md)
 - [A-120: The isolation level could not be set after a `LOCK`](bugs/a-120-an-isolation-level-after-a-lock.md)
-- [A-121: A lone `COPY` fails across a new default that it does not take (open)](bugs/a-121-a-copy-fails-across-a-new-default.md)
-- [A-122: A row from before a new column or a wider type replaces a newer one (open)](bugs/a-122-other-old-rows-that-replace-newer-ones.md)
+- [A-121: A lone `COPY` fails across a new default that it does not take](bugs/a-121-a-copy-fails-across-a-new-default.md)
+- [A-122: A row from before a new column or a wider type replaces a newer one](bugs/a-122-other-old-rows-that-replace-newer-ones.md)
 - [A-123: A load takes part of a cancelled export once a rival has released its claim (open)](bugs/a-123-a-rival-releases-the-claim.md)
 - [A-124: A `REPEATABLE READ` query of a table that is newer than its snapshot gets `42P01` (open)](bugs/a-124-a-table-newer-than-the-snapshot.md)
 - [A-125: A benchmark that refuses a running cluster has already resized it (open)](bugs/a-125-a-refused-benchmark-resizes.md)

@@ -30,3 +30,11 @@ A row that was acknowledged between another's `TRUNCATE` and its `COMMIT` was or
 `INSERT` alone could destroy any row, so no keyed table could be append-only. A role that lacks `UPDATE` now takes the path of generated keys: its keys are looked up, and join the read set.
 A role that has it stays blind, and only adds that privilege to those which the log checks again at the commit.
 To have the delta refuse the change would keep every insert blind, but the delta applies an entry after it has been acknowledged, and so can tell nobody.
+
+## Rows with an old default (A-116, A-121, A-122)
+
+A write that an `ALTER` overtakes counts as before it, but replaces rows that were written after it. Two earlier fixes marked the schema, and so failed writers of other keys. It was thought that a sound one needed the LSN of the `ALTER`.
+That was a wrong guess: the statement saw the old schema, so its own snapshot is earlier, and a read set of its keys from there is enough.
+
+The read set is kept for each table, beside the steps. On a step it would have replaced the step's own kind of repair, and among the locks a savepoint would have undone it.
+A rename or a dropped column changes no value, and so adds none. The hot path pays one insert into a small map for each statement.

@@ -4,7 +4,7 @@ PostgreSQL would make that other wait, so the judge is whether some order of the
 """
 
 import psycopg
-from harness import case, outcome
+from harness import Cluster, case, outcome
 from writes import cluster, run, sessions
 
 WITH_DEFAULT = "CREATE TABLE t (k INT PRIMARY KEY, n INT DEFAULT 1)"
@@ -87,3 +87,24 @@ def a_row_without_a_new_column_does_not_replace_one_with_its_default():
 @case
 def a_rounded_row_does_not_replace_one_with_more_digits():
     ends_as_the_altered_table_takes_it("ALTER price TYPE NUMERIC(6, 2)", "price", "1.25")
+
+
+@case
+def a_large_write_across_a_new_default_fails_only_for_its_own_keys():
+    """It has too many keys for a read set, and the log has forgotten which were written."""
+    with Cluster("--set", "log.bootstrap.recent_bytes=64KiB", "--set", "txn.max_read_set_keys=100") as own:
+        for first, due in (1001, ("COMMIT", [(1, 1000), (2, 9000)])), (1000, ("40001", [(2, 9000)])):
+            client, other = sessions(own, WITH_DEFAULT)
+            insert = "INSERT INTO t (k) SELECT generate_series({}, {})"
+            assert run(client, "BEGIN", insert.format(1, 1000)) and run(other, NEW_DEFAULT, insert.format(first, first + 8999))
+            got = outcome(client, "COMMIT"), outcome(other, "SELECT n, count(*) FROM t GROUP BY n ORDER BY n")
+            assert got == due, f"beside keys from {first}, the commit and the rows were {got}"
+
+
+@case
+def a_savepoint_does_not_forget_that_a_row_has_an_old_default():
+    client, other = sessions(cluster(), WITH_DEFAULT)
+    assert run(client, "BEGIN", INSERT, "SAVEPOINT s") and run(other, NEW_DEFAULT, INSERT)
+    assert run(client, "INSERT INTO t VALUES (5, 5)", "ROLLBACK TO s")
+    got = outcome(client, "COMMIT"), outcome(other, "SELECT n FROM t")
+    assert got == ("40001", [(2,)]), f"the commit and the rows were {got}"

@@ -28,12 +28,18 @@ pub fn named_bits(schema: &Schema, mut is_named: impl FnMut(usize, &Column) -> b
 
 /// Whether a statement that wrote a row to the table as it was would have written the same to the table as it becomes.
 pub fn takes_same_writes(before: &Table, after: &Table) -> bool {
+    let is_kept = |old: &Column| after.schema.column(old.id).is_some_and(|new| new.name == old.name);
+    before.name == after.name && before.schema.columns.iter().all(is_kept) && gives_same_values(before, after)
+}
+
+/// The same, whatever has been renamed or dropped.
+pub fn gives_same_values(before: &Table, after: &Table) -> bool {
     let is_alike = |new: &Column| match before.schema.column(new.id) {
         Some(old) => {
             // `setval` usually reads the table, and does not keep writers out in PostgreSQL either.
             let is_renumbered = old.sequence().is_some() && new.sequence().is_some();
             let rounds_alike = old.ty == new.ty || (old.ty.is_held_like(new.ty) && old.ty != ColumnType::Real);
-            (&old.name, old.second_digits) == (&new.name, new.second_digits)
+            old.second_digits == new.second_digits
                 && rounds_alike
                 // A column that has become a `CHAR(n)` would have trimmed the value, or refused it.
                 && old.ty.widens_to(new.ty)
@@ -44,9 +50,7 @@ pub fn takes_same_writes(before: &Table, after: &Table) -> bool {
             _ => new.backfill != Value::Null,
         },
     };
-    before.name == after.name
-        && before.schema.columns.iter().all(|old| after.schema.column(old.id).is_some())
-        && after.schema.columns.iter().all(is_alike)
+    after.schema.columns.iter().all(is_alike)
 }
 
 /// Fails if a batch, once converted, has a null in a column that has become `NOT NULL` since it was written.

@@ -150,6 +150,9 @@ impl Workspace {
     pub async fn authorize(&mut self, table: &Table, needed: Privileges) -> Result<()> {
         self.writes.refuse_if_loaded(table)?;
         self.check_repeatable(table, false)?;
+        if let Some(view) = &self.view {
+            self.writes.note_schema(table, view.snapshot());
+        }
         if self.role == RoleId::ADMIN {
             return Ok(());
         }

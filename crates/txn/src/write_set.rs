@@ -3,14 +3,14 @@
 //! While statements run, steps are only appended. So a savepoint is a length, and rolling back is truncating. Only the
 //! commit edits earlier steps, when it repairs a conflict.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use silt_core::access::RoleId;
 use silt_core::catalog::{Catalog, Table};
 use silt_core::change::Batch;
 use silt_core::error::SqlState;
-use silt_core::{Column, Error, Result, Sequence, TableId};
+use silt_core::{Column, Error, Lsn, Result, SchemaVersion, Sequence, TableId};
 use silt_host::Host;
 use silt_log::{Ddl, Incoming, OpenLoad, Premise, ReadSet, Snapshot};
 
@@ -32,12 +32,29 @@ pub struct WriteSet {
     /// Tables that it has locked or that it has searched, and that nobody else may write before it commits.
     table_reads: Vec<ReadSet>,
     displaced: Vec<Displaced>,
+    /// For each schema that it has written under, the last time at which it saw that one committed.
+    sightings: BTreeMap<(TableId, SchemaVersion), Sighting>,
+    /// The tables in which it has rows that another's `ALTER` has made stale. Nobody may have written their keys since then.
+    pub(crate) stale: BTreeMap<TableId, Sighting>,
     /// Bulk loads that are ready to commit. They come before every step.
     loads: Vec<OpenLoad>,
     /// A savepoint follows this many steps, so later writes must not be appended to any of them.
     saved_steps: usize,
     buffer: Buffer,
     incoming: Incoming,
+}
+
+#[derive(Clone)]
+pub(crate) struct Sighting {
+    pub since: Lsn,
+    /// It names a checkpoint from before then, from which the log can be searched.
+    pub catalog: Arc<Catalog>,
+}
+
+impl Sighting {
+    fn at(snapshot: &Snapshot) -> Self {
+        Self { since: snapshot.lsn, catalog: snapshot.catalog.clone() }
+    }
 }
 
 pub enum WriteStep {
@@ -70,6 +87,8 @@ impl WriteSet {
             premises: Vec::new(),
             table_reads: Vec::new(),
             displaced: Vec::new(),
+            sightings: BTreeMap::new(),
+            stale: BTreeMap::new(),
             loads: Vec::new(),
             saved_steps: 0,
             buffer: Buffer::new(&resources.budgets, &resources.settings),
@@ -140,6 +159,13 @@ impl WriteSet {
 
     pub fn add_table_read(&mut self, read: ReadSet) {
         self.table_reads.push(read);
+    }
+
+    /// Call this before a statement writes to the table.
+    pub fn note_schema(&mut self, table: &Table, snapshot: &Snapshot) {
+        if snapshot.catalog.tables.get(&table.id).is_some_and(|it| it.schema.version == table.schema.version) {
+            self.sightings.insert((table.id, table.schema.version), Sighting::at(snapshot));
+        }
     }
 
     pub fn displaced(&self) -> &[Displaced] {
@@ -300,6 +326,12 @@ impl WriteSet {
                     "the key or a sequence of {name} was changed meanwhile; nothing was written"
                 )));
             }
+            if !table.schema.has_hidden_key() && !convert::gives_same_values(&write.table, table) {
+                let altered = || Error::retry(format!("{name} was altered meanwhile; nothing was written"));
+                let seen = self.sightings.get(&(table.id, write.table.schema.version)).ok_or_else(altered)?;
+                self.stale.entry(table.id).or_insert_with(|| seen.clone());
+            }
+            self.sightings.insert((table.id, table.schema.version), Sighting::at(snapshot));
             let mut converted = TableWrite::new(table, write.basis.clone());
             converted.rekeys = write.rekeys;
             let has_gained = table.schema.columns.iter().any(|column| write.table.schema.column(column.id).is_none());

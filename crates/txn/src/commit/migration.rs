@@ -7,15 +7,14 @@
 //! A row that someone else writes meanwhile would lose its dollars and get no cents. PostgreSQL prevents that with a lock.
 //! Here, whichever of the two commits second fails: the migration has the whole table in its read set, and it marks the
 //! schema, so that changes which were made for an earlier one are no longer converted. One that empties a table and reshapes it
-//! sets that mark too, since a converted row would have come before the one and after the other. So does one that changes a
-//! default and writes a table with a primary key, since a row with the old default could replace one of its own.
+//! sets that mark too, since a converted row would have come before the one and after the other.
 //!
 //! A transaction that only adds columns needs neither. The other's row is then just what it would be had it come afterwards.
 
 use std::collections::BTreeSet;
 
+use silt_core::Result;
 use silt_core::catalog::Table;
-use silt_core::{Column, Result, TableId};
 use silt_log::{Alteration, Ddl, Premise, ReadSet, ReadSetKind};
 
 use crate::convert::takes_same_writes;
@@ -39,15 +38,7 @@ pub(super) async fn protect(workspace: &mut Workspace) -> Result<()> {
             writes.add_table_read(ReadSet { table: id, since: *since, keys: None, kind: ReadSetKind::Unchanged });
         }
     }
-    let has_new_default = |id: &TableId| {
-        committed.tables.get(id).zip(own.tables.get(id)).is_some_and(|(before, after)| {
-            let is_changed = |old: &Column| after.schema.column(old.id).is_some_and(|new| new.default != old.default);
-            !after.schema.has_hidden_key() && before.schema.columns.iter().any(is_changed)
-        })
-    };
-    let mut written = BTreeSet::from_iter(workspace.writes_mut().table_writes_mut().map(|write| write.table.id));
-    written.retain(has_new_default);
-    for id in BTreeSet::from_iter(truncated.iter().chain(&written).chain(read.keys())) {
+    for id in BTreeSet::from_iter(truncated.iter().chain(read.keys())) {
         if let Some((before, after)) = committed.tables.get(id).zip(own.tables.get(id))
             && is_reshaped(before)
         {

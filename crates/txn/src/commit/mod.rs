@@ -13,6 +13,7 @@ mod migration;
 pub(crate) mod reload;
 mod repair;
 mod retry;
+mod stale_rows;
 mod temporary;
 
 use std::collections::BTreeMap;
@@ -22,6 +23,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
 use silt_core::catalog::Catalog;
+use silt_core::change::KeyHashes;
 use silt_core::{Error, Lsn, Result};
 use silt_host::Reservation;
 use silt_log::{
@@ -110,6 +112,11 @@ impl OptimisticCommit {
                 Box::pin(repair::add_hints(workspace)).await?;
             }
             let (covered_steps, mut read_sets) = read_sets(workspace);
+            let first_stale = read_sets.len();
+            let named_keys: usize = read_sets.iter().flat_map(|read| &read.keys).map(KeyHashes::len).sum();
+            let keys_left = workspace.resources().settings.max_read_set_keys.saturating_sub(named_keys);
+            read_sets.extend(stale_rows::read_sets(workspace.writes(), keys_left));
+            let of_stale_rows = first_stale..read_sets.len();
             let growth = growth::measure(workspace, has_moved, &mut read_sets).await?;
             let outcome = match self.propose(workspace, &mut stager, read_sets.clone(), growth).await {
                 // It joins the lock queue instead. That wait may be longer, and can be cancelled.
@@ -162,6 +169,16 @@ impl OptimisticCommit {
                     return Ok(CommitEnding::StartOver);
                 }
                 return Err(table_changed());
+            }
+            for conflict in conflicts.iter().filter(|conflict| of_stale_rows.contains(&conflict.read_set)) {
+                if Box::pin(stale_rows::is_overtaken(workspace, conflict, checked)).await? {
+                    let message =
+                        "another transaction altered a table, and one of this one's keys was written meanwhile";
+                    return match workspace.is_lone() {
+                        true => Ok(CommitEnding::StartOver),
+                        false => Err(Error::retry(format!("{message}; nothing was written"))),
+                    };
+                }
             }
             match workspace.move_to(log.snapshot().await?).await {
                 // Someone's DDL has left its changes unusable.
