@@ -108,7 +108,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-116: A row with an old default replaces one that was written after `SET DEFAULT`](bugs/a-116-an-old-default-replaces-a-newer-row.md)
 - [A-117: A `REPEATABLE READ` transaction took a second snapshot after a `COPY` of no rows](bugs/a-117-a-second-snapshot-after-an-empty-copy.md)
 - [A-118: Under `REPEATABLE READ`, `ON CONFLICT` yielded to a deleted row](bugs/a-118-an-insert-yields-to-a-deleted-row.md)
-- [A-119: A command that does nothing does not choose the snapshot of queries (partly open)](bugs/a-119-a-second-snapshot-after-an-idle-command.md)
+- [A-119: A command that does nothing does not choose the snapshot of queries](bugs/a-119-a-second-snapshot-after-an-idle-command.md)
 - [A-120: The isolation level could not be set after a `LOCK`](bugs/a-120-an-isolation-level-after-a-lock.md)
 - [A-121: A lone `COPY` fails across a new default that it does not take](bugs/a-121-a-copy-fails-across-a-new-default.md)
 - [A-122: A row from before a new column or a wider type replaces a newer one](bugs/a-122-other-old-rows-that-replace-newer-ones.md)

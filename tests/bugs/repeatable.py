@@ -168,6 +168,12 @@ def a_repeatable_read_keeps_its_snapshot_after_analyze():
         other.execute("INSERT INTO t VALUES (2)")
         rows = outcome(client, "SELECT k FROM t")
         assert rows == [(1,)], f"after ANALYZE, the transaction read {rows}"
+        assert run(client, "COMMIT", f"{REPEATABLE} READ ONLY", "ANALYZE t") and run(other, "INSERT INTO t VALUES (3)")
+        rows = outcome(client, "SELECT count(*) FROM t")
+        assert rows == [(2,)], f"after ANALYZE, the read-only transaction counted {rows}"
+        assert run(client, "COMMIT", REPEATABLE, "ANALYZE t") and run(other, "INSERT INTO t VALUES (4)")
+        done = outcome(client, "INSERT INTO t SELECT k + 10 FROM t")
+        assert done == "INSERT 0 3", f"after ANALYZE, a write gave {done}"
 
     on_both(check)
 

@@ -305,13 +305,36 @@ impl Session {
                 Ok(Some(scope))
             }
             None if is_repeatable && self.block.pinned.is_none() => {
-                let (snapshot, durable_pin) = self.client.watch(self.server.engine.reader().durable_snapshot()).await?;
-                self.block.pinned = Some(QueryScope::at(snapshot));
-                self.block.durable_pin = Some(durable_pin);
+                self.pin().await?;
                 Ok(self.block.pinned.clone())
             }
             None => Ok(self.block.pinned.clone()),
         }
+    }
+
+    async fn pin(&mut self) -> Result<()> {
+        let (snapshot, durable_pin) = self.client.watch(self.server.engine.reader().durable_snapshot()).await?;
+        self.block.pinned = Some(QueryScope::at(snapshot));
+        self.block.durable_pin = Some(durable_pin);
+        Ok(())
+    }
+
+    /// Chooses the snapshot of a block that repeats its reads, for a statement that neither queries nor writes. A block that
+    /// may still write takes it as a writer, since its queries can use that one too.
+    pub(super) async fn choose_snapshot(&mut self) -> Result<()> {
+        let has_read = self.block.pinned.is_some() && !self.block.is_pinned_to_describe;
+        if self.isolation() == Isolation::ReadCommitted || has_read || self.block.has_run_write {
+            return Ok(());
+        }
+        if self.is_read_only() || self.isolation() == Isolation::Serializable {
+            self.block.is_pinned_to_describe = false;
+            return self.pin().await;
+        }
+        let mut writes = self.take_writes()?;
+        self.block.has_run_write = true;
+        let chosen = self.client.watch(writes.catalog()).await;
+        self.block.writes = Some(writes);
+        chosen.map(drop)
     }
 
     /// The block's place in its source's stream, if it has one.

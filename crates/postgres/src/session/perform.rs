@@ -186,6 +186,9 @@ impl Session {
                 "CLOSE CURSOR"
             }
             Statement::Needless(tag @ ("ANALYZE" | "VACUUM")) => {
+                if *tag == "ANALYZE" && !is_alone {
+                    Box::pin(self.choose_snapshot()).await?;
+                }
                 self.client
                     .replies
                     .notice(&format!("{tag} does nothing: Silt compacts tables and keeps their statistics by itself"));
