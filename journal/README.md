@@ -352,7 +352,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [L-176: A view's definition was cut short after an alias such as `settings`](bugs/l-176-a-definition-is-cut-short.md)
 - [L-183: Two forms that PostgreSQL's dumps and asyncpg write are refused (open)](bugs/l-183-more-forms-of-dumps-and-drivers.md)
 - [L-172, W-150: The dump of a view that groups by a primary key did not restore](bugs/l-172-a-view-that-groups-by-a-key.md)
-- [L-173: A large table is restored without its primary key (open)](bugs/l-173-a-large-table-loses-its-key.md)
+- [L-173: A large table is restored without its primary key](bugs/l-173-a-large-table-loses-its-key.md)
 - [L-174: `silt up` could not be interrupted while it removed nodes](bugs/l-174-an-interrupted-up.md)
 - [L-177: A `regclass` in a view was looked up by each reader (partly open)](bugs/l-177-a-regclass-in-a-view.md)
 - [L-178: Three small faults of restores (partly open)](bugs/l-178-small-faults-of-restores.md)

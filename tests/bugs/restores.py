@@ -341,3 +341,12 @@ def a_whole_row_of_a_renamed_table_with_a_namesake_is_restored():
 def a_view_may_come_to_read_one_that_names_it_as_a_regclass():
     views = "CREATE VIEW v AS SELECT 1 AS a; CREATE VIEW w AS SELECT 2 AS a, 'v'::regclass AS name"
     agree(*both(views), "CREATE OR REPLACE VIEW v AS SELECT a FROM w", "SELECT * FROM v")
+
+
+@case
+def one_repeated_key_among_many_rows_is_found():
+    with Cluster("--query-nodes", 1, "--set", "txn.working_bytes=8MiB") as cluster:
+        connection = cluster.connect()
+        connection.execute("CREATE TABLE t (k BIGINT, n INT); INSERT INTO t SELECT generate_series(1, 300000); INSERT INTO t VALUES (123456, 1)")
+        got = [outcome(connection, it) for it in ("ALTER TABLE t ADD PRIMARY KEY (k)", "DELETE FROM t WHERE n = 1", "ALTER TABLE t ADD PRIMARY KEY (k)")]
+        assert got == ["23505", "DELETE 1", "ALTER TABLE"], f"adding the key with and without the repeat gave {got}"

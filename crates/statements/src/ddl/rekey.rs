@@ -10,9 +10,8 @@ use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Column, ColumnDefault, ColumnType, Constraint, Error, RelationName, Result, Value};
 use silt_log::{Alteration, Ddl};
-use silt_txn::buffer::KeySet;
 use silt_txn::defaults::refill;
-use silt_txn::table_write::TableWrite;
+use silt_txn::table_write::{KeySelection, TableWrite};
 use silt_txn::values::literal::Bindings;
 use silt_txn::values::rows::RowWriter;
 use silt_txn::values::{assign, stored, syntax};
@@ -80,7 +79,6 @@ pub(super) async fn rekey(workspace: &mut Workspace, rekeying: Rekeying, binding
     let given = kept.iter().map(|(index, _)| *index).collect_vec();
     let mut writer = RowWriter::new(&table, &given, bindings.zone(), &workspace.resources().settings);
     let mut write = TableWrite::new(&table, None);
-    let mut keys = KeySet::new(&workspace.resources().budgets);
     while let Some(batch) = rows.try_next().await? {
         let outputs = assign::outputs(&batch, bindings.zone())?;
         for row in 0..batch.num_rows() {
@@ -95,13 +93,13 @@ pub(super) async fn rekey(workspace: &mut Workspace, rekeying: Rekeying, binding
                 }
             }
             writer.upsert()?;
-            if !table.schema.has_hidden_key() && !keys.insert(writer.last_key())? {
-                let message = format!("two rows of {name} would have the same primary key; nothing was written");
-                return Err(Error::invalid(SqlState::UNIQUE_VIOLATION, message));
-            }
         }
     }
     workspace.keep(&mut write, writer.take_batch()).await?;
+    if !table.schema.has_hidden_key() && write.repeats_a_key(&KeySelection::All, workspace.resources()).await? {
+        let message = format!("two rows of {name} would have the same primary key; nothing was written");
+        return Err(Error::invalid(SqlState::UNIQUE_VIOLATION, message));
+    }
     workspace.writes_mut().push(write);
     Ok(())
 }
