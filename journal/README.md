@@ -163,7 +163,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [D-141: An array lost the sign of its zero in a recursion and in grouping sets](bugs/d-141-an-array-loses-the-sign-of-its-zero.md)
 - [D-142: Old offsets of some zones are not those of PostgreSQL on Debian (open)](bugs/d-142-zones-before-1970.md)
 - [D-143: A product with a literal such as `1e-30` is not exact (open)](bugs/d-143-products-of-extreme-literals.md)
-- [D-144: `clock_timestamp()` stood still during a statement (open)](bugs/d-144-the-clock-stood-still.md)
+- [D-144: `clock_timestamp()` stood still during a statement](bugs/d-144-the-clock-stood-still.md)
 - [D-145: A cast to `name` cut nothing beside a catalog](bugs/d-145-a-cast-to-name-beside-a-catalog.md)
 - [D-146: A group showed another draw of its random key](bugs/d-146-a-group-showed-another-draw.md)
 - [D-147: A recursion of JSON refused a null or a quoted literal](bugs/d-147-a-null-in-a-recursion-of-json.md)

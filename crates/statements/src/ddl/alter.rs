@@ -52,7 +52,7 @@ pub(super) async fn alter_table(
         table,
         alterations: Vec::new(),
         not_null: Vec::new(),
-        numbered: Vec::new(),
+        filled: Vec::new(),
         retyped: Vec::new(),
         retyped_defaults: Vec::new(),
         constraints: DeclaredConstraints::new(&name),
@@ -98,8 +98,8 @@ struct AlterPlanner<'a> {
     table: &'a Table,
     alterations: Vec<Alteration>,
     not_null: Vec<String>,
-    /// The new columns that have sequences.
-    numbered: Vec<String>,
+    /// The new columns whose defaults differ from row to row.
+    filled: Vec<String>,
     retyped: Vec<(String, ColumnType)>,
     retyped_defaults: Vec<Alteration>,
     constraints: DeclaredConstraints,
@@ -138,15 +138,14 @@ impl AlterPlanner<'_> {
         let constraints = if exists { &mut unused } else { &mut self.constraints };
         let mut column =
             define_column(self.workspace, &self.table.name, definition, constraints, self.bindings).await?;
-        if column.sequence().is_some() {
-            self.numbered.extend((!exists).then(|| column.name.clone()));
-            column.nullable = true;
+        let differs_by_row = match &column.default {
+            ColumnDefault::Constant(_) => false,
+            ColumnDefault::Expression(sql) => syntax::is_volatile(&stored::expression(sql)?),
+            ColumnDefault::Sequence(_) => true,
+        };
+        if differs_by_row {
+            self.filled.extend((!exists).then(|| column.name.clone()));
         } else {
-            // The rows that exist all get one value, so it must be one that they would all have got.
-            if let ColumnDefault::Expression(sql) = &column.default {
-                let is_random = syntax::calls_any(&stored::expression(sql)?, &["random", "gen_random_uuid"]);
-                refuse(is_random, "adding a column whose default differs from row to row")?;
-            }
             let value = draw_defaults(self.workspace, &column, 1, self.bindings).await?.pop().unwrap_or(Value::Null);
             check_backfill(&value)?;
             column.backfill = round_seconds(column.ty, value.as_datum(), column.second_digits.unwrap_or(6))?;
@@ -176,11 +175,11 @@ impl AlterPlanner<'_> {
             SetDefault { .. } | DropDefault | DropNotNull if is_identity => {
                 return Err(syntax::syntax_error(format!("{}.{name} is an identity column", table.name)));
             }
-            // The rows that exist would get the new default instead of their numbers.
-            SetDefault { .. } | DropDefault if self.numbered.contains(&name) => {
-                return Err(unsupported("changing the default of a SERIAL column in the statement that adds it"));
+            // The rows that exist would get the new default instead of their own values.
+            SetDefault { .. } | DropDefault if self.filled.contains(&name) => {
+                return Err(unsupported("changing a SERIAL or volatile default in the statement that adds its column"));
             }
-            AddGenerated { generated_as: None, .. } if is_identity && self.numbered.contains(&name) => {
+            AddGenerated { generated_as: None, .. } if is_identity && self.filled.contains(&name) => {
                 return Err(unsupported("restarting an identity column in the statement that adds it"));
             }
             SetDefault { value } => {
@@ -293,18 +292,19 @@ impl AlterPlanner<'_> {
         };
         self.constraints.check_uniques(&key)?;
         let rewrites =
-            self.constraints.key.is_some() || self.drops_key || !self.numbered.is_empty() || !self.retyped.is_empty();
+            self.constraints.key.is_some() || self.drops_key || !self.filled.is_empty() || !self.retyped.is_empty();
         let (constraints, now): (Vec<_>, Vec<_>) =
             self.constraints.named.into_iter().partition(|it| rewrites && it.kind != ConstraintKind::Unenforced);
         self.alterations.extend(now.into_iter().map(Alteration::AddConstraint));
         if let Some(name) = self.table.key_name().filter(|_| self.drops_key) {
             self.alterations.push(Alteration::DropConstraint { name });
         }
-        self.not_null.retain(|column| !self.numbered.contains(column));
+        let not_null = self.not_null.extract_if(.., |column| self.filled.contains(column)).collect();
         let rekeying = rewrites.then(|| Rekeying {
             table: name.clone(),
             key,
-            numbered: self.numbered,
+            filled: self.filled,
+            not_null,
             retyped: self.retyped,
             defaults: self.retyped_defaults,
             constraints,

@@ -1,4 +1,4 @@
-//! Writing a table's rows again under another key: to add or drop a primary key, to number the rows in a new column, or to
+//! Writing a table's rows again under another key: to add or drop a primary key, to fill a new column row by row, or to
 //! change the padding of a column.
 //!
 //! The key decides which tablet has a row, so it cannot change in place. One transaction reads every row, empties the table,
@@ -24,8 +24,10 @@ pub(super) struct Rekeying {
     pub table: RelationName,
     /// With no columns, the table gets a hidden key.
     pub key: Vec<String>,
-    /// New columns, which get their values from their sequences and then become `NOT NULL`.
-    pub numbered: Vec<String>,
+    /// New columns, which get a value for each row from their sequences or their volatile defaults.
+    pub filled: Vec<String>,
+    /// Those of them that then become `NOT NULL`.
+    pub not_null: Vec<String>,
     /// Columns whose values are converted to these types.
     pub retyped: Vec<(String, ColumnType)>,
     /// The new defaults of those columns, which are set once they have their types.
@@ -35,22 +37,24 @@ pub(super) struct Rekeying {
 }
 
 pub(super) async fn rekey(workspace: &mut Workspace, rekeying: Rekeying, bindings: &Bindings) -> Result<()> {
-    let Rekeying { table: name, key, numbered, retyped, defaults, constraints } = rekeying;
+    let Rekeying { table: name, key, filled, not_null, retyped, defaults, constraints } = rekeying;
     let old = syntax::table(&*workspace.fresh_catalog().await?, &name)?;
     let is_new_in_key = |column: &&Column| key.contains(&column.name) && !old.schema.key.contains(&column.id);
     check_new_key(&name, old.schema.columns.iter().filter(is_new_in_key))?;
     let (filled, kept): (Vec<_>, Vec<_>) =
-        old.schema.visible_columns().iter().enumerate().partition(|(_, it)| numbered.contains(&it.name));
+        old.schema.visible_columns().iter().enumerate().partition(|(_, it)| filled.contains(&it.name));
     let fields = kept.iter().map(|(_, column)| syntax::field("old", column)).collect();
     let mut rows = workspace.query(syntax::select(fields, vec![syntax::from(&name, "old")], None), bindings).await?;
     workspace.read_whole_table(old.id).await?;
 
     let mut alterations = vec![Alteration::SetKey { table: old.id, columns: key }];
-    alterations.extend(filled.iter().map(|(_, it)| Alteration::SetNotNull {
-        name: it.name.clone(),
-        table: old.id,
-        column: it.id,
-    }));
+    alterations.extend(
+        filled.iter().filter(|(_, it)| not_null.contains(&it.name)).map(|(_, it)| Alteration::SetNotNull {
+            name: it.name.clone(),
+            table: old.id,
+            column: it.id,
+        }),
+    );
     for (name, to) in &retyped {
         let column = &old.schema.columns[syntax::column(&old, name)?];
         alterations.push(Alteration::RetypeColumn { name: name.clone(), to: *to });

@@ -125,7 +125,9 @@ pub fn refuse_aggregates(value: &Expr, clause: &str) -> Result<()> {
     }
 }
 
-pub fn calls_any(expr: &Expr, functions: &[&str]) -> bool {
+/// Whether it may give another value each time that it is computed.
+pub fn is_volatile(expr: &Expr) -> bool {
+    let functions = ["random", "gen_random_uuid", "clock_timestamp"];
     let found = walk_expressions(expr, |part| match part {
         Expr::Function(call) if parts(&call.name).last().is_some_and(|name| functions.contains(&&**name)) => {
             ControlFlow::Break(())

@@ -30,9 +30,6 @@ use silt_txn::values::syntax;
 use crate::sql::parameters::ParameterPlaces;
 use crate::sql::target;
 
-/// The query repeats the conditions, so each must give the same answer every time.
-const VOLATILE_FUNCTIONS: [&str; 3] = ["random", "gen_random_uuid", "clock_timestamp"];
-
 pub(crate) struct MergeRequest<'a> {
     pub table: Arc<Table>,
     pub alias: String,
@@ -96,7 +93,11 @@ impl<'a> MergeRequest<'a> {
         let mut predicate = clause.predicate.clone();
         let mut values = assignments.iter().map(|(_, value)| value).chain(&predicate);
         values.try_for_each(|value| syntax::require_one_row(value, "MERGE"))?;
-        syntax::refuse(predicate.as_ref().is_some_and(is_volatile), "a volatile function in the condition of a WHEN")?;
+        // The query repeats the conditions, so each must give the same answer every time.
+        syntax::refuse(
+            predicate.as_ref().is_some_and(syntax::is_volatile),
+            "a volatile function in the condition of a WHEN",
+        )?;
         let key = Box::new(self.old_value(self.key_columns()[0]));
         let mut condition = Expr::IsNotNull(key.clone());
         if clause.clause_kind != MergeClauseKind::Matched {
@@ -284,12 +285,8 @@ fn is_same(left: &Expr, right: &Expr) -> bool {
         (Expr::CompoundIdentifier(left), Expr::CompoundIdentifier(right)) => {
             left.iter().map(syntax::name).eq(right.iter().map(syntax::name))
         }
-        _ => left == right && !syntax::is_default_keyword(right) && !is_volatile(right),
+        _ => left == right && !syntax::is_default_keyword(right) && !syntax::is_volatile(right),
     }
-}
-
-fn is_volatile(expr: &Expr) -> bool {
-    syntax::calls_any(expr, &VOLATILE_FUNCTIONS)
 }
 
 fn case(branches: impl IntoIterator<Item = (Expr, Expr)>) -> Expr {
