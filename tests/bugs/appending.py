@@ -1,6 +1,7 @@
 """A role that has `INSERT` and lacks `UPDATE` adds rows, and replaces none."""
 
 import psycopg
+
 from harness import case, outcome
 from writes import cluster, run
 

@@ -18,6 +18,7 @@ mod catalog_view;
 pub mod commit;
 pub mod convert;
 pub mod defaults;
+mod displaced;
 pub mod generated_keys;
 pub mod jsonb_keys;
 pub mod overlay;

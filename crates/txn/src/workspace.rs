@@ -24,7 +24,7 @@ use silt_sql::types::Parameter;
 use silt_sql::walk::Tree;
 
 use crate::catalog_view::CatalogView;
-use crate::commit::reload;
+use crate::displaced::displaced_by;
 use crate::jsonb_keys;
 use crate::overlay::{self, Overlay};
 use crate::resources::Resources;
@@ -358,7 +358,7 @@ impl Workspace {
     pub async fn push_ddl_without_premises(&mut self, ddl: Ddl) -> Result<bool> {
         self.fresh_catalog().await?;
         let view = self.view.as_mut().expect("a refresh leaves a view");
-        let displaced = reload::displaced_by(&ddl, view.catalog(), view.snapshot().lsn);
+        let displaced = displaced_by(&ddl, view.catalog(), view.snapshot().lsn);
         let has_effect = view.apply(&ddl, self.role)?;
         if has_effect {
             self.writes.push_ddl(ddl, view.catalog(), displaced);

@@ -15,8 +15,8 @@ use silt_host::Host;
 use silt_log::{Ddl, Incoming, OpenLoad, Premise, ReadSet, Snapshot};
 
 use crate::buffer::Buffer;
-use crate::commit::reload::Displaced;
 use crate::convert;
+use crate::displaced::Displaced;
 use crate::resources::Resources;
 use crate::table_write::{ColumnCoverage, ConflictRepair, KeySelection, TableWrite};
 
@@ -33,9 +33,9 @@ pub struct WriteSet {
     table_reads: Vec<ReadSet>,
     displaced: Vec<Displaced>,
     /// For each schema that it has written under, the last time at which it saw that one committed.
-    sightings: BTreeMap<(TableId, SchemaVersion), Sighting>,
+    schemas_seen: BTreeMap<(TableId, SchemaVersion), SchemaSeen>,
     /// The tables in which it has rows that another's `ALTER` has made stale. Nobody may have written their keys since then.
-    pub(crate) stale: BTreeMap<TableId, Sighting>,
+    pub(crate) stale: BTreeMap<TableId, SchemaSeen>,
     /// Bulk loads that are ready to commit. They come before every step.
     loads: Vec<OpenLoad>,
     /// A savepoint follows this many steps, so later writes must not be appended to any of them.
@@ -45,13 +45,13 @@ pub struct WriteSet {
 }
 
 #[derive(Clone)]
-pub(crate) struct Sighting {
+pub(crate) struct SchemaSeen {
     pub since: Lsn,
     /// It names a checkpoint from before then, from which the log can be searched.
     pub catalog: Arc<Catalog>,
 }
 
-impl Sighting {
+impl SchemaSeen {
     fn at(snapshot: &Snapshot) -> Self {
         Self { since: snapshot.lsn, catalog: snapshot.catalog.clone() }
     }
@@ -87,7 +87,7 @@ impl WriteSet {
             premises: Vec::new(),
             table_reads: Vec::new(),
             displaced: Vec::new(),
-            sightings: BTreeMap::new(),
+            schemas_seen: BTreeMap::new(),
             stale: BTreeMap::new(),
             loads: Vec::new(),
             saved_steps: 0,
@@ -164,7 +164,7 @@ impl WriteSet {
     /// Call this before a statement writes to the table.
     pub fn note_schema(&mut self, table: &Table, snapshot: &Snapshot) {
         if snapshot.catalog.tables.get(&table.id).is_some_and(|it| it.schema.version == table.schema.version) {
-            self.sightings.insert((table.id, table.schema.version), Sighting::at(snapshot));
+            self.schemas_seen.insert((table.id, table.schema.version), SchemaSeen::at(snapshot));
         }
     }
 
@@ -328,10 +328,10 @@ impl WriteSet {
             }
             if !table.schema.has_hidden_key() && !convert::gives_same_values(&write.table, table) {
                 let altered = || Error::retry(format!("{name} was altered meanwhile; nothing was written"));
-                let seen = self.sightings.get(&(table.id, write.table.schema.version)).ok_or_else(altered)?;
+                let seen = self.schemas_seen.get(&(table.id, write.table.schema.version)).ok_or_else(altered)?;
                 self.stale.entry(table.id).or_insert_with(|| seen.clone());
             }
-            self.sightings.insert((table.id, table.schema.version), Sighting::at(snapshot));
+            self.schemas_seen.insert((table.id, table.schema.version), SchemaSeen::at(snapshot));
             let mut converted = TableWrite::new(table, write.basis.clone());
             converted.rekeys = write.rekeys;
             let has_gained = table.schema.columns.iter().any(|column| write.table.schema.column(column.id).is_none());

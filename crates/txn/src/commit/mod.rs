@@ -10,7 +10,7 @@
 
 mod growth;
 mod migration;
-pub(crate) mod reload;
+mod reload;
 mod repair;
 mod retry;
 mod stale_rows;

@@ -12,34 +12,12 @@
 
 use std::collections::BTreeSet;
 
-use silt_core::catalog::{Catalog, Relation};
-use silt_core::{Lsn, RelationName, Result, TableId};
-use silt_log::{Ddl, NamingDdl, ReadSet, ReadSetKind};
+use silt_core::Result;
+use silt_core::catalog::Relation;
+use silt_log::{ReadSet, ReadSetKind};
 
+use crate::displaced::Displaced;
 use crate::workspace::Workspace;
-
-/// A committed table whose rows or whose name a statement took away, at the snapshot `since`.
-pub struct Displaced {
-    table: TableId,
-    name: RelationName,
-    since: Lsn,
-}
-
-/// The tables that some DDL displaces. `catalog` is from before it.
-pub(crate) fn displaced_by(ddl: &Ddl, catalog: &Catalog, since: Lsn) -> Vec<Displaced> {
-    let names = match ddl {
-        Ddl::Truncate { name } | Ddl::DropTable { name, .. } | Ddl::Naming(NamingDdl::Rename { name, .. }) => {
-            vec![name]
-        }
-        Ddl::Naming(NamingDdl::DropSchema { name, .. } | NamingDdl::RenameSchema { name, .. }) => {
-            catalog.names_in(name).collect()
-        }
-        _ => Vec::new(),
-    };
-    let tables = names.into_iter().filter_map(|name| catalog.table_named(name));
-    let shared = tables.filter(|table| !Ddl::is_alias(table.id) && !table.name.is_temporary());
-    shared.map(|table| Displaced { table: table.id, name: table.name.clone(), since }).collect()
-}
 
 /// Call this once, just before the write set is proposed. Returns how many read sets it has added.
 pub(super) async fn protect(workspace: &mut Workspace) -> Result<usize> {
