@@ -18,6 +18,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [What a blind write may promise](what-blind-writes-promise.md): its count, old defaults, reloads, locks and the right to replace
 - [Reading `COPY`](copy-and-buffers.md), and [a session that nothing can hurt](sessions.md)
 - The log: [recovery](log-recovery.md), [admission](log-admission.md) and [speed](log-speed.md)
+- [One reader for files](one-reader-for-files.md): dialects, ambiguity, and keys that must not be rounded
 - [Schemas, views that follow their tables, and temporary tables](schemas-and-temporary-tables.md)
 - [PostgreSQL's catalogs, for tools that look deep](catalogs-for-tools.md)
 - [Unnesting any subquery](unnesting-subqueries.md)
@@ -112,7 +113,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-120: The isolation level could not be set after a `LOCK`](bugs/a-120-an-isolation-level-after-a-lock.md)
 - [A-121: A lone `COPY` fails across a new default that it does not take](bugs/a-121-a-copy-fails-across-a-new-default.md)
 - [A-122: A row from before a new column or a wider type replaces a newer one](bugs/a-122-other-old-rows-that-replace-newer-ones.md)
-- [A-123: A load takes part of a cancelled export once a rival has released its claim (open)](bugs/a-123-a-rival-releases-the-claim.md)
+- [A-123: A load takes part of a cancelled export once a rival has released its claim](bugs/a-123-a-rival-releases-the-claim.md)
 - [A-124: A `REPEATABLE READ` query of a table that is newer than its snapshot gets `42P01` (open)](bugs/a-124-a-table-newer-than-the-snapshot.md)
 - [A-125: A benchmark that refuses a running cluster has already resized it (open)](bugs/a-125-a-refused-benchmark-resizes.md)
 - [D-1, W-10: One write kills both replicas, again at every restart](bugs/d-1-a-write-outgrows-the-delta.md)

@@ -4,7 +4,7 @@
 
 **Cause.** The library decompresses a page whole, and goes by its header. Batches were sized by the footer, which need not agree, and the decoder's memory was a constant.
 
-**Fix.** [The headers](../../crates/statements/src/sql/copy/objects/pages.rs) are read first, and sizes, counts and encodings come from them. If a page of each column would not fit in [twice](o-63-large-pages-of-duckdb.md) `load.memory_bytes`,
+**Fix.** [The headers](../../crates/files/src/parquet/pages.rs) are read first, and sizes, counts and encodings come from them. If a page of each column would not fit in [twice](o-63-large-pages-of-duckdb.md) `load.memory_bytes`,
 the load gets `53200`. Otherwise the task reserves what they need. Gzip, Brotli and LZ4 frames, which the library reads to their ends, are checked against their stated sizes.
 Whatever a page's contents ask for beyond that is charged to a memory account, so it goes to the overflow and fails the load, as it would a query.
 

@@ -25,10 +25,7 @@ use silt_txn::resources::ObjectAccess;
 
 pub use self::ddl::access::verifier_of;
 pub use self::scope::{scope, scope_of_resend, shows_lasting_changes};
-pub use self::sql::{
-    CopyFormat, CopyHeader, CopyIn, CopyOptions, Done, Export, Returned, SqlWriter, check_page_checksums, exact_footer,
-    parquet_values,
-};
+pub use self::sql::{CopyFormat, CopyHeader, CopyIn, CopyOptions, Done, Export, Returned, SqlWriter};
 pub use self::typed_ddl::apply_ddl;
 
 /// From now on, lets `COPY` use these stores, and runs tasks of every node's loads.

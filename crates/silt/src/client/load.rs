@@ -1,35 +1,25 @@
 //! `silt load`: upserts files into a table, in one commit.
 //!
 //! A location in a bucket is loaded by the cluster itself, with `COPY … FROM 's3://…'`, while a second connection watches
-//! `silt.loads`. Local files are sent with `COPY … FROM STDIN`, all in one transaction.
+//! `silt.loads`. Local files are [sent](super::upload) to it, all in one transaction.
 
 use std::convert::Infallible;
-use std::io::{Read, Seek};
-use std::path::{Path, PathBuf};
-use std::pin::pin;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
-use arrow::array::RecordBatch;
-use bytes::Bytes;
-use flate2::read::MultiGzDecoder;
-use futures::SinkExt;
-use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
-use parquet::file::metadata::ParquetMetaDataReader;
-use parquet::file::reader::ChunkReader;
-use silt_core::ColumnType;
-use silt_sql::types::output::Printer;
-use silt_sql::types::{PgType, TimeZone};
-use silt_store::BucketLocation;
-use tokio_postgres::{Client, SimpleQueryMessage, Statement};
+use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
+use silt_files::guess::{GuessedColumn, TextGuess, guess_parquet};
+use silt_files::text::Charset;
+use silt_files::{InputFile, list_local, list_objects};
+use silt_store::{BucketLocation, ExternalStore, StoreSettings};
+use tokio_postgres::{Client, SimpleQueryMessage};
 
 use super::connection::{ConnectionOptions, explain};
-use super::inference::{self, Guesses, InferredColumns};
-use super::input::{FileFormat, InputFile, LoadInput, is_gzip};
-use super::parquet_columns;
 use super::progress::ProgressBar;
+use super::reading::{FileFormat, ReadingOptions};
+use super::upload::Upload;
+use super::{column_list, max_memory_bytes, quoted, quoted_names};
 
-const MESSAGE_BYTES: u64 = 256 << 10;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 const EXAMPLES: &str = "\
@@ -57,22 +47,61 @@ pub struct LoadOptions {
     /// How the new table's files are sorted [default: by its key]
     #[arg(long, value_name = "COLUMN,…", value_delimiter = ',', requires = "create")]
     order_by: Vec<String>,
-    /// What separates the fields of CSV [default: a comma, or a tab for .tsv]
-    #[arg(long, value_name = "CHARACTER")]
-    delimiter: Option<char>,
-    /// The CSV has no header, and its fields are the table's columns in order
-    #[arg(long)]
-    no_header: bool,
+    /// Read only these columns, and ignore the files' others [default: all, and the table must have them]
+    #[arg(long, value_name = "COLUMN,…", value_delimiter = ',', conflicts_with = "create")]
+    columns: Vec<String>,
+    #[command(flatten)]
+    reading: ReadingOptions,
     #[command(flatten)]
     connection: ConnectionOptions,
 }
 
 /// A load whose options have been settled.
-struct FileLoad<'a> {
+struct SettledLoad<'a> {
     command: &'a LoadOptions,
     client: &'a Client,
     format: FileFormat,
-    delimiter: u8,
+    charset: Charset,
+}
+
+enum LoadInput {
+    /// There is at least one, and they are in the order in which to load them.
+    Files(Vec<InputFile>),
+    /// A location that ends in a slash is a folder, and never an object of that name.
+    Bucket { location: BucketLocation, is_folder: bool },
+}
+
+impl LoadInput {
+    fn of(sources: &[String]) -> Result<Self> {
+        if let Some(url) = sources.iter().find(|source| source.contains("://")) {
+            ensure!(sources.len() == 1, "give either one location in a bucket, or local files");
+            return Ok(Self::Bucket { location: url.parse()?, is_folder: url.ends_with('/') });
+        }
+        let files = sources.iter().map(|source| list_local(source.as_ref())).collect::<Result<Vec<_>, _>>()?.concat();
+        ensure!(!files.is_empty(), "there is no file with anything in it");
+        Ok(Self::Files(files))
+    }
+
+    /// The name that says what format it is in, if any does.
+    fn name(&self) -> String {
+        match self {
+            Self::Files(files) => files[0].name(),
+            Self::Bucket { location, .. } => location.to_string(),
+        }
+    }
+
+    /// There is at least one. For a bucket, this needs the `AWS_*` variables here too, and not only on the nodes.
+    async fn files(&self) -> Result<Vec<InputFile>> {
+        match self {
+            Self::Files(files) => Ok(files.clone()),
+            Self::Bucket { location, is_folder } => {
+                let store = ExternalStore::open(location, StoreSettings::default())?;
+                let objects = list_objects(&store, location, *is_folder).await;
+                let objects = objects.context("cannot list it for --create, with this shell's AWS_* variables")?;
+                Ok(objects.into_iter().map(|object| InputFile::Object(store.clone(), object)).collect())
+            }
+        }
+    }
 }
 
 impl LoadOptions {
@@ -82,12 +111,10 @@ impl LoadOptions {
         let is_prefix = matches!(input, LoadInput::Bucket { .. });
         let format = self.format.or(FileFormat::of_name(&name)).or(is_prefix.then_some(FileFormat::Parquet));
         let format = format.with_context(|| format!("cannot tell the format of {name}; give --format"))?;
-        let delimiter =
-            self.delimiter.unwrap_or(if name.trim_end_matches(".gz").ends_with(".tsv") { '\t' } else { ',' });
-        let delimiter = u8::try_from(delimiter).ok().filter(u8::is_ascii).context("--delimiter must be ASCII")?;
+        let charset = self.reading.charset()?;
 
         let client = self.connection.connect().await?;
-        let load = FileLoad { command: &self, client: &client, format, delimiter };
+        let load = SettledLoad { command: &self, client: &client, format, charset };
         let creation = if self.create { Some(load.creation(&input).await?) } else { None };
         let began = Instant::now();
         let loading = async {
@@ -102,53 +129,37 @@ impl LoadOptions {
     }
 }
 
-impl FileLoad<'_> {
-    /// The columns of a new table. Text is read whole, so that no later value is changed to suit an early guess.
-    async fn columns_for(&self, input: &LoadInput) -> Result<InferredColumns> {
-        let files = input.files().await?;
+impl SettledLoad<'_> {
+    async fn columns_for(&self, input: &LoadInput) -> Result<Vec<GuessedColumn>> {
+        let (files, LoadOptions { key, reading, .. }) = (input.files().await?, self.command);
         if self.format == FileFormat::Parquet {
-            return parquet_columns::infer(&files, &self.command.key).await;
+            return Ok(guess_parquet(&files, (key, !reading.round_keys), reading.date_order, max_memory_bytes()).await?);
         }
-        let (format, delimiter, has_header) = (self.format, self.delimiter, !self.command.no_header);
-        let mut guesses = Guesses::with_key(self.command.key.clone());
-        let guess = move || {
-            for file in files {
-                match format {
-                    FileFormat::Json => guesses.add_json(file.text()?),
-                    _ => guesses.add_csv(file.text()?, true, delimiter, has_header),
-                }
-                .with_context(|| file.name())?;
-            }
-            Ok(guesses.finish())
-        };
-        tokio::task::spawn_blocking(guess).await?
+        let (mut guess, format) = (TextGuess::new(key, reading.date_order), reading.for_guess(self.format));
+        for file in &files {
+            guess.add_file(file, &format, self.charset).await.map_err(|error| file.locate(error))?;
+        }
+        Ok(guess.finish())
     }
 
     /// The statement that makes the table. It is printed, so that the user can see what was guessed.
     async fn creation(&self, input: &LoadInput) -> Result<String> {
         let LoadOptions { table, key, order_by, .. } = self.command;
         let columns = self.columns_for(input).await?;
-        let mut items = Vec::from_iter(columns.iter().map(|(name, ty)| format!("{} {ty}", quoted(name, '"'))));
-        items.extend((!key.is_empty()).then(|| format!("PRIMARY KEY ({})", column_list(key))));
+        let mut items =
+            Vec::from_iter(columns.iter().map(|column| format!("{} {}", quoted(&column.name, '"'), column.ty)));
+        items.extend((!key.is_empty()).then(|| format!("PRIMARY KEY {}", column_list(key))));
         let mut sql = format!("CREATE TABLE IF NOT EXISTS {table} (\n    {}\n)", items.join(",\n    "));
         if !order_by.is_empty() {
-            sql += &format!(" WITH (order_by = {})", quoted(&column_list(order_by), '\''));
+            sql += &format!(" WITH (order_by = {})", quoted(&quoted_names(order_by), '\''));
         }
         println!("{sql};");
-        Ok(sql)
-    }
-
-    /// The options of `COPY`. `header` is what to do with the header of CSV, if it has one.
-    fn options(&self, header: &str) -> String {
-        match self.format {
-            FileFormat::Parquet => "FORMAT parquet".to_owned(),
-            FileFormat::Json => "FORMAT json".to_owned(),
-            FileFormat::Csv => {
-                let header = if self.command.no_header { "false" } else { header };
-                let delimiter = quoted(&char::from(self.delimiter).to_string(), '\'');
-                format!("FORMAT csv, HEADER {header}, DELIMITER {delimiter}")
+        for GuessedColumn { name, ty, note } in &columns {
+            if let Some(note) = note {
+                eprintln!("note: {name} is {ty}, since {note}");
             }
         }
+        Ok(sql)
     }
 
     async fn execute(&self, sql: &str) -> Result<u64> {
@@ -162,7 +173,10 @@ impl FileLoad<'_> {
         }
         let slash = if is_folder && !location.path().is_empty() { "/" } else { "" };
         let url = quoted(&format!("{location}{slash}"), '\'');
-        let sql = format!("COPY {} FROM {url} ({})", self.command.table, self.options("match"));
+        let LoadOptions { table, columns, reading, .. } = self.command;
+        let format = self.format.to_possible_value().expect("no format is hidden");
+        let (list, options) = (column_list(columns), reading.for_copy(self.format));
+        let sql = format!("COPY {table} {list} FROM {url} (FORMAT {}, {options})", format.get_name());
         let watcher = self.command.connection.connect().await?;
         let earlier = watcher.query_one("SELECT coalesce(max(load), 0) FROM silt.loads", &[]).await.map_err(explain)?;
         tokio::select! {
@@ -189,165 +203,18 @@ impl FileLoad<'_> {
         }
     }
 
-    async fn load_files(&self, files: &[PathBuf], creation: Option<String>) -> Result<u64> {
+    async fn load_files(&self, files: &[InputFile], creation: Option<String>) -> Result<u64> {
         self.execute("BEGIN").await?;
         if let Some(sql) = creation {
             self.execute(&sql).await?;
         }
-        let table = self.client.prepare(&format!("SELECT * FROM {}", self.command.table)).await.map_err(explain)?;
-        let sizes = files.iter().map(|path| Ok(path.metadata()?.len())).collect::<Result<Vec<_>>>()?;
-        let (mut bar, total_bytes) = (ProgressBar::new(), sizes.iter().sum());
-        let (mut rows, mut done_bytes) = (0, 0);
-        for (path, size_bytes) in files.iter().zip(sizes) {
-            let name = path.display().to_string();
-            let show = |fraction: f64| {
-                bar.show("sending", done_bytes + (fraction * size_bytes as f64) as u64, total_bytes, &name);
-            };
-            rows += match self.format {
-                FileFormat::Parquet => self.send_parquet(path, &table, show).await,
-                _ => self.send_text(path, &table, show).await,
-            }
-            .with_context(|| name.clone())?;
-            done_bytes += size_bytes;
-        }
+        let LoadOptions { table, columns, reading, .. } = self.command;
+        let mut bar = ProgressBar::new();
+        let rows = Upload { client: self.client, table, listed: columns, format: self.format, reading }
+            .send(files, &mut bar)
+            .await?;
         bar.show("committing", 1, 1, "");
         self.execute("COMMIT").await?;
         Ok(rows)
     }
-
-    /// The server reads CSV and JSON itself. The header of CSV says which columns it has.
-    async fn send_text(&self, path: &Path, table: &Statement, mut show: impl FnMut(f64)) -> Result<u64> {
-        let mut list = String::new();
-        if self.format == FileFormat::Csv && !self.command.no_header {
-            let (sample, is_whole) = InputFile::Local(path.to_owned()).sample().await?;
-            let mut guesses = Guesses::default();
-            guesses.add_csv(&sample[..], is_whole, self.delimiter, true)?;
-            let header = guesses.finish();
-            list = format!("({})", column_list(&Vec::from_iter(header.iter().map(|(name, _)| name_in(table, name)))));
-        }
-        let file = &std::fs::File::open(path)?;
-        let size_bytes = file.metadata()?.len();
-        let mut text: Box<dyn Read> = match is_gzip(&path.to_string_lossy()) {
-            true => Box::new(MultiGzDecoder::new(file)),
-            false => Box::new(file),
-        };
-        let mut end_markers = (self.format == FileFormat::Csv).then(EndMarkers::default);
-        let messages = std::iter::from_fn(|| {
-            let mut message = Vec::new();
-            let read = text.by_ref().take(MESSAGE_BYTES).read_to_end(&mut message);
-            show({ file }.stream_position().unwrap_or(0) as f64 / size_bytes as f64);
-            if let Some(end_markers) = &mut end_markers {
-                message = end_markers.disarm(&message);
-            }
-            read.map(|count| (count > 0).then_some(message)).map_err(Into::into).transpose()
-        });
-        self.copy_in(&list, &self.options("true"), messages).await
-    }
-
-    /// Parquet is not a stream, so it is decoded here and sent as CSV.
-    async fn send_parquet(&self, path: &Path, table: &Statement, mut show: impl FnMut(f64)) -> Result<u64> {
-        let file = std::fs::File::open(path)?;
-        let footer = silt_statements::exact_footer(ParquetMetaDataReader::new().parse_and_finish(&file)?)?;
-        silt_statements::check_page_checksums(footer.metadata().row_groups(), |range| {
-            file.get_bytes(range.start, (range.end - range.start) as usize).map_err(silt_core::Error::corrupt)
-        })?;
-        let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file, footer);
-        let names = Vec::from_iter(builder.schema().fields().iter().map(|field| name_in(table, field.name())));
-        let column_type = |name: &String| {
-            let column = table.columns().iter().find(|column| column.name() == name);
-            column.and_then(|column| PgType::from_oid(column.type_().oid())).unwrap_or(PgType::TEXT).stored()
-        };
-        let types = Vec::from_iter(names.iter().map(column_type));
-        let (total_rows, mut sent_rows) = (builder.metadata().file_metadata().num_rows(), 0);
-        let messages = builder.build()?.map(|batch| {
-            let batch = batch?;
-            sent_rows += batch.num_rows();
-            show(sent_rows as f64 / total_rows as f64);
-            as_csv(&batch, &types)
-        });
-        self.copy_in(&format!("({})", column_list(&names)), "FORMAT csv", messages).await
-    }
-
-    async fn copy_in(&self, list: &str, options: &str, messages: impl Iterator<Item = Result<Vec<u8>>>) -> Result<u64> {
-        let sql = format!("COPY {} {list} FROM STDIN ({options})", self.command.table);
-        let mut sink = pin!(self.client.copy_in::<_, Bytes>(&sql).await.map_err(explain)?);
-        for message in messages {
-            sink.send(message?.into()).await.map_err(explain)?;
-        }
-        sink.finish().await.map_err(explain)
-    }
-}
-
-/// Finds the lines of CSV that begin with `\.`, which alone on a line would end a `COPY … FROM STDIN`.
-#[derive(Default)]
-struct EndMarkers {
-    is_in_quotes: bool,
-    line: LineSoFar,
-}
-
-#[derive(Clone, Copy, Default, PartialEq)]
-enum LineSoFar {
-    #[default]
-    Empty,
-    Backslash,
-    Other,
-}
-
-impl EndMarkers {
-    /// Puts an empty pair of quotes before the dot, which leaves the value as it is.
-    fn disarm(&mut self, text: &[u8]) -> Vec<u8> {
-        let mut out = Vec::with_capacity(text.len());
-        for &byte in text {
-            if self.line == LineSoFar::Backslash && byte == b'.' {
-                out.extend(b"\"\"");
-            }
-            out.push(byte);
-            self.is_in_quotes ^= byte == b'"';
-            self.line = match byte {
-                b'\n' | b'\r' if !self.is_in_quotes => LineSoFar::Empty,
-                b'\\' if self.line == LineSoFar::Empty => LineSoFar::Backslash,
-                _ => LineSoFar::Other,
-            };
-        }
-        out
-    }
-}
-
-/// Every value is quoted, so that only a null is empty.
-fn as_csv(batch: &RecordBatch, types: &[ColumnType]) -> Result<Vec<u8>> {
-    let printer = |(column, &to): (usize, &ColumnType)| {
-        let values = silt_statements::parquet_values(batch.schema_ref().field(column), batch.column(column), to)?;
-        Printer::new(inference::type_of(values.data_type()), &values, &TimeZone::utc())
-    };
-    let printers = types.iter().enumerate().map(printer).collect::<Result<Vec<_>, _>>()?;
-    let (mut out, mut text) = (Vec::new(), Vec::new());
-    for row in 0..batch.num_rows() {
-        for (column, printer) in printers.iter().enumerate() {
-            out.extend((column > 0).then_some(b','));
-            if !printer.is_null(row) {
-                text.clear();
-                printer.text(row, &mut text);
-                out.push(b'"');
-                out.extend(text.iter().flat_map(|&byte| std::iter::repeat_n(byte, 1 + usize::from(byte == b'"'))));
-                out.push(b'"');
-            }
-        }
-        out.push(b'\n');
-    }
-    Ok(out)
-}
-
-/// A file's name for a column, as the table has it. SQL folds the names that were not quoted.
-fn name_in(table: &Statement, name: &str) -> String {
-    let has = |name: &str| table.columns().iter().any(|column| column.name() == name);
-    let folded = name.to_ascii_lowercase();
-    if !has(name) && has(&folded) { folded } else { name.to_owned() }
-}
-
-fn column_list(names: &[String]) -> String {
-    Vec::from_iter(names.iter().map(|name| quoted(name, '"'))).join(", ")
-}
-
-fn quoted(text: &str, quote: char) -> String {
-    format!("{quote}{}{quote}", text.replace(quote, &format!("{quote}{quote}")))
 }

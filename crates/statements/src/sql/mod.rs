@@ -32,9 +32,7 @@ use silt_txn::workspace::Workspace;
 
 use self::cache::ParseCache;
 pub(crate) use self::copy::serve_loads;
-pub use self::copy::{
-    CopyFormat, CopyHeader, CopyIn, CopyOptions, Export, check_page_checksums, exact_footer, parquet_values,
-};
+pub use self::copy::{CopyFormat, CopyHeader, CopyIn, CopyOptions, Export};
 use self::merge::MergeRequest;
 use self::parameters::ParameterPlaces;
 use self::request::UpdateRequest;

@@ -1,4 +1,4 @@
-//! `COPY`'s text and CSV formats.
+//! `COPY`'s text and CSV formats, by PostgreSQL's rules. A CSV file has [others](super::csv_file).
 //!
 //! In both, a field is usually a plain piece of its line and is passed on as that. Only one with a backslash (text) or
 //! a quote (CSV) is spelled out in a buffer first.
@@ -6,22 +6,20 @@
 use std::sync::Arc;
 
 use memchr::{memchr, memchr2, memchr3};
-use silt_core::error::SqlState;
-use silt_core::{Error, Result};
+use silt_core::Result;
+use silt_files::text::find_any;
 
-use super::options::{CopyFormat, CopyHeader, CopyOptions};
+use super::options::{CopyFormat, CopyHeader, CopyOptions, Forced};
 use super::row::CopyRow;
 
 pub(super) struct DelimitedDecoder {
     options: Arc<CopyOptions>,
-    /// For each field, its `FORCE_NULL` and `FORCE_NOT_NULL`. Empty if there are none.
-    forced: Vec<(bool, bool)>,
+    forced: Vec<Forced>,
     header: CopyHeader,
-    /// Whether a line with only `\.` ends the data.
-    has_end_marker: bool,
+    /// Whether there has been a line with only `\.`.
     has_ended: bool,
     /// Whether it is an error for data to follow that line. A client may send anything there, as to PostgreSQL.
-    is_object: bool,
+    is_file: bool,
     /// Whether lines end in a carriage return alone. As in PostgreSQL, the first line decides for all.
     ends_in_return: Option<bool>,
     /// How far the search for the line's end has got, so that a long line in small messages is searched only once.
@@ -31,34 +29,16 @@ pub(super) struct DelimitedDecoder {
 }
 
 impl DelimitedDecoder {
-    pub fn new(options: &Arc<CopyOptions>, row: &CopyRow) -> Result<Self> {
-        let mut forced = Vec::new();
-        if !options.force_null.is_empty() || !options.force_not_null.is_empty() {
-            let names: Vec<_> = (0..row.columns.len()).map(|field| row.name_of(field).to_owned()).collect();
-            if let Some(name) = options
-                .force_null
-                .iter()
-                .chain(&options.force_not_null)
-                .find(|&name| name != "*" && !names.contains(name))
-            {
-                return Err(Error::invalid(
-                    SqlState::INVALID_COLUMN_REFERENCE,
-                    format!("column \"{name}\" is not copied"),
-                ));
-            }
-            let is_in = |list: &[String], name| list.iter().any(|listed| listed == "*" || listed == name);
-            forced.extend(
-                names.iter().map(|name| (is_in(&options.force_null, name), is_in(&options.force_not_null, name))),
-            );
-        }
+    pub fn new(options: &Arc<CopyOptions>, row: &CopyRow, is_file: bool) -> Result<Self> {
+        let forced =
+            options.forced(&Vec::from_iter((0..row.columns.len()).map(|field| row.name_of(field).to_owned())))?;
         let (options, header) = (options.clone(), options.header);
         Ok(Self {
             options,
             forced,
             header,
-            has_end_marker: true,
             has_ended: false,
-            is_object: false,
+            is_file,
             ends_in_return: None,
             searched: 0,
             in_quotes: false,
@@ -66,21 +46,9 @@ impl DelimitedDecoder {
         })
     }
 
-    /// Readies it for whole lines of an object. Only those at its start can have a header. As in a file that PostgreSQL 18
-    /// reads, no line of CSV ends the data.
-    pub fn read_object(&mut self, is_at_start: bool) {
-        self.has_end_marker = self.options.format == CopyFormat::Text;
-        self.is_object = true;
-        if !is_at_start {
-            // Objects are divided only at line feeds.
-            self.ends_in_return = Some(false);
-            self.header = CopyHeader::Absent;
-        }
-    }
-
     /// Takes one line, if it is whole. Returns how many bytes that was.
     pub fn take(&mut self, input: &[u8], is_last: bool, row: &mut CopyRow) -> Result<usize> {
-        if self.has_ended && self.is_object && !input.trim_ascii().is_empty() {
+        if self.has_ended && self.is_file && !input.trim_ascii().is_empty() {
             return Err(row.malformed(None, "there is data after the end marker \\."));
         } else if self.has_ended || input.is_empty() {
             return Ok(input.len());
@@ -108,7 +76,7 @@ impl DelimitedDecoder {
         };
         self.searched = 0;
         match std::mem::replace(&mut self.header, CopyHeader::Absent) {
-            _ if line == b"\\." && self.has_end_marker => self.has_ended = true,
+            _ if line == b"\\." => self.has_ended = true,
             CopyHeader::Absent if line.is_empty() && row.columns.is_empty() => row.end(0)?,
             CopyHeader::Absent => {
                 let fields = self.split(line, row, |row, field, value| row.set(field, value, false))?;
@@ -173,7 +141,7 @@ impl DelimitedDecoder {
         let CopyOptions { format, delimiter, quote, escape, ref null, .. } = *self.options;
         let special = if format == CopyFormat::Csv { quote } else { b'\\' };
         for field in 0.. {
-            let mut len = find_either(line, delimiter, special);
+            let mut len = find_any(line, [delimiter, special]);
             let is_plain = line.get(len) != Some(&special);
             if !is_plain {
                 self.spelled.clear();
@@ -186,9 +154,8 @@ impl DelimitedDecoder {
             let (raw, rest) = line.split_at(len);
             let value = if is_plain { raw } else { &self.spelled };
             let is_null = match self.forced.get(field) {
-                Some((true, _)) if !is_plain => value == null.as_bytes(),
-                Some((_, true)) => false,
-                _ => raw == null.as_bytes(),
+                Some(forced) => forced.is_null(!is_plain, value == null.as_bytes(), raw == null.as_bytes()),
+                None => raw == null.as_bytes(),
             };
             each(row, field, (!is_null).then_some(value))?;
             let [_delimiter, rest @ ..] = rest else { return Ok(field + 1) };
@@ -198,32 +165,12 @@ impl DelimitedDecoder {
     }
 }
 
-/// The index of the first `a` or `b`, or else the length. Fields are too short to repay a call to `memchr2`.
-#[inline]
-fn find_either(bytes: &[u8], a: u8, b: u8) -> usize {
-    const ONES: u64 = u64::from_ne_bytes([1; 8]);
-    // Exact up to and including the first match, which is all that is used.
-    let matches = |word: u64, byte: u8| {
-        let zeroed = word ^ (ONES * u64::from(byte));
-        zeroed.wrapping_sub(ONES) & !zeroed & (ONES << 7)
-    };
-    let (words, tail) = bytes.as_chunks::<8>();
-    for (index, &word) in words.iter().enumerate() {
-        let word = u64::from_le_bytes(word);
-        let found = matches(word, a) | matches(word, b);
-        if found != 0 {
-            return 8 * index + found.trailing_zeros() as usize / 8;
-        }
-    }
-    8 * words.len() + tail.iter().take_while(|&&byte| byte != a && byte != b).count()
-}
-
 /// Spells out a line's first field, and returns its length in the line.
 fn unescape(line: &[u8], delimiter: u8, out: &mut Vec<u8>) -> usize {
     let mut rest = line;
     loop {
         let plain;
-        (plain, rest) = rest.split_at(find_either(rest, delimiter, b'\\'));
+        (plain, rest) = rest.split_at(find_any(rest, [delimiter, b'\\']));
         out.extend_from_slice(plain);
         let byte;
         (byte, rest) = match *rest {
@@ -251,7 +198,7 @@ fn unquote(line: &[u8], delimiter: u8, quote: u8, escape: u8, out: &mut Vec<u8>)
     let mut in_quotes = false;
     loop {
         let plain;
-        (plain, rest) = rest.split_at(find_either(rest, quote, if in_quotes { escape } else { delimiter }));
+        (plain, rest) = rest.split_at(find_any(rest, [quote, if in_quotes { escape } else { delimiter }]));
         out.extend_from_slice(plain);
         match *rest {
             [first, second, ..] if in_quotes && first == escape && (second == quote || second == escape) => {

@@ -2,10 +2,16 @@
 //!
 //! A [`decoder`] takes whole rows from the messages, and puts their fields in a [`row`].
 //! [`objects`] is `COPY` from and to object storage, which uses the same decoders.
+//!
+//! What a client sends is read by PostgreSQL's rules, unless the option `FILE` says that it is a [`file`], as `silt load` does.
+//! It is then read just as an object is: by [`silt_files`], and with the same [`checks`].
 
 mod binary;
+mod checks;
+mod csv_file;
 mod decoder;
 mod delimited;
+mod file;
 mod json;
 mod objects;
 mod options;
@@ -29,7 +35,7 @@ use silt_txn::workspace::Workspace;
 use silt_txn::{buffer, generated_keys};
 
 use self::decoder::CopyDecoder;
-pub use self::objects::{Export, check_page_checksums, exact_footer, parquet_values};
+pub use self::objects::Export;
 pub(crate) use self::objects::{load, serve_loads};
 pub use self::options::{CopyFormat, CopyHeader, CopyOptions};
 pub(super) use self::statement::CopyStatement;
@@ -39,6 +45,7 @@ pub struct CopyIn {
     loader: CopyDecoder,
     write: TableWrite,
     bindings: Bindings,
+    is_file: bool,
     /// Pays for a row that is longer than a batch, while it arrives.
     long_row: Reservation,
 }
@@ -65,7 +72,8 @@ impl CopyIn {
         let loader = CopyDecoder::new(statement, &table, bindings.zone(), &workspace.resources().settings)?;
         workspace.authorize(&loader.row.writer.table, loader.row.privileges()).await?;
         let long_row = workspace.resources().budgets.working_memory();
-        Ok(Self { write: TableWrite::new(&loader.row.writer.table, None), loader, bindings, long_row })
+        let is_file = statement.options.file.path.is_some();
+        Ok(Self { write: TableWrite::new(&loader.row.writer.table, None), loader, bindings, is_file, long_row })
     }
 
     /// Takes more of the data, which may end anywhere, even within a field.
@@ -74,7 +82,7 @@ impl CopyIn {
         // A huge message is taken a little at a time, so that it is not held twice.
         let batch_bytes = workspace.resources().settings.batch_bytes.max(1);
         for data in data.chunks(batch_bytes) {
-            self.loader.push(data);
+            self.loader.push(data)?;
             self.load(workspace, false).await?;
             let bytes = self.loader.unfinished_bytes(batch_bytes).saturating_sub(batch_bytes) as u64;
             match bytes.checked_sub(self.long_row.bytes()) {
@@ -90,10 +98,15 @@ impl CopyIn {
     pub async fn finish(mut self, transaction: &mut Transaction) -> Result<u64> {
         let workspace = transaction.workspace();
         self.load(workspace, true).await?;
-        let writer = &mut self.loader.row.writer;
+        // A file's header may have named the column that deletes.
+        let row = &mut self.loader.row;
+        if self.is_file {
+            workspace.authorize(&row.writer.table, row.privileges()).await?;
+        }
+        let writer = &mut row.writer;
         workspace.keep(&mut self.write, writer.take_batch()).await?;
         generated_keys::require_new(workspace, writer, &mut self.write).await?;
-        metrics::counter!("silt_txn_copied_rows_total").increment(writer.rows_ended);
+        metrics::counter!("silt_txn_copied_rows_total").increment(writer.rows_ended - row.blank_rows);
         workspace.push(self.write).await
     }
 

@@ -9,12 +9,15 @@ use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
 use itertools::Itertools;
 use silt_core::error::SqlState;
-use silt_core::{Error, Result};
+use silt_core::{ColumnType, Error, Result};
+use silt_files::csv::{CsvHeader, CsvOptions};
+use silt_files::text::Charset;
+use silt_sql::types::{DateOrder, declared};
 use silt_txn::values::syntax::{self, syntax_error};
 
 /// Stands for every column in a list of columns.
 const ALL_COLUMNS: &str = "*";
-const KNOWN_OPTIONS: [&str; 11] = [
+const KNOWN_OPTIONS: [&str; 15] = [
     "freeze",
     "on_error",
     "encoding",
@@ -26,6 +29,10 @@ const KNOWN_OPTIONS: [&str; 11] = [
     "force_null",
     "force_not_null",
     "force_quote",
+    "detect",
+    "date_order",
+    "round_keys",
+    "skip",
 ];
 
 #[derive(Debug)]
@@ -36,9 +43,40 @@ pub struct CopyOptions {
     pub quote: u8,
     pub escape: u8,
     pub null: String,
-    pub force_null: Vec<String>,
-    pub force_not_null: Vec<String>,
+    force_null: Vec<String>,
+    force_not_null: Vec<String>,
     force_quote: Vec<String>,
+    pub(super) file: FileOptions,
+}
+
+/// The options that only a load of files has. Its files are objects, or else it has the option `FILE`.
+#[derive(Debug)]
+pub(super) struct FileOptions {
+    /// The path of the file that a client sends.
+    pub path: Option<String>,
+    /// The types of the fields, if that file is Parquet. It is not a stream, so the client sends its values in binary.
+    pub types: Vec<ColumnType>,
+    pub csv: CsvOptions,
+    pub charset: Charset,
+    pub date_order: Option<DateOrder>,
+    /// Whether to match a header by name, and to refuse what is ambiguous where PostgreSQL would take a default.
+    pub detects: bool,
+    pub rounds_keys: bool,
+}
+
+/// The `FORCE_NULL` and `FORCE_NOT_NULL` of one field.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Forced {
+    null: bool,
+    not_null: bool,
+}
+
+impl Forced {
+    /// Whether a field is null, given whether its value and its bare spelling are those of a null.
+    #[inline]
+    pub fn is_null(self, is_quoted: bool, has_null_value: bool, has_null_spelling: bool) -> bool {
+        if self.null && is_quoted { has_null_value } else { !self.not_null && has_null_spelling }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,6 +101,7 @@ pub enum CopyHeader {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum CopyDirection {
     From,
+    FromObjects,
     To,
     ToObjects,
 }
@@ -96,6 +135,15 @@ impl CopyOptions {
             force_null: Vec::new(),
             force_not_null: Vec::new(),
             force_quote: Vec::new(),
+            file: FileOptions {
+                path: None,
+                types: Vec::new(),
+                csv: CsvOptions::default(),
+                charset: Charset::UTF_8,
+                date_order: None,
+                detects: false,
+                rounds_keys: false,
+            },
         }
     }
 
@@ -125,6 +173,19 @@ impl CopyOptions {
         self.force_quote.iter().any(|forced| forced == column || forced == ALL_COLUMNS)
     }
 
+    /// What is forced on each of these columns. It is empty if nothing is.
+    pub(super) fn forced(&self, columns: &[String]) -> Result<Vec<Forced>> {
+        let mut named = self.force_null.iter().chain(&self.force_not_null).peekable();
+        if named.peek().is_none() {
+            return Ok(Vec::new());
+        } else if let Some(name) = named.find(|&name| name != ALL_COLUMNS && !columns.contains(name)) {
+            return Err(Error::invalid(SqlState::INVALID_COLUMN_REFERENCE, format!("column \"{name}\" is not copied")));
+        }
+        let is_in = |list: &[String], name| list.iter().any(|listed| listed == ALL_COLUMNS || listed == name);
+        let forced = |name| Forced { null: is_in(&self.force_null, name), not_null: is_in(&self.force_not_null, name) };
+        Ok(columns.iter().map(forced).collect())
+    }
+
     /// Reads the rest of a statement, after its `STDIN`, `STDOUT` or location.
     pub(super) fn read(parser: &mut Parser<'_>, direction: CopyDirection) -> Result<Self> {
         let _ = parser.parse_keyword(Keyword::WITH);
@@ -149,8 +210,9 @@ impl CopyOptions {
             Some(name) => CopyFormat::named(&name).ok_or_else(|| invalid(format!("COPY has no format \"{name}\"")))?,
         };
         let mut copy = Self::defaults(format);
-        let mut escape = None;
-        let is_from = direction == CopyDirection::From;
+        let is_from = matches!(direction, CopyDirection::From | CopyDirection::FromObjects);
+        let is_sent_file = direction == CopyDirection::From && options.iter().any(|(name, _)| name == "file");
+        let is_file = is_sent_file || direction == CopyDirection::FromObjects;
         let is_csv = format == CopyFormat::Csv;
         let is_delimited = is_csv || format == CopyFormat::Text;
         for (name, arguments) in options {
@@ -166,10 +228,31 @@ impl CopyOptions {
                 ("header", "false" | "off" | "0") => {}
                 ("header", "" | "true" | "on" | "1") if is_delimited => copy.header = CopyHeader::Present,
                 ("header", "match") if is_delimited && is_from => copy.header = CopyHeader::Match,
-                ("delimiter", _) if is_delimited => copy.delimiter = byte()?,
+                ("delimiter", _) if is_delimited => copy.file.csv.delimiter = Some(byte()?),
                 ("null", _) if is_delimited => copy.null.clone_from(&argument),
-                ("quote", _) if is_csv => copy.quote = byte()?,
-                ("escape", _) if is_csv => escape = Some(byte()?),
+                ("quote", "") if is_csv && is_file => copy.file.csv.quote = None,
+                ("quote", _) if is_csv => copy.file.csv.quote = Some(byte()?),
+                ("escape", _) if is_csv => copy.file.csv.escape = Some(byte()?),
+                ("file", _) if is_sent_file => copy.file.path = Some(argument),
+                ("types", _) if is_sent_file && format == CopyFormat::Binary => {
+                    copy.file.types = arguments.iter().map(|name| type_named(name)).collect::<Result<_>>()?;
+                }
+                ("detect" | "round_keys", "false" | "off" | "0") if is_file => {}
+                ("detect", "" | "true" | "on" | "1") if is_file => copy.file.detects = true,
+                ("round_keys", "" | "true" | "on" | "1") if is_file => copy.file.rounds_keys = true,
+                ("date_order", name) if is_file && let Some(order) = DateOrder::named(name) => {
+                    copy.file.date_order = Some(order);
+                }
+                ("encoding", name) if is_file && let Some(charset) = Charset::named(name) => {
+                    copy.file.charset = charset
+                }
+                ("skip", count)
+                    if is_file
+                        && is_csv
+                        && let Ok(count) = count.parse() =>
+                {
+                    copy.file.csv.skipped_lines = count
+                }
                 ("force_null", _) if is_csv && is_from => copy.force_null.clone_from(arguments),
                 ("force_not_null", _) if is_csv && is_from => copy.force_not_null.clone_from(arguments),
                 ("force_quote", _) if is_csv && !is_from => copy.force_quote.clone_from(arguments),
@@ -180,7 +263,17 @@ impl CopyOptions {
                 _ => return Err(syntax::unsupported(format!("in this COPY, the option {name} {argument}").trim_end())),
             }
         }
-        copy.escape = escape.unwrap_or(copy.quote);
+        let csv = &mut copy.file.csv;
+        copy.delimiter = csv.delimiter.unwrap_or(copy.delimiter);
+        copy.quote = csv.quote.unwrap_or(copy.quote);
+        copy.escape = csv.escape.unwrap_or(copy.quote);
+        csv.refuses_doubt = copy.file.detects;
+        csv.header = match copy.header {
+            CopyHeader::Absent => CsvHeader::Absent,
+            CopyHeader::Present if copy.file.detects => CsvHeader::Followed,
+            CopyHeader::Present => CsvHeader::Ignored,
+            CopyHeader::Match => CsvHeader::Checked,
+        };
         let is_taken = |byte: u8| {
             if is_csv { byte == copy.quote } else { matches!(byte, b'\\' | b'.' | b'a'..=b'z' | b'0'..=b'9') }
         };
@@ -190,6 +283,12 @@ impl CopyOptions {
         }
         Ok(copy)
     }
+}
+
+#[expect(clippy::disallowed_methods, reason = "the text is the client's own")]
+fn type_named(name: &str) -> Result<ColumnType> {
+    let mut parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(name).map_err(syntax_error)?;
+    declared::declared_type(&parser.parse_data_type().map_err(syntax_error)?)
 }
 
 pub(super) fn names(parser: &mut Parser<'_>, in_parentheses: bool) -> Result<Vec<String>, ParserError> {

@@ -9,7 +9,9 @@ use silt_core::{ColumnType, Datum, Error, Result};
 use silt_sql::types::{TimeZone, input};
 use silt_txn::TxnSettings;
 use silt_txn::values::rows::{self, DELETED, RowWriter};
-use silt_txn::values::syntax;
+use silt_txn::values::{assign, syntax};
+
+use super::checks::FieldChecks;
 
 /// Where a decoder puts a row's fields.
 pub(super) struct CopyRow {
@@ -17,6 +19,10 @@ pub(super) struct CopyRow {
     /// Each field's column. `None` is [`DELETED`].
     pub columns: Vec<Option<usize>>,
     pub is_deleted: bool,
+    /// Those of each field. It is empty unless a file is being read.
+    pub checks: Vec<Option<FieldChecks>>,
+    /// How many of the writer's rows were only blank lines. They are counted so that a row has one number however its file is divided.
+    pub blank_rows: u64,
 }
 
 impl CopyRow {
@@ -31,7 +37,13 @@ impl CopyRow {
             syntax::require_key(table, DELETED)?;
             columns.insert(field, None);
         }
-        Ok(Self { writer: RowWriter::new(table, &given, zone, settings), columns, is_deleted: false })
+        Ok(Self {
+            writer: RowWriter::new(table, &given, zone, settings),
+            columns,
+            is_deleted: false,
+            checks: Vec::new(),
+            blank_rows: 0,
+        })
     }
 
     pub fn may_delete(&self) -> bool {
@@ -54,11 +66,59 @@ impl CopyRow {
     pub fn set(&mut self, field: usize, value: Option<&[u8]>, is_binary: bool) -> Result<()> {
         match (self.columns.get(field), value) {
             (Some(&Some(column)), Some(bytes)) if is_binary => self.writer.set_binary(column, bytes)?,
-            (Some(&Some(column)), Some(text)) => self.writer.set_text(column, text)?,
+            (Some(&Some(column)), Some(text)) if self.checks.is_empty() => self.writer.set_text(column, text)?,
+            (Some(&Some(column)), Some(text)) => self.set_file_text(field, column, text)?,
             (Some(&Some(column)), None) => self.writer.set(column, Datum::Null),
             (Some(None), None | Some(b"f")) if !is_binary => self.is_deleted = false,
             (Some(None), value) => self.is_deleted = self.truth(value, is_binary)?,
             (None, _) => return Err(self.malformed(None, "there is data after the last column")),
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn set_file_text(&mut self, field: usize, column: usize, text: &[u8]) -> Result<()> {
+        let writer = &mut self.writer;
+        if let Some(checks) = &mut self.checks[field] {
+            let checked =
+                checks.check_text(&writer.table.schema.columns[column], text, &writer.zone, writer.rows_ended + 1);
+            checked.map_err(|error| writer.at(Some(column), error))?;
+        }
+        writer.set_text(column, text).map_err(|error| silt_files::text::advise_on_encoding(error, text))
+    }
+
+    /// Sets a field of a file whose values have types of their own.
+    #[inline]
+    pub fn set_value(&mut self, field: usize, from: ColumnType, datum: Datum<'_>) -> Result<()> {
+        match (self.columns[field], datum) {
+            (_, Datum::Bytes(text)) if from == ColumnType::Text => return self.set(field, Some(text), false),
+            (Some(column), _) => {
+                if let Some(checks) = &self.checks[field] {
+                    let checked =
+                        checks.check_value(&self.writer.table.schema.columns[column], from, datum, &self.writer.zone);
+                    checked.map_err(|error| self.writer.at(Some(column), error))?;
+                }
+                self.writer.set_from(column, from, datum)?;
+            }
+            (None, _) if from == ColumnType::Boolean || datum == Datum::Null => {
+                self.is_deleted = datum == Datum::Int(1)
+            }
+            (None, _) => return Err(self.at(Some(field), assign::mismatch(from, ColumnType::Boolean))),
+        }
+        Ok(())
+    }
+
+    pub fn pass_over(&mut self) {
+        self.writer.rows_ended += 1;
+        self.blank_rows += 1;
+    }
+
+    /// Fails if the file has left a date in doubt.
+    pub fn end_file(&self) -> Result<()> {
+        for (field, checks) in self.checks.iter().enumerate() {
+            if let Some((error, row)) = checks.as_ref().and_then(|checks| checks.dates.as_ref()?.doubt()) {
+                return Err(rows::locate(&self.writer.table.name, Some(self.name_of(field)), row, error));
+            }
         }
         Ok(())
     }
@@ -89,7 +149,12 @@ impl CopyRow {
 
     #[cold]
     pub fn malformed(&self, field: Option<usize>, why: &str) -> Error {
-        let (column, error) = (field.map(|field| self.name_of(field)), Error::invalid(SqlState::BAD_COPY_FORMAT, why));
-        rows::locate(&self.writer.table.name, column, self.writer.rows_ended + 1, error)
+        self.at(field, Error::invalid(SqlState::BAD_COPY_FORMAT, why))
+    }
+
+    /// Says that the error is in the present row.
+    #[cold]
+    pub fn at(&self, field: Option<usize>, error: Error) -> Error {
+        rows::locate(&self.writer.table.name, field.map(|field| self.name_of(field)), self.writer.rows_ended + 1, error)
     }
 }

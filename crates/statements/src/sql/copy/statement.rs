@@ -57,7 +57,8 @@ impl CopyStatement {
                 return Err(Error::invalid(SqlState::NOT_ALLOWED, message));
             }
         };
-        let options = CopyOptions::read(parser, CopyDirection::From)?;
+        let direction = if location.is_some() { CopyDirection::FromObjects } else { CopyDirection::From };
+        let options = CopyOptions::read(parser, direction)?;
         syntax::refuse(
             location.is_none() && options.format == CopyFormat::Parquet,
             "COPY FROM STDIN in the format parquet",

@@ -18,7 +18,7 @@ fn load<'a>(rest_of_statement: &str, messages: impl IntoIterator<Item = &'a [u8]
     let settings = TxnSettings { max_row_bytes: 1000, ..TxnSettings::default() };
     let mut loader = CopyDecoder::new(&statement, &table, &TimeZone::utc(), &settings)?;
     for message in messages {
-        loader.push(message);
+        loader.push(message)?;
         assert!(loader.load(false)?);
     }
     assert!(loader.load(true)?);
@@ -227,7 +227,7 @@ fn rows_a_second() {
             let began = std::time::Instant::now();
             let mut loader = CopyDecoder::new(&statement, &table, &TimeZone::utc(), &TxnSettings::default()).unwrap();
             for message in data.as_bytes().chunks(64 << 10) {
-                loader.push(message);
+                loader.push(message).unwrap();
                 while !loader.load(false).unwrap() {
                     std::hint::black_box(loader.row.writer.take_batch());
                 }

@@ -88,9 +88,10 @@ impl Export {
                     next = rows.try_next().await?;
                 }
                 let (cores, shape) = (self.loader.context.host.cores.clone(), shape.clone());
-                let encode =
-                    async move { cores.background(move || Ok::<_, Error>((shape.encode(batches)?, memory))).await };
-                if in_order.send(AbortOnDropHandle::new(tokio::spawn(encode))).await.is_err() || next.is_none() {
+                let is_last = next.is_none();
+                let encode = move || shape.encode(batches).map(|bytes| EncodedObject { bytes, memory, is_last });
+                let encode = async move { cores.background(encode).await };
+                if in_order.send(AbortOnDropHandle::new(tokio::spawn(encode))).await.is_err() || is_last {
                     return Ok(count);
                 }
             }

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
-use parquet::arrow::arrow_reader::ArrowReaderMetadata;
 use silt_core::catalog::{OnCommit, Table};
 use silt_core::error::SqlState;
 use silt_core::{Column, Error, ErrorKind, Result};
@@ -18,20 +17,14 @@ use silt_txn::values::syntax;
 use silt_txn::workspace::Workspace;
 use silt_txn::{buffer, generated_keys, jsonb_keys};
 
-use super::pages::too_large;
 use super::read::{LoadStatement, ReadSections};
-use super::section::Section;
-use super::{access, lines, row_groups, uploads};
-use crate::sql::copy::options::CopyFormat;
-use crate::sql::copy::row::CopyRow;
+use super::sections::{InputSurvey, OBJECTS_AT_ONCE, Section};
+use super::{access, uploads};
+use crate::sql::copy::file::FileLoad;
 use crate::sql::copy::statement::CopyStatement;
 
-/// How many objects have their footers read, or their versions checked, at once.
-const OBJECTS_AT_ONCE: usize = 32;
 /// A task reads its sections one after another, so it is given no more than this many, however small they are.
 const MAX_SECTIONS_PER_TASK: usize = 16;
-/// A guess at the size of a row of text, from which the table's number of tablets follows.
-const TEXT_ROW_BYTES: u64 = 100;
 
 /// Adds the objects' rows to the transaction, and counts them. `is_last` says that it commits straight afterwards.
 pub(crate) fn load<'a>(
@@ -59,7 +52,7 @@ async fn load_objects(workspace: &mut Workspace, sql: &str, bindings: &Bindings,
     let resources = workspace.resources().clone();
     let statement = {
         let _permit = resources.engine.admit(workspace.role(), sql).await?;
-        CopyStatement::parse(sql)?
+        Arc::new(CopyStatement::parse(sql)?)
     };
     let location = statement.location.as_ref().ok_or_else(|| syntax::syntax_error("COPY needs a location here"))?;
     let snapshot = resources.engine.log().snapshot().await?;
@@ -67,43 +60,27 @@ async fn load_objects(workspace: &mut Workspace, sql: &str, bindings: &Bindings,
     access::check_role(&snapshot.catalog, workspace.role())?;
     let (loader, store) = access::open(&resources, location)?;
     let table = syntax::table(&catalog, &bindings.existing(&catalog, &statement.table)?)?;
-    let row_of = |names: &[String]| CopyRow::new(&table, names, bindings.zone(), &resources.settings);
-    let row = row_of(&statement.columns)?;
-    workspace.authorize(&table, row.privileges()).await?;
-    let is_empty = !row.may_delete() && is_empty(loader, workspace, &snapshot, &table).await?;
+    let load = FileLoad::new(&statement, &table, bindings.zone(), &resources.settings);
+    let privileges = load.row(&statement.columns)?.privileges();
+    workspace.authorize(&table, privileges).await?;
+    let is_empty = is_empty(loader, workspace, &snapshot, &table).await?;
 
-    let mut objects = store.list(location).await?;
-    objects.retain(|object| !statement.is_folder || object.key != location.path());
-    if objects.is_empty() {
-        let place = if statement.is_folder { "under" } else { "at or under" };
-        return Err(Error::invalid(SqlState::UNDEFINED_FILE, format!("there is no object {place} {location}")));
-    }
-    uploads::refuse_mixed_exports(&store, &objects)?;
+    let objects = silt_files::list_objects(&store, location, statement.is_folder).await?;
     Box::pin(uploads::refuse_unfinished_exports(&store, location, &objects)).await?;
+    if statement.options.file.detects {
+        load.target.check_paths(objects.iter().map(|object| store.url_of(&object.key)))?;
+    }
+    let survey = Box::pin(InputSurvey::of(loader, &store, &objects, &load)).await?;
     let input_bytes: u64 = objects.iter().map(|object| object.size_bytes).sum();
     // A bulk load's keys do not pass through this node, which must check those that have `JSONB`.
     let is_bulk = is_empty
+        && !survey.may_delete
         && !jsonb_keys::is_in(&table.schema)
         && (is_last || input_bytes >= loader.settings.min_bulk_in_block_bytes);
-    let begin = |rows| {
-        let bulk = is_bulk.then(|| loader.bulk_terms(&snapshot, &table, rows));
-        loader.context.log.begin_load(loader.context.name.clone(), table.id, bulk)
-    };
-    let (open, sections, generated) = if statement.options.format == CopyFormat::Parquet {
-        let generated_in = |footer: &_| {
-            let (_, names) = row_groups::match_columns(footer, &table, &statement.columns)?;
-            Ok(row_of(&names)?.generated_columns())
-        };
-        let ParquetInput { sections, rows, generated } =
-            divide_parquet(loader, &store, &objects, &generated_in).await?;
-        (begin(rows).await?, sections, generated)
-    } else {
-        let open = begin(input_bytes / TEXT_ROW_BYTES).await?;
-        let sections = lines::divide(loader, &open, location, &objects, &statement.options).await;
-        let sections = confirm_change(&store, &objects, sections).await?;
-        (open, sections, row.generated_columns())
-    };
-    let generates_keys = check_generated(&snapshot, &table, &generated)?;
+    let generates_keys = check_generated(&snapshot, &table, &survey.generated)?;
+    let bulk = is_bulk.then(|| loader.bulk_terms(&snapshot, &table, survey.rows));
+    let open = loader.context.log.begin_load(loader.context.name.clone(), table.id, bulk).await?;
+    let sections = confirm_change(&store, &objects, survey.divide(loader, &open, location).await).await?;
 
     let common = LoadStatement {
         sql: sql.into(),
@@ -160,46 +137,6 @@ fn check_generated(snapshot: &Snapshot, table: &Table, generated: &[usize]) -> R
         .any(|sequence| committed.is_none_or(|committed| !committed.schema.has_sequence(sequence.id)));
     syntax::refuse(is_private, "loading values from a sequence that this transaction has created")?;
     Ok(columns.any(|column| table.schema.key.contains(&column.id)))
-}
-
-/// What the footers of Parquet objects say.
-#[derive(Default)]
-struct ParquetInput {
-    sections: Vec<Section>,
-    rows: u64,
-    /// The columns that take the values of their sequences.
-    generated: Vec<usize>,
-}
-
-/// All the objects must leave out the same generated columns. Otherwise a generated key could replace a row of the input.
-async fn divide_parquet(
-    loader: &TableLoader,
-    store: &ExternalStore,
-    objects: &[ExternalObject],
-    generated_in: &(impl Fn(&ArrowReaderMetadata) -> Result<Vec<usize>> + Sync),
-) -> Result<ParquetInput> {
-    let describe = |object: &ExternalObject, footer: &ArrowReaderMetadata| {
-        let (sections, rows) = row_groups::divide(object, footer, loader.settings.task_input_bytes)?;
-        if let Some(bytes) = sections.iter().map(Section::size_bytes).find(|&it| it > loader.settings.memory_bytes) {
-            return Err(too_large("a row group", bytes));
-        }
-        Ok(ParquetInput { sections, rows, generated: generated_in(footer)? })
-    };
-    let reads = objects.iter().map(|object| async move {
-        let footer = row_groups::read_footer(loader, store, object).await?;
-        describe(object, &footer).map_err(|error| error.context(store.url_of(&object.key)))
-    });
-    let mut described = stream::iter(Vec::from_iter(reads)).buffered(OBJECTS_AT_ONCE);
-    let mut all = described.try_next().await?.unwrap_or_default();
-    while let Some(next) = described.try_next().await? {
-        if next.generated != all.generated {
-            let message = "some objects have a column with a sequence, and others lack it; list the columns to read";
-            return Err(Error::invalid(SqlState::UNDEFINED_COLUMN, message));
-        }
-        all.sections.extend(next.sections);
-        all.rows = all.rows.saturating_add(next.rows);
-    }
-    Ok(all)
 }
 
 /// Has the query nodes read the sections. It stops as soon as their rows come to more than `max_bytes`.

@@ -12,23 +12,19 @@
 //! |---|---|
 //! | `load` | The statement, on its coordinator. |
 //! | `read` | The task that decodes some sections. |
-//! | `lines`, `row_groups` | How text objects and Parquet objects are divided into sections, and how Parquet is decoded. |
-//! | `parquet_types`, `pages` | What keeps a Parquet file's values from being read as others, and its pages from filling the memory. |
-//! | `gzip` | Compressed text. |
+//! | `sections` | How objects are divided into sections. |
+//! | `lines` | The task that counts the lines of a large text object. |
+//! | `row_groups` | How a section of Parquet becomes changes. |
 //! | `export`, `uploads` | `COPY … TO`: how its objects are encoded, and how they are named, stored and cleaned up. |
 //! | `access` | Who may use which location. |
 
 mod access;
 mod export;
-mod gzip;
 mod lines;
 mod load;
-mod pages;
-mod parquet_types;
 mod read;
 mod row_groups;
-mod section;
-mod thrift;
+mod sections;
 mod uploads;
 
 use std::sync::Arc;
@@ -38,8 +34,6 @@ use silt_txn::resources::Resources;
 
 pub use self::export::Export;
 pub(crate) use self::load::load;
-pub use self::pages::check_page_checksums;
-pub use self::parquet_types::{exact_footer, parquet_values};
 
 pub(crate) fn serve_loads(resources: &Arc<Resources>, routes: &mut Routes) {
     routes.on(resources, lines::count_lines);

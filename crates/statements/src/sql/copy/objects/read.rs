@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 use silt_core::access::RoleId;
 use silt_core::catalog::Table;
 use silt_core::{Error, Result};
+use silt_files::InputFile;
+use silt_files::parquet::{CheckedGroups, DECODING_MEMORY_BYTES, RowGroups};
+use silt_files::text::Gunzip;
 use silt_fold::load::{LoadTask, ShuffleObject, ShuffleTarget, ShuffleWriter, TableLoader};
 use silt_host::rpc::{Lane, Request};
 use silt_log::CommitDelay;
@@ -25,11 +28,11 @@ use silt_txn::workspace::Workspace;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::access;
-use super::gzip::{Gunzip, is_gzip};
 use super::lines::{TEXT_MEMORY_BYTES, read_text};
-use super::row_groups::{self, CheckedSection, DECODING_MEMORY_BYTES, ParquetDecoder};
-use super::section::Section;
-use crate::sql::copy::decoder::CopyDecoder;
+use super::row_groups::{ParquetDecoder, read_footer};
+use super::sections::Section;
+use crate::sql::copy::decoder::{CopyDecoder, FilePiece};
+use crate::sql::copy::file::FileLoad;
 use crate::sql::copy::options::CopyFormat;
 use crate::sql::copy::statement::CopyStatement;
 
@@ -79,11 +82,10 @@ impl LoadTask for ReadSections {
 struct SectionReader<'a> {
     loader: &'a TableLoader,
     store: ExternalStore,
-    statement: Arc<CopyStatement>,
+    load: FileLoad,
     table: Arc<Table>,
     workspace: Workspace,
     bindings: Bindings,
-    settings: TxnSettings,
     shuffle: ShuffleWriter,
     memory: Option<OwnedSemaphorePermit>,
     /// What the task reserves apart from decoding, and what it has reserved for that.
@@ -104,21 +106,11 @@ pub(super) async fn read_sections(resources: Arc<Resources>, task: ReadSections)
     bindings.now_micros = now_micros;
     let settings = TxnSettings { batch_bytes: BATCH_BYTES, ..resources.settings.clone() };
     let shuffle = ShuffleWriter::new(loader, task.target, &table.schema);
-    let mut reader = SectionReader {
-        loader,
-        store,
-        statement,
-        table,
-        workspace,
-        bindings,
-        settings,
-        shuffle,
-        memory,
-        other_bytes,
-        decoding_bytes,
-    };
+    let load = FileLoad::new(&statement, &table, bindings.zone(), &settings);
+    let mut reader =
+        SectionReader { loader, store, load, table, workspace, bindings, shuffle, memory, other_bytes, decoding_bytes };
     for section in &task.sections {
-        match reader.statement.options.format {
+        match statement.options.format {
             CopyFormat::Parquet => reader.read_row_groups(section).await?,
             _ => reader.read_lines(section).await?,
         }
@@ -144,16 +136,18 @@ impl RowDecoder for ParquetDecoder {
 }
 
 impl SectionReader<'_> {
-    async fn fetch_row_groups(&mut self, section: &Section) -> Result<CheckedSection> {
-        let (store, object) = (&self.store, &section.object);
-        let (footer, bytes) = futures::try_join!(
-            row_groups::read_footer(self.loader, store, object),
-            store.read(object, section.bytes.clone())
-        )?;
-        let (section, table, listed) = (section.clone(), self.table.clone(), self.statement.columns.clone());
-        let max_bytes = self.loader.settings.memory_bytes;
-        let check = move || CheckedSection::new(footer, (section, bytes), (&table, &listed), max_bytes);
-        self.loader.context.host.cores.background(check).await.map_err(|error| error.context(store.url_of(&object.key)))
+    async fn fetch_row_groups(&mut self, section: &Section) -> Result<CheckedGroups> {
+        let file = InputFile::Object(self.store.clone(), section.object.clone());
+        let (footer, bytes) = futures::try_join!(read_footer(self.loader, &file), file.read(section.bytes.clone()))?;
+        let run = RowGroups {
+            numbers: section.row_groups.clone(),
+            bytes: section.bytes.clone(),
+            rows_before: section.rows_before,
+        };
+        let (columns, max_bytes) =
+            (footer.columns(&file.name(), &self.load.target)?, self.loader.settings.memory_bytes);
+        let check = move || CheckedGroups::new(footer, run, bytes, columns, max_bytes);
+        self.loader.context.host.cores.background(check).await.map_err(|error| file.locate(error))
     }
 
     async fn read_row_groups(&mut self, section: &Section) -> Result<()> {
@@ -167,9 +161,8 @@ impl SectionReader<'_> {
             self.memory = Some(self.loader.reserve(self.other_bytes + self.decoding_bytes).await?);
             checked = self.fetch_row_groups(section).await?;
         }
-        let (table, zone, settings) = (self.table.clone(), self.bindings.zone().clone(), self.settings.clone());
-        let decoder =
-            self.loader.context.host.cores.background(move || ParquetDecoder::new(checked, &table, &zone, &settings));
+        let load = self.load.clone();
+        let decoder = self.loader.context.host.cores.background(move || ParquetDecoder::new(checked, &load));
         let mut decoder = decoder.await.map_err(|error| error.context(self.store.url_of(&section.object.key)))?;
         decoder.writer().rows_ended = section.rows_before;
         let mut decoder = self.decode(section, decoder, ParquetDecoder::load).await?;
@@ -177,29 +170,29 @@ impl SectionReader<'_> {
     }
 
     async fn read_lines(&mut self, section: &Section) -> Result<()> {
-        let mut decoder = CopyDecoder::new(&self.statement, &self.table, self.bindings.zone(), &self.settings)?;
-        decoder.read_object(section.bytes.start == 0, self.is_closed_later(section).await?);
+        let piece = FilePiece {
+            path: self.store.url_of(&section.object.key),
+            is_past_start: section.bytes.start > 0,
+            is_closed_later: self.is_closed_later(section).await?,
+            layout: section.layout.clone(),
+        };
+        let mut decoder = CopyDecoder::of_file(&self.load, piece)?;
         decoder.writer().rows_ended = section.rows_before;
         let store = self.store.clone();
         let mut texts = read_text(&store, &section.object, section.bytes.clone()).boxed();
         let located = |error: Error| error.context(store.url_of(&section.object.key));
-        let mut gunzip = is_gzip(&section.object).then(Gunzip::new);
+        let mut gunzip = Gunzip::for_name(&section.object.key);
         while let Some(mut bytes) = texts.try_next().await? {
             while !bytes.is_empty() {
                 let unpack = move || {
-                    let text = match &mut gunzip {
-                        Some(gunzip) => gunzip.take(&mut bytes).map(Into::into),
-                        None => Ok(std::mem::take(&mut bytes)),
-                    };
-                    text.map(|text| decoder.push(&text)).map(|()| (decoder, gunzip, bytes))
+                    decoder.push(&gunzip.take(&mut bytes)?)?;
+                    Ok((decoder, gunzip, bytes))
                 };
                 (decoder, gunzip, bytes) = self.loader.context.host.cores.background(unpack).await.map_err(located)?;
                 decoder = self.decode(section, decoder, |decoder| decoder.load(false)).await?;
             }
         }
-        if let Some(gunzip) = gunzip {
-            decoder.push(&gunzip.finish().map_err(located)?);
-        }
+        gunzip.finish().and_then(|text| decoder.push(&text)).map_err(located)?;
         let mut decoder = self.decode(section, decoder, |decoder| decoder.load(true)).await?;
         self.shuffle.write(decoder.writer().take_batch()).await
     }
@@ -207,7 +200,7 @@ impl SectionReader<'_> {
     /// Whether a JSON array that is open at the end of this section is closed by a later one.
     async fn is_closed_later(&self, section: &Section) -> Result<bool> {
         let end = section.object.size_bytes;
-        if self.statement.options.format != CopyFormat::Json || section.bytes.end == end {
+        if self.load.statement.options.format != CopyFormat::Json || section.bytes.end == end {
             return Ok(false);
         } else if section.bytes.start > 0 {
             // Spare a request for each section: one array that holds the whole object opens in the first.

@@ -1,7 +1,8 @@
 //! Puts the objects of one export in the store, and takes them out again unless its statement succeeds.
 //!
 //! A request may reach the store long after it was given up or sent again. So the name of each part has the statement's random
-//! id, as in `part-000007-silt3f9c04d2a1b8e675.parquet`, and no request of one statement can touch a part of another.
+//! id, as in `part-000007-silt3f9c04d2a1b8e675.parquet`, and no request of one statement can touch a part of another. The
+//! [names](silt_files::exports) also show a load whether it has all the parts.
 //!
 //! ```text
 //! claim ─▶ list ─▶ put the parts ─▶ probe ─▶ list ─▶ release the claim ─▶ the statement takes the outcome
@@ -10,7 +11,7 @@
 //! The *claim* is an empty object, which is made only if its name is free. Of statements that race for a prefix, it lets one go
 //! on while the others have written nothing. Its name is used again, so a late request can break it. Safety therefore rests
 //! on the last listing: of two statements that both wrote parts, at least one sees the other's, and fails. The claim also tells a
-//! load that some parts may be missing.
+//! load that the export may yet fail.
 //!
 //! The node's endpoint may lead to a copy of the store. The [probe] shows that it does not, and the last listing that it did not
 //! while the parts were put.
@@ -25,6 +26,7 @@ use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
+use silt_files::exports::{ExportPart, check_whole};
 use silt_fold::{Context, probe};
 use silt_store::{BucketLocation, ExternalObject, ExternalStore};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
@@ -41,8 +43,12 @@ const CLEAN_UP_PAUSE: Duration = Duration::from_secs(5);
 /// How long after the clean-up the prefix is searched for parts that came late.
 const LAST_SWEEP_DELAY: Duration = Duration::from_secs(60);
 
-/// An encoded object, with the memory that it holds.
-pub(super) type EncodedObject = (Bytes, OwnedSemaphorePermit);
+pub(super) struct EncodedObject {
+    pub bytes: Bytes,
+    pub memory: OwnedSemaphorePermit,
+    pub is_last: bool,
+}
+
 /// The objects stay only if the statement sends on this.
 pub(super) type Keep = oneshot::Sender<()>;
 
@@ -139,8 +145,9 @@ impl ExportUploads {
                     outcome = outcome.and(Err(error));
                 },
                 object = objects.recv(), if is_open && running.len() < OBJECTS_AT_ONCE => match object {
-                    Some(Some((bytes, memory))) => {
-                        let key = self.key_of(&format!("part-{:06}-silt{}.parquet", self.made.len() - 1, self.id));
+                    Some(Some(EncodedObject { bytes, memory, is_last })) => {
+                        let number = self.made.len() as u32 - 1;
+                        let key = self.key_of(&ExportPart { folder: "", id: &self.id, number, is_last }.name());
                         self.made.push(key.clone());
                         running.push(async move {
                             let _memory = memory;
@@ -226,18 +233,7 @@ fn key_in(folder: &str, name: &str) -> String {
 
 /// The folder and the export's id, if this is the key of an exported part.
 fn export_of(key: &str) -> Option<(&str, &str)> {
-    let (folder, name) = key.rsplit_once('/').unwrap_or(("", key));
-    Some((folder, name.strip_prefix("part-")?.strip_suffix(".parquet")?.split_once("-silt")?.1))
-}
-
-/// A put of a failed export may land after its clean-up, beside the parts of the next. Its rows must not be loaded with them.
-pub(super) fn refuse_mixed_exports(store: &ExternalStore, objects: &[ExternalObject]) -> Result<()> {
-    let exports = objects.iter().filter_map(|object| export_of(&object.key)).unique();
-    let Some(folder) = exports.map(|(folder, _)| folder).duplicates().next() else { return Ok(()) };
-    let message =
-        format!("{} has parts of more than one export, so some may be left from one that failed", store.url_of(folder));
-    Err(Error::invalid(SqlState::OUT_OF_SEQUENCE, message)
-        .with_hint("Delete those, or give each export its own folder."))
+    ExportPart::at(key).map(|part| (part.folder, part.id))
 }
 
 /// Fails unless `objects`, which were listed at `location`, have all the parts of each export that they have any of. A part that
@@ -248,7 +244,7 @@ pub(super) async fn refuse_unfinished_exports(
     objects: &[ExternalObject],
 ) -> Result<()> {
     let below = objects.iter().filter(|object| object.key != location.path());
-    let exports = BTreeSet::from_iter(below.filter_map(|object| export_of(&object.key)));
+    let exports = BTreeSet::from_iter(below.clone().filter_map(|object| export_of(&object.key)));
     if exports.is_empty() {
         return Ok(());
     }
@@ -269,5 +265,5 @@ pub(super) async fn refuse_unfinished_exports(
             return Err(Error::retry(format!("{} was exported while the load began", store.url_of(&object.key))));
         }
     }
-    Ok(())
+    check_whole(Vec::from_iter(below.map(|object| store.url_of(&object.key))).iter().map(String::as_str))
 }

@@ -1,4 +1,4 @@
-//! Reads the values of a Parquet file as it holds them, both for `COPY` and for `silt load` of a local file.
+//! Reads the values of a Parquet file as it holds them.
 //!
 //! The library's own choice of Arrow types changes some values without an error:
 //!
@@ -13,16 +13,16 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{
-    Array, ArrayData, ArrayRef, AsArray, IntervalMonthDayNanoArray, StringBuilder, make_array,
+use arrow::array::{
+    Array, ArrayData, ArrayRef, AsArray, IntervalMonthDayNanoArray, StringBuilder, make_array, new_null_array,
 };
-use datafusion::arrow::datatypes::{
+use arrow::datatypes::{
     DataType, Field, FieldRef, IntervalMonthDayNano, Schema as ArrowSchema, Time64NanosecondType, TimeUnit,
     TimestampNanosecondType,
 };
-use datafusion::arrow::error::ArrowError;
-use datafusion::arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
-use datafusion::arrow::util::display::{ArrayFormatter, FormatOptions};
+use arrow::error::ArrowError;
+use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
+use arrow::util::display::{ArrayFormatter, FormatOptions};
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::basic::{ConvertedType, LogicalType, Type as PhysicalType};
 use parquet::errors::ParquetError;
@@ -31,9 +31,10 @@ use parquet::schema::types::{ColumnDescPtr, SchemaDescriptor, Type, TypePtr};
 use serde_json::value::RawValue;
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result};
-use silt_sql::types::PgType;
 use silt_sql::types::convert::plain;
-use silt_txn::values::assign;
+use silt_sql::types::{self, PgType, TimeZone};
+
+use crate::TargetColumn;
 
 /// The key in a field's metadata which says that its bytes are an interval.
 const INTERVAL_MARK: &str = "silt:interval";
@@ -45,8 +46,14 @@ const VARIANT_MARK: &str = "silt:variant";
 const UUID_MARK: &str = "silt:uuid";
 const JSON_MARK: &str = "silt:json";
 
-/// A footer under which the library changes no value. The columns that it gives must then go through [`parquet_values`].
-pub fn exact_footer(metadata: ParquetMetaData) -> Result<ArrowReaderMetadata> {
+/// One column of a batch of rows.
+pub struct TypedValues {
+    pub ty: ColumnType,
+    pub values: ArrayRef,
+}
+
+/// A footer under which the library changes no value. The columns that it gives must then go through [`values_for`].
+pub(super) fn exact_footer(metadata: ParquetMetaData) -> Result<ArrowReaderMetadata> {
     let mut metadata = Arc::new(metadata);
     let stored = ArrowReaderMetadata::try_new(metadata.clone(), ArrowReaderOptions::new()).map_err(Error::corrupt)?;
     let leaves = stored.parquet_schema().columns();
@@ -104,6 +111,8 @@ fn exact_field(field: &FieldRef, leaves: &mut std::slice::Iter<'_, ColumnDescPtr
                 exact.metadata_mut().insert(JSON_MARK.into(), String::new());
                 ty.clone()
             }
+            // To the rest of Silt, views of bytes are numbers.
+            _ if *ty == DataType::BinaryView => DataType::Binary,
             _ => ty.clone(),
         },
     };
@@ -133,8 +142,24 @@ fn with_intervals_as_bytes(ty: &TypePtr) -> Result<TypePtr, ParquetError> {
     }))
 }
 
-/// A file's column, in an Arrow type that says what it stands for in a column of the type `to`.
-pub fn parquet_values(field: &Field, values: &ArrayRef, to: ColumnType) -> Result<ArrayRef> {
+/// A file's column as values of a SQL type, which an assignment then takes to the column `to`.
+pub(super) fn values_for(field: &Field, values: &ArrayRef, to: &TargetColumn, zone: &TimeZone) -> Result<TypedValues> {
+    let values = as_meant(field, values, to)?;
+    let ty = match values.data_type() {
+        // No column can hold an array of several dimensions, but its text can still be stored.
+        DataType::List(item) if matches!(item.data_type(), DataType::List(_)) => ColumnType::Text,
+        other => PgType::of(other).stored(),
+    };
+    let values = match values.data_type() {
+        DataType::Null => new_null_array(&PgType::from(ty).arrow(), values.len()),
+        _ => types::convert(&values, ty.into(), zone)?,
+    };
+    Ok(TypedValues { ty, values })
+}
+
+/// A file's column, in an Arrow type that says what it stands for in this column of a table.
+fn as_meant(field: &Field, values: &ArrayRef, column: &TargetColumn) -> Result<ArrayRef> {
+    let to = column.ty;
     let is_json = matches!(to, ColumnType::Json | ColumnType::Jsonb);
     // SQL has no spelling of a map or of a list view, so the text of whatever holds one is JSON.
     let lacks_spelling = lacks_spelling(values.data_type());
@@ -144,9 +169,9 @@ pub fn parquet_values(field: &Field, values: &ArrayRef, to: ColumnType) -> Resul
         return Err(Error::unsupported("an interval inside a Parquet list, struct or map is not supported"));
     } else if field.metadata().contains_key(VARIANT_MARK) {
         return Err(Error::unsupported("a Parquet VARIANT is not supported; write it as JSON"));
-    } else if is_json && values.data_type().is_nested() || lacks_spelling && assign::is_text(to) {
+    } else if is_json && values.data_type().is_nested() || lacks_spelling && is_text(to) {
         return nested_as_json(values);
-    } else if lacks_spelling && assign::is_text(to.item()) {
+    } else if lacks_spelling && is_text(to.item()) {
         return Err(Error::unsupported("Parquet maps and list views cannot be loaded into an array; use JSONB"));
     }
     let is_in_nanoseconds = |leaf: &Field| {
@@ -156,7 +181,11 @@ pub fn parquet_values(field: &Field, values: &ArrayRef, to: ColumnType) -> Resul
         )
     };
     let cut = leaves_of(field).into_iter().any(is_in_nanoseconds).then(|| with_whole_microseconds(values));
-    let values = &cut.unwrap_or_else(|| Ok(values.clone()))?;
+    let cut = cut.transpose()?;
+    if column.is_exact && cut.as_ref().is_some_and(|cut| cut != values) {
+        return Err(has_nanoseconds());
+    }
+    let values = cut.as_ref().unwrap_or(values);
     let from = PgType::of(values.data_type());
     let [leaf] = leaves_of(field)[..] else { return Ok(values.clone()) };
     if from.is_array != matches!(to, ColumnType::Array(_)) {
@@ -167,19 +196,31 @@ pub fn parquet_values(field: &Field, values: &ArrayRef, to: ColumnType) -> Resul
     };
     match (leaf.data_type(), from.stored().item(), to.item()) {
         // The upper half of this type's range does not fit the `BIGINT` that it is otherwise taken for.
-        (DataType::UInt64, _, to) if !assign::is_integer(to) => cast(values, DataType::Decimal128(20, 0)),
+        (DataType::UInt64, _, to) if !is_integer(to) => cast(values, DataType::Decimal128(20, 0)),
         // No `NUMERIC` has so many digits, so they go straight to the column's type.
-        (DataType::Decimal256(39.., _), _, to) if assign::is_integer(to) => cast(values, DataType::Decimal128(38, 0)),
+        (DataType::Decimal256(39.., _), _, to) if is_integer(to) => cast(values, DataType::Decimal128(38, 0)),
         (DataType::Decimal256(39.., _), ..) => cast(values, DataType::Utf8),
         // Some writers do not mark their strings as text, and none can say that sixteen bytes are not a UUID.
-        (_, ColumnType::Bytea, to) if is_json || assign::is_text(to) => {
-            cast(&cast(values, DataType::Binary)?, DataType::Utf8)
-        }
+        (_, ColumnType::Bytea, to) if is_json || is_text(to) => cast(&cast(values, DataType::Binary)?, DataType::Utf8),
         (_, ColumnType::Uuid, ColumnType::Bytea) => cast(values, DataType::Binary),
-        // `silt load` sends digits, and those of a `REAL` are too few for the double that equals it.
-        (_, ColumnType::Real, ColumnType::Double) => cast(values, DataType::Float64),
+        // An assignment would keep only 6 or 15 digits. The shortest text that gives the float back has all that it says.
+        (_, ColumnType::Real | ColumnType::Double, ColumnType::Numeric { .. }) => cast(values, DataType::Utf8),
         _ => Ok(values.clone()),
     }
+}
+
+pub(super) fn has_nanoseconds() -> Error {
+    let message = "it has nanoseconds, which no column can hold. It is a key or a version, so one row could wrongly replace \
+                   another; choose another key or version, or accept that with --round-keys";
+    Error::invalid(SqlState::OUT_OF_RANGE, message)
+}
+
+fn is_text(ty: ColumnType) -> bool {
+    matches!(ty, ColumnType::Text | ColumnType::Varchar { .. } | ColumnType::Char { .. })
+}
+
+fn is_integer(ty: ColumnType) -> bool {
+    matches!(ty, ColumnType::SmallInt | ColumnType::Int | ColumnType::BigInt)
 }
 
 fn is_interval(field: &Field) -> bool {

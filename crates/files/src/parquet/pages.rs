@@ -5,11 +5,9 @@
 //! by the headers alone, whatever the footer says of them.
 
 use std::io::{self, Read};
-use std::ops::Range;
 
-use bytes::Bytes;
 use parquet::basic::Compression;
-use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
+use parquet::file::metadata::ColumnChunkMetaData;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
@@ -20,22 +18,7 @@ const DICTIONARY_PAGE: i64 = 2;
 const DELTA_BYTE_ARRAY: i64 = 7;
 const BROTLI_BUFFER_BYTES: usize = 4096;
 
-/// `read` gives a range of the file. A header that makes no sense is left for the library to refuse.
-pub fn check_page_checksums(groups: &[RowGroupMetaData], read: impl Fn(Range<u64>) -> Result<Bytes>) -> Result<()> {
-    for column in groups.iter().flat_map(RowGroupMetaData::columns) {
-        let (start, size_bytes) = column.byte_range();
-        let pages = read(start..start.saturating_add(size_bytes))?;
-        let mut rest = &pages[..];
-        while let Some((header, page)) = take_page(&mut rest) {
-            if header.checksum.is_some_and(|checksum| checksum != crc_of(page)) {
-                return Err(bad_page(column, "fails its checksum"));
-            }
-        }
-    }
-    Ok(())
-}
-
-fn bad_page(column: &ColumnChunkMetaData, fault: &str) -> Error {
+pub(super) fn bad_page(column: &ColumnChunkMetaData, fault: &str) -> Error {
     Error::invalid(SqlState::BAD_COPY_FORMAT, format!("a page of column {} {fault}", column.column_path()))
 }
 
@@ -57,11 +40,13 @@ pub(super) struct PageSizes {
 }
 
 impl PageSizes {
-    /// Fails if a page would grow beyond its stated size, or beyond `max_bytes`.
+    /// Fails if a page fails its checksum, or would grow beyond its stated size, or beyond `max_bytes`.
     pub fn of(column: &ColumnChunkMetaData, mut pages: &[u8], max_bytes: u64) -> Result<Self> {
         let mut sizes = Self::default();
         while let Some((header, page)) = take_page(&mut pages) {
-            if header.plain_bytes > max_bytes {
+            if header.checksum.is_some_and(|checksum| checksum != crc_of(page)) {
+                return Err(bad_page(column, "fails its checksum"));
+            } else if header.plain_bytes > max_bytes {
                 return Err(too_large(&format!("a page of column {}", column.column_path()), header.plain_bytes));
             }
             let compressed = page.get(header.level_bytes..).filter(|_| header.is_compressed).unwrap_or_default();
@@ -83,7 +68,7 @@ impl PageSizes {
 }
 
 pub(super) fn too_large(what: &str, size_bytes: u64) -> Error {
-    let message = format!("{what} has {size_bytes} bytes, which is too large for this node's memory");
+    let message = format!("{what} has {size_bytes} bytes, which is too large for the memory that a load may take");
     Error::invalid(SqlState::OUT_OF_MEMORY, message)
 }
 

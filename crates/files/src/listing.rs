@@ -1,0 +1,64 @@
+//! The files that a load takes from a folder, on this machine or in a bucket. Both are in order of their whole names.
+
+use std::path::Path;
+
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+use silt_store::{BucketLocation, ExternalObject, ExternalStore};
+
+use crate::{InputFile, exports, folder};
+
+/// There is at least one. `is_folder` says that the location does not mean an object of that very name.
+pub async fn list_objects(
+    store: &ExternalStore,
+    location: &BucketLocation,
+    is_folder: bool,
+) -> Result<Vec<ExternalObject>> {
+    let mut objects = Vec::new();
+    for object in store.list(location).await? {
+        let below = object.key.strip_prefix(location.path()).unwrap_or(&object.key);
+        if !(is_folder && below.is_empty()) && folder::is_data(below).map_err(|error| error.context(location))? {
+            objects.push(object);
+        }
+    }
+    if objects.is_empty() {
+        let place = if is_folder { "under" } else { "at or under" };
+        return Err(Error::invalid(
+            SqlState::UNDEFINED_FILE,
+            format!("there is no object with data {place} {location}"),
+        ));
+    }
+    Ok(objects)
+}
+
+/// A file, or those under a folder. Empty ones are left out.
+pub fn list_local(source: &Path) -> Result<Vec<InputFile>> {
+    let mut files = Vec::new();
+    add_files(source, "", &mut files)?;
+    files.sort_by_cached_key(InputFile::name);
+    if source.is_dir() {
+        exports::check_whole(Vec::from_iter(files.iter().map(InputFile::name)).iter().map(String::as_str))?;
+    }
+    Ok(files)
+}
+
+/// `below` is the end of `path` that is below the source.
+fn add_files(path: &Path, below: &str, files: &mut Vec<InputFile>) -> Result<()> {
+    let failed = |error| Error::invalid(SqlState::IO_ERROR, format!("{}: {error}", path.display()));
+    let metadata = path.metadata().map_err(failed)?;
+    if metadata.is_file() {
+        files.extend((metadata.len() > 0).then(|| InputFile::Local { path: path.into(), size_bytes: metadata.len() }));
+        return Ok(());
+    } else if !metadata.is_dir() {
+        return Err(failed(std::io::Error::other("it is neither a file nor a folder; for a pipe, use psql's \\copy")));
+    }
+    for entry in path.read_dir().map_err(failed)? {
+        let entry = entry.map_err(failed)?;
+        let below = format!("{below}/{}", entry.file_name().display());
+        let slash = if entry.path().is_dir() { "/" } else { "" };
+        if folder::is_data(&format!("{below}{slash}")).map_err(|error| error.context(path.display()))? {
+            add_files(&entry.path(), &below, files)?;
+        }
+    }
+    Ok(())
+}

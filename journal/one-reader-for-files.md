@@ -1,0 +1,52 @@
+# One reader for files
+
+## The problem
+
+Files from pandas, Spark, DuckDB and spreadsheets showed 15 faults at `0ea95f3a`. Twelve were loads that succeeded with rows lost or changed. Most had one cause: a file had three readers.
+
+| who read | CSV | Parquet | folders |
+|---|---|---|---|
+| `--create` | the `csv` crate | its own decoder | its own listing |
+| A local load | PostgreSQL's rules, after a filter that disarmed `\.` | printed as text, and parsed again | hidden files left out, sorted within each folder |
+| A bucket | PostgreSQL's rules, by position | the casts of `INSERT` | every object, sorted by whole name |
+
+So the guess saw three rows where the load saw one, and a float had its digits from a disk but not from a bucket. Earlier fixes had mended one such difference at a time (D-5, D-9, O-88).
+
+## Where a local file is decoded
+
+| design | why, or why not |
+|---|---|
+| The client parses everything, and sends clean rows | Text is parsed twice, and the client needs every rule of conversion and the session's zone. |
+| The client sends every file raw | Any role could then hand Parquet to a node's decoder, which only superusers can now. A row group would have to fit the node's memory, as it need not now. |
+| **Text is sent raw, and Parquet as values in their own types** | Chosen. Every value is converted in one function on the node. The price is two options of `COPY` that only `silt load` uses, `FILE` and `TYPES`, and one query of the catalog, because only the client sees nanoseconds. |
+
+Only the last was built. The others were ruled out by reading the code.
+
+## What the library does not do
+
+`csv-core` makes something of any bytes. It reads `"best" one` as `best one`, drops the backslash of `"C:\dir"` when that is the escape, skips the blank line that is a null in a file of one column, and does not say
+whether a field was quoted. Each is a silent change. So fields with no escapes are sliced from the input, the library gets those that have some, and its result counts only if writing it again gives the same bytes.
+
+Dividing a large object had counted quotes, whose parity means nothing once `5" long` is allowed. Each range is now counted from all four states in which it could begin. A property test compares that with the reader.
+
+## What is ambiguous
+
+- **A backslash before a quote.** Refusing every one would refuse JSON inside CSV, and `"C:\dir\"`, which loaded rightly before. So such a record is read a second time with backslashes as escapes, and is refused only if that
+  makes sense too, as it does for `"a\\"`.
+- **The order of a date.** A pass over the file beforehand would double the reading, and from a bucket would need credentials on the client. Instead the month is read first, as before, and the verdict is given at the end of the file:
+  it stands if one value of the column could be read only so. A file that has the day first needs its option even when it proves that, since the rows before the proof have been written.
+- **A name such as `_2026.csv`.** pyarrow and Spark pass over it, and `0ea95f3a` loaded it. Either could lose rows silently, so it is refused.
+- **Passing over `_` folders was nearly a new fault.** A Delta Lake folder had been refused only by accident, because its log is not Parquet. Without the log it would load every deleted row. Such logs are now refused by name.
+
+## Keys
+
+Looking for two rows that really collide takes memory for every row, and misses the row that is already in the table. So a load refuses any value that its key or version column would round. A typed value is exact
+if casting it back gives it again. A text is checked by its type.
+
+The guess has the reverse problem: `1.1` and `1.10` are each exact as floats. Demanding the canonical spelling would make text of prices such as `1.10` and `1.25`, and of pandas' `3.0`. The rule chosen keeps one spelling for each
+number of significant places, and gives `TEXT` if a second appears. That takes constant memory and never misses a collision. It does give `TEXT` to a key of times whose offsets differ, though none may collide.
+
+## Left as it was
+
+`COPY` from a bucket without `DETECT` still matches CSV by position, follows `DateStyle`, and ignores a partition for which the table has no column. Pipelines depend on all three, and PostgreSQL defines the first two.
+Text in zstd is refused, now by name.
