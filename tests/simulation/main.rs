@@ -15,6 +15,7 @@
 //! - [`single_faults`] are faults that are scripted by hand, one at a time.
 //! - [`stalls`] are statements that are stuck, and must say why.
 //! - [`typed_writes`] are transactions without SQL text, as a feed makes them.
+//! - [`versioned_bucket`] has a bucket whose listings pay for every name that was ever deleted.
 
 mod bucket_alone;
 mod cut_off;
@@ -32,6 +33,7 @@ mod slow_links;
 mod stalls;
 mod stories;
 mod typed_writes;
+mod versioned_bucket;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

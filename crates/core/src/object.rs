@@ -51,6 +51,13 @@ impl ObjectName {
         Self(format!("{}/{number:016}-{renewal:012}", Self::line_prefix(epoch)).into())
     }
 
+    /// The last name that sorts before this place of the line, unless that is the first place.
+    pub fn before_in_line(epoch: Epoch, (number, renewal): (u64, u64)) -> Option<Self> {
+        const LAST_RENEWAL: u64 = 10u64.pow(12) - 1;
+        let place = if renewal > 0 { (number, renewal - 1) } else { (number.checked_sub(1)?, LAST_RENEWAL) };
+        Some(Self::in_line(epoch, place))
+    }
+
     /// The number and the renewal in a name from [`Self::in_line`].
     pub fn place_in_line(&self) -> Option<(u64, u64)> {
         let (number, renewal) = self.0.rsplit('/').next()?.split_once('-')?;
@@ -65,6 +72,11 @@ impl ObjectName {
     /// The folder of this epoch's packs and manifests.
     pub fn checkpoints_prefix(epoch: Epoch) -> Self {
         Self(format!("{}/checkpoints", Self::epoch_prefix(epoch)).into())
+    }
+
+    /// The folder of the checkpoint at this LSN. It sorts just before the objects in it.
+    pub fn checkpoint_prefix(epoch: Epoch, lsn: Lsn) -> Self {
+        Self(format!("{}/{:016}", Self::checkpoints_prefix(epoch), lsn.0).into())
     }
 
     /// The folder of one job's or one load's objects.

@@ -18,6 +18,7 @@ mod confirmation;
 #[cfg(test)]
 mod formats;
 pub mod line;
+pub mod listing;
 pub mod load;
 pub mod plan;
 pub mod probe;
@@ -51,4 +52,5 @@ pub struct Context {
     pub store: Store,
     pub settings: Arc<FoldSettings>,
     pub objectors: witness::Objectors,
+    pub listings: listing::Listings,
 }

@@ -31,11 +31,13 @@ use silt_log::{LogClient, Maintenance};
 use silt_store::Store;
 
 use crate::Context;
+use crate::listing::{LinePlace, Listing, Listings};
 use crate::witness::{self, Testimony};
 
 pub(crate) const MARK: Format = Format { name: "a mark of the line", magic: *b"SMRK" };
-/// One more than is needed, so that a lost record is harmless.
-const RECORDS_KEPT: usize = 2;
+/// After this many, even an idle log makes a new mark. The log knows only of marks, so this bounds how far before the head a
+/// node that has just started must begin its [listing](crate::listing).
+const MAX_RENEWALS: u64 = 512;
 /// Covering an LSN takes at most three rounds, unless another task is doing the same.
 const MAX_ROUNDS: usize = 6;
 /// A listing may be cut short, so this many in a row must show that the store is behind the log.
@@ -68,30 +70,27 @@ impl MarkInBucket {
 /// The bucket's line, as one listing showed it.
 pub struct Line {
     epoch: Epoch,
-    /// The number and the renewal of each record, in order.
-    records: Vec<(u64, u64)>,
+    /// Where the listing began.
+    start: LinePlace,
+    /// The last records, in order.
+    records: Vec<LinePlace>,
     /// What the last record holds, unless it is damaged.
     head: Option<MarkInBucket>,
 }
 
 impl Line {
-    async fn list(store: &Store, epoch: Epoch) -> Result<Vec<(u64, u64)>> {
-        let listed = store.list(&ObjectName::line_prefix(epoch)).await?;
-        Ok(Vec::from_iter(listed.iter().filter_map(|listed| listed.name.place_in_line())))
-    }
-
-    async fn read(store: &Store, epoch: Epoch) -> Result<Self> {
-        let records = Self::list(store, epoch).await?;
-        let Some(&place) = records.last() else { return Ok(Self { epoch, records, head: None }) };
+    async fn read(store: &Store, listings: &Listings, catalog: &Catalog) -> Result<Self> {
+        let (epoch, Listing { start, records }) = (catalog.epoch, listings.fresh(catalog).await?);
+        let Some(&place) = records.last() else { return Ok(Self { epoch, start, records, head: None }) };
         let bytes = store.get_if_present(&ObjectName::in_line(epoch, place)).await?;
         let bytes = bytes.ok_or_else(|| Error::retry("the line has moved on"))?;
-        Ok(Self { epoch, records, head: MARK.decode_unless_damaged(&bytes)? })
+        Ok(Self { epoch, start, records, head: MARK.decode_unless_damaged(&bytes)? })
     }
 
     /// Reads the line, if this is the store of the cluster whose catalog is given. That catalog may be stale.
-    pub async fn find(store: &Store, catalog: &Catalog) -> Result<Self> {
+    pub async fn find(store: &Store, listings: &Listings, catalog: &Catalog) -> Result<Self> {
         let epoch = catalog.epoch;
-        let (founded, mut line) = futures::try_join!(silt_log::epoch_of(store), Self::read(store, epoch))?;
+        let (founded, mut line) = futures::try_join!(silt_log::epoch_of(store), Self::read(store, listings, catalog))?;
         match founded {
             Some(theirs) if theirs != epoch => {
                 return Err(mismatch("it belongs to another cluster than the log does. Check --store and --join"));
@@ -109,7 +108,7 @@ impl Line {
             if line.is_empty() || Self::check_recent(line.place().0, catalog).is_ok() {
                 return Ok(line);
             }
-            line = Self::read(store, epoch).await?;
+            line = Self::read(store, listings, catalog).await?;
         }
         if !line.is_empty() {
             Self::check_recent(line.place().0, catalog)?;
@@ -131,11 +130,11 @@ impl Line {
 
     /// Fails as if the store were away, unless it still holds the cluster and its recent marks. One that restarts without its
     /// disk is empty for a while, and an endpoint may come to lead to an old copy.
-    pub(crate) async fn check_present(Context { log, store, .. }: &Context) -> Result<()> {
+    pub(crate) async fn check_present(Context { log, store, listings, .. }: &Context) -> Result<()> {
         let catalog = log.latest().catalog;
         let (mut newest, mut is_established) = (None, false);
         for _ in 0..LISTINGS_BELIEVED {
-            let records = Self::list(store, catalog.epoch).await?;
+            let records = listings.fresh(&catalog).await?.records;
             newest = newest.max(records.last().map(|&(number, _)| number));
             is_established |= Self::is_established(&records);
             if is_established && newest.is_some_and(|number| Self::check_recent(number, &catalog).is_ok()) {
@@ -151,13 +150,13 @@ impl Line {
     }
 
     /// One record alone proves nothing: its put may have been under way when the store restarted without its disk.
-    fn is_established(records: &[(u64, u64)]) -> bool {
+    fn is_established(records: &[LinePlace]) -> bool {
         records.len() > 1
     }
 
     /// The number of the head, which takes only a listing.
-    pub async fn last_number(store: &Store, epoch: Epoch) -> Result<Option<u64>> {
-        Ok(Self::list(store, epoch).await?.last().map(|&(number, _)| number))
+    pub async fn last_number(listings: &Listings, catalog: &Catalog) -> Result<Option<u64>> {
+        Ok(listings.fresh(catalog).await?.records.last().map(|&(number, _)| number))
     }
 
     /// Checks that a store whose head has this number lacks at most the last mark of a catalog from before it was read, and
@@ -200,7 +199,7 @@ impl Line {
 
     /// Reads the line and checks it. Also returns the log's last mark.
     pub(crate) async fn compare(context: &Context) -> Result<(Self, LineMark)> {
-        let line = Self::read(&context.store, context.log.latest().catalog.epoch).await?;
+        let line = Self::read(&context.store, &context.listings, &context.log.latest().catalog).await?;
         let ours = context.log.snapshot().await?.catalog.line;
         line.check_against(ours).map(|()| (line, ours))
     }
@@ -223,7 +222,7 @@ impl Line {
     }
 
     /// The number and the renewal of the head.
-    pub fn place(&self) -> (u64, u64) {
+    pub fn place(&self) -> LinePlace {
         self.records.last().copied().unwrap_or_default()
     }
 
@@ -239,7 +238,7 @@ impl Line {
                 Self::check_present(context).await?;
             }
             if line.place().0 == ours.number {
-                if ours.number > 0 && ours.lsn >= lsn {
+                if ours.number > 0 && ours.lsn >= lsn && line.place().1 < MAX_RENEWALS {
                     return Ok((line, ours));
                 }
                 let head = ObjectName::in_line(line.epoch, line.place());
@@ -262,12 +261,22 @@ impl Line {
         Err(Error::retry("the bucket does not list the log's last mark"))
     }
 
-    /// Puts the head again, and deletes the records that are no longer needed.
-    pub(crate) async fn renew(mut self, store: &Store, head: LineMark) -> Result<()> {
-        let place = (head.number, self.place().1 + 1);
-        MarkInBucket::put(store, ObjectName::in_line(self.epoch, place), head).await?;
-        self.records.truncate((self.records.len() + 1).saturating_sub(RECORDS_KEPT));
-        store.delete(&Vec::from_iter(self.records.iter().map(|&place| ObjectName::in_line(self.epoch, place)))).await
+    /// Puts the head again, and deletes the records before it from `untidy` on. That leaves one more record than is needed, so
+    /// that a lost one is harmless.
+    pub(crate) async fn renew(self, context: &Context, head: LineMark, untidy: &mut LinePlace) -> Result<()> {
+        let (Context { store, listings, .. }, epoch, place) = (context, self.epoch, self.place());
+        MarkInBucket::put(store, ObjectName::in_line(epoch, (head.number, place.1 + 1)), head).await?;
+        let mut records = self.records;
+        // A record that is left behind does no harm, so a listing that fails is not tried again.
+        if *untidy < self.start
+            && let Ok(more) = listings.records_from(epoch, *untidy).await
+        {
+            records = more;
+        }
+        let old = records.into_iter().filter(|&record| record < place);
+        store.delete(&Vec::from_iter(old.map(|record| ObjectName::in_line(epoch, record)))).await?;
+        *untidy = place;
+        Ok(())
     }
 }
 

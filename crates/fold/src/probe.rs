@@ -139,10 +139,9 @@ async fn check_whole(store: &Store, catalog: &Catalog) -> Result<()> {
         let manifest = Manifest::read(store, checkpoint).await?;
         needed.extend(manifest.state.catalog.file_objects().chain(manifest.packs()).cloned());
     }
-    for listed in store.list(&ObjectName::epoch_prefix(catalog.epoch)).await? {
-        needed.remove(&listed.name);
-    }
-    needed.first().map_or(Ok(()), |name| Err(Error::corrupt(format!("{name} is missing"))))
+    // A listing would also have to pass every object that was ever deleted, if the bucket keeps versions.
+    let missing = store.first_missing(&Vec::from_iter(needed)).await?;
+    missing.map_or(Ok(()), |name| Err(Error::corrupt(format!("{name} is missing"))))
 }
 
 /// Only an operator, or a node that is away, can settle it. So the next try can wait.

@@ -239,6 +239,7 @@ impl RunningNode {
             store: self.store.background(),
             settings: Arc::new(self.settings.fold.clone()),
             objectors: Default::default(),
+            listings: self.store_check.listings.clone(),
         }
     }
 

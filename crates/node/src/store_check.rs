@@ -22,6 +22,7 @@ use anyhow::{Context, Result, bail};
 use silt_core::catalog::{Member, Role};
 use silt_core::{Error, ErrorKind, NodeName};
 use silt_fold::line::{Line, is_mismatch};
+use silt_fold::listing::Listings;
 use silt_fold::probe::{self, PutProbe};
 use silt_fold::witness::{LookFor, Sighting};
 use silt_host::Host;
@@ -44,6 +45,7 @@ pub struct StoreCheck {
     role: Role,
     url: String,
     store: Store,
+    pub(crate) listings: Listings,
     permit: WritePermit,
     log: SetOnce<LogClient>,
     /// The place of the line's head, when the store first answered.
@@ -55,7 +57,18 @@ impl StoreCheck {
     pub fn new(host: &Host, me: &Member, url: &str, store: Store) -> Self {
         let (permit, log, first_head, has_passed) = Default::default();
         let (host, name, role) = (host.clone(), me.name.clone(), me.role);
-        Self { host, name, role, url: url.into(), store, permit, log, first_head, has_passed }
+        Self {
+            host,
+            name,
+            role,
+            url: url.into(),
+            listings: Listings::new(store.clone()),
+            store,
+            permit,
+            log,
+            first_head,
+            has_passed,
+        }
     }
 
     /// The store that all of the node's work must use.
@@ -108,7 +121,8 @@ impl StoreCheck {
 
     async fn check_owner(&self) -> Result<()> {
         let log = self.log.wait().await;
-        let line = until_decided(|| async { Line::find(&self.store, &log.latest().catalog).await }).await?;
+        let line =
+            until_decided(|| async { Line::find(&self.store, &self.listings, &log.latest().catalog).await }).await?;
         self.first_head.set(line.place()).ok();
         until_decided(|| line.check(log)).await?;
         self.has_passed.set(()).ok();
@@ -129,7 +143,7 @@ impl StoreCheck {
     /// Returns the number of the log's last mark for which the check holds.
     async fn check_before_first_write(&self, log: &LogClient, at_start: &Line) -> silt_core::Result<u64> {
         let catalog = log.snapshot().await?.catalog;
-        let line = Line::find(&self.store, &catalog).await?;
+        let line = Line::find(&self.store, &self.listings, &catalog).await?;
         // Only the leader may begin a line. To any other node, a store with none may be a copy from before there were marks.
         let is_unused = line.is_empty() || line.place() == at_start.place();
         if is_unused && self.role != Role::Log {
@@ -145,13 +159,15 @@ impl StoreCheck {
         let mut behind_since = None;
         loop {
             let catalog = log.latest().catalog;
-            match Line::last_number(&self.store, catalog.epoch).await {
+            match Line::last_number(&self.listings, &catalog).await {
                 Ok(Some(number)) => match Line::check_recent(number, &catalog) {
                     Ok(()) => return Ok(catalog.line.number.max(number + 1)),
                     Err(error) if behind_since.get_or_insert_with(Instant::now).elapsed() >= BEHIND_FOR => bail!(error),
                     Err(_) => {}
                 },
-                Ok(None) if self.role == Role::Log && Line::find(&self.store, &catalog).await.is_ok() => {
+                Ok(None)
+                    if self.role == Role::Log && Line::find(&self.store, &self.listings, &catalog).await.is_ok() =>
+                {
                     return Ok(catalog.line.number);
                 }
                 _ => behind_since = None,
@@ -171,7 +187,8 @@ impl StoreCheck {
     async fn look_for(self: Arc<Self>, LookFor(names): LookFor) -> silt_core::Result<Sighting> {
         let is_writer = self.permit.was_granted();
         let catalog = self.log.wait().await.snapshot().await?.catalog;
-        let (line, missing) = futures::try_join!(Line::find(&self.store, &catalog), self.store.first_missing(&names))?;
+        let (line, missing) =
+            futures::try_join!(Line::find(&self.store, &self.listings, &catalog), self.store.first_missing(&names))?;
         let has_had_a_leader = self.has_had_a_leader(&line);
         Ok(Sighting { is_found: missing.is_none(), is_writer, has_had_a_leader, last_mark: line.place().0 })
     }

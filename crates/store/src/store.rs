@@ -256,11 +256,21 @@ impl Store {
 
     /// Every object below the folder `prefix`, in order of name.
     pub async fn list(&self, prefix: &ObjectName) -> Result<Vec<Listed>> {
-        let folder = &self.path(prefix);
+        self.list_after(prefix, None).await
+    }
+
+    /// The same, but only the names that sort after `start`, which need not be an object's. In a bucket that keeps versions, a
+    /// listing pays for every deleted name that it passes, so a folder whose objects come and go should be listed this way.
+    pub async fn list_after(&self, prefix: &ObjectName, start: Option<&ObjectName>) -> Result<Vec<Listed>> {
+        let (folder, start) = (&self.path(prefix), start.map(|start| self.path(start)));
         let objects = match &self.s3 {
-            Some(s3) => self.list_pages(s3, folder).await?,
+            Some(s3) => self.list_pages(s3, folder, start.as_ref()).await?,
             None => {
-                let list = || self.objects.list(Some(folder)).err_into().try_collect::<Vec<_>>();
+                let objects = || match &start {
+                    Some(start) => self.objects.list_with_offset(Some(folder), start),
+                    None => self.objects.list(Some(folder)),
+                };
+                let list = || objects().err_into().try_collect::<Vec<_>>();
                 self.sender.send(self.request("list", 0, false), list).await?
             }
         };
@@ -354,12 +364,13 @@ impl Store {
         object_store::collect_bytes(pieces, Some(size_bytes)).await
     }
 
-    async fn list_pages(&self, s3: &AmazonS3, folder: &Path) -> Result<Vec<ObjectMeta>> {
+    async fn list_pages(&self, s3: &AmazonS3, folder: &Path, start: Option<&Path>) -> Result<Vec<ObjectMeta>> {
         let prefix = (!folder.as_ref().is_empty()).then(|| format!("{folder}/"));
         let (mut objects, mut page_token) = (Vec::new(), None);
         loop {
             let list = || async {
-                let options = PaginatedListOptions { page_token: page_token.clone(), ..Default::default() };
+                let offset = start.filter(|_| page_token.is_none()).map(Path::to_string);
+                let options = PaginatedListOptions { offset, page_token: page_token.clone(), ..Default::default() };
                 Ok(s3.list_paginated(prefix.as_deref(), options).await?)
             };
             let page = self.sender.send(self.request("list", 0, true), list).await?;

@@ -2,6 +2,7 @@
 //!
 //! A request that has left is out of its sender's hands. It may land after the sender has given up, or died.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -14,7 +15,7 @@ use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use object_store::*;
-use parking_lot::Mutex;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::runtime::Handle;
@@ -34,6 +35,17 @@ impl FaultModel {
     pub const LATEST: Duration = Duration::from_secs(12);
 }
 
+/// What MinIO took for each, in one listing of 43,200.
+const TIME_PER_MARKER: Duration = Duration::from_micros(23);
+
+/// What a bucket that keeps versions has in place of deleted objects, and what that has cost its listings.
+#[derive(Debug, Default)]
+pub struct DeleteMarkers {
+    pub names: BTreeSet<String>,
+    /// The folder of each listing, and how many markers it had to walk past.
+    pub walks: Vec<(String, usize)>,
+}
+
 type Objects = Arc<ThrottledStore<Arc<InMemory>>>;
 
 /// Clones share one bucket.
@@ -45,6 +57,8 @@ pub struct Bucket {
     /// The test's own, which no crash or pause touches.
     runtime: Handle,
     fault_model: Arc<Mutex<(Option<FaultModel>, StdRng)>>,
+    /// There are none unless it keeps versions.
+    markers: Arc<Mutex<Option<DeleteMarkers>>>,
     /// While it is set, no request of this clone arrives.
     is_cut_off: Arc<AtomicBool>,
 }
@@ -57,6 +71,7 @@ impl Bucket {
             memory,
             runtime: Handle::current(),
             fault_model: Arc::new(Mutex::new((None, StdRng::seed_from_u64(seed)))),
+            markers: Arc::default(),
             is_cut_off: Arc::default(),
         }
     }
@@ -71,6 +86,21 @@ impl Bucket {
             (config.wait_get_per_call, config.wait_put_per_call) = (latency, latency);
             (config.wait_list_per_call, config.wait_delete_per_call) = (latency, latency / 100);
         });
+    }
+
+    /// The bucket keeps versions from the first call on.
+    pub fn delete_markers(&self) -> MappedMutexGuard<'_, DeleteMarkers> {
+        MutexGuard::map(self.markers.lock(), Option::get_or_insert_default)
+    }
+
+    /// How long a listing takes to get past the delete markers.
+    fn walk(&self, folder: &Path, start: &Path) -> Duration {
+        let Some(DeleteMarkers { names, walks }) = &mut *self.markers.lock() else { return Duration::ZERO };
+        let folder = format!("{folder}/");
+        let count =
+            names.range(start.to_string().max(folder.clone())..).take_while(|it| it.starts_with(&folder)).count();
+        walks.push((folder, count));
+        TIME_PER_MARKER * count as u32
     }
 
     pub fn behind_link(&self, is_cut_off: Arc<AtomicBool>) -> Self {
@@ -134,12 +164,29 @@ impl ObjectStore for Bucket {
     }
 
     fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
-        self.send_for_all(self.objects.delete_stream(paths))
+        let markers = self.markers.clone();
+        let mark = move |path: &Path| {
+            if let Some(markers) = &mut *markers.lock() {
+                markers.names.insert(path.to_string());
+            }
+        };
+        self.send_for_all(self.objects.delete_stream(paths).inspect_ok(mark).boxed())
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        let (objects, prefix) = (self.objects.clone(), prefix.cloned());
-        self.send_for_all(stream::once(async move { objects.list(prefix.as_ref()) }).flatten().boxed())
+        self.list_with_offset(prefix, &Path::default())
+    }
+
+    fn list_with_offset(&self, prefix: Option<&Path>, start: &Path) -> BoxStream<'static, Result<ObjectMeta>> {
+        let (bucket, folder, start) = (self.clone(), prefix.cloned().unwrap_or_default(), start.clone());
+        let list = async move {
+            let delay = bucket.walk(&folder, &start);
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
+            bucket.objects.list_with_offset(Some(&folder), &start)
+        };
+        self.send_for_all(stream::once(list).flatten().boxed())
     }
 
     async fn put_multipart_opts(&self, _: &Path, _: PutMultipartOptions) -> Result<Box<dyn MultipartUpload>> {

@@ -7,6 +7,7 @@ use object_store::ObjectStore;
 use silt_core::catalog::{Catalog, Member, MemberState, Role};
 use silt_core::{Lsn, NodeName, Result};
 use silt_delta::{DeltaClient, DeltaNode, LogFeed};
+use silt_fold::listing::Listings;
 use silt_fold::witness::{LookFor, Sighting};
 use silt_fold::{Context, Scheduler};
 use silt_host::Host;
@@ -93,6 +94,7 @@ impl Equipment {
             store: self.store(),
             settings: Arc::new(settings),
             objectors: Default::default(),
+            listings: Listings::new(self.store()),
         }
     }
 

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{FoldRequests, note_failure};
 use crate::line::{Line, is_mismatch, mismatch};
+use crate::listing::LinePlace;
 use crate::{Context, FoldSettings};
 
 /// For how many intervals the line must stand still.
@@ -21,6 +22,8 @@ const QUIET_INTERVALS: u32 = 4;
 const RENEWALS_OF_A_RIVAL: u64 = 3;
 /// A store may lack the log's last mark, so it takes two to leave behind every store but the new leader's.
 const MARKS_OF_A_NEW_LEADER: u64 = 2;
+/// How far back a new leader looks for records that earlier ones had no time to delete.
+const MARKS_LEFT_BEHIND: u64 = 8;
 
 /// About the longest that the watch takes, if the store answers.
 pub(super) fn longest_watch(settings: &FoldSettings) -> Duration {
@@ -40,15 +43,16 @@ pub(super) async fn last_mark(context: &Context) -> u64 {
 /// Grants `permit` once this log may use the bucket, and returns why it may not.
 pub(super) async fn run(context: &Context, mark_at_start: u64, permit: &WritePermit, requests: &FoldRequests) -> Error {
     let mut wanted = requests.wanted.subscribe();
+    let mut untidy = (context.log.latest().catalog.line.number.saturating_sub(MARKS_LEFT_BEHIND), 0);
     loop {
         let next_at = Instant::now() + context.settings.lease_interval;
         let round = async {
             if permit.was_granted() {
-                return renew(context, Lsn::ZERO).await;
+                return renew(context, Lsn::ZERO, &mut untidy).await;
             }
             let lsn = acquire(context, mark_at_start).await?;
             permit.grant();
-            renew(context, lsn).await
+            renew(context, lsn, &mut untidy).await
         };
         match round.await {
             Err(error) if is_mismatch(&error) => return error,
@@ -111,12 +115,12 @@ async fn check_unmarked(context: &Context) -> Result<()> {
     })
 }
 
-/// Marks the log if it has changed, or if `at_least` is later than its mark. An idle log gets no entry.
-async fn renew(context: &Context, at_least: Lsn) -> Result<()> {
+/// Marks the log if it has changed, or if `at_least` is later than its mark. An idle log seldom gets an entry.
+async fn renew(context: &Context, at_least: Lsn, untidy: &mut LinePlace) -> Result<()> {
     let (line, head) = Line::cover(context, context.log.reports().await?.last_change.max(at_least)).await?;
     // A deposed leader would look like a rival to its successor.
     if context.log.leader().as_ref() != Some(&context.name) {
         return Ok(());
     }
-    line.renew(&context.store, head).await
+    line.renew(context, head, untidy).await
 }

@@ -49,6 +49,9 @@ async fn keeps_the_contract(store: &Store) {
         Vec::from_iter(store.list(&name("d")).await.unwrap().iter().map(|it| format!("{} {}", it.name, it.size_bytes)))
     };
     assert_eq!(listed().await, ["d/e/small 100", "d/empty 0", "d/large 20971520"]);
+    for (start, count) in [("d", 3), ("d/e/", 3), ("d/e/small", 2), ("d/f", 1), ("d/large", 0)] {
+        assert_eq!(store.list_after(&name("d"), Some(&name(start))).await.unwrap().len(), count, "{start}");
+    }
 
     let read = async |object, bytes| store.get_extent(&Extent { object: name(object), bytes }).await;
     assert_eq!(read("d/e/small", 90..100).await.unwrap(), pattern(100).slice(90..));
@@ -105,6 +108,8 @@ async fn s3_lists_and_deletes_more_than_a_page() {
     let names = Vec::from_iter((0..1100).map(|number| ObjectName::from(format!("many/{number:04}").as_str())));
     join_all(names.iter().map(|name| async { store.put(name, Bytes::new()).await.unwrap() })).await;
     assert!(store.list(&"many".into()).await.unwrap().iter().map(|it| &it.name).eq(&names));
+    let later = store.list_after(&"many".into(), Some(&names[9])).await.unwrap();
+    assert!(later.iter().map(|it| &it.name).eq(&names[10..]));
     store.delete(&names).await.unwrap();
     assert_eq!(store.list(&"many".into()).await.unwrap(), []);
 }

@@ -1,0 +1,107 @@
+//! A bucket that keeps versions has a delete marker for every object that was deleted, and its listings must walk past them.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use silt_core::ObjectName;
+use silt_fold::line::Line;
+use tokio::time::{Instant, sleep};
+
+use crate::harness::{Cluster, ClusterSettings, Table, simulate};
+use crate::scheduling::{assert_comes_to_rest, upserts};
+
+const SECOND: Duration = Duration::from_secs(1);
+const RENEWALS_IN_A_DAY: usize = 43_200;
+
+async fn versioned_cluster(settings: ClusterSettings) -> (Cluster, Table) {
+    let cluster = Cluster::start(0, settings).await;
+    drop(cluster.machines.bucket.delete_markers());
+    let table = Table::create(&cluster, "t", false).await;
+    (cluster, table)
+}
+
+/// How many markers each listing of such a folder has walked past, since the last call.
+fn walks(cluster: &Cluster, folder: &str) -> Vec<usize> {
+    let walks = std::mem::take(&mut cluster.machines.bucket.delete_markers().walks);
+    walks.into_iter().filter(|(listed, _)| listed.contains(folder)).map(|(_, markers)| markers).collect()
+}
+
+async fn time_a_fold(cluster: &Cluster, table: &mut Table) -> Duration {
+    table.write(cluster, &upserts(0..1)).await;
+    let began = Instant::now();
+    cluster.fold_everything().await;
+    began.elapsed()
+}
+
+/// The lease is renewed 200 times as often as usual, so that the day is short.
+#[test]
+fn folds_keep_their_speed_after_an_idle_day_and_after_a_restart() {
+    simulate(async {
+        let mut settings = ClusterSettings::default();
+        settings.fold.lease_interval = SECOND / 100;
+        let (mut cluster, mut table) = versioned_cluster(settings).await;
+        let mut times = Vec::new();
+        for markers in [0, RENEWALS_IN_A_DAY] {
+            while cluster.machines.bucket.delete_markers().names.len() < markers {
+                sleep(SECOND).await;
+            }
+            let running = time_a_fold(&cluster, &mut table).await;
+            // Nodes that have just started know only the log's last mark, however often that was renewed.
+            while cluster.machines.bucket.delete_markers().names.len() < 2 * markers {
+                sleep(SECOND).await;
+            }
+            cluster.machines.restart("").await;
+            cluster.await_up().await;
+            times.push([running, time_a_fold(&cluster, &mut table).await]);
+        }
+        let longest_walk = walks(&cluster, "line/").into_iter().max().unwrap();
+        println!("folds took {times:?}, and the longest listing walked past {longest_walk} markers");
+        assert!((0..2).all(|case| times[1][case] < times[0][case] + SECOND), "{times:?}");
+        assert!(longest_walk < 5000, "{longest_walk}");
+
+        sleep(10 * SECOND).await;
+        assert!(walks(&cluster, "line/").into_iter().all(|markers| markers <= 4));
+        let epoch = cluster.snapshot().await.catalog.epoch;
+        let records = cluster.client.store.list(&ObjectName::line_prefix(epoch)).await.unwrap();
+        assert!(records.len() <= 4, "{records:?}");
+        table.check(&cluster).await;
+    });
+}
+
+#[test]
+fn callers_share_a_listing_that_begins_after_they_asked() {
+    simulate(async {
+        let (cluster, _) = versioned_cluster(ClusterSettings { has_no_scheduler: true, ..<_>::default() }).await;
+        let (client, catalog) = (&cluster.client, cluster.snapshot().await.catalog);
+        cluster.machines.set_store_latency(SECOND);
+        walks(&cluster, "");
+        let list = || Line::last_number(&client.listings, &catalog);
+        let latecomers = async {
+            sleep(SECOND / 2).await;
+            cluster.machines.set_store_latency(Duration::ZERO);
+            client.store.put(&ObjectName::in_line(catalog.epoch, (1, 0)), "mark".into()).await.unwrap();
+            join_all((0..100).map(|_| list())).await
+        };
+        let (first, later) = futures::join!(list(), latecomers);
+        assert_eq!((first, later), (Ok(None), vec![Ok(Some(1)); 100]));
+        assert_eq!(walks(&cluster, "line/").len(), 2);
+    });
+}
+
+#[test]
+fn the_sweep_after_each_checkpoint_lists_only_what_is_new() {
+    simulate(async {
+        let mut settings = ClusterSettings::default();
+        (settings.fold.checkpoint_interval, settings.fold.gc_interval) = (SECOND, SECOND);
+        settings.fold.sweep_interval = 100_000 * SECOND;
+        let (cluster, mut table) = versioned_cluster(settings).await;
+        for key in 0..200 {
+            table.write(&cluster, &upserts(key..key + 1)).await;
+            sleep(2 * SECOND).await;
+        }
+        let walks = walks(&cluster, "checkpoints/");
+        assert!(walks.len() > 100 && walks.iter().all(|&markers| markers < 10), "{walks:?}");
+        // The whole bucket is not listed again, so the packs of long ago must have been remembered.
+        assert_comes_to_rest(&cluster).await;
+    });
+}
