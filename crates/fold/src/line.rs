@@ -281,7 +281,7 @@ impl Line {
 }
 
 /// The error with which a node stops, because it must not use its store.
-pub(crate) fn mismatch(why: impl ToString) -> Error {
+pub fn mismatch(why: impl ToString) -> Error {
     Error::invalid(SqlState::OUT_OF_SEQUENCE, why)
 }
 

@@ -1,235 +1,153 @@
-//! What runs in each role.
+//! What runs in each role, in the binary and in the simulation alike. A new service is started here.
 //!
 //! ```text
 //! log     LogNode    + the scheduler, which plans folds while this node leads
 //! delta   DeltaNode  + the runner of those folds
-//! query   Reader ─▶ Engine ─▶ the PostgreSQL server
+//! query   TableReader ─▶ Engine ─▶ TransactionManager, and the tasks of loads
 //! ```
 //!
-//! When told to stop, a node first gives up whatever only it has. A query node finishes what its clients have begun, and
-//! works on others' queries until its heirs have loaded its share. The log's leader hands over. A delta node has nothing
-//! of the kind, and is expected back, so it just stops; only one that is told to *retire* has its tablets moved.
+//! Each role adds its handlers to the `routes`, and gives back the futures that do its work. The caller serves the one and polls the
+//! others, together with [`Node::check_store`]. Nothing here may reach the machine except through the [`Host`], and each `select!`
+//! is biased, or a seed would not replay.
 
-use std::path::PathBuf;
+use std::convert::Infallible;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
-use anyhow::{Result, bail};
-use silt_core::NodeName;
-use silt_core::catalog::{Catalog, Member, MemberState, Role};
-use silt_delta::{DeltaClient, DeltaNode};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use silt_core::catalog::Member;
+use silt_core::{Error, Result};
+use silt_delta::{DeltaClient, DeltaNode, LogFeed};
 use silt_fold::Scheduler;
 use silt_fold::load::TableLoader;
-use silt_host::memory::{Governor, QueryNodeMemory};
-use silt_host::{Host, disk, grpc};
-use silt_log::{LogClient, LogNode, Maintenance, Report};
+use silt_host::Host;
+use silt_host::rpc::Routes;
+use silt_log::{LogClient, LogNode};
 use silt_query::Engine;
 use silt_scan::reader::TableReader;
 use silt_store::{ExternalStores, Store};
 use silt_txn::TransactionManager;
-use tokio::net::TcpListener;
-use tokio::time::timeout;
-use tokio_util::sync::CancellationToken;
 
-use crate::credentials::{Credentials, set_first_password};
-use crate::memory::MemoryLimit;
-use crate::settings::{Settings, report};
+use crate::settings::Settings;
 use crate::store_check::StoreCheck;
 use crate::store_link;
-use crate::vitals::{NodeStatus, Vitals};
 
-const FAREWELL_TIMEOUT: Duration = Duration::from_secs(2);
-/// A delta node leaves this in its folder when it has retired, which tells that from a crash.
-pub const RETIRED_FILE: &str = "retired";
-
-pub struct RunningNode {
+/// What a node of any role is made from.
+#[derive(Clone)]
+pub struct Node {
     pub host: Host,
-    pub store: Store,
-    pub store_check: Arc<StoreCheck>,
-    pub external_stores: Arc<ExternalStores>,
     pub member: Member,
-    pub memory: MemoryLimit,
-    /// Returns the allocator's free memory to the kernel.
-    pub purge: fn(),
+    /// The addresses of the log nodes.
     pub join: Vec<String>,
-    pub folder: PathBuf,
     pub settings: Settings,
-    pub credentials: Credentials,
-    pub vitals: Vitals,
-    pub stop: CancellationToken,
-    pub retire: CancellationToken,
+    /// Its puts and deletes wait until the store is known to be the cluster's.
+    pub store: Store,
+    store_check: Arc<StoreCheck>,
 }
 
-impl RunningNode {
-    pub async fn run(self, rpc: TcpListener, sql: Option<TcpListener>) -> Result<()> {
-        match (self.member.role, sql) {
-            (_, Some(sql)) => self.query(rpc, sql).await,
-            (Role::Log, None) => self.log(rpc).await,
-            (_, None) => self.stop.run_until_cancelled(self.delta(rpc)).await.unwrap_or(Ok(())),
-        }
+pub struct LogRole {
+    pub node: LogNode,
+    /// It ends if the node's disk fails.
+    pub running: BoxFuture<'static, Result<()>>,
+    /// It ends with the reason why the node must stop.
+    pub scheduling: BoxFuture<'static, Error>,
+}
+
+pub struct DeltaRole {
+    pub node: DeltaNode,
+    pub running: BoxFuture<'static, Infallible>,
+}
+
+pub struct QueryRole {
+    pub engine: Engine,
+    pub transactions: TransactionManager,
+    pub running: BoxFuture<'static, Infallible>,
+}
+
+/// What a query node has of its machine, beside the [`Host`].
+pub struct QueryResources {
+    pub spill_folder: Option<PathBuf>,
+    pub external_stores: Arc<ExternalStores>,
+    /// How many cores its loads may use, at a lower priority than queries.
+    pub load_cores: usize,
+}
+
+impl Node {
+    pub fn new(host: Host, member: Member, join: Vec<String>, settings: Settings, store: Store) -> Self {
+        let store_check = Arc::new(StoreCheck::new(&host, &member, store));
+        Self { host, member, join, settings, store: store_check.store(), store_check }
     }
 
-    async fn log(&self, rpc: TcpListener) -> Result<()> {
-        Governor::start(self.memory.bytes(), self.purge, None)?;
-        let mut routes = self.host.rpc.routes();
-        let (host, store, settings) =
-            (self.host.clone(), self.store_check.store_to_bootstrap(), self.settings.log.clone());
-        let (node, running) =
-            LogNode::start(host, store, self.member.clone(), self.join.clone(), settings, &mut routes);
-        let scheduler = Scheduler::new(node.leading(), &mut routes);
-        self.store_check.serve(&mut routes);
-        let probe = node.clone();
-        self.vitals.follow(move || NodeStatus { leader: *probe.leading().borrow(), ..probe.state().into() });
+    /// Ends with the reason why the node must not use its store. Nothing is written there unless this is being polled.
+    pub fn check_store(&self) -> BoxFuture<'static, Error> {
+        let store_check = self.store_check.clone();
+        async move { store_check.run().await }.boxed()
+    }
+
+    /// Waits for a log node to answer, and for a first look at the store.
+    pub async fn connect(&self) -> LogClient {
+        let log = LogClient::connect(&self.host, &self.join, self.settings.log.clone()).await;
+        self.store_check.joined(&log).await;
+        log
+    }
+
+    pub fn start_log(&self, routes: &mut Routes) -> LogRole {
+        let (Self { host, member, join, settings, .. }, store) = (self.clone(), self.store_check.store_to_bootstrap());
+        let (node, running) = LogNode::start(host, store, member, join, settings.log, routes);
+        let scheduler = Scheduler::new(node.leading(), routes);
+        self.store_check.serve(routes);
         // The scheduler is a client of the log like any other, so it can connect only once the log is being served.
-        let scheduling = async {
-            let context = self.fold_context(self.connect().await);
+        let (me, its_node) = (self.clone(), node.clone());
+        let scheduling = async move {
+            let context = me.fold_context(me.connect().await);
             tokio::select! {
-                outcome = scheduler.run(context.clone(), self.settings.rosters.clone()) => outcome,
-                never = store_link::watch(&node, &context) => match never {},
+                biased;
+                outcome = scheduler.run(context.clone(), settings.rosters) => {
+                    outcome.err().unwrap_or_else(|| Error::internal("the scheduler has stopped"))
+                }
+                never = store_link::watch(&its_node, &context) => match never {},
             }
         };
-        let stopping = async {
-            self.stop.cancelled().await;
-            node.hand_over().await;
-        };
-        tokio::select! {
-            () = stopping => Ok(()),
-            outcome = scheduling => bail!(outcome.err().map_or("the scheduler has stopped".into(), |it| it.message)),
-            outcome = running => Ok(outcome?),
-            outcome = grpc::serve(rpc, routes, <_>::default()) => Ok(outcome?),
-        }
+        LogRole { node, running, scheduling: scheduling.boxed() }
     }
 
-    async fn delta(&self, rpc: TcpListener) -> Result<()> {
-        Governor::start(self.memory.bytes(), self.purge, None)?;
-        let (log, mut routes) = (self.connect().await, self.host.rpc.routes());
-        let disk_bytes = disk::spill_capacity_bytes(&self.folder.join("disk")).unwrap_or(u64::MAX);
-        let (store, settings) = (self.store.clone(), self.settings.delta.clone().within_disk(disk_bytes));
-        let (node, running) =
-            DeltaNode::start(&self.host, store, log.clone(), self.member.clone(), settings, &mut routes);
-        silt_fold::serve_jobs(&self.fold_context(log.clone()), node.clone(), &mut routes);
-        self.store_check.serve(&mut routes);
-        let (probe, me, catalogs) = (node.clone(), self.member.clone(), log.watch());
-        self.vitals.follow(move || {
-            let me = Member { state: probe.state(), ..me.clone() };
-            catalogs.borrow().shown_state(&me).into()
-        });
-        let proof = self.folder.join(RETIRED_FILE);
-        std::fs::remove_file(&proof).ok();
-        let retiring = async {
-            self.retire.cancelled().await;
-            tracing::info!("retiring, once two other delta nodes hold each of its tablets");
-            node.retire();
-            // It may be given a tablet that was planned just before. Then the log refuses to let it go.
-            let (mut catalog, name) = (log.watch(), &self.member.name);
-            while catalog.wait_for(|catalog| has_retired(catalog, name)).await.is_ok()
-                && log.propose(Maintenance::RemoveMember { name: name.clone() }).await.is_err()
-            {
-                tokio::time::sleep(FAREWELL_TIMEOUT / 10).await;
-            }
-        };
-        tokio::select! {
-            () = retiring => std::fs::write(proof, "")?,
-            never = running => match never {},
-            outcome = grpc::serve(rpc, routes, <_>::default()) => outcome?,
-        }
-        Ok(())
+    /// The tablets follow `feed`, which is `log` itself unless a test is listening in.
+    pub fn start_delta(&self, log: LogClient, feed: impl LogFeed, routes: &mut Routes) -> DeltaRole {
+        let Self { host, member, settings, store, .. } = self.clone();
+        let (node, running) = DeltaNode::start(&host, store, feed, member, settings.delta, routes);
+        silt_fold::serve_jobs(&self.fold_context(log), node.clone(), routes);
+        self.store_check.serve(routes);
+        DeltaRole { node, running: running.boxed() }
     }
 
-    async fn query(&self, rpc: TcpListener, sql: TcpListener) -> Result<()> {
-        let Some(log) = self.stop.run_until_cancelled(self.connect()).await else { return Ok(()) };
-        let (delta, mut routes) = (self.delta_client(), self.host.rpc.routes());
-        let (store, cache) = (self.store.clone(), self.folder.join("cache"));
-        let reader =
-            TableReader::open(&self.host, store, log.clone(), delta.clone(), &cache, self.settings.cache).await;
-        self.govern_query_node(&reader)?;
-        let spill_folder = Some(self.folder.join("spill"));
-        let engine = Engine::new(reader.clone(), log.clone(), delta, self.settings.engine.clone(), spill_folder)?;
-        engine.fetch_settings_with(report::fetcher()?);
-        let distribution = engine.distribute(&self.host, self.member.clone(), &mut routes);
+    pub async fn open_reader(&self, log: LogClient, cache_folder: &Path) -> TableReader {
+        let (store, delta) = (self.store.clone(), self.delta_client());
+        TableReader::open(&self.host, store, log, delta, cache_folder, self.settings.cache).await
+    }
 
-        let member = {
-            let (me, stop, distribution) = (self.member.clone(), self.stop.clone(), distribution.clone());
-            move || {
-                let state = match (stop.is_cancelled(), distribution.has_loaded()) {
-                    (true, _) => MemberState::Draining,
-                    (false, true) => MemberState::Up,
-                    (false, false) => MemberState::Starting,
-                };
-                Member { state, ..me.clone() }
-            }
-        };
-        let report = || {
-            let waiting = engine.queries_waiting();
-            metrics::gauge!("silt_queries_waiting").set(waiting);
-            let cache = Some(distribution.cache_report(self.settings.cache.memory_bytes));
-            Report { oldest_pinned: reader.oldest_pin(), load: waiting.round() as u32, cache, ..Report::new(member()) }
-        };
-        let (probe, catalogs) = (member.clone(), log.watch());
-        self.vitals.follow(move || {
-            let (me, catalog) = (probe(), catalogs.borrow().clone());
-            NodeStatus { group: catalog.rosters.duty_of(&me.name), ..catalog.shown_state(&me).into() }
-        });
-        let Settings { postgres, txn, rosters, .. } = self.settings.clone();
+    pub fn start_query(
+        &self,
+        log: LogClient,
+        reader: TableReader,
+        resources: QueryResources,
+        routes: &mut Routes,
+    ) -> Result<QueryRole> {
+        let Settings { engine, txn, .. } = self.settings.clone();
+        let engine = Engine::new(reader.clone(), log.clone(), self.delta_client(), engine, resources.spill_folder)?;
         let transactions = TransactionManager::new(engine.clone(), self.host.clone(), txn);
-        silt_statements::serve_loads(
-            &transactions,
-            self.loader(log.clone()),
-            self.external_stores.clone(),
-            &mut routes,
-        );
-        if let Some(password) = &self.credentials.first_password {
-            self.stop.run_until_cancelled(set_first_password(&transactions, password)).await.transpose()?;
-        }
-        let serving = async {
-            let security = self.credentials.clients.clone();
-            let clients = silt_postgres::serve(
-                sql,
-                self.member.name.clone(),
-                engine.clone(),
-                transactions,
-                postgres,
-                security,
-                self.stop.clone(),
-            );
-            let peers = async {
-                self.stop.cancelled().await;
-                distribution.hand_over(rosters.leave_timeout).await;
-            };
-            tokio::join!(clients, peers);
-            distribution.finish_tasks().await;
-        };
-        tokio::select! {
-            () = serving => {}
-            outcome = grpc::serve(rpc, routes, distribution.service()) => outcome?,
-            never = distribution.follow_rosters(rosters.load_timeout) => match never {},
-            never = distribution.keep_warm() => match never {},
-            never = distribution.release_ended_tasks() => match never {},
-            never = log.keep_reporting(report) => match never {},
-            never = reader.sweep() => match never {},
-        }
-        self.leave(&log).await;
-        Ok(())
+        let loader = self.loader(log, resources.load_cores);
+        silt_statements::serve_loads(&transactions, loader, resources.external_stores, routes);
+        Ok(QueryRole { engine, transactions, running: async move { reader.sweep().await }.boxed() })
     }
 
-    /// Without this it stays listed for a while, as down; that is no reason to wait for a quorum.
-    async fn leave(&self, log: &LogClient) {
-        if log.latest().catalog.twin_of(&self.member).is_some() {
-            return;
-        }
-        timeout(FAREWELL_TIMEOUT, log.propose(Maintenance::RemoveMember { name: self.member.name.clone() })).await.ok();
+    pub fn loader(&self, log: LogClient, cores: usize) -> TableLoader {
+        let mut context = self.fold_context(log);
+        context.host.cores = context.host.cores.with_background_threads(cores);
+        TableLoader::new(context, self.settings.load.clone())
     }
 
-    fn govern_query_node(&self, reader: &TableReader) -> Result<()> {
-        let memory = QueryNodeMemory {
-            cache: reader.elastic_cache(),
-            overflow_folder: self.folder.clone(),
-            overflow_bytes: self.settings.engine.spill_bytes,
-        };
-        Ok(Governor::start(self.memory.bytes(), self.purge, Some(memory))?)
-    }
-
-    fn fold_context(&self, log: LogClient) -> silt_fold::Context {
+    pub fn fold_context(&self, log: LogClient) -> silt_fold::Context {
         silt_fold::Context {
             local: None,
             name: self.member.name.clone(),
@@ -243,27 +161,7 @@ impl RunningNode {
         }
     }
 
-    /// A load may use every core, at a lower priority than queries.
-    fn loader(&self, log: LogClient) -> TableLoader {
-        let mut context = self.fold_context(log);
-        context.host.cores = context.host.cores.with_background_threads(self.memory.cores());
-        TableLoader::new(context, self.settings.load.clone())
-    }
-
     fn delta_client(&self) -> DeltaClient {
         DeltaClient::new(&self.host, self.settings.delta_client.clone())
     }
-
-    async fn connect(&self) -> LogClient {
-        let log = LogClient::connect(&self.host, &self.join, self.settings.log.clone()).await;
-        self.store_check.joined(&log).await;
-        log
-    }
-}
-
-/// Whether a delta node has no work left, and is known to want no more.
-fn has_retired(catalog: &Catalog, name: &NodeName) -> bool {
-    catalog.members.get(name).is_none_or(|member| member.state == MemberState::Draining)
-        && catalog.tablets.values().all(|tablet| !tablet.replicas.contains(name))
-        && catalog.jobs.values().all(|job| job.runner != *name)
 }

@@ -18,10 +18,9 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
 use silt_core::catalog::{Member, Role};
-use silt_core::{Error, ErrorKind, NodeName};
-use silt_fold::line::{Line, is_mismatch};
+use silt_core::{Error, ErrorKind, NodeName, Result};
+use silt_fold::line::{Line, is_mismatch, mismatch};
 use silt_fold::listing::Listings;
 use silt_fold::probe::{self, PutProbe};
 use silt_fold::witness::{LookFor, Sighting};
@@ -43,7 +42,6 @@ pub struct StoreCheck {
     host: Host,
     name: NodeName,
     role: Role,
-    url: String,
     store: Store,
     pub(crate) listings: Listings,
     permit: WritePermit,
@@ -54,21 +52,10 @@ pub struct StoreCheck {
 }
 
 impl StoreCheck {
-    pub fn new(host: &Host, me: &Member, url: &str, store: Store) -> Self {
+    pub fn new(host: &Host, me: &Member, store: Store) -> Self {
         let (permit, log, first_head, has_passed) = Default::default();
         let (host, name, role) = (host.clone(), me.name.clone(), me.role);
-        Self {
-            host,
-            name,
-            role,
-            url: url.into(),
-            listings: Listings::new(store.clone()),
-            store,
-            permit,
-            log,
-            first_head,
-            has_passed,
-        }
+        Self { host, name, role, listings: Listings::new(store.clone()), store, permit, log, first_head, has_passed }
     }
 
     /// The store that all of the node's work must use.
@@ -95,17 +82,17 @@ impl StoreCheck {
         }
     }
 
-    /// An error means that the node must stop.
-    pub async fn run(&self) -> Result<()> {
-        let checks = futures::future::try_join(self.check_access(), self.check_owner());
-        checks.await.map(drop).with_context(|| format!("cannot use {}", self.url))
+    /// Returns why the node must stop.
+    pub async fn run(&self) -> Error {
+        let Err(error) = futures::future::try_join(self.check_access(), self.check_owner()).await;
+        error
     }
 
     /// The store may refuse the node from the start, long before there is a log to join.
     async fn check_access(&self) -> Result<()> {
         match self.store.check().await {
-            Err(StoreProblem::Refused(why)) => bail!(why),
-            Err(why) => tracing::warn!("cannot use {} yet: {why}", self.url),
+            Err(StoreProblem::Refused(why)) => return Err(mismatch(why)),
+            Err(why) => tracing::warn!("cannot use {} yet: {why}", self.store.address()),
             Ok(()) => {}
         }
         if self.role != Role::Log {
@@ -114,12 +101,12 @@ impl StoreCheck {
         loop {
             match silt_log::check_store_features(&self.store).await {
                 Err(error) if error.is_retry() || error.kind == ErrorKind::Corrupt => sleep(ASKING_PAUSE).await,
-                outcome => return Ok(outcome?),
+                outcome => return outcome,
             }
         }
     }
 
-    async fn check_owner(&self) -> Result<()> {
+    async fn check_owner(&self) -> Result<Infallible> {
         let log = self.log.wait().await;
         let line =
             until_decided(|| async { Line::find(&self.store, &self.listings, &log.latest().catalog).await }).await?;
@@ -129,6 +116,7 @@ impl StoreCheck {
 
         self.permit.wanted().await;
         let mut good_through = tokio::select! {
+            biased;
             checked = until_decided(|| self.check_before_first_write(log, &line)) => checked?,
             never = ask_for_renewals(log), if self.role != Role::Log => match never {},
         };
@@ -141,7 +129,7 @@ impl StoreCheck {
     }
 
     /// Returns the number of the log's last mark for which the check holds.
-    async fn check_before_first_write(&self, log: &LogClient, at_start: &Line) -> silt_core::Result<u64> {
+    async fn check_before_first_write(&self, log: &LogClient, at_start: &Line) -> Result<u64> {
         let catalog = log.snapshot().await?.catalog;
         let line = Line::find(&self.store, &self.listings, &catalog).await?;
         // Only the leader may begin a line. To any other node, a store with none may be a copy from before there were marks.
@@ -162,7 +150,9 @@ impl StoreCheck {
             match Line::last_number(&self.listings, &catalog).await {
                 Ok(Some(number)) => match Line::check_recent(number, &catalog) {
                     Ok(()) => return Ok(catalog.line.number.max(number + 1)),
-                    Err(error) if behind_since.get_or_insert_with(Instant::now).elapsed() >= BEHIND_FOR => bail!(error),
+                    Err(error) if behind_since.get_or_insert_with(Instant::now).elapsed() >= BEHIND_FOR => {
+                        return Err(error);
+                    }
                     Err(_) => {}
                 },
                 Ok(None)
@@ -180,11 +170,11 @@ impl StoreCheck {
         line.was_put_here(&self.store) || self.first_head.get().is_some_and(|&first| line.place() > first)
     }
 
-    async fn put_probe(self: Arc<Self>, _: PutProbe) -> silt_core::Result<()> {
+    async fn put_probe(self: Arc<Self>, _: PutProbe) -> Result<()> {
         probe::try_putting(&self.host, &self.store(), self.log.wait().await.latest().catalog.epoch).await
     }
 
-    async fn look_for(self: Arc<Self>, LookFor(names): LookFor) -> silt_core::Result<Sighting> {
+    async fn look_for(self: Arc<Self>, LookFor(names): LookFor) -> Result<Sighting> {
         let is_writer = self.permit.was_granted();
         let catalog = self.log.wait().await.snapshot().await?.catalog;
         let (line, missing) =
@@ -203,11 +193,11 @@ async fn ask_for_renewals(log: &LogClient) -> Infallible {
     }
 }
 
-async fn until_decided<T, F: Future<Output = silt_core::Result<T>>>(attempt: impl Fn() -> F) -> Result<T> {
+async fn until_decided<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Result<T> {
     loop {
         match attempt().await {
             Err(error) if !is_mismatch(&error) => tracing::debug!(%error, "cannot check the store yet"),
-            outcome => return Ok(outcome?),
+            outcome => return outcome,
         }
         sleep(RETRY_PAUSE).await;
     }

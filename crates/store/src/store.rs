@@ -129,6 +129,12 @@ impl Store {
         Self { sender: Arc::new(RequestSender::new(settings, self.random.clone())), ..self }
     }
 
+    /// Gives an [address](Self::address) to a store that was made with [`Self::new`].
+    #[must_use]
+    pub fn with_address(self, address: &str) -> Self {
+        Self { address: address.into(), ..self }
+    }
+
     /// The same store, for work that no client is waiting for. It may have fewer requests in flight.
     #[must_use]
     pub fn background(&self) -> Self {

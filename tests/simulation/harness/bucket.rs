@@ -48,6 +48,16 @@ pub struct DeleteMarkers {
 
 type Objects = Arc<ThrottledStore<Arc<InMemory>>>;
 
+/// Where a machine's requests go. That is the cluster's own bucket, unless it has been led to another.
+#[derive(Clone, Debug, Default)]
+pub struct Endpoint(Arc<Mutex<Option<Objects>>>);
+
+impl Endpoint {
+    pub fn lead_to(&self, bucket: &Bucket) {
+        *self.0.lock() = Some(bucket.objects.clone());
+    }
+}
+
 /// Clones share one bucket.
 #[derive(Clone, Debug)]
 pub struct Bucket {
@@ -61,11 +71,21 @@ pub struct Bucket {
     markers: Arc<Mutex<Option<DeleteMarkers>>>,
     /// While it is set, no request of this clone arrives.
     is_cut_off: Arc<AtomicBool>,
+    endpoint: Endpoint,
 }
 
 impl Bucket {
     pub fn new(seed: u64) -> Self {
-        let memory = Arc::new(InMemory::new());
+        Self::holding(InMemory::new(), seed)
+    }
+
+    /// Another bucket, with the objects that this one has now.
+    pub fn copy(&self) -> Self {
+        Self::holding(self.contents(), 0)
+    }
+
+    fn holding(contents: InMemory, seed: u64) -> Self {
+        let memory = Arc::new(contents);
         Self {
             objects: Arc::new(ThrottledStore::new(memory.clone(), ThrottleConfig::default())),
             memory,
@@ -73,6 +93,7 @@ impl Bucket {
             fault_model: Arc::new(Mutex::new((None, StdRng::seed_from_u64(seed)))),
             markers: Arc::default(),
             is_cut_off: Arc::default(),
+            endpoint: Endpoint::default(),
         }
     }
 
@@ -103,8 +124,12 @@ impl Bucket {
         TIME_PER_MARKER * count as u32
     }
 
-    pub fn behind_link(&self, is_cut_off: Arc<AtomicBool>) -> Self {
-        Self { is_cut_off, ..self.clone() }
+    pub fn behind_link(&self, is_cut_off: Arc<AtomicBool>, endpoint: Endpoint) -> Self {
+        Self { is_cut_off, endpoint, ..self.clone() }
+    }
+
+    fn reached(&self) -> Objects {
+        self.endpoint.0.lock().as_ref().unwrap_or(&self.objects).clone()
     }
 
     /// The bucket as it is seen from a machine whose reads take this much longer.
@@ -154,12 +179,12 @@ impl Bucket {
 #[async_trait]
 impl ObjectStore for Bucket {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
-        let (objects, path) = (self.objects.clone(), path.clone());
+        let (objects, path) = (self.reached(), path.clone());
         self.send(async move { objects.put_opts(&path, payload, options).await }).await
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        let (objects, path) = (self.objects.clone(), path.clone());
+        let (objects, path) = (self.reached(), path.clone());
         self.send(async move { objects.get_opts(&path, options).await }).await
     }
 
@@ -170,7 +195,7 @@ impl ObjectStore for Bucket {
                 markers.names.insert(path.to_string());
             }
         };
-        self.send_for_all(self.objects.delete_stream(paths).inspect_ok(mark).boxed())
+        self.send_for_all(self.reached().delete_stream(paths).inspect_ok(mark).boxed())
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
@@ -184,7 +209,7 @@ impl ObjectStore for Bucket {
             if !delay.is_zero() {
                 sleep(delay).await;
             }
-            bucket.objects.list_with_offset(Some(&folder), &start)
+            bucket.reached().list_with_offset(Some(&folder), &start)
         };
         self.send_for_all(stream::once(list).flatten().boxed())
     }

@@ -9,15 +9,16 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use silt_core::UnixMillis;
+use silt_core::{Error, UnixMillis};
 use silt_delta::DeltaNode;
 use silt_host::simulated::{Lockstep, MemoryDisk, Process, World};
 use silt_host::{Clock, Cores, Host};
 use silt_log::LogNode;
+use silt_store::Store;
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::bucket::Bucket;
+use super::bucket::{Bucket, Endpoint};
 use super::{ClusterSettings, Equipment, LOG_NODES};
 
 pub struct Machines {
@@ -38,6 +39,9 @@ pub struct Machine {
     /// How much longer its reads of the store take than those of other machines, from its next start.
     pub store_delay: Duration,
     pub is_cut_off_from_store: Arc<AtomicBool>,
+    pub endpoint: Endpoint,
+    /// What its node calls the store, from its next start.
+    pub store_address: &'static str,
 }
 
 #[derive(Default)]
@@ -53,11 +57,12 @@ struct Run {
     handles: Arc<Handles>,
 }
 
-/// One is set once the node has started.
 #[derive(Default)]
 struct Handles {
+    /// One of these two is set once the node has started.
     log: OnceLock<LogNode>,
     delta: OnceLock<DeltaNode>,
+    refusal: OnceLock<Error>,
 }
 
 impl Machines {
@@ -76,10 +81,18 @@ impl Machines {
     pub fn start(&mut self, name: &str) {
         let handles = Arc::<Handles>::default();
         let its = handles.clone();
-        match LOG_NODES.contains(&name) {
-            true => self.run(name, |equipment| equipment.log_node(move |node| drop(its.log.set(node)))),
-            false => self.run(name, |equipment| equipment.delta_node(move |node| drop(its.delta.set(node)))),
-        }
+        self.run(name, async move |equipment| {
+            let (name, has_wrong_stores) = (equipment.name.clone(), equipment.settings.has_wrong_stores);
+            let refusal = match LOG_NODES.contains(&name.as_str()) {
+                true => equipment.log_node(|node| drop(its.log.set(node))).await,
+                false => equipment.delta_node(|node| drop(its.delta.set(node))).await,
+            };
+            if let Some(refusal) = refusal {
+                assert!(has_wrong_stores, "{name} has refused its store: {refusal}");
+                its.refusal.get_or_init(|| refusal);
+                std::future::pending().await
+            }
+        });
         self.runs.get_mut(name).unwrap().handles = handles;
     }
 
@@ -124,6 +137,11 @@ impl Machines {
         self.runs.get(name)?.handles.delta.get()
     }
 
+    /// Why the node has stopped, if it has refused its store.
+    pub fn refusal(&self, name: &str) -> Option<&Error> {
+        self.runs.get(name)?.handles.refusal.get()
+    }
+
     pub fn process(&self, name: &str) -> Option<&Process> {
         self.runs.get(name)?.process.as_ref()
     }
@@ -134,6 +152,8 @@ impl Machines {
             quirks: Arc::default(),
             store_delay: Duration::ZERO,
             is_cut_off_from_store: Arc::default(),
+            endpoint: Endpoint::default(),
+            store_address: "bucket",
         };
         self.machines.entry(name.to_owned()).or_insert_with(blank)
     }
@@ -149,7 +169,8 @@ impl Machines {
     }
 
     pub fn equip(&mut self, name: &str) -> Equipment {
-        let Machine { disk, quirks, store_delay, is_cut_off_from_store } = self.machine(name);
+        let Machine { disk, quirks, store_delay, is_cut_off_from_store, endpoint, store_address } = self.machine(name);
+        let (endpoint, address) = (endpoint.clone(), *store_address);
         let (store_delay, is_cut_off) = (*store_delay, is_cut_off_from_store.clone());
         let (disk, quirks, slow) = (disk.clone(), quirks.clone(), quirks.clone());
         let host = self.world.host(name, &disk);
@@ -160,11 +181,12 @@ impl Machines {
             0 => Duration::ZERO,
             longest => Duration::from_micros(random.next_u64() % longest),
         });
+        let objects = self.bucket.behind_link(is_cut_off, endpoint).with_read_delay(store_delay);
         Equipment {
+            store: Store::new(objects, host.random.clone()).with_address(address),
             name: name.to_owned(),
             host: Host { clock, cores, ..host },
             network: self.world.network.clone(),
-            objects: self.bucket.behind_link(is_cut_off).with_read_delay(store_delay),
             settings: self.settings.clone(),
         }
     }

@@ -1,18 +1,18 @@
-//! What runs in each role, wired as the binary wires it.
+//! Runs the binary's own [roles](silt_node::Node) on a simulated machine.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use object_store::ObjectStore;
+use futures::FutureExt;
 use silt_core::catalog::{Catalog, Member, MemberState, Role};
-use silt_core::{Lsn, NodeName, Result};
-use silt_delta::{DeltaClient, DeltaNode, LogFeed};
-use silt_fold::listing::Listings;
-use silt_fold::witness::{LookFor, Sighting};
-use silt_fold::{Context, Scheduler};
+use silt_core::{Error, Lsn, NodeName, Result};
+use silt_delta::{DeltaNode, LogFeed};
+use silt_fold::Context;
 use silt_host::Host;
 use silt_host::simulated::MemoryNetwork;
 use silt_log::{Feed, LogClient, LogNode, Report};
+use silt_node::settings::Settings;
+use silt_node::{DeltaRole, LogRole, Node};
 use silt_store::Store;
 
 pub const LOG_NODES: [&str; 3] = ["log-1", "log-2", "log-3"];
@@ -25,15 +25,11 @@ pub struct ClusterSettings {
     pub log: silt_log::LogSettings,
     pub delta: silt_delta::DeltaSettings,
     pub fold: silt_fold::FoldSettings,
-    /// Leaves every job, checkpoint and collection to the test.
+    /// Leaves every job, checkpoint and collection to the test. Nobody then holds the lease, so nodes write without a permit.
     pub has_no_scheduler: bool,
+    /// Without this, a node that refuses its store fails the test.
+    pub has_wrong_stores: bool,
     pub tap: Option<Tap>,
-}
-
-/// All nodes have one store here, so a witness does not read its line.
-async fn look_for(store: Store, LookFor(names): LookFor) -> Result<Sighting> {
-    let is_found = store.first_missing(&names).await?.is_none();
-    Ok(Sighting { is_found, is_writer: false, has_had_a_leader: false, last_mark: 0 })
 }
 
 /// What one incarnation of a node is given.
@@ -41,65 +37,63 @@ pub struct Equipment {
     pub name: String,
     pub host: Host,
     pub network: MemoryNetwork,
-    pub objects: Arc<dyn ObjectStore>,
+    pub store: Store,
     pub settings: ClusterSettings,
 }
 
 impl Equipment {
-    /// Ends only if its disk fails.
-    pub async fn log_node(self, started: impl FnOnce(LogNode)) {
-        let Self { name, host, settings, .. } = &self;
-        let (me, mut routes) = (member(name, Role::Log), host.rpc.routes());
-        let (node, run) = LogNode::start(host.clone(), self.store(), me, join(), settings.log.clone(), &mut routes);
-        let scheduler = Scheduler::new(node.leading(), &mut routes);
-        routes.on(&self.store(), look_for);
-        started(node);
-        let _serving = self.network.serve(name, routes);
-        let scheduling = async {
-            if !settings.has_no_scheduler {
-                scheduler.run(self.connect().await, Default::default()).await.expect("the bucket is this log's");
-            }
-            std::future::pending::<Infallible>().await
+    pub fn node(&self, role: Role) -> Node {
+        let ClusterSettings { log, delta, fold, has_no_scheduler, .. } = self.settings.clone();
+        let settings = Settings { log, delta, fold, ..Settings::default() };
+        let mut node = Node::new(self.host.clone(), member(&self.name, role), join(), settings, self.store.clone());
+        if has_no_scheduler {
+            node.store = self.store.clone();
+        }
+        node
+    }
+
+    /// Ends with the reason why the node has refused its store, or with nothing if its disk has failed.
+    pub async fn log_node(self, started: impl FnOnce(LogNode)) -> Option<Error> {
+        let (node, mut routes) = (self.node(Role::Log), self.host.rpc.routes());
+        let LogRole { node: log_node, running, scheduling } = node.start_log(&mut routes);
+        started(log_node);
+        let _serving = self.network.serve(&self.name, routes);
+        let scheduling = match self.settings.has_no_scheduler {
+            true => node.connect().then(|_| std::future::pending()).boxed(),
+            false => scheduling,
         };
         let error = tokio::select! {
             biased;
-            outcome = run => outcome.expect_err("a log node runs for ever"),
-            never = scheduling => match never {},
+            outcome = running => outcome.expect_err("a log node runs for ever"),
+            refusal = scheduling => return Some(refusal),
+            refusal = node.check_store() => return Some(refusal),
         };
-        assert!(error.message.contains("disk"), "{name} stopped by itself: {error}");
+        assert!(error.message.contains("disk"), "{} stopped by itself: {error}", self.name);
+        None
     }
 
-    pub async fn delta_node(self, started: impl FnOnce(DeltaNode)) {
-        let (me, mut routes) = (member(&self.name, Role::Delta), self.host.rpc.routes());
-        let context = self.connect().await;
-        let (store, log) = (context.store.clone(), Tapped(context.log.clone(), self.settings.tap));
-        let (node, run) = DeltaNode::start(&self.host, store, log, me, self.settings.delta, &mut routes);
-        started(node.clone());
-        routes.on(&context.store, look_for);
-        silt_fold::serve_jobs(&context, node, &mut routes);
-        let _serving = self.network.serve(&self.name, routes);
-        run.await;
-    }
-
-    pub async fn connect(&self) -> Context {
-        let (name, host, settings) = (self.name.as_str().into(), self.host.clone(), self.settings.fold.clone());
-        let log = LogClient::connect(&host, &join(), self.settings.log.clone()).await;
-        let delta = DeltaClient::new(&host, Default::default());
-        Context {
-            name,
-            host,
-            log,
-            delta,
-            local: None,
-            store: self.store(),
-            settings: Arc::new(settings),
-            objectors: Default::default(),
-            listings: Listings::new(self.store()),
+    /// Ends with the reason why the node has refused its store.
+    pub async fn delta_node(self, started: impl FnOnce(DeltaNode)) -> Option<Error> {
+        let node = self.node(Role::Delta);
+        let running = async {
+            let (log, mut routes) = (node.connect().await, self.host.rpc.routes());
+            let feed = Tapped(log.clone(), self.settings.tap.clone());
+            let DeltaRole { node, running } = node.start_delta(log, feed, &mut routes);
+            started(node);
+            let _serving = self.network.serve(&self.name, routes);
+            running.await
+        };
+        tokio::select! {
+            biased;
+            never = running => match never {},
+            refusal = node.check_store() => Some(refusal),
         }
     }
 
-    fn store(&self) -> Store {
-        Store::new(self.objects.clone(), self.host.random.clone())
+    /// For the test itself, which looks into the store and changes it at will.
+    pub async fn connect(&self) -> Context {
+        let log = LogClient::connect(&self.host, &join(), self.settings.log.clone()).await;
+        Context { store: self.store.clone(), ..self.node(Role::Query).fold_context(log) }
     }
 }
 

@@ -8,18 +8,18 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use silt_core::catalog::Table;
 use silt_core::{Column, ColumnId, ColumnType, Error, Result, Value};
-use silt_fold::LoadSettings;
 use silt_fold::load::{ShuffleWriter, TableLoader};
 use silt_host::rpc::Routes;
 use silt_log::{Alteration, Ddl, Maintenance, Op, Outcome, Snapshot};
+use silt_node::Node;
 
 use super::clients::{Client, Draft, TABLES, WRITERS, assert_passing};
 use crate::harness::{Write, batch};
 
-pub fn keep_loading(mut client: Client, routes: &mut Routes) -> impl Future<Output = ()> + use<> {
+pub fn keep_loading(mut node: Node, mut client: Client, routes: &mut Routes) -> impl Future<Output = ()> + use<> {
     // A few kilobytes make a stretch of a few rows.
-    let memory_bytes = *[3000, 20_000, 1 << 30].choose(&mut client.random).unwrap();
-    let loader = TableLoader::new(client.node.clone(), LoadSettings { memory_bytes, ..LoadSettings::default() });
+    node.settings.load.memory_bytes = *[3000, 20_000, 1 << 30].choose(&mut client.random).unwrap();
+    let loader = node.loader(client.node.log.clone(), 1);
     loader.serve(routes);
     async move {
         loop {

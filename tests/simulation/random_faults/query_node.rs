@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use silt_core::catalog::Role;
+use silt_fold::Context;
+use silt_node::Node;
 use tokio::task::JoinSet;
 
 use super::clients::{Client, WRITERS, Workload};
@@ -12,7 +15,18 @@ use super::sql;
 use crate::harness::{Equipment, Pins};
 
 pub async fn query_node(equipment: Equipment, workload: Workload) {
-    let (node, pins, mut tasks) = (equipment.connect().await, Pins::default(), JoinSet::new());
+    let wired = equipment.node(Role::Query);
+    let store_check = wired.check_store();
+    tokio::select! {
+        biased;
+        refusal = store_check => panic!("{} has refused its store: {refusal}", equipment.name),
+        () = run_clients(&equipment, wired, workload) => {}
+    }
+}
+
+async fn run_clients(equipment: &Equipment, wired: Node, workload: Workload) {
+    let node = Context { store: wired.store.clone(), ..wired.fold_context(wired.connect().await) };
+    let (pins, mut tasks) = (Pins::default(), JoinSet::new());
     // The log node that it first heard from may not know of the tables.
     while node.log.snapshot().await.is_err() {}
     let client = || {
@@ -28,11 +42,11 @@ pub async fn query_node(equipment: Equipment, workload: Workload) {
     let (mut reader, mut _serving) = (None, None);
     if workload.has_sql {
         let mut routes = node.host.rpc.routes();
-        reader = Some(sql::start(&node, &workload, &mut routes, &mut tasks).await);
+        reader = Some(sql::start(wired, node.log.clone(), &workload, &mut routes, &mut tasks).await);
         _serving = Some(equipment.network.serve(&equipment.name, routes));
     } else if workload.has_loads {
         let mut routes = node.host.rpc.routes();
-        tasks.spawn(keep_loading(client(), &mut routes));
+        tasks.spawn(keep_loading(wired, client(), &mut routes));
         _serving = Some(equipment.network.serve(&equipment.name, routes));
     }
     pins.keep_reporting(node, reader).await;

@@ -25,13 +25,14 @@ use rand::{Rng, SeedableRng};
 use silt_core::access::RoleId;
 use silt_core::catalog::Table;
 use silt_core::{ColumnId, Error, ErrorKind, Lsn, Result, Value};
-use silt_fold::Context;
 use silt_host::rpc::Routes;
-use silt_log::{CommitDelay, SourcePosition};
-use silt_query::{Engine, EngineSettings, Query, QueryScope, QuerySettings};
+use silt_log::{CommitDelay, LogClient, SourcePosition};
+use silt_node::settings::Settings;
+use silt_node::{Node, QueryResources, QueryRole};
+use silt_query::{Engine, Query, QueryScope, QuerySettings};
 use silt_scan::reader::{ReadSnapshot, TableReader};
 use silt_statements::SqlWriter;
-use silt_store::CacheSettings;
+use silt_store::ExternalStores;
 use silt_txn::{Transaction, TransactionManager};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -52,33 +53,34 @@ const A: ColumnId = ColumnId(2);
 const B: ColumnId = ColumnId(3);
 
 /// Opens a reader, an engine and a transaction manager with small settings drawn at random, and starts their clients.
-pub async fn start(node: &Context, workload: &Workload, routes: &mut Routes, tasks: &mut JoinSet<()>) -> TableReader {
+pub async fn start(
+    mut node: Node,
+    log: LogClient,
+    workload: &Workload,
+    routes: &mut Routes,
+    tasks: &mut JoinSet<()>,
+) -> TableReader {
     let mut random = StdRng::seed_from_u64(node.host.random.next_u64());
-    let Context { host, store, log, delta, .. } = node.clone();
-    let cache = CacheSettings {
-        memory_bytes: *[0, 8000, 1 << 24, 1 << 24].choose(&mut random).unwrap(),
-        ..CacheSettings::default()
-    };
-    let reader = TableReader::open(&host, store, log.clone(), delta.clone(), Path::new(""), cache).await;
-    reader.lend_to_peers(routes, u64::MAX);
-    let small_query_rows = *[10, 1 << 20].choose(&mut random).unwrap();
+    let Settings { cache, engine, txn, .. } = &mut node.settings;
+    cache.memory_bytes = *[0, 8000, 1 << 24, 1 << 24].choose(&mut random).unwrap();
+    engine.small_query_rows = *[10, 1 << 20].choose(&mut random).unwrap();
     // With more threads DataFusion repartitions, and then wakes its outputs in the order of a randomly seeded hash map.
+    engine.threads = 1;
     // A query that hangs must fail its seed, and not be retried.
-    let settings = EngineSettings { threads: 1, small_query_rows, stall_timeout: Duration::ZERO, ..Default::default() };
-    let engine = Engine::new(reader.clone(), log, delta, settings, None).unwrap();
+    engine.stall_timeout = Duration::ZERO;
+    txn.batch_bytes = *[200, txn.batch_bytes].choose(&mut random).unwrap();
+    txn.buffer_bytes = *[2000, txn.buffer_bytes].choose(&mut random).unwrap();
+    txn.min_staged_bytes = *[400, txn.min_staged_bytes].choose(&mut random).unwrap();
+    txn.max_read_set_keys = *[2, txn.max_read_set_keys].choose(&mut random).unwrap();
 
-    let usual = silt_txn::TxnSettings::default();
-    let settings = silt_txn::TxnSettings {
-        batch_bytes: *[200, usual.batch_bytes].choose(&mut random).unwrap(),
-        buffer_bytes: *[2000, usual.buffer_bytes].choose(&mut random).unwrap(),
-        min_staged_bytes: *[400, usual.min_staged_bytes].choose(&mut random).unwrap(),
-        max_read_set_keys: *[2, usual.max_read_set_keys].choose(&mut random).unwrap(),
-        ..usual
-    };
-    let transactions = TransactionManager::new(engine.clone(), host, settings);
+    let reader = node.open_reader(log.clone(), Path::new("")).await;
+    reader.lend_to_peers(routes, u64::MAX);
+    let external_stores = Arc::new(ExternalStores::new(Vec::new(), "", node.settings.store.clone()).unwrap());
+    let resources = QueryResources { spill_folder: None, external_stores, load_cores: 1 };
+    let QueryRole { engine, transactions, running } = node.start_query(log, reader.clone(), resources, routes).unwrap();
     for index in CLIENTS {
         let client = Client {
-            name: client_name(node.name.as_str(), index),
+            name: client_name(node.member.name.as_str(), index),
             index,
             workload: workload.clone(),
             engine: engine.clone(),
@@ -88,8 +90,7 @@ pub async fn start(node: &Context, workload: &Workload, routes: &mut Routes, tas
         };
         tasks.spawn(client.run());
     }
-    let sweeper = reader.clone();
-    tasks.spawn(async move { match sweeper.sweep().await {} });
+    tasks.spawn(async move { match running.await {} });
     reader
 }
 

@@ -12,8 +12,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use silt_core::catalog::Role;
-use silt_host::Host;
-use silt_node::{RunningNode, StoreCheck, Vitals};
+use silt_host::{Host, disk};
+use silt_node::{Node, RunningNode, Vitals};
 use silt_store::{ExternalStores, Store};
 use tokio_util::sync::CancellationToken;
 
@@ -53,7 +53,7 @@ async fn run_once(options: NodeOptions, stop: CancellationToken) -> Result<()> {
     if options.role != Role::Query {
         process::exit_on_panic();
     }
-    let settings = options.settings()?;
+    let mut settings = options.settings()?;
     let credentials = options.security.apply(&options.listen_addresses()).await?;
     let folder = &options.data_dir;
     process::keep_files_private();
@@ -83,22 +83,20 @@ async fn run_once(options: NodeOptions, stop: CancellationToken) -> Result<()> {
         // These decode what is fetched. The two extra threads are for transactions that wait for their spill files.
         Role::Query => host.cores.with_foreground_threads(options.memory().cores() + 2)?,
     };
-    let store_check = Arc::new(StoreCheck::new(&host, &member, &options.store, store));
+    if options.role == Role::Delta {
+        let disk_bytes = disk::spill_capacity_bytes(&folder.join("disk")).unwrap_or(u64::MAX);
+        settings.delta = settings.delta.within_disk(disk_bytes);
+    }
+    let external_stores = ExternalStores::new(options.allow_location.clone(), &options.store, settings.store.clone())?;
+    let memory = options.memory();
+    let node = Node::new(host, member, options.join, settings, store);
+    let store_check = node.check_store();
     let node = RunningNode {
-        host,
-        store: store_check.store(),
-        store_check: store_check.clone(),
-        external_stores: Arc::new(ExternalStores::new(
-            options.allow_location.clone(),
-            &options.store,
-            settings.store.clone(),
-        )?),
-        member,
-        memory: options.memory(),
+        node,
+        external_stores: Arc::new(external_stores),
+        memory,
         purge: allocator::purge,
-        join: options.join,
         folder: options.data_dir,
-        settings,
         credentials,
         vitals,
         stop,
@@ -107,7 +105,7 @@ async fn run_once(options: NodeOptions, stop: CancellationToken) -> Result<()> {
     tokio::select! {
         outcome = tokio::spawn(node.run(sockets.rpc, sockets.sql)) => outcome??,
         outcome = http => outcome?,
-        Err(refusal) = store_check.run() => return Err(refusal),
+        refusal = store_check => return Err(refusal).context(format!("cannot use {}", options.store)),
     }
     tracing::info!("stopped");
     Ok(())

@@ -1,0 +1,207 @@
+//! Runs a [role](crate::roles) in a process: on real sockets, under a limit on memory, and until it is told to stop.
+//!
+//! When told to stop, a node first gives up whatever only it has. A query node finishes what its clients have begun, and
+//! works on others' queries until its heirs have loaded its share. The log's leader hands over. A delta node has nothing
+//! of the kind, and is expected back, so it just stops; only one that is told to *retire* has its tablets moved.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use silt_core::NodeName;
+use silt_core::catalog::{Catalog, Member, MemberState, Role};
+use silt_host::grpc;
+use silt_host::memory::{Governor, QueryNodeMemory};
+use silt_log::{LogClient, Maintenance, Report};
+use silt_scan::reader::TableReader;
+use silt_store::ExternalStores;
+use tokio::net::TcpListener;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use crate::credentials::{Credentials, set_first_password};
+use crate::memory::MemoryLimit;
+use crate::roles::{DeltaRole, LogRole, Node, QueryResources, QueryRole};
+use crate::settings::{Settings, report};
+use crate::vitals::{NodeStatus, Vitals};
+
+const FAREWELL_TIMEOUT: Duration = Duration::from_secs(2);
+/// A delta node leaves this in its folder when it has retired, which tells that from a crash.
+pub const RETIRED_FILE: &str = "retired";
+
+pub struct RunningNode {
+    pub node: Node,
+    pub external_stores: Arc<ExternalStores>,
+    pub memory: MemoryLimit,
+    /// Returns the allocator's free memory to the kernel.
+    pub purge: fn(),
+    pub folder: PathBuf,
+    pub credentials: Credentials,
+    pub vitals: Vitals,
+    pub stop: CancellationToken,
+    pub retire: CancellationToken,
+}
+
+impl RunningNode {
+    /// The future is boxed so that it is compiled here, and not in the binary.
+    pub fn run(self, rpc: TcpListener, sql: Option<TcpListener>) -> BoxFuture<'static, Result<()>> {
+        let running = async move {
+            match (self.node.member.role, sql) {
+                (_, Some(sql)) => self.query(rpc, sql).await,
+                (Role::Log, None) => self.log(rpc).await,
+                (_, None) => self.stop.run_until_cancelled(self.delta(rpc)).await.unwrap_or(Ok(())),
+            }
+        };
+        running.boxed()
+    }
+
+    async fn log(&self, rpc: TcpListener) -> Result<()> {
+        Governor::start(self.memory.bytes(), self.purge, None)?;
+        let mut routes = self.node.host.rpc.routes();
+        let LogRole { node, running, scheduling } = self.node.start_log(&mut routes);
+        let probe = node.clone();
+        self.vitals.follow(move || NodeStatus { leader: *probe.leading().borrow(), ..probe.state().into() });
+        let stopping = async {
+            self.stop.cancelled().await;
+            node.hand_over().await;
+        };
+        tokio::select! {
+            () = stopping => Ok(()),
+            error = scheduling => bail!(error.message),
+            outcome = running => Ok(outcome?),
+            outcome = grpc::serve(rpc, routes, <_>::default()) => Ok(outcome?),
+        }
+    }
+
+    async fn delta(&self, rpc: TcpListener) -> Result<()> {
+        Governor::start(self.memory.bytes(), self.purge, None)?;
+        let (log, mut routes) = (self.node.connect().await, self.node.host.rpc.routes());
+        let DeltaRole { node, running } = self.node.start_delta(log.clone(), log.clone(), &mut routes);
+        let (probe, me, catalogs) = (node.clone(), self.node.member.clone(), log.watch());
+        self.vitals.follow(move || {
+            let me = Member { state: probe.state(), ..me.clone() };
+            catalogs.borrow().shown_state(&me).into()
+        });
+        let proof = self.folder.join(RETIRED_FILE);
+        std::fs::remove_file(&proof).ok();
+        let retiring = async {
+            self.retire.cancelled().await;
+            tracing::info!("retiring, once two other delta nodes hold each of its tablets");
+            node.retire();
+            // It may be given a tablet that was planned just before. Then the log refuses to let it go.
+            let (mut catalog, name) = (log.watch(), &self.node.member.name);
+            while catalog.wait_for(|catalog| has_retired(catalog, name)).await.is_ok()
+                && log.propose(Maintenance::RemoveMember { name: name.clone() }).await.is_err()
+            {
+                tokio::time::sleep(FAREWELL_TIMEOUT / 10).await;
+            }
+        };
+        tokio::select! {
+            () = retiring => std::fs::write(proof, "")?,
+            never = running => match never {},
+            outcome = grpc::serve(rpc, routes, <_>::default()) => outcome?,
+        }
+        Ok(())
+    }
+
+    async fn query(&self, rpc: TcpListener, sql: TcpListener) -> Result<()> {
+        let Some(log) = self.stop.run_until_cancelled(self.node.connect()).await else { return Ok(()) };
+        let reader = self.node.open_reader(log.clone(), &self.folder.join("cache")).await;
+        self.govern_query_node(&reader)?;
+        let resources = QueryResources {
+            spill_folder: Some(self.folder.join("spill")),
+            external_stores: self.external_stores.clone(),
+            load_cores: self.memory.cores(),
+        };
+        let mut routes = self.node.host.rpc.routes();
+        let QueryRole { engine, transactions, running } =
+            self.node.start_query(log.clone(), reader.clone(), resources, &mut routes)?;
+        engine.fetch_settings_with(report::fetcher()?);
+        let distribution = engine.distribute(&self.node.host, self.node.member.clone(), &mut routes);
+
+        let member = {
+            let (me, stop, distribution) = (self.node.member.clone(), self.stop.clone(), distribution.clone());
+            move || {
+                let state = match (stop.is_cancelled(), distribution.has_loaded()) {
+                    (true, _) => MemberState::Draining,
+                    (false, true) => MemberState::Up,
+                    (false, false) => MemberState::Starting,
+                };
+                Member { state, ..me.clone() }
+            }
+        };
+        let report = || {
+            let waiting = engine.queries_waiting();
+            metrics::gauge!("silt_queries_waiting").set(waiting);
+            let cache = Some(distribution.cache_report(self.node.settings.cache.memory_bytes));
+            Report { oldest_pinned: reader.oldest_pin(), load: waiting.round() as u32, cache, ..Report::new(member()) }
+        };
+        let (probe, catalogs) = (member.clone(), log.watch());
+        self.vitals.follow(move || {
+            let (me, catalog) = (probe(), catalogs.borrow().clone());
+            NodeStatus { group: catalog.rosters.duty_of(&me.name), ..catalog.shown_state(&me).into() }
+        });
+        let Settings { postgres, rosters, .. } = self.node.settings.clone();
+        if let Some(password) = &self.credentials.first_password {
+            self.stop.run_until_cancelled(set_first_password(&transactions, password)).await.transpose()?;
+        }
+        let serving = async {
+            let security = self.credentials.clients.clone();
+            let clients = silt_postgres::serve(
+                sql,
+                self.node.member.name.clone(),
+                engine.clone(),
+                transactions,
+                postgres,
+                security,
+                self.stop.clone(),
+            );
+            let peers = async {
+                self.stop.cancelled().await;
+                distribution.hand_over(rosters.leave_timeout).await;
+            };
+            tokio::join!(clients, peers);
+            distribution.finish_tasks().await;
+        };
+        tokio::select! {
+            () = serving => {}
+            outcome = grpc::serve(rpc, routes, distribution.service()) => outcome?,
+            never = distribution.follow_rosters(rosters.load_timeout) => match never {},
+            never = distribution.keep_warm() => match never {},
+            never = distribution.release_ended_tasks() => match never {},
+            never = log.keep_reporting(report) => match never {},
+            never = running => match never {},
+        }
+        self.leave(&log).await;
+        Ok(())
+    }
+
+    /// Without this it stays listed for a while, as down; that is no reason to wait for a quorum.
+    async fn leave(&self, log: &LogClient) {
+        if log.latest().catalog.twin_of(&self.node.member).is_some() {
+            return;
+        }
+        timeout(FAREWELL_TIMEOUT, log.propose(Maintenance::RemoveMember { name: self.node.member.name.clone() }))
+            .await
+            .ok();
+    }
+
+    fn govern_query_node(&self, reader: &TableReader) -> Result<()> {
+        let memory = QueryNodeMemory {
+            cache: reader.elastic_cache(),
+            overflow_folder: self.folder.clone(),
+            overflow_bytes: self.node.settings.engine.spill_bytes,
+        };
+        Ok(Governor::start(self.memory.bytes(), self.purge, Some(memory))?)
+    }
+}
+
+/// Whether a delta node has no work left, and is known to want no more.
+fn has_retired(catalog: &Catalog, name: &NodeName) -> bool {
+    catalog.members.get(name).is_none_or(|member| member.state == MemberState::Draining)
+        && catalog.tablets.values().all(|tablet| !tablet.replicas.contains(name))
+        && catalog.jobs.values().all(|job| job.runner != *name)
+}
