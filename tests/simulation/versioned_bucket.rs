@@ -47,7 +47,7 @@ fn folds_keep_their_speed_after_an_idle_day_and_after_a_restart() {
             }
             let running = time_a_fold(&cluster, &mut table).await;
             // Nodes that have just started know only the log's last mark, however often that was renewed.
-            while cluster.machines.bucket.delete_markers().names.len() < 2 * markers {
+            while cluster.machines.bucket.delete_markers().names.len() < markers + markers / 8 {
                 sleep(SECOND).await;
             }
             cluster.machines.restart("").await;

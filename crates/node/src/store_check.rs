@@ -108,6 +108,8 @@ impl StoreCheck {
 
     async fn check_owner(&self) -> Result<Infallible> {
         let log = self.log.wait().await;
+        // A log node that has just started has the catalog of the last checkpoint, and a listing from that mark may be long.
+        log.snapshot().await.ok();
         let line =
             until_decided(|| async { Line::find(&self.store, &self.listings, &log.latest().catalog).await }).await?;
         self.first_head.set(line.place()).ok();
