@@ -9,7 +9,7 @@
 
 In the first, the leader need not warn, and `CHECKPOINT` can succeed. No row was lost: with every node on the copy, the table was whole. But whoever throws that copy away loses what was folded into it.
 
-**Fix.** One rule, in [`witness.rs`](../../crates/fold/src/witness.rs), replaces both exceptions: *no node is outvoted*. Before a swap, the commit of a bulk load, the end of a checkpoint or a mark, every log node and delta node is asked.
+**Fix.** One rule, in [`witness.rs`](../../crates/fence/src/witness.rs), replaces both exceptions: *no node is outvoted*. Before a swap, the commit of a bulk load, the end of a checkpoint or a mark, every log node and delta node is asked.
 If one misses the objects, the step fails with that node's name, however many find them.
 
 - A node counts if it has written, has seen the line move, or has the address at which its store's last mark was put. So one that was started on a plain copy still holds up nobody.

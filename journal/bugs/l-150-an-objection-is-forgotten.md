@@ -5,7 +5,7 @@ So they were as soon as the node stopped, if it had been silent for a minute.
 
 **Cause.** Each node kept the objections that it had heard in its memory, and counted the minute from the last of them.
 
-**Fix.** The leader [keeps](../../crates/fold/src/witness.rs) in the catalog each objection that is repeated after three seconds, with its own name, since either side may have the original. No job, bulk load, checkpoint or mark gets by unless all of those nodes see
+**Fix.** The leader [keeps](../../crates/fence/src/witness.rs) in the catalog each objection that is repeated after three seconds, with its own name, since either side may have the original. No job, bulk load, checkpoint or mark gets by unless all of those nodes see
 its objects. The next leader takes them over. A node is struck off when it agrees with the leader, or has been down for a minute.
 
 **What no fix can do.** A node that falls silent within seconds of the move has said nothing that a shared folder which is slow to show new files would not. It holds the others up for a minute at most.

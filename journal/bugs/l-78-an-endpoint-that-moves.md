@@ -8,7 +8,7 @@
 
 **Cause.** The log dropped entries, and the delta rows, on the strength of a put having returned. A node [put a probe](k-30-leader-on-a-copy.md) only before its first write. And nothing told an incomplete copy from a damaged original.
 
-**Fix.** Nothing is given up for an object until it has been found again. [`confirmation.rs`](../../crates/fold/src/confirmation.rs) has the rules.
+**Fix.** Nothing is given up for an object until it has been found again. [`confirmation.rs`](../../crates/fence/src/confirmation.rs) has the rules.
 
 - Just before a swap or the commit of a bulk load, its node reads a byte of each new object, and has the leader do the same. If one is missing, the job is done again, or the load fails with `40001`.
 - Just before a checkpoint ends, the leader does so for the manifest, the new packs, and every file that the last checkpoint did not have. That is the one step which truncates the log and frees retired files, so it also

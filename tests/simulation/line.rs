@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use silt_core::object::Publisher;
 use silt_core::{Lsn, ObjectName};
-use silt_fold::line::is_mismatch;
+use silt_fence::line::is_mismatch;
 use silt_fold::scheduler::sweep;
 use tokio::time::Instant;
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use silt_core::ObjectName;
-use silt_fold::line::Line;
+use silt_fence::line::Line;
 use tokio::time::{Instant, sleep};
 
 use crate::harness::{Cluster, ClusterSettings, Table, simulate};

@@ -10,28 +10,23 @@
 //!
 //! Neither has durable state. All of that is in the catalog, and the log's state machine checks every step, so either
 //! may crash, pause or run twice. Read [`plan`] for the decisions, [`runner`] for a job, and [`rewrite`] for its inner
-//! loop. A bulk [`load`] writes base files with that same loop. The [`line`](mod@line) keeps all of this out of a bucket
-//! that is another log's, and a [`probe`] out of a copy of the bucket. Nothing is given up for a new object without a
-//! `confirmation` that it is there, by a [`witness`] too.
+//! loop. A bulk [`load`] writes base files with that same loop. The [`Fence`] keeps all of this out of a store that
+//! is not the cluster's.
 
-mod confirmation;
 #[cfg(test)]
 mod formats;
-pub mod line;
-pub mod listing;
 pub mod load;
 pub mod plan;
-pub mod probe;
 pub mod rewrite;
 pub mod runner;
 pub mod scheduler;
 mod settings;
-pub mod witness;
 
 use std::sync::Arc;
 
 use silt_core::NodeName;
 use silt_delta::{DeltaClient, DeltaNode};
+use silt_fence::{Fence, FenceSettings, listing, witness};
 use silt_host::Host;
 use silt_log::LogClient;
 use silt_store::Store;
@@ -53,4 +48,14 @@ pub struct Context {
     pub settings: Arc<FoldSettings>,
     pub objectors: witness::Objectors,
     pub listings: listing::Listings,
+}
+
+impl Context {
+    /// It uses this context's store, and so waits for that store's permit.
+    pub fn fence(&self) -> Fence {
+        let Self { name, host, log, store, objectors, listings, .. } = self.clone();
+        let FoldSettings { scheduler_interval, reply_timeout, lease_interval, .. } = *self.settings;
+        let settings = FenceSettings { scheduler_interval, reply_timeout, lease_interval };
+        Fence { name, host, log, store, settings, objectors, listings }
+    }
 }

@@ -9,7 +9,6 @@ pub mod memory;
 mod roles;
 mod serving;
 pub mod settings;
-mod store_check;
 mod store_link;
 mod vitals;
 

@@ -19,6 +19,7 @@ use futures::future::BoxFuture;
 use silt_core::catalog::Member;
 use silt_core::{Error, Result};
 use silt_delta::{DeltaClient, DeltaNode, LogFeed};
+use silt_fence::store_check::StoreCheck;
 use silt_fold::Scheduler;
 use silt_fold::load::TableLoader;
 use silt_host::Host;
@@ -30,7 +31,6 @@ use silt_store::{ExternalStores, Store};
 use silt_txn::TransactionManager;
 
 use crate::settings::Settings;
-use crate::store_check::StoreCheck;
 use crate::store_link;
 
 /// What a node of any role is made from.

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use silt_core::catalog::Role;
+use silt_fence::probe::{self, PutProbe};
 use silt_fold::Context;
-use silt_fold::probe::{self, PutProbe};
 use silt_log::LogNode;
 use tokio::time::{Instant, sleep, timeout};
 

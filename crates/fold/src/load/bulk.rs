@@ -10,13 +10,13 @@ use futures::future::join_all;
 use itertools::Itertools;
 use silt_core::catalog::{BulkLoad, Catalog, File, Load, MemberState, Table};
 use silt_core::{Error, FileId, HashRange, NodeName, Result, Schema};
+use silt_fence::confirmation::confirm_output;
 use silt_log::{LoadCommand, LoadPhase, OpenLoad, Snapshot, open_load};
 
 use super::duplicates::{self, RemoveDuplicates};
 use super::shuffle::ShuffleObject;
 use super::tasks::TableLoader;
 use super::write::{self, WriteFiles};
-use crate::confirmation::confirm_output;
 use crate::plan::split;
 use crate::rewrite::OutputShape;
 
@@ -99,7 +99,7 @@ impl TableLoader {
             self.context.log.advance_load(LoadCommand::Announce { load, files: files.to_vec() }).await?;
         }
         self.place(open).await?;
-        confirm_output(&self.context, files.iter().flat_map(|file| file.objects()).collect()).await?;
+        confirm_output(&self.context.fence(), files.iter().flat_map(|file| file.objects()).collect()).await?;
         open.note_progress(|it| (it.phase, it.tasks_done, it.tasks) = (LoadPhase::Committing, 0, 1));
         Ok(())
     }

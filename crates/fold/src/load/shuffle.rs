@@ -19,11 +19,11 @@ use silt_core::change::{Batch, BatchBuilder, Footprint, MAX_KEY_BYTES, key_too_l
 use silt_core::envelope::{Format, Payload};
 use silt_core::object::Publisher;
 use silt_core::{Class, Error, Extent, HashRange, JobId, ObjectName, Result, Schema, SchemaVersion, TableId};
+use silt_fence::confirmation::confirm_output;
 use silt_log::OpenLoad;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::tasks::TableLoader;
-use crate::confirmation::confirm_output;
 
 pub(crate) const SEGMENT: Format = Format { name: "a parcel of a load's rows", magic: *b"SSEG" };
 /// LZ4 cannot shrink anything more than this.
@@ -229,7 +229,7 @@ impl TableLoader {
 
     /// Confirms that this node has read the shuffle from the cluster's store. One object is enough to show that.
     pub async fn confirm_shuffled(&self, objects: &[ShuffleObject]) -> Result<()> {
-        confirm_output(&self.context, objects.iter().take(1).map(|object| &object.name).collect()).await
+        confirm_output(&self.context.fence(), objects.iter().take(1).map(|object| &object.name).collect()).await
     }
 
     /// The rows of a load that goes through the log, in the order of the input. They are all in the first parcels.

@@ -18,13 +18,13 @@ use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Catalog, Job, JobOutput};
 use silt_core::{Error, JobId, Result};
 use silt_delta::DeltaNode;
+use silt_fence::confirmation::confirm_output;
 use silt_host::rpc::{Request, Routes};
 use silt_log::Maintenance;
 
 use self::input::JobReader;
 use self::memory::JobMemory;
 use crate::Context;
-use crate::confirmation::confirm_output;
 use crate::rewrite::{OutputShape, Rewrite, SortedRun};
 
 /// Answered once the job is swapped in.
@@ -99,7 +99,7 @@ async fn run((context, jobs, memory): (Context, Jobs, Arc<JobMemory>), request: 
     log.propose(Maintenance::AnnounceOutput { job: job.id, output: output.clone() }).await?;
 
     handover::wait(&context, job, &output).await?;
-    confirm_output(&context, output.objects().collect()).await?;
+    confirm_output(&context.fence(), output.objects().collect()).await?;
     // The others may have agreed on another store while this node was away.
     context.store.until_writable().await?;
     log.propose(Maintenance::Swap { job: job.id }).await?;

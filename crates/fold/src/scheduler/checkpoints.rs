@@ -14,12 +14,12 @@ use std::time::Duration;
 use silt_core::catalog::{Catalog, Checkpoint};
 use silt_core::{Error, Lsn, Result};
 use silt_delta::checkpoint::write_pin;
+use silt_fence::confirmation::confirm_checkpoint;
 use silt_log::{Maintenance, Reports};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{Housekeeping, backoff, escalating_timeout, note_failure};
 use crate::Context;
-use crate::confirmation::confirm_checkpoint;
 
 /// Once the log has used this fraction of its budget, a checkpoint is taken at once.
 const URGENT_LOG_RATIO: f64 = 0.25;
@@ -83,7 +83,7 @@ async fn checkpoint_if_due(
         sleep_until(started + settings.horizon_lag / 3).await;
     }
     wait_for_replicas(context, checkpoint_lsn).await?;
-    confirm_checkpoint(context, &checkpoint, catalog.checkpoint.as_ref(), is_urgent).await?;
+    confirm_checkpoint(&context.fence(), &checkpoint, catalog.checkpoint.as_ref(), is_urgent).await?;
     let mut last_saved = None;
     // Each pin that is saved is progress that lasts, so each has the whole time.
     while let Some(at) = log.snapshot().await?.catalog.oldest_unsaved_pin().filter(|&at| at < checkpoint_lsn) {

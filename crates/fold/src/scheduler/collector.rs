@@ -13,11 +13,11 @@ use silt_core::catalog::Catalog;
 use silt_core::object::Publisher;
 use silt_core::{ErrorKind, Lsn, ObjectName, Result};
 use silt_delta::checkpoint::Manifest;
+use silt_fence::line::Line;
 use silt_log::Maintenance;
 use tokio::time::{Instant, sleep};
 
 use super::{Housekeeping, note_failure};
-use crate::line::Line;
 use crate::plan::garbage;
 use crate::{Context, FoldSettings};
 
@@ -153,7 +153,7 @@ async fn delete_orphans(
 /// every copy that lacks that entry.
 async fn delete(context: &Context, garbage: &[ObjectName], judged_at: Lsn, kind: &'static str) -> Result<()> {
     if !garbage.is_empty() {
-        Line::cover(context, judged_at).await?;
+        Line::cover(&context.fence(), judged_at).await?;
     }
     context.store.delete(garbage).await?;
     metrics::counter!("silt_objects_collected_total", "kind" => kind).increment(garbage.len() as u64);

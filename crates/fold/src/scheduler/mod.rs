@@ -8,7 +8,6 @@ mod checkpoints;
 mod collector;
 mod horizon;
 mod inquiries;
-mod lease;
 mod loads;
 mod monitor;
 mod placement;
@@ -21,6 +20,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use silt_core::{Error, Lsn, Result};
+use silt_fence::{lease, witness};
 use silt_host::rpc::Routes;
 use silt_host::watch;
 use silt_log::{FoldEverything, Maintenance};
@@ -31,7 +31,7 @@ use tokio::time::timeout;
 pub use self::checkpoints::save_pin;
 pub use self::collector::{collect_retired, sweep};
 use self::traffic::Traffic;
-use crate::{Context, FoldSettings, RosterSettings, witness};
+use crate::{Context, FoldSettings, RosterSettings};
 
 /// Every log node has one. It works only while its node leads.
 #[derive(Clone)]
@@ -51,7 +51,8 @@ impl Scheduler {
     /// Returns when the log node has stopped, or with the reason why it must: the bucket is another log's.
     pub async fn run(mut self, context: Context, roster_settings: RosterSettings) -> Result<()> {
         let checked = Context { store: context.store.background(), ..context };
-        let mark_at_start = lease::last_mark(&checked).await;
+        let fence = checked.fence();
+        let mark_at_start = lease::last_mark(&fence).await;
         while self.leading.wait_for(|&leading| leading).await.is_ok() {
             tracing::info!(node = %checked.name, "the scheduler starts");
             let permit = WritePermit::default();
@@ -61,7 +62,7 @@ impl Scheduler {
             let uploads = async {
                 // These have other nodes write, under names that no other log uses. If the store is away they begin
                 // all the same, so that their failures are reported.
-                timeout(lease::longest_watch(&context.settings), permit.granted()).await.ok();
+                timeout(lease::longest_watch(&fence.settings), permit.granted()).await.ok();
                 futures::join!(
                     rewrites::run(&context, &self.requests, &traffic),
                     checkpoints::run(&context, &housekeeping)
@@ -75,13 +76,15 @@ impl Scheduler {
                     loads::run(&context),
                     placement::run(&context, &traffic),
                     rosters::run(&context, &roster_settings),
-                    witness::keep_objections(&context),
+                    witness::keep_objections(&fence),
                 )
             };
             tokio::select! {
                 biased;
                 _ = self.leading.wait_for(|&leading| !leading) => {}
-                mismatch = lease::run(&checked, mark_at_start, &permit, &self.requests) => return Err(mismatch),
+                mismatch = lease::run(&fence, mark_at_start, &permit, self.requests.wanted.subscribe(), note_failure) => {
+                    return Err(mismatch);
+                }
                 _ = work => {}
             }
         }

@@ -41,7 +41,7 @@ impl Export {
         let location = url.parse()?;
         access::check_role(&resources.engine.log().snapshot().await?.catalog, role)?;
         let (loader, store) = access::open(resources, &location)?;
-        let cluster = access::shares_the_clusters_endpoint(resources).then(|| loader.context.clone());
+        let cluster = access::shares_the_clusters_endpoint(resources).then(|| loader.context.fence());
         let uploads = ExportUploads::new(store, location, resources.host.random.next_u64(), cluster);
         uploads.refuse_others().await?;
         Ok(Self { loader: loader.clone(), uploads })

@@ -26,8 +26,8 @@ use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
+use silt_fence::{Fence, probe};
 use silt_files::exports::{ExportPart, check_whole};
-use silt_fold::{Context, probe};
 use silt_store::{BucketLocation, ExternalObject, ExternalStore};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
@@ -58,13 +58,13 @@ pub(super) struct ExportUploads {
     location: BucketLocation,
     id: String,
     /// The cluster, if its own store has the same endpoint.
-    cluster: Option<Context>,
+    cluster: Option<Fence>,
     /// The keys that may exist because of this export, the claim first. A put that failed may still have been stored.
     made: Vec<String>,
 }
 
 impl ExportUploads {
-    pub fn new(store: ExternalStore, location: BucketLocation, id: u64, cluster: Option<Context>) -> Self {
+    pub fn new(store: ExternalStore, location: BucketLocation, id: u64, cluster: Option<Fence>) -> Self {
         Self { store, location, id: format!("{id:016x}"), cluster, made: Vec::new() }
     }
 

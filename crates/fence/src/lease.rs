@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use silt_core::object::Publisher;
 use silt_core::{Error, Lsn, ObjectName, Result};
+use silt_host::watch;
 use silt_store::WritePermit;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{FoldRequests, note_failure};
 use crate::line::{Line, is_mismatch, mismatch};
 use crate::listing::LinePlace;
-use crate::{Context, FoldSettings};
+use crate::{Fence, FenceSettings};
 
 /// For how many intervals the line must stand still.
 const QUIET_INTERVALS: u32 = 4;
@@ -26,33 +26,38 @@ const MARKS_OF_A_NEW_LEADER: u64 = 2;
 const MARKS_LEFT_BEHIND: u64 = 8;
 
 /// About the longest that the watch takes, if the store answers.
-pub(super) fn longest_watch(settings: &FoldSettings) -> Duration {
+pub fn longest_watch(settings: &FenceSettings) -> Duration {
     settings.lease_interval * (QUIET_INTERVALS + RENEWALS_OF_A_RIVAL as u32)
 }
 
 /// The number of the log's last mark, as a node that has just started finds it.
-pub(super) async fn last_mark(context: &Context) -> u64 {
+pub async fn last_mark(fence: &Fence) -> u64 {
     loop {
-        match context.log.snapshot().await {
+        match fence.log.snapshot().await {
             Ok(snapshot) => return snapshot.catalog.line.number,
-            Err(_) => sleep(context.settings.scheduler_interval).await,
+            Err(_) => sleep(fence.settings.scheduler_interval).await,
         }
     }
 }
 
 /// Grants `permit` once this log may use the bucket, and returns why it may not.
-pub(super) async fn run(context: &Context, mark_at_start: u64, permit: &WritePermit, requests: &FoldRequests) -> Error {
-    let mut wanted = requests.wanted.subscribe();
-    let mut untidy = (context.log.latest().catalog.line.number.saturating_sub(MARKS_LEFT_BEHIND), 0);
+pub async fn run(
+    fence: &Fence,
+    mark_at_start: u64,
+    permit: &WritePermit,
+    mut wanted: watch::Receiver<Option<Lsn>>,
+    note_failure: fn(&'static str, &Error),
+) -> Error {
+    let mut untidy = (fence.log.latest().catalog.line.number.saturating_sub(MARKS_LEFT_BEHIND), 0);
     loop {
-        let next_at = Instant::now() + context.settings.lease_interval;
+        let next_at = Instant::now() + fence.settings.lease_interval;
         let round = async {
             if permit.was_granted() {
-                return renew(context, Lsn::ZERO, &mut untidy).await;
+                return renew(fence, Lsn::ZERO, &mut untidy).await;
             }
-            let lsn = acquire(context, mark_at_start).await?;
+            let lsn = acquire(fence, mark_at_start).await?;
             permit.grant();
-            renew(context, lsn, &mut untidy).await
+            renew(fence, lsn, &mut untidy).await
         };
         match round.await {
             Err(error) if is_mismatch(&error) => return error,
@@ -65,17 +70,17 @@ pub(super) async fn run(context: &Context, mark_at_start: u64, permit: &WritePer
 }
 
 /// Waits until no other log is using the bucket, marks it as the one in use, and returns the log's end.
-async fn acquire(context: &Context, mark_at_start: u64) -> Result<Lsn> {
-    let interval = context.settings.lease_interval;
-    let (first, ours) = Line::compare(context).await?;
+async fn acquire(fence: &Fence, mark_at_start: u64) -> Result<Lsn> {
+    let interval = fence.settings.lease_interval;
+    let (first, ours) = Line::compare(fence).await?;
     if first.is_empty() && ours.number == 0 {
-        check_unmarked(context).await?;
+        check_unmarked(fence).await?;
     } else if !first.is_empty() && ours.number == mark_at_start {
         let (mut place, mut still_since) = (first.place(), Instant::now());
         loop {
             sleep(interval / 2).await;
             let is_last_look = still_since.elapsed() >= interval * QUIET_INTERVALS;
-            let seen = Line::compare(context).await?.0.place();
+            let seen = Line::compare(fence).await?.0.place();
             if seen.0 == first.place().0 && seen.1 >= first.place().1 + RENEWALS_OF_A_RIVAL {
                 return Err(mismatch(
                     "another copy of this cluster is running on the same bucket. Nothing was written to it. \
@@ -89,19 +94,19 @@ async fn acquire(context: &Context, mark_at_start: u64) -> Result<Lsn> {
         }
     }
     loop {
-        let snapshot = context.log.snapshot().await?;
+        let snapshot = fence.log.snapshot().await?;
         if snapshot.catalog.line.number >= ours.number + MARKS_OF_A_NEW_LEADER {
-            context.store.until_writable().await?;
+            fence.store.until_writable().await?;
             return Ok(snapshot.lsn);
         }
-        Line::cover(context, snapshot.lsn.next()).await?;
+        Line::cover(fence, snapshot.lsn.next()).await?;
     }
 }
 
 /// Builds before data version 12 kept no line, but the names of their objects also show a log that has gone back.
-async fn check_unmarked(context: &Context) -> Result<()> {
-    let listed = context.store.list(&ObjectName::epoch_prefix(context.log.latest().catalog.epoch)).await?;
-    let snapshot = context.log.snapshot().await?;
+async fn check_unmarked(fence: &Fence) -> Result<()> {
+    let listed = fence.store.list(&ObjectName::epoch_prefix(fence.log.latest().catalog.epoch)).await?;
+    let snapshot = fence.log.snapshot().await?;
     let is_ahead = |name: &&ObjectName| match name.publisher() {
         Some(Publisher::Job(job)) => job >= snapshot.catalog.next.job,
         Some(Publisher::Checkpoint { lsn }) => lsn > snapshot.lsn,
@@ -116,11 +121,11 @@ async fn check_unmarked(context: &Context) -> Result<()> {
 }
 
 /// Marks the log if it has changed, or if `at_least` is later than its mark. An idle log seldom gets an entry.
-async fn renew(context: &Context, at_least: Lsn, untidy: &mut LinePlace) -> Result<()> {
-    let (line, head) = Line::cover(context, context.log.reports().await?.last_change.max(at_least)).await?;
+async fn renew(fence: &Fence, at_least: Lsn, untidy: &mut LinePlace) -> Result<()> {
+    let (line, head) = Line::cover(fence, fence.log.reports().await?.last_change.max(at_least)).await?;
     // A deposed leader would look like a rival to its successor.
-    if context.log.leader().as_ref() != Some(&context.name) {
+    if fence.log.leader().as_ref() != Some(&fence.name) {
         return Ok(());
     }
-    line.renew(context, head, untidy).await
+    line.renew(fence, head, untidy).await
 }

@@ -30,7 +30,7 @@ use silt_core::{Epoch, Error, ErrorKind, Lsn, ObjectName, Result};
 use silt_log::{LogClient, Maintenance};
 use silt_store::Store;
 
-use crate::Context;
+use crate::Fence;
 use crate::listing::{LinePlace, Listing, Listings};
 use crate::witness::{self, Testimony};
 
@@ -130,7 +130,7 @@ impl Line {
 
     /// Fails as if the store were away, unless it still holds the cluster and its recent marks. One that restarts without its
     /// disk is empty for a while, and an endpoint may come to lead to an old copy.
-    pub(crate) async fn check_present(Context { log, store, listings, .. }: &Context) -> Result<()> {
+    pub(crate) async fn check_present(Fence { log, store, listings, .. }: &Fence) -> Result<()> {
         let catalog = log.latest().catalog;
         let (mut newest, mut is_established) = (None, false);
         for _ in 0..LISTINGS_BELIEVED {
@@ -198,9 +198,9 @@ impl Line {
     }
 
     /// Reads the line and checks it. Also returns the log's last mark.
-    pub(crate) async fn compare(context: &Context) -> Result<(Self, LineMark)> {
-        let line = Self::read(&context.store, &context.listings, &context.log.latest().catalog).await?;
-        let ours = context.log.snapshot().await?.catalog.line;
+    pub(crate) async fn compare(fence: &Fence) -> Result<(Self, LineMark)> {
+        let line = Self::read(&fence.store, &fence.listings, &fence.log.latest().catalog).await?;
+        let ours = fence.log.snapshot().await?.catalog.line;
         line.check_against(ours).map(|()| (line, ours))
     }
 
@@ -227,15 +227,15 @@ impl Line {
     }
 
     /// Returns once the head is a mark of this log, made at `lsn` or later. It also returns that mark.
-    pub(crate) async fn cover(context: &Context, lsn: Lsn) -> Result<(Self, LineMark)> {
-        let Context { log, host, store, settings, .. } = context;
+    pub async fn cover(fence: &Fence, lsn: Lsn) -> Result<(Self, LineMark)> {
+        let Fence { log, host, store, settings, .. } = fence;
         // A mark tells the other log nodes that their cluster holds the lease, so it must not be made any sooner.
         store.until_writable().await?;
         for _ in 0..MAX_ROUNDS {
-            let (line, mut ours) = Self::compare(context).await?;
+            let (line, mut ours) = Self::compare(fence).await?;
             // To put the mark in an old copy would make it pass for the store.
             if !Self::is_established(&line.records) || line.place().0 + 1 < ours.number {
-                Self::check_present(context).await?;
+                Self::check_present(fence).await?;
             }
             if line.place().0 == ours.number {
                 if ours.number > 0 && ours.lsn >= lsn && line.place().1 < MAX_RENEWALS {
@@ -246,8 +246,7 @@ impl Line {
                 let allowed = settings.reply_timeout.min(2 * settings.lease_interval);
                 let (after, token) = (ours.number, host.random.next_u64());
                 let is_vouched = |testimony: Testimony| testimony.is_complete && testimony.found.is_some();
-                if line.is_empty()
-                    || is_vouched(witness::ask(context, Role::Delta, &[head], allowed, MARK_GRACE).await?)
+                if line.is_empty() || is_vouched(witness::ask(fence, Role::Delta, &[head], allowed, MARK_GRACE).await?)
                 {
                     log.propose(Maintenance::ExtendLine { after, token }).await?;
                 } else {
@@ -263,8 +262,8 @@ impl Line {
 
     /// Puts the head again, and deletes the records before it from `untidy` on. That leaves one more record than is needed, so
     /// that a lost one is harmless.
-    pub(crate) async fn renew(self, context: &Context, head: LineMark, untidy: &mut LinePlace) -> Result<()> {
-        let (Context { store, listings, .. }, epoch, place) = (context, self.epoch, self.place());
+    pub(crate) async fn renew(self, fence: &Fence, head: LineMark, untidy: &mut LinePlace) -> Result<()> {
+        let (Fence { store, listings, .. }, epoch, place) = (fence, self.epoch, self.place());
         MarkInBucket::put(store, ObjectName::in_line(epoch, (head.number, place.1 + 1)), head).await?;
         let mut records = self.records;
         // A record that is left behind does no harm, so a listing that fails is not tried again.

@@ -4,15 +4,15 @@
 //!
 //! | when | what the node makes sure of |
 //! |---|---|
-//! | at its start | The store has its cluster, and a [line](silt_fold::line) that agrees with the log. |
-//! | before its first write | The same, and that the other nodes find a [probe](silt_fold::probe) that it puts there. |
+//! | at its start | The store has its cluster, and a [line](crate::line) that agrees with the log. |
+//! | before its first write | The same, and that the other nodes find a [probe](crate::probe) that it puts there. |
 //! | before a later write | The store has the log's last mark, or the one before it. Marks that had no witness do not count. |
 //!
 //! A delta or query node puts its probe only once it has seen the leader renew its lease, so it leaves no trace in a plain
 //! copy. It asks for that, in case renewals are rare.
 //!
 //! The last check is for a writer that was away while the others agreed on another store. If it comes back before they have left its
-//! store behind, it holds them up as a [witness](silt_fold::witness) instead.
+//! store behind, it holds them up as a [witness](crate::witness) instead.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -20,16 +20,17 @@ use std::time::Duration;
 
 use silt_core::catalog::{Member, Role};
 use silt_core::{Error, ErrorKind, NodeName, Result};
-use silt_fold::line::{Line, is_mismatch, mismatch};
-use silt_fold::listing::Listings;
-use silt_fold::probe::{self, PutProbe};
-use silt_fold::witness::{LookFor, Sighting};
 use silt_host::Host;
 use silt_host::rpc::Routes;
 use silt_log::LogClient;
 use silt_store::{Store, StoreProblem, WritePermit};
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, timeout};
+
+use crate::line::{Line, is_mismatch, mismatch};
+use crate::listing::Listings;
+use crate::probe::{self, PutProbe};
+use crate::witness::{LookFor, Sighting};
 
 /// How long a starting node waits for its store's answer, so that it does not join the cluster only to leave again.
 const ANSWER_WAIT: Duration = Duration::from_secs(2);
@@ -43,7 +44,7 @@ pub struct StoreCheck {
     name: NodeName,
     role: Role,
     store: Store,
-    pub(crate) listings: Listings,
+    pub listings: Listings,
     permit: WritePermit,
     log: SetOnce<LogClient>,
     /// The place of the line's head, when the store first answered.

@@ -26,7 +26,7 @@ use silt_delta::checkpoint::Manifest;
 use silt_log::Maintenance;
 use tokio::time::sleep;
 
-use crate::Context;
+use crate::Fence;
 use crate::line::Line;
 use crate::witness::{self, SECOND_LOOK_AFTER, Sighting, Testimony};
 
@@ -35,42 +35,42 @@ use crate::witness::{self, SECOND_LOOK_AFTER, Sighting, Testimony};
 const JOB_GRACE: Duration = Duration::from_secs(2);
 
 /// Confirms what a job or a bulk load has written.
-pub(crate) async fn confirm_output(context: &Context, objects: BTreeSet<&ObjectName>) -> Result<()> {
+pub async fn confirm_output(fence: &Fence, objects: BTreeSet<&ObjectName>) -> Result<()> {
     let objects = Vec::from_iter(objects.into_iter().cloned());
-    if let Some(name) = first_missing(context, &objects).await? {
+    if let Some(name) = first_missing(fence, &objects).await? {
         return Err(Error::retry(format!("the object store does not have {name}, which was just put there")));
     }
-    ask_twice(context, Role::Log, &objects, JOB_GRACE).await.map(drop)
+    ask_twice(fence, Role::Log, &objects, JOB_GRACE).await.map(drop)
 }
 
 /// Confirms a checkpoint that is to follow `last`. What that one needed too is not looked for: the log could not bring it back,
 /// and one damaged table must not keep the log from being truncated.
 ///
 /// Nor must one whose new file is lost. So that holds the log back only until room in it `is_urgent`.
-pub(crate) async fn confirm_checkpoint(
-    context: &Context,
+pub async fn confirm_checkpoint(
+    fence: &Fence,
     checkpoint: &Checkpoint,
     last: Option<&Checkpoint>,
     is_urgent: bool,
 ) -> Result<()> {
-    let manifest = Manifest::read(&context.store, checkpoint).await?;
+    let manifest = Manifest::read(&fence.store, checkpoint).await?;
     let is_own = |name: &ObjectName| name.publisher() == Some(Publisher::Checkpoint { lsn: checkpoint.lsn });
     let mut files = BTreeSet::from_iter(manifest.state.catalog.file_objects());
     if let Some(last) = last {
-        for name in context.log.catalog_at(last.lsn).await?.file_objects() {
+        for name in fence.log.catalog_at(last.lsn).await?.file_objects() {
             files.remove(name);
         }
     }
     let own = BTreeSet::from_iter(manifest.packs().filter(|name| is_own(name)).chain([&checkpoint.manifest]));
-    let (shown, patience) = (std::slice::from_ref(&checkpoint.manifest), context.settings.reply_timeout);
+    let (shown, patience) = (std::slice::from_ref(&checkpoint.manifest), fence.settings.reply_timeout);
     // Its own objects come first, so a file is named only if they are all there.
-    match first_missing(context, &Vec::from_iter(own.into_iter().chain(files).cloned())).await? {
+    match first_missing(fence, &Vec::from_iter(own.into_iter().chain(files).cloned())).await? {
         Some(name) if is_urgent && !is_own(&name) => {
             tracing::warn!("the object store does not have {name}, but the log needs room and no longer waits for it");
         }
         Some(name) => {
             // If that is because some node has another store, it is named instead.
-            witness::ask(context, Role::Delta, shown, patience, patience).await?;
+            witness::ask(fence, Role::Delta, shown, patience, patience).await?;
             return Err(Error::retry(format!(
                 "the object store does not have {name}, so the log is not truncated. If this goes on, see \"A damaged object\" in \
                  docs/deploy.md"
@@ -78,34 +78,34 @@ pub(crate) async fn confirm_checkpoint(
         }
         None => {}
     }
-    let sighting = ask_twice(context, Role::Delta, shown, patience).await?;
+    let sighting = ask_twice(fence, Role::Delta, shown, patience).await?;
     // A witness that is too slow for each mark still vouches for them here, so that a store from before is an old copy.
-    if context.log.latest().catalog.unwitnessed_marks > 0 {
-        context.log.propose(Maintenance::WitnessMark(sighting.last_mark)).await?;
+    if fence.log.latest().catalog.unwitnessed_marks > 0 {
+        fence.log.propose(Maintenance::WitnessMark(sighting.last_mark)).await?;
     }
     Ok(())
 }
 
 /// A step that is tried again has new objects, so it would never get by in a store that is slow to show them, or with
 /// witnesses whose links are slow.
-async fn ask_twice(context: &Context, role: Role, objects: &[ObjectName], grace: Duration) -> Result<Sighting> {
-    let ask = |allowed| witness::ask(context, role, objects, allowed, grace);
-    if let Ok(Testimony { found: Some(sighting), .. }) = ask(context.settings.reply_timeout).await {
+async fn ask_twice(fence: &Fence, role: Role, objects: &[ObjectName], grace: Duration) -> Result<Sighting> {
+    let ask = |allowed| witness::ask(fence, role, objects, allowed, grace);
+    if let Ok(Testimony { found: Some(sighting), .. }) = ask(fence.settings.reply_timeout).await {
         return Ok(sighting);
     }
     sleep(SECOND_LOOK_AFTER).await;
-    ask(context.settings.reply_timeout + context.store.request_timeout()).await?.found.ok_or_else(|| {
-        Error::retry(format!("no {} node has seen what {} has put in the object store", role.as_str(), context.name))
+    ask(fence.settings.reply_timeout + fence.store.request_timeout()).await?.found.ok_or_else(|| {
+        Error::retry(format!("no {} node has seen what {} has put in the object store", role.as_str(), fence.name))
     })
 }
 
 /// Looks in this node's own store. An old copy, or a store that is still without its disk, has the objects if they were put
 /// there. So those are ruled out first. Another node may only just have put them, so it too looks twice.
-async fn first_missing(context: &Context, objects: &[ObjectName]) -> Result<Option<ObjectName>> {
-    Line::check_present(context).await?;
-    if context.store.first_missing(objects).await?.is_none() {
+async fn first_missing(fence: &Fence, objects: &[ObjectName]) -> Result<Option<ObjectName>> {
+    Line::check_present(fence).await?;
+    if fence.store.first_missing(objects).await?.is_none() {
         return Ok(None);
     }
     sleep(SECOND_LOOK_AFTER).await;
-    context.store.first_missing(objects).await
+    fence.store.first_missing(objects).await
 }

@@ -25,7 +25,7 @@ use silt_host::rpc::Request;
 use silt_log::Maintenance;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::Context;
+use crate::Fence;
 
 /// How long an objection lasts unless it is repeated or kept. So long does it outlast a node that has gone down.
 const OBJECTION_LASTS: Duration = Duration::from_secs(60);
@@ -122,15 +122,15 @@ pub(crate) fn answers<'a>(
 /// Fails if any witness that may have the cluster's store misses an object. They have `allowed` to answer, but only `grace`
 /// once one of this `role` has found the objects, unless an objection stands.
 pub(crate) async fn ask(
-    context: &Context,
+    fence: &Fence,
     role: Role,
     objects: &[ObjectName],
     allowed: Duration,
     grace: Duration,
 ) -> Result<Testimony> {
-    let (catalog, request) = (context.log.latest().catalog, LookFor(objects.to_vec()));
-    let mut answers = answers(&context.host, others(&catalog, &context.name), &request, allowed);
-    let opposed = standing(context);
+    let (catalog, request) = (fence.log.latest().catalog, LookFor(objects.to_vec()));
+    let mut answers = answers(&fence.host, others(&catalog, &fence.name), &request, allowed);
+    let opposed = standing(fence);
     let grace = if opposed.is_empty() { grace } else { allowed };
     let mut deadline = Instant::now() + allowed;
     // Another step may be asking too, so what each witness says to this one outweighs what it says to that.
@@ -141,7 +141,7 @@ pub(crate) async fn ask(
             continue;
         };
         if sighting.is_found {
-            context.objectors.0.lock().remove(&member.name);
+            fence.objectors.0.lock().remove(&member.name);
             sharers.insert(member.name.clone());
             if member.role == role {
                 deadline = deadline.min(Instant::now() + grace);
@@ -153,16 +153,16 @@ pub(crate) async fn ask(
     }
     if !strangers.is_empty() {
         // An object that has been deleted since, as while this node was paused, says nothing about anybody's store.
-        if let Ok(Ok(Some(name))) = timeout(allowed, context.store.first_missing(objects)).await {
+        if let Ok(Ok(Some(name))) = timeout(allowed, fence.store.first_missing(objects)).await {
             return Err(Error::retry(format!("the object store no longer has {name}")));
         }
-        context.objectors.add(&strangers, false);
+        fence.objectors.add(&strangers, false);
     }
-    let objectors = &strangers | &(&standing(context) - &sharers);
+    let objectors = &strangers | &(&standing(fence) - &sharers);
     if !objectors.is_empty() {
         return Err(Error::retry(format!(
             "what {} puts in the object store is not seen by {}. Make every node's endpoint lead to the same store",
-            context.name,
+            fence.name,
             itertools::join(objectors, ", ")
         )));
     }
@@ -170,40 +170,40 @@ pub(crate) async fn ask(
 }
 
 /// A leader takes over the objections in the catalog, and keeps those and its own firm ones there until their nodes agree or are gone.
-pub(crate) async fn keep_objections(context: &Context) {
-    let Context { log, objectors, settings, .. } = context;
+pub async fn keep_objections(fence: &Fence) {
+    let Fence { log, objectors, settings, .. } = fence;
     let mut inherited = loop {
-        if !standing(context).is_empty()
+        if !standing(fence).is_empty()
             && let Ok(snapshot) = log.snapshot().await
         {
             break snapshot.catalog.objectors.clone();
         }
         sleep(settings.scheduler_interval).await;
     };
-    inherited.remove(&context.name);
+    inherited.remove(&fence.name);
     objectors.add(&inherited, true);
     loop {
         let catalog = log.latest().catalog;
         let mut names = objectors.current(|objection| objection.is_firm);
-        for member in others(&catalog, &context.name) {
+        for member in others(&catalog, &fence.name) {
             if names.contains(&member.name) && member.state != MemberState::Down {
                 objectors.renew(&member.name);
             }
         }
         // The leader may be the one that has the original, so its own word must outlast its term too.
         if !names.is_empty() {
-            names.insert(context.name.clone());
+            names.insert(fence.name.clone());
         }
         if names != catalog.objectors {
-            log.propose_as_leader(&context.name, Maintenance::SetObjectors(names)).await.ok();
+            log.propose_as_leader(&fence.name, Maintenance::SetObjectors(names)).await.ok();
         }
         sleep(settings.scheduler_interval).await;
     }
 }
 
 /// The other nodes whose objections bind this one.
-fn standing(context: &Context) -> BTreeSet<NodeName> {
-    let mut names = &context.objectors.current(|_| true) | &context.log.latest().catalog.objectors;
-    names.remove(&context.name);
+fn standing(fence: &Fence) -> BTreeSet<NodeName> {
+    let mut names = &fence.objectors.current(|_| true) | &fence.log.latest().catalog.objectors;
+    names.remove(&fence.name);
     names
 }

@@ -30,7 +30,7 @@ use silt_host::rpc::Request;
 use silt_store::Store;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::Context;
+use crate::Fence;
 use crate::confirmation::confirm_output;
 use crate::line::{Line, is_mismatch, mismatch};
 use crate::witness::{self, LookFor, SECOND_LOOK_AFTER, Sighting};
@@ -99,22 +99,22 @@ pub async fn check_shared(
 }
 
 /// Fails with a retryable error if some witness has another store than this running node, or if the node cannot write to its own.
-pub async fn check_still_shared(context: &Context) -> Result<()> {
-    let Context { host, log, store, settings, .. } = context;
+pub async fn check_still_shared(fence: &Fence) -> Result<()> {
+    let Fence { host, log, store, settings, .. } = fence;
     let putting = timeout(store.request_timeout(), put(host, store, log.latest().catalog.epoch));
     let probe = [putting.await.map_err(|_| Error::retry("this node cannot write to the object store"))??];
-    let testimony = witness::ask(context, Role::Log, &probe, settings.reply_timeout, settings.reply_timeout).await;
+    let testimony = witness::ask(fence, Role::Log, &probe, settings.reply_timeout, settings.reply_timeout).await;
     timeout(settings.reply_timeout, store.delete(&probe)).await.ok();
     testimony.map(drop)
 }
 
 /// Confirms a probe as if it were a job's output. It stands for objects of other buckets, which no witness looks for.
-pub async fn confirm_endpoint(context: &Context) -> Result<()> {
-    let Context { host, log, store, settings, .. } = context;
+pub async fn confirm_endpoint(fence: &Fence) -> Result<()> {
+    let Fence { host, log, store, settings, .. } = fence;
     let mut is_first_try = true;
     loop {
         let probe = put(host, store, log.latest().catalog.epoch).await?;
-        let outcome = confirm_output(context, BTreeSet::from([&probe])).await;
+        let outcome = confirm_output(fence, BTreeSet::from([&probe])).await;
         // The collector does not spare a probe that is in use.
         let is_collected = outcome.is_err() && is_first_try && store.get_if_present(&probe).await?.is_none();
         if !is_collected {
