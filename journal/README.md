@@ -652,6 +652,9 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A test of what a scan fetches races a split](bugs/scan-test-races-a-split.md)
 - [`silt up` waits five minutes for a log that has stopped](bugs/silt-up-misses-a-log-that-stops.md)
 
+**Background work**
+- [Tasks that run on one query node](cluster-tasks.md)
+
 **Real stores**
 - [What Silt assumes of a store](real-stores.md), and how it finds out
 

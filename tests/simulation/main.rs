@@ -7,6 +7,7 @@
 //! - [`line`] and [`damaged_objects`] have a bucket that is another log's, or that has lost an object.
 //! - [`bucket_alone`] reads the tables from copies of the bucket, with no log.
 //! - [`copies`] gives some of the nodes a copy of the bucket.
+//! - [`cluster_tasks`] has tasks that move while their nodes fail.
 //! - [`cut_off`] has a delta node that cannot reach the store.
 //! - [`scheduling`] checks what a cluster does when it is left to itself.
 //! - [`random_faults`] runs many clients at once under every fault that we know of.
@@ -19,6 +20,7 @@
 //! - [`versioned_bucket`] has a bucket whose listings pay for every name that was ever deleted.
 
 mod bucket_alone;
+mod cluster_tasks;
 mod copies;
 mod cut_off;
 mod damaged_objects;

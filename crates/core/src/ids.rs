@@ -51,6 +51,10 @@ id! {
     SequenceId(u64)
 }
 id! {
+    /// A task that runs on one query node at a time.
+    ClusterTaskId(u64)
+}
+id! {
     /// Counts a table's `ALTER`s.
     SchemaVersion(u32)
 }

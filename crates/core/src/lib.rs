@@ -25,8 +25,8 @@ pub mod version;
 pub use column_type::{ColumnType, ItemType};
 pub use error::{Error, ErrorKind, Result};
 pub use ids::{
-    ChunkId, ColumnId, Epoch, FileId, JobId, Lsn, NodeName, PartId, Position, SchemaVersion, SequenceId, TableId,
-    TabletId, UnixMillis,
+    ChunkId, ClusterTaskId, ColumnId, Epoch, FileId, JobId, Lsn, NodeName, PartId, Position, SchemaVersion, SequenceId,
+    TableId, TabletId, UnixMillis,
 };
 pub use key::{HashRange, KeyHash};
 pub use names::RelationName;

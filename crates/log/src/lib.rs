@@ -30,16 +30,16 @@ pub mod transaction;
 
 pub use self::access::{AccessDdl, PUBLIC, RoleOption};
 pub use self::bounds::check_backfill;
-pub use self::client::{DurablePin, Incoming, LogClient, OpenLoad, Stager, TableLock};
+pub use self::client::{DurablePin, Incoming, LogClient, OpenLoad, Stager, TableLock, TaskWorkers};
 pub use self::commit_delay::CommitDelay;
 pub use self::ddl::{Alteration, Ddl, NamingDdl, Premise, SequenceDdl};
-pub use self::maintenance::{Accepted, FoldEverything, JobPlan, LoadCommand, Maintenance, WarmOutput};
+pub use self::maintenance::{Accepted, FoldEverything, JobPlan, LoadCommand, Maintenance, TaskCommand, WarmOutput};
 pub use self::node::{LogNode, check_store_features, epoch_of};
 pub use self::record::{Feed, Record, Step};
 pub use self::report::{CacheReport, DeltaReport, DeltaUse, LoadPhase, LoadProgress, Progress, Report, Reports};
 pub use self::settings::LogSettings;
 pub use self::snapshot::Snapshot;
-pub use self::state_machine::{CheckpointState, Limits, StateMachine, check_unchanged, open_load};
+pub use self::state_machine::{CheckpointState, Limits, StateMachine, check_unchanged, create_task, open_load};
 pub use self::transaction::{
     CommitRequest, Conflict, Growth, LockId, Op, Outcome, ReadSet, ReadSetKind, SourcePosition, StagingId,
     sequence_gone, too_busy,

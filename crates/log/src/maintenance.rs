@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use silt_core::catalog::{BulkLoad, Checkpoint, Edit, File, HeatMap, Job, JobOutput, Member, Rosters};
-use silt_core::{FileId, HashRange, JobId, Lsn, NodeName, SequenceId, TableId, TabletId};
+use silt_core::catalog::{BulkLoad, Checkpoint, Edit, File, HeatMap, Job, JobOutput, Member, Rosters, TaskClaim};
+use silt_core::{ClusterTaskId, FileId, HashRange, JobId, Lsn, NodeName, SequenceId, TableId, TabletId};
 use silt_host::rpc::Request;
 
 use crate::{DeltaUse, StagingId};
@@ -102,6 +102,27 @@ pub enum Maintenance {
     /// Says which nodes disagree about the store, so that the next leader knows it too. The state machine cannot tell a stale
     /// list from a fresh one, so it is [proposed only by the leader](crate::LogClient::propose_as_leader).
     SetObjectors(BTreeSet<NodeName>),
+    Task(TaskCommand),
+}
+
+/// A step of a [cluster task](silt_core::catalog::ClusterTask).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum TaskCommand {
+    Create {
+        kind: String,
+    },
+    /// Moves each task that is still in the given generation to a query node, and skips the rest.
+    Assign(Vec<(TaskClaim, NodeName)>),
+    /// Begins a generation for the process at `rpc`, which must be the node that the task is assigned to.
+    Claim {
+        task: ClusterTaskId,
+        node: NodeName,
+        rpc: String,
+    },
+    /// Removes a task whose latest run has succeeded.
+    Finish(TaskClaim),
+    /// Removes a task in any generation. It does nothing if the task has ended.
+    Cancel(ClusterTaskId),
 }
 
 /// A step of a load, other than its commit. That is an [`Op::Load`](crate::Op::Load) of a transaction.
@@ -144,6 +165,7 @@ impl Maintenance {
             self,
             Pin { .. } | SavePin { .. } | Unpin(_) | AddHeat(_) | ExtendLine { .. } | SaveDeltaUse { .. }
         ) || matches!(self, ExtendLineUnwitnessed { .. } | WitnessMark(_) | SetObjectors(_))
+            || matches!(self, Task(TaskCommand::Assign(_) | TaskCommand::Claim { .. }))
     }
 }
 

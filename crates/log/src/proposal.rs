@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use silt_core::catalog::Edit;
+use silt_core::catalog::{Catalog, Edit};
 use silt_core::change::{Batch, Footprint, KeyHashes};
 use silt_core::envelope::{Format, Payload};
 use silt_core::{Error, KeyHash, Lsn, Result, SchemaVersion, TableId, UnixMillis};
@@ -146,6 +146,7 @@ impl ProposalBuilder {
             Op::Rekey(table) => Op::Rekey(*table),
             Op::Load(load) => Op::Load(*load),
             &Op::CheckLogin { login, role } => Op::CheckLogin { login, role },
+            Op::CheckClaim(claim) => Op::CheckClaim(*claim),
             Op::Expect(premises) => Op::Expect(premises.clone()),
             Op::ActAs { role, needs } => Op::ActAs { role: *role, needs: needs.clone() },
             &Op::UsedValues { table, sequence, count } => Op::UsedValues { table, sequence, count },
@@ -245,6 +246,12 @@ impl Command {
 impl Commit {
     pub fn batch_headers(&self) -> impl Iterator<Item = &BatchHeader> {
         self.ops.iter().filter_map(|op| if let Op::Write(batch_header) = op { Some(batch_header) } else { None })
+    }
+
+    /// Fails if it is from a run of a task that has since moved or ended.
+    pub fn check_claims(&self, catalog: &Catalog) -> Result<()> {
+        let mut claims = self.ops.iter().filter_map(|op| if let Op::CheckClaim(it) = op { Some(*it) } else { None });
+        claims.try_for_each(|claim| catalog.tasks.check(claim).map(drop))
     }
 
     pub fn stagings(&self) -> impl Iterator<Item = StagingId> {

@@ -10,6 +10,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use silt_core::access::{Login, Privileges, RoleId};
+use silt_core::catalog::TaskClaim;
 use silt_core::change::{Batch, KeyHashes};
 use silt_core::envelope::encoded_bytes;
 use silt_core::{Error, JobId, Lsn, SequenceId, TableId};
@@ -93,6 +94,8 @@ pub enum Op<B = Batch> {
     },
     /// Refuses the transaction unless these hold in the catalog as the earlier operations left it.
     Expect(Vec<Premise>),
+    /// Refuses the transaction unless this is the latest run of its task. That is checked even before its sequence number.
+    CheckClaim(TaskClaim),
 }
 
 impl From<Ddl> for Op {

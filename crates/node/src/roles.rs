@@ -24,7 +24,7 @@ use silt_fold::Scheduler;
 use silt_fold::load::TableLoader;
 use silt_host::Host;
 use silt_host::rpc::Routes;
-use silt_log::{LogClient, LogNode};
+use silt_log::{LogClient, LogNode, TaskWorkers};
 use silt_query::Engine;
 use silt_scan::reader::TableReader;
 use silt_store::{ExternalStores, Store};
@@ -136,9 +136,17 @@ impl Node {
         let Settings { engine, txn, .. } = self.settings.clone();
         let engine = Engine::new(reader.clone(), log.clone(), self.delta_client(), engine, resources.spill_folder)?;
         let transactions = TransactionManager::new(engine.clone(), self.host.clone(), txn);
-        let loader = self.loader(log, resources.load_cores);
+        let loader = self.loader(log.clone(), resources.load_cores);
         silt_statements::serve_loads(&transactions, loader, resources.external_stores, routes);
-        Ok(QueryRole { engine, transactions, running: async move { reader.sweep().await }.boxed() })
+        let (me, workers) = (self.member.clone(), TaskWorkers::default());
+        let running = async move {
+            tokio::select! {
+                biased;
+                never = reader.sweep() => never,
+                never = log.keep_running_tasks(&me, workers) => never,
+            }
+        };
+        Ok(QueryRole { engine, transactions, running: running.boxed() })
     }
 
     pub fn loader(&self, log: LogClient, cores: usize) -> TableLoader {

@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicBool;
 
 use datafusion::arrow::array::RecordBatch;
 use silt_core::access::{Login, RoleId, stored_source_name};
-use silt_core::catalog::Catalog;
+use silt_core::catalog::{Catalog, TaskClaim};
 use silt_core::{Error, RelationName, Result, Value};
 use silt_log::{CommitDelay, SourcePosition};
 use silt_scan::reader::ReadSnapshot;
@@ -49,6 +49,12 @@ impl Transaction {
     /// Makes it fail unless this login may act as its role, at each statement and at the commit.
     pub fn with_login(mut self, login: Login) -> Self {
         self.workspace.login = Some(login).filter(|login| !login.is_simply(self.role()));
+        self
+    }
+
+    /// Makes its commit fail unless this is still the latest run of its task.
+    pub fn with_claim(mut self, claim: TaskClaim) -> Self {
+        self.workspace.claim = Some(claim);
         self
     }
 

@@ -11,7 +11,7 @@ use datafusion::sql::sqlparser::ast;
 use futures::TryStreamExt;
 use futures::future::BoxFuture;
 use silt_core::access::{Login, Privileges, RoleId};
-use silt_core::catalog::{Catalog, Relation, SearchPath, Table, TemporarySchema};
+use silt_core::catalog::{Catalog, Relation, SearchPath, Table, TaskClaim, TemporarySchema};
 use silt_core::change::{Batch, MAX_KEY_BYTES, key_too_long};
 use silt_core::error::SqlState;
 use silt_core::names::WrittenName;
@@ -40,6 +40,8 @@ pub struct Workspace {
     /// The login of its session, unless that [is simply](Login::is_simply) the role. Each snapshot is checked for it, and so
     /// is the commit.
     pub login: Option<Login>,
+    /// The run of a cluster task that it belongs to.
+    pub claim: Option<TaskClaim>,
     /// The privileges that its writes have needed. The log checks them again at the commit.
     needs: BTreeMap<TableId, Privileges>,
     /// The committed tables whose rows its statements have read, each as it was at the first such read, with its LSN.
@@ -92,6 +94,7 @@ impl Workspace {
             resources,
             role,
             login: None,
+            claim: None,
             needs: BTreeMap::new(),
             tables_read: BTreeMap::new(),
             search_path: SearchPath::default(),
@@ -179,7 +182,10 @@ impl Workspace {
     pub fn act_as(&self) -> Vec<Op> {
         let needs = || self.needs.iter().map(|(&table, &needed)| (table, needed)).collect();
         let role = (self.role != RoleId::ADMIN).then(|| Op::ActAs { role: self.role, needs: needs() });
-        role.into_iter().chain(self.login.map(|login| Op::CheckLogin { login, role: self.role })).collect()
+        role.into_iter()
+            .chain(self.login.map(|login| Op::CheckLogin { login, role: self.role }))
+            .chain(self.claim.map(Op::CheckClaim))
+            .collect()
     }
 
     /// Borrows at least one value of a table's sequence, and at most `wanted`.

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Annotations, Catalog, Checkpoint, File, HeatMap, Job, JobOutput, Load, Member, Namespace, Pin, Relation, Retired,
-    Rosters, Split, Table, Tablet, UnusedSequence, View,
+    Annotations, Catalog, Checkpoint, ClusterTaskEdit, File, HeatMap, Job, JobOutput, Load, Member, Namespace, Pin,
+    Relation, Retired, Rosters, Split, Table, Tablet, UnusedSequence, View,
 };
 use crate::access::AccessEdit;
 use crate::{
@@ -161,6 +161,7 @@ pub enum Edit {
     },
     SetUnwitnessedMarks(u64),
     SetObjectors(BTreeSet<NodeName>),
+    Task(ClusterTaskEdit),
 }
 
 impl Catalog {
@@ -312,6 +313,7 @@ impl Catalog {
             Edit::RemoveMember { name } => {
                 self.members.remove(name);
             }
+            Edit::Task(edit) => self.tasks.apply(edit),
             Edit::SetFolding(on) => self.folding = *on,
             Edit::SetRosters(rosters) => self.rosters = rosters.clone(),
             Edit::AddHeat { recorded, now } => self.heat.add(recorded, *now),

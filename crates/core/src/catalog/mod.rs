@@ -5,6 +5,7 @@
 //!
 //! Chunks and tombstones are not here. They follow from the writes, and only delta nodes know them.
 
+mod cluster_task;
 mod dropped;
 mod edit;
 mod file;
@@ -25,6 +26,7 @@ use std::sync::Arc;
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
+pub use self::cluster_task::{ClusterTask, ClusterTaskEdit, ClusterTasks, TaskClaim};
 pub use self::dropped::DroppedObjects;
 pub use self::edit::Edit;
 pub use self::file::{Bitmap, File, KeyIndex};
@@ -99,6 +101,8 @@ pub struct Catalog {
     pub next: NextIds,
     #[serde(deserialize_with = "crate::version::since::<4, _, _>")]
     pub heat: HeatMap,
+    #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
+    pub tasks: ClusterTasks,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -221,6 +225,7 @@ impl Catalog {
             retired: Vector::new(),
             folding: true,
             heat: HeatMap::default(),
+            tasks: ClusterTasks::default(),
             next: NextIds { table: TableId(1), tablet: TabletId(1), job: JobId(1), view: 0 },
         }
     }

@@ -4,6 +4,7 @@
 //! statistics can waste work but cannot change an answer. [`garbage`] is the exception: what it names is deleted.
 
 mod balance;
+pub mod cluster_tasks;
 pub mod compaction;
 pub mod garbage;
 pub mod horizon;

@@ -1,10 +1,11 @@
-//! The scheduler: nine loops, in the process of the log's leader, that act on the [plans](crate::plan).
+//! The scheduler: ten loops, in the process of the log's leader, that act on the [plans](crate::plan).
 //!
 //! The loops do not wait for each other, so an unavailable store or a lagging delta node delays only the work that
 //! needs it. None keeps state that the next leader would miss.
 
 mod active_set;
 mod checkpoints;
+mod cluster_tasks;
 mod collector;
 mod horizon;
 mod inquiries;
@@ -74,6 +75,7 @@ impl Scheduler {
                     horizon::run(&context, &housekeeping),
                     collector::run(&context, &housekeeping),
                     loads::run(&context),
+                    cluster_tasks::run(&context),
                     placement::run(&context, &traffic),
                     rosters::run(&context, &roster_settings),
                     witness::keep_objections(&fence),

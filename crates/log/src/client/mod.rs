@@ -13,6 +13,7 @@
 //! - [`loads`] keeps this node's loads open in the log.
 //! - [`search`] finds the keys that were written, once the state machine has forgotten them.
 
+mod cluster_tasks;
 mod commit;
 mod durable_pins;
 mod feed;
@@ -39,6 +40,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
+pub use self::cluster_tasks::TaskWorkers;
 use self::commit::GroupCommitter;
 pub use self::durable_pins::DurablePin;
 use self::durable_pins::HeldPins;

@@ -150,6 +150,7 @@ impl StateMachine {
 
     /// Validates a transaction whose first batch has the number `batch` in its entry.
     fn plan(&self, commit: &Commit, mut batch: u32, search: &mut Search) -> Result<CommitPlan, Refusal> {
+        commit.check_claims(&self.catalog)?;
         if let Some(source) = &commit.source {
             if self.is_resend(source) {
                 return Err(Refusal::Outcome(Outcome::Resent));
@@ -193,6 +194,7 @@ impl StateMachine {
                     }
                 }
                 &Op::CheckLogin { login, role } => self.catalog.access.check_login(login, role)?,
+                Op::CheckClaim(_) => {}
                 Op::Ddl(ddl) => {
                     let edits = ddl.edits(&plan.catalog, plan.catalog.next.table, actor)?;
                     if commit.is_bounded {

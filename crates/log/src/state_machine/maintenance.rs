@@ -9,6 +9,7 @@ use silt_core::{Error, HashRange, JobId, Lsn, NodeName, Result, TabletId};
 
 use super::StateMachine;
 use super::checks::{distinct, refusal, require};
+use super::cluster_tasks::task_edits;
 use super::commit::reservation;
 use crate::ddl::drop_schema;
 use crate::proposal::Decision;
@@ -52,6 +53,9 @@ impl StateMachine {
                     }
                 }
             }
+            Maintenance::Task(command) => {
+                task_edits(&self.catalog, command)?.into_iter().for_each(|edit| apply(self, Edit::Task(edit)));
+            }
             command => self.edit(command)?.into_iter().for_each(|edit| apply(self, edit)),
         }
         decisions.extend(edits.iter().cloned().map(Decision::Edit));
@@ -84,7 +88,7 @@ impl StateMachine {
         let catalog = &*self.catalog;
         Ok(match command {
             Maintenance::BeginJobs(_) | Maintenance::AbortStaging(_) | Maintenance::DropTemporarySchemas(_) => None,
-            Maintenance::SaveDeltaUse { .. } => None,
+            Maintenance::SaveDeltaUse { .. } | Maintenance::Task(_) => None,
             Maintenance::AnnounceOutput { job, output } => match &open_job(catalog, job)?.output {
                 Some(announced) => {
                     require(*announced == output, "the job has announced other output")?;

@@ -8,12 +8,14 @@
 //! - [`recent`] remembers which keys were written lately, to validate read sets against.
 //! - [`maintenance`] checks the commands for jobs, splits, checkpoints and members.
 //! - [`load`] checks the steps of a load.
+//! - [`cluster_tasks`] checks the steps of a task that runs on one query node.
 //! - [`sources`] bounds the sources that each role may have.
 //! - [`replies`] makes every proposal idempotent.
 
 #[cfg(test)]
 mod bounds_tests;
 mod checks;
+mod cluster_tasks;
 mod commit;
 mod load;
 mod maintenance;
@@ -35,6 +37,7 @@ use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Catalog, Rules};
 use silt_core::{Epoch, Lsn, NodeName, TableId, UnixMillis};
 
+pub use self::cluster_tasks::create_task;
 pub(crate) use self::commit::Staging;
 pub use self::load::{check_unchanged, open_load};
 use self::recent::RecentWrites;

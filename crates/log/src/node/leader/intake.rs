@@ -130,7 +130,10 @@ impl LeaderContext {
             let staged = commits.iter().flat_map(Commit::stagings).filter_map(|id| state.stagings().get(&id));
             let written = tables.len();
             tables.extend(staged.map(|staging| staging.table));
-            let resent = |commit: &Commit| commit.source.as_ref().is_some_and(|source| state.is_resend(source));
+            let resent = |commit: &Commit| {
+                commit.source.as_ref().is_some_and(|source| state.is_resend(source))
+                    && commit.check_claims(state.catalog()).is_ok()
+            };
             (commits.iter().all(resent), written == 0 || tables.len() > written)
         };
         if all_resent && !in_doubt && !has_room {
