@@ -118,6 +118,17 @@ def uncommitted_parts_are_not_loaded():
 
 
 @case
+def a_shells_wildcard_loads_no_uncommitted_part():
+    with loader() as it:
+        folder = Path(it.cluster.dir, it.put({"a.csv": "id\n1\n", "b.csv": "id\n2\n", "_temporary/0/c.csv": "id\n9\n"}))
+        for pattern, right in (("*", Refusal("_temporary")), ("**/*.csv", Refusal("_temporary")), ("*.csv", "")):
+            line = [SILT, "load", "--dir", it.cluster.dir, "t", "--create", "--format", "csv", *folder.glob(pattern)]
+            found = subprocess.run(line, capture_output=True, text=True, check=False).stderr
+            assert right == found, f"{pattern} gave {found!r}"
+        assert outcome(it.sql, "SELECT id FROM t ORDER BY id") == [(1,), (2,)], "the rows are wrong"
+
+
+@case
 def the_markers_of_spark_are_passed_over():
     with loader() as it:
         for marker in ({".part-0.parquet.crc": b"crc\0\0\0\2\0abcd"}, {"_SUCCESS": '{"committer": "magic"}'}, {"_metadata": "PAR1"}):
@@ -244,6 +255,17 @@ def a_header_is_matched_by_name_wherever_its_file_is():
         it.expect([(1, "a")], files, None, "--skip", "2")
         found = it.copy({"a": "b,a\n1,2\n"}, "(a INT, b INT)", "FORMAT csv, HEADER")
         assert found == "22P04", f"COPY took swapped columns by position, and gave {found}"
+
+
+@case
+def a_first_row_is_not_taken_for_the_header():
+    files = {"a.csv": "1,a\n2,b\n"}
+    with loader() as it:
+        it.expect(Refusal("--no-header", "--header"), files, None)
+        it.expect([(1, "a"), (2, "b")], files, None, "--no-header")
+        it.expect([(2, "b")], files, None, "--header")
+        it.expect([("de", 1.5, 2)], {"a.csv": "country,2025,2026\nde,1.5,2\n"}, None)
+        it.expect([(1, 2)], {"a.csv": "id,2026\n1,2\n"}, None)
 
 
 @case

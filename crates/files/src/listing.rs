@@ -1,12 +1,12 @@
 //! The files that a load takes from a folder, on this machine or in a bucket. Both are in order of their whole names.
 
-use std::path::Path;
+use std::path::{Component, Path};
 
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_store::{BucketLocation, ExternalObject, ExternalStore};
 
-use crate::{InputFile, exports, folder};
+use crate::{InputFile, exports, folder, malformed};
 
 /// There is at least one. `is_folder` says that the location does not mean an object of that very name.
 pub async fn list_objects(
@@ -31,15 +31,37 @@ pub async fn list_objects(
     Ok(objects)
 }
 
-/// A file, or those under a folder. Empty ones are left out.
-pub fn list_local(source: &Path) -> Result<Vec<InputFile>> {
-    let mut files = Vec::new();
-    add_files(source, "", &mut files)?;
-    files.sort_by_cached_key(InputFile::name);
-    if source.is_dir() {
-        exports::check_whole(Vec::from_iter(files.iter().map(InputFile::name)).iter().map(String::as_str))?;
+/// The sources that are files, and the files under those that are folders. Empty ones are left out.
+pub fn list_local(sources: &[&Path]) -> Result<Vec<InputFile>> {
+    let (mut files, mut kinds) = (Vec::new(), Vec::new());
+    let shared = sources.iter().map(|source| common_components(source, sources[0])).min().unwrap_or(0);
+    for source in sources {
+        let first = files.len();
+        add_files(source, "", &mut files)?;
+        files[first..].sort_by_cached_key(InputFile::name);
+        if source.is_dir() {
+            exports::check_whole(
+                Vec::from_iter(files[first..].iter().map(InputFile::name)).iter().map(String::as_str),
+            )?;
+        }
+        if files.len() > first {
+            let own = source.components().skip(shared).filter(|it| matches!(it, Component::Normal(_)));
+            let own = own.map(|name| format!("{}/", name.as_os_str().display())).collect::<String>();
+            kinds.push((source, folder::is_data(&own).map_err(|error| error.context(source.display()))?));
+        }
     }
-    Ok(files)
+    // A shell's `out/*` names a writer's own files along with its data.
+    match kinds.iter().find(|(_, is_data)| !is_data) {
+        Some((source, _)) if kinds.iter().any(|&(_, is_data)| is_data) => Err(malformed(format!(
+            "{} is named as a writer's own files are; name its folder to pass over it, or load it by itself",
+            source.display()
+        ))),
+        _ => Ok(files),
+    }
+}
+
+fn common_components(a: &Path, b: &Path) -> usize {
+    a.components().zip(b.components()).take_while(|(a, b)| a == b).count()
 }
 
 /// `below` is the end of `path` that is below the source.

@@ -59,7 +59,7 @@ impl Target {
         Ok(values.filter_map(|(name, value)| Some((self.wanted(&name, |_| false)?, value))).collect())
     }
 
-    /// Matches a file's columns by name. Those that are `optional` are left out if the table lacks them.
+    /// Matches a file's columns by name. Those that are `optional`, which are in order, are left out if the table lacks them.
     pub fn match_names(&self, path: &str, names: &[String], optional: &[usize]) -> Result<MatchedColumns> {
         let all = HashSet::<&str>::from_iter(names.iter().map(String::as_str));
         let mut matched = MatchedColumns::default();
@@ -69,7 +69,9 @@ impl Target {
                     matched.read.push(index);
                     matched.names.push(name);
                 }
-                None if self.listed.is_empty() && !optional.contains(&index) => return Err(self.lacks(name)),
+                None if self.listed.is_empty() && optional.binary_search(&index).is_err() => {
+                    return Err(self.lacks(name));
+                }
                 None => {}
             }
         }

@@ -24,6 +24,8 @@ const CANDIDATES: [ColumnType; 10] = {
 };
 /// How much of a file is read at a time.
 const READ_BYTES: u64 = 4 << 20;
+/// Far more than any table takes.
+const MAX_ROW_BYTES: usize = 256 << 20;
 /// More than any table has. It bounds what a file with new names in every row takes.
 const MAX_COLUMNS: usize = 10_000;
 
@@ -52,6 +54,8 @@ struct ColumnGuess {
     manners: Option<Manners>,
     has_only_date_shapes: bool,
     is_unnamed: bool,
+    /// Whether a header names it, and not only a path.
+    is_in_header: bool,
 }
 
 /// How far one file has been read.
@@ -80,6 +84,12 @@ impl TextGuess {
                 transcoder.push(&gunzip.take(&mut bytes)?, false, &mut text)?;
                 let taken = self.add_text(&path, format, &mut progress, &text, false)?;
                 text.drain(..taken);
+                if text.len() > MAX_ROW_BYTES {
+                    let row = progress.1 + 1;
+                    return Err(malformed(format!(
+                        "row {row} does not end within {MAX_ROW_BYTES} bytes; is a quote left open?"
+                    )));
+                }
             }
         }
         transcoder.push(&gunzip.finish()?, true, &mut text)?;
@@ -111,6 +121,28 @@ impl TextGuess {
         }
         self.has_all_columns = true;
         Ok(())
+    }
+
+    /// Fails if the header of CSV could be a row, which would then be lost. Years, and pandas' `0,1,2`, are names.
+    pub fn check_header(&self) -> Result<()> {
+        use ColumnType::*;
+        let typed = self.columns.iter().filter(|column| column.is_in_header);
+        let typed =
+            Vec::from_iter(typed.filter_map(|it| Some((&*it.name, it.types.as_ref()?[0]))).filter(|it| it.1 != Text));
+        let is_value = |&(name, ty): &(&str, ColumnType)| match type_of_text(name, &self.dates) {
+            BigInt | Double => !matches!(ty, Boolean | Uuid | Date | Timestamp | TimestampTz),
+            Date => matches!(ty, Date | Timestamp),
+            own => own == ty,
+        };
+        let follow =
+            |(a, b): (Option<i32>, Option<i32>)| a.is_some() && b.is_some() && a.and_then(|a| a.checked_add(1)) == b;
+        let counts = typed.len() > 1 && typed.iter().map(|(name, _)| name.parse().ok()).tuple_windows().all(follow);
+        match typed.first() {
+            Some((name, _)) if typed.iter().all(is_value) && !counts => Err(malformed(format!(
+                "its first line is ambiguous, since {name} is more like a value than a name; give --no-header or --header"
+            ))),
+            _ => Ok(()),
+        }
     }
 
     pub fn finish(self) -> Vec<GuessedColumn> {
@@ -166,6 +198,7 @@ impl TextGuess {
             return Err(malformed(format!("its header names the column \"{name}\" twice")));
         }
         let columns = names.iter().map(|name| self.column(name)).collect::<Result<Vec<_>>>()?;
+        columns.iter().flatten().for_each(|&column| self.columns[column].is_in_header = true);
         for column in layout.unnamed().into_iter().filter_map(|field| columns[field]) {
             self.columns[column].is_unnamed = true;
         }
@@ -227,6 +260,7 @@ impl TextGuess {
             manners: self.key.iter().any(|key| key == name).then(Manners::default),
             has_only_date_shapes: true,
             is_unnamed: false,
+            is_in_header: false,
         });
         Ok(Some(self.columns.len() - 1))
     }

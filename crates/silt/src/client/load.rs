@@ -77,7 +77,7 @@ impl LoadInput {
             ensure!(sources.len() == 1, "give either one location in a bucket, or local files");
             return Ok(Self::Bucket { location: url.parse()?, is_folder: url.ends_with('/') });
         }
-        let files = sources.iter().map(|source| list_local(source.as_ref())).collect::<Result<Vec<_>, _>>()?.concat();
+        let files = list_local(&Vec::from_iter(sources.iter().map(AsRef::as_ref)))?;
         ensure!(!files.is_empty(), "there is no file with anything in it");
         Ok(Self::Files(files))
     }
@@ -138,6 +138,9 @@ impl SettledLoad<'_> {
         let (mut guess, format) = (TextGuess::new(key, reading.date_order), reading.for_guess(self.format));
         for file in &files {
             guess.add_file(file, &format, self.charset).await.map_err(|error| file.locate(error))?;
+        }
+        if self.format == FileFormat::Csv && reading.assumes_header() {
+            guess.check_header().map_err(|error| files[0].locate(error))?;
         }
         Ok(guess.finish())
     }

@@ -43,6 +43,9 @@ pub struct ReadingOptions {
     /// The CSV has no header, and its fields are the table's columns in order
     #[arg(long)]
     no_header: bool,
+    /// The first line of the CSV is its header, though it looks like a row
+    #[arg(long, conflicts_with = "no_header")]
+    header: bool,
     /// How many lines of CSV come before the header
     #[arg(long, value_name = "LINES", default_value_t = 0)]
     skip: usize,
@@ -76,6 +79,10 @@ fn date_order(name: &str) -> Result<DateOrder, &'static str> {
 impl ReadingOptions {
     pub fn charset(&self) -> Result<Charset> {
         Charset::named(&self.encoding).with_context(|| format!("--encoding {} is not known", self.encoding))
+    }
+
+    pub fn assumes_header(&self) -> bool {
+        !self.header && !self.no_header
     }
 
     /// `format` is not Parquet.

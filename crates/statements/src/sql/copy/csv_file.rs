@@ -47,7 +47,7 @@ impl CsvFileDecoder {
         };
         let is_by_name = options.file.csv.header == CsvHeader::Followed;
         let mut unnamed = layout.unnamed();
-        unnamed.retain(|index| is_by_name && load.target.listed.is_empty() && !read.contains(index));
+        unnamed.retain(|index| is_by_name && load.target.listed.is_empty() && read.binary_search(index).is_err());
         let decoder = Self {
             reader: CsvReader::new(layout.dialect),
             width: if is_by_name { layout.width(&options.file.csv) } else { read.len() },

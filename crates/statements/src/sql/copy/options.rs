@@ -17,6 +17,9 @@ use silt_txn::values::syntax::{self, syntax_error};
 
 /// Stands for every column in a list of columns.
 const ALL_COLUMNS: &str = "*";
+const MAX_PATH_BYTES: usize = 4096;
+/// A type's name is within a string, so the limits on a statement's nesting have not seen it.
+const MAX_TYPE_BYTES: usize = 64;
 const KNOWN_OPTIONS: [&str; 15] = [
     "freeze",
     "on_error",
@@ -233,7 +236,7 @@ impl CopyOptions {
                 ("quote", "") if is_csv && is_file => copy.file.csv.quote = None,
                 ("quote", _) if is_csv => copy.file.csv.quote = Some(byte()?),
                 ("escape", _) if is_csv => copy.file.csv.escape = Some(byte()?),
-                ("file", _) if is_sent_file => copy.file.path = Some(argument),
+                ("file", _) if is_sent_file && argument.len() <= MAX_PATH_BYTES => copy.file.path = Some(argument),
                 ("types", _) if is_sent_file && format == CopyFormat::Binary => {
                     copy.file.types = arguments.iter().map(|name| type_named(name)).collect::<Result<_>>()?;
                 }
@@ -287,6 +290,7 @@ impl CopyOptions {
 
 #[expect(clippy::disallowed_methods, reason = "the text is the client's own")]
 fn type_named(name: &str) -> Result<ColumnType> {
+    syntax::refuse(name.len() > MAX_TYPE_BYTES, "so long a name of a type")?;
     let mut parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(name).map_err(syntax_error)?;
     declared::declared_type(&parser.parse_data_type().map_err(syntax_error)?)
 }

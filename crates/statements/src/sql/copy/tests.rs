@@ -96,6 +96,11 @@ fn errors_name_the_table_column_and_row() {
         ("FROM STDIN BINARY", "PGCOPY", "22P04", "t, row 1:"),
         ("(id, c) FROM STDIN", "", "42703", "column \"c\""),
         ("FROM '/etc/passwd'", "", "42501", "COPY reads only"),
+        ("FROM STDIN (FORMAT csv, SKIP 1)", "", "0A000", "in this COPY"),
+        (&format!("FROM STDIN (FILE '{}')", "a=b/".repeat(2000)), "", "0A000", "the COPY option file"),
+        (&format!("FROM STDIN (FORMAT binary, FILE 'a', TYPES ('INT{}'))", "[]".repeat(99)), "", "0A000", "so long"),
+        ("FROM STDIN (FORMAT binary, FILE 'a', TYPES ('INT'))", "", "22P04", "t, row 1:"),
+        ("FROM STDIN (FORMAT csv, FILE 'a')", "1,a,b\n\n2,\"b\n", "22P04", "t, row 3:"),
         ("FROM STDIN (ON_ERROR ignore)", "", "0A000", "in this COPY"),
     ];
     for (statement, data, code, start) in cases {
@@ -183,6 +188,8 @@ fn fuzz_copy_statement() {
     let examples = [
         "(id, \"a\") FROM STDIN (FORMAT csv, FORCE_NULL (a), QUOTE E'\\'')",
         "from stdin with csv null 'x';",
+        "FROM STDIN (FORMAT csv, FILE 'b=1/a', DETECT, HEADER, SKIP 0, QUOTE '', ENCODING 'latin1', DATE_ORDER dmy)",
+        "FROM STDIN (FORMAT binary, FILE 'a', TYPES ('INT', 'DATE[]', 'NUMERIC(9,2)'))",
         "FROM 's3://b/c/' (FORMAT json)",
     ];
     silt_fuzz::fuzz(&examples.map(Vec::from), |input| drop(load(&String::from_utf8_lossy(input), [&b"1,a\n"[..]])));

@@ -32,7 +32,7 @@ pub(super) struct Section {
     pub rows_before: u64,
     /// The row groups that lie in those bytes, if the object is Parquet.
     pub row_groups: Range<u32>,
-    /// That of CSV, if the coordinator has read it. Its rows start from the start of the section.
+    /// That of CSV, if its object is divided. No section then has the header.
     pub layout: Option<CsvLayout>,
 }
 
@@ -134,8 +134,8 @@ impl InputSurvey {
             is_divided &= layout.dialect.is_divisible() && plain_start.is_some();
             if is_divided {
                 section.bytes.start = (plain_start.unwrap_or(0) + std::mem::take(&mut layout.rows_start)) as u64;
+                section.layout = Some(layout);
             }
-            section.layout = Some(layout);
         }
         Self::new(vec![(section, is_divided)], size_bytes.div_ceil(TEXT_ROW_BYTES), &names, load)
     }
