@@ -251,7 +251,8 @@ def a_header_is_matched_by_name_wherever_its_file_is():
         it.expect(Refusal("no name for field 2"), {"a.csv": "id,\n1,a\n"}, "(id INT)")
         it.expect([(0, "a")], {"a.csv": ",v\n0,a\n"}, None)
         files = {"a.csv": "Sales,\n,\nid,v\n1,a\n"}
-        it.expect(Refusal("--skip"), files, None)
+        for definition in (None, "(id INT, v TEXT)"):
+            it.expect(Refusal("--skip"), files, definition)
         it.expect([(1, "a")], files, None, "--skip", "2")
         found = it.copy({"a": "b,a\n1,2\n"}, "(a INT, b INT)", "FORMAT csv, HEADER")
         assert found == "22P04", f"COPY took swapped columns by position, and gave {found}"

@@ -44,7 +44,7 @@ impl Target {
 
     /// The column that a file's name stands for, if it is one to be read. SQL folds the names that were not quoted. But
     /// `"T"` does not stand for `t` where the file or the table has both.
-    fn wanted(&self, name: &str, file_has: impl Fn(&str) -> bool) -> Option<String> {
+    pub(crate) fn wanted(&self, name: &str, file_has: impl Fn(&str) -> bool) -> Option<String> {
         let folded = Some(name.to_ascii_lowercase()).filter(|folded| !file_has(folded) && self.column(name).is_none());
         let is_wanted = |name: &String| match &self.listed[..] {
             [] => self.column(name).is_some(),

@@ -6,11 +6,12 @@
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use silt_core::Result;
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
 
 use super::records::{CsvDialect, CsvReader};
 use crate::text::{Charset, Gunzip, Transcoder, extension};
-use crate::{MatchedColumns, Target, malformed};
+use crate::{MatchedColumns, Target, malformed, shown};
 
 pub const SAMPLE_BYTES: usize = 256 << 10;
 const SAMPLE_RECORDS: usize = 100;
@@ -138,7 +139,18 @@ impl CsvLayout {
     /// Which of the table's columns the fields go into.
     pub fn columns(&self, path: &str, options: &CsvOptions, target: &Target) -> Result<MatchedColumns> {
         if options.header == CsvHeader::Followed && !self.header.is_empty() {
-            return target.match_names(path, &self.names(), &self.unnamed());
+            let names = self.names();
+            return target.match_names(path, &names, &self.unnamed()).map_err(|error| {
+                if names.iter().any(|name| target.wanted(name, |_| false).is_some()) {
+                    return error;
+                }
+                let message = format!(
+                    "{} has no column \"{}\", nor any other that the first line names; if that is not the header, give --skip or --no-header",
+                    target.table,
+                    shown(names[0].as_bytes())
+                );
+                Error::invalid(SqlState::UNDEFINED_COLUMN, message)
+            });
         }
         let columns = target.match_positions(path, self.width(options))?;
         let expected = &columns.names[..columns.read.len()];

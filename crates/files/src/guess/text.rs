@@ -304,9 +304,12 @@ impl ColumnGuess {
         use ColumnType::{Jsonb, Text};
         let (ty, note) = match self.types.map(|types| types[0]) {
             None => (Text, None),
-            Some(Text) if self.has_only_date_shapes && self.manners.is_none() => {
-                (Text, Some("its dates may be ambiguous; to have them as dates, give --date-order dmy, mdy or ymd"))
-            }
+            Some(Text) if self.has_only_date_shapes && self.manners.is_none() => (
+                Text,
+                Some(
+                    "its dates are not in ISO 8601, and may be ambiguous; to have them as dates, give --date-order dmy, mdy or ymd",
+                ),
+            ),
             Some(ty @ (Text | Jsonb)) => (ty, None),
             Some(_) if self.manners.is_some_and(|manners| manners.are_mixed) => {
                 (Text, Some("its values are spelled in several ways, so two keys could become one in another type"))

@@ -53,7 +53,7 @@ impl ParquetFooter {
             let footer = &footer[..footer.len() - FOOTER_SIZE];
             check_footer(footer)?;
             let metadata = ParquetMetaDataReader::decode_metadata(footer).map_err(Error::corrupt)?;
-            exact_footer(mended(metadata)?).map(Self)
+            exact_footer(recounted(metadata)?).map(Self)
         })
     }
 
@@ -144,9 +144,8 @@ pub(super) fn footer_bytes(tail: &[u8], file_bytes: u64) -> Result<u64> {
     })
 }
 
-/// Mends what some early writers got wrong. One left the file's count of rows at zero, and the library then reads none.
-/// Another gave the offset zero for a dictionary that is not there.
-fn mended(metadata: ParquetMetaData) -> Result<ParquetMetaData> {
+/// An early writer left the file's count of rows at zero, and the library then reads none. The row groups have the last word.
+fn recounted(metadata: ParquetMetaData) -> Result<ParquetMetaData> {
     let add = |sum: i64, group: &RowGroupMetaData| sum.checked_add(group.num_rows()).filter(|&more| more >= sum);
     let rows =
         metadata.row_groups().iter().try_fold(0, add).ok_or_else(|| Error::corrupt("a count of rows is absurd"))?;
@@ -156,11 +155,5 @@ fn mended(metadata: ParquetMetaData) -> Result<ParquetMetaData> {
     }
     let (writer, notes) = (file.created_by().map(str::to_owned), file.key_value_metadata().cloned());
     let file = FileMetaData::new(file.version(), rows, writer, notes, file.schema_descr_ptr(), None);
-    let mut groups = metadata.into_builder().take_row_groups();
-    for column in groups.iter_mut().flat_map(RowGroupMetaData::columns_mut) {
-        if column.dictionary_page_offset() == Some(0) {
-            *column = column.clone().into_builder().set_dictionary_page_offset(None).build().map_err(Error::corrupt)?;
-        }
-    }
-    Ok(ParquetMetaData::new(file, groups))
+    Ok(ParquetMetaData::new(file, metadata.into_builder().take_row_groups()))
 }
