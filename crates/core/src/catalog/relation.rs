@@ -23,6 +23,9 @@ pub struct View {
     /// has none, and a replayed entry must not give it one.
     #[serde(deserialize_with = "crate::version::since::<11, _, _>")]
     pub id: Option<u64>,
+    /// The option `security_barrier`: a reader's expressions meet only the rows that the view shows.
+    #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
+    pub is_barrier: bool,
 }
 
 impl View {
@@ -30,7 +33,7 @@ impl View {
         let mut depends_on = Vec::from_iter(bound_names.values().cloned());
         depends_on.sort();
         depends_on.dedup();
-        Self { query, depends_on, bound_names, id: Some(0) }
+        Self { query, depends_on, bound_names, id: Some(0), is_barrier: false }
     }
 
     /// What each name of a user's table or view in the query means.
@@ -50,7 +53,8 @@ impl View {
     #[expect(clippy::disallowed_methods, reason = "the text is copied as it is")]
     pub(super) fn following(&self, renamed: &BTreeMap<RelationName, RelationName>) -> Self {
         let follow = |(written, old)| (written, renamed.get(&old).cloned().unwrap_or(old));
-        Self { id: self.id, ..Self::new(self.query.clone(), self.bindings().into_iter().map(follow).collect()) }
+        let bound_names = self.bindings().into_iter().map(follow).collect();
+        Self { id: self.id, is_barrier: self.is_barrier, ..Self::new(self.query.clone(), bound_names) }
     }
 }
 

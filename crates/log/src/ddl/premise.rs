@@ -175,7 +175,8 @@ fn digest(view: &View) -> u64 {
     let names = bindings.iter().flat_map(|(written, meant)| {
         [written.schema.as_deref().unwrap_or_default(), &written.name, meant.schema(), meant.name()]
     });
-    let hashes = names.chain([&*view.query]).flat_map(|text| KeyHash::of(text.as_bytes()).0.to_le_bytes());
+    let texts = names.chain([&*view.query]).chain(view.is_barrier.then_some("security_barrier"));
+    let hashes = texts.flat_map(|text| KeyHash::of(text.as_bytes()).0.to_le_bytes());
     KeyHash::of(&Vec::from_iter(hashes)).0
 }
 

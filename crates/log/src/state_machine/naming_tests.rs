@@ -67,7 +67,13 @@ fn nothing_is_ever_in_a_schema_that_does_not_exist() {
 #[test]
 fn a_view_from_before_schemas_follows_its_table() {
     let mut script = Script::new();
-    let old = View { query: String::new(), depends_on: vec!["t".into()], bound_names: Default::default(), id: None };
+    let old = View {
+        query: String::new(),
+        depends_on: vec!["t".into()],
+        bound_names: Default::default(),
+        id: None,
+        is_barrier: false,
+    };
     let create = Ddl::CreateView { name: "v".into(), view: old, or_replace: false };
     run(&mut script, [(create, "ok"), (rename("t", "u"), "ok"), (table("t"), "ok")]);
     let view = script.follower.view_named(&"v".into()).unwrap();

@@ -218,7 +218,13 @@ fn nothing_is_taken_from_under_a_view() {
     let mut script = Script::new();
     let view = |name: &str, on: &str| Ddl::CreateView {
         name: name.into(),
-        view: View { query: String::new(), depends_on: vec![on.into()], bound_names: Default::default(), id: None },
+        view: View {
+            query: String::new(),
+            depends_on: vec![on.into()],
+            bound_names: Default::default(),
+            id: None,
+            is_barrier: false,
+        },
         or_replace: true,
     };
     let drop = |name: &str, cascade| Ddl::DropTable { name: name.into(), if_exists: false, cascade };

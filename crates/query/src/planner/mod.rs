@@ -76,7 +76,7 @@ pub(crate) use self::typing::operands::Operators;
 pub use self::typing::text_types::TypedRows;
 use self::typing::{instants, limits, operands, quotients, rounding, strict, text_types, unbounded};
 use self::workarounds::correlated::Unnester;
-use self::workarounds::{beside_sets, correlated, draws, frames, ordering, short_circuits, structure};
+use self::workarounds::{barriers, beside_sets, correlated, draws, frames, ordering, short_circuits, structure};
 use crate::request::ResultColumn;
 
 /// What a statement wants of its query.
@@ -218,7 +218,8 @@ pub(crate) fn optimise(plan: LogicalPlan, state: &SessionState) -> datafusion::c
 
 /// DataFusion's physical planner is async, but it yields only for a scan. So each of its stints is [stoppable].
 pub(crate) async fn physical_plan(plan: &LogicalPlan, state: &SessionState) -> datafusion::common::Result<crate::Plan> {
-    let mut planning = state.query_planner().create_physical_plan(plan, state);
+    let plan = barriers::removed(plan)?;
+    let mut planning = state.query_planner().create_physical_plan(&plan, state);
     std::future::poll_fn(|context| match stoppable(|| Ok(planning.as_mut().poll(context))) {
         Ok(polled) => polled,
         Err(error) => std::task::Poll::Ready(Err(to_datafusion(error))),

@@ -59,7 +59,7 @@ use super::typing::sides::settle_item;
 use super::typing::{instants, merged_strings, text_types};
 use super::workarounds::dependencies::FromItems;
 use super::workarounds::series::NamesSeries;
-use super::workarounds::{frames, grouping, ignored, lookalike_calls, using};
+use super::workarounds::{barriers, frames, grouping, ignored, lookalike_calls, using};
 use super::{analyse_in, query_of};
 use crate::request::QueryScope;
 use crate::rights::RelationRead;
@@ -353,7 +353,9 @@ impl<'a> Relations<'a> {
                     return Err(error.clone());
                 }
                 let plan = self.view(OpenView { name: name.clone(), bindings: view.bindings() }, &view.query);
-                view_of(plan.inspect_err(|error| _ = self.failed.borrow_mut().insert(name.clone(), error.clone()))?)
+                let plan =
+                    plan.inspect_err(|error| _ = self.failed.borrow_mut().insert(name.clone(), error.clone()))?;
+                view_of(if view.is_barrier { barriers::around(plan) } else { plan })
             }
             (None, None) => return Err(no_such_relation(name)),
         };

@@ -46,8 +46,10 @@ impl RowSource {
             match &relation {
                 ListedRelation::Table(table) => (key, options) = (key_positions(table), self.options(table)),
                 ListedRelation::Key(table) => key = key_positions(table),
-                ListedRelation::View(_, view) if self.needs("definition") => {
-                    definition = Some(view_definition(view, &names, self.node.stored_parser()));
+                ListedRelation::View(_, view) => {
+                    options = view.is_barrier.then(|| "{security_barrier=true}".to_owned());
+                    definition =
+                        self.needs("definition").then(|| view_definition(view, &names, self.node.stored_parser()));
                 }
                 _ => {}
             }

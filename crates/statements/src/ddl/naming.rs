@@ -4,6 +4,7 @@
 
 use silt_core::access::{Object, Privileges, denied};
 use silt_core::catalog::Catalog;
+use silt_core::catalog::View;
 use silt_core::error::SqlState;
 use silt_core::names::{WrittenName, is_temporary_schema, no_such_relation};
 use silt_core::{ColumnId, Error, RelationName, Result};
@@ -39,7 +40,7 @@ pub(super) enum NamingRequest {
         name: String,
         owner: RoleName,
     },
-    /// `ALTER TABLE` or `ALTER VIEW`, with `RENAME TO`, `SET SCHEMA` or `OWNER TO`.
+    /// `ALTER TABLE` or `ALTER VIEW`, with `RENAME TO`, `SET SCHEMA`, `OWNER TO` or a view's option.
     AlterRelation {
         is_view: bool,
         if_exists: bool,
@@ -59,6 +60,8 @@ pub(super) enum RelationChange {
     Name(String),
     Schema(String),
     Owner(RoleName),
+    /// Whether a view is a security barrier.
+    Barrier(bool),
 }
 
 #[derive(Debug)]
@@ -136,8 +139,15 @@ fn parse_alteration(tokens: &mut Tokens, is_view: bool) -> Result<NamingRequest>
         RelationChange::Schema(tokens.name()?)
     } else if tokens.eat("owner to") {
         RelationChange::Owner(tokens.role()?)
+    } else if is_view && tokens.eat("reset ( security_barrier )") {
+        RelationChange::Barrier(false)
+    } else if is_view && tokens.eat("set (") {
+        let option = tokens.name()?;
+        let value = if tokens.eat("=") { tokens.take("a value", |it| Some(it.to_string()))? } else { true.to_string() };
+        tokens.expect(")")?;
+        RelationChange::Barrier(view::barrier_option(&option, value.trim_matches('\''))?)
     } else {
-        return Err(syntax::unsupported("altering anything of a view but its name, schema or owner"));
+        return Err(syntax::unsupported("altering anything of a view but its name, schema, owner or security_barrier"));
     };
     Ok(NamingRequest::AlterRelation { is_view, if_exists, name, change })
 }
@@ -226,6 +236,10 @@ pub(super) async fn perform(workspace: &mut Workspace, request: NamingRequest, b
                 RelationChange::Schema(schema) => {
                     let moved = WrittenName { schema: Some(schema), name: name.name().to_owned() };
                     rename(bindings.settings.search_path.place(&catalog, actor, &moved)?)
+                }
+                RelationChange::Barrier(is_barrier) => {
+                    let old = catalog.view_named(&name).ok_or_else(|| wrong_kind(&name, "view"))?;
+                    Ddl::CreateView { view: View { is_barrier, ..View::clone(old) }, name, or_replace: true }
                 }
                 RelationChange::Owner(owner) => {
                     Ddl::Access(AccessDdl::SetOwner { relation: name.clone(), owner: role_name(owner)? })

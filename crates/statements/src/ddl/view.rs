@@ -22,12 +22,12 @@ use itertools::Itertools;
 use silt_core::access::{Object, Privileges, RoleId};
 use silt_core::catalog::{Catalog, Table, View};
 use silt_core::error::SqlState;
-use silt_core::{ColumnType, Error, ErrorKind, RelationName, Result};
+use silt_core::{ColumnType, Datum, Error, ErrorKind, RelationName, Result};
 use silt_log::ddl::views_over;
 use silt_log::{Ddl, Premise};
 use silt_query::{Naming, QueryDescription, ResultColumn, narrow_aggregated, pin_names, visit_regclass_names};
 use silt_sql::stored_dates::check_stored_dates;
-use silt_sql::types::PgType;
+use silt_sql::types::{PgType, TimeZone, input};
 use silt_sql::walk::walk_expressions;
 use silt_txn::overlay::with_all_under;
 use silt_txn::values::literal::{self, Bindings};
@@ -38,13 +38,22 @@ use silt_txn::workspace::Workspace;
 use super::reshaping::{Effect, Reshaping};
 use super::{Defined, instants, temporary};
 
+const OTHER_OPTIONS: &str = "an option of a view other than security_barrier";
+
 pub(super) async fn create_view(
     workspace: &mut Workspace,
     create: &ast::CreateView,
     bindings: &Bindings,
 ) -> Result<Defined> {
     refuse(create.materialized, "a materialized view")?;
-    refuse(create.if_not_exists || create.options != CreateTableOptions::None, "this CREATE VIEW")?;
+    refuse(create.if_not_exists, "this CREATE VIEW")?;
+    let is_barrier = match &create.options {
+        CreateTableOptions::None => false,
+        CreateTableOptions::With(options) if let [ast::SqlOption::KeyValue { key, value }] = &options[..] => {
+            barrier_option(&syntax::name(key), value.to_string().trim_matches('\''))?
+        }
+        _ => return Err(syntax::unsupported(OTHER_OPTIONS)),
+    };
     refuse(!literal::parameters_in(&create.query).is_empty(), "a parameter in a view")?;
     check_stored_dates(&*create.query, bindings.zone())?;
     let mut query = (*create.query).clone();
@@ -96,7 +105,7 @@ pub(super) async fn create_view(
         }
         None
     });
-    let view = stored::view(query, bound_names)?;
+    let view = View { is_barrier, ..stored::view(query, bound_names)? };
     if catalog.view_named(&name).is_some() {
         // The old columns were planned as well as the new ones.
         workspace.rely_on(definitions(&catalog, [&view.depends_on[..], slice::from_ref(&name)].concat(), None));
@@ -119,6 +128,15 @@ pub(super) async fn create_view(
         check_blind_change(workspace, &name, &name).await?;
     }
     Ok(Defined::noting("CREATE VIEW", notice))
+}
+
+/// Whether this option makes a view a security barrier.
+pub(super) fn barrier_option(name: &str, value: &str) -> Result<bool> {
+    refuse(name != "security_barrier", OTHER_OPTIONS)?;
+    let value =
+        input::text(ColumnType::Boolean, value.as_bytes(), &TimeZone::utc(), &mut Vec::new()).map(Datum::to_value);
+    let value = value.map_err(|_| Error::invalid(SqlState::INVALID_PARAMETER, "security_barrier must be a boolean"))?;
+    Ok(value.as_datum() == Datum::Int(1))
 }
 
 fn has_suffix(columns: &[ResultColumn]) -> bool {
@@ -280,7 +298,7 @@ async fn reshape_under_views(
         {
             return Err(in_the_way(&name, relation));
         }
-        let view = stored::view(reshaping.rewritten(view)?, bound_names)?;
+        let view = View { is_barrier: view.is_barrier, ..stored::view(reshaping.rewritten(view)?, bound_names)? };
         workspace.push_ddl(Ddl::RewriteView { name: name.clone(), view, owner }).await?;
         if columns.is_some() && column_names(workspace, &name, bindings).await? != columns {
             return Err(in_the_way(&name, relation));

@@ -25,6 +25,7 @@ use silt_exec::materialized::Materialized;
 use silt_sql::error::to_datafusion;
 
 use super::references::{draws_for_each_row, each_subexpression, free_references, scalar_subquery};
+use crate::planner::workarounds::barriers;
 use crate::system::shows_the_present;
 
 /// Outer rows that hold more domains than this are computed once, rather than copied for another.
@@ -209,7 +210,8 @@ fn is_repeatable(plan: &LogicalPlan) -> bool {
 pub(crate) fn is_repeatable_step(plan: &LogicalPlan) -> bool {
     const EXACT: [&str; 7] = ["count", "min", "max", "float_min", "float_max", "bool_and", "bool_or"];
     let mut is_sure = match plan {
-        LogicalPlan::Limit(_) | LogicalPlan::Window(_) | LogicalPlan::Distinct(Distinct::On(_)) => false,
+        LogicalPlan::Limit(_) => barriers::behind(plan).is_some(),
+        LogicalPlan::Window(_) | LogicalPlan::Distinct(Distinct::On(_)) => false,
         LogicalPlan::TableScan(scan) => !source_as_provider(&scan.source).is_ok_and(|table| shows_the_present(&*table)),
         _ => true,
     };

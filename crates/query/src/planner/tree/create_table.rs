@@ -1,4 +1,4 @@
-//! The forms of PostgreSQL's `CREATE TABLE` that the parser lacks, respelled in tokens that it can read.
+//! The forms of PostgreSQL's `CREATE TABLE` and `CREATE VIEW` that the parser lacks, respelled in tokens that it can read.
 //!
 //! | written | parsed as |
 //! |---|---|
@@ -8,9 +8,11 @@
 //! | `(a, b) AS query` | columns of the type [`TYPE_FROM_QUERY`] |
 //! | `(a INT ARRAY)` | `(a INT[])` |
 //! | `(LIKE s.t INCLUDING ALL)` | a column named [`LIKE_CLAUSE`], of the type `s.t(including, all)` |
+//! | `WITH (security_barrier)` | `WITH (security_barrier = true)` |
 
 use datafusion::sql::sqlparser::ast::{Expr, LimitClause, Query};
 use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan};
+use itertools::Itertools;
 
 /// No statement can spell either of these, because its text has no zero byte.
 pub const TYPE_FROM_QUERY: &str = "\0from the query";
@@ -27,7 +29,7 @@ pub(super) fn respell(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     if !head().next().is_some_and(|first| is(first, "create")) {
         return tokens;
     }
-    let Some(table_at) = head().position(|token| is(token, "table")) else { return tokens };
+    let Some(table_at) = head().position(|token| is(token, "table")) else { return with_barrier_value(tokens) };
     tokens.retain(is_solid);
     tokens.pop_if(|last| last.token == Token::SemiColon);
     if is(&tokens[table_at - 1], "unlogged") {
@@ -47,6 +49,18 @@ pub(super) fn respell(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
         }
     }
     tokens.extend_from_slice(&list[item_start..]);
+    tokens
+}
+
+fn with_barrier_value(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let solid = tokens.iter().enumerate().filter(|(_, token)| !matches!(token.token, Token::Whitespace(_)));
+    let mut head = solid.take_while(|(_, token)| !is(token, "as")).tuple_windows();
+    let bare = head.find(|((_, with), _, (_, name), (_, next))| {
+        is(with, "with") && is(name, "security_barrier") && next.token == Token::RParen
+    });
+    if let Some((.., (end, _))) = bare {
+        tokens.splice(end..end, [Token::Eq, Token::make_keyword("true")].map(TokenWithSpan::wrap));
+    }
     tokens
 }
 

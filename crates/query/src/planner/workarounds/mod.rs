@@ -5,6 +5,7 @@
 //!
 //! | workaround | tests |
 //! |---|---|
+//! | [`barriers`] | `tests/bugs/barriers.py` |
 //! | [`beside_sets`] | `computed_once.slt`, `sorted_sets.slt` |
 //! | [`case_types`], [`ignored`] | `structure.slt` |
 //! | [`correlated`], [`correlated_casts`] | `subqueries.slt`, `lookalike_keys.slt` |
@@ -29,6 +30,7 @@
 //! | [`using`] | `joins.slt` |
 //! | [`window_keys`] | `orderings.slt` |
 
+pub(crate) mod barriers;
 pub(crate) mod beside_sets;
 pub(crate) mod case_types;
 mod conjuncts;

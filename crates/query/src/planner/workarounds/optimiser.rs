@@ -32,8 +32,8 @@ use super::filters::{self, has_sets};
 use super::ordering::{DropRepeatedKeys, SkipEmptySorts};
 use super::signed_zeros::with_signs_of_zeros;
 use super::union_nulls::RefreshUnionNulls;
-use super::union_sides;
 use super::window_keys::ComputeWindowKeys;
+use super::{barriers, union_sides};
 use crate::planner::rewrite::each_expr;
 use crate::planner::rewrites::RewriteRule;
 
@@ -74,15 +74,17 @@ pub(crate) fn rules() -> Vec<Rule> {
         // Inner joins commute. It is kept from the plans whose conditions it would lose or move.
         fenced("eliminate_cross_join", reorder_joins),
         // It looks only at `LIMIT 0`, and at an `OFFSET 0` with no limit.
-        stock("eliminate_limit"),
+        fenced("eliminate_limit", unless_barrier),
         // It acts only on an input that is empty whatever the tables hold.
         fenced("propagate_empty_relation", propagate_emptiness),
         // It acts only on a list of conditions that are never true of a null.
         stock("eliminate_outer_join"),
         // A limit passes only a projection, and becomes part of the sort just below it. Below a union or a join it is a copy.
-        stock("push_down_limit"),
+        fenced("push_down_limit", unless_barrier),
         // It is given only the conditions that mean the same below the node.
-        fenced("push_down_filter", |rule, node, config| filters::push_down(&**rule, node, config)),
+        fenced("push_down_filter", |rule, node, config| {
+            barriers::pass(node)?.transform_data(|node| filters::push_down(&**rule, node, config))
+        }),
         Arc::new(RewriteRule),
         // Grouping by a value first is what `DISTINCT` means in an aggregate.
         fenced("single_distinct_aggregation_to_group_by", count_distinct),
@@ -120,6 +122,10 @@ impl OptimizerRule for WrappedRule {
     fn rewrite(&self, node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
         self.1(&self.0, node, config)
     }
+}
+
+fn unless_barrier(rule: &Rule, node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    if barriers::behind(&node).is_some() { Ok(Transformed::no(node)) } else { rule.rewrite(node, config) }
 }
 
 /// A rule that builds a group lower in the plan gives the nodes above it new dependencies, which it would meet in the same pass.
