@@ -1,9 +1,9 @@
-# W-183: `SET` takes a placeholder as a part of a name (open)
+# W-183: `SET` takes a placeholder as a part of a name
 
 **How it showed.** An independent tester of [W-180](w-180-set-takes-a-placeholder.md) ran `SET app.$1 = 1`. It succeeded, as it does on `ca3d9625`. PostgreSQL gives `42601`.
 
 **Cause.** That fix covers values. The reader of a name still takes `$1` for a word.
 
-**Why it is open.** It was found shortly before the release, and shows only in a statement that PostgreSQL refuses. No fix has been tried.
+**Fix.** No name may begin with `$`, so it gets `42601`.
 
-**Test.** A case in `tests/bugs/portals.py`, which is expected to fail.
+**Test.** Its case, in `tests/bugs/portals.py`.

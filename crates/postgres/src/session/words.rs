@@ -80,8 +80,6 @@ impl<'a> StatementWords<'a> {
                 let (tag, rest) = word.split_at(tag_bytes);
                 rest.strip_suffix(tag).map(Cow::from)
             }
-            // A parameter is no word.
-            [b'$', ..] => None,
             [b'e' | b'E', b'\'', ..] => unescaped(&word[2..]).map(Cow::from),
             _ => return self.text(),
         };
@@ -98,7 +96,7 @@ impl<'a> StatementWords<'a> {
             (Some(text), _) if text.contains('\'') => text.replace("''", "'").into(),
             (_, Some(text)) if text.contains('"') => text.replace("\"\"", "\"").into(),
             (Some(text), _) | (_, Some(text)) => text.into(),
-            _ if !word.bytes().all(is_word_byte) => return Err(self.unexpected()),
+            _ if word.starts_with('$') || !word.bytes().all(is_word_byte) => return Err(self.unexpected()),
             _ if word.bytes().any(|byte| byte.is_ascii_uppercase()) => word.to_ascii_lowercase().into(),
             _ => word.into(),
         };
