@@ -55,6 +55,12 @@ def agree(silt, postgres, *statements, may_refuse=False):
     assert not found, f"{len(found)} of {len(statements)}: " + "; ".join(found)
 
 
+def refuses(silt, state, *statements):
+    """Each statement gets this SQLSTATE."""
+    found = [f"{statement} gave {got}" for statement in statements if (got := outcome(silt, statement)) != state]
+    assert not found, f"{len(found)} of {len(statements)} did not get {state}: " + "; ".join(found)
+
+
 # K-1
 
 

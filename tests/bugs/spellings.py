@@ -3,7 +3,7 @@
 import psycopg
 
 from harness import case, outcome
-from known import agree, both
+from known import agree, both, refuses
 
 VALUES = """CREATE TABLE f (k INT PRIMARY KEY, v FLOAT8, j JSONB, s TEXT);
             INSERT INTO f VALUES (1, '-0', '1.0', '1.0'), (2, 0, '1', '1'), (3, 2, '{"a": [1.50, "1.0"]}', 'j'), (4, NULL, NULL, NULL),
@@ -224,7 +224,11 @@ def a_correlated_with_may_read_a_view_of_the_clock():
 @case
 def a_negative_index_goes_through_a_repeated_name():
     """D-154."""
-    agree(*both(), """SELECT '{"a": [1, 2], "a": [3, 4, 5]}'::json #>> '{a,-1}'""")
+    silt, postgres = both()
+    repeated, plain = """'{"a": [1, 2], "a": [3, 4, 5]}'""", """'{"b": 1, "b": 2, "a": [3, 4, 5]}'"""
+    refuses(silt, "0A000", f"SELECT {repeated}::json #>> '{{a,-1}}'", f"SELECT json_extract_path({repeated}, 'a', '-1')")
+    paths = (f"{repeated}::json #>> '{{a,1}}'", f"{repeated}::jsonb #>> '{{a,-1}}'", f"{plain}::json #>> '{{a,-1}}'")
+    agree(silt, postgres, *(f"SELECT {path}" for path in paths), f"SELECT {repeated}::json -> 'a' ->> -1")
 
 
 @case

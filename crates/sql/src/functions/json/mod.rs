@@ -53,15 +53,23 @@ pub(super) fn subscript(call: &Call) -> Result<ArrayRef> {
 
 /// Where `JSON` repeats a name, the last member from which the whole path can be followed counts.
 pub(super) fn at_path<'a>(json: &'a str, path: TextArray) -> Result<Option<&'a str>> {
-    let mut pending = vec![(json.trim_ascii(), &path[..])];
-    while let Some((json, path)) = pending.pop() {
+    let mut pending = vec![(json.trim_ascii(), &path[..], false)];
+    while let Some((json, path, has_namesake)) = pending.pop() {
         let [step, rest @ ..] = path else { return Ok(Some(json)) };
         let Some(step) = step else { break };
         if json.starts_with('{') {
-            let named = members::members(json)?.into_iter().filter(|(name, _)| name == step);
-            pending.extend(named.map(|(_, member)| (member, rest)));
+            let mut named = members::members(json)?;
+            named.retain(|(name, _)| name == step);
+            let has_namesake = has_namesake || named.len() > 1;
+            pending.extend(named.into_iter().map(|(_, member)| (member, rest, has_namesake)));
         } else if let Ok(index) = step.trim_ascii_start().parse() {
-            pending.extend(element(json, index)?.map(|element| (element, rest)));
+            // PostgreSQL counts from the end of the first of those arrays, and uses that place in all of them.
+            if index < 0 && has_namesake {
+                let refusal =
+                    Error::unsupported("a path cannot have a negative index under a name that the JSON repeats");
+                return Err(refusal.with_hint("Cast the value to JSONB, or use -> for each step."));
+            }
+            pending.extend(element(json, index)?.map(|element| (element, rest, has_namesake)));
         }
     }
     Ok(None)
