@@ -1,4 +1,4 @@
-# X-138: `unnest` in `FROM` gives a table's rows as one column (open)
+# X-138: `unnest` in `FROM` gives a table's rows as one column
 
 **How it showed.** An independent tester found it while comparing views with PostgreSQL's. There `SELECT * FROM unnest((SELECT array_agg(t) FROM t))` has the columns of `t`.
 Silt gave each row as one value. So in a subquery, the name of such a column could mean one of an outer query.
@@ -7,10 +7,10 @@ Silt gave each row as one value. So in a subquery, the name of such a column cou
 
 **Fix.** To list the columns, rows would need those names. So `unnest` of an array of rows [is refused](../../crates/query/src/planner/dialect/set_returning.rs) in `FROM`, with `0A000`. It still works in a select list.
 
-**Tests.** The cases of X-138. That of a view is expected to fail.
-
 **Cost.** `SELECT r FROM unnest(…) r` of such an array is refused too, though its answer was right. So is a new view with it, also from a dump.
 
-**What is left.** A stored view must stay usable, so it keeps its one column. The check reads a plan that includes those of its views, so it also spares a query that reads any view.
-
 **Attack.** In about 65 queries with sets, an independent tester found ordinary `unnest`, that of several arrays, and the functions of JSON and the catalogs unchanged. Counting or reading whole rows is newly refused (D-161).
+
+**Views.** At first a stored view, and any query that read a view, were spared so that they stayed usable. They kept the wrong answer, so they are now refused too.
+
+**Tests.** The cases of X-138.

@@ -273,8 +273,8 @@ impl<'a> Relations<'a> {
             }
         }
         let plan = repeated_names::restore(plan?, &written_names.unwrap_or_default())?;
-        // The plan includes those of its views, and a stored view must stay usable.
-        if !is_view && !self.reads_view() {
+        // The plan includes those of its views.
+        if !is_view {
             set_returning::refuse_sets_of_rows(&plan)?;
         }
         common_tables::mark(plan, &declared, sharing, &self.numbers).map_err(from_datafusion)
