@@ -1,9 +1,9 @@
-# D-163: A subquery's text that is joined to bytes is stored as other bytes (open)
+# D-163: A subquery's text that is joined to bytes is stored as other bytes
 
 **How it showed.** An independent tester of S-169 ran `SET b = b || (SELECT max(g) FROM f)`, which PostgreSQL refuses. The text `cd` added the one byte `0xcd`. `ca3d9625` does the same.
 
 **Cause.** The check of S-169 counts only a text that names a column, which a subquery does not.
 
-**Why it is open.** It was found shortly before the release, and no fix has been tried.
+**Fix.** [That operator is refused](s-170-rare-joins-with-bytes.md).
 
-**Test.** Its case, which is expected to fail.
+**Test.** Its case.

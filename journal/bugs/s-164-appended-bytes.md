@@ -12,7 +12,7 @@ An independent tester of [W-151](w-151-a-text-parameter-beside-an-array.md), who
 **Fix of S-167.** If a write joins a text to bytes, and then has a text for a `BYTEA` column or fails to be analysed, it is [planned again](../../crates/query/src/planner/mod.rs) with a quoted literal for each declared string beside `||`.
 
 **Attack on that fix.** Another independent tester ran about 900 writes through libpq, JDBC and asyncpg, also with quotes, backslashes and SQL in their strings. No parameter became SQL, and none that the last release had answered as PostgreSQL does had changed.
-But the second planning also takes a few writes that PostgreSQL accepts (S-170), and misses a few that it refuses (S-171). [Those are open](s-170-rare-joins-with-bytes.md).
+But the second planning also takes a few writes that PostgreSQL accepts (S-170), and misses a few that it refuses (S-171). [The operator is now refused](s-170-rare-joins-with-bytes.md), in place of this fix and that of S-169.
 
 **Tests.** The cases.
 

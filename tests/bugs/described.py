@@ -3,7 +3,7 @@
 from decimal import Decimal
 
 from harness import outcome
-from known import agree, both, sql_case
+from known import agree, both, refuses, servers, sql_case
 from neighbours import prepared
 
 TABLE = "CREATE TABLE t (n INT, b BIGINT, m NUMERIC(10, 2), d DATE); INSERT INTO t VALUES (7, 5, 25.10, '2020-01-02')"
@@ -256,8 +256,8 @@ def a_described_value_of_a_varchar_may_be_a_char():
 
 
 @sql_case
-def a_declared_string_that_is_appended_to_bytes_is_stored_as_sent_from_anywhere_in_a_write():
-    """S-167. PostgreSQL refuses these."""
+def a_string_that_is_appended_to_bytes_anywhere_in_a_write_is_refused_if_declared():
+    """S-167. PostgreSQL refuses a declared string in these, and takes one with no type."""
     db, _ = both("CREATE TABLE s (id INT PRIMARY KEY, y BYTEA)", "INSERT INTO s VALUES (0, 'x'), (1, 'x')")
     joined = "SELECT y || $1 AS z FROM s WHERE id = 0"
     for statement in [
@@ -268,12 +268,9 @@ def a_declared_string_that_is_appended_to_bytes_is_stored_as_sent_from_anywhere_
         "INSERT INTO s VALUES (1) ON CONFLICT (id) DO UPDATE SET y = nullif(s.y || $1, 'z')",
         f"MERGE INTO s USING ({joined}) o ON id = 1 WHEN MATCHED THEN UPDATE SET y = z",
     ]:
-        for oid in (TEXT_OID, VARCHAR_OID):
-            with db.transaction(force_rollback=True):
-                result = db.pgconn.exec_params(statement.encode(), [b"ab"], [oid])
-                assert result.command_tuples == 1, f"{statement} gave {result.error_message}"
-                got = outcome(db, "SELECT y FROM s WHERE y <> 'x'")
-                assert got == [(b"xab",)], f"{statement} stored {got}"
+        assert [rows_after(db, statement, oid) for oid in (TEXT_OID, VARCHAR_OID)] == ["0A000"] * 2, statement
+        got = rows_after(db, statement, 0)
+        assert [row[1] for row in got if row[1] != b"x"] == [b"xab"], f"{statement} stored {got}"
 
 
 @sql_case
@@ -282,9 +279,9 @@ def a_declared_string_is_still_a_text_in_the_writes_of_bytes_that_postgresql_tak
     sides = both("CREATE TABLE s (id INT PRIMARY KEY, y BYTEA, t TEXT, a TEXT[])", "INSERT INTO s VALUES (1, 'x', 't', '{}')")
     for db in sides:
         for statement in [
-            b"INSERT INTO s SELECT 2, y || 'z', y || $1, a || $1 FROM s WHERE id = 1",
+            b"INSERT INTO s SELECT 2, y || 'z', y::text || $1, a || $1 FROM s WHERE id = 1",
             b"INSERT INTO s SELECT 3, 'z', t, a || $1 FROM s WHERE id = 1",
-            b"UPDATE s SET y = (y || $1)::bytea WHERE id = 1",
+            b"UPDATE s SET y = (y::text || $1)::bytea WHERE id = 1",
         ]:
             result = db.pgconn.exec_params(statement, [b"ab"], [VARCHAR_OID])
             assert result.command_tuples == 1, f"{statement} gave {result.error_message}"
@@ -303,8 +300,8 @@ def a_write_describes_a_time_by_its_first_place_even_if_that_has_no_zone():
 def a_text_column_that_is_appended_to_bytes_is_refused_or_stored_as_it_is():
     """S-169. PostgreSQL refuses it."""
     db, _ = both("CREATE TABLE s (y BYTEA, t TEXT)", "INSERT INTO s VALUES ('x', 'ab')")
-    got = outcome(db, "UPDATE s SET y = y || t RETURNING y")
-    assert got in ("42804", [(b"xab",)]), f"it stored {got}"
+    refuses(db, "0A000", "UPDATE s SET y = y || t", "SELECT t || y FROM s")
+    assert outcome(db, "UPDATE s SET y = y || convert_to(t, 'UTF8') || 'c' RETURNING y") == [(b"xabc",)]
 
 
 JOINED = ("CREATE TABLE s (id INT, y BYTEA, t TEXT, a TEXT[], n INT)", "INSERT INTO s VALUES (1, 'x', 't', '{q}')")
@@ -318,43 +315,48 @@ def rows_after(connection, statement, oid):
 
 
 def are_stored_alike(statement, oid):
+    """It makes the table, so it comes first in a case."""
     got, right = (rows_after(db, statement, oid) for db in both(*JOINED))
     assert isinstance(right, list)
     assert got == right, f"{statement} gave {got}, and PostgreSQL {right}"
 
 
-def is_refused_or_stores(statement, right):
-    got = rows_after(both(*JOINED)[0], statement, VARCHAR_OID)
-    assert got in ("42804", right), f"{statement} gave {got}"
+def is_refused(statement, oid, state="0A000"):
+    got = rows_after(servers()[0].connect(), statement, oid)
+    assert got == state, f"{statement} gave {got}"
 
 
 @sql_case
 def a_null_for_bytes_does_not_change_a_text_that_is_joined_to_bytes():
     """S-170."""
-    are_stored_alike("INSERT INTO s (id, y, t) SELECT 2, NULL, y || $1 FROM s", VARCHAR_OID)
+    are_stored_alike("INSERT INTO s (id, y, t) SELECT 2, NULL, y::text || $1 FROM s", VARCHAR_OID)
+    is_refused("INSERT INTO s (id, y, t) SELECT 2, NULL, y || $1 FROM s", VARCHAR_OID)
 
 
 @sql_case
 def a_null_for_bytes_does_not_make_an_array_of_a_declared_string():
     """S-170."""
-    are_stored_alike("INSERT INTO s (id, y, t, a) SELECT 2, NULL, y || t, a || $1 FROM s", VARCHAR_OID)
+    are_stored_alike("INSERT INTO s (id, y, t, a) SELECT 2, NULL, y::text || t, a || $1 FROM s", VARCHAR_OID)
+    is_refused("INSERT INTO s (id, y, t, a) SELECT 2, NULL, y || t, a || $1 FROM s", VARCHAR_OID)
 
 
 @sql_case
 def a_declared_string_is_appended_to_bytes_alike_in_each_place_of_a_write():
-    """S-171. PostgreSQL refuses it."""
-    is_refused_or_stores("UPDATE s SET y = y || $1, n = length(y || $1)", [(1, b"xab", "t", ["q"], 3)])
+    """S-171. PostgreSQL refuses the declared string too."""
+    are_stored_alike(update := "UPDATE s SET y = y || $1, n = length(y || $1)", 0)
+    is_refused(update, VARCHAR_OID)
 
 
 @sql_case
 def a_declared_string_that_a_recursive_query_appends_to_bytes_is_refused_or_stored_as_sent():
-    """S-171. PostgreSQL refuses it."""
+    """S-171. PostgreSQL refuses the declared string too."""
     steps = "WITH RECURSIVE w (i, z) AS (SELECT id, y FROM s UNION ALL SELECT i + 1, z || $1 FROM w WHERE i < 2)"
-    right = [(1, b"x", "t", ["q"], None), (2, b"xab", None, None, None)]
-    is_refused_or_stores(f"INSERT INTO s (id, y) {steps} SELECT * FROM w WHERE i = 2", right)
+    are_stored_alike(insert := f"INSERT INTO s (id, y) {steps} SELECT * FROM w WHERE i = 2", 0)
+    is_refused(insert, VARCHAR_OID)
 
 
 @sql_case
 def a_parameter_that_is_joined_to_bytes_is_bytes_in_its_other_places():
     """S-172."""
-    are_stored_alike("UPDATE s SET y = y || $1, t = t || $1", 0)
+    are_stored_alike("UPDATE s SET y = $1 || y || $1, t = t || 'c'", 0)
+    is_refused("UPDATE s SET y = y || $1, t = t || $1", 0, "42P08")

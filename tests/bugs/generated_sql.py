@@ -104,7 +104,8 @@ def the_text_of_a_view_can_be_run_after_its_table_has_moved():
 def the_text_of_a_subquery_is_not_joined_to_bytes_as_digits():
     for client in reversed(both("CREATE TABLE f (k INT PRIMARY KEY, g TEXT, b BYTEA); INSERT INTO f VALUES (1, 'cd', 'a')")):
         found = outcome(client, "UPDATE f SET b = b || (SELECT max(g) FROM f) RETURNING b")
-        assert found in ("42804", [(b"acd",)]), f"it gave {found}"
+        assert found in ("42804", "0A000"), f"it gave {found}"
+        assert outcome(client, "UPDATE f SET b = b || (SELECT convert_to(max(g), 'UTF8') FROM f) RETURNING b") == [(b"acd",)]
 
 
 @case

@@ -142,8 +142,6 @@ pub struct WriteDemands {
     pub chooses_rows: bool,
     /// The names of the key columns of the table that is written, and what each asks of a value.
     pub keys: Vec<(String, Exactness)>,
-    /// The indexes of the outputs that go to a `BYTEA`.
-    pub byte_outputs: Vec<usize>,
 }
 
 /// How exact a value must be. Each level includes those before it.

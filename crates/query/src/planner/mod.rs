@@ -25,6 +25,7 @@ mod decorrelation;
 mod dialect;
 mod inner_order;
 mod needed_keys;
+mod parameter_bytes;
 mod parameter_numbers;
 mod parameter_peers;
 mod parameter_places;
@@ -44,7 +45,7 @@ use std::collections::HashSet;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::Transformed;
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
@@ -139,8 +140,9 @@ pub(crate) fn plan(
     relations: &Relations<'_>,
 ) -> Result<(LogicalPlan, Vec<ResultColumn>)> {
     let parameters = &*stoppable(|| parameter_spaces::with_one_meaning(&query, parameters, relations))?;
-    let plan_bound = |mut query: Box<ast::Query>| -> Result<LogicalPlan> {
+    let plan = |mut query: Box<ast::Query>| {
         let parameters = parameters::with_one_type(&query, parameters, relations);
+        let joined_twice = parameter_bytes::joined_twice(&query, &parameters);
         parameters::bind(&mut query, &parameters, &relations.settings.time_zone)?;
         let plan = relations.plan(query)?;
         let foreign = parameters.iter().filter(|it| it.is_foreign).flat_map(|it| &it.bytes);
@@ -149,25 +151,8 @@ pub(crate) fn plan(
             allow::check(&plan)?;
             checks::foreign::check(&plan, foreign).map_err(from_datafusion)?;
         }
-        Ok(plan)
-    };
-    let byte_outputs = relations.settings.write_demands.as_ref().map_or(&[][..], |it| &it.byte_outputs[..]);
-    let plan = |query: Box<ast::Query>| -> Result<(LogicalPlan, Vec<ResultColumn>)> {
-        let quoted = match byte_outputs {
-            [] => None,
-            _ => parameters::with_quoted_joins(&query, parameters, &relations.settings.time_zone)?,
-        };
-        let plan = plan_bound(query)?;
-        let Some(quoted) = quoted.filter(|_| parameters::joins_text_to_bytes(&plan, |_| true).unwrap_or(true)) else {
-            return analyse_with_bytes(plan, byte_outputs, relations);
-        };
-        // A `BYTEA` would read the joined text as hexadecimal digits, and so store other bytes than were sent.
-        let is_text =
-            |columns: &[ResultColumn], index: usize| columns.get(index).is_some_and(|it| parameters::is_text(it.ty));
-        match analyse(plan, relations) {
-            Ok(planned) if !byte_outputs.iter().any(|&index| is_text(&planned.1, index)) => Ok(planned),
-            _ => analyse_with_bytes(plan_bound(quoted)?, byte_outputs, relations),
-        }
+        parameter_bytes::check(&plan, &joined_twice)?;
+        analyse(plan, relations)
     };
     // Drivers also declare a date as text, and beside a date the cast to text is an error.
     let plan = |query: Box<ast::Query>| match parameters::with_spaced_texts(&query, parameters).map(plan) {
@@ -182,27 +167,6 @@ pub(crate) fn plan(
         let with_chars = parameter_spaces::with_compared_chars(&written, parameters, relations);
         Ok(with_chars.and_then(|query| plan(query).ok()).unwrap_or(planned))
     })
-}
-
-/// Analyses a plan, and refuses it if it joins a text column to bytes and has a computed text for a `BYTEA` column.
-/// That column would read the text as hexadecimal digits.
-fn analyse_with_bytes(
-    plan: LogicalPlan,
-    byte_outputs: &[usize],
-    relations: &Relations<'_>,
-) -> Result<(LogicalPlan, Vec<ResultColumn>)> {
-    let items = if let LogicalPlan::Projection(top) = &plan { &top.expr[..] } else { &[][..] };
-    let is_literal = |index: usize| items.get(index).is_some_and(|item| item.clone().unalias().as_literal().is_some());
-    let mut suspects = Vec::from_iter(byte_outputs.iter().copied().filter(|&index| !is_literal(index)));
-    if !suspects.is_empty() && !parameters::joins_text_to_bytes(&plan, Expr::any_column_refs).unwrap_or(false) {
-        suspects.clear();
-    }
-    let (plan, columns) = analyse(plan, relations)?;
-    if suspects.iter().any(|&index| columns.get(index).is_some_and(|it| parameters::is_text(it.ty))) {
-        let message = "a column is of type bytea but its expression is of type text";
-        return Err(Error::invalid(SqlState::DATATYPE_MISMATCH, message).with_hint("Use convert_to for the text."));
-    }
-    Ok((plan, columns))
 }
 
 /// Runs a part of planning, for as long as the query is wanted and has memory.

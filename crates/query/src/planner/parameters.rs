@@ -5,10 +5,8 @@ use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 
 use datafusion::arrow::datatypes::DataType as ArrowType;
-use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{self as logical, ExprSchemable, LogicalPlan, Operator};
+use datafusion::logical_expr::{self as logical, LogicalPlan};
 use datafusion::sql::planner::{PlannerContext, SqlToRel};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr, Value};
 use silt_core::error::SqlState;
@@ -88,80 +86,6 @@ pub(super) fn bind(query: &mut ast::Query, parameters: &[Parameter], zone: &Time
 
 fn is_declared(parameter: &Parameter) -> bool {
     parameter.is_declared_text || parameter.ty.is_some_and(is_varchar)
-}
-
-/// The query with a quoted literal for each declared string beside `||`, if it has any.
-pub(super) fn with_quoted_joins(
-    query: &ast::Query,
-    parameters: &[Parameter],
-    zone: &TimeZone,
-) -> Result<Option<Box<ast::Query>>> {
-    if !parameters.iter().any(is_declared) {
-        return Ok(None);
-    }
-    let (mut query, mut has_quoted) = (Box::new(query.clone()), false);
-    let walked = walk_expressions_mut(&mut *query, |expr| {
-        if let Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } = expr {
-            for operand in [left, right] {
-                let parameter = index_of(operand).and_then(|index| parameters.get(index));
-                if let Some(parameter) = parameter.filter(|it| is_declared(it)) {
-                    match parameter.text(zone) {
-                        Ok(text) => **operand = text.map_or_else(null, string),
-                        Err(error) => return ControlFlow::Break(error),
-                    }
-                    has_quoted = true;
-                }
-            }
-        }
-        ControlFlow::Continue(())
-    });
-    match walked {
-        ControlFlow::Break(error) => Err(error),
-        ControlFlow::Continue(()) => Ok(has_quoted.then_some(query)),
-    }
-}
-
-/// Whether a `||` has bytes on one side, and on the other a text that is no quoted literal and that `counts`.
-pub(super) fn joins_text_to_bytes(
-    plan: &LogicalPlan,
-    counts: fn(&logical::Expr) -> bool,
-) -> datafusion::common::Result<bool> {
-    fn sides(expr: &logical::Expr) -> Option<[&logical::Expr; 2]> {
-        match expr {
-            logical::Expr::BinaryExpr(it) if it.op == Operator::StringConcat => Some([&*it.left, &*it.right]),
-            _ => None,
-        }
-    }
-    fn is_bytes(expr: &logical::Expr, schema: &DFSchema) -> datafusion::common::Result<bool> {
-        let mut found = false;
-        expr.apply(|part| {
-            if sides(part).is_some() {
-                return Ok(TreeNodeRecursion::Continue);
-            }
-            found |= part.get_type(schema).is_ok_and(|ty| PgType::of(&ty).as_column() == Some(ColumnType::Bytea));
-            Ok(TreeNodeRecursion::Jump)
-        })?;
-        Ok(found)
-    }
-    let walked = plan.apply_with_subqueries(|node| {
-        let schema = merge_schema(&node.inputs());
-        let is_text = |expr: &logical::Expr| {
-            expr.as_literal().is_none()
-                && sides(expr).is_none()
-                && counts(expr)
-                && expr.get_type(&schema).is_ok_and(|ty| ty.is_string())
-        };
-        let joins = |expr: &logical::Expr| match sides(expr) {
-            Some([left, right]) => {
-                Ok((is_text(right) && is_bytes(left, &schema)?) || (is_text(left) && is_bytes(right, &schema)?))
-            }
-            None => Ok(false),
-        };
-        node.apply_expressions(|root| {
-            Ok(if root.exists(joins)? { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
-        })
-    })?;
-    Ok(walked == TreeNodeRecursion::Stop)
 }
 
 /// The query with a cast of each compared parameter [whose spaces count](Parameter::has_significant_spaces), if it has any.

@@ -1,7 +1,7 @@
 //! Where a statement that writes back the rows of a query gets each column of a row.
 
 use datafusion::sql::sqlparser::ast::Expr;
-use silt_core::{ColumnType, Result, Schema, Value};
+use silt_core::{Result, Schema, Value};
 use silt_query::{Exactness, WriteDemands};
 use silt_txn::defaults::Assigned;
 use silt_txn::values::assign::{self, OutputColumn};
@@ -22,14 +22,13 @@ pub(super) fn demands<'a>(
     outputs: usize,
     sources: impl Iterator<Item = (usize, &'a ColumnSource)>,
 ) -> WriteDemands {
-    let (mut outputs, mut byte_outputs) = (vec![Exactness::Approximate; outputs], Vec::new());
+    let mut outputs = vec![Exactness::Approximate; outputs];
     for (column, source) in sources {
         if let ColumnSource::Computed(output) = *source {
             outputs[output] = assign::exactness(schema, &schema.columns[column]);
-            byte_outputs.extend((schema.columns[column].ty == ColumnType::Bytea).then_some(output));
         }
     }
-    WriteDemands { outputs, chooses_rows: true, keys: assign::key_demands(schema), byte_outputs }
+    WriteDemands { outputs, chooses_rows: true, keys: assign::key_demands(schema) }
 }
 
 impl ColumnSource {

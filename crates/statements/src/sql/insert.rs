@@ -90,15 +90,9 @@ impl<'a> InsertTarget<'a> {
 
     /// The bindings for a query whose outputs go to these columns.
     fn bindings_for<'c>(&self, columns: impl Iterator<Item = &'c Column>, bindings: &Bindings) -> Bindings {
-        let (schema, columns) = (&self.table.schema, Vec::from_iter(columns));
-        let outputs = columns.iter().map(|column| assign::exactness(schema, column)).collect();
-        let byte_outputs = (0..columns.len()).filter(|&index| columns[index].ty == ColumnType::Bytea).collect();
-        bindings.demanding(WriteDemands {
-            outputs,
-            chooses_rows: false,
-            keys: assign::key_demands(schema),
-            byte_outputs,
-        })
+        let schema = &self.table.schema;
+        let outputs = columns.map(|column| assign::exactness(schema, column)).collect();
+        bindings.demanding(WriteDemands { outputs, chooses_rows: false, keys: assign::key_demands(schema) })
     }
 
     fn schema_columns(&self) -> impl Iterator<Item = &Column> {

@@ -142,6 +142,18 @@ pub(crate) fn resolve(expr: Expr, schema: &DFSchema) -> DataFusionResult<Expr> {
     }
 }
 
+/// PostgreSQL joins these as texts, and then refuses the result wherever bytes are wanted. Silt would read it as hexadecimal digits there.
+fn refuse_text_beside_bytes(operands: [&Expr; 2], schema: &DFSchema) -> Result<()> {
+    let typed =
+        operands.into_iter().filter(|it| !matches!(it, Expr::Literal(ScalarValue::Utf8(_), _) | Expr::Placeholder(_)));
+    let types = typed.filter_map(|it| it.get_type(schema).ok()).collect_vec();
+    if types.contains(&DataType::Binary) && types.iter().any(DataType::is_string) {
+        let refusal = Error::unsupported("|| between bytea and text is not supported");
+        return Err(refusal.with_hint("Use convert_to for the text, or cast the bytes to text."));
+    }
+    Ok(())
+}
+
 fn check_cast(from: &DataType, to: &DataType) -> Result<()> {
     match (from, to) {
         (DataType::Null, _) => Ok(()),
@@ -215,6 +227,9 @@ impl ExprPlanner for ListedOperators {
     fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> DataFusionResult<PlannerResult<RawBinaryExpr>> {
         if matches!(raw.op, BinaryOperator::And | BinaryOperator::Or) || is_mark(&raw.op) {
             return Ok(PlannerResult::Original(raw));
+        }
+        if raw.op == BinaryOperator::StringConcat {
+            refuse_text_beside_bytes([&raw.left, &raw.right], schema).map_err(to_datafusion)?;
         }
         let name = raw.op.to_string();
         let stays = is_native(&name, &[&raw.left, &raw.right], schema)?;
