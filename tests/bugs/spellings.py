@@ -245,17 +245,28 @@ def a_clock_that_is_read_once_does_not_go_back():
 @case
 def a_window_sees_the_null_of_a_constant_grouping_key():
     """D-156."""
-    agree(*both(VALUES), "SELECT 'a'::text, rank() OVER (ORDER BY 'a'::text) FROM f GROUP BY ROLLUP (1) ORDER BY 1")
+    silt, postgres = both(VALUES)
+    refuses(silt, "0A000", "SELECT 'a'::text, rank() OVER (ORDER BY 'a'::text) FROM f GROUP BY ROLLUP (1) ORDER BY 1")
+    agree(silt, postgres, "SELECT k, rank() OVER (ORDER BY k) FROM f GROUP BY ROLLUP (1) ORDER BY 1")
 
 
 @case
 def a_window_finds_a_constant_grouping_key_however_it_is_written():
     """D-156."""
-    agree(
-        *both(VALUES),
+    silt, postgres = both(VALUES)
+    refuses(
+        silt,
+        "0A000",
         "SELECT rank() OVER (ORDER BY 'a'::text) FROM f GROUP BY ROLLUP ('a'::text) ORDER BY 1",
         "SELECT 'a'::text, rank() OVER (ORDER BY ('a'::text)) FROM f GROUP BY ROLLUP (1) ORDER BY 1",
         "SELECT 5, count(*) OVER (PARTITION BY 5) FROM f GROUP BY ROLLUP (1) ORDER BY 1",
+        "SELECT 'a'::text FROM f GROUP BY ROLLUP (1) ORDER BY rank() OVER (ORDER BY 'a'::text)",
+    )
+    agree(
+        silt,
+        postgres,
+        "SELECT 'a'::text, k, rank() OVER (PARTITION BY 'a'::text ORDER BY k) FROM f GROUP BY 1, ROLLUP (2) ORDER BY 2",
+        "SELECT a, rank() OVER (ORDER BY a) FROM (SELECT 'a'::text AS a FROM f GROUP BY ROLLUP (1)) s ORDER BY 1",
     )
 
 

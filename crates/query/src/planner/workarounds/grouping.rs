@@ -13,22 +13,21 @@ use std::ops::ControlFlow;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{self as logical, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Distinct, Expr, GroupByExpr, NamedWindowExpr, OrderBy, OrderByKind, Query, Select, SelectItem,
-    Value, VisitorMut, WindowSpec, WindowType,
+    BinaryOperator, Distinct, Expr, GroupByExpr, OrderBy, OrderByKind, Query, Select, SelectItem, Value, VisitorMut,
 };
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result};
 use silt_sql::types::declared::column_type;
-use silt_sql::walk::{walk_expressions, walk_expressions_mut, walk_mut};
+use silt_sql::walk::{Tree, walk_expressions, walk_expressions_mut, walk_mut};
 
 use crate::planner::dialect::result_names::is_column_named;
 use crate::planner::rewrite::each_expr;
 use crate::planner::tree::names;
 use crate::planner::tree::parse::too_complex;
 use crate::planner::tree::syntax::{
-    LEFT_TYPE_MARK, MERGED_MARK, WIDER_MARK, arguments, binary, call, flow, last_name, literal, name_of, number,
-    outcome, quoted, take,
+    LEFT_TYPE_MARK, MERGED_MARK, WIDER_MARK, arguments, binary, call, flow, is_volatile, last_name, literal, name_of,
+    number, outcome, quoted, take,
 };
 
 /// PostgreSQL's limit.
@@ -47,7 +46,8 @@ pub(crate) fn spell_out(query: &mut Query, is_view: bool) -> Result<()> {
         type Break = Error;
 
         fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
-            flow(respell(select, self.is_view).and_then(|()| resolve_distinct_on(select)))
+            flow(respell(select, self.is_view).and_then(|()| resolve_distinct_on(select)))?;
+            flow(refuse_windows(select, &select.projection))
         }
 
         /// `ORDER BY (1)` is a position too.
@@ -66,11 +66,7 @@ pub(crate) fn spell_out(query: &mut Query, is_view: bool) -> Result<()> {
             if let (Some(select), Some(order)) = (query.body.as_select(), &mut query.order_by)
                 && let OrderByKind::Expressions(keys) = &mut order.kind
             {
-                if let Some(mut marker) = WindowMarker::of(select) {
-                    for key in keys.iter_mut() {
-                        let _ = walk_mut(&mut key.expr, &mut marker);
-                    }
-                }
+                flow(refuse_windows(select, keys))?;
                 for constant in ConstantKey::all_of(select) {
                     // A bare number is a position.
                     for key in keys.iter_mut().filter(|key| literal(&key.expr).is_none()) {
@@ -107,7 +103,7 @@ fn respell(select: &mut Select, is_view: bool) -> Result<()> {
             Err(mut sets) => {
                 // Sets without any key are lost on the way to a worker. So one with a key is added, and filtered out.
                 if keys.is_empty() {
-                    let key = call("named_cast", [number(0)]);
+                    let key = stand_in_key();
                     sets.push(vec![key.clone()]);
                     add_condition(&mut select.having, binary(call("grouping", [key]), BinaryOperator::Eq, number(1)));
                 }
@@ -120,81 +116,32 @@ fn respell(select: &mut Select, is_view: bool) -> Result<()> {
         add_condition(&mut select.having, binary(call("count", [number(1)]), BinaryOperator::GtEq, number(0)));
     }
     ConstantKey::mark_all(select);
-    if let Some(mut marker) = WindowMarker::of(select) {
-        for item in &mut select.projection {
-            if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item {
-                let _ = walk_mut(expr, &mut marker);
-            }
-        }
-        for window in &mut select.named_window {
-            if let NamedWindowExpr::WindowSpec(window) = &mut window.1 {
-                marker.mark(window);
-            }
-        }
+    Ok(())
+}
+
+/// A window would compute a key that has no column again, and so miss its nulls or draw another value.
+fn refuse_windows(select: &Select, values: &impl Tree) -> Result<()> {
+    let GroupByExpr::Expressions(elements, _) = &select.group_by else { return Ok(()) };
+    let [Expr::GroupingSets(sets)] = &elements[..] else { return Ok(()) };
+    let varies = |key: &Expr| is_volatile(key) || !sets.iter().all(|set| set.contains(key));
+    if !sets.iter().flatten().unique().any(|key| is_constant(key) && *key != stand_in_key() && varies(key)) {
+        return Ok(());
+    }
+    let find_window = |expr: &Expr| match expr {
+        Expr::Function(function) if function.over.is_some() => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
+    let is_distinct_on_window =
+        matches!(&select.distinct, Some(Distinct::On(keys)) if walk_expressions(keys, find_window).is_break());
+    if is_distinct_on_window || walk_expressions(values, find_window).is_break() {
+        let refusal = Error::unsupported("a window function is not supported if a key of grouping sets has no column");
+        return Err(refusal.with_hint("Group in a subquery."));
     }
     Ok(())
 }
 
-/// A key of a window stands for the first item that is written like it. If that item is a marked key of grouping sets,
-/// the window needs the same mark, or it would compute the constant again and miss its nulls.
-struct WindowMarker {
-    /// The select list, as it is after marking.
-    items: Vec<Expr>,
-    keys: Vec<Expr>,
-    subquery_depth: usize,
-}
-
-impl WindowMarker {
-    fn of(select: &Select) -> Option<Self> {
-        let GroupByExpr::Expressions(elements, _) = &select.group_by else { return None };
-        let [Expr::GroupingSets(sets)] = &elements[..] else { return None };
-        let keys = sets.iter().flatten().unique().filter(|key| is_constant(key)).cloned().collect_vec();
-        let items = select.projection.iter().map_while(|item| match item {
-            SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr.clone()),
-            _ => None,
-        });
-        (!keys.is_empty()).then(|| Self { items: items.collect(), keys, subquery_depth: 0 })
-    }
-
-    fn mark(&self, window: &mut WindowSpec) {
-        let keys = window.partition_by.iter_mut().chain(window.order_by.iter_mut().map(|key| &mut key.expr));
-        // A quoted literal has no type yet, so PostgreSQL does not find it among the keys.
-        for key in keys.filter(|key| is_constant(key) && matches!(literal(key), None | Some(Value::Number(..)))) {
-            let with_mark = |mark: Expr| call("named_cast", [key.clone(), mark]);
-            let as_constant_key = with_mark(number(ConstantKey::MARK));
-            let first =
-                self.items.iter().enumerate().find(|&(index, item)| {
-                    *item == *key || *item == as_constant_key || *item == with_mark(number(index))
-                });
-            if let Some((_, item)) = first.filter(|(_, item)| self.keys.contains(item)) {
-                *key = item.clone();
-            }
-        }
-    }
-}
-
-impl VisitorMut for WindowMarker {
-    type Break = ();
-
-    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
-        self.subquery_depth += 1;
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
-        self.subquery_depth -= 1;
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
-        if self.subquery_depth == 0
-            && let Expr::Function(function) = expr
-            && let Some(WindowType::WindowSpec(window)) = &mut function.over
-        {
-            self.mark(window);
-        }
-        ControlFlow::Continue(())
-    }
+fn stand_in_key() -> Expr {
+    call("named_cast", [number(0)])
 }
 
 /// A key of grouping sets that is written as a constant, such as `1::integer`. It stands for the first item that is that constant,
