@@ -6,7 +6,7 @@ import psycopg
 from psycopg.types.string import StrDumper
 
 from harness import Cluster, case, outcome
-from known import agree, both
+from known import agree, both, refuses
 
 
 @case
@@ -132,10 +132,19 @@ def a_position_in_distinct_on_is_not_taken_for_an_outer_column():
 
 @case
 def a_cast_of_a_key_of_grouping_sets_is_matched_as_in_postgresql():
-    agree(
-        *both("CREATE TABLE g (i INT, n BIGINT); INSERT INTO g VALUES (5, 5)"),
-        "SELECT n, n::bigint AS c FROM g GROUP BY ROLLUP (n, n::bigint) ORDER BY 1, 2",
+    silt, postgres = both("CREATE TABLE g (i INT, n BIGINT, t TEXT, at TIMESTAMP); INSERT INTO g VALUES (5, 5, 'ab', '2020-01-02 03:00')")
+    rolled = "SELECT {0} AS a, {1} AS b FROM g GROUP BY ROLLUP ({0}, {1}) ORDER BY 1, 2".format
+    refuses(
+        silt,
+        "0A000",
+        *(rolled(*keys) for keys in (("n", "n::bigint"), ("t", "t::text"), ("at::timestamp", "at"), ("i::numeric", "i"))),
         "SELECT i::bigint AS c, coalesce(i, 0::bigint) FROM g GROUP BY GROUPING SETS ((i, i::bigint), (i)) ORDER BY 1",
+    )
+    agree(
+        silt,
+        postgres,
+        *(rolled(*keys) for keys in (("at::date", "at"), ("n::text", "n"), ("i::bigint", "n"), ("left(t, 1)", "t"))),
+        "SELECT n, c FROM (SELECT n, n::bigint AS c FROM g) s GROUP BY ROLLUP (n, c) ORDER BY 1, 2",
     )
 
 
@@ -156,9 +165,17 @@ ROLLED_TABLES = "CREATE TABLE a (k INT); INSERT INTO a VALUES (1), (2), (3); CRE
 
 @case
 def a_column_with_a_plus_is_a_grouping_key_of_its_own():
-    agree(*both(ROLLED_TABLES), "SELECT * FROM (SELECT k, +k AS x FROM b GROUP BY ROLLUP (k, +k)) z ORDER BY 1, 2", may_refuse=True)
+    silt, postgres = both(ROLLED_TABLES)
+    rolled = "SELECT * FROM (SELECT k, {0}k AS x FROM b GROUP BY ROLLUP ({1})) z ORDER BY 1, 2".format
+    refuses(silt, "0A000", rolled("+", "k, +k"), rolled("+", "1, 2"))
+    agree(silt, postgres, rolled("-", "k, -k"), rolled("+", "k"))
 
 
 @case
 def a_column_in_parentheses_is_a_grouping_key_of_its_own_by_position():
-    agree(*both(ROLLED_TABLES), "SELECT * FROM (SELECT k, (k) AS x FROM b GROUP BY ROLLUP (1, 2)) z ORDER BY 1, 2", may_refuse=True)
+    agree(
+        *both(ROLLED_TABLES),
+        "SELECT * FROM (SELECT k, (k) AS x FROM b GROUP BY ROLLUP (1, 2)) z ORDER BY 1, 2",
+        "SELECT * FROM (SELECT k + 1 AS w, (b.k) + 1 AS x FROM b GROUP BY ROLLUP (1, 2)) z ORDER BY 1, 2",
+        "SELECT * FROM (SELECT k, k AS x FROM b FULL JOIN b c USING (k) GROUP BY ROLLUP (1, 2)) z ORDER BY 1, 2",
+    )

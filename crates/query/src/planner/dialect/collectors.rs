@@ -56,7 +56,7 @@ pub(crate) fn respell(function: &mut Function) -> Option<Expr> {
 }
 
 /// Whether two expressions differ only in parentheses, in how their names are quoted, and in tables that one leaves out.
-fn are_alike(a: &Expr, b: &Expr) -> bool {
+pub(crate) fn are_alike(a: &Expr, b: &Expr) -> bool {
     let [(a, a_tables), (b, b_tables)] = [a, b].map(|expr| {
         let (mut bare, mut tables) = (expr.clone(), Vec::new());
         let _ = walk_expressions_mut(&mut bare, |part| {

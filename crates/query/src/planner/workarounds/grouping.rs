@@ -21,6 +21,8 @@ use silt_core::{ColumnType, Error, Result};
 use silt_sql::types::declared::column_type;
 use silt_sql::walk::{Tree, walk_expressions, walk_expressions_mut, walk_mut};
 
+use super::lookalike_keys;
+use crate::planner::dialect::collectors;
 use crate::planner::dialect::result_names::is_column_named;
 use crate::planner::rewrite::each_expr;
 use crate::planner::tree::names;
@@ -93,6 +95,9 @@ fn respell(select: &mut Select, is_view: bool) -> Result<()> {
         let is_checked = select.distinct == Some(Distinct::Distinct) && !is_view;
         let refuses_constant = |key| is_checked && !sets.iter().all(|set| set.contains(&key));
         let keys = resolve(keys.keys, &mut select.projection, refuses_constant)?;
+        if sets.len() > 1 {
+            lookalike_keys::refuse_signs(&keys)?;
+        }
         let sizes = keys.iter().map(|key| key.to_string().len()).collect_vec();
         if sets.iter().flatten().map(|&key| sizes[key]).sum::<usize>() > MAX_COPIED_BYTES {
             return Err(too_complex());
@@ -404,19 +409,11 @@ fn resolve(
     Ok(keys.into_iter().map(expr_of).collect())
 }
 
-/// Whether two items are written in one way, but for the table of a column, which either may leave out.
+/// Whether two items are written in one way, but for parentheses and the tables of columns, which either may leave out.
 /// A merged column may yet turn out to be that of one of its sides.
 fn are_alike(a: &Expr, b: &Expr) -> bool {
     let is_side_of = |merged, other| possible_sides(merged).iter().any(|side| are_alike(side, other));
-    let parts = |expr: &Expr| match expr {
-        Expr::Identifier(name) => Some(vec![name_of(name)]),
-        Expr::CompoundIdentifier(names) => Some(names.iter().map(name_of).collect_vec()),
-        _ => None,
-    };
-    a == b
-        || is_side_of(a, b)
-        || is_side_of(b, a)
-        || parts(a).zip(parts(b)).is_some_and(|(a, b)| a.ends_with(&b) || b.ends_with(&a))
+    collectors::are_alike(a, b) || is_side_of(a, b) || is_side_of(b, a)
 }
 
 /// The columns that a merged column may stand for once their types are known.

@@ -16,6 +16,7 @@
 //! | [`frames`] | `windows.slt` |
 //! | [`grouping`] | `grouping.slt` |
 //! | [`lookalike_calls`] | `grammar.slt`, `lookalike_keys.slt` |
+//! | [`lookalike_keys`] | Q-124 and Q-126 in `tests/bugs` |
 //! | [`optimiser`], [`ordering`], [`physical`] | `random_finds.slt` |
 //! | [`options`] | `traps.slt`, `random_finds.slt` |
 //! | [`projections`], [`conjuncts`], [`short_circuits`] | `guards.slt` |
@@ -46,6 +47,7 @@ pub(crate) mod grouping;
 pub(crate) mod ignored;
 mod limits;
 pub(crate) mod lookalike_calls;
+mod lookalike_keys;
 pub(crate) mod optimiser;
 pub(crate) mod options;
 pub(crate) mod ordering;

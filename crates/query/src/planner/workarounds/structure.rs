@@ -20,6 +20,7 @@ use silt_sql::types::input::Decimal;
 /// Refuses a node that DataFusion would answer wrongly.
 pub(crate) fn check(node: &LogicalPlan) -> Result<()> {
     match node {
+        LogicalPlan::Aggregate(totals) => super::lookalike_keys::refuse_casts(totals),
         LogicalPlan::Sort(sort) => check_row_keys(&sort.expr, sort.input.schema()),
         LogicalPlan::Distinct(Distinct::On(on)) => {
             check_row_keys(on.sort_expr.as_deref().unwrap_or(&[]), on.input.schema())
