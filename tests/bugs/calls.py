@@ -1,6 +1,6 @@
 """What random calls of functions, aggregates and windows showed, when they were compared with PostgreSQL (K-130 to K-137, and later)."""
 
-from known import agree, both, sql_case
+from known import agree, both, refuses, servers, sql_case
 
 # One row for every half hour of three days around each change of the clocks in New York, and two rows without a time.
 READINGS = (
@@ -208,13 +208,33 @@ def executions_alike(*pairs):
     answers_alike((table, *prepared), *(f"EXECUTE p{at}({arguments})" for at, (_, arguments) in enumerate(pairs)))
 
 
+def executions_are_refused(*pairs):
+    """The same, after `executions_alike` has made the table."""
+    silt = servers()[0].connect(prepare_threshold=None)
+    for at, (statement, arguments) in enumerate(pairs):
+        silt.execute(f"PREPARE p{at} AS {statement}")
+        refuses(silt, "42P18", f"EXECUTE p{at}({arguments})")
+
+
 @sql_case
 def an_argument_of_execute_is_assigned_to_the_type_of_its_place():
     """K-171."""
     executions_alike(
+        ("SELECT n / $1 FROM t", "2"),
+        ("SELECT n / $1 FROM t", "2.0"),
+        ("SELECT n / $1 FROM t", "'2'"),
+        ("SELECT n / $1 FROM t", "NULL"),
+        ("SELECT (n / $1::numeric)::float8 FROM t", "2.5"),
+        ("SELECT n FROM t WHERE r = $1", "0.1"),
+        ("SELECT count(*) FROM generate_series(1, least($1, 9))", "2"),
+        ("SELECT n FROM t WHERE b = ANY ($1) LIMIT $2", "ARRAY[4, 5], 1"),
+        ("SELECT n FROM t WHERE d = $1", "DATE '2020-01-02'"),
+        ("SELECT n FROM t WHERE d::timestamp < $1", "now()"),
+        ("UPDATE t SET n = $1, b = $2, r = $3, d = $4 RETURNING *", "7, 5, 0.1, '2020-01-02'"),
+    )
+    executions_are_refused(
         ("SELECT n / $1 FROM t", "2.5"),
         ("SELECT n FROM t WHERE n = $1", "7.2"),
-        ("SELECT n FROM t WHERE r = $1", "0.1"),
         ("SELECT n FROM t WHERE d = $1", "TIMESTAMP '2020-01-02 10:00'"),
     )
 
@@ -235,8 +255,5 @@ def an_argument_of_execute_is_not_rounded_for_a_wide_place():
 @sql_case
 def an_undeclared_parameter_of_prepare_has_the_type_of_its_place():
     """K-171."""
-    executions_alike(
-        ("SELECT $1", "true"),
-        ("SELECT n IN ($1, 2) FROM t", "7.2"),
-        ("UPDATE t SET b = n / $1 RETURNING b", "2.5"),
-    )
+    executions_alike(("SELECT $1", "true"), ("SELECT $1", "42"), ("UPDATE t SET b = n / $1 RETURNING b", "2"))
+    executions_are_refused(("SELECT n IN ($1, 2) FROM t", "7.2"), ("UPDATE t SET b = n / $1 RETURNING b", "2.5"))

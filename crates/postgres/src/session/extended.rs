@@ -155,7 +155,10 @@ impl Session {
     }
 
     /// Plans a statement without running it, and returns the types of its parameters and its result columns.
-    async fn infer(&mut self, prepared: &Prepared) -> Result<(Vec<Option<PgType>>, Option<Vec<ResultColumn>>)> {
+    pub(super) async fn infer(
+        &mut self,
+        prepared: &Prepared,
+    ) -> Result<(Vec<Option<PgType>>, Option<Vec<ResultColumn>>)> {
         let declared: Vec<_> =
             prepared.declared_oids.iter().map(|&oid| Parameter::unbound(PgType::from_oid(oid))).collect();
         Ok(match &prepared.statement {

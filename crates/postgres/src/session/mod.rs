@@ -18,6 +18,7 @@
 //!
 //! So a `SELECT` goes from `Session::simple_query` through `perform` to `query`, and `send` writes out its rows.
 
+mod arguments;
 mod block;
 mod copy;
 mod cursor;

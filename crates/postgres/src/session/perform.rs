@@ -2,20 +2,14 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use datafusion::arrow::array::AsArray;
-use futures::TryStreamExt;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_sql::Parameter;
-use silt_sql::types::convert;
-use silt_sql::types::output::Printer;
 
 use super::Session;
 use super::block::BlockState;
 use super::cursor::ExpectedResult;
 use super::portal::StatementOutcome;
-use super::prepared::Prepared;
 use super::statement::Statement;
 use super::variables::SessionVariables;
 
@@ -202,41 +196,5 @@ impl Session {
     fn reset_all(&mut self) -> Result<()> {
         let first = Arc::clone(&self.initial_variables);
         self.change_variables(false, |_| Ok(Arc::clone(&first)))
-    }
-
-    /// Evaluates the arguments of an `EXECUTE`, and returns them as parameters in text form.
-    async fn arguments(
-        &mut self,
-        prepared: &Prepared,
-        sql: Option<&Arc<str>>,
-        parameters: &[Parameter],
-    ) -> Result<Vec<Parameter>> {
-        let Some(sql) = sql else { return Ok(Vec::new()) };
-        let query = self.query_request(sql, parameters).await?;
-        let mut rows = self.client.watch(self.server.engine.run(query)).await?;
-        let row = self.client.watch(rows.try_next()).await?.ok_or_else(|| Error::internal("VALUES gave no row"))?;
-        let mut bytes_so_far = 0;
-        let arguments = rows.columns().iter().zip(row.columns()).enumerate().map(|(index, (column, value))| {
-            let (ty, zone) = (prepared.parameter_type(index).unwrap_or(column.ty), &self.variables.query.time_zone);
-            // The text of a fraction is no integer, but the number is rounded to one.
-            let is_rounded = ty.arrow().is_integer() && value.data_type().is_numeric();
-            let (given, value) =
-                if is_rounded { (ty, convert::cast(value, &ty.arrow(), zone)?) } else { (column.ty, value.clone()) };
-            let printer = Printer::new(given, &value, zone)?;
-            bytes_so_far += printer.size_bytes(0);
-            self.client.budgets.check_row(bytes_so_far)?;
-            let bytes = if printer.is_null(0) {
-                None
-            } else if let Some(truths) = value.as_boolean_opt() {
-                // A cast to a text spells it out, and a boolean is read in that form too.
-                Some(Bytes::from(truths.value(0).to_string()))
-            } else {
-                let mut text = Vec::new();
-                printer.text(0, &mut text);
-                Some(Bytes::from(text))
-            };
-            Ok(Parameter { bytes, is_declared_text: prepared.declares_text(index), ..Parameter::unbound(Some(ty)) })
-        });
-        arguments.collect()
     }
 }

@@ -26,6 +26,8 @@ pub(super) struct Prepared {
     pub declared_oids: Vec<u32>,
     /// This is filled in the first time that the statement's types are needed, and never changes afterwards.
     pub described: OnceLock<Described>,
+    /// The types that their places give to the parameters, once an `EXECUTE` has needed them.
+    pub inferred: OnceLock<Vec<Option<PgType>>>,
     /// The [`ResultShape`] that the client was last told, for the statement or for a portal of it, or else zero.
     pub last_shown: AtomicU64,
     /// The blanks and comments that the client sent before the statement. The position of an error counts them.
@@ -61,6 +63,7 @@ impl Prepared {
             statement,
             declared_oids,
             described: OnceLock::new(),
+            inferred: OnceLock::new(),
             last_shown: AtomicU64::new(0),
             chars_before: 0,
             is_named: false,
