@@ -4,6 +4,6 @@
 
 **Cause.** A query changes its settings when it starts. Since that fix a named portal starts at `Bind`, as any portal already did at `Describe`.
 
-**Why it is open.** It shows only if such a portal is kept or dropped without being run, and the cursor that saw later writes was worse. A fix that let a query wait if its text names no table was built, and not kept. It went by the words of the text, and left every query with a `FROM` as it was.
+**Fix.** The query still starts at `Bind`, so it has its snapshot. But the changes that it asks for stay with its cursor until its rows are first wanted. An earlier attempt, which let the query wait if its text named no table, was not kept.
 
-**Test.** A case in `tests/bugs/portals.py`, which is expected to fail.
+**Tests.** The cases, in `tests/bugs/portals.py`.

@@ -254,3 +254,12 @@ def set_does_not_take_a_placeholder_in_a_name():
     with Cluster() as cluster, Postgres() as postgres:
         ours, theirs = (outcome(server.connect(), "SET app.%s = 1", ["a"]) for server in (cluster, postgres))
         assert ours == theirs, f"{ours}, and PostgreSQL gives {theirs}"
+
+
+@case
+def a_cursor_changes_a_setting_at_its_first_fetch():
+    with Cluster("--query-nodes", 1) as cluster, Postgres() as postgres:
+        declare = "DECLARE c CURSOR FOR SELECT set_config('app.tenant', 'b', false)"
+        statements = ("SET app.tenant = a", "BEGIN", declare, "SHOW app.tenant", "FETCH c", "SHOW app.tenant")
+        ours, theirs = ([outcome(db, it) for it in statements] for db in (cluster.connect(), postgres.connect()))
+        assert ours == theirs, f"{ours}, and PostgreSQL gives {theirs}"

@@ -154,6 +154,7 @@ impl Session {
         let lines = LineWriter { options: &options };
         let mut cursor = self.query(query, &[]).await?;
         drop(permit);
+        self.make_changes(&mut cursor).await?;
         let names = cursor.columns.iter().map(|column| &*column.name).collect_vec();
         let replies = &mut self.client.replies;
         replies.begin_copy_out(options.format == CopyFormat::Binary, names.len());

@@ -7,7 +7,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
-use silt_query::{ResultColumn, RowStream};
+use silt_query::{ResultColumn, RowStream, SettingChange};
 use silt_sql::types::output::Printer;
 use silt_sql::{PgType, TimeZone};
 use silt_statements::Returned;
@@ -61,6 +61,8 @@ fn size_of_row(printers: &[Printer], row: usize) -> usize {
 
 pub(super) struct ResultCursor {
     pub columns: Vec<ResultColumn>,
+    /// What its calls of `set_config` have asked for, until the session has made those changes.
+    pub changes: Vec<SettingChange>,
     batches: BoxStream<'static, Result<RecordBatch>>,
     zone: TimeZone,
     /// The present batch, and its rows that are still to be sent.
@@ -77,6 +79,7 @@ impl ResultCursor {
             columns: rows.columns().to_vec(),
             batches: rows.boxed(),
             zone: zone.clone(),
+            changes: vec![],
             printers: vec![],
             rows: 0..0,
             is_query: true,
@@ -87,7 +90,7 @@ impl ResultCursor {
         let columns = returned.columns.clone();
         // The stream owns all of `returned`, so the memory reservation lasts until the last row has been sent.
         let batches = stream::iter(std::iter::from_fn(move || returned.next_batch().map(Ok))).boxed();
-        Self { columns, batches, zone: zone.clone(), printers: vec![], rows: 0..0, is_query: false }
+        Self { columns, batches, zone: zone.clone(), changes: vec![], printers: vec![], rows: 0..0, is_query: false }
     }
 
     /// Columns of text, each with its name.
@@ -101,6 +104,7 @@ impl ResultCursor {
             columns,
             batches: stream::iter([batch]).boxed(),
             zone: TimeZone::utc(),
+            changes: vec![],
             printers: vec![],
             rows: 0..0,
             is_query: false,

@@ -122,6 +122,7 @@ impl Session {
         match outcome {
             StatementOutcome::Done(tag) => Ok(Some(tag.clone())),
             StatementOutcome::Rows { cursor, verb } => {
+                self.make_changes(cursor).await?;
                 self.has_rows_to_send = true;
                 let rows = cursor.send(&mut self.client, formats, max_rows).await?;
                 if max_rows > 0 && rows == max_rows {
@@ -146,6 +147,7 @@ impl Session {
         let Some(StatementOutcome::Rows { cursor, .. }) = &mut portal.outcome else {
             return Err(Error::unsupported(format!("\"{name}\" is not a cursor")));
         };
+        self.make_changes(cursor).await?;
         let rows = cursor.send(&mut self.client, formats, max_rows).await?;
         self.portals.insert(name.to_owned(), portal);
         Ok(rows)

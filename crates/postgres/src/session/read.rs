@@ -6,7 +6,7 @@ use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_query::{Query, SettingChange, SettingChanges, Sql, ZoneUse};
-use silt_sql::Parameter;
+use silt_sql::{Parameter, TimeZone};
 
 use super::cursor::ResultCursor;
 use super::{Session, variables};
@@ -32,49 +32,58 @@ impl Session {
         ResultCursor::new(rows, &self.variables.query.time_zone)
     }
 
-    /// Runs a query to its end, and then makes the changes that its calls of `set_config` asked for.
-    async fn query_with_changes(&mut self, mut query: Query) -> Result<ResultCursor> {
-        let (mut cursor, changes, zone_use) = self.run_ahead(query.clone()).await?;
-        for SettingChange { name, value, is_local } in &changes {
-            match &**name {
-                "role" => Box::pin(self.set_role(value.as_deref(), *is_local)).await?,
-                _ => self.set(name, value.as_deref(), *is_local)?,
+    /// Makes the changes that a query's calls of `set_config` have asked for. They wait until its rows are first wanted.
+    pub(super) async fn make_changes(&mut self, cursor: &mut ResultCursor) -> Result<()> {
+        for SettingChange { name, value, is_local } in std::mem::take(&mut cursor.changes) {
+            match &*name {
+                "role" => Box::pin(self.set_role(value.as_deref(), is_local)).await?,
+                _ => self.set(&name, value.as_deref(), is_local)?,
             }
         }
-        let mut zone = self.variables.query.time_zone.clone();
+        Ok(())
+    }
+
+    /// Runs a query to its end, to learn what its calls of `set_config` ask for.
+    async fn query_with_changes(&mut self, mut query: Query) -> Result<ResultCursor> {
+        let (mut cursor, zone_use) = self.run_ahead(query.clone()).await?;
+        let zones = cursor.changes.iter().filter(|it| it.name == "timezone").map(|it| it.value.clone()).collect_vec();
+        let mut zone = match zones.last() {
+            Some(Some(setting)) => TimeZone::of_setting(setting)?.0,
+            Some(None) => self.initial_variables.query.time_zone.clone(),
+            None => return Ok(cursor),
+        };
         let old_zone = &query.settings.time_zone;
         if zone.name() == old_zone.name() || zone_use == ZoneUse::None {
             cursor.print_in(zone);
             return Ok(cursor);
         }
         // The first run has only found the zone that the rest of the select list is to be computed in.
-        if zone_use == ZoneUse::AfterTheCall
-            && changes.iter().filter(|it| it.name == "timezone").map(|it| &it.value).all_equal()
-        {
+        if zone_use == ZoneUse::AfterTheCall && zones.iter().all_equal() {
             zone.date_order = old_zone.date_order;
-            Arc::make_mut(&mut query.settings).time_zone = zone;
-            let (cursor, repeated, _) = self.run_ahead(query).await?;
-            if repeated == changes {
-                return Ok(cursor);
+            Arc::make_mut(&mut query.settings).time_zone = zone.clone();
+            let (mut repeated, _) = self.run_ahead(query).await?;
+            if repeated.changes == cursor.changes {
+                repeated.print_in(zone);
+                return Ok(repeated);
             }
         }
         let refusal = Error::unsupported("a query that sets TimeZone can use it only in the items after that call");
         Err(refusal.with_hint("Set it in a statement of its own."))
     }
 
-    async fn run_ahead(&mut self, mut query: Query) -> Result<(ResultCursor, Vec<SettingChange>, ZoneUse)> {
+    async fn run_ahead(&mut self, mut query: Query) -> Result<(ResultCursor, ZoneUse)> {
         let changes = Arc::<SettingChanges>::default();
         Arc::make_mut(&mut query.settings).changes = Some(Arc::clone(&changes));
         let mut cursor = self.open_cursor(query).await?;
         let has_ended = self.client.watch(cursor.read_ahead(MAX_HELD_BYTES)).await?;
-        let asked = changes.close();
-        if !has_ended && !asked.is_empty() {
+        cursor.changes = changes.close();
+        if !has_ended && !cursor.changes.is_empty() {
             return Err(Error::invalid(
                 SqlState::LIMIT_EXCEEDED,
                 "the result of a query that calls set_config is too large",
             ));
         }
-        Ok((cursor, asked, changes.zone_use()))
+        Ok((cursor, changes.zone_use()))
     }
 
     /// Joins a query with the session's settings, and with the snapshot and writes that its block must see.
