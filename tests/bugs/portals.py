@@ -1,5 +1,6 @@
 """Prepared statements, portals and the settings of a session, as drivers use them."""
 
+import itertools
 import socket
 import struct
 
@@ -220,8 +221,20 @@ def a_repeatable_transaction_may_write_after_it_has_described_a_query():
 @case
 def a_row_value_reaches_a_driver_as_a_record():
     with Cluster() as cluster, Postgres() as postgres:
-        ours, theirs = (outcome(server.connect(), "SELECT ROW(1, 'a b')") for server in (cluster, postgres))
-        assert ours == theirs, f"{ours}, and PostgreSQL gives {theirs}"
+        sides = cluster.connect(), postgres.connect()
+        for db in sides:
+            db.execute("CREATE TABLE t (k INT, s TEXT, d DATE); INSERT INTO t VALUES (1, 'a b', '2020-01-02'), (2, NULL, NULL)")
+        queries = (
+            "SELECT ROW(1, 'a b'::text)",
+            "SELECT (k, s, d, 1.50, ARRAY[k], (k, true), ARRAY[(k, s)]) FROM t ORDER BY k",
+            "SELECT array_agg((k, s) ORDER BY k) FROM t",
+            "SELECT CASE WHEN k = 1 THEN (k, s) END FROM t ORDER BY k",
+            "UPDATE t SET k = k WHERE k = 1 RETURNING (k, s)",
+        )
+        # A whole row has a type of its own in PostgreSQL, which a driver leaves as text.
+        for query, binary in [*itertools.product(queries, (False, True)), ("SELECT t FROM t ORDER BY k", False)]:
+            ours, theirs = (db.execute(query, binary=binary).fetchall() for db in sides)
+            assert ours == theirs, f"{query} gave {ours}, and PostgreSQL {theirs}"
 
 
 @case

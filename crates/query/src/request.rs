@@ -12,6 +12,7 @@ use silt_core::{ColumnType, RelationName, Schema};
 use silt_exec::settings::QuerySettings;
 use silt_scan::reader::ReadSnapshot;
 use silt_sql::types::declared::plain_numeric;
+use silt_sql::types::output;
 use silt_sql::types::{BaseType, Parameter, PgType};
 
 #[derive(Clone)]
@@ -107,6 +108,8 @@ pub struct ResultColumn {
     /// What the planner has added to the name, to tell it from a namesake. An outer query then cannot find it by that name.
     pub suffix: String,
     pub ty: PgType,
+    /// Whether it holds `ROW` values. A client gets those as `record`, and a table as the text that `ty` says.
+    pub is_record: bool,
     /// Whether a column or a cast gave a `NUMERIC` its digits. Otherwise they only suit the values of this query.
     pub(crate) is_declared: bool,
     /// Whether a `NUMERIC` has more places than a plain one, and may have got them from arithmetic.
@@ -121,10 +124,16 @@ impl ResultColumn {
             name: name.into(),
             suffix: String::new(),
             ty,
+            is_record: false,
             is_declared: true,
             is_computed: false,
             is_unbounded: false,
         }
+    }
+
+    /// The type that a client is told.
+    pub fn oid(&self) -> u32 {
+        if self.is_record { output::record_oid(self.ty.is_array) } else { self.ty.oid() }
     }
 
     /// What the catalog shows after the name of its type, if it is a view's column. A tool may cast other values to

@@ -30,7 +30,7 @@ pub(super) struct ExpectedResult<'a> {
 
 impl ExpectedResult<'_> {
     pub fn check_types(&self, columns: Option<&[ResultColumn]>) -> Result<()> {
-        let oids = |columns: &[ResultColumn]| columns.iter().map(|column| column.ty.oid()).collect::<Vec<_>>();
+        let oids = |columns: &[ResultColumn]| columns.iter().map(|column| column.oid()).collect::<Vec<_>>();
         if self.described.is_some_and(|described| described.columns.as_deref().map(oids) != columns.map(oids))
             || self.shown.zip(columns).is_some_and(|(shown, columns)| shown != ResultShape::of(columns))
         {
@@ -52,7 +52,10 @@ impl ExpectedResult<'_> {
 }
 
 fn printers_of(columns: &[ResultColumn], batch: &RecordBatch, zone: &TimeZone) -> Result<Vec<Printer>> {
-    columns.iter().zip(batch.columns()).map(|(column, values)| Printer::new(column.ty, values, zone)).collect()
+    let printer = |(column, values): (&ResultColumn, _)| {
+        if column.is_record { Printer::of_records(values, zone) } else { Printer::new(column.ty, values, zone) }
+    };
+    columns.iter().zip(batch.columns()).map(printer).collect()
 }
 
 fn size_of_row(printers: &[Printer], row: usize) -> usize {

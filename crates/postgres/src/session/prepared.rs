@@ -52,7 +52,7 @@ pub(super) struct ResultShape(u64);
 impl ResultShape {
     pub fn of(columns: &[ResultColumn]) -> Self {
         let mut hasher = DefaultHasher::new();
-        columns.iter().for_each(|column| (&column.name, column.ty.oid()).hash(&mut hasher));
+        columns.iter().for_each(|column| (&column.name, column.oid()).hash(&mut hasher));
         Self(hasher.finish().max(1))
     }
 }

@@ -52,7 +52,7 @@ use silt_core::{Error, Result};
 use silt_exec::statement::StatementValues;
 use silt_sql::error::{from_datafusion, to_datafusion};
 use silt_sql::functions::arithmetic::QUOTIENT_SCALE;
-use silt_sql::types::{Parameter, PgType};
+use silt_sql::types::{Parameter, PgType, output};
 
 pub(crate) use self::checks::listed::ListedOperators;
 use self::checks::{allow, growth, zone_use};
@@ -255,6 +255,7 @@ fn finish(
             name: name.to_owned(),
             suffix: suffix.to_owned(),
             ty: PgType { base: text_type.and_then(Nominal::shown_as).unwrap_or(ty.base), ..ty },
+            is_record: relations.makes_records.get() && output::holds_rows(field.data_type()),
             is_declared,
             is_computed: adds_places && !is_declared && has_more_places(field.data_type()),
             is_unbounded: false,

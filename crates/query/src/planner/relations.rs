@@ -115,6 +115,8 @@ pub(crate) struct Relations<'a> {
     named: RefCell<Named>,
     /// Whether the text that is being planned names the column `tableoid`, which the catalogs have only then.
     names_table_oid: Cell<bool>,
+    /// Whether a `ROW` is written out. Otherwise any row is a table's, whose type a driver would not know, and so is sent as text.
+    pub(super) makes_records: Cell<bool>,
     /// How many names and marks have been given to `WITH` queries.
     numbers: Cell<usize>,
     /// The quoted literals that have been read as a `TIMESTAMPTZ`.
@@ -142,6 +144,7 @@ impl<'a> Relations<'a> {
             open_views: RefCell::default(),
             named: RefCell::default(),
             names_table_oid: Cell::new(false),
+            makes_records: Cell::new(false),
             numbers: Cell::new(0),
             instants: RefCell::default(),
         }
@@ -197,6 +200,7 @@ impl<'a> Relations<'a> {
         let is_view = !self.open_views.borrow().is_empty();
         listed::check_names(&query, is_view)?;
         self.names_table_oid.update(|earlier| earlier || names_table_oid(&query));
+        self.makes_records.update(|earlier| earlier || writes_a_row(&query));
         // A stored view keeps the meaning and the names that it had.
         if !is_view {
             width::check(&query, self)?;
@@ -420,6 +424,15 @@ fn names_table_oid(query: &ast::Query) -> bool {
     let found = walk_expressions(query, |expr| match expr {
         ast::Expr::Identifier(word) if is_it(word) => ControlFlow::Break(()),
         ast::Expr::CompoundIdentifier(words) if words.last().is_some_and(is_it) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    });
+    found.is_break()
+}
+
+fn writes_a_row(query: &ast::Query) -> bool {
+    let found = walk_expressions(query, |expr| match expr {
+        ast::Expr::Tuple(_) => ControlFlow::Break(()),
+        ast::Expr::Function(call) if last_name(&call.name) == "row" => ControlFlow::Break(()),
         _ => ControlFlow::Continue(()),
     });
     found.is_break()

@@ -22,6 +22,7 @@ use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result};
 
 pub(super) use self::record::MAX_BATCH_BYTES;
+pub use self::record::{holds_rows, record_oid};
 use super::calendar::DAY_MICROS;
 use super::interval::Interval;
 use super::{BaseType, PgType, TimeZone};
@@ -36,6 +37,8 @@ pub struct Printer {
     zone: TimeZone,
     /// Of an array.
     items: Option<Box<Printer>>,
+    /// Of a row that is sent as a `record`.
+    fields: Option<Vec<Printer>>,
 }
 
 impl Printer {
@@ -49,7 +52,7 @@ impl Printer {
             }
             false => None,
         };
-        Ok(Self { ty, nulls: values.logical_nulls(), values, zone: zone.clone(), items })
+        Ok(Self { ty, nulls: values.logical_nulls(), values, zone: zone.clone(), items, fields: None })
     }
 
     pub fn is_null(&self, row: usize) -> bool {
@@ -129,6 +132,9 @@ impl Printer {
         use ColumnType::*;
         if let Some(items) = &self.items {
             return items.array_binary(self.items_of(row), out);
+        }
+        if let Some(fields) = &self.fields {
+            return record::binary(fields, row, out);
         }
         let values = &self.values;
         match self.ty.base {
@@ -267,7 +273,7 @@ impl Printer {
         }
         out.put_i32(lengths.len() as i32);
         out.put_i32(elements.clone().any(|row| leaves.is_null(row)).into());
-        out.put_u32(leaves.ty.oid());
+        out.put_u32(leaves.oid());
         for length in lengths {
             out.put_i32(length);
             out.put_i32(1);

@@ -1,7 +1,8 @@
-//! The text of a row value, such as `(1,,"a b")`. Clients receive rows as text.
+//! The text of a row value, such as `(1,,"a b")`, and its binary form as a `record`.
 
 use std::sync::Arc;
 
+use bytes::BufMut;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, ListArray, StringViewBuilder, StructArray};
 use datafusion::arrow::datatypes::{DataType, Field};
 use silt_core::error::SqlState;
@@ -14,6 +15,50 @@ use crate::types::{PgType, TimeZone};
 const MAX_TEXT_BYTES: usize = 64 << 20;
 /// The limit for all the rows of a batch, which may share one long value in memory.
 pub(crate) const MAX_BATCH_BYTES: usize = 256 << 20;
+
+/// Whether these are rows, or arrays of them.
+pub fn holds_rows(ty: &DataType) -> bool {
+    match ty {
+        DataType::List(item) => holds_rows(item.data_type()),
+        _ => matches!(ty, DataType::Struct(_)),
+    }
+}
+
+pub fn record_oid(is_array: bool) -> u32 {
+    if is_array { 2287 } else { 2249 }
+}
+
+impl Printer {
+    /// A printer that gives the rows among these values the binary form of a `record`, and not that of their text.
+    pub fn of_records(values: &ArrayRef, zone: &TimeZone) -> Result<Self> {
+        let mut printer = Self::new(PgType::of(values.data_type()), values, zone)?;
+        let (mut leaf, mut values) = (&mut printer, values);
+        while leaf.items.is_some()
+            && let Some(lists) = values.as_list_opt::<i32>()
+        {
+            leaf = leaf.items.as_deref_mut().expect("it has items");
+            values = lists.values();
+        }
+        if let Some(rows) = values.as_struct_opt() {
+            leaf.fields =
+                Some(rows.columns().iter().map(|field| Self::of_records(field, zone)).collect::<Result<_>>()?);
+        }
+        Ok(printer)
+    }
+
+    pub(super) fn oid(&self) -> u32 {
+        if self.leaves(0..0).0.fields.is_some() { record_oid(self.ty.is_array) } else { self.ty.oid() }
+    }
+}
+
+/// The number of fields, and then the type, the length and the value of each.
+pub(super) fn binary(fields: &[Printer], row: usize, out: &mut Vec<u8>) {
+    out.put_u32(fields.len() as u32);
+    for field in fields {
+        out.put_u32(field.oid());
+        field.field(row, true, out);
+    }
+}
 
 /// Replaces rows, even those inside arrays, by their text. Other values are left as they are.
 pub(super) fn rows_as_text(values: &ArrayRef, zone: &TimeZone) -> Result<ArrayRef> {
