@@ -5,6 +5,8 @@ Since that fix, `shop.t.*` does the same.
 
 **Cause.** A qualifier with a schema matches any table that `FROM` names without one, because the table of a view may have left the schema that the view's text gives it.
 
-**Why it is open.** Only a query that PostgreSQL refuses meets it. A check that spared stored views, temporary tables and catalogs was built, and undone: an independent tester found that it refused valid writes, such as `MERGE INTO shop.t USING (SELECT * FROM t) s ON shop.t.k = s.k`. L-175 stays fixed, since its queries are valid.
+**What failed.** A check of each query refused valid writes, such as `MERGE INTO shop.t USING (SELECT * FROM t) s ON shop.t.k = s.k`, because the target has no schema in the queries of a write.
 
-**Test.** A case in `tests/bugs/dumps.py`, which is expected to fail.
+**Fix.** [The check](../../crates/query/src/planner/checks/qualifiers.rs) now reads the client's whole statement, before a write becomes queries, and gives `42P01`. It costs each statement one more walk of its tree.
+
+**Tests.** The cases, in `tests/bugs/dumps.py`.

@@ -3,6 +3,7 @@
 import subprocess
 
 from harness import Cluster, case, outcome
+from known import agree, both, sql_case
 
 PG = "/usr/lib/postgresql/15/bin/"
 
@@ -95,3 +96,25 @@ def a_qualifier_with_another_schema_is_refused():
         connection.execute("CREATE SCHEMA shop; CREATE TABLE shop.t (k INT); CREATE TABLE t (k INT); INSERT INTO t VALUES (1)")
         answers = [outcome(connection, f"SELECT shop.t.{item} FROM t") for item in "k*"]
         assert answers == ["42P01"] * 2, f"shop.t is not in FROM, and the queries gave {answers}"
+
+
+@sql_case
+def a_qualifier_means_the_table_of_its_own_schema_in_queries_and_writes():
+    tables = "CREATE SCHEMA shop; CREATE TABLE shop.t (k INT PRIMARY KEY, n INT); CREATE TABLE t (k INT PRIMARY KEY, n INT)"
+    statements = (
+        "SELECT {}.t.k FROM t ORDER BY {}.t.n",
+        "SELECT {}.t.k FROM t WHERE EXISTS (SELECT FROM shop.t)",
+        "SELECT (SELECT {}.t.k) FROM t",
+        "SELECT {}.t.k FROM t AS t",
+        "UPDATE t SET n = {}.t.n + 1 RETURNING n",
+        "DELETE FROM t WHERE k = 0 RETURNING {}.t.k",
+        "INSERT INTO t VALUES (1) ON CONFLICT (k) DO UPDATE SET n = {}.t.n",
+        "MERGE INTO shop.t USING (SELECT * FROM t) s ON {}.t.k = s.k WHEN MATCHED THEN UPDATE SET n = s.n",
+        "CREATE OR REPLACE VIEW v AS SELECT {}.t.k FROM t",
+    )
+    agree(
+        *both(tables, "INSERT INTO t VALUES (1, 1); INSERT INTO shop.t VALUES (1, 5)", "CREATE TEMP TABLE mine (k INT)"),
+        *(statement.replace("{}", schema) for statement in statements for schema in ("shop", "public")),
+        "SELECT pg_temp.mine.k FROM mine",
+        "SELECT pg_catalog.pg_class.relname::text FROM pg_class WHERE relname = 'mine'",
+    )

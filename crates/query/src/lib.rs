@@ -20,8 +20,9 @@ mod system;
 
 pub use self::engine::{Engine, RowStream};
 pub use self::planner::{
-    AS_ALTERED, LIKE_CLAUSE, MAYBE_TARGET, Naming, Overriding, TYPE_FROM_QUERY, TypedRows, copied_query, has_no_data,
-    has_own_call, is_aggregate, narrow_aggregated, parse, parse_stored, pin_names, returns_set, table_named,
+    AS_ALTERED, LIKE_CLAUSE, MAYBE_TARGET, Naming, Overriding, TYPE_FROM_QUERY, TypedRows, check_qualifiers,
+    copied_query, has_no_data, has_own_call, is_aggregate, narrow_aggregated, parse, parse_stored, pin_names,
+    returns_set, table_named,
 };
 pub use self::request::{Query, QueryDescription, QueryScope, ResultColumn, Sql, arrow_schema};
 pub use self::system::{FetchSettings, visit_regclass_names};

@@ -55,6 +55,7 @@ use silt_sql::functions::arithmetic::QUOTIENT_SCALE;
 use silt_sql::types::{Parameter, PgType, output};
 
 pub(crate) use self::checks::listed::ListedOperators;
+pub use self::checks::qualifiers::check_qualifiers;
 use self::checks::{allow, growth, zone_use};
 pub use self::dialect::collectors::narrow_aggregated;
 pub use self::dialect::key_groups::AS_ALTERED;

@@ -41,7 +41,7 @@ use silt_sql::plan_walk::Walk;
 use silt_sql::stored_dates::check_stored_dates;
 use silt_sql::walk::{walk, walk_expressions};
 
-use super::checks::{allow, growth, listed, width};
+use super::checks::{allow, growth, listed, qualifiers, width};
 use super::common_tables::{self, Sharing};
 use super::decorrelation::MarksLateral;
 use super::dialect::collectors::narrow_aggregated;
@@ -196,8 +196,12 @@ impl<'a> Relations<'a> {
         let declared = with_names::make_unique(&mut query, &self.numbers)?;
         allow::check_size(&query)?;
         let schema_of = |written: &WrittenName| Some(self.user_name(written, self.scope?).ok()??.schema().to_owned());
-        namesakes::tell_apart(&mut query, &schema_of)?;
         let is_view = !self.open_views.borrow().is_empty();
+        // A write is checked as a whole, before it becomes queries.
+        if !is_view && self.settings.statement.strong_count() == 0 {
+            qualifiers::check_qualifiers(&query, &|written| self.user_name(written, self.scope?).ok()?)?;
+        }
+        namesakes::tell_apart(&mut query, &schema_of)?;
         listed::check_names(&query, is_view)?;
         self.names_table_oid.update(|earlier| earlier || names_table_oid(&query));
         self.makes_records.update(|earlier| earlier || writes_a_row(&query));

@@ -22,7 +22,7 @@ use futures::future::BoxFuture;
 use silt_core::Result;
 use silt_core::access::{Privileges, RoleId};
 use silt_log::sequence_gone;
-use silt_query::{ParsePermit, Query, QuerySettings, ResultColumn, StatementValues};
+use silt_query::{ParsePermit, Query, QuerySettings, ResultColumn, StatementValues, check_qualifiers};
 use silt_sql::types::{Parameter, PgType};
 use silt_txn::Transaction;
 use silt_txn::TransactionManager;
@@ -286,6 +286,10 @@ fn perform<'a>(
     bindings: &'a Bindings,
 ) -> BoxFuture<'a, Result<Done>> {
     Box::pin(async move {
+        let catalog = workspace.fresh_catalog().await?;
+        check_qualifiers(statement, &|written| {
+            bindings.settings.search_path.find(&catalog, workspace.role(), written).ok()?
+        })?;
         let (with, statement) = split_with(statement);
         let sharing = shared_with::may_read_again(with, statement)
             .then(|| Bindings { statement: Arc::new(StatementValues::with_common_tables()), ..bindings.clone() });

@@ -5,5 +5,6 @@ pub(crate) mod constants;
 pub(crate) mod foreign;
 pub(crate) mod growth;
 pub(crate) mod listed;
+pub(crate) mod qualifiers;
 pub(crate) mod width;
 pub(crate) mod zone_use;
