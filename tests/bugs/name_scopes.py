@@ -321,14 +321,19 @@ def a_merged_bpchar_may_be_grouped_by_its_side():
 
 @sql_case
 def a_key_cannot_name_both_a_merged_column_and_another_side():
-    """F-175."""
-    agree(*both(*TABLE), "SELECT id, b.id FROM t a LEFT JOIN t b USING (id) ORDER BY id")
+    """F-175. The sides of an inner join are equal, so either is taken for the merged column."""
+    joins = itertools.product(("id", "*"), "ab", ("LEFT", "RIGHT", "FULL"))
+    refused = [(first, side, kind) for first, side, kind in joins if (side, kind) not in (("a", "LEFT"), ("b", "RIGHT"))]
+    taken = [("id", "a", "LEFT"), ("id", "b", "RIGHT"), ("id", "a", "INNER")]
+    query = "SELECT {}, {}.id FROM t a {} JOIN t b USING (id) ORDER BY id".format
+    agree(*both(*TABLE), *(query(*form) for form in refused + taken))
 
 
 @sql_case
 def returning_refuses_a_table_name_that_two_schemas_have():
     """F-175."""
-    agree(*both(*TABLE, *NAMESAKE), f"{FROM_NAMESAKE} t.x", may_refuse=True)
+    aliased = "UPDATE t SET x = 9 FROM o.t s WHERE t.id = s.id RETURNING t.x"
+    agree(*both(*TABLE, *NAMESAKE), f"{FROM_NAMESAKE} t.x", f"{FROM_NAMESAKE} t.*", f"{FROM_NAMESAKE} public.t.x", aliased)
 
 
 @sql_case

@@ -131,6 +131,11 @@ impl Returning {
         let is_elsewhere = |path: &Vec<String>| matches!(&path[..], [.., schema, table, _] if table == alias && schema != self.table.name.schema());
         let has_namesake = others.iter().any(|from| walk_relations(from, is_namesake).is_break());
         syntax::refuse(has_namesake && paths.iter().any(is_elsewhere), OTHER_COLUMNS)?;
+        let is_contested =
+            target_of(statement).is_some_and(|(_, alias)| alias.is_none()) && has_table_named(others, alias);
+        if is_contested && paths.iter().any(|path| matches!(&path[..], [table, _] if table == alias)) {
+            return Err(Error::invalid(SqlState::AMBIGUOUS_TABLE, format!("table reference \"{alias}\" is ambiguous")));
+        }
         // A bare name means the target's whole row only if no column has it.
         if paths.iter().any(|path| matches!(&path[..], [name] if name == alias)) {
             let select = syntax::select_of(&mut query);
@@ -194,6 +199,15 @@ fn paths_in(items: &[SelectItem]) -> Vec<Vec<String>> {
         });
     }
     paths
+}
+
+/// Whether one of these tables has this name, and no alias.
+fn has_table_named(tables: &[TableWithJoins], wanted: &String) -> bool {
+    let mut factors =
+        tables.iter().flat_map(|from| from.joins.iter().map(|join| &join.relation).chain([&from.relation]));
+    factors.any(
+        |it| matches!(it, TableFactor::Table { name, alias: None, .. } if syntax::parts(name).last() == Some(wanted)),
+    )
 }
 
 fn other_tables(statement: &Statement) -> &[TableWithJoins] {

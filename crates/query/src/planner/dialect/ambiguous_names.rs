@@ -19,8 +19,8 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, BinaryOperator, Distinct, Expr, Function, FunctionArg, FunctionArguments, GroupByExpr, JoinConstraint,
-    OrderBy, OrderByKind, Query, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, TableFactor,
-    TableWithJoins, VisitorMut,
+    JoinOperator, OrderBy, OrderByKind, Query, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr,
+    TableFactor, TableWithJoins, VisitorMut,
 };
 use itertools::Itertools;
 use silt_core::error::SqlState;
@@ -68,6 +68,8 @@ struct FromItem {
     columns: Vec<String>,
     /// Those that `USING` has merged into a column of an earlier item. They are found only with their table's name.
     merged: Vec<String>,
+    /// Those that an outer join has merged, and that may be null where the merged column is not.
+    unlike_merged: Vec<String>,
 }
 
 impl FromItem {
@@ -154,7 +156,7 @@ impl NameResolver<'_> {
         for name in sort_keys.iter().filter_map(bare_name).chain(grouped).unique() {
             silt_host::memory::stop_point();
             let values = results_named(&name, select, items);
-            if are_unlike(&values) {
+            if are_unlike(&values) || has_merged_and_side(&name, &values, items) {
                 return Err(ambiguous(&name));
             }
             results.extend((!values.is_empty()).then_some(name));
@@ -177,6 +179,11 @@ impl NameResolver<'_> {
         for join in &mut from.joins {
             let middle = self.items().len();
             self.add_item(&mut join.relation)?;
+            let is_full = matches!(join.join_operator, JoinOperator::FullOuter(_));
+            let pads_left =
+                is_full || matches!(join.join_operator, JoinOperator::Right(_) | JoinOperator::RightOuter(_));
+            let pads_right =
+                is_full || matches!(join.join_operator, JoinOperator::Left(_) | JoinOperator::LeftOuter(_));
             if let Some(condition) = condition_of(&mut join.join_operator) {
                 let hidden = self.items().drain(..first).collect_vec();
                 self.check(condition)?;
@@ -187,8 +194,14 @@ impl NameResolver<'_> {
                     JoinConstraint::Using(names) => names.iter().any(|it| last_name(it) == **name),
                     _ => left.iter().any(|item| item.shows(name)),
                 };
-                for item in right {
-                    item.merged.extend(item.columns.iter().filter(is_merged).cloned());
+                let mut names = Vec::new();
+                for item in &mut *right {
+                    let own = item.columns.iter().filter(is_merged).cloned().collect_vec();
+                    item.merged.extend_from_slice(&own);
+                    names.extend(own);
+                }
+                for item in left.iter_mut().filter(|_| pads_left).chain(right.iter_mut().filter(|_| pads_right)) {
+                    item.unlike_merged.extend_from_slice(&names);
                 }
             }
         }
@@ -204,7 +217,7 @@ impl NameResolver<'_> {
         let hidden = self.scopes.pop_if(|_| hides_items);
         self.check(factor)?;
         self.scopes.extend(hidden);
-        self.items().push(FromItem { table: label(factor), columns, merged: Vec::new() });
+        self.items().push(FromItem { table: label(factor), columns, merged: Vec::new(), unlike_merged: Vec::new() });
         Ok(())
     }
 
@@ -277,6 +290,16 @@ fn results_named(name: &str, select: &Select, items: &[FromItem]) -> Vec<Expr> {
         }
     }
     values
+}
+
+/// Whether these are a merged column, and the column of a side from which it surely differs.
+fn has_merged_and_side(name: &str, values: &[Expr], items: &[FromItem]) -> bool {
+    let is_side = |value: &Expr| {
+        let Expr::CompoundIdentifier(path) = value else { return false };
+        let [.., table, _] = &path[..] else { return false };
+        items.iter().any(|item| item.table == Some(name_of(table)) && item.unlike_merged.iter().any(|it| it == name))
+    };
+    values.iter().any(is_side) && values.iter().any(|value| bare_name(value).is_some())
 }
 
 /// Whether these are surely not spellings of one value.
