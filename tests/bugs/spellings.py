@@ -171,8 +171,13 @@ def a_text_of_digits_is_the_name_of_a_relation():
 @case
 def digits_are_a_name_in_an_array_and_as_an_argument():
     """D-149."""
-    sized = "SELECT pg_relation_size('2'::text) IS NULL"
-    agree(*both('CREATE TABLE "2" (k INT)'), "SELECT '{2}'::text[]::regclass[]::text", sized)
+    agree(
+        *both('CREATE TABLE "2" (k INT)'),
+        "SELECT '{2}'::text[]::regclass[]::text",
+        "SELECT '{1259,pg_class}'::regclass[]::text, ARRAY[1259]::regclass[]::text",
+        "SELECT pg_relation_size('2'::text) IS NULL, has_table_privilege('2'::text, 'SELECT')",
+        "SELECT pg_relation_size(oid) IS NULL, pg_relation_size(quote_ident(relname)) IS NULL FROM pg_class WHERE relname = '2'",
+    )
 
 
 @case

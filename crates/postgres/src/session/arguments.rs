@@ -9,7 +9,7 @@ use bytes::Bytes;
 use datafusion::arrow::array::AsArray;
 use futures::TryStreamExt;
 use silt_core::error::SqlState;
-use silt_core::{ColumnType, Error, Result};
+use silt_core::{ColumnType, Error, ErrorKind, Result};
 use silt_sql::types::output::Printer;
 use silt_sql::types::{BaseType, convert};
 use silt_sql::{Parameter, PgType};
@@ -30,7 +30,8 @@ impl Session {
         let row = self.client.watch(rows.try_next()).await?.ok_or_else(|| Error::internal("VALUES gave no row"))?;
         let (mut arguments, mut bytes_so_far) = (Vec::new(), 0);
         for (index, (column, value)) in rows.columns().iter().zip(row.columns()).enumerate() {
-            let (ty, zone) = (prepared.parameter_type(index).unwrap_or(column.ty), &self.variables.query.time_zone);
+            let declared = prepared.parameter(index);
+            let (ty, zone) = (declared.ty.unwrap_or(column.ty), &self.variables.query.time_zone);
             // The text of a fraction is no integer, but the number is rounded to one.
             let is_rounded = ty.arrow().is_integer() && value.data_type().is_numeric();
             let (given, value) =
@@ -48,11 +49,7 @@ impl Session {
                 printer.text(0, &mut text);
                 Some(Bytes::from(text))
             };
-            arguments.push(Parameter {
-                bytes,
-                is_declared_text: prepared.declares_text(index),
-                ..Parameter::unbound(Some(ty))
-            });
+            arguments.push(Parameter { bytes, ty: Some(ty), ..declared });
         }
         drop(rows);
         for (index, argument) in arguments.iter_mut().enumerate() {
@@ -69,7 +66,14 @@ impl Session {
     /// It is unknown only in a resend, whose writes are skipped.
     async fn inferred_type(&mut self, prepared: &Prepared, index: usize) -> Result<Option<PgType>> {
         if prepared.inferred.get().is_none() {
-            let (types, _) = Box::pin(self.infer(prepared)).await?;
+            let types = match Box::pin(self.infer(prepared)).await {
+                Ok((types, _)) => types,
+                // Some statements can be planned only with their values, which are then read as quoted literals are.
+                Err(Error { kind: ErrorKind::Invalid(state), .. }) if state != SqlState::CANCELLED => {
+                    return Ok(Some(PgType::TEXT));
+                }
+                Err(error) => return Err(error),
+            };
             if self.block.resent.is_some() && types.contains(&None) {
                 return Ok(None);
             }

@@ -69,11 +69,13 @@ impl Session {
             return Err(violation(format_args!("{given} parameters were given, but the statement has {wanted}")));
         }
         let parameters = bind.parameters.into_iter().enumerate().map(|(index, bytes)| Parameter {
-            ty: prepared.parameter_type(index),
-            is_foreign: prepared.declared_oids.get(index).copied().is_some_and(is_foreign),
-            is_declared_text: prepared.declares_text(index),
+            is_foreign: prepared
+                .declared_oids
+                .get(index)
+                .is_some_and(|&oid| is_foreign(oid) && oid != Parameter::REGCLASS_OID),
             binary: bind.parameter_formats.is_binary(index),
             bytes,
+            ..prepared.parameter(index)
         });
         let parameters = parameters.collect();
         prepared.was_bound.store(true, Relaxed);
@@ -159,8 +161,11 @@ impl Session {
         &mut self,
         prepared: &Prepared,
     ) -> Result<(Vec<Option<PgType>>, Option<Vec<ResultColumn>>)> {
-        let declared: Vec<_> =
-            prepared.declared_oids.iter().map(|&oid| Parameter::unbound(PgType::from_oid(oid))).collect();
+        let unbound = |&oid: &u32| Parameter {
+            is_regclass: oid == Parameter::REGCLASS_OID,
+            ..Parameter::unbound(PgType::from_oid(oid))
+        };
+        let declared = Vec::from_iter(prepared.declared_oids.iter().map(unbound));
         Ok(match &prepared.statement {
             Statement::Query(sql) | Statement::Declare { query: sql, .. } => {
                 let query = self.request_to_describe(sql, &declared).await?;

@@ -10,6 +10,7 @@ use super::Session;
 use super::block::BlockState;
 use super::cursor::ExpectedResult;
 use super::portal::StatementOutcome;
+use super::prepared::Prepared;
 use super::statement::Statement;
 use super::variables::SessionVariables;
 
@@ -141,8 +142,8 @@ impl Session {
                 let role = self.confirmed_role().await?;
                 Box::pin(self.server.transactions.set_folding(role, *folding)).await.map(|()| "ALTER SYSTEM")?
             }
-            Statement::Prepare { name, types, statement, text_bytes } => {
-                let prepared = Prepared::new((**statement).clone(), types.iter().map(|ty| ty.oid()).collect());
+            Statement::Prepare { name, type_oids, statement, text_bytes } => {
+                let prepared = Prepared::new((**statement).clone(), type_oids.clone());
                 Box::pin(self.keep_statement(name.clone(), prepared, *text_bytes)).await.map(|()| "PREPARE")?
             }
             Statement::Execute { name, arguments } => {

@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_query::ResultColumn;
-use silt_sql::PgType;
+use silt_sql::{Parameter, PgType};
 
 use super::Session;
 use super::diagnosis::with_position;
@@ -100,8 +100,15 @@ impl Prepared {
         numbers.fold(self.declared_oids.len(), usize::max)
     }
 
-    pub fn declares_text(&self, index: usize) -> bool {
-        self.declared_oids.get(index) == Some(&PgType::TEXT.oid())
+    /// A parameter with no value yet, as the client declared it or planning has typed it.
+    pub fn parameter(&self, index: usize) -> Parameter {
+        let declared = self.declared_oids.get(index).copied();
+        let is_regclass = declared == Some(Parameter::REGCLASS_OID);
+        Parameter {
+            is_regclass,
+            is_declared_text: declared == Some(PgType::TEXT.oid()),
+            ..Parameter::unbound(if is_regclass { Some(PgType::TEXT) } else { self.parameter_type(index) })
+        }
     }
 
     /// The type that the client declared for a parameter, or else the one that planning has found, if any.

@@ -9,7 +9,7 @@ use silt_core::access::before_password;
 use silt_core::error::SqlState;
 use silt_core::names::quote_if_needed;
 use silt_core::{Error, Result};
-use silt_sql::PgType;
+use silt_sql::{Parameter, PgType};
 
 use super::variables::{self, Isolation};
 use super::words::StatementWords;
@@ -57,7 +57,7 @@ pub(super) enum Statement {
     SetFolding(bool),
     Prepare {
         name: String,
-        types: Vec<PgType>,
+        type_oids: Vec<u32>,
         statement: Box<Statement>,
         text_bytes: usize,
     },
@@ -336,7 +336,7 @@ fn prepare(words: &mut StatementWords<'_>) -> Result<Statement> {
     let name = words.text()?.into_owned();
     let mut types = Vec::new();
     while words.eat(if types.is_empty() { "(" } else { "," }) {
-        types.push(type_name(words)?);
+        types.push(type_oid(words)?);
     }
     words.expect(if types.is_empty() { "as" } else { ") as" })?;
     // Looking first keeps `PREPARE a AS PREPARE b AS …` from recursing.
@@ -345,14 +345,17 @@ fn prepare(words: &mut StatementWords<'_>) -> Result<Statement> {
     }
     Ok(Statement::Prepare {
         name,
-        types,
+        type_oids: types,
         statement: Box::new(Statement::classify(words.rest())?),
         text_bytes: words.rest().len(),
     })
 }
 
-fn type_name(words: &mut StatementWords<'_>) -> Result<PgType> {
+fn type_oid(words: &mut StatementWords<'_>) -> Result<u32> {
     words.eat("pg_catalog .");
+    if words.eat("regclass") {
+        return Ok(Parameter::REGCLASS_OID);
+    }
     let aliases = [("int", "int4"), ("decimal", "numeric"), ("float", "float8")];
     let alias = aliases.iter().find(|(alias, _)| words.eat(alias)).map(|&(_, name)| name);
     let named = PgType::bases().find(|ty| alias.map_or_else(|| words.eat(ty.sql_name()), |name| ty.name() == name));
@@ -360,7 +363,7 @@ fn type_name(words: &mut StatementWords<'_>) -> Result<PgType> {
     if words.eat("(") {
         words.find(|word| *word == ")");
     }
-    Ok(PgType { is_array: words.eat("[ ]"), ..ty })
+    Ok(PgType { is_array: words.eat("[ ]"), ..ty }.oid())
 }
 
 fn execute(words: &mut StatementWords<'_>) -> Result<Statement> {

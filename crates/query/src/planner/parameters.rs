@@ -25,6 +25,7 @@ use super::tree::syntax::{
     arguments, case_when, cast, data_type, flow, last_name, literal, null, number, outcome, string, take,
 };
 use crate::request::ResultColumn;
+use crate::system::relation_operand;
 
 /// Enough for 38 digits on each side of the point.
 const WIDE_PRECISION: u64 = 76;
@@ -70,6 +71,7 @@ pub(super) fn bind(query: &mut ast::Query, parameters: &[Parameter], zone: &Time
     if !parameters.is_empty() {
         let type_of = |index: usize| parameters.get(index)?.ty;
         check_foreign(query, parameters)?;
+        cast_relations(query, parameters);
         bind_places(query, |index| parameters.get(index)?.text(zone).ok()??.parse().ok());
         // Beside an array or a `JSONB`, a parameter that the client calls a text is one, and not another of those.
         cast_joined(query, |expr| index_of(expr).and_then(|index| parameters.get(index)).is_some_and(is_declared));
@@ -86,6 +88,23 @@ pub(super) fn bind(query: &mut ast::Query, parameters: &[Parameter], zone: &Time
 
 fn is_declared(parameter: &Parameter) -> bool {
     parameter.is_declared_text || parameter.ty.is_some_and(is_varchar)
+}
+
+/// Casts each parameter that is declared as a `regclass`. Where a relation is wanted, one that is declared as a string is a name,
+/// even if it has only digits.
+fn cast_relations(query: &mut ast::Query, parameters: &[Parameter]) {
+    if !parameters.iter().any(|it| it.is_regclass || is_declared(it)) {
+        return;
+    }
+    let parameter = |expr: &Expr| parameters.get(index_of(expr)?);
+    let _ = walk_expressions_mut(query, |expr| {
+        if matches!(expr, Expr::Value(_)) && parameter(expr).is_some_and(|it| it.is_regclass) {
+            *expr = cast(take(expr), ast::DataType::Regclass);
+        } else if let Some(name) = relation_operand(expr).filter(|it| parameter(it).is_some_and(is_declared)) {
+            *name = cast(take(name), ast::DataType::Text);
+        }
+        ControlFlow::<()>::Continue(())
+    });
 }
 
 /// The query with a cast of each compared parameter [whose spaces count](Parameter::has_significant_spaces), if it has any.
@@ -222,6 +241,7 @@ pub(crate) fn describe(
     relations: &Relations<'_>,
 ) -> Result<(Vec<PgType>, Vec<ResultColumn>)> {
     let is_open = |expr: &Expr| is_open(expr, |index| declared.get(index)?.ty);
+    cast_relations(&mut query, declared);
     cast_joined(&mut query, |expr| index_of(expr).and_then(|index| declared.get(index)?.ty).is_some_and(is_text));
     cast_open(&mut query, is_open);
     describe_as_written(query.clone(), declared, relations).or_else(|error| {

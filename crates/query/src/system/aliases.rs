@@ -10,8 +10,8 @@ use silt_core::error::SqlState;
 use silt_core::names::{no_such_relation, no_such_schema, split_names};
 use silt_core::{Error, Result};
 use silt_sql::functions::{Call, Function, Nulls};
-use silt_sql::types::TimeZone;
 use silt_sql::types::convert::cast;
+use silt_sql::types::{PgType, TimeZone};
 
 use super::names::{NameContext, namespaces, quoted};
 use super::routines::{self, ROUTINES};
@@ -36,7 +36,8 @@ pub(super) fn function(name: &'static str, context: NameContext) -> Option<Arc<S
     }
     let alias = OID_ALIASES.into_iter().find(|alias| *alias == name.trim_start_matches("to_"))?;
     Some(Function::stable(name, Nulls::Whenever, shaped(DataType::Int64), move |call| {
-        let is_name = (name == "to_regclass" || call.argument_count() > 1) && call.array(0)?.data_type().is_string();
+        let is_text = PgType::of(call.array(0)?.data_type()).base == PgType::TEXT.base;
+        let is_name = is_text && (name == "to_regclass" || call.argument_count() > 1);
         let find = |text: &str| if is_name { context.oid_of_name(text) } else { oid_of(alias, text, &context) };
         let oid = |text: &str| match find(text) {
             None if name == alias => Err(unknown(alias, text)),

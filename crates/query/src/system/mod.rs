@@ -38,6 +38,7 @@ pub(crate) use self::definitions::StoredParser;
 pub(crate) use self::functions::{function, looks_up_names};
 use self::names::{ListedRelation, NameContext};
 pub use self::regclass::visit_regclass_names;
+pub(crate) use self::regclass::{relation_argument, relation_operand};
 pub(crate) use self::tables::{is_system_scan, shows_the_present, table};
 pub(crate) use self::types::{OID_ALIASES, SystemType};
 pub(crate) use self::view_columns::ViewColumns;

@@ -25,6 +25,8 @@ pub struct Parameter {
     pub ty: Option<PgType>,
     /// Whether the client declared a type that Silt lacks, such as `inet`. It is then read as if it had declared none.
     pub is_foreign: bool,
+    /// Whether the client declared it as a `regclass`, which is read by a cast.
+    pub is_regclass: bool,
     /// Whether the client itself declared it as `text`, or its first place is known to make it one.
     pub is_declared_text: bool,
     pub binary: bool,
@@ -33,9 +35,11 @@ pub struct Parameter {
 }
 
 impl Parameter {
+    pub const REGCLASS_OID: u32 = 2205;
+
     /// A parameter whose value is not known yet, for describing a statement.
     pub fn unbound(ty: Option<PgType>) -> Self {
-        Self { ty, is_foreign: false, is_declared_text: false, binary: false, bytes: None }
+        Self { ty, is_foreign: false, is_regclass: false, is_declared_text: false, binary: false, bytes: None }
     }
 
     /// Whether it ends in spaces that count even beside a `CHAR(n)`, where those of a quoted literal do not.

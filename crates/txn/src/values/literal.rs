@@ -217,7 +217,8 @@ impl Bindings {
 
     fn parameter(&self, parameter: &Parameter, ty: ColumnType) -> Result<Option<Value>> {
         let Some(bytes) = &parameter.bytes else { return Ok(Some(Value::Null)) };
-        let Some(sent_as) = parameter.ty.map_or(Some(ty), |declared| declared.as_column()) else { return Ok(None) };
+        let sent_as = parameter.ty.map_or(Some(ty), |declared| declared.as_column());
+        let Some(sent_as) = sent_as.filter(|_| !parameter.is_regclass) else { return Ok(None) };
         let mut scratch = Vec::new();
         let value = match (sent_as, parameter.binary) {
             (ColumnType::Numeric { .. }, true) if ty == declared::PLAIN_NUMERIC => {

@@ -95,8 +95,11 @@ pub(super) fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<
             Some(call("cut_name", [cast(take(expr), ty.clone())]))
         }
         DataType::Array(_) if let Some(alias) = alias => {
+            let is_typed = literal(expr).is_none()
+                && !matches!(expr, Expr::Array(array) if array.elem.iter().all(|it| literal(it).is_some()));
             let names = if string_in(expr).is_some() { cast(take(expr), data_type("text[]")?) } else { take(expr) };
-            Some(call(alias, [names]))
+            let are_names = (is_typed && alias == "regclass").then(|| Expr::value(Value::Boolean(true)));
+            Some(call(alias, [names].into_iter().chain(are_names)))
         }
         DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _))
             if let Ok(ColumnType::Varchar { max_chars: Some(max_chars) } | ColumnType::Char { max_chars }) =

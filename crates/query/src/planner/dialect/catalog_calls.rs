@@ -15,8 +15,9 @@ use silt_sql::walk::{walk_expressions, walk_mut};
 
 use crate::planner::tree::parse::{parse, too_complex};
 use crate::planner::tree::syntax::{
-    MAX_COPIED_BYTES, arguments, call, flow, last_name, literal, outcome, quoted, take,
+    MAX_COPIED_BYTES, arguments, call, cast, flow, last_name, literal, outcome, quoted, take,
 };
+use crate::system::relation_argument;
 
 const DELTA_OF_TABLE: &str = r#"
     SELECT sum("delta bytes") FROM (SELECT oid, delta_bytes FROM silt.tables) AS "delta sizes" ("table oid", "delta bytes")
@@ -57,6 +58,10 @@ pub(crate) fn spell_out(query: &mut ast::Query) -> Result<()> {
 
 fn add_delta(expr: &mut Expr) -> Result<()> {
     let Expr::Function(function) = expr else { return Ok(()) };
+    // Digits are an OID only in a quoted literal, and the cast knows that.
+    if let Some(relation) = relation_argument(function).filter(|it| literal(it).is_none()) {
+        *relation = cast(take(relation), ast::DataType::Regclass);
+    }
     let name = last_name(&function.name);
     let body = match &*name {
         "pg_table_size" | "pg_relation_size" | "pg_total_relation_size" => DELTA_OF_TABLE,

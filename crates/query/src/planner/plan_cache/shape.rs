@@ -131,7 +131,7 @@ impl QueryShape {
                     if (may_be_open_time(parameter) || parameter.has_open_spaces()) && !open_parameters.insert(name) {
                         return None;
                     }
-                    if parameter.has_significant_spaces() {
+                    if parameter.has_significant_spaces() || parameter.is_regclass {
                         return None;
                     }
                     let text = parameter.text(zone).ok()??.into_owned();
