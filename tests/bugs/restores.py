@@ -1,11 +1,13 @@
 """Restoring what `pg_dump` wrote, and the SQL that it and other tools send."""
 
 import subprocess
+from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 from harness import Cluster, case, outcome
-from known import agree, both, servers, sql_case
+from known import agree, both, refuses, servers, sql_case
+from lesser import upgraded
 from storage import ALLOW, Bucket
 
 PG = "/usr/lib/postgresql/15/bin/"
@@ -145,7 +147,8 @@ def a_view_stays_bound_to_a_regclass():
     for step in "SET search_path = s, public", "RESET search_path", "ALTER TABLE t RENAME TO u", "CREATE TABLE t (z INT)", "ALTER TABLE u ADD b INT":
         agree(*connections, step, "SELECT * FROM v ORDER BY 1")
     agree(*connections, "DROP TABLE u", "DROP TABLE t")
-    agree(*connections, "CREATE VIEW w AS SELECT true AS x", "CREATE OR REPLACE VIEW w AS SELECT 'w'::regclass::oid > 0 AS x", "SELECT * FROM w")
+    agree(*connections, "CREATE VIEW w AS SELECT true AS x", "CREATE OR REPLACE VIEW w AS SELECT 'w'::text::regclass::oid > 0 AS x", "SELECT * FROM w")
+    refuses(connections[0], "0A000", "CREATE OR REPLACE VIEW w AS SELECT 'w'::regclass::oid > 0 AS x")
 
 
 @sql_case
@@ -350,3 +353,21 @@ def one_repeated_key_among_many_rows_is_found():
         connection.execute("CREATE TABLE t (k BIGINT, n INT); INSERT INTO t SELECT generate_series(1, 300000); INSERT INTO t VALUES (123456, 1)")
         got = [outcome(connection, it) for it in ("ALTER TABLE t ADD PRIMARY KEY (k)", "DELETE FROM t WHERE n = 1", "ALTER TABLE t ADD PRIMARY KEY (k)")]
         assert got == ["23505", "DELETE 1", "ALTER TABLE"], f"adding the key with and without the repeat gave {got}"
+
+
+@sql_case
+def a_view_is_refused_a_regclass_that_it_cannot_be_bound_to():
+    silt, postgres = both("CREATE TABLE t (k SERIAL PRIMARY KEY); CREATE TEMP TABLE mine (k INT)")
+    view = "CREATE OR REPLACE VIEW v AS SELECT {}::text AS name".format
+    refuses(silt, "0A000", *(view(f"'{name}'::regclass") for name in ("t_pkey", "t_k_seq", "mine")), view("pg_relation_size('t_pkey')"))
+    for name in ("'t_pkey'::text::regclass", "'pg_class'::regclass", "'information_schema.tables'::regclass", "'1259'::regclass"):
+        agree(silt, postgres, view(name), "SELECT * FROM v")
+
+
+@case
+def an_old_view_that_is_not_bound_to_a_regclass_is_refused_until_it_is_made_again():
+    """`0ea95f3a` made the table `t`, and the view `sized` as below."""
+    with upgraded(Path(__file__).with_name("old-0ea95f3a.tar.gz")) as db:
+        refuses(db, "55000", "SELECT * FROM sized")
+        db.execute("CREATE OR REPLACE VIEW sized AS SELECT pg_relation_size('t') >= 0 AS has_size; ALTER TABLE t RENAME TO u")
+        assert outcome(db, "SELECT * FROM sized") == [(True,)]

@@ -386,9 +386,7 @@ impl<'a> Relations<'a> {
         let plan = parse_stored(sql).and_then(query_of).and_then(|(mut query, _)| {
             check_stored_dates(&*query, &self.settings.time_zone)?;
             pin_names(&mut query, Naming::Stored);
-            system::visit_regclass_names(&mut query, |name| {
-                self.open_views.borrow().last()?.bindings.get(&name).cloned()
-            });
+            self.bind_regclass_names(&mut query)?;
             self.plan(query)
         });
         self.open_views.borrow_mut().pop();
@@ -396,6 +394,21 @@ impl<'a> Relations<'a> {
         let plan = plan.map_err(|error| error.context(format_args!("view \"{name}\"")))?;
         allow::check(&plan)?;
         Ok(plan)
+    }
+
+    /// An older view was not bound to these names, which could by now mean other relations.
+    fn bind_regclass_names(&self, query: &mut ast::Query) -> Result<()> {
+        let mut unbound = None;
+        system::visit_regclass_names(query, |name| {
+            let meant = self.open_views.borrow().last()?.bindings.get(&name).cloned();
+            if meant.is_none() {
+                unbound = Some(name);
+            }
+            meant
+        });
+        let Some(name) = unbound else { return Ok(()) };
+        let message = format!("it is not bound to the relation \"{name}\", which it names as a regclass");
+        Err(Error::invalid(SqlState::OUT_OF_SEQUENCE, message).with_hint("Create the view again."))
     }
 
     /// The argument of a table function, as the literal that it must be.

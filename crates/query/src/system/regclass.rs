@@ -10,6 +10,8 @@ use silt_core::RelationName;
 use silt_core::names::{WrittenName, quoted_in_full, split_names};
 use silt_sql::walk::walk_expressions_mut;
 
+use super::catalogs::catalog;
+
 /// The functions whose first argument is a `regclass`.
 const SIZES: [&str; 4] = ["pg_relation_size", "pg_table_size", "pg_total_relation_size", "pg_indexes_size"];
 
@@ -40,20 +42,26 @@ pub(crate) fn relation_operand(expr: &mut Expr) -> Option<&mut Expr> {
     }
 }
 
-/// Calls `meaning` with the name in each such literal. If that gives a relation, the literal gets its full name.
+/// Calls `meaning` with the name in each literal that is a `regclass`, but for the system's relations. If that gives a relation, the literal gets its full name.
 pub fn visit_regclass_names(query: &mut Query, mut meaning: impl FnMut(WrittenName) -> Option<RelationName>) {
     let _ = walk_expressions_mut(query, |expr| {
-        if let Expr::Cast { expr: literal, data_type, .. } = expr
-            && is_regclass(data_type)
-            && let Expr::Value(literal) = &mut **literal
+        // The other functions take a text, which PostgreSQL looks up for each reader too.
+        if !matches!(expr, Expr::Function(call) if !SIZES.iter().any(|name| is_named(&call.name, name)))
+            && let Some(Expr::Value(literal)) = relation_operand(expr)
             && let Value::SingleQuotedString(text) = &mut literal.value
+            && !(text == "-" || text.parse::<i64>().is_ok())
             && let Some(parts) = split_names(text, '.')
-            && let Some(meant) = WrittenName::from_parts(&parts).ok().and_then(&mut meaning)
+            && let Some(meant) = WrittenName::from_parts(&parts).ok().filter(|it| !is_system(it)).and_then(&mut meaning)
         {
             *text = quoted_in_full(&meant);
         }
         ControlFlow::<()>::Continue(())
     });
+}
+
+/// The catalogs come before the search path.
+fn is_system(written: &WrittenName) -> bool {
+    catalog(written.schema.as_deref().unwrap_or("pg_catalog"), &written.name).is_some()
 }
 
 fn is_regclass(ty: &DataType) -> bool {

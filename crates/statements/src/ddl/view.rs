@@ -93,18 +93,26 @@ pub(super) async fn create_view(
     }
     let notice = (reads_temporary && !create.temporary).then(|| format!("view \"{name}\" will be a temporary view"));
     let mut bound_names = described.relations;
+    let mut regclass_names = Vec::new();
     visit_regclass_names(&mut query, |written| {
-        // The catalogs come before the search path, and a view can depend neither on itself nor on what will soon be gone.
-        let found = bindings.settings.search_path.find(&catalog, workspace.role(), &written).ok()??;
-        // A view keeps its relations from being dropped, which is not for a role that is shut out of their schema.
-        catalog.access.check_schema(workspace.role(), found.schema(), Privileges::USAGE).ok()?;
-        let is_above = found == name || views_over(&catalog, [&name]).contains(&found);
-        if catalog.names.contains_key(&found) && !written.name.starts_with("pg_") && !is_above && !found.is_temporary()
-        {
-            bound_names.entry(written).or_insert(found);
-        }
+        regclass_names.push(written);
         None
     });
+    for written in regclass_names {
+        // A view keeps its relations from being dropped, so this needs the use of their schema.
+        let found = bindings.find(&catalog, &written)?;
+        // It can depend neither on itself nor on what will soon be gone.
+        let is_above = |found: &RelationName| *found == name || views_over(&catalog, [&name]).contains(&found);
+        let may_bind = |found: &RelationName| {
+            catalog.names.contains_key(found) && !is_above(found) && (name.is_temporary() || !found.is_temporary())
+        };
+        let found = found.filter(may_bind).ok_or_else(|| {
+            let message =
+                format!("\"{written}\" is no table or view that view \"{name}\" can be bound to as a regclass");
+            Error::unsupported(message).with_hint("Cast the name to text first, so that each reader looks it up.")
+        })?;
+        bound_names.entry(written).or_insert(found);
+    }
     let view = View { is_barrier, ..stored::view(query, bound_names)? };
     if catalog.view_named(&name).is_some() {
         // The old columns were planned as well as the new ones.
