@@ -29,11 +29,11 @@ and `json_agg(DISTINCT …)` [compares the rows themselves](f-92-equal-values-wi
 
 An array of `BPCHAR` has the zero byte in each element there.
 
-**What is left of K-55, which is open.** Each has a case that is expected to fail.
+**The rest of K-55 is refused.**
 
-- A [key column](k-75-bpchar-column-lost-its-spaces.md) is encoded from its row's bytes by nodes that do not know its type, so it has no room for padding. To refuse a padded key was tried, and
-  [stopped ordinary loads](s-150-refusals-of-padding.md).
+- A [key column](k-75-bpchar-column-lost-its-spaces.md) is encoded from its row's bytes by nodes that do not know its type, so it has no room for padding. To refuse only a padded key
+  [stopped ordinary loads](s-150-refusals-of-padding.md) long after the table had been made. So a `BPCHAR` is refused when it would become a key, and only an older key refuses padded values.
 - A row that may be compared holds its fields trimmed. [`trimmed_fields.rs`](../../crates/query/src/planner/typing/trimmed_fields.rs) finds those that are then shown with no length to pad them to: a `BPCHAR`, or a `CHAR(n)` of a row
-  that has passed through a function. Such a field fails with `0A000` where its row is made, if it has padding. That may refuse an answer that was right, so a query that
-  [reads a view](s-150-refusals-of-padding.md) is not checked, and still lacks the padding. The first form of this also refused `(r).f1 = 'a'`, which had been right.
+  that has passed through a function. Such a field fails with `0A000` where its row is made, if it has padding. That may refuse an answer that was right,
+  [in a view](s-150-refusals-of-padding.md) too. The first form of this also refused `(r).f1 = 'a'`, which had been right.
   So a field is not taken to be shown where its padding is ignored.

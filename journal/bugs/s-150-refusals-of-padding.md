@@ -11,6 +11,6 @@ where another row is shown. A computed column is a `BPCHAR` though nobody has de
 
 **Fix.** A query that reads a view is not checked. The refusal of a padded key is undone, since its spaces have no effect on which row it names.
 
-**Test.** The cases of these ids, and `padding.slt`.
+**Undone.** That left K-55 open for keys and for views, so both are [refused again](d-37-char-has-one-set-of-rules.md), and a key at the time that it is declared.
 
-**Cost.** K-55 is open again for keys and for views. A query that reads no view can still be refused by the check of rows, though its answer would have been right.
+**Test.** The cases of these ids, which give the value a length, and `padding.slt`.

@@ -1,7 +1,9 @@
 """The trailing spaces of `CHAR(n)` and `BPCHAR`."""
 
+from pathlib import Path
+
 from harness import case, outcome
-from known import agree, both, is_refusal, servers, sql_case
+from known import agree, both, is_refusal, refuses, servers, sql_case
 from lesser import answers_alike, upgraded
 
 
@@ -110,15 +112,21 @@ def a_bpchar_keeps_its_padding_where_its_bytes_are_compared():
 @sql_case
 def a_key_does_not_lose_its_padding():
     """K-55."""
-    agree(*both("CREATE TABLE t (b BPCHAR PRIMARY KEY)", "INSERT INTO t VALUES ('a ')"), "SELECT b FROM t")
+    silt, postgres = both("CREATE TABLE t (b CHAR(3) PRIMARY KEY)", "INSERT INTO t VALUES ('a ')")
+    refuses(silt, "0A000", "CREATE TABLE u (b BPCHAR PRIMARY KEY)", "ALTER TABLE t ALTER b TYPE BPCHAR")
+    agree(silt, postgres, "SELECT b FROM t")
 
 
 @sql_case
 def a_key_that_was_computed_from_a_char_may_be_added_and_loaded():
-    """S-151. Its type is `BPCHAR`."""
+    """S-151. Its type is `BPCHAR`, so it must first be given a length."""
+    computed = "CREATE TABLE t AS SELECT coalesce(c, '?') AS c, 1 AS n FROM s"
+    silt, postgres = both("CREATE TABLE s (c CHAR(3))", "INSERT INTO s VALUES ('a'), (NULL)", computed)
+    refuses(silt, "0A000", "ALTER TABLE t ADD PRIMARY KEY (c)")
     agree(
-        *both("CREATE TABLE s (c CHAR(3))", "INSERT INTO s VALUES ('a'), (NULL)"),
-        "CREATE TABLE t AS SELECT coalesce(c, '?') AS c, 1 AS n FROM s",
+        silt,
+        postgres,
+        "ALTER TABLE t ALTER c TYPE CHAR(3)",
         "ALTER TABLE t ADD PRIMARY KEY (c)",
         "INSERT INTO s VALUES ('b')",
         "INSERT INTO t SELECT c, 2 FROM s WHERE c IS NOT NULL ON CONFLICT (c) DO UPDATE SET n = excluded.n",
@@ -181,10 +189,14 @@ PADDED_ROWS = "CREATE TABLE t (k INT, b BPCHAR)", "INSERT INTO t VALUES (1, 'a '
 
 @sql_case
 def a_view_is_not_refused_for_padding_that_it_does_not_show():
-    """S-150."""
+    """S-150. A view is refused only where its query would be."""
+    latest = "SELECT max((r).f2) AS b FROM (SELECT ROW(k, {}) AS r FROM t) q".format
+    silt, postgres = both(*PADDED_ROWS, f"CREATE VIEW unsure AS {latest('b')}")
+    refuses(silt, "0A000", latest("b"), "SELECT * FROM unsure")
     agree(
-        *both(*PADDED_ROWS),
-        "CREATE VIEW latest AS SELECT max((r).f2) AS b FROM (SELECT ROW(k, b) AS r FROM t) q",
+        silt,
+        postgres,
+        f"CREATE VIEW latest AS {latest('b::char(3)')}",
         "CREATE VIEW above AS SELECT b FROM latest",
         "SELECT * FROM latest",
         "SELECT * FROM above",
@@ -195,5 +207,17 @@ def a_view_is_not_refused_for_padding_that_it_does_not_show():
 @sql_case
 def a_row_of_a_view_keeps_its_padding():
     """K-55."""
-    view = "CREATE VIEW v AS SELECT r::text AS shown FROM (SELECT DISTINCT ROW(k, b) AS r FROM t) q"
-    agree(*both(*PADDED_ROWS, view), "SELECT * FROM v ORDER BY 1")
+    view = "CREATE VIEW {} AS SELECT r::text AS shown FROM (SELECT DISTINCT ROW(k, {}) AS r FROM t) q".format
+    silt, postgres = both(*PADDED_ROWS, view("v", "b"), view("w", "b::char(3)"))
+    refuses(silt, "0A000", "SELECT * FROM v ORDER BY 1")
+    agree(silt, postgres, "SELECT * FROM w ORDER BY 1")
+
+
+@case
+def an_old_bpchar_key_takes_no_padding_until_it_has_a_length():
+    """K-55. `0ea95f3a` made `padded (b BPCHAR PRIMARY KEY, n INT)`, with the keys `a` and `b`."""
+    with upgraded(Path(__file__).with_name("old-0ea95f3a.tar.gz")) as db:
+        refuses(db, "0A000", "INSERT INTO padded VALUES ('c ', 3)")
+        db.execute("INSERT INTO padded VALUES ('d', 4); UPDATE padded SET n = 0 WHERE b = 'a '; DELETE FROM padded WHERE b = 'b '")
+        db.execute("ALTER TABLE padded ALTER b TYPE CHAR(2); INSERT INTO padded VALUES ('c ', 3)")
+        assert outcome(db, "SELECT * FROM padded ORDER BY b") == [("a ", 0), ("c ", 3), ("d ", 4)]

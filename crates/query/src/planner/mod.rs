@@ -210,9 +210,8 @@ fn analyse_in(
     if let Some(changes) = &relations.settings.changes {
         changes.note_zone_use(zone_use::of(&plan).map_err(from_datafusion)?);
     }
-    // A stored view must stay usable, and the check of rows may refuse an answer that is right.
     let (plan, text_types) =
-        text_types::resolve_noting(plan, &|name| relations.catalog_function(name), &|_, _| {}, !relations.reads_view())
+        text_types::resolve_noting(plan, &|name| relations.catalog_function(name), &|_, _| {}, true)
             .map_err(from_datafusion)?;
     let finish = |plan, unnester| finish(plan, &text_types, unnester, statement, relations);
     if !decorrelation::simple::are_all_simple(&plan) {

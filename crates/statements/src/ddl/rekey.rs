@@ -39,8 +39,12 @@ pub(super) struct Rekeying {
 pub(super) async fn rekey(workspace: &mut Workspace, rekeying: Rekeying, bindings: &Bindings) -> Result<()> {
     let Rekeying { table: name, key, filled, not_null, retyped, defaults, constraints } = rekeying;
     let old = syntax::table(&*workspace.fresh_catalog().await?, &name)?;
-    let is_new_in_key = |column: &&Column| key.contains(&column.name) && !old.schema.key.contains(&column.id);
-    check_new_key(&name, old.schema.columns.iter().filter(is_new_in_key))?;
+    for column in old.schema.columns.iter().filter(|column| key.contains(&column.name)) {
+        let new_type = retyped.iter().find(|(name, _)| *name == column.name).map(|&(_, ty)| ty);
+        if new_type.is_some() || !old.schema.key.contains(&column.id) {
+            check_new_key(&name, [&Column { ty: new_type.unwrap_or(column.ty), ..column.clone() }].into_iter())?;
+        }
+    }
     let (filled, kept): (Vec<_>, Vec<_>) =
         old.schema.visible_columns().iter().enumerate().partition(|(_, it)| filled.contains(&it.name));
     let fields = kept.iter().map(|(_, column)| syntax::field("old", column)).collect();

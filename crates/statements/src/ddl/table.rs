@@ -73,11 +73,16 @@ pub(super) async fn create_table(
     Ok(Ddl::CreateTable { name, schema, tablets, if_not_exists: create.if_not_exists, alias })
 }
 
-/// Keys are told apart by their bytes, and equal values of `JSONB`, such as `1` and `1.0`, may have different ones. The log
-/// cannot check this, because older tables may have such a key.
+/// Keys are told apart by their bytes, and equal values may have different ones: `1` and `1.0` as `JSONB`, or `'a'` and `'a '` as
+/// `BPCHAR`. The log cannot check this, because older tables may have such a key.
 pub(super) fn check_new_key<'a>(table: &RelationName, mut key: impl Iterator<Item = &'a Column>) -> Result<()> {
-    let Some(Column { name, .. }) = key.find(|column| column.ty == ColumnType::Jsonb) else { return Ok(()) };
-    Err(Error::unsupported(format!("{table}.{name}: JSONB cannot be in a primary key")).with_hint("Store it as TEXT."))
+    let Some(Column { name, ty, .. }) = key.find(|column| [ColumnType::Jsonb, ColumnType::BPCHAR].contains(&column.ty))
+    else {
+        return Ok(());
+    };
+    let hint =
+        if *ty == ColumnType::Jsonb { "Store it as TEXT." } else { "Store it as CHAR(n), with a length, or as TEXT." };
+    Err(Error::unsupported(format!("{table}.{name}: {ty} cannot be in a primary key")).with_hint(hint))
 }
 
 /// The column, with no id yet. Its constraints other than `NOT NULL` are added to `constraints`.

@@ -39,7 +39,7 @@ pub struct RowWriter {
     rounded: Vec<(usize, u8)>,
     /// Whether some row's key has had a float that is `0` or `-0`.
     pub has_zero_in_key: bool,
-    /// The `BPCHAR`s of the key. They lose their padding, since two values that are equal must be one key.
+    /// The `BPCHAR`s of an older table's key. They have no room for padding, since two values that are equal must be one key.
     trimmed: Vec<usize>,
 
     current: PartialRow,
@@ -267,6 +267,11 @@ impl RowWriter {
             self.current.set(*column, values.pop().expect("defaults are drawn before each row").as_datum());
         }
         let is_key_generated = !self.generators.is_empty() && self.fill_generated()?;
+        let is_padded = |column: &&usize| matches!(self.current.get(**column), Datum::Bytes([.., b' ']));
+        if let Some(&column) = self.trimmed.iter().find(is_padded) {
+            let refusal = Error::unsupported("a BPCHAR in a primary key cannot keep its trailing spaces");
+            return Err(self.at(Some(column), refusal.with_hint("Change its type to CHAR(n) or TEXT.")));
+        }
         self.round()?;
         self.refuse_nulls(self.required.iter().copied())?;
         self.row_bytes.clear();
