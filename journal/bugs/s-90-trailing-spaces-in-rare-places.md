@@ -1,4 +1,4 @@
-# S-90: Trailing spaces are lost or ignored in five rare places (open)
+# S-90: Trailing spaces were lost or ignored in five rare places
 
 **How it showed.** An independent comparison with PostgreSQL found these.
 - The text of a row trims a `BPCHAR` that has no length.
@@ -22,14 +22,9 @@ To type every repeated parameter so, whatever its value, was built too. It mende
 `SELECT CASE WHEN c = $1 THEN s ELSE $1 END` no longer had the type that it had been described with. It also keeps every query that repeats such a parameter out of the plan cache.
 The `CASE` that types a merged string is not allowed under that `GROUP BY`, and the cast cannot tell one join from another.
 
-**What is left.**
-- The probes miss a first place in `v IN ($1)` or `v = ANY (ARRAY[$1, …])`, and cannot be planned if `GROUP BY` repeats the expression. A `CHAR` that ends in no space is a text in such an array, and if only `VALUES` or a cast has made it one.
-- The places of a parameter are compared within one query. So it may keep its spaces as a plain value of `MERGE` that only a `WHEN` has made a `CHAR`, and the condition of `DO UPDATE` may make it a `CHAR` though `VALUES` or `SET` has made it a `VARCHAR` or a text.
-- The probes also miss a first place in a row, after the `WHEN` of a simple `CASE`, and before `IN (SELECT …)`. Once a write has been described, the plain value of a `CHAR(n)` or `VARCHAR` column is a `VARCHAR` in all its places.
-- Under that `GROUP BY`, if the query's right joins equate several pairs of types, a merged `TEXT` and `VARCHAR` have the right values under the right side's type. With a `CHAR(n)` it is refused, unless it is in a stored view.
-
-**Test.** The cases of S-90. Three are expected to fail: two for the parameters, and one for the join.
-
 **Cost.** That refusal, and `0A000` for such a parameter if a write's values and its condition give it different types, or if its type changes that of a result that was described. A query with such a parameter is not cached, and is planned up to three times. So is one that repeats any parameter with no declared type, if its tables have both a `CHAR(n)` and a `VARCHAR`.
 
-**Attack.** An independent tester made 4,320 runs, with and without declared types and `Describe`. Two had become wrong, which is [S-161](s-161-insert-was-taken-for-an-update.md). Another 110 were wrong and 36 refused, as in the last release. Nearly all are in the list above; the others declare a type, and have it in such a place or among choices with a `CHAR(n)`.
+**The rest.** The probes and the casts now share one list of the places that compare, which gained arrays after `ANY`, rows, a simple `CASE`, and an `IN` of one item or of a subquery. A parameter that was only described as a `VARCHAR` is bound as one with no type.
+The others are refused: an expression that `GROUP BY` repeats, the condition of `DO UPDATE` and that of a later `WHEN` with `42P08`, and the join of several pairs of types with `0A000`.
+
+**Test.** The cases of S-90.

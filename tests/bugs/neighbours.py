@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from harness import case, outcome
-from known import agree, both, sql_case
+from known import agree, both, refuses, servers, sql_case
 from lesser import upgraded
 from peers import TABLE, answers_alike
 
@@ -163,7 +163,7 @@ def have_one_type(*statements):
     sides = both("CREATE TABLE s (c CHAR(3) PRIMARY KEY, v VARCHAR(3), t TEXT); INSERT INTO s VALUES ('x', 'x ', '')")
     for statement in statements:
         got, right = (db.pgconn.exec_params(statement.encode(), [b"x "]) for db in sides)
-        assert got.ntuples == right.ntuples == 1
+        assert got.ntuples == right.ntuples == 1, f"{statement} gave {got.error_message}, and PostgreSQL {right.error_message}"
         got, right = got.get_value(0, 0), right.get_value(0, 0)
         assert got == right, f"{statement} gave {got}, and PostgreSQL {right}"
 
@@ -195,20 +195,43 @@ def a_parameter_that_is_a_char_is_one_in_a_merge():
 @sql_case
 def a_parameter_has_one_type_in_arrays_groups_and_conflicts():
     """S-90."""
+    places = ("v = ANY (ARRAY[$1, 'z'])", "v IN ($1)", "(v, 1) = ($1, 1)", "CASE v WHEN $1 THEN true END", "$1 IN (SELECT v FROM s)")
     have_one_type(
-        "SELECT count(*) FROM s WHERE v = ANY (ARRAY[$1, 'z']) AND c = $1",
-        "SELECT c = $1 AND length($1) = 1 FROM s GROUP BY c = $1",
-        "INSERT INTO s (c, v) VALUES ('x', $1) ON CONFLICT (c) DO UPDATE SET t = $1 WHERE s.c = $1 RETURNING t",
+        *(f"SELECT count(*) FROM s WHERE {place} AND c = $1" for place in places),
+        *(f"SELECT count(*) FROM s WHERE c = $1 AND {place}" for place in places),
+        "SELECT c = $1 AND length($1) = 1 FROM s GROUP BY 1",
+        "SELECT v || $1 FROM s GROUP BY v || $1",
+        "INSERT INTO s (c) VALUES ('x') ON CONFLICT (c) DO UPDATE SET t = 'met' WHERE s.c = $1 RETURNING t",
+        "INSERT INTO s (c) VALUES ('x') ON CONFLICT (c) DO UPDATE SET t = $1 WHERE s.t <> $1 AND s.c = 'x' RETURNING t",
     )
+    silt, postgres = (server.connect().pgconn for server in servers())
+    merge = "MERGE INTO s USING (SELECT 1) o ON true WHEN MATCHED AND"
+    for db in (silt, postgres):
+        db.exec_params(f"{merge} c = $1 THEN UPDATE SET t = $1".encode(), [b"x "])
+        assert db.exec_(b"SELECT t FROM s").get_value(0, 0) == b"x"
+    for statement, state in (
+        (b"SELECT c = $1 AND length($1) = 1 FROM s GROUP BY c = $1", b"42P08"),
+        (b"INSERT INTO s (c, v) VALUES ('x', $1) ON CONFLICT (c) DO UPDATE SET t = $1 WHERE s.c = $1", b"42P08"),
+        (f"{merge} v = 'x ' THEN UPDATE SET t = $1 WHEN MATCHED AND c = $1 THEN DELETE".encode(), b"42P08"),
+    ):
+        assert silt.exec_params(statement, [b"x "]).error_field(ord("C")) == state, statement
+    # With no space in the parameter, it is that of the `VARCHAR` which is ignored.
+    for statement in (
+        *(f"SELECT count(*) FROM s WHERE c = $1 AND {place}" for place in places),
+        "SELECT count(*) FROM s WHERE $1::char(3) = 'x' AND v = $1",
+        "INSERT INTO s (c) VALUES ($1) ON CONFLICT (c) DO UPDATE SET t = 'met' WHERE s.v = $1 RETURNING t",
+    ):
+        got, right = (db.exec_params(statement.encode(), [b"x"]) for db in (silt, postgres))
+        assert (got.ntuples, right.ntuples) == (1, 1) and got.get_value(0, 0) == right.get_value(0, 0), statement
 
 
 @sql_case
 def a_grouped_right_join_merges_several_pairs_of_strings_in_their_left_types():
     """S-90."""
-    agree(
-        *both("CREATE TABLE a (k TEXT, l VARCHAR(3)); CREATE TABLE b (k VARCHAR(3), l TEXT); INSERT INTO b VALUES ('x', 'y')"),
-        "SELECT pg_typeof(k)::text, pg_typeof(l)::text FROM a RIGHT JOIN b USING (k, l) GROUP BY b.k, b.l",
-    )
+    sides = both("CREATE TABLE a (k TEXT, l VARCHAR(3)); CREATE TABLE b (k VARCHAR(3), l TEXT); INSERT INTO b VALUES ('x', 'y')")
+    types = "SELECT pg_typeof(k)::text, pg_typeof(l)::text FROM a RIGHT JOIN b USING (k, l) GROUP BY"
+    refuses(sides[0], "0A000", f"{types} b.k, b.l")
+    agree(*sides, f"{types} k, l")
 
 
 @sql_case

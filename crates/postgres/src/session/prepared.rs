@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use silt_core::error::SqlState;
-use silt_core::{Error, Result};
+use silt_core::{ColumnType, Error, Result};
 use silt_query::ResultColumn;
 use silt_sql::{Parameter, PgType};
 
@@ -104,10 +104,17 @@ impl Prepared {
     pub fn parameter(&self, index: usize) -> Parameter {
         let declared = self.declared_oids.get(index).copied();
         let is_regclass = declared == Some(Parameter::REGCLASS_OID);
+        // A plain value of a write is described as its column, but another of its places may come first.
+        let is_guessed_string = declared.and_then(PgType::from_oid).is_none()
+            && matches!(self.parameter_type(index).and_then(PgType::as_column), Some(ColumnType::Varchar { .. }));
         Parameter {
             is_regclass,
             is_declared_text: declared == Some(PgType::TEXT.oid()),
-            ..Parameter::unbound(if is_regclass { Some(PgType::TEXT) } else { self.parameter_type(index) })
+            ..Parameter::unbound(if is_regclass || is_guessed_string {
+                Some(PgType::TEXT)
+            } else {
+                self.parameter_type(index)
+            })
         }
     }
 

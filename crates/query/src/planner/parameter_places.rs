@@ -35,6 +35,44 @@ pub(super) fn cast_joined(query: &mut ast::Query, is_open: impl Fn(&Expr) -> boo
     has_cast
 }
 
+/// The values that an expression compares two at a time, with the fields of rows and the elements of an array in place of those.
+pub(super) fn compared_operands(expr: &mut Expr) -> Vec<&mut Expr> {
+    use BinaryOperator::*;
+    let operands: Vec<&mut Expr> = match expr {
+        Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right }
+        | Expr::IsDistinctFrom(left, right)
+        | Expr::IsNotDistinctFrom(left, right) => vec![left, right],
+        Expr::Between { expr, low, high, .. } => vec![expr, low, high],
+        // The items of a longer list take the type of its subject, unless they are rows.
+        Expr::InList { expr, list, .. } if list.len() == 1 || is_row(expr) => {
+            list.iter_mut().chain([&mut **expr]).collect()
+        }
+        Expr::InSubquery { expr, .. } => vec![expr],
+        Expr::AnyOp { left, right, .. } | Expr::AllOp { left, right, .. } => match &mut **right {
+            Expr::Array(array) => array.elem.iter_mut().chain([&mut **left]).collect(),
+            _ => vec![left],
+        },
+        Expr::Case { operand: Some(subject), conditions, .. } => {
+            conditions.iter_mut().map(|branch| &mut branch.condition).chain([&mut **subject]).collect()
+        }
+        _ => Vec::new(),
+    };
+    operands.into_iter().flat_map(fields_of).collect()
+}
+
+fn is_row(value: &Expr) -> bool {
+    matches!(value, Expr::Tuple(_)) || matches!(value, Expr::Function(call) if last_name(&call.name) == "row")
+}
+
+/// Any value other than a row is its own one field.
+fn fields_of(value: &mut Expr) -> Vec<&mut Expr> {
+    match (is_row(value), value) {
+        (_, Expr::Tuple(fields)) => fields.iter_mut().collect(),
+        (true, Expr::Function(call)) => arguments(call).collect(),
+        (_, other) => vec![other],
+    }
+}
+
 /// The positions at which a function takes only integers.
 fn integer_arguments(function: &str) -> &'static [usize] {
     match function {

@@ -19,7 +19,8 @@ use datafusion::logical_expr::{self as logical, LogicalPlan};
 use datafusion::sql::sqlparser::ast::BinaryOperator::*;
 use datafusion::sql::sqlparser::ast::{self, Expr, SelectItem};
 use itertools::Itertools;
-use silt_core::{ColumnType, Error, Result};
+use silt_core::error::SqlState;
+use silt_core::{Column, ColumnType, Error, Result};
 use silt_sql::error::from_datafusion;
 use silt_sql::functions::lists::{Kind, LISTS};
 use silt_sql::plan_walk::{Walk, WalkPlan};
@@ -28,10 +29,10 @@ use silt_sql::types::{Parameter, PgType};
 use silt_sql::walk::{walk_expressions, walk_expressions_mut};
 
 use super::checks::allow;
-use super::parameter_places::for_each_place;
+use super::parameter_places::{compared_operands, for_each_place};
 use super::parameters::{bind, cast_compared};
 use super::relations::Relations;
-use super::tree::syntax::{arguments, data_type, last_name, string, string_in};
+use super::tree::syntax::{arguments, data_type, last_name, name_of, string, string_in};
 use super::typing::nominal::{Nominal, TextType};
 use super::typing::text_types;
 
@@ -66,8 +67,22 @@ pub(super) fn with_one_meaning<'a>(
     if !parameters.iter().any(Parameter::has_open_spaces) {
         return Ok(typed);
     }
-    // Any mistake in the query is reported when it is planned with its values.
-    let places = places_of(query, parameters, Parameter::has_open_spaces, relations).unwrap_or_default();
+    let places = match places_of(query, parameters, Parameter::has_open_spaces, relations) {
+        Ok(places) => places,
+        // The probes differ from each other, so they cannot stand in an expression that has to be repeated.
+        Err(error)
+            if [SqlState::GROUPING_ERROR, SqlState::INVALID_COLUMN_REFERENCE].contains(&error.sql_state())
+                && names_a_char(query, relations) =>
+        {
+            let message =
+                "a parameter that ends in a space is in a repeated expression, and may be both a text and a CHAR";
+            return Err(
+                Error::invalid(SqlState::AMBIGUOUS_PARAMETER, message).with_hint("Cast it, or group by position.")
+            );
+        }
+        // Any other mistake in the query is reported when it is planned with its values.
+        Err(_) => Vec::new(),
+    };
     let is_stored = relations.settings.is_stored;
     for (index, places) in places.iter().into_group_map_by(|place| place.parameter) {
         let first = places.iter().find(|place| !(is_stored && place.is_result));
@@ -98,12 +113,8 @@ pub(super) fn with_compared_chars(
     relations: &Relations<'_>,
 ) -> Option<Box<ast::Query>> {
     let is_wanted = |parameter: &Parameter| parameter.is_open() && !parameter.has_open_spaces();
-    let catalog = relations.catalog().filter(|_| parameters.iter().any(is_wanted))?;
-    let named = relations.named();
-    let types =
-        || named.all.iter().filter_map(|name| catalog.table_named(name)).flat_map(|it| it.schema.columns.iter());
-    if !types().any(|it| matches!(it.ty, ColumnType::Char { .. }))
-        || !types().any(|it| matches!(it.ty, ColumnType::Varchar { .. }))
+    let is_varchar = |column: &Column| matches!(column.ty, ColumnType::Varchar { .. });
+    if !parameters.iter().any(is_wanted) || !columns_read(relations).any(is_varchar) || !names_a_char(query, relations)
     {
         return None;
     }
@@ -117,6 +128,34 @@ pub(super) fn with_compared_chars(
     let mut query = Box::new(query.clone());
     cast_compared(&mut query, |index| chars.contains(&index), &bpchar);
     Some(query)
+}
+
+/// The columns of the tables that have been planned.
+fn columns_read<'a>(relations: &Relations<'a>) -> impl Iterator<Item = &'a Column> + use<'a> {
+    let catalog = relations.catalog();
+    relations
+        .named()
+        .all
+        .into_iter()
+        .filter_map(move |name| catalog?.table_named(&name))
+        .flat_map(|it| it.schema.columns.iter())
+}
+
+/// Whether a query that has been planned has a cast to `CHAR`, or may name a column of that type.
+fn names_a_char(query: &ast::Query, relations: &Relations<'_>) -> bool {
+    let chars = columns_read(relations).filter(|it| matches!(it.ty, ColumnType::Char { .. })).collect_vec();
+    let is_char = |name: &ast::Ident| chars.iter().any(|column| column.name == name_of(name));
+    let found = walk_expressions(query, |expr| match expr {
+        Expr::Identifier(name) if is_char(name) => ControlFlow::Break(()),
+        Expr::CompoundIdentifier(path) if path.last().is_some_and(is_char) => ControlFlow::Break(()),
+        _ if is_cast_to_char(expr) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    });
+    found.is_break() || (!chars.is_empty() && relations.reads_view())
+}
+
+fn is_cast_to_char(expr: &Expr) -> bool {
+    matches!(expr, Expr::Cast { data_type, .. } if matches!(column_type(data_type), Ok(ColumnType::Char { .. })))
 }
 
 fn places_of(
@@ -138,7 +177,7 @@ fn places_of(
         return Ok(Vec::new());
     }
     let _ = walk_expressions_mut(&mut query, |expr| {
-        let is_cast_to_char = matches!(expr, Expr::Cast { data_type, .. } if matches!(column_type(data_type), Ok(ColumnType::Char { .. })));
+        let is_cast_to_char = is_cast_to_char(expr);
         let (operands, wanted) = match expr {
             Expr::Cast { expr, .. } if is_cast_to_char => (vec![&mut **expr], Wanted::Char),
             other => (read_as_texts(other), Wanted::Text),
@@ -213,13 +252,13 @@ fn number_in(probe: &str) -> Option<usize> {
 /// The operands that are read as texts, unless they are compared with a `CHAR(n)`.
 fn read_as_texts(expr: &mut Expr) -> Vec<&mut Expr> {
     match expr {
-        Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq | StringConcat, right }
-        | Expr::IsDistinctFrom(left, right)
-        | Expr::IsNotDistinctFrom(left, right) => vec![left, right],
-        Expr::BinaryOp { left, op: PGRegexMatch | PGRegexIMatch | PGRegexNotMatch | PGRegexNotIMatch, right } => {
+        Expr::BinaryOp {
+            left,
+            op: StringConcat | PGRegexMatch | PGRegexIMatch | PGRegexNotMatch | PGRegexNotIMatch,
+            right,
+        } => {
             vec![left, right]
         }
-        Expr::Between { expr, low, high, .. } => vec![expr, low, high],
         Expr::Like { expr, pattern, .. }
         | Expr::ILike { expr, pattern, .. }
         | Expr::SimilarTo { expr, pattern, .. } => vec![expr, pattern],
@@ -233,6 +272,6 @@ fn read_as_texts(expr: &mut Expr) -> Vec<&mut Expr> {
                 && LISTS.overloaded(Kind::Function, &name).is_some();
             arguments(call).filter(|_| takes_texts).collect()
         }
-        _ => Vec::new(),
+        other => compared_operands(other),
     }
 }

@@ -18,7 +18,7 @@ use silt_sql::walk::{walk_expressions, walk_expressions_mut};
 use super::dialect::casts::normalise_type;
 use super::parameter_numbers::{agreed_types, item_of};
 use super::parameter_places::{
-    cast_joined, cast_open, fill_unplannable, for_each_place, index_in, index_of, mark_unplannable,
+    cast_joined, cast_open, compared_operands, fill_unplannable, for_each_place, index_in, index_of, mark_unplannable,
 };
 use super::relations::Relations;
 use super::tree::syntax::{
@@ -115,20 +115,10 @@ pub(super) fn with_spaced_texts(query: &ast::Query, parameters: &[Parameter]) ->
     Some(query)
 }
 
-/// Casts each parameter that `is_wanted`, where it is compared with one other value.
+/// Casts each parameter that `is_wanted`, where it is [compared](compared_operands).
 pub(super) fn cast_compared(query: &mut ast::Query, is_wanted: impl Fn(usize) -> bool, ty: &ast::DataType) {
-    use BinaryOperator::*;
     let _ = walk_expressions_mut(query, |expr| {
-        let operands: Vec<&mut Expr> = match expr {
-            Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right }
-            | Expr::IsDistinctFrom(left, right)
-            | Expr::IsNotDistinctFrom(left, right) => vec![left, right],
-            Expr::Between { expr, low, high, .. } => vec![expr, low, high],
-            // The items of a longer list take the type of its subject.
-            Expr::InList { expr, list, .. } if list.len() == 1 => vec![expr, &mut list[0]],
-            _ => Vec::new(),
-        };
-        for operand in operands {
+        for operand in compared_operands(expr) {
             if index_of(operand).is_some_and(&is_wanted) {
                 *operand = cast(take(operand), ty.clone());
             }

@@ -263,20 +263,18 @@ impl<'a> Relations<'a> {
                     .map(|&way| finish(query.clone(), way, &right_kept))
                     .find(|plan| !plan.as_ref().is_err_and(is_misspelled))
             };
-            if let Some(retyped) = first_allowed(&using::ways_to_retype(&strings)).filter(|it| has_chars || it.is_ok())
-            {
+            let ways_to_retype = using::ways_to_retype(&strings);
+            if let Some(retyped) = first_allowed(&ways_to_retype).filter(|it| has_chars || it.is_ok()) {
                 plan = retyped;
+            // A stored view may keep the name of another type, but not other values.
+            } else if has_chars || (!ways_to_retype.is_empty() && !is_view) {
+                let message = "this GROUP BY must have the column that the right join merges, or ON in place of USING";
+                return Err(Error::unsupported(message));
             // The first is PostgreSQL's way. A stored view may group by a column that only the second allows.
-            } else if (has_chars
-                || !right_kept.is_empty()
+            } else if (!right_kept.is_empty()
                 || plan.as_ref().map_or_else(is_misspelled, using::joins_unlike_namesakes))
                 && let Some(widened) = first_allowed(&[MergedType::OfWiderSide, MergedType::Common])
             {
-                if has_chars && !is_view {
-                    let message =
-                        "this GROUP BY must have the column that the right join merges, or ON in place of USING";
-                    return Err(Error::unsupported(message));
-                }
                 plan = widened;
             }
         }

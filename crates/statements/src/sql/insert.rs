@@ -2,6 +2,7 @@
 //! something else.
 
 use std::collections::HashSet;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{
@@ -13,6 +14,7 @@ use silt_core::catalog::{Catalog, Table};
 use silt_core::{Column, ColumnType, Error, Result, Value};
 use silt_query::{Overriding, WriteDemands};
 use silt_sql::types::{Parameter, PgType};
+use silt_sql::walk::walk_expressions;
 use silt_txn::defaults::{Assigned, inserted, is_overridden, refill};
 use silt_txn::table_write::TableWrite;
 use silt_txn::values::assign;
@@ -24,7 +26,8 @@ use silt_txn::{buffer, generated_keys};
 
 use super::Done;
 use super::on_conflict::{self, OnConflict, apply_on_conflict};
-use super::parameters::ParameterPlaces;
+use super::parameters::{ParameterPlaces, both_text_and_char};
+use super::request::UpdateRequest;
 
 /// How many rows of `VALUES` are evaluated together, and how many expressions one query to the engine takes.
 const ROWS_AT_A_TIME: usize = 256;
@@ -134,23 +137,66 @@ pub(super) fn places(
     Ok(places)
 }
 
-/// The bindings for `DO UPDATE`, if a parameter that ends in a space has been made a `CHAR` or a text as a plain value of `VALUES`.
-fn typed_by_values(target: &InsertTarget<'_>, bindings: &Bindings) -> Option<Bindings> {
+/// The bindings for `DO UPDATE`, if a parameter has been made a `CHAR` or a text as a plain value of `VALUES`. That matters if it
+/// ends in a space, or is in the condition.
+fn typed_by_values(target: &InsertTarget<'_>, update: &UpdateRequest<'_>, bindings: &Bindings) -> Option<Bindings> {
     let InsertSource::Values(rows) = &target.source else { return None };
-    let mut typed = bindings.parameters.iter().any(Parameter::has_open_spaces).then(|| bindings.clone())?;
+    let compared = update.filter.as_ref().map(parameters_in).unwrap_or_default();
+    let matters = |index: &usize| {
+        bindings
+            .parameters
+            .get(*index)
+            .is_some_and(|it| it.has_open_spaces() || (it.is_open() && compared.contains(index)))
+    };
+    let mut typed = (0..bindings.parameters.len()).any(|index| matters(&index)).then(|| bindings.clone())?;
     let cells = || rows.iter().flat_map(|row| row.iter().zip(target.schema_columns()));
     // The expressions of a row are typed before its plain values are.
     let expressions = cells().filter(|(cell, _)| as_parameter(cell).is_none());
     let mut seen: HashSet<_> = expressions.flat_map(|(cell, _)| parameters_in(cell)).collect();
     for (cell, column) in cells() {
         let first = as_parameter(cell).filter(|&index| seen.insert(index));
-        match (first.and_then(|index| typed.parameters.get_mut(index)).filter(|it| it.has_open_spaces()), column.ty) {
+        match (first.filter(matters).map(|index| &mut typed.parameters[index]), column.ty) {
             (Some(parameter), ColumnType::Char { .. }) => parameter.ty = Some(PgType::of_column(ColumnType::BPCHAR)),
             (Some(parameter), ColumnType::Text) => parameter.is_declared_text = true,
             _ => {}
         }
     }
     Some(typed)
+}
+
+/// The condition of `DO UPDATE` is a query of its own, so it would make a `CHAR` of a parameter that an earlier value has made another string.
+fn refuse_second_meaning(target: &InsertTarget<'_>, update: &UpdateRequest<'_>, bindings: &Bindings) -> Result<()> {
+    let has_spaces = bindings.parameters.iter().any(Parameter::has_open_spaces);
+    let Some(condition) = update.filter.as_ref().filter(|_| has_spaces) else { return Ok(()) };
+    let schema = &target.table.schema;
+    let is_char = |name: &ast::Ident| {
+        schema.column_named(&syntax::name(name)).is_some_and(|it| matches!(it.ty, ColumnType::Char { .. }))
+    };
+    let mut at_risk = Vec::new();
+    let _ = walk_expressions(condition, |part| {
+        let is_logic = matches!(
+            part,
+            Expr::Nested(_) | Expr::BinaryOp { op: ast::BinaryOperator::And | ast::BinaryOperator::Or, .. }
+        );
+        let find_char = |expr: &Expr| match expr {
+            Expr::CompoundIdentifier(path) if path.last().is_some_and(is_char) => ControlFlow::Break(()),
+            _ => ControlFlow::Continue(()),
+        };
+        if !is_logic && walk_expressions(part, find_char).is_break() {
+            at_risk.extend(parameters_in(part));
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    at_risk.retain(|&index| bindings.parameters.get(index).is_some_and(Parameter::has_open_spaces));
+    let rows = if let InsertSource::Values(rows) = &target.source { &rows[..] } else { &[] };
+    let cells = rows.iter().flat_map(|row| row.iter().zip(target.schema_columns()));
+    let assigned = update.assignments.iter().flatten().map(|&(index, value)| (value, &schema.columns[index]));
+    let strings =
+        cells.chain(assigned).filter(|(_, column)| matches!(column.ty, ColumnType::Text | ColumnType::Varchar { .. }));
+    let Some(index) = strings.flat_map(|(value, _)| parameters_in(value)).find(|it| at_risk.contains(it)) else {
+        return Ok(());
+    };
+    Err(both_text_and_char(index))
 }
 
 pub(super) async fn insert(
@@ -229,7 +275,11 @@ pub(super) async fn insert(
     if writer.has_zero_in_key {
         on_conflict = OnConflict::read(&target.table, insert, with, true)?;
     }
-    let typed = matches!(on_conflict, OnConflict::Update(_)).then(|| typed_by_values(&target, bindings)).flatten();
+    let mut typed = None;
+    if let OnConflict::Update(update) = &on_conflict {
+        typed = typed_by_values(&target, update, bindings);
+        refuse_second_meaning(&target, update, typed.as_ref().unwrap_or(bindings))?;
+    }
     let write = apply_on_conflict(workspace, on_conflict, write, missing, typed.as_ref().unwrap_or(bindings)).await?;
     Ok(Done::counted("INSERT 0", workspace.push(write).await?))
 }

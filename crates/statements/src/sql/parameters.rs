@@ -7,7 +7,8 @@ use std::collections::{HashMap, HashSet};
 
 use datafusion::sql::sqlparser::ast::{self, Expr};
 use itertools::Itertools;
-use silt_core::{Column, ColumnType, Result};
+use silt_core::error::SqlState;
+use silt_core::{Column, ColumnType, Error, Result};
 use silt_sql::types::PgType;
 use silt_sql::walk::Tree;
 use silt_txn::overlay::Substitute;
@@ -76,6 +77,11 @@ impl ParameterPlaces {
         }
         Ok(types)
     }
+}
+
+pub(super) fn both_text_and_char(index: usize) -> Error {
+    let message = format!("${} ends in a space, and may be both a text and a CHAR", index + 1);
+    Error::invalid(SqlState::AMBIGUOUS_PARAMETER, message).with_hint("Declare its type, or use two parameters.")
 }
 
 /// Each place of a parameter in the query, with the type that the query gives that parameter.

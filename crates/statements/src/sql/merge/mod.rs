@@ -70,7 +70,9 @@ impl MergePlan {
                         sources.push(ColumnSource::Kept(old(index, &mut outputs)));
                         continue;
                     }
-                    (_, Some(expr)) if bindings.may_lose_spaces(expr, column, request.on()) => {
+                    (_, Some(expr))
+                        if [request.on(), &outputs[0]].iter().any(|it| bindings.may_lose_spaces(expr, column, it)) =>
+                    {
                         Ok(defaults::Assigned::Expression(Cow::Borrowed(expr)))
                     }
                     (RowAction::Update, Some(expr)) => defaults::assigned(expr, column, is_plain_key, bindings),
@@ -120,6 +122,7 @@ pub(super) async fn merge(
     let request = MergeRequest::read(&*workspace.fresh_catalog().await?, merge, with, bindings)?;
     let table = &request.table;
     workspace.authorize(table, request.privileges()).await?;
+    request.refuse_second_meaning(bindings)?;
     let query_memory = workspace.resources().budgets.working_memory();
     let mut plan = MergePlan::new(&request, bindings, &query_memory)?;
     let sources = plan.clauses.iter().flat_map(|(_, sources)| sources.iter().enumerate());

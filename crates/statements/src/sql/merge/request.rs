@@ -21,13 +21,14 @@ use datafusion::sql::sqlparser::ast::{
 use silt_core::access::Privileges;
 use silt_core::catalog::{Catalog, Table};
 use silt_core::error::SqlState;
-use silt_core::{Error, Result};
+use silt_core::{ColumnType, Error, Result};
 use silt_query::Overriding;
+use silt_sql::types::Parameter;
 use silt_sql::walk::walk_mut;
 use silt_txn::values::literal::{Bindings, parameters_in};
 use silt_txn::values::syntax;
 
-use crate::sql::parameters::ParameterPlaces;
+use crate::sql::parameters::{ParameterPlaces, both_text_and_char};
 use crate::sql::target;
 
 pub(crate) struct MergeRequest<'a> {
@@ -140,6 +141,34 @@ impl<'a> MergeRequest<'a> {
             RowAction::Delete => needed | Privileges::DELETE,
             RowAction::Insert(_) => needed | Privileges::INSERT,
         })
+    }
+
+    /// The query has all the conditions before any value. So it could make a `CHAR` of a parameter that a value has first made a text.
+    pub fn refuse_second_meaning(&self, bindings: &Bindings) -> Result<()> {
+        let columns = &self.table.schema.columns;
+        let has_spaces = |index: &usize| bindings.parameters.get(*index).is_some_and(Parameter::has_open_spaces);
+        if !bindings.parameters.iter().any(Parameter::has_open_spaces)
+            || !columns.iter().any(|it| matches!(it.ty, ColumnType::Char { .. }))
+        {
+            return Ok(());
+        }
+        let (mut compared, mut texts) = (parameters_in(self.on()), Vec::new());
+        for clause in &self.clauses {
+            compared.extend(parameters_in(&clause.condition));
+            if let Some(&index) = texts.iter().find(|index| compared.contains(index)) {
+                return Err(both_text_and_char(index));
+            }
+            let strings = clause
+                .assignments
+                .iter()
+                .filter(|(at, _)| matches!(columns[*at].ty, ColumnType::Text | ColumnType::Varchar { .. }));
+            texts.extend(
+                strings
+                    .flat_map(|(_, value)| parameters_in(value))
+                    .filter(|it| has_spaces(it) && !compared.contains(it)),
+            );
+        }
+        Ok(())
     }
 
     pub fn on(&self) -> &Expr {
