@@ -3,7 +3,7 @@
 import itertools
 
 from harness import outcome
-from known import agree, both, sql_case
+from known import agree, both, refuses, sql_case
 from peers import TABLE, answers_alike
 
 TWICE = "(SELECT 1 AS k, 2 AS k, 3 AS n) s"
@@ -303,20 +303,29 @@ def a_key_may_name_a_column_that_a_wildcard_and_an_alias_both_list():
 @sql_case
 def two_joins_may_merge_strings_of_other_types_under_the_same_aliases():
     """F-174."""
+    silt, postgres = both()
     first, second = (f"SELECT k FROM {merged_strings('char(3)', right)}" for right in ("bpchar", "char(5)"))
-    answers_alike(f"SELECT ({first}), ({second})")
+    refuses(silt, "0A000", f"SELECT ({first}), ({second})")
+    agree(silt, postgres, f"SELECT ({first}), ({second.replace('s1', 's2')})", f"SELECT ({first}), ({first})")
 
 
 @sql_case
 def an_unnested_char_is_merged_as_a_bpchar():
     """F-174."""
-    answers_alike("SELECT k FROM (SELECT 'a'::char(3) AS k) l JOIN unnest(ARRAY['a'::char(5)]) k USING (k)")
+    silt, postgres = both()
+    join = "FROM (SELECT 'a'::char(3) AS k) l JOIN unnest(ARRAY['a'::char({})]) k".format
+    refuses(silt, "0A000", f"SELECT k {join(5)} USING (k)")
+    agree(silt, postgres, f"SELECT k {join(3)} USING (k)", f"SELECT l.k {join(5)} ON l.k = k.k")
 
 
 @sql_case
 def a_merged_bpchar_may_be_grouped_by_its_side():
     """F-174."""
-    answers_alike(f"SELECT k FROM {merged_strings('char(3)', 'bpchar')} GROUP BY s1.k")
+    silt, postgres = both()
+    grouped = f"SELECT k FROM {merged_strings('char(3)', 'bpchar')} GROUP BY"
+    refuses(silt, "0A000", f"{grouped} s0.k")
+    refuses(silt, "42803", f"{grouped} s1.k")
+    agree(silt, postgres, f"{grouped} k")
 
 
 @sql_case
@@ -346,7 +355,8 @@ def a_computed_char_is_merged_as_a_bpchar():
     )
     assert all(outcome(silt, join.format("k")) == outcome(postgres, join.format("k")) for join in joins)
     values = ("min(k)", "first_value(k) OVER ()", "CASE WHEN k = 'a' THEN k END")
-    agree(silt, postgres, *(join.format(value) for join in joins for value in values))
+    refuses(silt, "0A000", *(join.format(value) for join in joins for value in values))
+    agree(silt, postgres, joins[1].format("min(short)"), *(join.format("min(k)::char(5)") for join in joins))
 
 
 @sql_case

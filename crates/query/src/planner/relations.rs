@@ -252,9 +252,10 @@ impl<'a> Relations<'a> {
             let resolved = text_types::resolve(rows.clone(), &|name| self.catalog_function(name));
             resolved.into_iter().flat_map(|(_, types)| types).collect()
         };
-        if let Some(query) = copy {
+        if let Some(mut query) = copy {
             let strings =
                 plan.as_ref().map_or_else(|_| Vec::new(), |plan| merged_strings::joined_strings(plan, types_of));
+            merged_strings::refuse_unsure_sides(&strings, using::merged_names(&mut query))?;
             let right_kept = merged_strings::with_right_side_kept(&strings);
             let strings = merged_strings::types_in_right_joins(&strings);
             let has_chars = strings.iter().any(|pair| !pair.iter().map(|&ty| ty == Some(StringType::Char)).all_equal());
@@ -276,6 +277,10 @@ impl<'a> Relations<'a> {
                 && let Some(widened) = first_allowed(&[MergedType::OfWiderSide, MergedType::Common])
             {
                 plan = widened;
+            } else if !right_kept.is_empty() {
+                return Err(Error::unsupported(
+                    "this GROUP BY must have the column that USING merges, and not that of a side",
+                ));
             }
         }
         let plan = repeated_names::restore(plan?, &written_names.unwrap_or_default())?;

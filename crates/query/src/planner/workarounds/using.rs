@@ -21,7 +21,7 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{self as logical, JoinType, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{
-    Distinct, Expr, GroupByExpr, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, TableAlias,
+    Distinct, Expr, GroupByExpr, JoinConstraint, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, TableAlias,
     TableAliasColumnDef, TableFactor, TableWithJoins, VisitorMut,
 };
 use itertools::Itertools;
@@ -33,10 +33,49 @@ use crate::planner::tree::columns::{
 };
 use crate::planner::tree::names::repeated;
 use crate::planner::tree::scopes::Scopes;
-use crate::planner::tree::syntax::{flow, literal, name_of, number, outcome, quoted};
+use crate::planner::tree::syntax::{flow, last_name, literal, name_of, number, outcome, quoted};
 
 pub(crate) fn may_merge(query: &mut Query) -> bool {
     walk_mut(query, &mut FindsUsing).is_break()
+}
+
+/// A test of whether some join of the query may merge the columns of a name.
+pub(crate) fn merged_names(query: &mut Query) -> impl Fn(&str) -> bool + use<> {
+    #[derive(Default)]
+    struct MergedNames {
+        listed: HashSet<String>,
+        has_natural: bool,
+    }
+    impl MergedNames {
+        fn note(&mut self, from: &mut TableWithJoins) {
+            for (constraint, _) in
+                from.joins.iter_mut().filter_map(|it| merging(&mut it.join_operator, MergedType::OfOneSide))
+            {
+                match constraint {
+                    JoinConstraint::Using(names) => self.listed.extend(names.iter().map(last_name)),
+                    _ => self.has_natural = true,
+                }
+            }
+        }
+    }
+    impl VisitorMut for MergedNames {
+        type Break = ();
+
+        fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+            select.from.iter_mut().for_each(|from| self.note(from));
+            ControlFlow::Continue(())
+        }
+
+        fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<()> {
+            if let TableFactor::NestedJoin { table_with_joins, .. } = factor {
+                self.note(table_with_joins);
+            }
+            ControlFlow::Continue(())
+        }
+    }
+    let mut names = MergedNames::default();
+    let _ = walk_mut(query, &mut names);
+    move |name| names.has_natural || names.listed.contains(name)
 }
 
 /// Of two types that can be compared, the wider is their common type. Two decimals count as alike, since either gives the
