@@ -14,8 +14,7 @@ use datafusion::sql::sqlparser::ast::{
     SelectItem, Value,
 };
 use itertools::Itertools;
-use silt_sql::functions::aggregates::collected::{JOINED, TOTAL_IN_ORDER};
-use silt_sql::functions::records::RECORD;
+use silt_sql::functions::aggregates::collected::{JOINED_PAIRS, TOTAL_IN_ORDER, WITH_SEPARATOR};
 use silt_sql::walk::{walk_expressions, walk_expressions_mut};
 
 use crate::planner::tree::syntax::{
@@ -90,7 +89,7 @@ pub(crate) fn drop_constant_keys(function: &mut Function) {
     });
 }
 
-/// Makes a literal of a constant separator, such as `','::text`, since any other takes far more memory in [`adjust_string_agg`].
+/// Makes a literal of a constant separator, such as `','::text`, so that [`adjust_string_agg`] need not collect it with each value.
 pub(crate) fn fold_separator(expr: &mut Expr) {
     if let Expr::Function(function) = expr
         && last_name(&function.name) == "string_agg"
@@ -226,11 +225,12 @@ fn adjust_string_agg(mut call: logical::Expr, schema: &DFSchema) -> Result<logic
     if !is_bytes && !frame_moves && matches!(separator, logical::Expr::Literal(..)) {
         return Ok(call);
     }
-    let pairs = vec![RECORD.call(vec![value, separator.clone()])];
+    let pairs = vec![WITH_SEPARATOR.call(vec![value, separator.clone()])];
     match &mut call {
         logical::Expr::AggregateFunction(call) => (call.func, call.params.args) = (array_agg_udaf(), pairs),
         logical::Expr::WindowFunction(call) => (call.fun, call.params.args) = (array_agg_udaf().into(), pairs),
         _ => unreachable!("it was matched above"),
     }
-    Ok(JOINED.call(vec![call]))
+    let typed_null = if is_bytes { ScalarValue::Binary(None) } else { ScalarValue::Utf8View(None) };
+    Ok(JOINED_PAIRS.call(vec![call, logical::lit(typed_null)]))
 }

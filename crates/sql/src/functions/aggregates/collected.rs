@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::{
-    Array, ArrayRef, AsArray, BinaryBuilder, Float64Array, ListArray, PrimitiveArray, UInt64Array,
+    Array, ArrayRef, AsArray, BinaryBuilder, BinaryViewArray, Float64Array, ListArray, PrimitiveArray, UInt64Array,
 };
 use datafusion::arrow::buffer::OffsetBuffer;
 use datafusion::arrow::compute::{partition, take};
@@ -27,14 +27,10 @@ const MAX_JOINED_BYTES: usize = 1 << 30;
 
 const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 
-/// `joined(values, separator)`, or `joined(pairs)` of rows that hold a value and the separator that goes before it.
-pub static JOINED: LazyUdf = LazyUdf::new(|| {
+/// `joined(values, separator)`.
+static JOINED: LazyUdf = LazyUdf::new(|| {
     let returns = |types: &[&DataType]| {
-        let value = match (item_type(types)?, types.len()) {
-            (DataType::Struct(pair), 1) if pair.len() == 2 => pair[0].data_type().clone(),
-            (value, 2) => value,
-            _ => return None,
-        };
+        let value = item_type(types).filter(|_| types.len() == 2)?;
         match value {
             DataType::Binary => Some(DataType::Binary),
             // A quoted literal takes the type of the separator.
@@ -42,7 +38,46 @@ pub static JOINED: LazyUdf = LazyUdf::new(|| {
             _ => (value.is_string() || value.is_null()).then_some(DataType::Utf8View),
         }
     };
-    Function::udf("joined", Nulls::Whenever, returns, join)
+    Function::udf("joined", Nulls::Whenever, returns, |call| {
+        let arrays = call.array(0)?;
+        let values = as_bytes(arrays.as_list::<i32>().values(), call.result_type(), call)?;
+        let separators = as_bytes(&call.array(1)?, call.result_type(), call)?;
+        join(call, |row, item| values.is_valid(item).then(|| (or_empty(&separators, row), values.value(item))))
+    })
+});
+
+/// `with_separator(value, separator)` packs the length of the separator, the separator and the value into one string of bytes.
+/// An aggregate keeps that in a small part of the memory that a row of the two would take.
+pub static WITH_SEPARATOR: LazyUdf = LazyUdf::new(|| {
+    let returns = |types: &[&DataType]| (types.len() == 2).then_some(DataType::Binary);
+    Function::udf("with_separator", Nulls::Whenever, returns, |call| {
+        let values = call.array(0)?;
+        let ty = if *values.data_type() == DataType::Binary { DataType::Binary } else { DataType::Utf8View };
+        let (values, separators) = (as_bytes(&values, &ty, call)?, as_bytes(&call.array(1)?, &ty, call)?);
+        let (mut pairs, mut pair) = (BinaryBuilder::new(), Vec::new());
+        for (row, value) in values.iter().enumerate() {
+            let separator = or_empty(&separators, row);
+            pair.clear();
+            pair.extend((separator.len() as u32).to_le_bytes());
+            pair.extend_from_slice(separator);
+            pair.extend_from_slice(value.unwrap_or_default());
+            check_length(&pairs, &pair)?;
+            pairs.append_option(value.map(|_| &pair));
+        }
+        Ok(Arc::new(pairs.finish()))
+    })
+});
+
+/// `joined_pairs(pairs, null)` joins the results of [`WITH_SEPARATOR`]. Its result has the type of that null.
+pub static JOINED_PAIRS: LazyUdf = LazyUdf::new(|| {
+    let returns = |types: &[&DataType]| types.get(1).map(|&ty| ty.clone());
+    Function::udf("joined_pairs", Nulls::Whenever, returns, |call| {
+        let pairs = as_bytes(call.array(0)?.as_list::<i32>().values(), &DataType::Binary, call)?;
+        join(call, |_, item| {
+            let (length, pair) = pairs.is_valid(item).then(|| pairs.value(item))?.split_first_chunk()?;
+            pair.split_at_checked(u32::from_le_bytes(*length) as usize)
+        })
+    })
 });
 
 /// `total_in_order(floats, averages, is_distinct)` adds from first to last. Equal values must be neighbours if `is_distinct`.
@@ -80,6 +115,8 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
     let item = |types: &[&DataType]| for_fractions(types, item_type(types)?);
     vec![
         Arc::clone(&JOINED),
+        Arc::clone(&WITH_SEPARATOR),
+        Arc::clone(&JOINED_PAIRS),
         Arc::clone(&TOTAL_IN_ORDER),
         Function::udf("percentile_of", Nulls::Whenever, between, continuous_percentile),
         Function::udf("discrete_percentile_of", Nulls::Whenever, item, discrete_percentile),
@@ -92,36 +129,39 @@ pub(crate) fn item_type(types: &[&DataType]) -> Option<DataType> {
     if let DataType::List(item) = types.first()? { Some(item.data_type().clone()) } else { None }
 }
 
-/// Null values are skipped, and a null separator is empty.
-fn join(call: &Call) -> Result<ArrayRef> {
+/// The bytes that values have as this type.
+fn as_bytes(values: &ArrayRef, ty: &DataType, call: &Call) -> Result<BinaryViewArray> {
+    let values = crate::types::convert::cast(values, ty, &call.zone()?)?;
+    Ok(plain(&values, &DataType::BinaryView)?.as_binary_view().clone())
+}
+
+fn or_empty(separators: &BinaryViewArray, row: usize) -> &[u8] {
+    if separators.is_valid(row) { separators.value(row) } else { &[] }
+}
+
+fn check_length(results: &BinaryBuilder, next: &[u8]) -> Result<()> {
+    if results.values_slice().len() + next.len() > MAX_JOINED_BYTES {
+        return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "the result of string_agg is too long"));
+    }
+    Ok(())
+}
+
+/// Joins the items of each array in the first argument. `pair` is given a row and an item, and returns the separator and the value
+/// of one that is not null.
+fn join<'a>(call: &Call, pair: impl Fn(usize, usize) -> Option<(&'a [u8], &'a [u8])>) -> Result<ArrayRef> {
     let arrays = call.array(0)?;
     let arrays = arrays.as_list::<i32>();
-    let pairs = arrays.values().as_struct_opt();
-    let (values, separators) = match pairs {
-        Some(pairs) => (pairs.column(0), Arc::clone(pairs.column(1))),
-        None => (arrays.values(), call.array(1)?),
-    };
-    let bytes = |texts: &ArrayRef| {
-        plain(&crate::types::convert::cast(texts, call.result_type(), &call.zone()?)?, &DataType::BinaryView)
-    };
-    let (values, separators) = (bytes(values)?, bytes(&separators)?);
-    let (values, separators) = (values.as_binary_view(), separators.as_binary_view());
-
     let (mut results, mut joined) = (BinaryBuilder::new(), Vec::new());
     for (row, bounds) in arrays.offsets().windows(2).enumerate() {
-        let items = (bounds[0] as usize..bounds[1] as usize).filter(|&item| values.is_valid(item));
         let mut is_first = true;
         joined.clear();
-        for item in items {
-            let separator = if pairs.is_some() { item } else { row };
-            if !is_first && separators.is_valid(separator) {
-                joined.extend(separators.value(separator));
+        for (separator, value) in (bounds[0] as usize..bounds[1] as usize).filter_map(|item| pair(row, item)) {
+            if !is_first {
+                joined.extend(separator);
             }
-            joined.extend(values.value(item));
+            joined.extend(value);
             is_first = false;
-            if results.values_slice().len() + joined.len() > MAX_JOINED_BYTES {
-                return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "the result of string_agg is too long"));
-            }
+            check_length(&results, &joined)?;
         }
         results.append_option((arrays.is_valid(row) && !is_first).then_some(&joined));
     }
