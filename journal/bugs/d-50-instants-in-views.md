@@ -6,9 +6,10 @@
 
 **Fix.** The planner says which literals it reads as a `TIMESTAMPTZ`, and those are stored with their offset (`ddl/instants.rs`). No format changes.
 
-**Test.** `stored_instants.slt`.
-
 **Cost.** Such a definition is planned once or twice more, and the catalog shows the literal with its offset, as PostgreSQL's does.
 
-**What is left.** An older view does not record the zone that it was made in, so it is read as before. That is D-77, whose case has such a view in `tests/bugs/old-view.tar.gz`.
-No fix is possible: the same text is stored whether it was made in Tokyo's zone or in UTC. Reading it in one fixed zone would break the view that is made and read in another, which is right today.
+**D-77.** An older view does not record the zone that it was made in: the same text was stored in Tokyo's zone and in UTC. But such a literal can be recognised, since every newer one has an offset. So that view gets `55000` until it is made again, and so does
+a default that casts one. The check uses the literals that planning notes anyway. Only if one of those has no zone, and is in a view's text too, is that view analysed by itself, to tell its literal from its reader's.
+A setting that names the old zone was not built, because making the view again is no more work.
+
+**Test.** `stored_instants.slt`, and the case of D-77, which has such a view in `tests/bugs/old-view.tar.gz`.

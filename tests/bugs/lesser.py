@@ -11,7 +11,7 @@ import psycopg
 import network
 from audit import attempt
 from harness import Cluster, case, happens, outcome, until
-from known import SMALL, agree, both, is_refusal, servers, sql_case
+from known import SMALL, agree, both, is_refusal, refuses, servers, sql_case
 from network import Session, ask, both_ways, one_way
 
 NUMBERS = "CREATE TABLE t (id INT PRIMARY KEY, x INT, s TEXT)", "INSERT INTO t VALUES (1, 3, '7'), (2, -2, 'n/a'), (3, 3, '2')"
@@ -197,9 +197,13 @@ def nullif_does_not_widen_a_volatile_argument():
 def an_old_view_reads_a_local_time_in_one_zone():
     """D-77. Data version 12 made the view, as `SELECT extract(epoch FROM TIMESTAMPTZ '2020-01-01')::bigint` in UTC."""
     with upgraded(Path(__file__).with_name("old-view.tar.gz")) as db:
-        db.execute("SET TIME ZONE 'Asia/Tokyo'")
-        found = db.execute("SELECT * FROM new_year").fetchall()
+        refuses(db, "55000", "SELECT * FROM new_year")
+        [(definition,)] = outcome(db, "SELECT pg_get_viewdef('new_year')")
+        db.execute(f"CREATE OR REPLACE VIEW new_year AS {definition}")
+        db.execute("CREATE VIEW days AS SELECT DATE '2020-01-01' AS day, now() AS at; SET TIME ZONE 'Asia/Tokyo'")
+        found = outcome(db, "SELECT * FROM new_year")
         assert found == [(1577836800,)], f"it gave {found}"
+        assert outcome(db, "SELECT count(*) FROM days WHERE at > '2020-01-01'") == [(1,)]
 
 
 @sql_case

@@ -2,15 +2,21 @@
 //! in one could mean another day to each session.
 //!
 //! It is read only in the default order. A session that has another order can neither store it nor use it.
+//!
+//! A `TIMESTAMPTZ` with no zone would likewise be another instant to each session, so it is stored [with its offset](with_offset).
 
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
+use datafusion::arrow::array::{ArrayRef, AsArray, StringViewArray};
 use datafusion::sql::sqlparser::ast::{Expr, TypedString};
 use itertools::Itertools;
-use silt_core::{Error, Result};
+use silt_core::error::SqlState;
+use silt_core::{ColumnType, Error, Result};
 
+use crate::types::declared::column_type;
 use crate::types::input::time::date;
-use crate::types::{DateOrder, TimeZone};
+use crate::types::{self, DateOrder, PgType, TimeZone};
 use crate::walk::{Tree, walk_expressions};
 
 /// Refuses the text of a view or a default if this session could read a date in it otherwise than another would.
@@ -38,4 +44,56 @@ fn has_ambiguous_date(text: &str) -> bool {
         !orders.into_iter().flat_map(|order| date(text.as_bytes(), order)).all_equal()
     };
     is_ambiguous(text) || text.starts_with('{') && text.split(['{', ',', '"', '}']).any(is_ambiguous)
+}
+
+/// The text of an instant with the offset of this zone, or of an array of them, if it has no zone of its own.
+pub fn with_offset(text: &str, zone: &TimeZone) -> Option<String> {
+    let ty = PgType { is_array: text.trim_start().starts_with('{'), ..ColumnType::TimestampTz.into() };
+    let texts: ArrayRef = Arc::new(StringViewArray::from_iter_values([text]));
+    let read_in = |zone: &TimeZone| types::convert(&texts, ty, zone).ok();
+    let is_local =
+        text.contains(|it: char| it.is_ascii_digit()) && ![0, 3600].map(TimeZone::east).iter().map(read_in).all_equal();
+    let spelled = types::convert(&read_in(zone).filter(|_| is_local)?, PgType::TEXT, zone).ok()?;
+    Some(spelled.as_string_view().value(0).to_owned())
+}
+
+/// The error for a literal that a build of data version 12 or less has stored in a view or a default.
+pub fn local_instant(text: &str) -> Error {
+    let message = format!("the TIMESTAMPTZ '{text}' was stored without the time zone that it was written in");
+    Error::invalid(SqlState::OUT_OF_SEQUENCE, message)
+        .with_hint("Set that TimeZone, and define the view or the default again.")
+}
+
+/// Refuses a default that casts a time with no zone to `TIMESTAMPTZ`. A newer one has the offset.
+pub fn check_stored_instants(default: &Expr, session: &TimeZone) -> Result<()> {
+    let found = walk_expressions(default, |expr| {
+        let (ty, value) = match expr {
+            Expr::TypedString(TypedString { data_type, value, .. }) => (data_type, value),
+            Expr::Cast { data_type, expr, .. } if let Expr::Value(value) = &**expr => (data_type, value),
+            _ => return ControlFlow::Continue(()),
+        };
+        let is_instant = column_type(ty).is_ok_and(|ty| ty.item() == ColumnType::TimestampTz);
+        let local = value.value.clone().into_string().filter(|text| is_instant && with_offset(text, session).is_some());
+        local.map_or(ControlFlow::Continue(()), ControlFlow::Break)
+    });
+    found.break_value().map_or(Ok(()), |text| Err(local_instant(&text)))
+}
+
+#[cfg(test)]
+mod tests {
+    use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+    use datafusion::sql::sqlparser::parser::Parser;
+
+    use super::*;
+
+    #[test]
+    #[expect(clippy::disallowed_methods, reason = "the texts are fixed")]
+    fn only_an_instant_with_no_zone_is_refused() {
+        let is_refused = |sql: &str| {
+            let default = Parser::new(&PostgreSqlDialect {}).try_with_sql(sql).unwrap().parse_expr().unwrap();
+            check_stored_instants(&default, &TimeZone::utc()).is_err()
+        };
+        assert!(is_refused("now() - TIMESTAMPTZ '2020-01-01'") && is_refused("'{2020-01-01}'::timestamptz[]"));
+        assert!(!is_refused("'2020-01-01 00:00:00+09'::timestamptz") && !is_refused("'2020-01-01'::timestamp"));
+    }
 }

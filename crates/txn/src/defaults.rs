@@ -10,7 +10,7 @@ use datafusion::sql::sqlparser::ast::{self, Expr};
 use futures::TryStreamExt;
 use silt_core::{Column, ColumnDefault, ColumnType, Error, Result, SequenceKind, Value};
 use silt_query::Overriding;
-use silt_sql::stored_dates::check_stored_dates;
+use silt_sql::stored_dates::{check_stored_dates, check_stored_instants};
 use silt_sql::walk::walk_expressions_mut;
 
 use crate::table_write::TableWrite;
@@ -109,6 +109,7 @@ pub fn assigned<'a>(expr: &'a Expr, column: &Column, is_plain_key: bool, binding
         ColumnDefault::Expression(sql) => {
             let expr = stored::expression(sql)?;
             check_stored_dates(&expr, bindings.zone())?;
+            check_stored_instants(&expr, bindings.zone())?;
             Cow::Owned(expr)
         }
     };

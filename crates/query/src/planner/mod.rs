@@ -194,7 +194,9 @@ pub(crate) async fn physical_plan(plan: &LogicalPlan, state: &SessionState) -> d
 
 /// Runs the passes over the plan, and works out the result's columns.
 fn analyse(plan: LogicalPlan, relations: &Relations<'_>) -> Result<(LogicalPlan, Vec<ResultColumn>)> {
-    analyse_in(&relations.statement, plan, relations)
+    let analysed = analyse_in(&relations.statement, plan, relations)?;
+    relations.refuse_local_instants()?;
+    Ok(analysed)
 }
 
 /// The same, for a plan that shares its `WITH` queries with the other parts of `statement`.

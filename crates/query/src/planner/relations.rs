@@ -38,7 +38,7 @@ use silt_sql::TimeZone;
 use silt_sql::error::{from_datafusion, to_datafusion};
 use silt_sql::functions::lists::{Kind, LISTS};
 use silt_sql::plan_walk::Walk;
-use silt_sql::stored_dates::check_stored_dates;
+use silt_sql::stored_dates::{check_stored_dates, local_instant, with_offset};
 use silt_sql::walk::{walk, walk_expressions};
 
 use super::checks::{allow, growth, listed, qualifiers, width};
@@ -390,7 +390,8 @@ impl<'a> Relations<'a> {
             check_stored_dates(&*query, &self.settings.time_zone)?;
             pin_names(&mut query, Naming::Stored);
             self.bind_regclass_names(&mut query)?;
-            self.plan(query)
+            // The arguments of a table function are computed at once.
+            self.checking_instants(sql, || self.plan(query))
         });
         self.open_views.borrow_mut().pop();
         self.names_table_oid.set(reader_names_table_oid);
@@ -412,6 +413,37 @@ impl<'a> Relations<'a> {
         let Some(name) = unbound else { return Ok(()) };
         let message = format!("it is not bound to the relation \"{name}\", which it names as a regclass");
         Err(Error::invalid(SqlState::OUT_OF_SEQUENCE, message).with_hint("Create the view again."))
+    }
+
+    /// Refuses a view from data version 12 or less that reads a time with no zone as a `TIMESTAMPTZ`. The query has been analysed.
+    pub(super) fn refuse_local_instants(&self) -> Result<()> {
+        if self.instants.borrow().is_empty() {
+            return Ok(());
+        }
+        for (name, relation) in self.found.borrow().clone() {
+            let Some(view) = self.catalog().and_then(|catalog| catalog.view_named(&name)) else { continue };
+            let Some(plan) = relation.get_logical_plan().filter(|_| self.local_instant_in(&view.query).is_some())
+            else {
+                continue;
+            };
+            // The literal may be the reader's, and be a date in the view.
+            self.checking_instants(&view.query, || analyse_in(&StatementValues::default(), plan.into_owned(), self))
+                .map_err(|error| error.context(format_args!("view \"{name}\"")))?;
+        }
+        Ok(())
+    }
+
+    /// Does some work on one view, and fails if that reads one of its literals as such an instant.
+    fn checking_instants<T>(&self, sql: &str, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        let earlier = self.instants.take();
+        let (done, local) = (work(), self.local_instant_in(sql));
+        self.instants.borrow_mut().extend(earlier);
+        local.map_or(done, |text| Err(local_instant(&text)))
+    }
+
+    fn local_instant_in(&self, sql: &str) -> Option<String> {
+        let is_local = |text: &&String| sql.contains(*text) && with_offset(text, &self.settings.time_zone).is_some();
+        self.instants.borrow().iter().find(is_local).cloned()
     }
 
     /// The argument of a table function, as the literal that it must be.

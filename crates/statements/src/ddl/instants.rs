@@ -6,15 +6,13 @@
 
 use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
-use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, AsArray, StringViewArray};
 use datafusion::sql::sqlparser::ast::{self, Expr, TypedString, VisitorMut};
-use itertools::Itertools;
-use silt_core::{ColumnType, Result};
+use silt_core::Result;
+use silt_sql::stored_dates::with_offset;
+use silt_sql::types::TimeZone;
 use silt_sql::types::convert::array_items;
 use silt_sql::types::declared::column_type;
-use silt_sql::types::{self, PgType, TimeZone};
 use silt_sql::walk::{walk_expressions, walk_mut};
 use silt_txn::values::literal::Bindings;
 use silt_txn::values::syntax;
@@ -156,14 +154,4 @@ impl<F: FnMut(LocalTime) -> Option<String>> VisitorMut for LocalTimes<'_, F> {
         }
         ControlFlow::Continue(())
     }
-}
-
-fn with_offset(text: &str, zone: &TimeZone) -> Option<String> {
-    let ty = PgType { is_array: text.trim_start().starts_with('{'), ..ColumnType::TimestampTz.into() };
-    let texts: ArrayRef = Arc::new(StringViewArray::from_iter_values([text]));
-    let read_in = |zone: &TimeZone| types::convert(&texts, ty, zone).ok();
-    let is_local =
-        text.contains(|it: char| it.is_ascii_digit()) && ![0, 3600].map(TimeZone::east).iter().map(read_in).all_equal();
-    let spelled = types::convert(&read_in(zone).filter(|_| is_local)?, PgType::TEXT, zone).ok()?;
-    Some(spelled.as_string_view().value(0).to_owned())
 }
