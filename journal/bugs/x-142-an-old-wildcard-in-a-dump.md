@@ -1,4 +1,4 @@
-# X-142: An old view with `(t.*)` changes when it is dumped and restored (open)
+# X-142: An old view with `(t.*)` changes when it is dumped and restored
 
 **How it showed.** An independent tester found it while attacking [X-134](x-134-a-wildcard-in-parentheses.md) and [X-137](x-137-more-wildcards-in-parentheses.md), whose fixes caused it. `ca3d9625` made these views, which are in `tests/bugs/old-wildcards.tar.gz`:
 
@@ -9,6 +9,6 @@ A view with `(t.*) IN (SELECT (s.*) …)` is not restored at all. An upgrade alo
 
 **Cause.** A stored view keeps the meaning that it had, but a dump has its text, which a restore reads as a client's. The restored view means what that text does in PostgreSQL.
 
-**Why it is open.** No fix has been tried. A definition could spell the row as `t`, but a column of that name would capture it, and dumps that have already been made would still change. To undo those fixes would bring back wrong answers to new queries.
+**Fix.** Its definition is shown with `coalesce(t.*)`, under the old name of its column. That is one value in both systems, and unlike a bare `t` no column can capture it. A dump that was made before this still changes.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case.

@@ -29,7 +29,8 @@ pub(super) fn view_definition(view: &View, context: &NameContext, parser: Stored
 fn query_text(view: &View, context: &NameContext, parser: StoredParser) -> String {
     let mut misleading = view.bindings();
     misleading.retain(|written, meant| context.find(written).as_ref() != Some(meant));
-    if misleading.is_empty() {
+    // The parser also respells the `(t.*)` of an older view.
+    if misleading.is_empty() && !view.query.contains(".*)") {
         return view.query.clone();
     }
     let parse = |sql: &str, bindings| match parser(sql, &bindings)? {

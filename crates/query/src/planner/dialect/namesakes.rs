@@ -22,6 +22,7 @@ use silt_core::names::WrittenName;
 use silt_core::{Error, RelationName, Result};
 use silt_sql::walk::{walk, walk_mut};
 
+use crate::planner::tree::enclosed_wildcards::keep_wildcards_closed;
 use crate::planner::tree::parse::parse_stored;
 use crate::planner::tree::scopes::Scopes;
 use crate::planner::tree::syntax::{flow, name_of, outcome, quoted};
@@ -44,6 +45,7 @@ pub(crate) fn parse_to_show(sql: &str, bindings: &BTreeMap<WrittenName, Relation
     #[expect(clippy::disallowed_methods, reason = "a view's text was checked when it was printed")]
     let mut statement = parse_stored(sql)?;
     let ast::Statement::Query(query) = &mut statement else { return Ok(statement) };
+    keep_wildcards_closed(query);
     let census = NameCensus::of(query);
     let has_moved = |(written, meant): (&WrittenName, &RelationName)| {
         written.name != meant.name() || written.schema.as_deref().is_some_and(|schema| schema != meant.schema())

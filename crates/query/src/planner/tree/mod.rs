@@ -2,6 +2,7 @@
 
 pub(crate) mod columns;
 pub(crate) mod create_table;
+pub(crate) mod enclosed_wildcards;
 pub(crate) mod grammar;
 mod lexical;
 pub(crate) mod names;

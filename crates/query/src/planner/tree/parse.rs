@@ -8,11 +8,7 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
-use datafusion::sql::sqlparser::ast::{
-    Delete, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Insert, ObjectName, Query, Select,
-    SelectItem, SelectItemQualifiedWildcardKind, SetExpr, Statement, Update, VisitorMut,
-};
+use datafusion::sql::sqlparser::ast::{Query, SetExpr, Statement, VisitorMut};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
@@ -23,8 +19,8 @@ use silt_core::error::{Near, SqlState};
 use silt_core::{Error, Result};
 use silt_sql::walk::walk_mut;
 
+use super::enclosed_wildcards::{WildcardOpener, has_star_before_parenthesis};
 use super::grammar::{Grammar, Origin, null_test};
-use super::syntax::last_name;
 use super::{create_table, lexical, rare_clauses, writes};
 
 /// The most operators that may lie on one path from the root of the tree.
@@ -113,74 +109,6 @@ impl VisitorMut for WithLifter {
             }
         }
         ControlFlow::Continue(())
-    }
-}
-
-fn has_star_before_parenthesis(tokens: &[TokenWithSpan]) -> bool {
-    let solid = tokens.iter().map(|it| &it.token).filter(|token| !matches!(token, Token::Whitespace(_)));
-    solid.tuple_windows().any(|three| matches!(three, (Token::Period, Token::Mul, Token::RParen)))
-}
-
-/// An item such as that of `SELECT DISTINCT (t.*)` lists the columns of `t`, and so does one of `RETURNING` or a field of a row.
-/// The parser takes it for one value, the row.
-struct WildcardOpener;
-
-impl VisitorMut for WildcardOpener {
-    type Break = ();
-
-    fn pre_visit_statement(&mut self, statement: &mut Statement) -> ControlFlow<()> {
-        if let Statement::Insert(Insert { returning, .. })
-        | Statement::Update(Update { returning, .. })
-        | Statement::Delete(Delete { returning, .. }) = statement
-        {
-            returning.iter_mut().flatten().for_each(open_item);
-        }
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
-        select.projection.iter_mut().for_each(open_item);
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
-        match expr {
-            Expr::Tuple(fields) => {
-                for field in fields {
-                    if let Some(table) = enclosed_wildcard(field) {
-                        *field = Expr::QualifiedWildcard(table, AttachedToken::empty());
-                    }
-                }
-            }
-            Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) if last_name(name) == "row" => {
-                for field in &mut list.args {
-                    if let FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) = field
-                        && let Some(table) = enclosed_wildcard(value)
-                    {
-                        *field = FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(table));
-                    }
-                }
-            }
-            _ => {}
-        }
-        ControlFlow::Continue(())
-    }
-}
-
-fn open_item(item: &mut SelectItem) {
-    if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item
-        && let Some(table) = enclosed_wildcard(expr)
-    {
-        *item = SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), Default::default());
-    }
-}
-
-/// The `t` of `t.*`, in any number of parentheses.
-fn enclosed_wildcard(expr: &Expr) -> Option<ObjectName> {
-    match expr {
-        Expr::Nested(inner) => enclosed_wildcard(inner),
-        Expr::QualifiedWildcard(table, _) => Some(table.clone()),
-        _ => None,
     }
 }
 
