@@ -68,8 +68,20 @@ impl Cluster {
             last_status: Mutex::default(),
             _temporary: temporary,
         };
-        cluster.was_running = cluster.dir.join("cluster.json").exists() && cluster.has_node_up();
+        cluster.was_running = cluster.exists() && cluster.has_node_up();
         Ok(cluster)
+    }
+
+    pub fn exists(&self) -> bool {
+        self.dir.join("cluster.json").exists()
+    }
+
+    /// Shows `look` the SQL addresses of the cluster that is already in the folder, with none of the benchmark's options applied.
+    pub async fn inspect(&self, look: impl AsyncFnOnce(Vec<String>) -> anyhow::Result<()>) -> anyhow::Result<()> {
+        self.run("up", Vec::new()).await?;
+        look(self.status().await?.sql_addresses()).await?;
+        // A node takes its options when it starts.
+        if self.was_running { Ok(()) } else { self.down().await }
     }
 
     fn has_node_up(&self) -> bool {

@@ -44,7 +44,7 @@ struct Target {
 }
 
 impl Target {
-    async fn open(args: &Args, plan: &Plan, cores: &Cores) -> anyhow::Result<Target> {
+    async fn open(args: &Args, plan: &Plan, cores: &Cores, will_load: bool) -> anyhow::Result<Target> {
         let (mut cluster, mut addresses) = (None, args.connect.clone());
         if addresses.is_empty() {
             let query_nodes = match plan.fleets.first() {
@@ -56,6 +56,13 @@ impl Target {
             let cluster = cluster.insert(Cluster::new(&args.cluster, query_nodes, cores.clone())?);
             if plan.size == crate::plan::Size::Full && args.cluster.silt.is_none() {
                 cluster.share_query_memory(QUERY_MEMORY_BYTES, args.cluster.query_nodes.unwrap_or(query_nodes));
+            }
+            if will_load && cluster.exists() {
+                let require_no_tables = async |addresses: Vec<String>| {
+                    ensure!(!addresses.is_empty(), "no query node is up");
+                    preload::require_no_tables(&Fleet::new(addresses, Duration::from_secs(60))).await
+                };
+                cluster.inspect(require_no_tables).await?;
             }
             cluster.up(&side::cluster_options(plan)).await?;
             addresses = cluster.last_status().sql_addresses();
@@ -103,12 +110,12 @@ impl Target {
 }
 
 pub async fn load_only(args: &Args, plan: &Plan, cores: &Cores) -> anyhow::Result<Loaded> {
-    Target::open(args, plan, cores).await?.load(args).await
+    Target::open(args, plan, cores, args.driver.is_none_or(|it| it.index == 0)).await?.load(args).await
 }
 
 /// Plays one driver's part in a run on a cluster that is already loaded. The first driver also watches it.
 pub async fn record(args: &Args, mut plan: Plan, cores: &Cores, file: &Path) -> anyhow::Result<()> {
-    let (target, driver) = (Target::open(args, &plan, cores).await?, args.driver.unwrap_or(Driver::ONLY));
+    let (target, driver) = (Target::open(args, &plan, cores, false).await?, args.driver.unwrap_or(Driver::ONLY));
     let earlier = target.resume(&mut plan, driver).await?;
     let run = target.begin(args, &plan, earlier)?;
     let watch =
@@ -147,7 +154,7 @@ pub async fn judge(args: &Args, files: &[PathBuf]) -> anyhow::Result<Report> {
 
 pub async fn run(args: &Args, mut plan: Plan, cores: &Cores) -> anyhow::Result<Report> {
     eprintln!("{plan}");
-    let target = Target::open(args, &plan, cores).await?;
+    let target = Target::open(args, &plan, cores, !args.skip_load).await?;
     let loaded = if args.skip_load { None } else { Some(target.load(args).await?) };
     let mut earlier = target.resume(&mut plan, Driver::ONLY).await?;
     earlier.answers = side::prepare(&plan, &target.workload, &target.fleet, target.cluster.as_ref()).await?;

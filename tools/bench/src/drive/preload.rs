@@ -77,11 +77,16 @@ pub async fn load(
     Ok(Loaded { orders, orders_seconds, orders_per_second, tables_seconds, checkpoint_seconds })
 }
 
-async fn load_tables(workload: &Arc<Workload>, fleet: &Arc<Fleet>) -> anyhow::Result<()> {
+pub async fn require_no_tables(fleet: &Fleet) -> anyhow::Result<()> {
     for table in ["orders", "games", "items", "players", "progress"] {
         let is_absent = fleet.query(&format!("SELECT * FROM {table} LIMIT 0")).await.is_err();
         anyhow::ensure!(is_absent, "the database already has a table called {table}; the benchmark needs an empty one");
     }
+    Ok(())
+}
+
+async fn load_tables(workload: &Arc<Workload>, fleet: &Arc<Fleet>) -> anyhow::Result<()> {
+    require_no_tables(fleet).await?;
     let create = |turn, statement: String| {
         let (fleet, statement) = (fleet.clone(), statement.replace("CREATE TABLE", "CREATE TABLE IF NOT EXISTS"));
         async move {
