@@ -1,4 +1,4 @@
-# D-142: Old offsets of some zones are not those of PostgreSQL on Debian (open)
+# D-142: Old offsets of some zones are not those of PostgreSQL on Debian
 
 **How it showed.** An independent audit found it among the listed differences. Noon UTC on 1 June 1930 is 13:00 in `Europe/Amsterdam`, where PostgreSQL on Debian gives 13:19:32.
 
@@ -16,4 +16,4 @@ Each of the 597 zones was sampled every 30 days from 1846 to 2035, from an insta
 So the same server gives two answers, and no table can agree with both. To add `backzone` would only move the 106 zones to the other row.
 It would also read an old local time as another instant than earlier versions did, so that the same text would no longer find its key. The tables were left as they are.
 
-**Test.** The case of D-142, which is expected to fail, since the tests use Debian's PostgreSQL.
+**Outcome.** It is no fault, and is listed among [the differences](../../docs/sql.md#where-silt-differs-from-postgresql). Its case compared Silt with Debian's PostgreSQL, and is removed.

@@ -11,4 +11,6 @@ answer is one row in the first case and none in the second. Whatever a later ver
 **The way out.** Whoever knows what was meant runs `ALTER TABLE t ALTER c TYPE CHAR(3)`, which [now converts the values](d-37-char-has-one-set-of-rules.md). If two
 keys differ only in their trailing spaces, it fails with `23505` and changes nothing. A view that uses the column has to be dropped first, and made again. A table that is too large for one transaction, or has a `version_column`, has to be copied to a new one.
 
+Today's answers are right for the type that was stored, so this is [a step of an upgrade](../../docs/formats.md#upgrading-a-cluster), and no longer a known issue. Nothing was fixed.
+
 **Test.** `an_old_char_column_can_be_altered_to_char`, on the files that version 11 left.

@@ -33,15 +33,6 @@ def a_bpchar_parameter_ignores_the_padding_of_a_varchar():
 
 
 @case
-def an_old_char_column_ignores_trailing_spaces():
-    """K-42. The column was declared as CHAR(3)."""
-    with upgraded() as db:
-        assert outcome(db, "SELECT count(*) FROM orders_folded WHERE code = 'US '") == [(1,)]
-        found = db.execute("SELECT count(*) FROM orders_folded WHERE code = 'US'").fetchall()
-        assert found == [(1,)], f"it gave {found}"
-
-
-@case
 def an_old_char_column_can_be_altered_to_char():
     """K-42. This is the way out."""
     with upgraded() as db:

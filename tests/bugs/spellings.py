@@ -42,12 +42,6 @@ def an_array_keeps_the_sign_of_its_zero_in_a_recursion_and_in_grouping_sets():
 
 
 @case
-def a_zone_has_its_own_history_before_1970():
-    """D-142. Silt gives the time of Brussels."""
-    agree(*both(), "SELECT (TIMESTAMPTZ '1930-06-01 12:00+00' AT TIME ZONE 'Europe/Amsterdam')::text")
-
-
-@case
 def a_literal_with_a_large_exponent_is_multiplied_exactly():
     """D-143."""
     agree(*both(), "SELECT 1e-30 * 3 = 3e-30", may_refuse=True)
