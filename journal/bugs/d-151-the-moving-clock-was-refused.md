@@ -17,3 +17,5 @@ Such a query now gets the time of its planning, and so do the views that it read
 **Cost.** Such a write holds the rows of its `WITH` in memory, and the part that was planned again reads the clock once.
 
 **Attack.** An independent tester compared about 35 queries and writes that read the clock with PostgreSQL and `ca3d9625`, and read the queries as old views. A prepared statement got a new time at each run. [A row that the write leaves out can now fail it](d-157-what-an-attack-on-the-clock-and-regclass-found.md).
+
+**Undone.** A clock that stands still is a wrong answer (D-144), and it took a second planning. So `clock_timestamp()` is refused again wherever `random()` is, which ends D-157 too.

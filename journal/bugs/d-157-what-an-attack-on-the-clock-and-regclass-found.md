@@ -3,7 +3,7 @@
 An independent tester of [D-149](d-149-digits-as-a-regclass.md) and [D-151](d-151-the-moving-clock-was-refused.md) found these.
 
 **D-157.** A write that is planned again with one time keeps all the rows of its `WITH`, so no condition reaches into that. `10 / x` there gets `22012` for a row that the write's own condition leaves out.
-PostgreSQL and `ca3d9625` answer it. It takes a call of `clock_timestamp()` where a volatile function is refused, as in a comparison of rows. Before the fix of D-151, that was refused.
+PostgreSQL and `ca3d9625` answer it. It takes a call of `clock_timestamp()` where a volatile function is refused, as in a comparison of rows. Before the fix of D-151, that was refused, and now it is again.
 
 **D-158.** A parameter that `Parse` declares as `regclass` is taken for a text. So `$1::text` of `1259` gives those digits and not `pg_class`, in `ca3d9625` too.
 Since the fix of D-149, `SELECT x::regclass FROM (SELECT $1 AS x) s` and `$1::text::regclass` get `42P01` for it, where `ca3d9625` answers. `$1::regclass` is right.

@@ -72,7 +72,7 @@ TIMES = """CREATE TABLE t (k INT PRIMARY KEY, at TIMESTAMPTZ DEFAULT clock_times
 
 @case
 def the_clock_moves_in_writes_and_views():
-    """D-144. The last two call it where a volatile function is refused."""
+    """D-144. The last calls it where a volatile function is refused."""
     silt, postgres = both(TIMES, "CREATE VIEW v AS SELECT clock_timestamp() FROM t")
     agree(
         silt,
@@ -83,8 +83,13 @@ def the_clock_moves_in_writes_and_views():
         "SELECT count(DISTINCT clock_timestamp) > 1, min(clock_timestamp) >= now() FROM v",
         "SELECT clock_timestamp(1)",
         "SELECT count(*) FROM v WHERE clock_timestamp <> clock_timestamp",
-        "SELECT count(clock_timestamp) FROM (SELECT clock_timestamp() FROM t WHERE (at, k) < (clock_timestamp(), 0)) s",
+        "SELECT count(*) FROM t WHERE (k, at) < (0, clock_timestamp())",
         "SELECT count(*) FROM t a WHERE k % 2 IN (SELECT k % 3 FROM t WHERE k = a.k AND at < clock_timestamp())",
+    )
+    refuses(
+        silt,
+        "0A000",
+        "SELECT count(clock_timestamp) FROM (SELECT clock_timestamp() FROM t WHERE (at, k) < (clock_timestamp(), 0)) s",
     )
 
 
@@ -188,19 +193,20 @@ def rare_forms_with_jsonb_are_answered():
 
 @case
 def a_write_with_a_with_may_compare_a_row_with_the_clock():
-    """D-151."""
-    due = "WITH due AS (SELECT k FROM t WHERE k < 4 AND (at, k) < (clock_timestamp(), 0))"
-    # Only one part of each is refused a moving clock, and the other must see the same time.
-    once, past = "WITH once AS (SELECT clock_timestamp() AS c)", "(at, k) < (clock_timestamp(), 0)"
+    """D-151. The clock is refused where it would be read twice, and `now()` is not."""
+    silt, postgres = both(TIMES)
+    due = "WITH due AS (SELECT k FROM t WHERE k < 4 AND (at, k) < (CLOCK, 0))"
+    once, past = "WITH once AS (SELECT clock_timestamp() AS c)", "(at, k) < (CLOCK, 0)"
     update, is_same = "UPDATE t SET at = (SELECT c FROM once) WHERE k = 1", "at = (SELECT c FROM once)"
-    agree(
-        *both(TIMES),
+    writes = (
         f"{due} UPDATE t SET at = now() WHERE k IN (SELECT k FROM due) RETURNING (SELECT count(*) FROM due)",
         f"{due} INSERT INTO t SELECT k FROM due ON CONFLICT (k) DO UPDATE SET at = (SELECT now() FROM due LIMIT 1)",
         f"{once} {update} AND {past} RETURNING {is_same}",
-        f"{once} {update} RETURNING {is_same}, {past}",
+        f"{once} {update} RETURNING {is_same}, {past.replace('CLOCK', 'CLOCK + make_interval(1)')}",
         f"{due} DELETE FROM t USING due WHERE due.k = t.k",
     )
+    refuses(silt, "0A000", *(write.replace("CLOCK", "clock_timestamp()") for write in writes))
+    agree(silt, postgres, *(write.replace("CLOCK", "now()") for write in writes))
 
 
 @case
@@ -232,13 +238,11 @@ def a_negative_index_goes_through_a_repeated_name():
 
 @case
 def a_clock_that_is_read_once_does_not_go_back():
-    """D-155."""
-    past = "(at, k) <= (clock_timestamp(), k)"
-    agree(
-        *both(TIMES, "CREATE VIEW v AS SELECT k, clock_timestamp() AS at FROM t"),
-        f"UPDATE t SET at = clock_timestamp() WHERE k = 1 RETURNING {past}",
-        f"SELECT count(*) FROM v WHERE {past}",
-    )
+    """D-155. Where it would be read twice, it is refused."""
+    silt, postgres = both(TIMES, "CREATE VIEW v AS SELECT k, clock_timestamp() AS at FROM t")
+    statements = ("UPDATE t SET at = clock_timestamp() WHERE k = 1 RETURNING {}", "SELECT count(*) FROM v WHERE {}")
+    refuses(silt, "0A000", *(statement.format("(at, k) <= (clock_timestamp(), k)") for statement in statements))
+    agree(silt, postgres, statements[0].format("(k, at) <= (k, clock_timestamp())"))
 
 
 @case
@@ -276,7 +280,8 @@ def a_write_that_reads_the_clock_once_computes_only_the_rows_that_it_reads():
     shares = "WITH shares AS (SELECT k, 10 / (k - 2) AS share FROM t)"
     update = f"{shares} UPDATE t SET at = now() FROM shares s WHERE s.k = t.k AND s.k = 1 AND share < 0 AND {{}} RETURNING t.k"
     assert outcome(silt, update.format("at < clock_timestamp()")) == [(1,)]
-    agree(silt, postgres, update.format("(at, t.k) < (clock_timestamp(), 0)"))
+    refuses(silt, "0A000", update.format("(at, t.k) < (clock_timestamp(), 0)"))
+    agree(silt, postgres, update.format("(at, t.k) < (now(), 0)"))
 
 
 @case

@@ -24,19 +24,12 @@ use super::dialect::with_names::Declarations;
 use super::workarounds::draws::has_volatile_expression;
 use super::workarounds::ordering;
 
-/// Which queries of the outermost `WITH` have their rows kept for the other parts of a write, before which it also stands.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Sharing {
-    None,
-    Unrepeatable,
-    All,
-}
-
 /// Marks each copy of the `WITH` queries that are to be computed once. `numbers` counts the marks for the whole query.
+/// If `is_of_write`, those of the outermost `WITH` have their rows kept for the other parts of the write, before which it also stands.
 pub(super) fn mark(
     plan: LogicalPlan,
     declared: &Declarations,
-    sharing: Sharing,
+    is_of_write: bool,
     numbers: &Cell<usize>,
 ) -> Result<LogicalPlan> {
     if declared.is_empty() {
@@ -47,9 +40,8 @@ pub(super) fn mark(
     let mut marks = BTreeMap::new();
     for (alias, Reads { query, is_read_again }) in reads {
         let declaration = &declared[alias.table()];
-        let (name, is_shared) = (&*declaration.written_name, sharing != Sharing::None && declaration.is_outermost);
-        let may_be_copied = !(is_shared && sharing == Sharing::All);
-        if !(is_read_again || is_shared) || reads_work_table(&query) || (may_be_copied && is_repeatable(&query)?) {
+        let (name, is_shared) = (&*declaration.written_name, is_of_write && declaration.is_outermost);
+        if !(is_read_again || is_shared) || reads_work_table(&query) || is_repeatable(&query)? {
             continue;
         }
         if is_correlated(&query) {

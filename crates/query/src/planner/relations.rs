@@ -42,7 +42,7 @@ use silt_sql::stored_dates::{check_stored_dates, local_instant, with_offset};
 use silt_sql::walk::{walk, walk_expressions};
 
 use super::checks::{allow, growth, listed, qualifiers, width};
-use super::common_tables::{self, Sharing};
+use super::common_tables;
 use super::decorrelation::MarksLateral;
 use super::dialect::collectors::narrow_aggregated;
 use super::dialect::spellings::SessionInputs;
@@ -175,24 +175,7 @@ impl<'a> Relations<'a> {
     }
 
     /// DataFusion's first plan of a query or a view.
-    ///
-    /// One that calls `clock_timestamp()` where a volatile function is refused gets one time. The other parts of a
-    /// write may still read the clock in their `WITH`, so all its rows are then kept for them to agree about.
-    pub(super) fn plan(&self, query: Box<ast::Query>) -> Result<LogicalPlan> {
-        let is_view = !self.open_views.borrow().is_empty();
-        let is_shared = !is_view && self.statement.keeps_common_tables();
-        let sharing = |of_write| if is_shared { of_write } else { Sharing::None };
-        let with_one_time = times::with_stopped_clock(&query, || self.session.stopped_time(is_view));
-        let plan = self.plan_as_written(query, sharing(Sharing::Unrepeatable));
-        let Some((with_one_time, time)) = with_one_time else { return plan };
-        // The trial is never run, so the statement must not wait for its rows.
-        plan.and_then(|plan| analyse_in(&StatementValues::default(), plan.clone(), self).map(|_| plan)).or_else(|_| {
-            let plan = self.plan_as_written(with_one_time, sharing(Sharing::All))?;
-            times::stop_clock_of_views(plan, time).map_err(from_datafusion)
-        })
-    }
-
-    fn plan_as_written(&self, mut query: Box<ast::Query>, sharing: Sharing) -> Result<LogicalPlan> {
+    pub(super) fn plan(&self, mut query: Box<ast::Query>) -> Result<LogicalPlan> {
         let declared = with_names::make_unique(&mut query, &self.numbers)?;
         allow::check_size(&query)?;
         let schema_of = |written: &WrittenName| Some(self.user_name(written, self.scope?).ok()??.schema().to_owned());
@@ -288,7 +271,8 @@ impl<'a> Relations<'a> {
         if !is_view {
             set_returning::refuse_sets_of_rows(&plan)?;
         }
-        common_tables::mark(plan, &declared, sharing, &self.numbers).map_err(from_datafusion)
+        let is_shared = !is_view && self.statement.keeps_common_tables();
+        common_tables::mark(plan, &declared, is_shared, &self.numbers).map_err(from_datafusion)
     }
 
     /// Returns what a name means. If that is a table or view of the catalog, its full name is returned too.

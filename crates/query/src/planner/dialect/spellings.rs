@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use chrono::{DateTime, Utc};
+use chrono::DateTime;
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, DataType, ExactNumberInfo, Expr, LimitClause, Select, SelectItem, SetExpr, SetOperator,
     SetQuantifier, TableFactor, UnaryOperator, Value, VisitorMut,
@@ -63,14 +63,6 @@ impl<'a> SessionInputs<'a> {
         let of_transaction = self.settings.now_micros.and_then(DateTime::from_timestamp_micros);
         let of_transaction = of_transaction.filter(|_| !["clock_timestamp", "statement_timestamp"].contains(&function));
         of_transaction.unwrap_or_else(|| self.statement.now()).format(times::INSTANT_FORMAT).to_string()
-    }
-
-    /// The time for a query whose clock cannot move. It is not before what an earlier part of its write has read.
-    /// But a view gets the statement's, since all those parts must see the same rows in it.
-    pub fn stopped_time(&self, is_view: bool) -> DateTime<Utc> {
-        self.was_asked.set(true);
-        let start = self.statement.now();
-        if is_view { start } else { start.max(Utc::now()) }
     }
 }
 

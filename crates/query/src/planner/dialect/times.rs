@@ -3,7 +3,6 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use chrono::{DateTime, Utc};
 use datafusion::arrow::datatypes::DataType as ArrowType;
 use datafusion::catalog::TableProvider;
 use datafusion::catalog::view::ViewTable;
@@ -23,9 +22,8 @@ use silt_sql::types::declared::second_digits;
 use silt_sql::types::input::time::{Qualifier, interval};
 use silt_sql::types::interval::Interval;
 use silt_sql::types::unit::Unit;
-use silt_sql::walk::{Tree, walk_expressions, walk_mut};
+use silt_sql::walk::{Tree, walk_mut};
 
-use crate::planner::rewrite::each_expr;
 use crate::planner::tree::names;
 use crate::planner::tree::syntax::{
     arguments, binary, call, cast, last_name, literal, name_of, number, string, string_in, take,
@@ -186,34 +184,6 @@ pub(crate) fn respell_call(name: &str, function: &mut ast::Function, now: impl F
         ("date_part" | "extract", _, [field, time]) => string_in(field).map(|it| respell_field(name, it, take(time))),
         _ => None,
     })
-}
-
-/// A copy whose [clock is stopped](stop_clock), and the time that it shows. Returns `None` if it does not call `clock_timestamp()`.
-pub(crate) fn with_stopped_clock(
-    query: &ast::Query,
-    time: impl Fn() -> DateTime<Utc>,
-) -> Option<(Box<ast::Query>, DateTime<Utc>)> {
-    walk_expressions(query, |expr| if reads_clock(expr) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
-        .break_value()?;
-    let (mut copy, time) = (Box::new(query.clone()), time());
-    let text = string(time.format(INSTANT_FORMAT).to_string());
-    stop_clock(&mut copy, &cast(text, DataType::Timestamp(None, TimezoneInfo::WithTimeZone)));
-    Some((copy, time))
-}
-
-/// Stops the clock in the views that a plan reads, which would otherwise run ahead of its own.
-pub(crate) fn stop_clock_of_views(
-    plan: logical::LogicalPlan,
-    time: DateTime<Utc>,
-) -> datafusion::common::Result<logical::LogicalPlan> {
-    let stop = |expr: logical::Expr| match &expr {
-        logical::Expr::ScalarFunction(call) if call.name() == "read_clock" => {
-            let ArrowType::Timestamp(_, zone) = expr.get_type(&DFSchema::empty())? else { return Ok(expr) };
-            Ok(logical::lit(ScalarValue::TimestampMicrosecond(Some(time.timestamp_micros()), zone)))
-        }
-        _ => Ok(expr),
-    };
-    Ok(plan.transform_up_with_subqueries(|node| each_expr(node, stop))?.data)
 }
 
 /// Makes each `clock_timestamp()` give this time, under its own name.
