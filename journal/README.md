@@ -115,7 +115,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-122: A row from before a new column or a wider type replaces a newer one](bugs/a-122-other-old-rows-that-replace-newer-ones.md)
 - [A-123: A load takes part of a cancelled export once a rival has released its claim](bugs/a-123-a-rival-releases-the-claim.md)
 - [A-124: A `REPEATABLE READ` query of a table that is newer than its snapshot gets `42P01` (open)](bugs/a-124-a-table-newer-than-the-snapshot.md)
-- [A-125: A benchmark that refuses a running cluster has already resized it (open)](bugs/a-125-a-refused-benchmark-resizes.md)
+- [A-125: A benchmark that refuses a running cluster has already resized it](bugs/a-125-a-refused-benchmark-resizes.md)
 - [D-1, W-10: One write kills both replicas, again at every restart](bugs/d-1-a-write-outgrows-the-delta.md)
 - [D-2, F-13, L-12: Long keys or a large default kill nodes, or keep a tablet from folding](bugs/d-2-long-keys-and-defaults-kill-the-log.md)
 - [D-4, F-7, D-13, A-9: A failed export damages the next, or stays](bugs/d-4-exports-share-names.md)
@@ -162,7 +162,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [D-135: A replaced column was dropped before its default](bugs/d-135-a-replaced-column-is-dropped-too-early.md)
 - [D-140: A path missed a value under a repeated name](bugs/d-140-a-path-through-a-repeated-name.md)
 - [D-141: An array lost the sign of its zero in a recursion and in grouping sets](bugs/d-141-an-array-loses-the-sign-of-its-zero.md)
-- [D-142: Old offsets of some zones are not those of PostgreSQL on Debian (open)](bugs/d-142-zones-before-1970.md)
+- [D-142: Old offsets of some zones are not those of PostgreSQL on Debian](bugs/d-142-zones-before-1970.md)
 - [D-143: A product with a literal such as `1e-30` is not exact (open)](bugs/d-143-products-of-extreme-literals.md)
 - [D-144: `clock_timestamp()` stood still during a statement](bugs/d-144-the-clock-stood-still.md)
 - [D-145: A cast to `name` cut nothing beside a catalog](bugs/d-145-a-cast-to-name-beside-a-catalog.md)
@@ -171,12 +171,12 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [D-148: `format_type` dropped the modifier of a type that takes none](bugs/d-148-format-type-dropped-a-modifier.md)
 - [D-149, D-150: Digits as a `regclass`, and three rare forms that fail (open)](bugs/d-149-digits-as-a-regclass.md)
 - [D-151 to D-153, D-155: `clock_timestamp()` was refused, or went back (D-153 is open)](bugs/d-151-the-moving-clock-was-refused.md)
-- [D-154: A negative index in a path through a repeated name (open)](bugs/d-154-a-negative-index-under-a-repeated-name.md)
-- [D-156: A window misses the null of a constant grouping key (open)](bugs/d-156-a-window-over-a-constant-key.md)
+- [D-154: A negative index in a path through a repeated name](bugs/d-154-a-negative-index-under-a-repeated-name.md)
+- [D-156: A window misses the null of a constant grouping key](bugs/d-156-a-window-over-a-constant-key.md)
 - [D-157 to D-160: A `WITH` that is computed in full, and three forms of `regclass` (open)](bugs/d-157-what-an-attack-on-the-clock-and-regclass-found.md)
 - [D-161: `unnest` of an array of rows is refused in `FROM` even where its columns are not listed (open)](bugs/d-161-whole-rows-of-unnest-are-refused.md)
 - [D-162: A view's definition keeps the schema that its table has left (open)](bugs/d-162-a-definition-keeps-an-old-schema.md)
-- [D-163: A subquery's text that is joined to bytes is stored as other bytes (open)](bugs/d-163-a-subquerys-text-beside-bytes.md)
+- [D-163: A subquery's text that is joined to bytes is stored as other bytes](bugs/d-163-a-subquerys-text-beside-bytes.md)
 - [D-164: `DISTINCT ON` a window over a constant key of grouping sets gets `42000` (open)](bugs/d-164-distinct-on-a-window-of-a-constant.md)
 - [F-1: A failed sync is believed after a restart](bugs/f-1-failed-sync-believed.md)
 - [F-2: A copy of a cluster, with its own addresses and store, takes the original over](bugs/f-2-copy-takes-the-original-over.md)
@@ -242,12 +242,12 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [F-164: Names that mean one column, or none, were called ambiguous](bugs/f-164-names-that-were-called-ambiguous.md)
 - [F-165: Two window calls that were simplified to one failed](bugs/f-165-two-windows-became-one.md)
 - [F-166: A `RESTART` ran before the other alterations of its column](bugs/f-166-a-restart-ran-too-early.md)
-- [F-168: An inner join merged a `CHAR(n)` and a `BPCHAR` with the padding of the first, and F-174: rarer forms still do (open)](bugs/f-168-a-merged-char-and-bpchar.md)
+- [F-168, F-174: An inner join merged a `CHAR(n)` and a `BPCHAR` with the padding of the first](bugs/f-168-a-merged-char-and-bpchar.md)
 - [F-169: Three rare uses of a name fail (open)](bugs/f-169-names-that-are-not-found.md)
 - [F-170 and F-171: A `LATERAL` subquery missed the column before it](bugs/f-170-a-lateral-subquery-missed-a-name.md)
 - [F-172: `RETURNING` took the target for a column of `FROM`](bugs/f-172-returning-took-the-target.md)
 - [F-173: A column that was listed twice could not be a key](bugs/f-173-a-column-listed-twice-as-a-key.md)
-- [F-175: Two ambiguous names are still taken (open)](bugs/f-175-two-ambiguous-names-are-taken.md)
+- [F-175: Two ambiguous names were taken](bugs/f-175-two-ambiguous-names-are-taken.md)
 - [F-176 to F-178: A computed `CHAR` in `USING`, and two names that are refused (open)](bugs/f-176-what-an-attack-on-merged-names-found.md)
 - [K-2: An acknowledged INSERT of a generated key adds no row](bugs/k-2-generated-key-adds-no-row.md)
 - [K-3, W-24: A plain `NUMERIC` dropped digits, and merged keys](bugs/k-3-plain-numeric-rounds.md)
@@ -299,7 +299,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [K-151 to K-154: Two refusals stop old definitions, and two totals are a hair off](bugs/k-151-refusals-zeros-and-microseconds.md)
 - [K-165: A frame that ends `PRECEDING` lost rows whose key is null](bugs/k-165-a-frame-loses-peers-without-a-key.md)
 - [K-170: A distinct zero lost its sign](bugs/k-170-a-distinct-zero-loses-its-sign.md)
-- [K-171: The arguments of `EXECUTE` keep their own types (open)](bugs/k-171-arguments-keep-their-types.md)
+- [K-171: The arguments of `EXECUTE` keep their own types](bugs/k-171-arguments-keep-their-types.md)
 - [K-172: A null in a Parquet list of JSON was lost](bugs/k-172-a-null-in-a-list-of-json-is-lost.md)
 - [K-180: A nearer table of the same name hid an outer column from a `WITH` query](bugs/k-180-a-nearer-table-took-an-outer-name.md)
 - [K-181: The refusal of `B'1010'` showed the parser's insides](bugs/k-181-a-bit-string-showed-the-parser.md)
@@ -355,10 +355,10 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [L-172, W-150: The dump of a view that groups by a primary key did not restore](bugs/l-172-a-view-that-groups-by-a-key.md)
 - [L-173: A large table is restored without its primary key](bugs/l-173-a-large-table-loses-its-key.md)
 - [L-174: `silt up` could not be interrupted while it removed nodes](bugs/l-174-an-interrupted-up.md)
-- [L-177: A `regclass` in a view was looked up by each reader (partly open)](bugs/l-177-a-regclass-in-a-view.md)
+- [L-177: A `regclass` in a view was looked up by each reader](bugs/l-177-a-regclass-in-a-view.md)
 - [L-178: Three small faults of restores (partly open)](bugs/l-178-small-faults-of-restores.md)
 - [L-179: `silt sql --dir` and `silt load --dir` could reach another cluster](bugs/l-179-a-folder-leads-to-another-cluster.md)
-- [L-180: `string_agg` ran out of memory if its separator was a cast (partly open)](bugs/l-180-a-separator-that-is-a-cast.md)
+- [L-180: `string_agg` ran out of memory if its separator was a cast](bugs/l-180-a-separator-that-is-a-cast.md)
 - [L-181: A constant key of grouping sets made other items null, and a sort could not repeat a set](bugs/l-181-two-forms-of-dumped-views.md)
 - [L-182: A node that was started during a `silt scale` outlived `silt down`](bugs/l-182-a-node-that-a-scale-forgets.md)
 - [L-190: A dump fails if a sequence is not named after just one column (open)](bugs/l-190-names-of-sequences.md)
@@ -468,9 +468,9 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [Q-120: `DISTINCT` was dropped over groups of an outer join](bugs/q-120-distinct-is-dropped-over-an-outer-join.md)
 - [Q-121: Two windows over one key get `42P20` (open)](bugs/q-121-two-windows-of-one-key.md)
 - [Q-122: A position in `DISTINCT ON` of a subquery meant an outer column](bugs/q-122-a-position-in-distinct-on.md)
-- [Q-124: A column and its cast as two keys of grouping sets (open)](bugs/q-124-a-key-and-its-cast.md)
+- [Q-124: A column and its cast as two keys of grouping sets](bugs/q-124-a-key-and-its-cast.md)
 - [Q-125: `x` and `+x` as two keys of `DISTINCT ON` fail (open)](bugs/q-125-a-key-and-its-plus-in-distinct-on.md)
-- [Q-126: Two spellings of one column are one key of grouping sets (open)](bugs/q-126-two-spellings-of-a-rolled-up-key.md)
+- [Q-126: Two spellings of one column are one key of grouping sets](bugs/q-126-two-spellings-of-a-rolled-up-key.md)
 - [S-1: Each worker took its own rows for a `LIMIT`](bugs/s-1-limit-on-each-worker.md)
 - [S-2, Q-2, Q-3, N-9, K-10: Limits move, shrink or vanish](bugs/s-2-limits-move.md)
 - [S-3, S-7, N-7, N-8: Rows are taken to be in an order that they are not in](bugs/s-3-false-orderings.md)
@@ -500,7 +500,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [S-87: A subquery or a function in `FROM` cannot name the row of an outer table](bugs/s-87-the-row-of-an-outer-table.md)
 - [S-88: Three small faults of rows and of JSON](bugs/s-88-rows-and-unions-of-json.md)
 - [S-89: Some rare forms fail (open)](bugs/s-89-rare-ranges-and-subqueries.md)
-- [S-90: Trailing spaces are lost or ignored in five rare places (open)](bugs/s-90-trailing-spaces-in-rare-places.md)
+- [S-90: Trailing spaces were lost or ignored in five rare places](bugs/s-90-trailing-spaces-in-rare-places.md)
 - [S-91: Old views of three forms cannot be read](bugs/s-91-old-views-of-refused-forms.md)
 - [S-100: More rare forms fail, and three parameters are described as text (open)](bugs/s-100-more-rare-forms-that-fail.md)
 - [S-101: Some old views are still refused (open)](bugs/s-101-old-views-that-are-still-refused.md)
@@ -590,11 +590,11 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [W-180: `SET` takes a placeholder for its value](bugs/w-180-set-takes-a-placeholder.md)
 - [W-181: A commit searches the log once for each statement, and can take minutes](bugs/w-181-a-search-for-each-statement.md)
 - [W-182: Values that later versions have replaced count towards the limit on a row (open)](bugs/w-182-replaced-values-count-towards-a-row.md)
-- [W-183: `SET` takes a placeholder as a part of a name (open)](bugs/w-183-a-placeholder-in-a-name.md)
+- [W-183: `SET` takes a placeholder as a part of a name](bugs/w-183-a-placeholder-in-a-name.md)
 - [W-154: A load took half an export](bugs/w-154-half-an-export-is-loaded.md)
 - [W-155: `s3://b/x/` also loaded the object `x`](bugs/w-155-a-folder-and-an-object-of-one-name.md)
 - [W-156: Describing a query kept a `REPEATABLE READ` transaction from writing](bugs/w-156-a-description-forbids-writes.md)
-- [W-157: A driver gets a `ROW` value as text (open)](bugs/w-157-a-row-is-sent-as-text.md)
+- [W-157: A driver gets a `ROW` value as text](bugs/w-157-a-row-is-sent-as-text.md)
 - [W-158: No query node started once the file of the first password had been deleted](bugs/w-158-a-deleted-password-file.md)
 - [W-159: `silt demo` and `silt bench` overwrote rows of a cluster that they found](bugs/w-159-the-demo-overwrites-a-table.md)
 - [X-1, W-4, K-1: A correctly quoted name or literal becomes other SQL](bugs/x-1-printed-sql-becomes-other-sql.md)
@@ -640,11 +640,12 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [X-135: A role that waited for its turn kept the permits for large queries](bugs/x-135-permits-kept-while-waiting-for-a-turn.md)
 - [X-136, X-140: A name in a view came to mean another column beside a semi join, or in a sort key after parentheses](bugs/x-136-scopes-that-are-not-sure.md)
 - [X-137: `RETURNING (t.*)` and `ROW((t.*))` gave the row as one value](bugs/x-137-more-wildcards-in-parentheses.md)
-- [X-138: `unnest` in `FROM` gives a table's rows as one column (open)](bugs/x-138-unnest-of-rows.md)
+- [X-138: `unnest` in `FROM` gives a table's rows as one column](bugs/x-138-unnest-of-rows.md)
 - [X-139: A view needlessly keeps a column from being dropped or added (open)](bugs/x-139-needless-refusals-under-views.md)
 - [X-141: A sort key after parentheses did not see the `WITH` inside them](bugs/x-141-a-with-inside-parentheses.md)
-- [X-142: An old view with `(t.*)` changes when it is dumped and restored (open)](bugs/x-142-an-old-wildcard-in-a-dump.md)
+- [X-142: An old view with `(t.*)` changes when it is dumped and restored](bugs/x-142-an-old-wildcard-in-a-dump.md)
 - [X-143: Two rare forms with parentheses fail (open)](bugs/x-143-two-forms-with-parentheses.md)
+- [X-144: A reader's error quoted a row that its view hides](bugs/x-144-an-error-quotes-a-hidden-row.md)
 - [A forced shuffle is hedged, so a test waits for a retry that never comes](bugs/forced-shuffle-is-hedged.md)
 - [One call of a function goes on after its cancel (part of X-6)](bugs/long-calls-go-on-after-cancel.md)
 - [A nested-loop join counts its strings eight times](bugs/nested-loop-join-overcounts-strings.md)
