@@ -29,6 +29,22 @@ whether a field was quoted. Each is a silent change. So fields with no escapes a
 
 Dividing a large object had counted quotes, whose parity means nothing once `5" long` is allowed. Each range is now counted from all four states in which it could begin. A property test compares that with the reader.
 
+### The cost of splitting
+
+Rows of 19 fields and about 250 bytes were split in memory, with their values going nowhere. Each figure is nanoseconds a row, the best of 400 passes over 5,000 rows, with the two readers taking turns on a busy machine.
+
+| reader | no quotes, and one field in 16 empty | seven texts quoted | one of those with doubled quotes |
+|---|---|---|---|
+| `0ea95f3a` | 251 | 323 | 419 |
+| The library for every quoted field | 302 | 684 | 756 |
+| The library only for fields with escapes | 297 | 177 | 308 |
+| That, and the delimiters before a line's first quote found a word at a time | 261 | 178 | 311 |
+| The third, and nulls compared without `memcmp` | 182 | 172 | 304 |
+| Both, as it now is | 152 | 171 | 299 |
+
+The first guess for the slow rows without quotes was that each field's search waits for the last. That was worth only 30 ns. The rest was `field == null` for an empty field: an empty `String` has a dangling address, and `memcmp`
+took about 100 ns over it, presumably for a masked load from a page that is not mapped. `COPY … FROM STDIN` had the same comparison, and has the same fix.
+
 ## What is ambiguous
 
 - **A backslash before a quote.** Refusing every one would refuse JSON inside CSV, and `"C:\dir\"`, which loaded rightly before. So such a record is read a second time with backslashes as escapes, and is refused only if that
@@ -45,6 +61,16 @@ if casting it back gives it again. A text is checked by its type.
 
 The guess has the reverse problem: `1.1` and `1.10` are each exact as floats. Demanding the canonical spelling would make text of prices such as `1.10` and `1.25`, and of pandas' `3.0`. The rule chosen keeps one spelling for each
 number of significant places, and gives `TEXT` if a second appears. That takes constant memory and never misses a collision. It does give `TEXT` to a key of times whose offsets differ, though none may collide.
+
+## Other people's files
+
+| source | result |
+|---|---|
+| 174 variants of a CSV, a JSON and a JSON Lines sample, into an existing table | None was misread. 106 gave the same rows, 25 gave the text that had been changed in them, and 43 were refused with a cause. |
+| The same with `--create` | 100 gave the same rows. Numbers such as `1,234.5` stay text. A row of totals or of units is loaded as a row, and so are bare delimiters if there is no key. |
+| apache/parquet-testing, from a disk | `repeated_no_annotation` now has its rows. Every other file is loaded with the same count of rows, or refused, as by `0ea95f3a`. |
+
+The variants showed one bad message: a title above the header got the advice to list the columns.
 
 ## Left as it was
 

@@ -10,7 +10,7 @@ use csv_core::{ReadFieldResult, Reader, ReaderBuilder};
 use serde::{Deserialize, Serialize};
 use silt_core::{Error, Result};
 
-use crate::text::{Patience, find_any};
+use crate::text::{Patience, find_any, matching_bytes};
 use crate::{malformed, shown};
 
 /// Many times what a table can have. It bounds the memory that a line of bare delimiters takes.
@@ -136,7 +136,7 @@ impl CsvReader {
         self.spans.clear();
         self.unescaped.clear();
         self.has_backslash_before_quote = false;
-        let mut start = 0;
+        let mut start = if skips_spaces { 0 } else { self.split_before_quotes(input) };
         loop {
             let spaces = input[start..].iter().take_while(|&&byte| byte == b' ' && delimiter != b' ').count();
             let end = match quote.filter(|quote| input.get(start + spaces) == Some(quote)) {
@@ -162,6 +162,25 @@ impl CsvReader {
                 _ => return self.line_break(&input[end..]).map(|bytes| Some(end + bytes)),
             }
         }
+    }
+
+    /// Takes the fields that end before the first quote or line break, and returns where the next begins. Unlike a search from
+    /// each field's start, no step of this waits for the last.
+    #[inline]
+    fn split_before_quotes(&mut self, input: &[u8]) -> usize {
+        let CsvDialect { delimiter, quote, .. } = self.dialect;
+        let plain = &input[..memchr::memchr3(b'\n', b'\r', quote.unwrap_or(b'\n'), input).unwrap_or(input.len())];
+        let mut start = 0;
+        for (word, at) in plain.as_chunks::<8>().0.iter().zip((0..).step_by(8)) {
+            let mut found = matching_bytes(u64::from_le_bytes(*word), delimiter);
+            while found != 0 && self.spans.len() <= MAX_FIELDS {
+                let end = at + found.trailing_zeros() as usize / 8;
+                self.spans.push(Span { bytes: start..end, form: Quoting::Bare });
+                start = end + 1;
+                found &= found - 1;
+            }
+        }
+        start
     }
 
     /// The length of the line break that begins `rest`.

@@ -35,6 +35,21 @@ pub fn find_any<const N: usize>(bytes: &[u8], wanted: [u8; N]) -> usize {
     8 * words.len() + tail.iter().take_while(|byte| !wanted.contains(byte)).count()
 }
 
+/// Whether a field is the text for null. That is usually empty, and `==` would hand its dangling address to `memcmp`, which then
+/// takes 100 ns on some processors. See journal/one-reader-for-files.md.
+#[inline]
+pub fn spells_null(field: &[u8], null: &str) -> bool {
+    field.len() == null.len() && field.iter().eq(null.as_bytes())
+}
+
+/// The top bit of each of a word's bytes that is `byte`.
+#[inline]
+pub(crate) fn matching_bytes(word: u64, byte: u8) -> u64 {
+    const LOW_BITS: u64 = u64::from_ne_bytes([0x7f; 8]);
+    let zeroed = word ^ u64::from_ne_bytes([byte; 8]);
+    !(((zeroed & LOW_BITS) + LOW_BITS) | zeroed | LOW_BITS)
+}
+
 /// Keeps a long row that comes in small pieces from taking quadratic time: it is parsed again only once it is half as long again.
 #[derive(Default)]
 pub(crate) struct Patience {

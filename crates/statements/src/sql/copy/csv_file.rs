@@ -4,6 +4,7 @@ use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result};
 use silt_files::MatchedColumns;
 use silt_files::csv::{CsvField, CsvHeader, CsvLayout, CsvReader};
+use silt_files::text::spells_null;
 use silt_txn::values::assign;
 
 use super::file::FileLoad;
@@ -67,11 +68,8 @@ impl CsvFileDecoder {
         }
         let value = |rule: &FieldRule| {
             let CsvField { text, is_quoted } = self.reader.field(input, rule.index);
-            let is_null = rule.forced.is_null(
-                is_quoted,
-                text == self.null.as_bytes(),
-                !is_quoted && text == self.null.as_bytes(),
-            );
+            let is_null = spells_null(text, &self.null);
+            let is_null = rule.forced.is_null(is_quoted, is_null, is_null && !is_quoted);
             (!is_null && (rule.holds_blanks || !text.trim_ascii_start().is_empty())).then_some(text)
         };
         // Spreadsheets end with lines of bare delimiters. Those are rows of nulls only for a table that can have such a row.

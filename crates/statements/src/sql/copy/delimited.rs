@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use memchr::{memchr, memchr2, memchr3};
 use silt_core::Result;
-use silt_files::text::find_any;
+use silt_files::text::{find_any, spells_null};
 
 use super::options::{CopyFormat, CopyHeader, CopyOptions, Forced};
 use super::row::CopyRow;
@@ -154,8 +154,8 @@ impl DelimitedDecoder {
             let (raw, rest) = line.split_at(len);
             let value = if is_plain { raw } else { &self.spelled };
             let is_null = match self.forced.get(field) {
-                Some(forced) => forced.is_null(!is_plain, value == null.as_bytes(), raw == null.as_bytes()),
-                None => raw == null.as_bytes(),
+                Some(forced) => forced.is_null(!is_plain, spells_null(value, null), spells_null(raw, null)),
+                None => spells_null(raw, null),
             };
             each(row, field, (!is_null).then_some(value))?;
             let [_delimiter, rest @ ..] = rest else { return Ok(field + 1) };
