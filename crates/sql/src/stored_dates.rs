@@ -9,12 +9,14 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, AsArray, StringViewArray};
-use datafusion::sql::sqlparser::ast::{Expr, TypedString};
+use datafusion::sql::sqlparser::ast::{
+    ArrayElemTypeDef, BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments,
+    TimezoneInfo, TypedString, ValueWithSpan,
+};
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result};
 
-use crate::types::declared::column_type;
 use crate::types::input::time::date;
 use crate::types::{self, DateOrder, PgType, TimeZone};
 use crate::walk::{Tree, walk_expressions};
@@ -64,19 +66,48 @@ pub fn local_instant(text: &str) -> Error {
         .with_hint("Set that TimeZone, and define the view or the default again.")
 }
 
-/// Refuses a default that casts a time with no zone to `TIMESTAMPTZ`. A newer one has the offset.
+/// Refuses a default that reads a time with no zone as a `TIMESTAMPTZ`. A newer one has the offset.
 pub fn check_stored_instants(default: &Expr, session: &TimeZone) -> Result<()> {
+    let text_of = |value: &ValueWithSpan| value.value.clone().into_string();
     let found = walk_expressions(default, |expr| {
-        let (ty, value) = match expr {
-            Expr::TypedString(TypedString { data_type, value, .. }) => (data_type, value),
-            Expr::Cast { data_type, expr, .. } if let Expr::Value(value) = &**expr => (data_type, value),
-            _ => return ControlFlow::Continue(()),
+        let operands = match expr {
+            Expr::TypedString(TypedString { data_type, value, .. }) if is_instant(data_type) => vec![value],
+            _ => Vec::from_iter(read_as_instants(expr).into_iter().filter_map(|operand| match operand {
+                Expr::Value(value) => Some(value),
+                _ => None,
+            })),
         };
-        let is_instant = column_type(ty).is_ok_and(|ty| ty.item() == ColumnType::TimestampTz);
-        let local = value.value.clone().into_string().filter(|text| is_instant && with_offset(text, session).is_some());
+        let local = operands.into_iter().filter_map(text_of).find(|text| with_offset(text, session).is_some());
         local.map_or(ControlFlow::Continue(()), ControlFlow::Break)
     });
     found.break_value().map_or(Ok(()), |text| Err(local_instant(&text)))
+}
+
+fn is_instant(ty: &DataType) -> bool {
+    match ty {
+        DataType::Array(ArrayElemTypeDef::SquareBracket(item, _)) => is_instant(item),
+        _ => matches!(ty, DataType::Timestamp(_, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone)),
+    }
+}
+
+/// The operands that a cast gives that type, or that take it from the present time beside them. A default has no columns.
+fn read_as_instants(expr: &Expr) -> Vec<&Expr> {
+    let is_call = |expr: &Expr, names: &[&str]| matches!(expr, Expr::Function(call) if names.iter().any(|name| call.name.to_string().eq_ignore_ascii_case(name)));
+    let operands = match expr {
+        Expr::Cast { data_type, expr, .. } if is_instant(data_type) => return vec![expr],
+        Expr::BinaryOp { left, op, right } if *op != BinaryOperator::StringConcat => vec![&**left, &**right],
+        Expr::Function(Function { args: FunctionArguments::List(list), .. })
+            if is_call(expr, &["age", "coalesce", "date_bin", "greatest", "least", "nullif"]) =>
+        {
+            Vec::from_iter(list.args.iter().filter_map(|argument| match argument {
+                FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Some(value),
+                _ => None,
+            }))
+        }
+        _ => Vec::new(),
+    };
+    let clocks = ["now", "current_timestamp", "transaction_timestamp", "statement_timestamp", "clock_timestamp"];
+    if operands.iter().any(|operand| is_call(operand, &clocks)) { operands } else { Vec::new() }
 }
 
 #[cfg(test)]
@@ -94,6 +125,7 @@ mod tests {
             check_stored_instants(&default, &TimeZone::utc()).is_err()
         };
         assert!(is_refused("now() - TIMESTAMPTZ '2020-01-01'") && is_refused("'{2020-01-01}'::timestamptz[]"));
+        assert!(is_refused("date_bin('1 day', now(), '2020-01-01')") && !is_refused("current_date - '2020-01-01'"));
         assert!(!is_refused("'2020-01-01 00:00:00+09'::timestamptz") && !is_refused("'2020-01-01'::timestamp"));
     }
 }
