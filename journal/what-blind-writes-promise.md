@@ -38,3 +38,16 @@ That was a wrong guess: the statement saw the old schema, so its own snapshot is
 
 The read set is kept for each table, beside the steps. On a step it would have replaced the step's own kind of repair, and among the locks a savepoint would have undone it.
 A rename or a dropped column changes no value, and so adds none. The hot path pays one insert into a small map for each statement.
+
+## A staging table's keys
+
+`LIKE … INCLUDING DEFAULTS` gave the copy a sequence of its own. Its keys were then given to the original as plain values, and the upsert replaced the rows that had them.
+
+| option | result |
+|---|---|
+| Refuse the form | It is how staging tables are made every day. |
+| Share by the sequence's id | `setval` gives the original a new id, and older copies already have their original's. |
+| Share as PostgreSQL does, and refuse to drop the original | It breaks the rebuild of a table by copy, drop and rename, which works today. |
+| **Name the original's column, and hand its count over when it goes** | One field of a sequence, and a small set in the catalog so that a drop searches only the tables that borrow. |
+
+Both tables take from one range on each node, so a lone client still sees 1, 2, 3, and a table that borrows nothing pays nothing.

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ColumnType, SequenceId};
+use crate::{ColumnId, ColumnType, SequenceId, TableId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sequence {
@@ -19,6 +19,9 @@ pub struct Sequence {
     pub increment: i64,
     pub min: i64,
     pub max: i64,
+    /// The column whose sequence [gives the values instead](crate::catalog::Catalog::lender_of), for as long as it has one.
+    #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
+    pub lender: Option<(TableId, ColumnId)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,16 +7,16 @@
 //! A sequence that a transaction has created is not in the log yet, and nobody else can use it. Its values are private to that
 //! transaction, whose commit reserves as many as it used.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use silt_core::catalog::Edit;
+use silt_core::catalog::{Catalog, Edit};
 use silt_core::error::SqlState;
-use silt_core::{Error, ErrorKind, RelationName, Result, Sequence, SequenceId, TableId};
+use silt_core::{ColumnId, ColumnType, Error, ErrorKind, RelationName, Result, Sequence, SequenceId, TableId};
 use silt_log::{LogClient, Maintenance, Op};
 use tokio::time::Instant;
 
@@ -102,6 +102,15 @@ impl BorrowedValues {
         self
     }
 
+    /// Ends the values where a column of this type does, which may be narrower than the sequence's own.
+    pub fn within(mut self, ty: ColumnType) -> Self {
+        if let Some((least, greatest)) = Sequence::limits_of(ty) {
+            self.sequence.min = self.sequence.min.max(least);
+            self.sequence.max = self.sequence.max.min(greatest);
+        }
+        self
+    }
+
     pub fn is_empty(&self) -> bool {
         self.ordinals.is_empty()
     }
@@ -174,23 +183,46 @@ async fn reserve(log: &LogClient, table: TableId, sequence: SequenceId, count: u
 
 /// The sequences that a transaction has created and used. A rollback to a savepoint gives none of their values back.
 #[derive(Default)]
-pub struct PrivateSequences(BTreeMap<(TableId, SequenceId), Arc<FreeRange>>);
+pub struct PrivateSequences {
+    ranges: BTreeMap<(TableId, SequenceId), Arc<FreeRange>>,
+    /// The columns that share one of these, and have taken values from it.
+    borrowers: BTreeSet<(TableId, ColumnId)>,
+}
 
 impl PrivateSequences {
     pub fn borrow(&mut self, table: TableId, sequence: &Sequence, wanted: u64) -> BorrowedValues {
         let whole = || Arc::new(FreeRange { ordinals: Mutex::new(0..u64::MAX), ..FreeRange::default() });
-        let range = self.0.entry((table, sequence.id)).or_insert_with(whole);
+        let range = self.ranges.entry((table, sequence.id)).or_insert_with(whole);
         range.lend(sequence, wanted).expect("no transaction uses 2^64 values")
     }
 
     /// How many values of a sequence have been used, if it is one of these.
     pub fn used(&self, table: TableId, sequence: SequenceId) -> Option<u64> {
-        Some(self.0.get(&(table, sequence))?.ordinals.lock().start)
+        Some(self.ranges.get(&(table, sequence))?.ordinals.lock().start)
+    }
+
+    pub fn note_borrower(&mut self, table: TableId, column: ColumnId) {
+        self.borrowers.insert((table, column));
+    }
+
+    /// The log never learns what a private sequence gave if it is gone by the commit. A column that shared it would give the
+    /// same values again. `catalog` is as the transaction leaves it.
+    pub fn check_lenders(&self, catalog: &Catalog) -> Result<()> {
+        for (table, column) in self.borrowers.iter().filter_map(|(id, column)| Some((catalog.tables.get(id)?, column)))
+        {
+            if let Some(column) = table.schema.column(*column).filter(|column| catalog.owns_sequence(column)) {
+                let name = format!("{}.{}", table.name, column.name);
+                let message =
+                    format!("cannot drop the sequence that {name} shares in the transaction that made and used it");
+                return Err(Error::invalid(SqlState::DEPENDENT_OBJECTS, message));
+            }
+        }
+        Ok(())
     }
 
     /// What the commit must end with.
     pub fn ops(&self) -> impl Iterator<Item = Op> {
-        self.0.iter().map(|(&(table, sequence), range)| Op::UsedValues {
+        self.ranges.iter().map(|(&(table, sequence), range)| Op::UsedValues {
             table,
             sequence,
             count: range.ordinals.lock().start,

@@ -188,8 +188,27 @@ impl Workspace {
             .collect()
     }
 
-    /// Borrows at least one value of a table's sequence, and at most `wanted`.
+    /// Borrows at least one value for a column that has a sequence, and at most `wanted`.
     pub async fn borrow_values(&mut self, table: &Table, column: &Column, wanted: u64) -> Result<BorrowedValues> {
+        if column.sequence().is_some_and(|sequence| sequence.lender.is_some()) {
+            let own = self.catalog().await?;
+            let committed = self.view.as_ref().expect("a refresh leaves a view").snapshot().catalog.clone();
+            // A lender that this transaction has dropped still gives values to others, until the commit.
+            let found = [&own, &committed].into_iter().find_map(|catalog| Some((catalog, catalog.lender_of(column)?)));
+            if let Some((catalog, (lender, lent))) = found {
+                let may_take = |role| catalog.access.check_named(role, &lender.name, Privileges::INSERT);
+                let owner = own.tables.get(&table.id).map_or(self.role, |it| own.access.relation(&it.name).owner);
+                may_take(owner).or_else(|_| may_take(self.role))?;
+                if committed.lender_of(column).is_none_or(|(_, it)| it.sequence() != lent.sequence()) {
+                    self.private_sequences.note_borrower(table.id, column.id);
+                }
+                return Ok(self.borrow_own_values(lender, lent, wanted).await?.within(column.ty));
+            }
+        }
+        self.borrow_own_values(table, column, wanted).await
+    }
+
+    async fn borrow_own_values(&mut self, table: &Table, column: &Column, wanted: u64) -> Result<BorrowedValues> {
         let sequence = column.sequence().expect("only a column with a sequence has values to borrow");
         let has_it =
             |catalog: &Catalog| catalog.tables.get(&table.id).is_some_and(|it| it.schema.has_sequence(sequence.id));

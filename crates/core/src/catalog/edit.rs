@@ -176,8 +176,10 @@ impl Catalog {
                 for (hashes, replicas) in HashRange::ALL.divide(replicas.len() as u32).into_iter().zip(replicas) {
                     self.add_tablet(lsn, id, hashes, replicas.clone());
                 }
+                self.follow_lenders(id, None);
             }
             Edit::AlterTable { table: id, name, schema } => {
+                let before = self.tables[id].clone();
                 let table = Arc::make_mut(&mut self.tables[id]);
                 self.names.remove(&table.name);
                 self.names.insert(name.clone(), Relation::Table(*id));
@@ -186,6 +188,7 @@ impl Catalog {
                 table.reserved =
                     table.reserved.clone().into_iter().filter(|(id, _)| schema.has_sequence(*id)).collect();
                 self.move_details(&old_name, Some(name));
+                self.follow_lenders(*id, Some(&before));
             }
             Edit::TruncateTable { table } => {
                 for old in self.retire_tablets(lsn, *table) {
@@ -198,7 +201,8 @@ impl Catalog {
                 self.note_dropped_relation(lsn, &name);
                 self.names.remove(&name);
                 self.move_details(&name, None);
-                self.tables.remove(table);
+                let before = self.tables.remove(table);
+                self.follow_lenders(*table, before.as_deref());
                 self.heat.tables.remove(table);
             }
             Edit::NoteRekeying { table } => Arc::make_mut(&mut self.tables[table]).rekeyed_at = lsn,

@@ -18,6 +18,7 @@ mod relation;
 mod roster;
 mod rules;
 mod search_path;
+mod shared_sequences;
 mod tablet;
 
 use std::collections::BTreeSet;
@@ -103,6 +104,9 @@ pub struct Catalog {
     pub heat: HeatMap,
     #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
     pub tasks: ClusterTasks,
+    /// The tables with a column that names a [lender](Self::lender_of), so that dropping a table need not search them all.
+    #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
+    pub borrowers: Arc<BTreeSet<TableId>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -224,6 +228,7 @@ impl Catalog {
             objectors: BTreeSet::new(),
             retired: Vector::new(),
             folding: true,
+            borrowers: Arc::default(),
             heat: HeatMap::default(),
             tasks: ClusterTasks::default(),
             next: NextIds { table: TableId(1), tablet: TabletId(1), job: JobId(1), view: 0 },
@@ -255,7 +260,7 @@ impl Catalog {
     pub fn columns_with_sequence(&self, name: &RelationName) -> impl Iterator<Item = (&Table, &Column)> {
         let tables = self.tables.values().filter(|table| table.name.schema() == name.schema());
         let columns = tables.flat_map(|table| table.schema.columns.iter().map(move |column| (&**table, column)));
-        columns.filter(|(table, column)| column.sequence().is_some() && table.sequence_name(column) == *name)
+        columns.filter(|(table, column)| self.owns_sequence(column) && table.sequence_name(column) == *name)
     }
 
     /// The table's tablets, in the order of their hash ranges.

@@ -12,7 +12,7 @@ use silt_core::access::{AccessEdit, RoleId, role_and_source_name};
 use silt_core::catalog::{Catalog, Edit};
 use silt_core::change::KeyHashes;
 use silt_core::error::SqlState;
-use silt_core::{Error, Lsn, Result, SchemaVersion, SequenceId, TableId};
+use silt_core::{ColumnDefault, Error, Lsn, Result, SchemaVersion, SequenceId, TableId};
 
 use super::StateMachine;
 use super::checks::require;
@@ -196,7 +196,8 @@ impl StateMachine {
                 &Op::CheckLogin { login, role } => self.catalog.access.check_login(login, role)?,
                 Op::CheckClaim(_) => {}
                 Op::Ddl(ddl) => {
-                    let edits = ddl.edits(&plan.catalog, plan.catalog.next.table, actor)?;
+                    let mut edits = ddl.edits(&plan.catalog, plan.catalog.next.table, actor)?;
+                    edits.iter_mut().for_each(|edit| resolve_lenders(edit, id_of));
                     if commit.is_bounded {
                         plan.cost.add(&plan.catalog, &edits)?;
                     }
@@ -339,6 +340,16 @@ impl StateMachine {
     pub(super) fn abort_staging(&mut self, id: StagingId, decisions: &mut Vec<Decision>) {
         if self.stagings.remove(&id).is_some() {
             decisions.push(Decision::AbortStaged(id));
+        }
+    }
+}
+
+/// A column may share the sequence of a table that the same transaction has created, and so knows only by its alias.
+fn resolve_lenders(edit: &mut Edit, id_of: impl Fn(TableId) -> TableId) {
+    let (Edit::CreateTable { schema, .. } | Edit::AlterTable { schema, .. }) = edit else { return };
+    for column in &mut Arc::make_mut(schema).columns {
+        if let ColumnDefault::Sequence(sequence) = &mut column.default {
+            sequence.lender = sequence.lender.map(|(table, column)| (id_of(table), column));
         }
     }
 }

@@ -420,7 +420,8 @@ fn no_staging_spans_a_checkpoint_and_only_the_open_checkpoint_is_finished() {
 /// Makes `v` a `SERIAL`, or gives it a new sequence.
 fn number_by(id: u64) -> Ddl {
     let kind = SequenceKind::Serial;
-    let sequence = Sequence { id: SequenceId(id), kind, first: 1, start: 1, increment: 1, min: 1, max: 1000 };
+    let sequence =
+        Sequence { id: SequenceId(id), kind, first: 1, start: 1, increment: 1, min: 1, max: 1000, lender: None };
     alter(Alteration::SetDefault { name: "v".into(), default: ColumnDefault::Sequence(sequence) })
 }
 
@@ -452,8 +453,16 @@ fn an_unused_sequence_is_given_up_only_once() {
     let mut script = Script::new();
     let create = |name: &str, id| {
         let kind = silt_core::SequenceKind::Serial;
-        let sequence =
-            silt_core::Sequence { id: SequenceId(id), kind, first: 1, start: 1, increment: 1, min: 1, max: 9 };
+        let sequence = silt_core::Sequence {
+            id: SequenceId(id),
+            kind,
+            first: 1,
+            start: 1,
+            increment: 1,
+            min: 1,
+            max: 9,
+            lender: None,
+        };
         Ddl::Sequence(crate::SequenceDdl::Create { name: name.into(), sequence, if_not_exists: false })
     };
     let remove = |id| Ddl::Sequence(crate::SequenceDdl::Remove { name: "s".into(), id: SequenceId(id) });

@@ -300,7 +300,7 @@ fn serial_sequences(call: &Call, context: &NameContext) -> Result<ArrayRef> {
             Error::invalid(SqlState::UNDEFINED_COLUMN, message)
         })?;
         let name = table.sequence_name(column);
-        Ok(column.sequence().map(|_| [name.schema(), name.name()].map(quoted).join(".")))
+        Ok(context.catalog.owns_sequence(column).then(|| [name.schema(), name.name()].map(quoted).join(".")))
     });
     Ok(Arc::new(names.collect::<Result<StringViewArray>>()?))
 }

@@ -84,10 +84,11 @@ impl ListedRelation {
     }
 
     /// The key and the sequences of a table.
-    fn parts_of(table: &Arc<Table>) -> impl Iterator<Item = Self> {
+    fn parts_of<'a>(table: &'a Arc<Table>, catalog: &'a Catalog) -> impl Iterator<Item = Self> {
         let key = (!table.schema.has_hidden_key()).then(|| Self::Key(Arc::clone(table)));
         let numbered = table.schema.columns.iter().positions(|column| column.sequence().is_some());
-        key.into_iter().chain(numbered.take(MAX_LISTED_SEQUENCES).map(|index| Self::Sequence(Arc::clone(table), index)))
+        let owned = numbered.take(MAX_LISTED_SEQUENCES).filter(|&at| catalog.owns_sequence(&table.schema.columns[at]));
+        key.into_iter().chain(owned.map(|index| Self::Sequence(Arc::clone(table), index)))
     }
 
     pub fn oid(&self) -> i64 {
@@ -179,7 +180,7 @@ impl NameContext {
     pub fn relations(&self) -> impl Iterator<Item = ListedRelation> {
         let tables = self.catalog.tables.values().filter(|table| !self.path.hides(table.name.schema()));
         let tables = tables.flat_map(|table| {
-            [ListedRelation::Table(Arc::clone(table))].into_iter().chain(ListedRelation::parts_of(table))
+            [ListedRelation::Table(Arc::clone(table))].into_iter().chain(ListedRelation::parts_of(table, &self.catalog))
         });
         let views = self.catalog.views().filter(|(name, _)| !self.path.hides(name.schema()));
         let views = views.map(|(name, view)| ListedRelation::View(name.clone(), Arc::clone(view)));
@@ -188,7 +189,7 @@ impl NameContext {
 
     pub fn relation(&self, oid: i64) -> Option<ListedRelation> {
         let table = |id: i64| self.catalog.tables.get(&TableId(id.try_into().ok()?));
-        let part_of = |table| ListedRelation::parts_of(table).find(|part| part.oid() == oid);
+        let part_of = |table| ListedRelation::parts_of(table, &self.catalog).find(|part| part.oid() == oid);
         match oid {
             ..FIRST_OID => CATALOGS.iter().find(|system| system.oid == oid).map(ListedRelation::System),
             FIRST_OID..FIRST_VIEW_OID => {

@@ -276,8 +276,9 @@ impl RowSource {
                         }
                         let its_default = (default, default_oid(oid, index as i64 + 1));
                         add(its_default, (class, oid), index + 1, "a");
-                        if column.sequence().is_some() {
-                            add(its_default, (class, sequence_oid(table, index)), 0, "n");
+                        let (owner, numbered) = names.catalog.lender_of(column).unwrap_or((table, column));
+                        if let Some(index) = numbered.sequence().and(owner.schema.index_of(numbered.id)) {
+                            add(its_default, (class, sequence_oid(owner, index)), 0, "n");
                         }
                     }
                 }
@@ -351,8 +352,11 @@ fn default_text(table: &Table, column: &Column, names: &NameContext) -> Option<S
     let literal = |text: &str| format!("'{}'", text.replace('\'', "''"));
     match &column.default {
         ColumnDefault::Expression(sql) => Some(sql.clone()),
-        ColumnDefault::Sequence(sequence) => (sequence.kind == SequenceKind::Serial)
-            .then(|| format!("nextval({}::regclass)", literal(&names.shortest_name(&table.sequence_name(column))))),
+        ColumnDefault::Sequence(sequence) => {
+            let lent = names.catalog.lender_of(column).map(|(lender, lent)| lender.sequence_name(lent));
+            let name = names.shortest_name(&lent.unwrap_or_else(|| table.sequence_name(column)));
+            (sequence.kind == SequenceKind::Serial).then(|| format!("nextval({}::regclass)", literal(&name)))
+        }
         ColumnDefault::Constant(silt_core::Value::Null) => None,
         ColumnDefault::Constant(value) => {
             let value = Vector::constant(column.ty.class(), value.as_datum(), 1).to_arrow(column.ty).ok()?;

@@ -166,11 +166,16 @@ impl Original {
             if self.includes(if is_identity { "identity" } else { "defaults" }) {
                 column.default = old.default.clone();
             }
-            // Two tables never share a sequence. The copy of a `SERIAL` at least begins where the original has got to.
-            if let ColumnDefault::Sequence(sequence) = &mut column.default {
-                let used = table.reserved.get(&sequence.id).copied().max(private.used(table.id, sequence.id));
-                let skipped = i128::from(used.unwrap_or(0)) * i128::from(sequence.increment);
-                sequence.first = if is_identity { sequence.start.into() } else { sequence.first + skipped };
+            // As in PostgreSQL, the copy of an identity column starts again, and that of a `SERIAL` shares its sequence.
+            if let ColumnDefault::Sequence(sequence) = &mut column.default
+                && self.includes(if is_identity { "identity" } else { "defaults" })
+            {
+                let (lender, lent) = catalog.lender_of(old).unwrap_or((table, old));
+                let shared = lent.sequence().expect("the copy has its sequence from the original");
+                let used = lender.reserved.get(&shared.id).copied().max(private.used(lender.id, shared.id));
+                let next = shared.first + i128::from(used.unwrap_or(0)) * i128::from(shared.increment);
+                sequence.first = if is_identity { sequence.start.into() } else { next };
+                sequence.lender = (!is_identity).then_some((lender.id, lent.id));
             }
         }
         if self.includes("indexes") {

@@ -1,7 +1,7 @@
 //! Declaring `SERIAL` and identity columns, and restarting their numbering.
 
 use datafusion::sql::sqlparser::ast::{DataType, Expr, GeneratedAs, SequenceOptions};
-use silt_core::catalog::Table;
+use silt_core::catalog::{Catalog, Table};
 use silt_core::error::SqlState;
 use silt_core::{Column, ColumnDefault, ColumnType, Error, Result, Sequence, SequenceId, SequenceKind};
 use silt_log::{Alteration, Ddl};
@@ -48,7 +48,8 @@ pub(super) fn define_sequence(
     let min = min.unwrap_or(if ascends { 1 } else { least });
     let max = max.unwrap_or(if ascends { greatest } else { -1 });
     let start = start.unwrap_or(if ascends { min } else { max });
-    let sequence = Sequence { id: new_id(workspace), kind, first: start.into(), start, increment, min, max };
+    let sequence =
+        Sequence { id: new_id(workspace), kind, first: start.into(), start, increment, min, max, lender: None };
     if !sequence.suits(ty) {
         return Err(invalid(
             "a sequence needs an increment other than 0, and a start within limits that suit its type",
@@ -68,7 +69,7 @@ pub(crate) fn renumber(workspace: &Workspace, table: &Table, column: &Column, fi
 
 fn renumbering(workspace: &Workspace, column: &Column, first: i128) -> Alteration {
     let old = column.sequence().expect("only a column with a sequence is renumbered");
-    let default = ColumnDefault::Sequence(Sequence { id: new_id(workspace), first, ..*old });
+    let default = ColumnDefault::Sequence(Sequence { id: new_id(workspace), first, lender: None, ..*old });
     Alteration::SetDefault { name: column.name.clone(), default }
 }
 
@@ -111,9 +112,9 @@ fn invalid(message: &str) -> Error {
 }
 
 /// What `RESTART IDENTITY` adds to the truncation of a table.
-pub(super) fn restarts(workspace: &Workspace, table: &Table) -> Vec<Ddl> {
+pub(super) fn restarts(workspace: &Workspace, catalog: &Catalog, table: &Table) -> Vec<Ddl> {
     let restart = |column: &Column| Some(renumber(workspace, table, column, column.sequence()?.start.into()));
-    table.schema.columns.iter().filter_map(restart).collect()
+    table.schema.columns.iter().filter(|column| catalog.owns_sequence(column)).filter_map(restart).collect()
 }
 
 fn new_id(workspace: &Workspace) -> SequenceId {

@@ -105,7 +105,7 @@ pub(crate) async fn define(workspace: &mut Workspace, statement: &Statement, bin
             let names = Vec::from_iter(find(workspace, &names, truncate.if_exists)?.into_iter().unique());
             let restarted = names.iter().filter(|_| truncate.identity == Some(ast::TruncateIdentityOption::Restart));
             let restarted = restarted.filter_map(|name| catalog.table_named(name));
-            let restarts = Vec::from_iter(restarted.flat_map(|table| identity::restarts(workspace, table)));
+            let restarts = Vec::from_iter(restarted.flat_map(|table| identity::restarts(workspace, &catalog, table)));
             ("TRUNCATE TABLE", names.into_iter().map(|name| Ddl::Truncate { name }).chain(restarts).collect())
         }
         Statement::Drop {

@@ -18,7 +18,7 @@ use silt_core::catalog::{Catalog, Table};
 use silt_core::error::SqlState;
 use silt_core::names::{WrittenName, split_names};
 use silt_core::{Column, ColumnDefault, ColumnType, Error, RelationName, Result, Sequence, SequenceKind};
-use silt_log::{Ddl, SequenceDdl};
+use silt_log::{Ddl, Premise, SequenceDdl};
 use silt_txn::values::literal::Bindings;
 use silt_txn::values::syntax::{self, refuse};
 use silt_txn::workspace::Workspace;
@@ -202,27 +202,54 @@ pub(super) async fn take_as_default(
     default: &Expr,
     bindings: &Bindings,
 ) -> Result<Option<ColumnDefault>> {
-    let Expr::Function(call) = default else { return Ok(None) };
-    let is_nextval = syntax::parts(&call.name).last().is_some_and(|name| name == "nextval");
-    let Some([Expr::Value(text)]) =
-        &arguments_of(call).filter(|_| is_nextval).and_then(|it| <[_; 1]>::try_from(it).ok())
-    else {
-        return Ok(None);
-    };
-    let ast::Value::SingleQuotedString(text) = &text.value else { return Ok(None) };
+    let Some(text) = argument_of_nextval(default) else { return Ok(None) };
     let catalog = workspace.catalog().await?;
-    let found = named_by(&catalog, text, bindings)?;
+    let found = named_by(&catalog, &text, bindings)?;
     check_named_after(&found, table, column)?;
     let FoundSequence::Unused(name, &sequence) = found else { return Ok(Some(column.default.clone())) };
-    // A sequence is a BIGINT unless it says otherwise, but only the values that fit the column are of any use.
+    workspace.push_ddl(Ddl::Sequence(SequenceDdl::Remove { name, id: sequence.id })).await?;
+    Ok(Some(ColumnDefault::Sequence(fitted(sequence, column)?)))
+}
+
+/// The default of a new column that shares the sequence of another, if it is a call of `nextval`. A dump has this for a table
+/// that was made by `LIKE`, and gives the sequence to its own column only later.
+pub(super) async fn shared_default(
+    workspace: &mut Workspace,
+    column: &Column,
+    default: &Expr,
+    bindings: &Bindings,
+) -> Result<Option<ColumnDefault>> {
+    let Some(text) = argument_of_nextval(default) else { return Ok(None) };
+    let catalog = workspace.catalog().await?;
+    let found = named_by(&catalog, &text, bindings)?;
+    let (lender, lent, sequence) = match &found {
+        FoundSequence::Unused(name, sequence) => {
+            let tables = catalog.names_in(name.schema()).filter_map(|table| catalog.table_named(table));
+            let mut columns = tables.flat_map(|table| table.schema.columns.iter().map(move |it| (&**table, it)));
+            let named_after = columns.find(|(table, column)| table.sequence_name(column) == *name);
+            named_after.map_or_else(|| found.in_use(), |(table, column)| Ok((table, column, *sequence)))?
+        }
+        FoundSequence::OfColumn(..) => found.in_use()?,
+    };
+    workspace.rely_on([Premise::definition(&catalog, &lender.name)]);
+    let shared = Sequence { kind: SequenceKind::Serial, lender: Some((lender.id, lent.id)), ..*sequence };
+    Ok(Some(ColumnDefault::Sequence(fitted(shared, column)?)))
+}
+
+fn argument_of_nextval(default: &Expr) -> Option<String> {
+    let Expr::Function(call) = default else { return None };
+    let is_nextval = syntax::parts(&call.name).last().is_some_and(|name| name == "nextval");
+    match <[_; 1]>::try_from(arguments_of(call).filter(|_| is_nextval)?).ok()? {
+        [Expr::Value(ast::ValueWithSpan { value: ast::Value::SingleQuotedString(text), .. })] => Some(text),
+        _ => None,
+    }
+}
+
+/// A sequence is a `BIGINT` unless it says otherwise, but only the values that fit its column are of any use.
+fn fitted(sequence: Sequence, column: &Column) -> Result<Sequence> {
     let not_integer = || syntax::unsupported("a sequence for a column that is not a SMALLINT, an INT or a BIGINT");
     let (least, greatest) = Sequence::limits_of(column.ty).ok_or_else(not_integer)?;
-    workspace.push_ddl(Ddl::Sequence(SequenceDdl::Remove { name, id: sequence.id })).await?;
-    Ok(Some(ColumnDefault::Sequence(Sequence {
-        min: sequence.min.max(least),
-        max: sequence.max.min(greatest),
-        ..sequence
-    })))
+    Ok(Sequence { min: sequence.min.max(least), max: sequence.max.min(greatest), ..sequence })
 }
 
 fn check_named_after(found: &FoundSequence<'_>, table: &Table, column: &Column) -> Result<()> {

@@ -23,6 +23,7 @@ use silt_txn::workspace::Workspace;
 
 use super::constraints::DeclaredConstraints;
 use super::identity;
+use super::sequence::shared_default;
 
 pub(super) async fn create_table(
     workspace: &mut Workspace,
@@ -107,7 +108,10 @@ pub(super) async fn define_column(
             ColumnOption::Null => is_declared_null = true,
             ColumnOption::NotNull => column.nullable = false,
             ColumnOption::Default(expr) => {
-                defaults.push(define_default(workspace, table, &column, expr, bindings).await?)
+                defaults.push(match shared_default(workspace, &column, expr, bindings).await? {
+                    Some(shared) => shared,
+                    None => define_default(workspace, table, &column, expr, bindings).await?,
+                })
             }
             ColumnOption::Generated {
                 generated_as, sequence_options: Some(options), generation_expr: None, ..
@@ -126,7 +130,7 @@ pub(super) async fn define_column(
         .at_most_one()
         .map_err(|_| located(syntax::syntax_error("it has more than one default")))?;
     column.default = default.unwrap_or(column.default);
-    column.nullable &= column.sequence().is_none();
+    column.nullable &= column.sequence().is_none_or(|sequence| sequence.lender.is_some());
     if is_declared_null && !column.nullable {
         return Err(located(syntax::syntax_error("it cannot be both NULL and NOT NULL")));
     }

@@ -92,6 +92,8 @@ impl OptimisticCommit {
         }
         let mut reloaded = 0;
         if workspace.writes().has_ddl() {
+            let catalog = workspace.catalog().await?;
+            workspace.private_sequences().check_lenders(&catalog)?;
             Box::pin(migration::protect(workspace)).await?;
             reloaded = Box::pin(reload::protect(workspace)).await?;
         }
