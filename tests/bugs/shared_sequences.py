@@ -1,7 +1,8 @@
 """The copy that `LIKE` makes of a `SERIAL` column takes its values from the original's sequence."""
 
 from harness import Cluster, case, outcome
-from restores import dump, run as run_program, url_of
+from restores import dump, url_of
+from restores import run as run_program
 from writes import cluster, on_both, run, sessions
 
 ORDERS = "CREATE TABLE orders (id SERIAL PRIMARY KEY, day TEXT)"

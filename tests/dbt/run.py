@@ -166,6 +166,7 @@ def main():
         with servers.postgres() as postgres:
             postgres.execute("CREATE DATABASE dbt")
         with servers.silt() as silt, servers.postgres("dbt") as postgres:
+            silt.execute("ALTER SYSTEM SET silt.foreign_keys = not_enforced")
             for connection, role in itertools.product([silt, postgres], ROLES.values()):
                 connection.execute(f"CREATE ROLE {role}")
             for part in [part for part in options.parts if part != "example"]:

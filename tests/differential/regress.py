@@ -116,7 +116,7 @@ class Comparison:
 
     def connect(self):
         self.silt = self.servers.silt(TIMEOUT)
-        self.silt.execute(f"SET silt.distribute = {self.options.distribute}")
+        self.silt.execute(f"SET silt.distribute = {self.options.distribute}; SET silt.foreign_keys = not_enforced")
 
     def run_file(self, name, database):
         counts, data_file = collections.Counter(), None

@@ -7,6 +7,7 @@ pub mod access;
 pub mod catalog;
 pub mod change;
 pub mod column_type;
+mod constraint;
 pub mod envelope;
 pub mod error;
 pub mod ids;
@@ -23,6 +24,7 @@ pub mod varint;
 pub mod version;
 
 pub use column_type::{ColumnType, ItemType};
+pub use constraint::{Check, Constraint, ConstraintKind, ForeignKeys};
 pub use error::{Error, ErrorKind, Result};
 pub use ids::{
     ChunkId, ClusterTaskId, ColumnId, Epoch, FileId, JobId, Lsn, NodeName, PartId, Position, SchemaVersion, SequenceId,
@@ -32,6 +34,6 @@ pub use key::{HashRange, KeyHash};
 pub use names::RelationName;
 pub use numeric::Numeric;
 pub use object::{Extent, ObjectName};
-pub use schema::{Column, ColumnDefault, Constraint, ConstraintKind, HIDDEN_KEY, Schema};
+pub use schema::{Column, ColumnDefault, HIDDEN_KEY, Schema};
 pub use sequence::{Sequence, SequenceKind};
 pub use value::{Class, Datum, Value};

@@ -8,7 +8,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ColumnId, ColumnType, SchemaVersion, Sequence, SequenceId, Value};
+use crate::{Check, ColumnId, ColumnType, Constraint, ConstraintKind, SchemaVersion, Sequence, SequenceId, Value};
 
 /// The name of a hidden key's column. No other column may be given it.
 pub const HIDDEN_KEY: &str = "_silt_row";
@@ -46,22 +46,6 @@ impl Column {
     pub fn sequence(&self) -> Option<&Sequence> {
         if let ColumnDefault::Sequence(sequence) = &self.default { Some(sequence) } else { None }
     }
-}
-
-/// A constraint's name, which is kept so that a statement can refer to it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Constraint {
-    pub name: String,
-    pub kind: ConstraintKind,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ConstraintKind {
-    PrimaryKey,
-    /// A `UNIQUE` that includes the primary key, and so holds for as long as that key stays.
-    Unique,
-    /// A `CHECK` or a `FOREIGN KEY`, which was accepted with a notice that it is not enforced.
-    Unenforced,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -105,6 +89,18 @@ impl Schema {
             constraints: Vec::new(),
             migrated_in: None,
         }
+    }
+
+    /// The `CHECK` constraints that are enforced, with their names.
+    pub fn checks(&self) -> impl Iterator<Item = (&str, &Check)> {
+        self.constraints.iter().filter_map(|constraint| match &constraint.kind {
+            ConstraintKind::Check(check) => Some((&*constraint.name, check)),
+            _ => None,
+        })
+    }
+
+    pub fn has_checks(&self) -> bool {
+        self.checks().next().is_some()
     }
 
     pub fn has_sequence(&self, id: SequenceId) -> bool {

@@ -10,7 +10,7 @@ use silt_core::access::{Access, AccessEdit, Acl, Object, Privileges, RoleId, Sec
 use silt_core::catalog::{Catalog, refuse_system_schema};
 use silt_core::error::SqlState;
 use silt_core::names::no_such_schema;
-use silt_core::{Error, RelationName, Result};
+use silt_core::{Error, ForeignKeys, RelationName, Result};
 
 const MAX_ROLES: usize = 10_000;
 const MAX_NAME_BYTES: usize = 63;
@@ -67,6 +67,7 @@ pub enum RoleOption {
     Password(Option<Verifier>),
     Name(String),
     SearchPath(Option<String>),
+    ForeignKeys(Option<ForeignKeys>),
 }
 
 impl AccessDdl {
@@ -186,6 +187,7 @@ fn with_options(access: &Access, mut role: SqlRole, options: &[RoleOption]) -> R
             RoleOption::MaxStatementTimeout(limit) => role.max_statement_timeout = limit,
             RoleOption::Password(verifier) => role.password = verifier,
             RoleOption::SearchPath(path) => role.search_path = path,
+            RoleOption::ForeignKeys(choice) => role.foreign_keys = choice,
             RoleOption::Name(name) => {
                 check_name(access, &name)?;
                 role.name = name;
@@ -198,7 +200,9 @@ fn with_options(access: &Access, mut role: SqlRole, options: &[RoleOption]) -> R
 fn alter_role(access: &Access, actor: RoleId, id: RoleId, options: &[RoleOption]) -> Result<Vec<AccessEdit>> {
     let old = &*access.roles[&id];
     let new = with_options(access, old.clone(), options)?;
-    let is_own_choice = |option: &RoleOption| matches!(option, RoleOption::Password(_) | RoleOption::SearchPath(_));
+    let is_own_choice = |option: &RoleOption| {
+        matches!(option, RoleOption::Password(_) | RoleOption::SearchPath(_) | RoleOption::ForeignKeys(_))
+    };
     if id != actor || !options.iter().all(is_own_choice) {
         check_manages(access, actor, old)?;
         check_manages(access, actor, &new)?;

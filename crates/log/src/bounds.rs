@@ -24,7 +24,7 @@ const MAX_NAME_BYTES: u64 = 255;
 /// A constraint's name may have been made from those of its table and columns.
 const MAX_CONSTRAINT_NAME_BYTES: u64 = 4096;
 const MAX_DEFAULT_BYTES: u64 = 1 << 20;
-/// For the defaults, backfills and names of constraints of one table.
+/// For the defaults, backfills and constraints of one table.
 const MAX_SCHEMA_TEXT_BYTES: u64 = 4 << 20;
 /// For a view, or for the comments of one relation or schema.
 const MAX_TEXT_BYTES: u64 = 2 << 20;
@@ -93,7 +93,8 @@ fn check_schema(old: Option<&Schema>, new: &Schema) -> Result<()> {
     check_size("a constraint's name", old.map_or(0, longest), longest(new), MAX_CONSTRAINT_NAME_BYTES)?;
     let text_bytes = |schema: &Schema| {
         let defaults = schema.columns.iter().map(|column| default_bytes(column) + value_bytes(&column.backfill));
-        defaults.chain(schema.constraints.iter().map(|it| it.name.len() as u64)).sum()
+        let checks = schema.checks().map(|(_, check)| check.size_bytes() as u64);
+        defaults.chain(checks).chain(schema.constraints.iter().map(|it| it.name.len() as u64)).sum()
     };
     check_size("a table's defaults and constraints", old.map_or(0, text_bytes), text_bytes(new), MAX_SCHEMA_TEXT_BYTES)
 }

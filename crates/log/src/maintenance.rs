@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::{BulkLoad, Checkpoint, Edit, File, HeatMap, Job, JobOutput, Member, Rosters, TaskClaim};
-use silt_core::{ClusterTaskId, FileId, HashRange, JobId, Lsn, NodeName, SequenceId, TableId, TabletId};
+use silt_core::{ClusterTaskId, FileId, ForeignKeys, HashRange, JobId, Lsn, NodeName, SequenceId, TableId, TabletId};
 use silt_host::rpc::Request;
 
 use crate::{DeltaUse, StagingId};
@@ -103,6 +103,8 @@ pub enum Maintenance {
     /// list from a fresh one, so it is [proposed only by the leader](crate::LogClient::propose_as_leader).
     SetObjectors(BTreeSet<NodeName>),
     Task(TaskCommand),
+    /// `ALTER SYSTEM SET silt.foreign_keys`.
+    SetForeignKeys(ForeignKeys),
 }
 
 /// A step of a [cluster task](silt_core::catalog::ClusterTask).

@@ -15,6 +15,7 @@
 
 pub mod buffer;
 mod catalog_view;
+pub mod checks;
 pub mod commit;
 pub mod convert;
 pub mod defaults;
@@ -35,8 +36,8 @@ pub mod write_set;
 use std::sync::Arc;
 use std::time::Duration;
 
-use silt_core::Result;
 use silt_core::access::{RoleId, denied, stored_source_name};
+use silt_core::{ForeignKeys, Result};
 use silt_host::Host;
 use silt_log::{CommitDelay, Maintenance, SourcePosition};
 use silt_query::Engine;
@@ -130,10 +131,18 @@ impl TransactionManager {
 
     /// Pauses or resumes folds and compactions in the whole cluster.
     pub async fn set_folding(&self, role: RoleId, is_on: bool) -> Result<()> {
+        self.alter_system(role, Maintenance::SetFolding(is_on)).await
+    }
+
+    pub async fn set_foreign_keys(&self, role: RoleId, choice: ForeignKeys) -> Result<()> {
+        self.alter_system(role, Maintenance::SetForeignKeys(choice)).await
+    }
+
+    async fn alter_system(&self, role: RoleId, change: Maintenance) -> Result<()> {
         let log = self.0.engine.log();
         if role != RoleId::ADMIN && !log.snapshot().await?.catalog.access.is_superuser(role) {
             return Err(denied("permission denied for ALTER SYSTEM: this needs SUPERUSER"));
         }
-        log.propose(Maintenance::SetFolding(is_on)).await.map(drop)
+        log.propose(change).await.map(drop)
     }
 }

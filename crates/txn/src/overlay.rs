@@ -416,12 +416,17 @@ impl<'a> RowsByKey<'a> {
 }
 
 impl KeyState {
+    /// For a table with no `version_column`.
+    pub(crate) fn of(row: Option<Bytes>) -> Self {
+        Self { row, version: None }
+    }
+
     /// Whether apply would ignore the change.
     pub fn outranks(&self, change: &Change<'_>) -> bool {
         change.version < self.version
     }
 
-    fn apply(&mut self, change: Change<'_>, buffer: &Bytes, schema: &Schema) -> Result<()> {
+    pub(crate) fn apply(&mut self, change: Change<'_>, buffer: &Bytes, schema: &Schema) -> Result<()> {
         if self.outranks(&change) {
             return Ok(());
         }
@@ -466,12 +471,23 @@ fn stored_column(column: &Column, stored: &Schema) -> Result<Expr> {
 
 /// Encoded rows, for a query to read. `shown` is a prefix of the schema's columns.
 pub fn table_of(shown: &[Column], schema: &Schema, rows: &[Bytes]) -> Result<Arc<dyn TableProvider>> {
+    table_from(shown, rows, |bytes, values| row::decode(schema, bytes, values))
+}
+
+/// The same for any rows. `decode` puts the values of one in an empty vector, in the order of `shown`.
+pub(crate) fn table_from<'a, R>(
+    shown: &[Column],
+    rows: &'a [R],
+    decode: impl Fn(&'a R, &mut Vec<Datum<'a>>) -> Result<()>,
+) -> Result<Arc<dyn TableProvider>> {
     let fields = shown.iter().map(|column| Field::new(&column.name, arrow_type(column.ty), true));
     let fields = Arc::new(ArrowSchema::new(fields.collect::<Vec<_>>()));
-    let batch = |rows: &[Bytes]| {
+    let batch = |rows: &'a [R]| {
         let mut builders: Vec<_> = shown.iter().map(|column| VectorBuilder::new(column.ty.class())).collect();
+        let mut values = Vec::new();
         for row in rows {
-            builders.iter_mut().zip(decoded(schema, row)?).for_each(|(builder, datum)| builder.push(datum));
+            decode(row, &mut values)?;
+            builders.iter_mut().zip(values.drain(..)).for_each(|(builder, datum)| builder.push(datum));
         }
         let arrays = builders.iter().zip(shown).map(|(builder, column)| builder.finish().to_arrow(column.ty));
         let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));

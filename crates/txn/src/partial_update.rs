@@ -38,7 +38,8 @@ pub async fn hint(
 ) -> Result<TableWrite> {
     let table = &from.table;
     let snapshot = workspace.snapshot().await?;
-    let mut write = TableWrite::new(table, Some(ReadBasis::new(&snapshot, ConflictRepair::Hint { missing })));
+    let mut write =
+        TableWrite::new(table, Some(ReadBasis::new(&snapshot, ConflictRepair::Hint { missing, is_checked: false })));
     let mut row_number = 0;
     for buffered in &from.batches {
         let batch = from.load(buffered, &KeySelection::All, &workspace.resources().host.cores).await?;

@@ -31,6 +31,8 @@ pub struct TableWrite {
     /// It deletes the keys that rows have moved from.
     pub rekeys: bool,
     pub coverage: ColumnCoverage,
+    /// Another's `ALTER` has converted it, and it has yet to meet the `CHECK` constraints of the new schema.
+    pub is_unchecked: bool,
     void: HashSet<KeyHash>,
     pub void_since_staged: Vec<Bytes>,
 }
@@ -62,8 +64,8 @@ pub struct ReadBasis {
 #[derive(Clone)]
 pub enum ConflictRepair {
     /// Fetch the hints of these partial updates again. If they lack a column that a new row needs, their keys must
-    /// still exist.
-    Hint { missing: Option<ColumnId> },
+    /// still exist. If a `CHECK` has been tested on their merged rows, any change to those is a conflict.
+    Hint { missing: Option<ColumnId>, is_checked: bool },
     /// The client has seen the statement's result, so fail if the rows really differ.
     Verify,
     /// The client has been told which of these whole rows are written, so fail or start over if that has changed.
@@ -78,7 +80,11 @@ pub enum ConflictRepair {
 
 impl ConflictRepair {
     pub fn read_set_kind(&self) -> ReadSetKind {
-        if let Self::Hint { missing: None } = self { ReadSetKind::HintsFresh } else { ReadSetKind::Unchanged }
+        if let Self::Hint { missing: None, is_checked: false } = self {
+            ReadSetKind::HintsFresh
+        } else {
+            ReadSetKind::Unchanged
+        }
     }
 
     pub fn is_bound_to_schema(&self) -> bool {
@@ -117,6 +123,7 @@ impl TableWrite {
             staged: None,
             rekeys: false,
             coverage: ColumnCoverage::AsEncoded,
+            is_unchecked: false,
             void: HashSet::new(),
             void_since_staged: vec![],
         }

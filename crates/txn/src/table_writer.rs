@@ -13,7 +13,7 @@ use crate::values::literal::Bindings;
 use crate::values::rows::RowWriter;
 use crate::values::{assign, syntax};
 use crate::workspace::Workspace;
-use crate::{convert, generated_keys, partial_update};
+use crate::{checks, convert, generated_keys, partial_update};
 
 /// What a row does to its key. It must always have the key's columns, and the version column if there is one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -136,7 +136,7 @@ impl<'a> TableWriter<'a> {
             let steps = self.workspace.writes().len();
             self.write = partial_update::hint(self.workspace, &self.write, &self.named, missing, steps).await?;
         }
-        self.workspace.writes_mut().push(self.write);
+        checks::push(self.workspace, self.write).await?;
         Ok(self.rows.rows_ended)
     }
 }

@@ -48,6 +48,8 @@ pub struct Workspace {
     tables_read: BTreeMap<TableId, (Arc<Table>, Lsn)>,
     /// What the names in the present statement mean.
     search_path: SearchPath,
+    /// Those of the latest statement that could write.
+    settings: Option<Arc<QuerySettings>>,
     /// The session's temporary schema, if a step has created it. That step may since have been rolled back.
     new_temporary_schema: Option<Arc<TemporarySchema>>,
     writes: WriteSet,
@@ -98,6 +100,7 @@ impl Workspace {
             needs: BTreeMap::new(),
             tables_read: BTreeMap::new(),
             search_path: SearchPath::default(),
+            settings: None,
             new_temporary_schema: None,
             view: None,
             repeats_reads: false,
@@ -284,12 +287,15 @@ impl Workspace {
     /// The statement's queries run as the transaction's role, whichever role `settings` names.
     pub fn begin_statement(&mut self, parameters: &[Parameter], settings: &Arc<QuerySettings>) -> Bindings {
         self.begin_query(settings);
-        Bindings {
-            parameters: parameters.to_vec(),
-            settings: settings.with_role(self.role),
-            now_micros: settings.now_micros.unwrap_or(self.began_micros),
-            statement: Arc::default(),
-        }
+        self.settings = Some(settings.with_role(self.role));
+        Bindings { parameters: parameters.to_vec(), ..self.statement_bindings() }
+    }
+
+    /// The bindings of the latest statement, without its parameters.
+    pub(crate) fn statement_bindings(&self) -> Bindings {
+        let settings = self.settings.clone().expect("a statement has begun");
+        let now_micros = settings.now_micros.unwrap_or(self.began_micros);
+        Bindings { parameters: Vec::new(), settings, now_micros, statement: Arc::default() }
     }
 
     pub fn begin_query(&mut self, settings: &QuerySettings) {
@@ -511,13 +517,6 @@ impl Workspace {
             }
         }
         Ok(())
-    }
-
-    /// Makes a write the next step. Returns the number of its changes, with those that a `version_column` will ignore.
-    pub async fn push(&mut self, write: TableWrite) -> Result<u64> {
-        let count = write.len() as u64;
-        self.writes.push(write);
-        Ok(count)
     }
 
     /// A row whose key is from before there was a limit can still be changed and deleted.

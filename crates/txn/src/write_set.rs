@@ -334,6 +334,7 @@ impl WriteSet {
             self.schemas_seen.insert((table.id, table.schema.version), SchemaSeen::at(snapshot));
             let mut converted = TableWrite::new(table, write.basis.clone());
             converted.rekeys = write.rekeys;
+            converted.is_unchecked = table.schema.has_checks();
             let has_gained = table.schema.columns.iter().any(|column| write.table.schema.column(column.id).is_none());
             let becomes_partial = write.coverage == ColumnCoverage::NamedColumns && has_gained;
             converted.coverage = if becomes_partial { ColumnCoverage::LacksHints } else { write.coverage };

@@ -26,7 +26,7 @@ pub use self::password::{Secret, Verifier, before_password};
 pub use self::privileges::{Acl, Object, Privileges};
 use crate::error::SqlState;
 use crate::names::{PUBLIC_SCHEMA, is_temporary_schema};
-use crate::{Error, Lsn, RelationName, Result};
+use crate::{Error, ForeignKeys, Lsn, RelationName, Result};
 
 static ADMIN_ONLY: Acl = Acl::owned_by(RoleId::ADMIN);
 
@@ -78,6 +78,9 @@ pub struct SqlRole {
     /// The `search_path` that its sessions start with.
     #[serde(deserialize_with = "crate::version::since::<7, _, _>")]
     pub search_path: Option<String>,
+    /// The `silt.foreign_keys` that its sessions start with.
+    #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
+    pub foreign_keys: Option<ForeignKeys>,
 }
 
 impl SqlRole {

@@ -14,7 +14,8 @@ use super::{
 };
 use crate::access::AccessEdit;
 use crate::{
-    HashRange, JobId, Lsn, NodeName, ObjectName, RelationName, Schema, SequenceId, TableId, TabletId, UnixMillis,
+    ForeignKeys, HashRange, JobId, Lsn, NodeName, ObjectName, RelationName, Schema, SequenceId, TableId, TabletId,
+    UnixMillis,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -162,6 +163,7 @@ pub enum Edit {
     SetUnwitnessedMarks(u64),
     SetObjectors(BTreeSet<NodeName>),
     Task(ClusterTaskEdit),
+    SetForeignKeys(ForeignKeys),
 }
 
 impl Catalog {
@@ -318,6 +320,7 @@ impl Catalog {
                 self.members.remove(name);
             }
             Edit::Task(edit) => self.tasks.apply(edit),
+            Edit::SetForeignKeys(choice) => self.foreign_keys = *choice,
             Edit::SetFolding(on) => self.folding = *on,
             Edit::SetRosters(rosters) => self.rosters = rosters.clone(),
             Edit::AddHeat { recorded, now } => self.heat.add(recorded, *now),

@@ -43,8 +43,8 @@ pub use self::search_path::{SearchPath, TemporarySchema, refuse_system_schema};
 pub use self::tablet::{Job, JobOutput, Split, Tablet};
 use crate::access::Access;
 use crate::{
-    Column, ConstraintKind, Epoch, JobId, KeyHash, Lsn, NodeName, ObjectName, RelationName, Schema, SequenceId,
-    TableId, TabletId,
+    Column, ConstraintKind, Epoch, ForeignKeys, JobId, KeyHash, Lsn, NodeName, ObjectName, RelationName, Schema,
+    SequenceId, TableId, TabletId,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -107,6 +107,9 @@ pub struct Catalog {
     /// The tables with a column that names a [lender](Self::lender_of), so that dropping a table need not search them all.
     #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
     pub borrowers: Arc<BTreeSet<TableId>>,
+    /// For the sessions and roles that have not chosen.
+    #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
+    pub foreign_keys: ForeignKeys,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -228,6 +231,7 @@ impl Catalog {
             objectors: BTreeSet::new(),
             retired: Vector::new(),
             folding: true,
+            foreign_keys: ForeignKeys::default(),
             borrowers: Arc::default(),
             heat: HeatMap::default(),
             tasks: ClusterTasks::default(),

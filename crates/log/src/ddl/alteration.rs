@@ -11,6 +11,7 @@ use silt_core::{
 };
 
 const MAX_COLUMNS: usize = 1600;
+const MAX_CHECKS: usize = 1600;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Alteration {
@@ -104,6 +105,8 @@ pub(super) fn alter_column(
             if schema.key.contains(&id) || schema.version_column == Some(id) {
                 return Err(Error::unsupported(format!("{table}.{name}: a key or version column cannot be dropped")));
             }
+            let uses_it = |it: &Constraint| matches!(&it.kind, ConstraintKind::Check(check) if check.columns().any(|used| used == id));
+            schema.constraints.retain(|constraint| !uses_it(constraint));
             schema.order_by.retain(|&sorted| sorted != id);
             if schema.order_by.is_empty() {
                 schema.order_by.clone_from(&schema.key);
@@ -158,7 +161,7 @@ pub(super) fn alter_column(
         }
         Alteration::AddConstraint(constraint) => {
             // The old one may have gone with its column, which nothing here would know.
-            schema.constraints.retain(|old| old != constraint || old.kind != ConstraintKind::Unenforced);
+            schema.constraints.retain(|old| old != constraint || old.kind.is_enforced());
             schema.constraints.push(constraint.clone());
         }
         Alteration::DropConstraint { name } => schema.constraints.retain(|constraint| constraint.name != *name),
@@ -236,8 +239,15 @@ pub(super) fn check_schema(table: &RelationName, schema: &Schema) -> Result<()> 
         let message = format!("constraint \"{name}\" for relation \"{table}\" already exists");
         return Err(Error::invalid(SqlState::DUPLICATE_OBJECT, message));
     }
-    if schema.has_hidden_key() && schema.constraints.iter().any(|it| it.kind != ConstraintKind::Unenforced) {
+    if schema.has_hidden_key() && schema.constraints.iter().any(|it| it.kind.needs_key()) {
         return Err(bad_definition(format!("{table} has no primary key, so nothing in it can be unique")));
+    }
+    if schema.checks().count() > MAX_CHECKS {
+        let message = format!("{table}: a table can have at most {MAX_CHECKS} CHECK constraints");
+        return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, message));
+    }
+    if !schema.checks().flat_map(|(_, check)| check.columns()).all(|id| ids.contains(&id)) {
+        return Err(bad_definition(format!("{table}: a CHECK names a column that the table lacks")));
     }
     if schema.key.is_empty() || !schema.key.iter().chain(&schema.order_by).all(|id| ids.contains(id)) {
         return Err(bad_definition(format!("{table} needs a primary key and an order made of its own columns")));

@@ -198,6 +198,7 @@ impl StateMachine {
                 require(!is_replica(catalog, &name), "the node holds tablets")?;
                 catalog.members.contains_key(&name).then_some(Edit::RemoveMember { name })
             }
+            Maintenance::SetForeignKeys(to) => (catalog.foreign_keys != to).then_some(Edit::SetForeignKeys(to)),
             Maintenance::SetFolding(on) => (catalog.folding != on).then_some(Edit::SetFolding(on)),
             Maintenance::SetRosters(rosters) => {
                 require(rosters.version == catalog.rosters.version + 1, "the rosters have changed meanwhile")?;

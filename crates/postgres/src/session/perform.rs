@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use silt_core::error::SqlState;
-use silt_core::{Error, Result};
+use silt_core::{Error, ForeignKeys, Result};
 use silt_sql::Parameter;
 
 use super::Session;
@@ -106,7 +106,7 @@ impl Session {
                 self.change_variables(false, reset).map(|()| "RESET")?
             }
             Statement::Show(name) => {
-                if name.as_deref() == Some("folding") {
+                if matches!(name.as_deref(), Some("folding" | ForeignKeys::SETTING)) {
                     // The answer is in the catalog, and taking a snapshot brings this node's copy of that up to date.
                     self.client.watch(Box::pin(self.server.engine.log().snapshot())).await?;
                 }
@@ -137,10 +137,16 @@ impl Session {
                 }
                 self.client.watch(Box::pin(self.server.transactions.checkpoint(role))).await.map(|()| "CHECKPOINT")?
             }
-            Statement::SetFolding(folding) => {
+            Statement::AlterSystem { folding, foreign_keys } => {
                 self.refuse_in_block("ALTER SYSTEM")?;
                 let role = self.confirmed_role().await?;
-                Box::pin(self.server.transactions.set_folding(role, *folding)).await.map(|()| "ALTER SYSTEM")?
+                if let Some(is_on) = *folding {
+                    Box::pin(self.server.transactions.set_folding(role, is_on)).await?;
+                }
+                if let Some(choice) = *foreign_keys {
+                    Box::pin(self.server.transactions.set_foreign_keys(role, choice)).await?;
+                }
+                "ALTER SYSTEM"
             }
             Statement::Prepare { name, type_oids, statement, text_bytes } => {
                 let prepared = Prepared::new((**statement).clone(), type_oids.clone());

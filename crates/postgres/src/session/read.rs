@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use silt_core::error::SqlState;
-use silt_core::{Error, Result};
+use silt_core::{Error, ForeignKeys, Result};
 use silt_query::{Query, SettingChange, SettingChanges, Sql, ZoneUse};
 use silt_sql::{Parameter, TimeZone};
 
@@ -101,8 +101,14 @@ impl Session {
             let (names, values) = self.variables.all().iter().map(|(name, value)| (&**name, &**value)).unzip();
             return Ok(ResultCursor::of_text(vec![("name", names), ("setting", values)]));
         };
-        let folding = || if self.server.engine.log().latest().catalog.folding { "on" } else { "off" }.to_owned();
-        let value = if name == "folding" { folding() } else { self.show(name)? };
+        let catalog = self.server.engine.log().latest().catalog;
+        let value = match name {
+            "folding" => if catalog.folding { "on" } else { "off" }.to_owned(),
+            ForeignKeys::SETTING => {
+                ForeignKeys::named(&self.show(name)?)?.unwrap_or(catalog.foreign_keys).name().to_owned()
+            }
+            _ => self.show(name)?,
+        };
         Ok(ResultCursor::of_text(vec![(variables::heading(name), vec![&value])]))
     }
 }

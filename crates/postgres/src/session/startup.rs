@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use silt_core::access::RoleId;
 use silt_core::catalog::TemporarySchema;
 use silt_core::error::SqlState;
-use silt_core::{Error, Result};
+use silt_core::{Error, ForeignKeys, Result};
 use silt_query::DATABASE;
 use tokio::sync::watch;
 
@@ -138,6 +138,7 @@ fn initial_variables(
     let is_setting = |name: &str| !["user", "database", "options"].contains(&name) && !name.starts_with("_pq_.");
     let settings = options.iter().map(|(name, value)| (&**name, &**value)).filter(|(name, _)| is_setting(name));
     let of_role = accepted.attributes.search_path.iter().map(|path| ("search_path", &**path));
+    let of_role = of_role.chain(accepted.attributes.foreign_keys.map(|choice| (ForeignKeys::SETTING, choice.name())));
     of_role.chain(flags).chain(settings).try_fold(
         SessionVariables::new(connection, accepted.login, &accepted.attributes, temporary),
         |values, (name, value)| values.with(&name.to_lowercase(), value),

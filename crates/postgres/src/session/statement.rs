@@ -8,7 +8,7 @@ use std::sync::Arc;
 use silt_core::access::before_password;
 use silt_core::error::SqlState;
 use silt_core::names::quote_if_needed;
-use silt_core::{Error, Result};
+use silt_core::{Error, ForeignKeys, Result};
 use silt_sql::{Parameter, PgType};
 
 use super::variables::{self, Isolation};
@@ -54,7 +54,10 @@ pub(super) enum Statement {
     DiscardSequences,
     DiscardTemporary,
     Checkpoint,
-    SetFolding(bool),
+    AlterSystem {
+        folding: Option<bool>,
+        foreign_keys: Option<ForeignKeys>,
+    },
     Prepare {
         name: String,
         type_oids: Vec<u32>,
@@ -316,15 +319,27 @@ fn schemas(words: &mut StatementWords<'_>) -> Result<String> {
 }
 
 fn alter_system(words: &mut StatementWords<'_>) -> Result<Statement> {
-    if words.eat_any(&["reset folding", "reset all"]) {
-        return Ok(Statement::SetFolding(true));
-    }
-    words.expect("set")?;
-    match set(words)? {
-        Statement::Set { name, value, .. } if name == "folding" || name == "silt.folding" => {
-            Ok(Statement::SetFolding(value.map_or(Ok(true), |value| variables::boolean(&name, &value))?))
+    let (name, value) = if words.eat("reset all") {
+        return Ok(Statement::AlterSystem { folding: Some(true), foreign_keys: Some(ForeignKeys::default()) });
+    } else if words.eat("reset") {
+        (variable(words)?, None)
+    } else {
+        words.expect("set")?;
+        match set(words)? {
+            Statement::Set { name, value, .. } => (name, value),
+            _ => Default::default(),
         }
-        _ => Err(Error::unsupported("ALTER SYSTEM can only set folding")),
+    };
+    match &*name {
+        "folding" | "silt.folding" => {
+            let folding = value.map_or(Ok(true), |value| variables::boolean(&name, &value))?;
+            Ok(Statement::AlterSystem { folding: Some(folding), foreign_keys: None })
+        }
+        ForeignKeys::SETTING => {
+            let choice = ForeignKeys::named(value.as_deref().unwrap_or(ForeignKeys::UNSET))?;
+            Ok(Statement::AlterSystem { folding: None, foreign_keys: Some(choice.unwrap_or_default()) })
+        }
+        _ => Err(Error::unsupported("ALTER SYSTEM can only set folding and silt.foreign_keys")),
     }
 }
 

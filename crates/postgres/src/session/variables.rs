@@ -10,7 +10,7 @@ use silt_core::access::{Login, RoleId, SqlRole};
 use silt_core::catalog::{SearchPath, TemporarySchema};
 use silt_core::error::SqlState;
 use silt_core::names::split_names;
-use silt_core::{Error, Result};
+use silt_core::{Error, ForeignKeys, Result};
 use silt_query::{POSTGRES_VERSION, QuerySettings};
 use silt_scan::fused::Reuse;
 use silt_sql::types::{DateOrder, TimeZone};
@@ -68,6 +68,7 @@ const KNOWN: &[(&str, &str)] = &[
     ("server_version_num", "150000"),
     ("session_authorization", ""),
     ("silt.distribute", "auto"),
+    (ForeignKeys::SETTING, ForeignKeys::UNSET),
     ("silt.fuse", "on"),
     ("silt.hedge", "auto"),
     ("silt.join_sides", "best"),
@@ -197,6 +198,7 @@ impl SessionVariables {
                 query.distribute = value.parse()?;
                 value.to_ascii_lowercase()
             }
+            ForeignKeys::SETTING => ForeignKeys::named(value).map(|_| lower)?,
             "silt.fuse" => {
                 query.fuse = boolean(name, value)?;
                 on_off(query.fuse).to_owned()

@@ -18,6 +18,7 @@ use silt_exec::settings::QuerySettings;
 use silt_sql::functions::lists::LISTS;
 use silt_sql::functions::{Call, Function, Nulls};
 
+use super::constraints::check_definition;
 use super::definitions::{StoredParser, view_definition};
 use super::names::{self, ListedRelation, NameContext, constant, integers, quoted};
 use super::objects::acl_item;
@@ -167,9 +168,13 @@ pub(crate) fn function(
         "pg_get_function_arguments" | "pg_get_function_identity_arguments" => {
             by_oid(name, |oid| Some(routines::with_oid(oid)?.argument_list(", ")))
         }
-        "pg_get_constraintdef" => by_oid(name, move |oid| {
-            let ListedRelation::Key(table) = context.relation(oid)? else { return None };
-            Some(format!("PRIMARY KEY ({})", key_columns(&table).join(", ")))
+        "pg_get_constraintdef" => text(name, move |call| {
+            let (oids, pretty) = (integers(call, 0)?, optional_integers(call, 1)?);
+            let definition = |(oid, is_pretty): (Option<i64>, Option<i64>)| match context.relation(oid?) {
+                Some(ListedRelation::Key(table)) => Some(format!("PRIMARY KEY ({})", key_columns(&table).join(", "))),
+                _ => check_definition(oid?, is_pretty == Some(1), &context),
+            };
+            Ok(Arc::new(oids.iter().zip(&pretty).map(definition).collect::<StringViewArray>()))
         }),
         "pg_get_indexdef" => text(name, move |call| {
             let (oids, positions) = (integers(call, 0)?, optional_integers(call, 1)?);

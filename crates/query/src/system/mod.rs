@@ -5,6 +5,7 @@
 
 mod aliases;
 mod catalogs;
+mod constraints;
 mod definitions;
 mod functions;
 mod long_names;

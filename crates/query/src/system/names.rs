@@ -57,6 +57,11 @@ pub(super) fn default_oid(table_oid: i64, position: i64) -> i64 {
     FIRST_OID + ((table_oid - FIRST_OID) / 2 * 2048 + position) % (3 * OIDS_OF_A_KIND)
 }
 
+/// The OID of one of a table's checks, which need only differ from those of other checks and of primary keys.
+pub(super) fn constraint_oid(table: &Table, index: usize) -> i64 {
+    FIRST_SCHEMA_OID + (i64::from(table.id.0) * 2048 + index as i64) % (3 * OIDS_OF_A_KIND)
+}
+
 /// A name as SQL, in quotes if it needs them.
 pub(super) fn quoted(name: &str) -> String {
     quote_identifier(name).into_owned()
@@ -220,7 +225,7 @@ impl NameContext {
                 let in_schema = self.catalog.names.range(RelationName::new(schema, "")..).map(|(name, _)| name);
                 let tables =
                     in_schema.take_while(|it| it.schema() == schema).filter_map(|it| self.catalog.table_named(it));
-                tables.flat_map(ListedRelation::parts_of).find(|part| part.name() == name)
+                tables.flat_map(|table| ListedRelation::parts_of(table, &self.catalog)).find(|part| part.name() == name)
             };
             let system = catalog(schema, &written.name).map(ListedRelation::System);
             system.or_else(|| ListedRelation::named(&self.catalog, &name)).or_else(part)

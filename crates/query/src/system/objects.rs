@@ -43,6 +43,7 @@ impl RowSource {
                 continue;
             }
             let (mut key, mut options, mut definition) = (None, None, None);
+            let checks = if let ListedRelation::Table(table) = &relation { table.schema.checks().count() } else { 0 };
             match &relation {
                 ListedRelation::Table(table) => (key, options) = (key_positions(table), self.options(table)),
                 ListedRelation::Key(table) => key = key_positions(table),
@@ -71,14 +72,15 @@ impl RowSource {
                 name.is_temporary(),
                 width as u64,
                 self.may_use(&relation),
-                relation.table().and_then(|table| self.estimated_rows(table))
+                relation.table().and_then(|table| self.estimated_rows(table)),
+                checks as u64
             ]);
         }
         Ok(rows)
     }
 
     /// Whether the role has any privilege on it, which decides whether `information_schema` shows it.
-    fn may_use(&self, relation: &ListedRelation) -> bool {
+    pub(super) fn may_use(&self, relation: &ListedRelation) -> bool {
         use Privileges as P;
         let acl = self.access().relation(&relation.guarded_by());
         let has = |privilege| self.access().has(self.settings.role, acl, privilege);
@@ -321,7 +323,7 @@ fn identity(kind: SequenceKind) -> Option<&'static str> {
     }
 }
 
-fn array_text(items: impl IntoIterator<Item = String>) -> String {
+pub(super) fn array_text(items: impl IntoIterator<Item = String>) -> String {
     let quoted = |item: String| format!("\"{}\"", item.replace('\\', "\\\\").replace('"', "\\\""));
     format!("{{{}}}", items.into_iter().map(quoted).join(","))
 }

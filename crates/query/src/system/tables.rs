@@ -55,6 +55,7 @@ fn fill_of(table: &str) -> Fill {
         "columns" => |source| source.columns().boxed(),
         "sequences" => |source| source.sequences().boxed(),
         "dependencies" => |source| source.dependencies().boxed(),
+        "constraints" => |source| source.constraints().boxed(),
         "databases" => |source| source.databases().boxed(),
         "types" => |_| async { Ok(types()) }.boxed(),
         "routines" => |_| async { Ok(routines()) }.boxed(),

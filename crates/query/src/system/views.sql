@@ -10,7 +10,7 @@ SELECT oid, name AS relname, schema_oid AS relnamespace, owner_oid AS relowner,
        CASE kind WHEN 'key' THEN 405 ELSE 0 END AS relam, coalesce(estimated_rows, -1) AS reltuples,
        kind = 'table' AND key IS NOT NULL AS relhasindex, CASE WHEN temporary THEN 't' ELSE 'p' END AS relpersistence,
        CASE kind WHEN 'table' THEN 'r' WHEN 'key' THEN 'i' WHEN 'sequence' THEN 'S' ELSE 'v' END AS relkind,
-       "columns" AS relnatts, kind = 'view' AS relhasrules, true AS relispopulated,
+       "columns" AS relnatts, checks AS relchecks, kind = 'view' AS relhasrules, true AS relispopulated,
        CASE kind WHEN 'table' THEN 'd' ELSE 'n' END AS relreplident, acl::text[] AS relacl, options::text[] AS reloptions
 FROM silt.relations;
 
@@ -37,8 +37,11 @@ FROM (SELECT *, regexp_replace(key, '[0-9]+', '0', 'g') AS zeros FROM silt.relat
 CREATE VIEW pg_catalog.pg_constraint AS
 SELECT oid, name AS conname, schema_oid AS connamespace, 'p' AS contype, true AS convalidated, table_oid AS conrelid,
        oid AS conindid, ' ' AS confupdtype, ' ' AS confdeltype, ' ' AS confmatchtype, true AS conislocal,
-       true AS connoinherit, key::smallint[] AS conkey
-FROM silt.relations WHERE kind = 'key';
+       true AS connoinherit, key::smallint[] AS conkey, NULL::text AS conbin
+FROM silt.relations WHERE kind = 'key'
+UNION ALL
+SELECT oid, name, schema_oid, 'c', validated, table_oid, 0, ' ', ' ', ' ', true, false, "columns"::smallint[], definition
+FROM silt.constraints WHERE enforced;
 
 CREATE VIEW pg_catalog.pg_sequence AS
 SELECT oid AS seqrelid, type_oid AS seqtypid, start_value AS seqstart, increment_by AS seqincrement, max_value AS seqmax,
@@ -235,7 +238,16 @@ CREATE VIEW information_schema.table_constraints AS
 SELECT current_database() AS constraint_catalog, k.schema AS constraint_schema, k.name AS constraint_name,
        current_database() AS table_catalog, k.schema AS table_schema, t.name AS table_name, 'PRIMARY KEY' AS constraint_type,
        'NO' AS is_deferrable, 'NO' AS initially_deferred, 'YES' AS enforced
-FROM silt.relations k JOIN silt.relations t ON t.oid = k.table_oid WHERE k.kind = 'key' AND k.accessible;
+FROM silt.relations k JOIN silt.relations t ON t.oid = k.table_oid WHERE k.kind = 'key' AND k.accessible
+UNION ALL
+SELECT current_database(), schema, name, current_database(), schema, table_name, kind, 'NO', 'NO',
+       CASE WHEN enforced THEN 'YES' ELSE 'NO' END
+FROM silt.constraints WHERE accessible;
+
+CREATE VIEW information_schema.check_constraints AS
+SELECT current_database() AS constraint_catalog, schema AS constraint_schema, name AS constraint_name,
+       '(' || definition || ')' AS check_clause
+FROM silt.constraints WHERE enforced AND accessible;
 
 CREATE VIEW information_schema.key_column_usage AS
 SELECT current_database() AS constraint_catalog, table_schema AS constraint_schema, k.name AS constraint_name,
@@ -247,7 +259,7 @@ CREATE VIEW information_schema.constraint_column_usage AS
 SELECT * FROM information_schema.key_column_usage;
 
 CREATE VIEW information_schema.constraint_table_usage AS
-SELECT * FROM information_schema.table_constraints;
+SELECT * FROM information_schema.table_constraints WHERE constraint_type = 'PRIMARY KEY';
 
 CREATE VIEW information_schema.table_privileges AS
 SELECT pg_get_userbyid(owner_oid) AS grantor, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE pg_get_userbyid(grantee) END AS grantee,

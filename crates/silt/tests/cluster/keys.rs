@@ -177,8 +177,9 @@ async fn a_duplicate_cannot_slip_past_a_new_primary_key() {
 async fn a_constraint_that_is_not_enforced_gets_a_notice() {
     let (cluster, client) = start(&[]).await;
     rows(&client, "CREATE TABLE p (id INT PRIMARY KEY)").await;
+    rows(&client, "ALTER SYSTEM SET silt.foreign_keys = not_enforced").await;
     for (sql, name) in [
-        ("CREATE TABLE c (id INT CHECK (id > 0))", "c_id_check"),
+        ("CREATE TABLE c (id INT CHECK (id > 0) NOT ENFORCED)", "c_id_check"),
         ("ALTER TABLE c ADD COLUMN p INT REFERENCES p", "c_p_fkey"),
         ("ALTER TABLE c ADD PRIMARY KEY (id), ADD CONSTRAINT own FOREIGN KEY (id) REFERENCES p", "own"),
     ] {

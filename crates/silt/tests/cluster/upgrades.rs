@@ -99,6 +99,11 @@ async fn use_catalog(client: &Client, suffix: &str, key_length: usize) {
     assert_eq!(run(defaults).await, ["t|t|new|t"]);
     run("DELETE FROM orders_$ WHERE amount = 99").await;
 
+    let constraints = "SELECT kind, enforced FROM silt.constraints WHERE table_name = 'keyless_$' ORDER BY 1";
+    assert_eq!(run(constraints).await, ["CHECK|f", "FOREIGN KEY|f"]);
+    run("INSERT INTO keyless_$ VALUES (-1)").await;
+    run("DELETE FROM keyless_$ WHERE id = -1").await;
+
     run("UPDATE long_$ SET n = n + 10").await;
     run("INSERT INTO long_$ (k, n) VALUES ('new', 0)").await;
     let lengths = "SELECT n, length(k), length(body) FROM long_$ ORDER BY n";

@@ -20,7 +20,8 @@ use silt_txn::values::stored;
 use silt_txn::values::syntax::{self, refuse, unsupported};
 use silt_txn::workspace::Workspace;
 
-use super::constraints::{DeclaredConstraints, second_key};
+use super::check::CheckChanges;
+use super::constraints::{DeclaredConstraints, no_such_constraint, second_key};
 use super::identity;
 use super::rekey::Rekeying;
 use super::sequence::take_as_default;
@@ -32,6 +33,7 @@ pub(super) struct AlterPlan {
     /// The columns to be made [`NOT NULL`](super::not_null).
     pub not_null: Vec<String>,
     pub rekeying: Option<Rekeying>,
+    pub checks: CheckChanges,
 }
 
 pub(super) async fn alter_table(
@@ -44,7 +46,7 @@ pub(super) async fn alter_table(
     let Some(table) = catalog.table_named(&name) else {
         // It is a view, for which the log has the right error.
         let ddl = Ddl::AlterTable { name, if_exists: false, alterations: Vec::new() };
-        return Ok(AlterPlan { ddl, not_null: Vec::new(), rekeying: None });
+        return Ok(AlterPlan { ddl, not_null: Vec::new(), rekeying: None, checks: CheckChanges::default() });
     };
     let mut planner = AlterPlanner {
         workspace,
@@ -55,7 +57,8 @@ pub(super) async fn alter_table(
         filled: Vec::new(),
         retyped: Vec::new(),
         retyped_defaults: Vec::new(),
-        constraints: DeclaredConstraints::new(&name),
+        constraints: DeclaredConstraints::new(&name, &catalog, bindings),
+        validated: Vec::new(),
         drops_key: false,
     };
     let added = alter.operations.iter().filter_map(|operation| match operation {
@@ -103,6 +106,7 @@ struct AlterPlanner<'a> {
     retyped: Vec<(String, ColumnType)>,
     retyped_defaults: Vec<Alteration>,
     constraints: DeclaredConstraints,
+    validated: Vec<String>,
     drops_key: bool,
 }
 
@@ -123,7 +127,10 @@ impl AlterPlanner<'_> {
             AlterTableOperation::AlterColumn { column_name, op } => {
                 self.alter_column(syntax::name(column_name), op).await?
             }
-            AlterTableOperation::AddConstraint { constraint, .. } => self.constraints.add(constraint)?,
+            AlterTableOperation::AddConstraint { constraint, not_valid } => {
+                self.constraints.add(constraint, !not_valid)?
+            }
+            AlterTableOperation::ValidateConstraint { name } => self.validated.push(syntax::name(name)),
             AlterTableOperation::DropConstraint { name, if_exists, .. } => {
                 self.drop_constraint(syntax::name(name), *if_exists)?
             }
@@ -134,7 +141,7 @@ impl AlterPlanner<'_> {
 
     async fn add_column(&mut self, definition: &ast::ColumnDef, if_not_exists: bool) -> Result<()> {
         let exists = self.altered().await?.schema.column_named(&syntax::name(&definition.name)).is_some();
-        let mut unused = DeclaredConstraints::new(&self.table.name);
+        let mut unused = DeclaredConstraints::new(&self.table.name, &*self.workspace.catalog().await?, self.bindings);
         let constraints = if exists { &mut unused } else { &mut self.constraints };
         let mut column =
             define_column(self.workspace, &self.table.name, definition, constraints, self.bindings).await?;
@@ -256,8 +263,7 @@ impl AlterPlanner<'_> {
         } else if if_exists || self.table.schema.constraints.iter().any(|constraint| constraint.name == name) {
             self.alterations.push(Alteration::DropConstraint { name });
         } else {
-            let message = format!("constraint \"{name}\" of relation \"{}\" does not exist", self.table.name);
-            return Err(Error::invalid(SqlState::UNDEFINED_OBJECT, message));
+            return Err(no_such_constraint(&self.table.name, &name));
         }
         Ok(())
     }
@@ -294,7 +300,7 @@ impl AlterPlanner<'_> {
         let rewrites =
             self.constraints.key.is_some() || self.drops_key || !self.filled.is_empty() || !self.retyped.is_empty();
         let (constraints, now): (Vec<_>, Vec<_>) =
-            self.constraints.named.into_iter().partition(|it| rewrites && it.kind != ConstraintKind::Unenforced);
+            self.constraints.named.into_iter().partition(|it| rewrites && it.kind.needs_key());
         self.alterations.extend(now.into_iter().map(Alteration::AddConstraint));
         if let Some(name) = self.table.key_name().filter(|_| self.drops_key) {
             self.alterations.push(Alteration::DropConstraint { name });
@@ -310,7 +316,8 @@ impl AlterPlanner<'_> {
             constraints,
         });
         let ddl = Ddl::AlterTable { name, if_exists, alterations: self.alterations };
-        Ok(AlterPlan { ddl, not_null: self.not_null, rekeying })
+        let checks = CheckChanges { added: self.constraints.checks, validated: self.validated };
+        Ok(AlterPlan { ddl, not_null: self.not_null, rekeying, checks })
     }
 }
 

@@ -4,15 +4,18 @@
 //! |---|---|
 //! | `PRIMARY KEY`, `NOT NULL` | enforced |
 //! | `UNIQUE` | enforced if it includes the primary key, and otherwise refused |
-//! | `CHECK`, `FOREIGN KEY` | accepted with a notice that it is not enforced; only its name is kept |
+//! | `CHECK` | [enforced](super::check), unless it says `NOT ENFORCED` |
+//! | `FOREIGN KEY` | refused, unless it or `silt.foreign_keys` says that it is not enforced; only its name is then kept |
 //! | a `FOREIGN KEY` whose `ON DELETE` or `ON UPDATE` would change rows | refused |
 //! | anything else | refused |
 
 use datafusion::sql::sqlparser::ast::{self, ColumnOption, Expr, ReferentialAction, TableConstraint};
 use itertools::Itertools;
+use silt_core::catalog::Catalog;
 use silt_core::error::SqlState;
-use silt_core::{Constraint, ConstraintKind, Error, RelationName, Result};
+use silt_core::{Constraint, ConstraintKind, Error, ForeignKeys, RelationName, Result};
 use silt_log::{Alteration, Ddl};
+use silt_txn::values::literal::Bindings;
 use silt_txn::values::syntax::{self, unsupported};
 
 /// The constraints that one statement declares for a table.
@@ -22,14 +25,32 @@ pub(super) struct DeclaredConstraints {
     /// The columns of each `UNIQUE`.
     uniques: Vec<Vec<String>>,
     pub named: Vec<Constraint>,
+    pub checks: Vec<DeclaredCheck>,
+    foreign_keys: ForeignKeys,
+}
+
+pub(super) struct DeclaredCheck {
+    pub name: Option<String>,
+    pub condition: Expr,
+    pub is_validated: bool,
 }
 
 impl DeclaredConstraints {
-    pub fn new(table: &RelationName) -> Self {
-        Self { table: table.clone(), key: None, uniques: Vec::new(), named: Vec::new() }
+    pub fn new(table: &RelationName, catalog: &Catalog, bindings: &Bindings) -> Self {
+        let of_session = bindings.settings.variables.get(ForeignKeys::SETTING);
+        let foreign_keys = of_session.and_then(|value| ForeignKeys::named(value).ok()?).unwrap_or(catalog.foreign_keys);
+        Self {
+            table: table.clone(),
+            key: None,
+            uniques: Vec::new(),
+            named: Vec::new(),
+            checks: Vec::new(),
+            foreign_keys,
+        }
     }
 
-    pub fn add(&mut self, constraint: &TableConstraint) -> Result<()> {
+    /// Without `is_validated`, the rows that exist need not meet a `CHECK`.
+    pub fn add(&mut self, constraint: &TableConstraint, is_validated: bool) -> Result<()> {
         let listed = |columns: &[ast::IndexColumn]| -> Result<Vec<_>> {
             let name = |part: &ast::IndexColumn| match &part.column.expr {
                 Expr::Identifier(name) => Ok(syntax::name(name)),
@@ -45,7 +66,7 @@ impl DeclaredConstraints {
             TableConstraint::ForeignKey(key) => {
                 self.add_foreign_key(&key.name, &key.columns.iter().map(syntax::name).collect_vec(), key)?
             }
-            TableConstraint::Check(check) => self.name(&check.name, &[], "check", ConstraintKind::Unenforced),
+            TableConstraint::Check(check) => self.add_check(&check.name, &[], check, is_validated),
             _ => return Err(unsupported(constraint)),
         }
         Ok(())
@@ -58,7 +79,7 @@ impl DeclaredConstraints {
             ColumnOption::PrimaryKey(key) if key.characteristics.is_none() => self.add_key(name, columns)?,
             ColumnOption::Unique(_) => self.add_unique(name, columns),
             ColumnOption::ForeignKey(key) => self.add_foreign_key(name, &columns, key)?,
-            ColumnOption::Check(_) => self.name(name, &columns, "check", ConstraintKind::Unenforced),
+            ColumnOption::Check(check) => self.add_check(name, &columns, check, true),
             other => return Err(unsupported(format_args!("{}.{column}: {other}", self.table))),
         }
         Ok(())
@@ -83,6 +104,20 @@ impl DeclaredConstraints {
         self.uniques.push(columns);
     }
 
+    fn add_check(
+        &mut self,
+        name: &Option<ast::Ident>,
+        columns: &[String],
+        check: &ast::CheckConstraint,
+        is_validated: bool,
+    ) {
+        if check.enforced == Some(false) {
+            return self.name(name, columns, "check", ConstraintKind::IgnoredCheck);
+        }
+        let name = name.as_ref().map(syntax::name);
+        self.checks.push(DeclaredCheck { name, condition: Expr::clone(&check.expr), is_validated });
+    }
+
     /// An application relies on an action to change its rows, so a notice that it will not would not be enough.
     fn add_foreign_key(
         &mut self,
@@ -97,19 +132,22 @@ impl DeclaredConstraints {
                 return Err(refusal.with_hint("Leave the action out, and change the referring rows yourself."));
             }
         }
-        self.name(name, columns, "fkey", ConstraintKind::Unenforced);
+        let says_so = key.characteristics.is_some_and(|it| it.enforced == Some(false));
+        if !says_so && self.foreign_keys == ForeignKeys::Refused {
+            let refusal = Error::unsupported(format!(
+                "{}: Silt cannot enforce a FOREIGN KEY; declare it NOT ENFORCED, or set silt.foreign_keys = not_enforced",
+                self.table
+            ));
+            return Err(refusal.with_hint("The setting takes SET, ALTER ROLE … SET and ALTER SYSTEM SET."));
+        }
+        self.name(name, columns, "fkey", ConstraintKind::ForeignKey);
         Ok(())
     }
 
-    /// Records a constraint under its given name, or under one like PostgreSQL's, such as `orders_customer_fkey`.
+    /// Records a constraint under its given name, or else under a [free one](free_name).
     fn name(&mut self, given: &Option<ast::Ident>, columns: &[String], suffix: &str, kind: ConstraintKind) {
-        let mut name = given.as_ref().map_or_else(String::new, syntax::name);
-        if given.is_none() {
-            let stem = [self.table.name()].into_iter().chain(columns.iter().map(String::as_str)).join("_");
-            let numbered = (1..).map(|number| format!("{stem}_{suffix}{number}"));
-            let mut names = [format!("{stem}_{suffix}")].into_iter().chain(numbered);
-            name = names.find(|name| self.named.iter().all(|it| it.name != *name)).expect("the numbers never end");
-        }
+        let unnamed = || free_name(&self.table, columns, suffix, |name| self.named.iter().any(|it| it.name == name));
+        let name = given.as_ref().map_or_else(unnamed, syntax::name);
         self.named.push(Constraint { name, kind });
     }
 
@@ -126,6 +164,26 @@ impl DeclaredConstraints {
     }
 }
 
+/// A name like PostgreSQL's, such as `orders_customer_fkey`.
+pub(super) fn free_name(
+    table: &RelationName,
+    columns: &[String],
+    suffix: &str,
+    is_taken: impl Fn(&str) -> bool,
+) -> String {
+    let stem = [table.name()].into_iter().chain(columns.iter().map(String::as_str)).join("_");
+    let numbered = (1..).map(|number| format!("{stem}_{suffix}{number}"));
+    [format!("{stem}_{suffix}")]
+        .into_iter()
+        .chain(numbered)
+        .find(|name| !is_taken(name))
+        .expect("the numbers never end")
+}
+
+pub(super) fn no_such_constraint(table: &RelationName, name: &str) -> Error {
+    Error::invalid(SqlState::UNDEFINED_OBJECT, format!("constraint \"{name}\" of relation \"{table}\" does not exist"))
+}
+
 pub(super) fn second_key(table: &RelationName) -> Error {
     Error::invalid(SqlState::INVALID_TABLE_DEFINITION, format!("{table} cannot have more than one primary key"))
 }
@@ -140,11 +198,7 @@ pub(super) fn notice(ddl: &Ddl) -> Option<String> {
             .collect(),
         _ => Vec::new(),
     };
-    let names = declared
-        .iter()
-        .filter(|it| it.kind == ConstraintKind::Unenforced)
-        .map(|it| format!("\"{}\"", it.name))
-        .join(", ");
+    let names = declared.iter().filter(|it| !it.kind.is_enforced()).map(|it| format!("\"{}\"", it.name)).join(", ");
     (!names.is_empty())
-        .then(|| format!("Silt does not enforce CHECK or FOREIGN KEY constraints, so it ignores {names}"))
+        .then(|| format!("Silt keeps only the name of a constraint that is not enforced, and ignores {names}"))
 }

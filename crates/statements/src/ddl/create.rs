@@ -13,12 +13,15 @@ use silt_core::names::quote_if_needed;
 use silt_core::{ColumnDefault, ColumnType, RelationName, Result, SequenceKind};
 use silt_log::{Ddl, NamingDdl, Premise};
 use silt_query::{LIKE_CLAUSE, ResultColumn, TYPE_FROM_QUERY, has_no_data};
+use silt_txn::checks::condition;
 use silt_txn::sequences::PrivateSequences;
 use silt_txn::table_writer::{TableWriter, WriteMode};
 use silt_txn::values::literal::Bindings;
 use silt_txn::values::syntax::{self, refuse, syntax_error};
 use silt_txn::workspace::Workspace;
 
+use super::check::add_checks;
+use super::constraints::DeclaredCheck;
 use super::{Defined, already_exists, apply, constraints, table, temporary};
 
 pub(super) async fn create_table(
@@ -46,13 +49,15 @@ pub(super) async fn create_table(
         }
         None => originals = spell_out_likes(workspace, &mut plain, bindings).await?,
     }
-    let mut ddl = table::create_table(workspace, name.clone(), &plain, bindings).await?;
+    let (mut ddl, mut checks) = table::create_table(workspace, name.clone(), &plain, bindings).await?;
     originals.iter().for_each(|original| original.copy_details(&catalog, workspace.private_sequences(), &mut ddl));
     let notice = constraints::notice(&ddl);
     apply(workspace, ddl, &[], bindings).await?;
     for original in &originals {
+        checks.extend(original.checks(&catalog)?);
         original.copy_comments(workspace, &name).await?;
     }
+    add_checks(workspace, &name, checks, true, bindings).await?;
     if let Some(action) = create.on_commit {
         let action = match action {
             ast::OnCommit::PreserveRows => OnCommit::PreserveRows,
@@ -187,6 +192,20 @@ impl Original {
                 schema.order_by = order_by;
             }
         }
+    }
+
+    fn checks(&self, catalog: &Catalog) -> Result<Vec<DeclaredCheck>> {
+        let Some(table) = catalog.table_named(&self.name).filter(|_| self.includes("constraints")) else {
+            return Ok(Vec::new());
+        };
+        let copy = |(name, check): (&str, _)| {
+            Ok(DeclaredCheck {
+                name: Some(name.to_owned()),
+                condition: condition(check, &table.schema)?,
+                is_validated: true,
+            })
+        };
+        table.schema.checks().map(copy).collect()
     }
 
     async fn copy_comments(&self, workspace: &mut Workspace, to: &RelationName) -> Result<()> {

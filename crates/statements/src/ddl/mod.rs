@@ -3,6 +3,7 @@
 
 pub(crate) mod access;
 mod alter;
+mod check;
 mod column_uses;
 mod constraints;
 mod create;
@@ -61,6 +62,7 @@ pub(crate) async fn define(workspace: &mut Workspace, statement: &Statement, bin
     let catalog = workspace.fresh_catalog().await?;
     let mut not_null = Vec::new();
     let mut rekeying = None;
+    let mut checks = None;
     let mut notice = None;
     let mut find = |workspace: &mut Workspace, names: &[&ast::ObjectName], if_exists| {
         let mut found = Vec::new();
@@ -91,10 +93,12 @@ pub(crate) async fn define(workspace: &mut Workspace, statement: &Statement, bin
         Statement::AlterTable(alter) => {
             let mut ddls = Vec::new();
             if let Some(name) = find(workspace, &[&alter.name], alter.if_exists)?.pop() {
+                let before = catalog.table_named(&name);
                 let plan = alter::alter_table(workspace, name, alter, bindings).await?;
                 notice = constraints::notice(&plan.ddl);
                 ddls.push(plan.ddl);
                 (not_null, rekeying) = (plan.not_null, plan.rekeying);
+                checks = before.map(|before| (before, plan.checks));
             }
             ("ALTER TABLE", ddls)
         }
@@ -137,6 +141,9 @@ pub(crate) async fn define(workspace: &mut Workspace, statement: &Statement, bin
     }
     if let Some(rekeying) = rekeying {
         Box::pin(rekey::rekey(workspace, rekeying, bindings)).await?;
+    }
+    if let Some((before, changes)) = checks {
+        Box::pin(check::alter_checks(workspace, before, changes, bindings)).await?;
     }
     Ok(Defined::noting(verb, notice))
 }

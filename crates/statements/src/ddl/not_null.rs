@@ -5,6 +5,7 @@
 
 use datafusion::sql::sqlparser::ast::Expr;
 use futures::TryStreamExt;
+use silt_core::catalog::Table;
 use silt_core::error::SqlState;
 use silt_core::{Error, RelationName, Result};
 use silt_log::{Alteration, Ddl};
@@ -12,6 +13,8 @@ use silt_txn::table_write::KeySelection;
 use silt_txn::values::literal::Bindings;
 use silt_txn::values::syntax;
 use silt_txn::workspace::Workspace;
+
+const SEARCHED: &str = "searched";
 
 pub(super) async fn set_not_null(
     workspace: &mut Workspace,
@@ -24,17 +27,30 @@ pub(super) async fn set_not_null(
     if !column.nullable {
         return Ok(());
     }
-    let mut search = syntax::query("SELECT 1 LIMIT 1");
-    let select = syntax::select_of(&mut search);
-    select.from.push(syntax::from(&table.name, "searched"));
-    select.selection = Some(Expr::IsNull(syntax::field("searched", column).into()));
-    let scope = workspace.scope_without_noting(&search, &KeySelection::All).await?;
-    let nulls: Vec<_> = workspace.resources().engine.run(bindings.query(search, &scope)).await?.try_collect().await?;
-    if nulls.iter().any(|batch| batch.num_rows() > 0) {
-        let message = format!("column \"{name}\" of relation \"{}\" contains null values", table.name);
-        return Err(Error::invalid(SqlState::NOT_NULL_VIOLATION, message));
-    }
-    workspace.read_whole_table(table.id).await?;
+    let message = format!("column \"{name}\" of relation \"{}\" contains null values", table.name);
+    let has_nulls = Error::invalid(SqlState::NOT_NULL_VIOLATION, message);
+    require_no_row(workspace, &table, Expr::IsNull(syntax::field(SEARCHED, column).into()), has_nulls, bindings)
+        .await?;
     let alterations = vec![Alteration::SetNotNull { table: table.id, column: column.id, name: name.to_owned() }];
     workspace.push_ddl(Ddl::AlterTable { name: table.name.clone(), if_exists: false, alterations }).await.map(drop)
+}
+
+/// Fails with `error` if a row meets the condition, and makes the commit depend on there being none.
+pub(super) async fn require_no_row(
+    workspace: &mut Workspace,
+    table: &Table,
+    condition: Expr,
+    error: Error,
+    bindings: &Bindings,
+) -> Result<()> {
+    let mut search = syntax::query("SELECT 1 LIMIT 1");
+    let select = syntax::select_of(&mut search);
+    select.from.push(syntax::from(&table.name, SEARCHED));
+    select.selection = Some(condition);
+    let scope = workspace.scope_without_noting(&search, &KeySelection::All).await?;
+    let found: Vec<_> = workspace.resources().engine.run(bindings.query(search, &scope)).await?.try_collect().await?;
+    if found.iter().any(|batch| batch.num_rows() > 0) {
+        return Err(error);
+    }
+    workspace.read_whole_table(table.id).await
 }

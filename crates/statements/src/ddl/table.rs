@@ -21,16 +21,17 @@ use silt_txn::values::stored;
 use silt_txn::values::syntax::{self, refuse, unsupported};
 use silt_txn::workspace::Workspace;
 
-use super::constraints::DeclaredConstraints;
+use super::constraints::{DeclaredCheck, DeclaredConstraints};
 use super::identity;
 use super::sequence::shared_default;
 
+/// Returns the checks too, which can be added only to a table that exists.
 pub(super) async fn create_table(
     workspace: &mut Workspace,
     name: RelationName,
     create: &ast::CreateTable,
     bindings: &Bindings,
-) -> Result<Ddl> {
+) -> Result<(Ddl, Vec<DeclaredCheck>)> {
     let understood = CreateTableBuilder::new(create.name.clone())
         .if_not_exists(create.if_not_exists)
         .columns(create.columns.clone())
@@ -39,11 +40,11 @@ pub(super) async fn create_table(
     refuse(*create != understood.build(), "a CREATE TABLE with more than columns, constraints and WITH options")?;
 
     let mut columns = Vec::new();
-    let mut constraints = DeclaredConstraints::new(&name);
+    let mut constraints = DeclaredConstraints::new(&name, &*workspace.catalog().await?, bindings);
     for (id, definition) in (1..).map(ColumnId).zip(&create.columns) {
         columns.push(Column { id, ..define_column(workspace, &name, definition, &mut constraints, bindings).await? });
     }
-    create.constraints.iter().try_for_each(|constraint| constraints.add(constraint))?;
+    create.constraints.iter().try_for_each(|constraint| constraints.add(constraint, true))?;
     if let Some(columns) = key_option(&create.table_options) {
         constraints.add_key(&None, columns)?;
     }
@@ -71,7 +72,7 @@ pub(super) async fn create_table(
         column.nullable &= !schema.key.contains(&column.id) && schema.version_column != Some(column.id);
     }
     let alias = workspace.writes().next_alias();
-    Ok(Ddl::CreateTable { name, schema, tablets, if_not_exists: create.if_not_exists, alias })
+    Ok((Ddl::CreateTable { name, schema, tablets, if_not_exists: create.if_not_exists, alias }, constraints.checks))
 }
 
 /// Keys are told apart by their bytes, and equal values may have different ones: `1` and `1.0` as `JSONB`, or `'a'` and `'a '` as
@@ -203,7 +204,7 @@ fn depends_on_conversion(literal: &Expr, value: &Value, ty: ColumnType, bindings
     *value != Value::Null && (needs_zone || (is_exact && is_rounded()))
 }
 
-fn has_query(expr: &Expr) -> bool {
+pub(super) fn has_query(expr: &Expr) -> bool {
     struct QueryFinder;
     impl ast::Visitor for QueryFinder {
         type Break = ();

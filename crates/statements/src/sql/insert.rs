@@ -15,6 +15,7 @@ use silt_core::{Column, ColumnType, Error, Result, Value};
 use silt_query::{Overriding, WriteDemands};
 use silt_sql::types::{Parameter, PgType};
 use silt_sql::walk::walk_expressions;
+use silt_txn::checks;
 use silt_txn::defaults::{Assigned, inserted, is_overridden, refill};
 use silt_txn::table_write::TableWrite;
 use silt_txn::values::assign;
@@ -281,7 +282,7 @@ pub(super) async fn insert(
         refuse_second_meaning(&target, update, typed.as_ref().unwrap_or(bindings))?;
     }
     let write = apply_on_conflict(workspace, on_conflict, write, missing, typed.as_ref().unwrap_or(bindings)).await?;
-    Ok(Done::counted("INSERT 0", workspace.push(write).await?))
+    Ok(Done::counted("INSERT 0", checks::push(workspace, write).await?))
 }
 
 /// What an `INSERT` needs on its own table. The engine checks whatever else it reads.

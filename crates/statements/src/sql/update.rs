@@ -22,6 +22,7 @@ use silt_query::{QueryScope, WriteDemands};
 use silt_scan::reader::DeferredPin;
 use silt_scan::reader::ReadSnapshot;
 use silt_txn::buffer::KeySet;
+use silt_txn::checks;
 use silt_txn::defaults::{self, refill};
 use silt_txn::overlay::{self, RowsByKey, Substitute};
 use silt_txn::table_write::{ConflictRepair, ReadBasis, TableWrite};
@@ -86,7 +87,7 @@ pub(super) async fn update(
     // All leave before any arrives, so that `SET id = id + 1` does not delete what it has just written.
     departures.rekeys = true;
     workspace.writes_mut().push(departures);
-    workspace.writes_mut().push(write);
+    checks::push(workspace, write).await?;
     Ok(Done::counted(if update.deletes { "DELETE" } else { "UPDATE" }, count))
 }
 

@@ -107,11 +107,18 @@ impl OptimisticCommit {
                 }
                 return Ok(CommitEnding::Committed { rows_dropped });
             }
+            if !has_moved && !workspace.is_lone() && has_unchecked(workspace) {
+                // The last statement's snapshot may be too old to read.
+                Box::pin(workspace.refresh()).await?;
+            }
             if workspace.writes_mut().table_writes_mut().any(|write| write.coverage == ColumnCoverage::LacksHints) {
                 if workspace.is_lone() {
                     return Ok(CommitEnding::StartOver);
                 }
                 Box::pin(repair::add_hints(workspace)).await?;
+            }
+            if has_unchecked(workspace) {
+                Box::pin(repair::check_converted(workspace)).await?;
             }
             let (covered_steps, mut read_sets) = read_sets(workspace);
             let first_stale = read_sets.len();
@@ -234,6 +241,10 @@ async fn check_locks(workspace: &mut Workspace) -> Result<()> {
     }
     // This checks the premises, by which each name still means its table.
     workspace.move_to(now).await.map(drop)
+}
+
+fn has_unchecked(workspace: &mut Workspace) -> bool {
+    workspace.writes_mut().table_writes_mut().any(|write| write.is_unchecked)
 }
 
 fn table_changed() -> Error {

@@ -5,6 +5,7 @@ use silt_core::change::BatchBuilder;
 use silt_core::{Error, Lsn, Result, TableId, TabletId};
 use silt_log::{Conflict, ReadSetKind};
 
+use crate::checks;
 use crate::generated_keys::check_absent;
 use crate::overlay::RowsByKey;
 use crate::partial_update::hint;
@@ -58,8 +59,8 @@ pub(super) async fn repair(
 
     let now = workspace.snapshot().await?;
     let keys_in = |buffered| conflicting.keys_in(buffered, &resources.host.cores);
-    let redone = match &repair {
-        ConflictRepair::Hint { missing } => hint(workspace, &conflicting, &[], *missing, step).await?,
+    let mut redone = match &repair {
+        ConflictRepair::Hint { missing, .. } => hint(workspace, &conflicting, &[], *missing, step).await?,
         // The statement chose its keys among rows that are all gone, and has seen none of those that have replaced them.
         ConflictRepair::Redo | ConflictRepair::Verify
             if workspace.overlay().keeps_stored(table.id)
@@ -103,6 +104,7 @@ pub(super) async fn repair(
         }
     };
 
+    checks::enforce(workspace, &mut redone, step).await?;
     if let KeySelection::All = conflicting_keys {
         workspace.writes_mut().table_write_at(step).batches.clear();
     } else {
@@ -138,8 +140,23 @@ pub(super) async fn add_hints(workspace: &mut Workspace) -> Result<()> {
             && write.coverage == ColumnCoverage::LacksHints
         {
             let write = write.clone();
-            let hinted = hint(workspace, &write, &[], None, step).await?;
+            let mut hinted = hint(workspace, &write, &[], None, step).await?;
+            hinted.is_unchecked = write.is_unchecked;
             *workspace.writes_mut().table_write_at(step) = hinted;
+        }
+    }
+    Ok(())
+}
+
+/// Holds the writes that another's `ALTER` has converted to the checks that their tables now have.
+pub(super) async fn check_converted(workspace: &mut Workspace) -> Result<()> {
+    for step in 0..workspace.writes().len() {
+        if let WriteStep::Write(write) = &workspace.writes().steps()[step]
+            && write.is_unchecked
+        {
+            let mut write = write.clone();
+            checks::enforce(workspace, &mut write, step).await?;
+            *workspace.writes_mut().table_write_at(step) = write;
         }
     }
     Ok(())

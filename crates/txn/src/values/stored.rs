@@ -25,10 +25,18 @@ pub fn query_of(view: &View) -> Result<ast::Query> {
 }
 
 pub fn default(expr: Expr) -> Result<ColumnDefault> {
+    text_of(expr).map(ColumnDefault::Expression)
+}
+
+/// The text that [`expression`] reads back.
+pub fn text_of(expr: Expr) -> Result<String> {
     if without_refused_sizes(expr.clone())? != expr {
-        return Err(Error::invalid(SqlState::INVALID_PARAMETER, "a cast in the default has a bad length or precision"));
+        return Err(Error::invalid(
+            SqlState::INVALID_PARAMETER,
+            "a cast in the expression has a bad length or precision",
+        ));
     }
-    print(expr, expression_in).map(ColumnDefault::Expression)
+    print(expr, expression_in)
 }
 
 /// A default that ends in spaces, which keeps the kind of string that it was written for. That decides whether a column of

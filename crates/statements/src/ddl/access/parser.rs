@@ -11,7 +11,7 @@ use silt_core::catalog::Catalog;
 use silt_core::error::SqlState;
 use silt_core::names::{no_such_schema, quote_if_needed};
 use silt_core::settings::parse_duration;
-use silt_core::{Error, Result};
+use silt_core::{Error, ForeignKeys, Result};
 use silt_log::{AccessDdl, RoleOption};
 use silt_txn::values::literal::Bindings;
 use silt_txn::values::syntax;
@@ -110,7 +110,11 @@ impl AccessParser<'_> {
         if self.tokens.eat("rename to") {
             options.push(RoleOption::Name(self.tokens.name()?));
         } else if self.tokens.eat("reset all") {
-            options.extend([RoleOption::MaxStatementTimeout(None), RoleOption::SearchPath(None)]);
+            options.extend([
+                RoleOption::MaxStatementTimeout(None),
+                RoleOption::SearchPath(None),
+                RoleOption::ForeignKeys(None),
+            ]);
         } else if self.tokens.eat_any(&["reset search_path", "set search_path to default", "set search_path = default"])
         {
             options.push(RoleOption::SearchPath(None));
@@ -124,8 +128,15 @@ impl AccessParser<'_> {
         } else if self.tokens.eat("set silt . max_statement_timeout") {
             self.tokens.eat_any(&["=", "to"]);
             options.push(RoleOption::MaxStatementTimeout(self.timeout()?));
+        } else if self.tokens.eat("reset silt . foreign_keys") {
+            options.push(RoleOption::ForeignKeys(None));
+        } else if self.tokens.eat_any(&["set silt . foreign_keys to", "set silt . foreign_keys ="]) {
+            let value = self.tokens.string().or_else(|_| self.tokens.name())?;
+            options.push(RoleOption::ForeignKeys(ForeignKeys::named(&value)?));
         } else if self.tokens.eat_any(&["set", "reset"]) {
-            return Err(Error::unsupported("ALTER ROLE can only set search_path and silt.max_statement_timeout"));
+            return Err(Error::unsupported(
+                "ALTER ROLE can only set search_path, silt.foreign_keys and silt.max_statement_timeout",
+            ));
         } else {
             self.tokens.eat("with");
             while !self.tokens.is_at_end() {

@@ -107,7 +107,7 @@ impl CopyIn {
         workspace.keep(&mut self.write, writer.take_batch()).await?;
         generated_keys::require_new(workspace, writer, &mut self.write).await?;
         metrics::counter!("silt_txn_copied_rows_total").increment(writer.rows_ended - row.blank_rows);
-        workspace.push(self.write).await
+        silt_txn::checks::push(workspace, self.write).await
     }
 
     async fn load(&mut self, workspace: &mut Workspace, is_last: bool) -> Result<()> {

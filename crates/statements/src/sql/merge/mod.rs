@@ -18,6 +18,7 @@ use silt_host::Reservation;
 use silt_query::Exactness;
 use silt_sql::walk::walk_expressions;
 use silt_txn::buffer::{self, KeySet};
+use silt_txn::checks;
 use silt_txn::defaults::{self, refill};
 use silt_txn::generated_keys;
 use silt_txn::table_write::{self, ConflictRepair, KeySelection, ReadBasis, TableWrite};
@@ -269,7 +270,7 @@ impl<'a> Merger<'a> {
         workspace.keep(&mut self.write, self.writer.take_batch()).await?;
         workspace.writes_mut().push(self.departures);
         let ignored = void_outranked(workspace, &mut self.write, self.writer.take_generated_keys()).await?;
-        workspace.writes_mut().push(self.write);
+        checks::push(workspace, self.write).await?;
         Ok(ignored)
     }
 

@@ -19,6 +19,7 @@ use silt_log::CommitDelay;
 use silt_query::QuerySettings;
 use silt_store::ExternalStore;
 use silt_txn::TxnSettings;
+use silt_txn::checks;
 use silt_txn::defaults::refill;
 use silt_txn::resources::Resources;
 use silt_txn::table_write::TableWrite;
@@ -166,7 +167,7 @@ impl SectionReader<'_> {
         let mut decoder = decoder.await.map_err(|error| error.context(self.store.url_of(&section.object.key)))?;
         decoder.writer().rows_ended = section.rows_before;
         let mut decoder = self.decode(section, decoder, ParquetDecoder::load).await?;
-        self.shuffle.write(decoder.writer().take_batch()).await
+        self.pass_on(section, decoder.writer()).await
     }
 
     async fn read_lines(&mut self, section: &Section) -> Result<()> {
@@ -194,7 +195,16 @@ impl SectionReader<'_> {
         }
         gunzip.finish().and_then(|text| decoder.push(&text)).map_err(located)?;
         let mut decoder = self.decode(section, decoder, |decoder| decoder.load(true)).await?;
-        self.shuffle.write(decoder.writer().take_batch()).await
+        self.pass_on(section, decoder.writer()).await
+    }
+
+    /// Sends the writer's rows to the shuffle, if they meet their table's checks.
+    async fn pass_on(&mut self, section: &Section, writer: &mut RowWriter) -> Result<()> {
+        let batch = writer.take_batch();
+        let rows_before = writer.rows_ended.saturating_sub(batch.len() as u64);
+        let checked = checks::enforce_on_batch(&mut self.workspace, &self.table, &batch, rows_before).await;
+        checked.map_err(|error| error.context(self.store.url_of(&section.object.key)))?;
+        self.shuffle.write(batch).await
     }
 
     /// Whether a JSON array that is open at the end of this section is closed by a later one.
@@ -225,7 +235,7 @@ impl SectionReader<'_> {
             }
             let writer = decoder.writer();
             if writer.is_full() {
-                self.shuffle.write(writer.take_batch()).await?;
+                self.pass_on(section, writer).await?;
             }
             let mut unused = TableWrite::new(&self.table, None);
             refill(&mut self.workspace, writer, &mut unused, &self.bindings).await?;
