@@ -5,8 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use datafusion::arrow::array::{Int64Array, StringArray};
-use futures::StreamExt;
-use tokio_postgres::{AsyncMessage, Client, NoTls};
+use tokio_postgres::{Client, NoTls};
 
 use crate::bucket::{Bucket, TINY_LOADS, parquet, use_endpoint};
 use crate::harness::{Cluster, connect, error_code, eventually, rows, try_rows};
@@ -55,19 +54,13 @@ fn copy(table: &str, format: &str) -> String {
 
 /// What upserting the input in order leaves.
 fn upserted(is_versioned: bool) -> Vec<String> {
-    upsert(is_versioned).0
-}
-
-/// The rows that the input leaves, and how many of its changes take effect.
-fn upsert(is_versioned: bool) -> (Vec<String>, u64) {
-    let (mut table, mut count) = (BTreeMap::<i64, (i64, String)>::new(), 0);
+    let mut table = BTreeMap::<i64, (i64, String)>::new();
     for (k, v, t) in input().into_iter().flatten() {
         if !is_versioned || table.get(&k).is_none_or(|(last, _)| v >= *last) {
             table.insert(k, (v, t));
-            count += 1;
         }
     }
-    (table.into_iter().map(|(k, (v, t))| format!("{k}|{v}|{t}")).collect(), count)
+    table.into_iter().map(|(k, (v, t))| format!("{k}|{v}|{t}")).collect()
 }
 
 async fn create(client: &Client, table: &str, is_versioned: bool) {
@@ -79,16 +72,6 @@ async fn create(client: &Client, table: &str, is_versioned: bool) {
 
 async fn all_of(client: &Client, table: &str) -> Vec<String> {
     rows(client, &format!("SELECT * FROM {table} ORDER BY k")).await
-}
-
-/// The count of a statement, and whether a notice says that it includes ignored changes, as it may on a busy machine.
-async fn count_of(cluster: &Cluster, sql: &str) -> (u64, bool) {
-    let (client, mut connection) = tokio_postgres::connect(&cluster.url(0), NoTls).await.unwrap();
-    let messages = futures::stream::poll_fn(|context| connection.poll_message(context));
-    let is_warning = |it| matches!(it, Ok(AsyncMessage::Notice(it)) if it.message().contains("version_column ignores"));
-    let warned = messages.fold(false, async |warned, message| warned | is_warning(message));
-    // The messages end once the client has been dropped.
-    tokio::join!(async move { client.execute(sql, &[]).await.unwrap() }, warned)
 }
 
 async fn message(client: &Client, sql: &str) -> String {
@@ -117,10 +100,8 @@ async fn both_paths_upsert_in_order_of_name_and_row() {
             create(&client, &bulk, is_versioned).await;
             create(&client, &logged, is_versioned).await;
             rows(&client, &format!("INSERT INTO {logged} VALUES (0, -1, 'replaced')")).await;
-            let count = upsert(is_versioned).1;
             for table in [&bulk, &logged] {
-                let (told, is_too_high) = count_of(&cluster, &copy(table, format)).await;
-                assert_eq!(told, if is_too_high { 6000 } else { count }, "{table}");
+                assert_eq!(client.execute(&copy(table, format), &[]).await.unwrap(), 6000, "{table}");
                 assert_eq!(all_of(&cluster.client(1).await, table).await, upserted(is_versioned), "{table}");
             }
             let shape = |table| {
