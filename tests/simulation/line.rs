@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use silt_core::object::Publisher;
 use silt_core::{Lsn, ObjectName};
-use silt_fence::line::is_mismatch;
+use silt_fence::{FenceError, Mismatch};
 use silt_fold::scheduler::sweep;
 use tokio::time::Instant;
 
@@ -31,7 +31,9 @@ fn a_log_that_has_been_forked_collects_nothing() {
             store.put(&ObjectName::in_line(epoch, (ours + lead, 0)), mark).await.unwrap();
             // This log has made its own next mark, and was about to put it.
             cluster.client.log.propose(silt_log::Maintenance::ExtendLine { after: ours, token: 7 }).await.unwrap();
-            assert!(is_mismatch(&collect().await.unwrap_err()));
+            let refusal = cluster.client.fence().cover(Lsn::ZERO).await.unwrap_err();
+            assert!(matches!(refusal, FenceError::WrongStore(Mismatch::ForeignMark { .. })), "{refusal}");
+            assert_eq!(collect().await, Err(refusal.into()));
             assert!(cluster.objects().await.contains(&orphan));
         });
     }

@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
 use silt_core::ObjectName;
-use silt_fence::line::Line;
 use tokio::time::{Instant, sleep};
 
 use crate::harness::{Cluster, ClusterSettings, Table, simulate};
@@ -65,26 +63,6 @@ fn folds_keep_their_speed_after_an_idle_day_and_after_a_restart() {
         let records = cluster.client.store.list(&ObjectName::line_prefix(epoch)).await.unwrap();
         assert!(records.len() <= 4, "{records:?}");
         table.check(&cluster).await;
-    });
-}
-
-#[test]
-fn callers_share_a_listing_that_begins_after_they_asked() {
-    simulate(async {
-        let (cluster, _) = versioned_cluster(ClusterSettings { has_no_scheduler: true, ..<_>::default() }).await;
-        let (client, catalog) = (&cluster.client, cluster.snapshot().await.catalog);
-        cluster.machines.set_store_latency(SECOND);
-        walks(&cluster, "");
-        let list = || Line::last_number(&client.listings, &catalog);
-        let latecomers = async {
-            sleep(SECOND / 2).await;
-            cluster.machines.set_store_latency(Duration::ZERO);
-            client.store.put(&ObjectName::in_line(catalog.epoch, (1, 0)), "mark".into()).await.unwrap();
-            join_all((0..100).map(|_| list())).await
-        };
-        let (first, later) = futures::join!(list(), latecomers);
-        assert_eq!((first, later), (Ok(None), vec![Ok(Some(1)); 100]));
-        assert_eq!(walks(&cluster, "line/").len(), 2);
     });
 }
 

@@ -17,8 +17,11 @@
 //! mark is made although no witness answers. It leaves no store behind unless all of them have.
 
 use std::collections::BTreeSet;
+use std::ops::Deref;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use silt_core::catalog::{Checkpoint, Role};
 use silt_core::object::Publisher;
 use silt_core::{Error, ObjectName, Result};
@@ -28,75 +31,107 @@ use tokio::time::sleep;
 
 use crate::Fence;
 use crate::line::Line;
-use crate::witness::{self, SECOND_LOOK_AFTER, Sighting, Testimony};
+use crate::witness::{self, SECOND_LOOK_AFTER, Testimony};
 
 /// How much longer a job waits for the other witnesses, once a log node has seen its output. A checkpoint gives them all the
 /// time, since only its end makes the log forget.
 const JOB_GRACE: Duration = Duration::from_secs(2);
 
-/// Confirms what a job or a bulk load has written.
-pub async fn confirm_output(fence: &Fence, objects: BTreeSet<&ObjectName>) -> Result<()> {
-    let objects = Vec::from_iter(objects.into_iter().cloned());
-    if let Some(name) = first_missing(fence, &objects).await? {
-        return Err(Error::retry(format!("the object store does not have {name}, which was just put there")));
+/// Objects that have been found in the cluster's store. Only this module can make one, and [publishing](crate::publishing) takes one.
+#[must_use = "nothing is published without it"]
+pub struct Confirmed<T>(T);
+
+impl<T> Deref for Confirmed<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0
     }
-    ask_twice(fence, Role::Log, &objects, JOB_GRACE).await.map(drop)
 }
 
-/// Confirms a checkpoint that is to follow `last`. What that one needed too is not looked for: the log could not bring it back,
-/// and one damaged table must not keep the log from being truncated.
-///
-/// Nor must one whose new file is lost. So that holds the log back only until room in it `is_urgent`.
-pub async fn confirm_checkpoint(
-    fence: &Fence,
-    checkpoint: &Checkpoint,
-    last: Option<&Checkpoint>,
-    is_urgent: bool,
-) -> Result<()> {
-    let manifest = Manifest::read(&fence.store, checkpoint).await?;
-    let is_own = |name: &ObjectName| name.publisher() == Some(Publisher::Checkpoint { lsn: checkpoint.lsn });
-    let mut files = BTreeSet::from_iter(manifest.state.catalog.file_objects());
-    if let Some(last) = last {
-        for name in fence.log.catalog_at(last.lsn).await?.file_objects() {
-            files.remove(name);
-        }
+/// Something that has just been put in the store.
+pub trait NewObjects {
+    fn names(&self) -> BTreeSet<&ObjectName>;
+}
+
+impl NewObjects for ObjectName {
+    fn names(&self) -> BTreeSet<&ObjectName> {
+        BTreeSet::from([self])
     }
-    let own = BTreeSet::from_iter(manifest.packs().filter(|name| is_own(name)).chain([&checkpoint.manifest]));
-    let (shown, patience) = (std::slice::from_ref(&checkpoint.manifest), fence.settings.reply_timeout);
-    // Its own objects come first, so a file is named only if they are all there.
-    match first_missing(fence, &Vec::from_iter(own.into_iter().chain(files).cloned())).await? {
-        Some(name) if is_urgent && !is_own(&name) => {
-            tracing::warn!("the object store does not have {name}, but the log needs room and no longer waits for it");
+}
+
+impl Fence {
+    /// Confirms what a job or a load has written. Call it as late as possible.
+    pub async fn confirm<T: NewObjects>(&self, output: T) -> Result<Confirmed<T>> {
+        let names = output.names().into_iter().cloned().collect();
+        self.confirm_names(names).await.map(|()| Confirmed(output))
+    }
+
+    fn confirm_names(&self, names: Vec<ObjectName>) -> BoxFuture<'_, Result<()>> {
+        let confirming = async move {
+            if let Some(name) = first_missing(self, &names).await? {
+                return Err(Error::retry(format!("the object store does not have {name}, which was just put there")));
+            }
+            ask_twice(self, Role::Log, &names, JOB_GRACE).await.map(drop)
+        };
+        confirming.boxed()
+    }
+
+    /// Confirms a checkpoint that is to follow `last`. What that one needed too is not looked for: the log could not bring it back,
+    /// and one damaged table must not keep the log from being truncated.
+    ///
+    /// Nor must one whose new file is lost. So that holds the log back only until room in it `is_urgent`.
+    pub async fn confirm_checkpoint(
+        &self,
+        checkpoint: Checkpoint,
+        last: Option<&Checkpoint>,
+        is_urgent: bool,
+    ) -> Result<Confirmed<Checkpoint>> {
+        let manifest = Manifest::read(&self.store, &checkpoint).await?;
+        let is_own = |name: &ObjectName| name.publisher() == Some(Publisher::Checkpoint { lsn: checkpoint.lsn });
+        let mut files = BTreeSet::from_iter(manifest.state.catalog.file_objects());
+        if let Some(last) = last {
+            for name in self.log.catalog_at(last.lsn).await?.file_objects() {
+                files.remove(name);
+            }
         }
-        Some(name) => {
-            // If that is because some node has another store, it is named instead.
-            witness::ask(fence, Role::Delta, shown, patience, patience).await?;
-            return Err(Error::retry(format!(
-                "the object store does not have {name}, so the log is not truncated. If this goes on, see \"A damaged object\" in \
+        let own = BTreeSet::from_iter(manifest.packs().filter(|name| is_own(name)).chain([&checkpoint.manifest]));
+        let (shown, patience) = (std::slice::from_ref(&checkpoint.manifest), self.settings.reply_timeout);
+        // Its own objects come first, so a file is named only if they are all there.
+        match first_missing(self, &Vec::from_iter(own.into_iter().chain(files).cloned())).await? {
+            Some(name) if is_urgent && !is_own(&name) => {
+                tracing::warn!(
+                    "the object store does not have {name}, but the log needs room and no longer waits for it"
+                );
+            }
+            Some(name) => {
+                // If that is because some node has another store, it is named instead.
+                witness::ask_for_objections(self, Role::Delta, shown, patience, patience).await?;
+                return Err(Error::retry(format!(
+                    "the object store does not have {name}, so the log is not truncated. If this goes on, see \"A damaged object\" in \
                  docs/deploy.md"
-            )));
+                )));
+            }
+            None => {}
         }
-        None => {}
+        let testimony = ask_twice(self, Role::Delta, shown, patience).await?;
+        // A witness that is too slow for each mark still vouches for them here, so that a store from before is an old copy.
+        if self.log.latest().catalog.unwitnessed_marks > 0 {
+            self.log.propose(Maintenance::WitnessMark(testimony.last_mark)).await?;
+        }
+        Ok(Confirmed(checkpoint))
     }
-    let sighting = ask_twice(fence, Role::Delta, shown, patience).await?;
-    // A witness that is too slow for each mark still vouches for them here, so that a store from before is an old copy.
-    if fence.log.latest().catalog.unwitnessed_marks > 0 {
-        fence.log.propose(Maintenance::WitnessMark(sighting.last_mark)).await?;
-    }
-    Ok(())
 }
 
 /// A step that is tried again has new objects, so it would never get by in a store that is slow to show them, or with
 /// witnesses whose links are slow.
-async fn ask_twice(fence: &Fence, role: Role, objects: &[ObjectName], grace: Duration) -> Result<Sighting> {
+async fn ask_twice(fence: &Fence, role: Role, objects: &[ObjectName], grace: Duration) -> Result<Testimony> {
     let ask = |allowed| witness::ask(fence, role, objects, allowed, grace);
-    if let Ok(Testimony { found: Some(sighting), .. }) = ask(fence.settings.reply_timeout).await {
-        return Ok(sighting);
+    if let Ok(testimony) = ask(fence.settings.reply_timeout).await {
+        return Ok(testimony);
     }
     sleep(SECOND_LOOK_AFTER).await;
-    ask(fence.settings.reply_timeout + fence.store.request_timeout()).await?.found.ok_or_else(|| {
-        Error::retry(format!("no {} node has seen what {} has put in the object store", role.as_str(), fence.name))
-    })
+    Ok(ask(fence.settings.reply_timeout + fence.store.request_timeout()).await?)
 }
 
 /// Looks in this node's own store. An old copy, or a store that is still without its disk, has the objects if they were put

@@ -1,9 +1,16 @@
-//! The recorded format of the line.
+//! The recorded formats of the line, and of the questions to witnesses.
 
 use silt_core::{Epoch, ObjectName};
 use silt_formats::Record;
 
 use crate::line::{MARK, MarkInBucket};
+use crate::probe::PutProbe;
+use crate::witness::LookFor;
+
+#[test]
+fn fence_messages() {
+    Record::sent("fence").request::<LookFor>().request::<PutProbe>().check();
+}
 
 #[test]
 fn line() {

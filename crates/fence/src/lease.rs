@@ -6,71 +6,79 @@
 
 use std::time::Duration;
 
-use silt_core::object::Publisher;
-use silt_core::{Error, Lsn, ObjectName, Result};
+use silt_core::{Error, Lsn, ObjectName};
 use silt_host::watch;
 use silt_store::WritePermit;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::line::{Line, is_mismatch, mismatch};
+use crate::Fence;
+use crate::error::{FenceError, FenceResult, Mismatch};
+use crate::line::Line;
 use crate::listing::LinePlace;
-use crate::{Fence, FenceSettings};
+use crate::rules::{RENEWALS_OF_A_RIVAL, Sightings, judge};
 
 /// For how many intervals the line must stand still.
 const QUIET_INTERVALS: u32 = 4;
-/// Fewer renewals than this could be late puts of this log's own earlier leaders.
-const RENEWALS_OF_A_RIVAL: u64 = 3;
 /// A store may lack the log's last mark, so it takes two to leave behind every store but the new leader's.
 const MARKS_OF_A_NEW_LEADER: u64 = 2;
 /// How far back a new leader looks for records that earlier ones had no time to delete.
 const MARKS_LEFT_BEHIND: u64 = 8;
 
-/// About the longest that the watch takes, if the store answers.
-pub fn longest_watch(settings: &FenceSettings) -> Duration {
-    settings.lease_interval * (QUIET_INTERVALS + RENEWALS_OF_A_RIVAL as u32)
+/// Every log node has one, and holds it while it leads.
+pub struct BucketLease {
+    fence: Fence,
+    /// The number of the log's last mark, as this node found it when it started.
+    mark_at_start: u64,
 }
 
-/// The number of the log's last mark, as a node that has just started finds it.
-pub async fn last_mark(fence: &Fence) -> u64 {
-    loop {
-        match fence.log.snapshot().await {
-            Ok(snapshot) => return snapshot.catalog.line.number,
-            Err(_) => sleep(fence.settings.scheduler_interval).await,
+impl BucketLease {
+    /// Call it when the node starts. It waits until the log has a leader.
+    pub async fn new(fence: Fence) -> Self {
+        loop {
+            match fence.log.snapshot().await {
+                Ok(snapshot) => return Self { fence, mark_at_start: snapshot.catalog.line.number },
+                Err(_) => sleep(fence.settings.scheduler_interval).await,
+            }
         }
     }
-}
 
-/// Grants `permit` once this log may use the bucket, and returns why it may not.
-pub async fn run(
-    fence: &Fence,
-    mark_at_start: u64,
-    permit: &WritePermit,
-    mut wanted: watch::Receiver<Option<Lsn>>,
-    note_failure: fn(&'static str, &Error),
-) -> Error {
-    let mut untidy = (fence.log.latest().catalog.line.number.saturating_sub(MARKS_LEFT_BEHIND), 0);
-    loop {
-        let next_at = Instant::now() + fence.settings.lease_interval;
-        let round = async {
-            if permit.was_granted() {
-                return renew(fence, Lsn::ZERO, &mut untidy).await;
+    /// About the longest that the watch takes, if the store answers.
+    pub fn longest_watch(&self) -> Duration {
+        self.fence.settings.lease_interval * (QUIET_INTERVALS + RENEWALS_OF_A_RIVAL as u32)
+    }
+
+    /// Grants `permit` once this log may use the bucket, and returns why it may not. Any change of `hurry` brings the next renewal
+    /// forward.
+    pub async fn hold<T>(
+        &self,
+        permit: &WritePermit,
+        mut hurry: watch::Receiver<T>,
+        note_failure: fn(&Error),
+    ) -> Mismatch {
+        let fence = &self.fence;
+        let mut untidy = (fence.log.latest().catalog.line.number.saturating_sub(MARKS_LEFT_BEHIND), 0);
+        loop {
+            let next_at = Instant::now() + fence.settings.lease_interval;
+            let round = async {
+                if permit.was_granted() {
+                    return renew(fence, Lsn::ZERO, &mut untidy).await;
+                }
+                let lsn = acquire(fence, self.mark_at_start).await?;
+                permit.grant();
+                renew(fence, lsn, &mut untidy).await
+            };
+            match round.await {
+                Err(FenceError::WrongStore(mismatch)) => return mismatch,
+                Err(error) => note_failure(&error.into()),
+                Ok(()) => {}
             }
-            let lsn = acquire(fence, mark_at_start).await?;
-            permit.grant();
-            renew(fence, lsn, &mut untidy).await
-        };
-        match round.await {
-            Err(error) if is_mismatch(&error) => return error,
-            Err(error) => note_failure("lease", &error),
-            Ok(()) => {}
+            timeout_at(next_at, hurry.changed()).await.ok();
         }
-        // Whoever runs `CHECKPOINT` may be about to stop the cluster. A new node may also ask for a renewal.
-        timeout_at(next_at, wanted.changed()).await.ok();
     }
 }
 
 /// Waits until no other log is using the bucket, marks it as the one in use, and returns the log's end.
-async fn acquire(fence: &Fence, mark_at_start: u64) -> Result<Lsn> {
+async fn acquire(fence: &Fence, mark_at_start: u64) -> FenceResult<Lsn> {
     let interval = fence.settings.lease_interval;
     let (first, ours) = Line::compare(fence).await?;
     if first.is_empty() && ours.number == 0 {
@@ -81,12 +89,8 @@ async fn acquire(fence: &Fence, mark_at_start: u64) -> Result<Lsn> {
             sleep(interval / 2).await;
             let is_last_look = still_since.elapsed() >= interval * QUIET_INTERVALS;
             let seen = Line::compare(fence).await?.0.place();
-            if seen.0 == first.place().0 && seen.1 >= first.place().1 + RENEWALS_OF_A_RIVAL {
-                return Err(mismatch(
-                    "another copy of this cluster is running on the same bucket. Nothing was written to it. \
-                     Give this one its own copy of the bucket",
-                ));
-            } else if seen > place {
+            judge(Sightings::Renewals { first: first.place(), latest: seen })?;
+            if seen > place {
                 (place, still_since) = (seen, Instant::now());
             } else if is_last_look {
                 break;
@@ -104,28 +108,19 @@ async fn acquire(fence: &Fence, mark_at_start: u64) -> Result<Lsn> {
 }
 
 /// Builds before data version 12 kept no line, but the names of their objects also show a log that has gone back.
-async fn check_unmarked(fence: &Fence) -> Result<()> {
+async fn check_unmarked(fence: &Fence) -> FenceResult<()> {
     let listed = fence.store.list(&ObjectName::epoch_prefix(fence.log.latest().catalog.epoch)).await?;
     let snapshot = fence.log.snapshot().await?;
-    let is_ahead = |name: &&ObjectName| match name.publisher() {
-        Some(Publisher::Job(job)) => job >= snapshot.catalog.next.job,
-        Some(Publisher::Checkpoint { lsn }) => lsn > snapshot.lsn,
-        None => false,
-    };
-    listed.iter().map(|listed| &listed.name).find(is_ahead).map_or(Ok(()), |name| {
-        Err(mismatch(format!(
-            "the bucket has {name}, which this log never reached, so the log has gone back in time. Nothing was deleted. \
-             Bring back the log's latest disks, or see \"A log that does not match its bucket\" in docs/deploy.md"
-        )))
-    })
+    let listed = Vec::from_iter(listed.into_iter().map(|listed| listed.name));
+    judge(Sightings::Unmarked { listed: &listed, next_job: snapshot.catalog.next.job, lsn: snapshot.lsn }).map(drop)
 }
 
 /// Marks the log if it has changed, or if `at_least` is later than its mark. An idle log seldom gets an entry.
-async fn renew(fence: &Fence, at_least: Lsn, untidy: &mut LinePlace) -> Result<()> {
+async fn renew(fence: &Fence, at_least: Lsn, untidy: &mut LinePlace) -> FenceResult<()> {
     let (line, head) = Line::cover(fence, fence.log.reports().await?.last_change.max(at_least)).await?;
     // A deposed leader would look like a rival to its successor.
     if fence.log.leader().as_ref() != Some(&fence.name) {
         return Ok(());
     }
-    line.renew(fence, head, untidy).await
+    Ok(line.renew(fence, head, untidy).await?)
 }

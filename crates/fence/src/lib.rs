@@ -1,17 +1,30 @@
 //! Whether a store is this cluster's.
 //!
-//! The [`line`](mod@line) keeps a log out of a bucket that is another log's, and a [`probe`] keeps a node out of a copy of the
-//! bucket. Nothing is given up for a new object without a [`confirmation`] that it is there, by a [`witness`] too.
+//! A node may be given another cluster's bucket, an empty one, or a copy that is old or fresh, and its endpoint may come to lead
+//! to one while it runs. The log too may be a copy, or have gone back in time. Rows must not be lost to any of that, so there are
+//! three gates:
+//!
+//! | gate | who passes it | before |
+//! |---|---|---|
+//! | *admit*: [`StoreCheck`] and [`BucketLease`] | a node, and a leader | it puts or deletes anything |
+//! | *confirm*: [`Fence::confirm`] | new objects | the log is told of them, which takes a [`Confirmed`] |
+//! | *cover*: [`Fence::cover`] | an LSN | what is garbage at that LSN is deleted |
+//!
+//! Read `rules` first. Its one pure function decides, and the other modules only gather what it is given: `line` and `listing`
+//! from the store, and `witness` and `probe` from the other nodes. `docs/architecture/fence.md` is the tour.
 
-pub mod confirmation;
+mod confirmation;
+mod error;
 #[cfg(test)]
 mod formats;
-pub mod lease;
-pub mod line;
-pub mod listing;
-pub mod probe;
-pub mod store_check;
-pub mod witness;
+mod lease;
+mod line;
+mod listing;
+mod probe;
+mod publishing;
+mod rules;
+mod store_check;
+mod witness;
 
 use std::time::Duration;
 
@@ -19,6 +32,13 @@ use silt_core::NodeName;
 use silt_host::Host;
 use silt_log::LogClient;
 use silt_store::Store;
+
+pub use self::confirmation::{Confirmed, NewObjects};
+pub use self::error::{Doubt, FenceError, Mismatch};
+pub use self::lease::BucketLease;
+pub use self::probe::PutProbe;
+pub use self::publishing::{JobFiles, LoadFiles};
+pub use self::store_check::StoreCheck;
 
 /// All that the fence can reach. Cheap to clone.
 #[derive(Clone)]
@@ -28,8 +48,7 @@ pub struct Fence {
     pub log: LogClient,
     pub store: Store,
     pub settings: FenceSettings,
-    pub objectors: witness::Objectors,
-    pub listings: listing::Listings,
+    pub memory: FenceMemory,
 }
 
 /// The settings of the group `fold` that have these names.
@@ -38,4 +57,11 @@ pub struct FenceSettings {
     pub scheduler_interval: Duration,
     pub reply_timeout: Duration,
     pub lease_interval: Duration,
+}
+
+/// What one node has learnt of its store and of the witnesses. Its [`StoreCheck`] has it, and clones share it.
+#[derive(Clone)]
+pub struct FenceMemory {
+    objectors: witness::Objectors,
+    listings: listing::Listings,
 }

@@ -25,14 +25,15 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Catalog, LineMark, Role};
 use silt_core::envelope::Format;
-use silt_core::error::SqlState;
-use silt_core::{Epoch, Error, ErrorKind, Lsn, ObjectName, Result};
+use silt_core::{Epoch, Error, Lsn, ObjectName, Result};
 use silt_log::{LogClient, Maintenance};
 use silt_store::Store;
 
 use crate::Fence;
+use crate::error::{Doubt, FenceError, FenceResult};
 use crate::listing::{LinePlace, Listing, Listings};
-use crate::witness::{self, Testimony};
+use crate::rules::{Grounds, Sightings, is_established, judge};
+use crate::witness;
 
 pub(crate) const MARK: Format = Format { name: "a mark of the line", magic: *b"SMRK" };
 /// After this many, even an idle log makes a new mark. The log knows only of marks, so this bounds how far before the head a
@@ -41,7 +42,7 @@ const MAX_RENEWALS: u64 = 512;
 /// Covering an LSN takes at most three rounds, unless another task is doing the same.
 const MAX_ROUNDS: usize = 6;
 /// A listing may be cut short, so this many in a row must show that the store is behind the log.
-const LISTINGS_BELIEVED: usize = 3;
+const LISTINGS_BELIEVED: usize = 4;
 /// How much longer a mark waits for the other witnesses, once a delta node has seen the one before.
 const MARK_GRACE: Duration = Duration::from_millis(500);
 
@@ -68,144 +69,82 @@ impl MarkInBucket {
 }
 
 /// The bucket's line, as one listing showed it.
-pub struct Line {
+pub(crate) struct Line {
     epoch: Epoch,
-    /// Where the listing began.
-    start: LinePlace,
-    /// The last records, in order.
-    records: Vec<LinePlace>,
+    listing: Listing,
     /// What the last record holds, unless it is damaged.
     head: Option<MarkInBucket>,
 }
 
 impl Line {
-    async fn read(store: &Store, listings: &Listings, catalog: &Catalog) -> Result<Self> {
-        let (epoch, Listing { start, records }) = (catalog.epoch, listings.fresh(catalog).await?);
-        let Some(&place) = records.last() else { return Ok(Self { epoch, start, records, head: None }) };
+    async fn read(store: &Store, epoch: Epoch, listing: Listing) -> Result<Self> {
+        let Some(&place) = listing.records.last() else { return Ok(Self { epoch, listing, head: None }) };
         let bytes = store.get_if_present(&ObjectName::in_line(epoch, place)).await?;
         let bytes = bytes.ok_or_else(|| Error::retry("the line has moved on"))?;
-        Ok(Self { epoch, start, records, head: MARK.decode_unless_damaged(&bytes)? })
+        Ok(Self { epoch, listing, head: MARK.decode_unless_damaged(&bytes)? })
     }
 
     /// Reads the line, if this is the store of the cluster whose catalog is given. That catalog may be stale.
-    pub async fn find(store: &Store, listings: &Listings, catalog: &Catalog) -> Result<Self> {
-        let epoch = catalog.epoch;
-        let (founded, mut line) = futures::try_join!(silt_log::epoch_of(store), Self::read(store, listings, catalog))?;
-        match founded {
-            Some(theirs) if theirs != epoch => {
-                return Err(mismatch("it belongs to another cluster than the log does. Check --store and --join"));
-            }
-            None if !Self::is_established(&line.records) => {
-                return Err(mismatch(
-                    "it does not hold this cluster: its object `cluster` is absent or damaged. Check --store, \
-                     AWS_ENDPOINT_URL, and that a shared folder is mounted",
-                ));
-            }
-            None => Self::check_not_new(store, catalog).await?,
-            _ => {}
+    pub async fn find(store: &Store, listings: &Listings, catalog: &Catalog) -> FenceResult<Self> {
+        let read = async { Self::read(store, catalog.epoch, best_listing(listings, catalog).await?).await };
+        let (founded, line) = futures::try_join!(silt_log::epoch_of(store), read)?;
+        let identity = Sightings::Identity { founded, ours: catalog.epoch, records: line.listing.records.len() };
+        if judge(identity)? == Grounds::IfNotNew {
+            Self::check_not_new(store, catalog).await?;
         }
-        for _ in 0..LISTINGS_BELIEVED {
-            if line.is_empty() || Self::check_recent(line.place().0, catalog).is_ok() {
-                return Ok(line);
-            }
-            line = Self::read(store, listings, catalog).await?;
-        }
-        if !line.is_empty() {
-            Self::check_recent(line.place().0, catalog)?;
-        }
-        Ok(line)
+        judge(age(&line.listing, catalog)).map(|_| line)
     }
 
-    /// Marks stand in for an object `cluster` that is lost or damaged, but any number of puts may have been under way when the
-    /// store restarted without its disk. So it must also have an object that was there before: that one, or the last manifest.
-    async fn check_not_new(store: &Store, catalog: &Catalog) -> Result<()> {
+    /// Any number of puts may have been under way when the store restarted without its disk.
+    async fn check_not_new(store: &Store, catalog: &Catalog) -> FenceResult<()> {
         let manifest = catalog.checkpoint.as_ref().map(|checkpoint| checkpoint.manifest.clone());
         for name in manifest.into_iter().chain([ObjectName::cluster()]) {
             if store.first_missing(&[name]).await?.is_none() {
                 return Ok(());
             }
         }
-        Err(Error::retry("the object store has neither `cluster` nor the last manifest; has it lost its disk?"))
+        Err(Doubt::MayBeNew.into())
     }
 
-    /// Fails as if the store were away, unless it still holds the cluster and its recent marks. One that restarts without its
-    /// disk is empty for a while, and an endpoint may come to lead to an old copy.
-    pub(crate) async fn check_present(Fence { log, store, listings, .. }: &Fence) -> Result<()> {
+    /// Is in doubt, unless the store still holds the cluster and its recent marks. One that restarts without its disk is empty for
+    /// a while, and an endpoint may come to lead to an old copy.
+    pub async fn check_present(Fence { log, store, memory, .. }: &Fence) -> FenceResult<()> {
         let catalog = log.latest().catalog;
-        let (mut newest, mut is_established) = (None, false);
-        for _ in 0..LISTINGS_BELIEVED {
-            let records = listings.fresh(&catalog).await?.records;
-            newest = newest.max(records.last().map(|&(number, _)| number));
-            is_established |= Self::is_established(&records);
-            if is_established && newest.is_some_and(|number| Self::check_recent(number, &catalog).is_ok()) {
-                return Ok(());
-            }
+        let listing = best_listing(&memory.listings, &catalog).await?;
+        let records = listing.records.len();
+        if !is_established(records) {
+            let founded = silt_log::epoch_of(store).await?;
+            judge(Sightings::Identity { founded, ours: catalog.epoch, records }).map_err(|_| Doubt::Emptied)?;
         }
-        if !is_established && silt_log::epoch_of(store).await? != Some(catalog.epoch) {
-            return Err(Error::retry("the object store no longer holds this cluster; has it lost its disk?"));
+        match judge(age(&listing, &catalog)) {
+            Err(FenceError::WrongStore(mismatch)) => Err(Doubt::Changed(mismatch).into()),
+            verdict => verdict.map(drop),
         }
-        newest
-            .map_or(Ok(()), |number| Self::check_recent(number, &catalog))
-            .map_err(|error| Error::retry(format!("cannot use the object store: {}", error.message)))
-    }
-
-    /// One record alone proves nothing: its put may have been under way when the store restarted without its disk.
-    fn is_established(records: &[LinePlace]) -> bool {
-        records.len() > 1
-    }
-
-    /// The number of the head, which takes only a listing.
-    pub async fn last_number(listings: &Listings, catalog: &Catalog) -> Result<Option<u64>> {
-        Ok(listings.fresh(catalog).await?.records.last().map(|&(number, _)| number))
-    }
-
-    /// Checks that a store whose head has this number lacks at most the last mark of a catalog from before it was read, and
-    /// the marks that had no witness.
-    pub fn check_recent(number: u64, catalog: &Catalog) -> Result<()> {
-        if number + 1 + catalog.unwitnessed_marks >= catalog.line.number {
-            return Ok(());
-        }
-        Err(mismatch(format!(
-            "it is an old copy of this cluster's store: it has mark {number}, and the log has mark {}. Check --store, or see \
-             \"A log that does not match its bucket\" in docs/deploy.md",
-            catalog.line.number
-        )))
     }
 
     /// Checks that the head is a mark of this log. It needs a leader only if the latest catalog does not show that.
-    pub async fn check(&self, log: &LogClient) -> Result<()> {
+    pub async fn check(&self, log: &LogClient) -> FenceResult<()> {
         if self.check_against(log.latest().catalog.line).is_ok() {
             return Ok(());
         }
         self.check_against(log.snapshot().await?.catalog.line)
     }
 
-    /// `ours` must be from a snapshot that was taken after the line was read.
-    fn check_against(&self, ours: LineMark) -> Result<()> {
-        let (number, _) = self.place();
-        if number < ours.number || (number == ours.number && self.head.as_ref().is_none_or(|head| head.mark() == ours))
-        {
-            return Ok(());
-        }
-        Err(mismatch(format!(
-            "the bucket has mark {number}{}, which this log never made: its last is mark {}, at LSN {}. Either the log has \
-             gone back in time, or another copy of the cluster has used the bucket since. Nothing was deleted. Bring back the \
-             log's latest disks, or see \"A log that does not match its bucket\" in docs/deploy.md",
-            self.head.as_ref().map_or(String::new(), |head| format!(", at LSN {}", head.lsn)),
-            ours.number,
-            ours.lsn
-        )))
+    fn check_against(&self, ours: LineMark) -> FenceResult<()> {
+        judge(Sightings::Head { number: self.place().0, mark: self.head.as_ref().map(MarkInBucket::mark), ours })
+            .map(drop)
     }
 
     /// Reads the line and checks it. Also returns the log's last mark.
-    pub(crate) async fn compare(fence: &Fence) -> Result<(Self, LineMark)> {
-        let line = Self::read(&fence.store, &fence.listings, &fence.log.latest().catalog).await?;
-        let ours = fence.log.snapshot().await?.catalog.line;
+    pub async fn compare(Fence { log, store, memory, .. }: &Fence) -> FenceResult<(Self, LineMark)> {
+        let catalog = log.latest().catalog;
+        let line = Self::read(store, catalog.epoch, memory.listings.fresh(&catalog).await?).await?;
+        let ours = log.snapshot().await?.catalog.line;
         line.check_against(ours).map(|()| (line, ours))
     }
 
     /// Where the head was put, if that is known to be another address than this store's.
-    pub(crate) fn former_address(&self, store: &Store) -> Option<&str> {
+    pub fn former_address(&self, store: &Store) -> Option<&str> {
         self.head
             .as_ref()
             .map(|head| &*head.address)
@@ -218,23 +157,23 @@ impl Line {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.records.is_empty()
+        self.listing.records.is_empty()
     }
 
     /// The number and the renewal of the head.
     pub fn place(&self) -> LinePlace {
-        self.records.last().copied().unwrap_or_default()
+        self.listing.records.last().copied().unwrap_or_default()
     }
 
     /// Returns once the head is a mark of this log, made at `lsn` or later. It also returns that mark.
-    pub async fn cover(fence: &Fence, lsn: Lsn) -> Result<(Self, LineMark)> {
+    pub async fn cover(fence: &Fence, lsn: Lsn) -> FenceResult<(Self, LineMark)> {
         let Fence { log, host, store, settings, .. } = fence;
         // A mark tells the other log nodes that their cluster holds the lease, so it must not be made any sooner.
         store.until_writable().await?;
         for _ in 0..MAX_ROUNDS {
             let (line, mut ours) = Self::compare(fence).await?;
             // To put the mark in an old copy would make it pass for the store.
-            if !Self::is_established(&line.records) || line.place().0 + 1 < ours.number {
+            if !is_established(line.listing.records.len()) || line.place().0 + 1 < ours.number {
                 Self::check_present(fence).await?;
             }
             if line.place().0 == ours.number {
@@ -245,9 +184,10 @@ impl Line {
                 // The lease is not renewed meanwhile, and a copy of the cluster takes over after four intervals.
                 let allowed = settings.reply_timeout.min(2 * settings.lease_interval);
                 let (after, token) = (ours.number, host.random.next_u64());
-                let is_vouched = |testimony: Testimony| testimony.is_complete && testimony.found.is_some();
-                if line.is_empty() || is_vouched(witness::ask(fence, Role::Delta, &[head], allowed, MARK_GRACE).await?)
-                {
+                let is_vouched = line.is_empty()
+                    || witness::ask_for_objections(fence, Role::Delta, &[head], allowed, MARK_GRACE).await?
+                        == Some(Grounds::Settled);
+                if is_vouched {
                     log.propose(Maintenance::ExtendLine { after, token }).await?;
                 } else {
                     log.propose(Maintenance::ExtendLineUnwitnessed { after, token }).await?;
@@ -257,18 +197,18 @@ impl Line {
             // Winning proves nothing, since the name may be free because it has been collected. The next round decides.
             MarkInBucket::put(store, ObjectName::in_line(line.epoch, (ours.number, 0)), ours).await?;
         }
-        Err(Error::retry("the bucket does not list the log's last mark"))
+        Err(Error::retry("the bucket does not list the log's last mark").into())
     }
 
     /// Puts the head again, and deletes the records before it from `untidy` on. That leaves one more record than is needed, so
     /// that a lost one is harmless.
-    pub(crate) async fn renew(self, fence: &Fence, head: LineMark, untidy: &mut LinePlace) -> Result<()> {
-        let (Fence { store, listings, .. }, epoch, place) = (fence, self.epoch, self.place());
+    pub async fn renew(self, fence: &Fence, head: LineMark, untidy: &mut LinePlace) -> Result<()> {
+        let (Fence { store, memory, .. }, epoch, place) = (fence, self.epoch, self.place());
         MarkInBucket::put(store, ObjectName::in_line(epoch, (head.number, place.1 + 1)), head).await?;
-        let mut records = self.records;
+        let mut records = self.listing.records;
         // A record that is left behind does no harm, so a listing that fails is not tried again.
-        if *untidy < self.start
-            && let Ok(more) = listings.records_from(epoch, *untidy).await
+        if *untidy < self.listing.start
+            && let Ok(more) = memory.listings.records_from(epoch, *untidy).await
         {
             records = more;
         }
@@ -279,12 +219,30 @@ impl Line {
     }
 }
 
-/// The error with which a node stops, because it must not use its store.
-pub fn mismatch(why: impl ToString) -> Error {
-    Error::invalid(SqlState::OUT_OF_SEQUENCE, why)
+impl Fence {
+    /// Returns once the bucket has shut out every copy of the log that lacks the entry at `lsn`. What is garbage at that LSN may be
+    /// deleted from then on.
+    pub async fn cover(&self, lsn: Lsn) -> FenceResult<()> {
+        Line::cover(self, lsn).await.map(drop)
+    }
 }
 
-/// Whether an error of this module is final. After any other, the store or the log may only have been away.
-pub fn is_mismatch(error: &Error) -> bool {
-    matches!(error.kind, ErrorKind::Invalid(_))
+/// Lists until the line looks sound, and otherwise puts together all that a few listings have shown.
+async fn best_listing(listings: &Listings, catalog: &Catalog) -> Result<Listing> {
+    let mut best = listings.fresh(catalog).await?;
+    for _ in 1..LISTINGS_BELIEVED {
+        if is_established(best.records.len()) && judge(age(&best, catalog)).is_ok() {
+            break;
+        }
+        best.records.extend(listings.fresh(catalog).await?.records);
+        best.records.sort_unstable();
+        best.records.dedup();
+    }
+    Ok(best)
+}
+
+/// The catalog must be from before the listing.
+pub(crate) fn age(listing: &Listing, catalog: &Catalog) -> Sightings<'static> {
+    let (last_mark, unwitnessed_marks) = (catalog.line.number, catalog.unwitnessed_marks);
+    Sightings::Age { head: listing.head(), last_mark, unwitnessed_marks }
 }

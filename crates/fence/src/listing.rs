@@ -21,7 +21,7 @@ use silt_host::{Flight, WeakFlight};
 use silt_store::Store;
 
 /// The number of a mark, and of one of its renewals.
-pub type LinePlace = (u64, u64);
+pub(crate) type LinePlace = (u64, u64);
 
 /// Some last records of the line: at least two, unless it has fewer.
 #[derive(Clone)]
@@ -31,9 +31,16 @@ pub(crate) struct Listing {
     pub records: Vec<LinePlace>,
 }
 
+impl Listing {
+    /// The number of the last mark.
+    pub fn head(&self) -> Option<u64> {
+        self.records.last().map(|&(number, _)| number)
+    }
+}
+
 /// One node's listings, of which only one is under way at a time. Clones share them.
 #[derive(Clone)]
-pub struct Listings(Arc<Shared>);
+pub(crate) struct Listings(Arc<Shared>);
 
 struct Shared {
     store: Store,
@@ -49,7 +56,7 @@ impl Listings {
     }
 
     /// The listing begins after this call, so a caller that arrives during one shares the next. The catalog may be stale.
-    pub(crate) async fn fresh(&self, catalog: &Catalog) -> Result<Listing> {
+    pub async fn fresh(&self, catalog: &Catalog) -> Result<Listing> {
         let flight = {
             let mut next = self.0.next.lock();
             next.as_ref().and_then(WeakFlight::upgrade).unwrap_or_else(|| {
@@ -81,7 +88,7 @@ impl Listings {
     }
 
     /// A listing of the caller's own, of every record from this place on.
-    pub(crate) async fn records_from(&self, epoch: Epoch, start: LinePlace) -> Result<Vec<LinePlace>> {
+    pub async fn records_from(&self, epoch: Epoch, start: LinePlace) -> Result<Vec<LinePlace>> {
         let (folder, before) = (ObjectName::line_prefix(epoch), ObjectName::before_in_line(epoch, start));
         let listed = self.0.store.list_after(&folder, before.as_ref()).await?;
         Ok(Vec::from_iter(listed.iter().filter_map(|listed| listed.name.place_in_line())))
@@ -94,4 +101,58 @@ fn starts(catalog: &Catalog) -> Vec<LinePlace> {
     let mut starts = Vec::from(marks_back.map(|back| (catalog.line.number.saturating_sub(back), 0)));
     starts.dedup();
     starts
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use futures::future::join_all;
+    use itertools::{Itertools, iproduct};
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+    use silt_host::Random;
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    async fn put(store: &Store, place: LinePlace) {
+        store.put(&ObjectName::in_line(Epoch(1), place), "mark".into()).await.unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn wherever_it_starts_a_listing_has_the_last_two_records() {
+        let places = [(1, 0), (3, 0), (3, 1), (4, 0), (4, 9), (5, 0)];
+        for records in places.into_iter().powerset() {
+            let store = Store::new(Arc::new(InMemory::new()), Random::from_os());
+            join_all(records.iter().map(|&place| put(&store, place))).await;
+            let known = places.map(Some).into_iter().chain([None]);
+            for (last_mark, unwitnessed_marks, known) in iproduct!(0..7, [0, 2], known) {
+                let (listings, mut catalog) = (Listings::new(store.clone()), Catalog::new(Epoch(1)));
+                (catalog.line.number, catalog.unwitnessed_marks) = (last_mark, unwitnessed_marks);
+                *listings.0.known.lock().await = known;
+                let listed = listings.fresh(&catalog).await.unwrap().records;
+                assert!(
+                    records.ends_with(&listed) && listed.len() >= records.len().min(2),
+                    "{listed:?} of {records:?}"
+                );
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn callers_share_a_listing_that_begins_after_they_asked() {
+        let slow = ThrottleConfig { wait_list_per_call: SECOND, ..ThrottleConfig::default() };
+        let store = Store::new(Arc::new(ThrottledStore::new(InMemory::new(), slow)), Random::from_os());
+        let (listings, catalog, began) = (Listings::new(store.clone()), Catalog::new(Epoch(1)), Instant::now());
+        let list = async || (listings.fresh(&catalog).await.unwrap().records, began.elapsed().as_secs());
+        let latecomers = async {
+            sleep(SECOND / 2).await;
+            put(&store, (1, 0)).await;
+            join_all((0..100).map(|_| list())).await
+        };
+        assert_eq!(futures::join!(list(), latecomers), ((vec![], 1), vec![(vec![(1, 0)], 2); 100]));
+    }
 }

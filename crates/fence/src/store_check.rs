@@ -18,8 +18,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use silt_core::catalog::{Member, Role};
-use silt_core::{Error, ErrorKind, NodeName, Result};
+use silt_core::catalog::{Catalog, Member, Role};
+use silt_core::{ErrorKind, NodeName, Result};
 use silt_host::Host;
 use silt_host::rpc::Routes;
 use silt_log::LogClient;
@@ -27,10 +27,13 @@ use silt_store::{Store, StoreProblem, WritePermit};
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::line::{Line, is_mismatch, mismatch};
-use crate::listing::Listings;
-use crate::probe::{self, PutProbe};
-use crate::witness::{LookFor, Sighting};
+use crate::FenceMemory;
+use crate::error::{Doubt, FenceError, FenceResult, Mismatch};
+use crate::line::{Line, age};
+use crate::listing::{LinePlace, Listings};
+use crate::probe::{self, Newcomer, PutProbe};
+use crate::rules::{Sighting, judge};
+use crate::witness::LookFor;
 
 /// How long a starting node waits for its store's answer, so that it does not join the cluster only to leave again.
 const ANSWER_WAIT: Duration = Duration::from_secs(2);
@@ -44,11 +47,11 @@ pub struct StoreCheck {
     name: NodeName,
     role: Role,
     store: Store,
-    pub listings: Listings,
+    memory: FenceMemory,
     permit: WritePermit,
     log: SetOnce<LogClient>,
     /// The place of the line's head, when the store first answered.
-    first_head: SetOnce<(u64, u64)>,
+    first_head: SetOnce<LinePlace>,
     has_passed: SetOnce<()>,
 }
 
@@ -56,7 +59,8 @@ impl StoreCheck {
     pub fn new(host: &Host, me: &Member, store: Store) -> Self {
         let (permit, log, first_head, has_passed) = Default::default();
         let (host, name, role) = (host.clone(), me.name.clone(), me.role);
-        Self { host, name, role, listings: Listings::new(store.clone()), store, permit, log, first_head, has_passed }
+        let memory = FenceMemory { objectors: <_>::default(), listings: Listings::new(store.clone()) };
+        Self { host, name, role, memory, store, permit, log, first_head, has_passed }
     }
 
     /// The store that all of the node's work must use.
@@ -64,7 +68,11 @@ impl StoreCheck {
         self.store.writing_with(&self.permit)
     }
 
-    /// The same with no check, for the log nodes to found their cluster in.
+    pub fn memory(&self) -> FenceMemory {
+        self.memory.clone()
+    }
+
+    /// The store with no check, for the log nodes to found their cluster in.
     pub fn store_to_bootstrap(&self) -> Store {
         self.store.clone()
     }
@@ -84,15 +92,15 @@ impl StoreCheck {
     }
 
     /// Returns why the node must stop.
-    pub async fn run(&self) -> Error {
-        let Err(error) = futures::future::try_join(self.check_access(), self.check_owner()).await;
-        error
+    pub async fn run(&self) -> Mismatch {
+        let Err(mismatch) = futures::future::try_join(self.check_access(), self.check_owner()).await;
+        mismatch
     }
 
     /// The store may refuse the node from the start, long before there is a log to join.
-    async fn check_access(&self) -> Result<()> {
+    async fn check_access(&self) -> Result<(), Mismatch> {
         match self.store.check().await {
-            Err(StoreProblem::Refused(why)) => return Err(mismatch(why)),
+            Err(StoreProblem::Refused(why)) => return Err(Mismatch::Unusable(why)),
             Err(why) => tracing::warn!("cannot use {} yet: {why}", self.store.address()),
             Ok(()) => {}
         }
@@ -102,17 +110,20 @@ impl StoreCheck {
         loop {
             match silt_log::check_store_features(&self.store).await {
                 Err(error) if error.is_retry() || error.kind == ErrorKind::Corrupt => sleep(ASKING_PAUSE).await,
-                outcome => return outcome,
+                outcome => return outcome.map_err(|error| Mismatch::Unusable(error.message)),
             }
         }
     }
 
-    async fn check_owner(&self) -> Result<Infallible> {
+    async fn find_line(&self, catalog: &Catalog) -> FenceResult<Line> {
+        Line::find(&self.store, &self.memory.listings, catalog).await
+    }
+
+    async fn check_owner(&self) -> Result<Infallible, Mismatch> {
         let log = self.log.wait().await;
         // A log node that has just started has the catalog of the last checkpoint, and a listing from that mark may be long.
         log.snapshot().await.ok();
-        let line =
-            until_decided(|| async { Line::find(&self.store, &self.listings, &log.latest().catalog).await }).await?;
+        let line = until_decided(|| async { self.find_line(&log.latest().catalog).await }).await?;
         self.first_head.set(line.place()).ok();
         until_decided(|| line.check(log)).await?;
         self.has_passed.set(()).ok();
@@ -132,35 +143,34 @@ impl StoreCheck {
     }
 
     /// Returns the number of the log's last mark for which the check holds.
-    async fn check_before_first_write(&self, log: &LogClient, at_start: &Line) -> Result<u64> {
+    async fn check_before_first_write(&self, log: &LogClient, at_start: &Line) -> FenceResult<u64> {
         let catalog = log.snapshot().await?.catalog;
-        let line = Line::find(&self.store, &self.listings, &catalog).await?;
+        let line = self.find_line(&catalog).await?;
         // Only the leader may begin a line. To any other node, a store with none may be a copy from before there were marks.
         let is_unused = line.is_empty() || line.place() == at_start.place();
         if is_unused && self.role != Role::Log {
-            return Err(Error::retry("the log's leader has left no mark in this store since this node started"));
+            return Err(Doubt::NoLeaderYet.into());
         }
         line.check(log).await?;
-        probe::check_shared(&self.host, &self.name, &self.store, &line, &catalog, self.has_had_a_leader(&line)).await?;
+        let (Self { host, name, store, .. }, has_had_a_leader) = (self, self.has_had_a_leader(&line));
+        Newcomer { host, name, store, catalog: &catalog, line: &line, has_had_a_leader }.check_shared().await?;
         Ok(catalog.line.number.max(line.place().0 + 1))
     }
 
     /// Returns the same. A store that has no line at all is only waited for, since it may be a folder that is not mounted.
-    async fn check_before_later_write(&self, log: &LogClient) -> Result<u64> {
+    async fn check_before_later_write(&self, log: &LogClient) -> Result<u64, Mismatch> {
         let mut behind_since = None;
         loop {
             let catalog = log.latest().catalog;
-            match Line::last_number(&self.listings, &catalog).await {
-                Ok(Some(number)) => match Line::check_recent(number, &catalog) {
-                    Ok(()) => return Ok(catalog.line.number.max(number + 1)),
-                    Err(error) if behind_since.get_or_insert_with(Instant::now).elapsed() >= BEHIND_FOR => {
-                        return Err(error);
+            let listing = self.memory.listings.fresh(&catalog).await;
+            match listing.map(|listing| (listing.head(), judge(age(&listing, &catalog)))) {
+                Ok((Some(number), Ok(_))) => return Ok(catalog.line.number.max(number + 1)),
+                Ok((_, Err(FenceError::WrongStore(mismatch)))) => {
+                    if behind_since.get_or_insert_with(Instant::now).elapsed() >= BEHIND_FOR {
+                        return Err(mismatch);
                     }
-                    Err(_) => {}
-                },
-                Ok(None)
-                    if self.role == Role::Log && Line::find(&self.store, &self.listings, &catalog).await.is_ok() =>
-                {
+                }
+                Ok((None, _)) if self.role == Role::Log && self.find_line(&catalog).await.is_ok() => {
                     return Ok(catalog.line.number);
                 }
                 _ => behind_since = None,
@@ -180,8 +190,8 @@ impl StoreCheck {
     async fn look_for(self: Arc<Self>, LookFor(names): LookFor) -> Result<Sighting> {
         let is_writer = self.permit.was_granted();
         let catalog = self.log.wait().await.snapshot().await?.catalog;
-        let (line, missing) =
-            futures::try_join!(Line::find(&self.store, &self.listings, &catalog), self.store.first_missing(&names))?;
+        let finding = async { Ok(self.find_line(&catalog).await?) };
+        let (line, missing) = futures::try_join!(finding, self.store.first_missing(&names))?;
         let has_had_a_leader = self.has_had_a_leader(&line);
         Ok(Sighting { is_found: missing.is_none(), is_writer, has_had_a_leader, last_mark: line.place().0 })
     }
@@ -196,11 +206,12 @@ async fn ask_for_renewals(log: &LogClient) -> Infallible {
     }
 }
 
-async fn until_decided<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Result<T> {
+async fn until_decided<T, F: Future<Output = FenceResult<T>>>(attempt: impl Fn() -> F) -> Result<T, Mismatch> {
     loop {
         match attempt().await {
-            Err(error) if !is_mismatch(&error) => tracing::debug!(%error, "cannot check the store yet"),
-            outcome => return outcome,
+            Ok(value) => return Ok(value),
+            Err(FenceError::WrongStore(mismatch)) => return Err(mismatch),
+            Err(error) => tracing::debug!(%error, "cannot check the store yet"),
         }
         sleep(RETRY_PAUSE).await;
     }

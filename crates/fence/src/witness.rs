@@ -1,31 +1,30 @@
 //! Asks the log nodes and the delta nodes whether they see what this node has put in the store.
 //!
-//! Nothing tells a store from a fresh copy of it, so no node can be outvoted: **one witness that misses an object stops the
-//! step, however many find it.** The cluster then waits, and names that node, until its operator mends or stops one side.
-//!
-//! A witness that cannot look has no say, since one broken link must not stop all folds. But once it has objected, that stands
-//! until it agrees or is gone, or else a lost reply or a restart would end the wait. So a copy becomes the cluster's store only if every
-//! node that answers has it.
+//! The [rules](crate::rules) weigh their answers. While one objects, the cluster waits, and names that node, until its operator mends
+//! or stops one side.
 //!
 //! Whoever hears an objection keeps to it for a minute. The leader's marks meet every disagreement, so only the leader
-//! [keeps](keep_objections) one for longer. It does so in the catalog, which binds the other nodes and the next leader.
+//! [keeps](Fence::keep_objections) one for longer. It does so in the catalog, which binds the other nodes and the next leader.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Catalog, Member, MemberState, Role};
-use silt_core::{Error, NodeName, ObjectName, Result};
+use silt_core::{Error, NodeName, ObjectName};
 use silt_host::Host;
 use silt_host::rpc::Request;
 use silt_log::Maintenance;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::Fence;
+use crate::error::{Doubt, FenceError, FenceResult};
+use crate::rules::{Grounds, Sighting, Sightings, Witness, judge};
+use crate::{Fence, FenceMemory};
 
 /// How long an objection lasts unless it is repeated or kept. So long does it outlast a node that has gone down.
 const OBJECTION_LASTS: Duration = Duration::from_secs(60);
@@ -34,29 +33,16 @@ pub(crate) const SECOND_LOOK_AFTER: Duration = Duration::from_secs(3);
 
 /// Asks a node to look for objects in its own store. It fails if that store is away, or is an old copy.
 #[derive(Serialize, Deserialize)]
-pub struct LookFor(pub Vec<ObjectName>);
-
-#[derive(Serialize, Deserialize)]
-pub struct Sighting {
-    /// Whether all of them are there.
-    pub is_found: bool,
-    /// Whether the node's own [probe](crate::probe) has been found.
-    pub is_writer: bool,
-    /// Whether a leader has had its store: the [line](crate::line) there was put at this address, or has moved since the node
-    /// started. A node that was started on a plain copy can show neither, and so holds up nobody.
-    pub has_had_a_leader: bool,
-    /// The number of that line's head.
-    pub last_mark: u64,
-}
+pub(crate) struct LookFor(pub Vec<ObjectName>);
 
 impl Request for LookFor {
-    const METHOD: &'static str = "fold.look_for";
+    const METHOD: &'static str = "fence.look_for";
     type Reply = Sighting;
 }
 
 /// The witnesses whose last answer to this node was that they missed an object. Clones share them.
 #[derive(Clone, Default)]
-pub struct Objectors(Arc<Mutex<BTreeMap<NodeName, Objection>>>);
+pub(crate) struct Objectors(Arc<Mutex<BTreeMap<NodeName, Objection>>>);
 
 struct Objection {
     began_at: Instant,
@@ -88,122 +74,156 @@ impl Objectors {
     }
 }
 
-/// What the witnesses have said, when none has missed the objects.
-pub(crate) struct Testimony {
-    /// The answer of one that has the role which was wanted, and has found them.
-    pub found: Option<Sighting>,
-    /// Whether every witness that is not down has answered.
-    pub is_complete: bool,
-}
-
 /// The log nodes and the delta nodes but `me`.
-pub(crate) fn others<'a>(catalog: &'a Catalog, me: &'a NodeName) -> impl Iterator<Item = &'a Member> {
+fn others<'a>(catalog: &'a Catalog, me: &'a NodeName) -> impl Iterator<Item = &'a Member> {
     let members = catalog.members_with(Role::Log).chain(catalog.members_with(Role::Delta));
     members.map(|member| &**member).filter(move |member| member.name != *me)
 }
 
-/// The answers of those that are not down, as they come. A witness that could not look gives none.
-pub(crate) fn answers<'a>(
-    host: &'a Host,
-    witnesses: impl Iterator<Item = &'a Member>,
-    request: &'a LookFor,
-    allowed: Duration,
-) -> FuturesUnordered<impl Future<Output = (&'a Member, Option<Sighting>)>> {
-    let ask = move |member: &'a Member| async move {
-        let answer = host.rpc.call(&member.rpc, request, allowed).await;
-        if let Err(error) = &answer {
-            tracing::debug!(name = %member.name, ?error, "a witness could not look");
-        }
-        (member, answer.ok())
-    };
-    witnesses.filter(|member| member.state != MemberState::Down).map(ask).collect()
+/// One question to all the witnesses, and their answers so far.
+pub(crate) struct Hearing<'a> {
+    pub witnesses: Vec<Witness>,
+    awaited: FuturesUnordered<BoxFuture<'a, (usize, Option<Sighting>)>>,
 }
 
-/// Fails if any witness that may have the cluster's store misses an object. They have `allowed` to answer, but only `grace`
-/// once one of this `role` has found the objects, unless an objection stands.
+impl<'a> Hearing<'a> {
+    /// Those that are down are not asked.
+    pub fn open(
+        host: &'a Host,
+        me: &'a NodeName,
+        catalog: &'a Catalog,
+        request: &'a LookFor,
+        allowed: Duration,
+    ) -> Self {
+        let mut hearing = Self { witnesses: Vec::new(), awaited: FuturesUnordered::new() };
+        for (index, Member { name, role, state, rpc, .. }) in others(catalog, me).enumerate() {
+            let is_down = *state == MemberState::Down;
+            hearing.witnesses.push(Witness {
+                name: name.clone(),
+                role: *role,
+                is_down,
+                had_objected: false,
+                sighting: None,
+            });
+            let answer = async move {
+                let answer = host.rpc.call(rpc, request, allowed).await;
+                if let Err(error) = &answer {
+                    tracing::debug!(%name, ?error, "a witness could not look");
+                }
+                (index, answer.ok())
+            };
+            if !is_down {
+                hearing.awaited.push(answer.boxed());
+            }
+        }
+        hearing
+    }
+
+    /// The next witness to answer or to fail, unless all have.
+    pub async fn next(&mut self) -> Option<&Witness> {
+        let (index, sighting) = self.awaited.next().await?;
+        self.witnesses[index].sighting = sighting;
+        Some(&self.witnesses[index])
+    }
+}
+
+/// What the witnesses have said, when they have let new objects pass.
+pub(crate) struct Testimony {
+    pub grounds: Grounds,
+    /// The latest mark that one of the wanted role has seen beside the objects.
+    pub last_mark: u64,
+}
+
+/// Has the witnesses look for new objects. They have `allowed` to answer, but only `grace` once one of this `role` has found the
+/// objects, unless an objection stands.
 pub(crate) async fn ask(
     fence: &Fence,
     role: Role,
     objects: &[ObjectName],
     allowed: Duration,
     grace: Duration,
-) -> Result<Testimony> {
+) -> FenceResult<Testimony> {
     let (catalog, request) = (fence.log.latest().catalog, LookFor(objects.to_vec()));
-    let mut answers = answers(&fence.host, others(&catalog, &fence.name), &request, allowed);
-    let opposed = standing(fence);
+    let (objectors, opposed) = (&fence.memory.objectors, standing(fence));
+    let mut hearing = Hearing::open(&fence.host, &fence.name, &catalog, &request, allowed);
+    for witness in &mut hearing.witnesses {
+        witness.had_objected = opposed.contains(&witness.name);
+    }
     let grace = if opposed.is_empty() { grace } else { allowed };
-    let mut deadline = Instant::now() + allowed;
-    // Another step may be asking too, so what each witness says to this one outweighs what it says to that.
-    let (mut found, mut is_complete, mut sharers, mut strangers) = (None, true, BTreeSet::new(), BTreeSet::new());
-    while let Ok(Some((member, answer))) = timeout_at(deadline, answers.next()).await {
-        let Some(sighting) = answer else {
-            is_complete = false;
-            continue;
-        };
-        if sighting.is_found {
-            fence.objectors.0.lock().remove(&member.name);
-            sharers.insert(member.name.clone());
-            if member.role == role {
+    let (mut deadline, mut last_mark) = (Instant::now() + allowed, 0);
+    while let Ok(Some(witness)) = timeout_at(deadline, hearing.next()).await {
+        if let Some(sighting) = witness.sighting.filter(|sighting| sighting.is_found) {
+            objectors.0.lock().remove(&witness.name);
+            if witness.role == role {
                 deadline = deadline.min(Instant::now() + grace);
-                found = Some(sighting);
+                last_mark = last_mark.max(sighting.last_mark);
             }
-        } else if sighting.is_writer || sighting.has_had_a_leader || opposed.contains(&member.name) {
-            strangers.insert(member.name.clone());
         }
     }
-    if !strangers.is_empty() {
+    let witnesses = &hearing.witnesses;
+    let objecting = BTreeSet::from_iter(witnesses.iter().filter(|it| it.objects()).map(|it| it.name.clone()));
+    if !objecting.is_empty() {
         // An object that has been deleted since, as while this node was paused, says nothing about anybody's store.
         if let Ok(Ok(Some(name))) = timeout(allowed, fence.store.first_missing(objects)).await {
-            return Err(Error::retry(format!("the object store no longer has {name}")));
+            return Err(Error::retry(format!("the object store no longer has {name}")).into());
         }
-        fence.objectors.add(&strangers, false);
+        objectors.add(&objecting, false);
     }
-    let objectors = &strangers | &(&standing(fence) - &sharers);
-    if !objectors.is_empty() {
-        return Err(Error::retry(format!(
-            "what {} puts in the object store is not seen by {}. Make every node's endpoint lead to the same store",
-            fence.name,
-            itertools::join(objectors, ", ")
-        )));
-    }
-    Ok(Testimony { found, is_complete: is_complete && answers.is_empty() })
+    let grounds = judge(Sightings::NewObjects { me: &fence.name, role, witnesses, standing: &standing(fence) })?;
+    Ok(Testimony { grounds, last_mark })
 }
 
-/// A leader takes over the objections in the catalog, and keeps those and its own firm ones there until their nodes agree or are gone.
-pub async fn keep_objections(fence: &Fence) {
-    let Fence { log, objectors, settings, .. } = fence;
-    let mut inherited = loop {
-        if !standing(fence).is_empty()
-            && let Ok(snapshot) = log.snapshot().await
-        {
-            break snapshot.catalog.objectors.clone();
-        }
-        sleep(settings.scheduler_interval).await;
-    };
-    inherited.remove(&fence.name);
-    objectors.add(&inherited, true);
-    loop {
-        let catalog = log.latest().catalog;
-        let mut names = objectors.current(|objection| objection.is_firm);
-        for member in others(&catalog, &fence.name) {
-            if names.contains(&member.name) && member.state != MemberState::Down {
-                objectors.renew(&member.name);
+/// The same, for a step that goes on without a witness as long as none objects. There are then no grounds.
+pub(crate) async fn ask_for_objections(
+    fence: &Fence,
+    role: Role,
+    objects: &[ObjectName],
+    allowed: Duration,
+    grace: Duration,
+) -> FenceResult<Option<Grounds>> {
+    match ask(fence, role, objects, allowed, grace).await {
+        Err(FenceError::Undecided(Doubt::Unwitnessed { .. })) => Ok(None),
+        outcome => outcome.map(|testimony| Some(testimony.grounds)),
+    }
+}
+
+impl Fence {
+    /// A leader takes over the objections in the catalog, and keeps those and its own firm ones there until their nodes agree or are gone.
+    pub async fn keep_objections(&self) {
+        let Self { log, memory: FenceMemory { objectors, .. }, settings, .. } = self;
+        let mut inherited = loop {
+            if !standing(self).is_empty()
+                && let Ok(snapshot) = log.snapshot().await
+            {
+                break snapshot.catalog.objectors.clone();
             }
+            sleep(settings.scheduler_interval).await;
+        };
+        inherited.remove(&self.name);
+        objectors.add(&inherited, true);
+        loop {
+            let catalog = log.latest().catalog;
+            let mut names = objectors.current(|objection| objection.is_firm);
+            for member in others(&catalog, &self.name) {
+                if names.contains(&member.name) && member.state != MemberState::Down {
+                    objectors.renew(&member.name);
+                }
+            }
+            // The leader may be the one that has the original, so its own word must outlast its term too.
+            if !names.is_empty() {
+                names.insert(self.name.clone());
+            }
+            if names != catalog.objectors {
+                log.propose_as_leader(&self.name, Maintenance::SetObjectors(names)).await.ok();
+            }
+            sleep(settings.scheduler_interval).await;
         }
-        // The leader may be the one that has the original, so its own word must outlast its term too.
-        if !names.is_empty() {
-            names.insert(fence.name.clone());
-        }
-        if names != catalog.objectors {
-            log.propose_as_leader(&fence.name, Maintenance::SetObjectors(names)).await.ok();
-        }
-        sleep(settings.scheduler_interval).await;
     }
 }
 
 /// The other nodes whose objections bind this one.
 fn standing(fence: &Fence) -> BTreeSet<NodeName> {
-    let mut names = &fence.objectors.current(|_| true) | &fence.log.latest().catalog.objectors;
+    let mut names = &fence.memory.objectors.current(|_| true) | &fence.log.latest().catalog.objectors;
     names.remove(&fence.name);
     names
 }

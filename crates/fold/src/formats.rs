@@ -1,8 +1,6 @@
 //! The recorded formats of the messages that run jobs and loads, and of the rows that a load passes through the store.
 
 use silt_core::change::Batch;
-use silt_fence::probe::PutProbe;
-use silt_fence::witness::LookFor;
 use silt_formats::Record;
 
 use crate::load::{FindDuplicates, RemoveDuplicates, SEGMENT, WriteFiles};
@@ -16,8 +14,6 @@ fn fold_messages() {
         .request::<WriteFiles>()
         .request::<FindDuplicates>()
         .request::<RemoveDuplicates>()
-        .request::<LookFor>()
-        .request::<PutProbe>()
         .envelope::<Batch>(SEGMENT)
         .check();
 }

@@ -26,7 +26,7 @@ use std::sync::Arc;
 
 use silt_core::NodeName;
 use silt_delta::{DeltaClient, DeltaNode};
-use silt_fence::{Fence, FenceSettings, listing, witness};
+use silt_fence::{Fence, FenceMemory, FenceSettings};
 use silt_host::Host;
 use silt_log::LogClient;
 use silt_store::Store;
@@ -46,16 +46,15 @@ pub struct Context {
     pub local: Option<DeltaNode>,
     pub store: Store,
     pub settings: Arc<FoldSettings>,
-    pub objectors: witness::Objectors,
-    pub listings: listing::Listings,
+    pub fence_memory: FenceMemory,
 }
 
 impl Context {
     /// It uses this context's store, and so waits for that store's permit.
     pub fn fence(&self) -> Fence {
-        let Self { name, host, log, store, objectors, listings, .. } = self.clone();
+        let Self { name, host, log, store, fence_memory, .. } = self.clone();
         let FoldSettings { scheduler_interval, reply_timeout, lease_interval, .. } = *self.settings;
         let settings = FenceSettings { scheduler_interval, reply_timeout, lease_interval };
-        Fence { name, host, log, store, settings, objectors, listings }
+        Fence { name, host, log, store, settings, memory: fence_memory }
     }
 }

@@ -33,7 +33,9 @@ pub use self::bounds::check_backfill;
 pub use self::client::{DurablePin, Incoming, LogClient, OpenLoad, Stager, TableLock, TaskWorkers};
 pub use self::commit_delay::CommitDelay;
 pub use self::ddl::{Alteration, Ddl, NamingDdl, Premise, SequenceDdl};
-pub use self::maintenance::{Accepted, FoldEverything, JobPlan, LoadCommand, Maintenance, TaskCommand, WarmOutput};
+pub use self::maintenance::{
+    Accepted, FoldEverything, JobPlan, LoadCommand, Maintenance, RenewLease, TaskCommand, WarmOutput,
+};
 pub use self::node::{LogNode, check_store_features, epoch_of};
 pub use self::record::{Feed, Record, Step};
 pub use self::report::{CacheReport, DeltaReport, DeltaUse, LoadPhase, LoadProgress, Progress, Report, Reports};

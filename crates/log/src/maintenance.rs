@@ -202,14 +202,21 @@ pub struct FoldEverything {
 }
 
 impl FoldEverything {
-    /// There is nothing to fold, so the leader only renews its lease on the bucket.
-    pub const NOTHING: Self = Self { through: Lsn::ZERO };
     pub const MAX_WAIT: std::time::Duration = std::time::Duration::from_secs(2);
 }
 
 impl Request for FoldEverything {
     const METHOD: &'static str = "fold.everything";
     type Reply = bool;
+}
+
+/// Asks the scheduler to renew its lease on the bucket now. The reply does not wait for that.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RenewLease;
+
+impl Request for RenewLease {
+    const METHOD: &'static str = "fence.renew_lease";
+    type Reply = ();
 }
 
 /// Asks a query node to fetch the blocks of a job's output that are routed to it. It replies once its usual queries

@@ -19,7 +19,7 @@ use futures::future::BoxFuture;
 use silt_core::catalog::Member;
 use silt_core::{Error, Result};
 use silt_delta::{DeltaClient, DeltaNode, LogFeed};
-use silt_fence::store_check::StoreCheck;
+use silt_fence::StoreCheck;
 use silt_fold::Scheduler;
 use silt_fold::load::TableLoader;
 use silt_host::Host;
@@ -82,7 +82,7 @@ impl Node {
     /// Ends with the reason why the node must not use its store. Nothing is written there unless this is being polled.
     pub fn check_store(&self) -> BoxFuture<'static, Error> {
         let store_check = self.store_check.clone();
-        async move { store_check.run().await }.boxed()
+        async move { store_check.run().await.into() }.boxed()
     }
 
     /// Waits for a log node to answer, and for a first look at the store.
@@ -164,8 +164,7 @@ impl Node {
             delta: self.delta_client(),
             store: self.store.background(),
             settings: Arc::new(self.settings.fold.clone()),
-            objectors: Default::default(),
-            listings: self.store_check.listings.clone(),
+            fence_memory: self.store_check.memory(),
         }
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use silt_core::catalog::Role;
-use silt_fence::probe::{self, PutProbe};
+use silt_fence::PutProbe;
 use silt_fold::Context;
 use silt_log::LogNode;
 use tokio::time::{Instant, sleep, timeout};
@@ -36,7 +36,8 @@ pub async fn watch(node: &LogNode, context: &Context) -> Infallible {
 
 async fn give_way_if_that_helps(node: &LogNode, context: &Context) {
     let catalog = context.log.latest().catalog;
-    let put = || timeout(PUT_WAIT, probe::try_putting(&context.host, &context.store, catalog.epoch));
+    let fence = context.fence();
+    let put = || timeout(PUT_WAIT, fence.try_putting());
     if put().await == Ok(Ok(())) {
         return;
     }

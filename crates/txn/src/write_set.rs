@@ -11,6 +11,7 @@ use silt_core::catalog::{Catalog, Table};
 use silt_core::change::Batch;
 use silt_core::error::SqlState;
 use silt_core::{Column, Error, Lsn, Result, SchemaVersion, Sequence, TableId};
+use silt_fence::{Confirmed, LoadFiles};
 use silt_host::Host;
 use silt_log::{Ddl, Incoming, OpenLoad, Premise, ReadSet, Snapshot};
 
@@ -120,7 +121,8 @@ impl WriteSet {
         self.steps.iter().all(|step| matches!(step, WriteStep::Write(write) if write.table.id != table))
     }
 
-    pub fn push_load(&mut self, load: OpenLoad) {
+    pub fn push_load(&mut self, load: OpenLoad, files: Confirmed<LoadFiles>) {
+        assert_eq!(files.load, load.load.id, "those are another load's files");
         assert!(self.may_bulk_load(load.load.table), "a bulk load is the first thing that happens to its table");
         self.loads.push(load);
     }

@@ -64,7 +64,7 @@ async fn load_once(client: &mut Client, loader: &TableLoader) -> Result<()> {
         }
         shuffled.extend(shuffle.finish().await?);
     }
-    loader.prepare(&open, &table.schema, &shuffled).await?;
+    let confirmed = loader.prepare(&open, &table.schema, &shuffled).await?;
     match client.random.random_range(0..20) {
         0 => return Ok(()),
         1..4 => client.rest().await,
@@ -77,7 +77,7 @@ async fn load_once(client: &mut Client, loader: &TableLoader) -> Result<()> {
     // Files are numbered as they are written, so a gap shows that one was written again or dropped.
     let had_duplicates = files.is_some_and(|files| files.keys().zip(0..).any(|(id, serial)| id.serial != serial));
     let mut draft = Draft::default();
-    draft.transaction.ops.push(Op::Load(open.load.id));
+    draft.transaction.ops.push(Op::Load(confirmed.load));
     draft.intent.writes.push((name.into(), rows));
     if client.random.random_bool(0.3) {
         // These must find the loaded rows at the very LSN at which those appear.

@@ -146,10 +146,12 @@ impl Story {
                 let silt_fold::Context { log, delta, store, .. } = &cluster.client;
                 let state = log.checkpoint_state(log.propose(Maintenance::BeginCheckpoint).await?.lsn).await?;
                 let (checkpoint, mut saved) = (silt_delta::checkpoint::write(delta, store, state).await?, None);
+                let (fence, last) = (cluster.client.fence(), snapshot.catalog.checkpoint.as_ref());
+                let checkpoint = fence.confirm_checkpoint(checkpoint, last, false).await?;
                 while let Some(at) = log.snapshot().await?.catalog.oldest_unsaved_pin() {
                     saved = Some(save_pin(&cluster.client, at, &checkpoint, saved).await?);
                 }
-                self.propose(Maintenance::FinishCheckpoint(checkpoint)).await?;
+                fence.finish_checkpoint(checkpoint).await?;
             }
             ["horizon"] => {
                 self.propose(Maintenance::RaiseHorizon { to: snapshot.lsn }).await?;

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use itertools::Itertools;
 use silt_core::catalog::{BulkLoad, Catalog, File, Load, MemberState, Table};
 use silt_core::{Error, FileId, HashRange, NodeName, Result, Schema};
-use silt_fence::confirmation::confirm_output;
+use silt_fence::{Confirmed, LoadFiles};
 use silt_log::{LoadCommand, LoadPhase, OpenLoad, Snapshot, open_load};
 
 use super::duplicates::{self, RemoveDuplicates};
@@ -60,7 +60,12 @@ impl TableLoader {
 
     /// Turns a bulk load's shuffled rows into announced files whose replicas have their indexes. What is left is to commit
     /// it with an [`Op::Load`](silt_log::Op::Load).
-    pub async fn prepare(&self, open: &OpenLoad, schema: &Arc<Schema>, shuffled: &[ShuffleObject]) -> Result<()> {
+    pub async fn prepare(
+        &self,
+        open: &OpenLoad,
+        schema: &Arc<Schema>,
+        shuffled: &[ShuffleObject],
+    ) -> Result<Confirmed<LoadFiles>> {
         let load = open.load.id;
         let shape = |hashes| OutputShape { job: load, schema: schema.clone(), split_ranges: vec![hashes] };
         let mut serials = 0..;
@@ -99,9 +104,9 @@ impl TableLoader {
             self.context.log.advance_load(LoadCommand::Announce { load, files: files.to_vec() }).await?;
         }
         self.place(open).await?;
-        confirm_output(&self.context.fence(), files.iter().flat_map(|file| file.objects()).collect()).await?;
+        let files = self.context.fence().confirm(LoadFiles { load, files }).await?;
         open.note_progress(|it| (it.phase, it.tasks_done, it.tasks) = (LoadPhase::Committing, 0, 1));
-        Ok(())
+        Ok(files)
     }
 
     /// The writing tasks, tablet by tablet and in the order of the input.

@@ -19,7 +19,6 @@ use silt_core::change::{Batch, BatchBuilder, Footprint, MAX_KEY_BYTES, key_too_l
 use silt_core::envelope::{Format, Payload};
 use silt_core::object::Publisher;
 use silt_core::{Class, Error, Extent, HashRange, JobId, ObjectName, Result, Schema, SchemaVersion, TableId};
-use silt_fence::confirmation::confirm_output;
 use silt_log::OpenLoad;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -229,7 +228,8 @@ impl TableLoader {
 
     /// Confirms that this node has read the shuffle from the cluster's store. One object is enough to show that.
     pub async fn confirm_shuffled(&self, objects: &[ShuffleObject]) -> Result<()> {
-        confirm_output(&self.context.fence(), objects.iter().take(1).map(|object| &object.name).collect()).await
+        let Some(object) = objects.first() else { return Ok(()) };
+        self.context.fence().confirm(object.name.clone()).await.map(drop)
     }
 
     /// The rows of a load that goes through the log, in the order of the input. They are all in the first parcels.

@@ -13,7 +13,7 @@
 //!
 //! Both verdicts are final: once true of one catalog they are true of every later one. So a collector that is paused
 //! between judging and deleting, for however long, does no harm. They hold for one log only, which is why the
-//! collector first secures the [line](silt_fence::line).
+//! collector first [covers](silt_fence::Fence::cover) their LSN.
 
 use std::collections::BTreeSet;
 

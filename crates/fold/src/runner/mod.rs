@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Catalog, Job, JobOutput};
 use silt_core::{Error, JobId, Result};
 use silt_delta::DeltaNode;
-use silt_fence::confirmation::confirm_output;
+use silt_fence::JobFiles;
 use silt_host::rpc::{Request, Routes};
 use silt_log::Maintenance;
 
@@ -99,10 +99,8 @@ async fn run((context, jobs, memory): (Context, Jobs, Arc<JobMemory>), request: 
     log.propose(Maintenance::AnnounceOutput { job: job.id, output: output.clone() }).await?;
 
     handover::wait(&context, job, &output).await?;
-    confirm_output(&context.fence(), output.objects().collect()).await?;
-    // The others may have agreed on another store while this node was away.
-    context.store.until_writable().await?;
-    log.propose(Maintenance::Swap { job: job.id }).await?;
+    let fence = context.fence();
+    fence.swap(fence.confirm(JobFiles { job: job.id, output: output.clone() }).await?).await?;
 
     let kind = if job.folds_delta { "fold" } else { "compaction" };
     let rows = output.files.iter().map(|file| u64::from(file.rows)).sum();

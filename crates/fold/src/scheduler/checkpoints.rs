@@ -14,7 +14,7 @@ use std::time::Duration;
 use silt_core::catalog::{Catalog, Checkpoint};
 use silt_core::{Error, Lsn, Result};
 use silt_delta::checkpoint::write_pin;
-use silt_fence::confirmation::confirm_checkpoint;
+use silt_fence::Confirmed;
 use silt_log::{Maintenance, Reports};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -83,7 +83,8 @@ async fn checkpoint_if_due(
         sleep_until(started + settings.horizon_lag / 3).await;
     }
     wait_for_replicas(context, checkpoint_lsn).await?;
-    confirm_checkpoint(&context.fence(), &checkpoint, catalog.checkpoint.as_ref(), is_urgent).await?;
+    let fence = context.fence();
+    let checkpoint = fence.confirm_checkpoint(checkpoint, catalog.checkpoint.as_ref(), is_urgent).await?;
     let mut last_saved = None;
     // Each pin that is saved is progress that lasts, so each has the whole time.
     while let Some(at) = log.snapshot().await?.catalog.oldest_unsaved_pin().filter(|&at| at < checkpoint_lsn) {
@@ -92,7 +93,7 @@ async fn checkpoint_if_due(
     }
     // A rebuild may have begun meanwhile, from the last checkpoint.
     wait_for_replicas(context, checkpoint_lsn).await?;
-    housekeeping.propose(context, Maintenance::FinishCheckpoint(checkpoint)).await?;
+    housekeeping.note(fence.finish_checkpoint(checkpoint).await?);
     Ok(true)
 }
 
@@ -130,14 +131,14 @@ fn heaviest_has_folded(reports: &Reports, catalog: &Catalog, checkpoint_lsn: Lsn
 pub async fn save_pin(
     context: &Context,
     at: Lsn,
-    open: &Checkpoint,
+    open: &Confirmed<Checkpoint>,
     last_saved: Option<Checkpoint>,
 ) -> Result<Checkpoint> {
     let Context { log, delta, store, .. } = context;
     let latest = log.latest().catalog;
-    let others = last_saved.or(latest.checkpoint.clone()).into_iter().chain([open.clone()]).collect();
+    let others = last_saved.or(latest.checkpoint.clone()).into_iter().chain([Checkpoint::clone(open)]).collect();
     let saved = write_pin(delta, store, &latest, (at, log.catalog_at(at).await?), open.lsn, others).await?;
-    log.propose(Maintenance::SavePin { saved: saved.clone(), open_checkpoint: open.lsn }).await?;
+    context.fence().save_pin(saved.clone(), open).await?;
     metrics::counter!("silt_pins_saved_total").increment(1);
     Ok(saved)
 }

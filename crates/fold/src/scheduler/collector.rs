@@ -13,7 +13,6 @@ use silt_core::catalog::Catalog;
 use silt_core::object::Publisher;
 use silt_core::{ErrorKind, Lsn, ObjectName, Result};
 use silt_delta::checkpoint::Manifest;
-use silt_fence::line::Line;
 use silt_log::Maintenance;
 use tokio::time::{Instant, sleep};
 
@@ -153,7 +152,7 @@ async fn delete_orphans(
 /// every copy that lacks that entry.
 async fn delete(context: &Context, garbage: &[ObjectName], judged_at: Lsn, kind: &'static str) -> Result<()> {
     if !garbage.is_empty() {
-        Line::cover(&context.fence(), judged_at).await?;
+        context.fence().cover(judged_at).await?;
     }
     context.store.delete(garbage).await?;
     metrics::counter!("silt_objects_collected_total", "kind" => kind).increment(garbage.len() as u64);

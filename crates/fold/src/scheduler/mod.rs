@@ -21,10 +21,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use silt_core::{Error, Lsn, Result};
-use silt_fence::{lease, witness};
+use silt_fence::BucketLease;
 use silt_host::rpc::Routes;
 use silt_host::watch;
-use silt_log::{FoldEverything, Maintenance};
+use silt_log::{FoldEverything, Maintenance, RenewLease};
 use silt_store::WritePermit;
 use tokio::sync::watch::Receiver;
 use tokio::time::timeout;
@@ -46,6 +46,7 @@ impl Scheduler {
     pub fn new(leading: Receiver<bool>, routes: &mut Routes) -> Self {
         let scheduler = Self { leading, requests: FoldRequests::default() };
         routes.on(&scheduler, Self::fold_everything);
+        routes.on(&scheduler, Self::renew_lease);
         scheduler
     }
 
@@ -53,7 +54,7 @@ impl Scheduler {
     pub async fn run(mut self, context: Context, roster_settings: RosterSettings) -> Result<()> {
         let checked = Context { store: context.store.background(), ..context };
         let fence = checked.fence();
-        let mark_at_start = lease::last_mark(&fence).await;
+        let lease = BucketLease::new(fence.clone()).await;
         while self.leading.wait_for(|&leading| leading).await.is_ok() {
             tracing::info!(node = %checked.name, "the scheduler starts");
             let permit = WritePermit::default();
@@ -63,7 +64,7 @@ impl Scheduler {
             let uploads = async {
                 // These have other nodes write, under names that no other log uses. If the store is away they begin
                 // all the same, so that their failures are reported.
-                timeout(lease::longest_watch(&fence.settings), permit.granted()).await.ok();
+                timeout(lease.longest_watch(), permit.granted()).await.ok();
                 futures::join!(
                     rewrites::run(&context, &self.requests, &traffic),
                     checkpoints::run(&context, &housekeeping)
@@ -78,29 +79,33 @@ impl Scheduler {
                     cluster_tasks::run(&context),
                     placement::run(&context, &traffic),
                     rosters::run(&context, &roster_settings),
-                    witness::keep_objections(&fence),
+                    fence.keep_objections(),
                 )
             };
+            // Whoever runs `CHECKPOINT` may be about to stop the cluster, so that too brings a renewal forward.
+            let holding = lease.hold(&permit, self.requests.wanted.subscribe(), |error| note_failure("lease", error));
             tokio::select! {
                 biased;
                 _ = self.leading.wait_for(|&leading| !leading) => {}
-                mismatch = lease::run(&fence, mark_at_start, &permit, self.requests.wanted.subscribe(), note_failure) => {
-                    return Err(mismatch);
-                }
+                mismatch = holding => return Err(mismatch.into()),
                 _ = work => {}
             }
         }
         Ok(())
     }
 
+    fn check_leading(&self) -> Result<()> {
+        if *self.leading.borrow() { Ok(()) } else { Err(Error::retry("this log node does not lead")) }
+    }
+
+    async fn renew_lease(self, _: RenewLease) -> Result<()> {
+        self.check_leading()?;
+        self.requests.wanted.send_modify(|_| ());
+        Ok(())
+    }
+
     async fn fold_everything(self, request: FoldEverything) -> Result<bool> {
-        if !*self.leading.borrow() {
-            return Err(Error::retry("this log node does not lead"));
-        }
-        if request.through == FoldEverything::NOTHING.through {
-            self.requests.wanted.send_modify(|_| ());
-            return Ok(true);
-        }
+        self.check_leading()?;
         let through = Some(request.through);
         self.requests.wanted.send_if_modified(|wanted| {
             let is_later = through > *wanted;
@@ -141,8 +146,12 @@ struct Housekeeping(Mutex<BTreeSet<Lsn>>);
 impl Housekeeping {
     async fn propose(&self, context: &Context, command: Maintenance) -> Result<Lsn> {
         let lsn = context.log.propose(command).await?.lsn;
-        self.0.lock().insert(lsn);
+        self.note(lsn);
         Ok(lsn)
+    }
+
+    fn note(&self, lsn: Lsn) {
+        self.0.lock().insert(lsn);
     }
 
     /// The last entry, up to `lsn`, that was not housekeeping.

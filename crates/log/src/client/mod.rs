@@ -56,7 +56,8 @@ pub use self::table_locks::TableLock;
 use crate::commit_delay::{CommitDelay, GroupQueue};
 use crate::messages::{GetCatalog, GetCheckpointState, GetReports, GetSources, IsResend, SnapshotPurpose};
 use crate::{
-    Accepted, CheckpointState, FoldEverything, LogSettings, Maintenance, Report, Reports, Snapshot, SourcePosition,
+    Accepted, CheckpointState, FoldEverything, LogSettings, Maintenance, RenewLease, Report, Reports, Snapshot,
+    SourcePosition,
 };
 
 const MAX_FOLD_WAIT: Duration = Duration::from_secs(30 * 60);
@@ -264,7 +265,7 @@ impl LogClient {
 
     /// Asks the leader to renew its lease on the bucket now. It does not wait for that.
     pub async fn ask_for_renewal(&self) -> Result<()> {
-        self.link().ask(&FoldEverything::NOTHING).await.map(drop)
+        self.link().ask(&RenewLease).await
     }
 }
 

@@ -3,7 +3,7 @@
 use silt_formats::Record;
 
 use super::{applier, cluster, peers, raft, recovery, wal, witnesses};
-use crate::{FoldEverything, WarmOutput, messages, proposal};
+use crate::{FoldEverything, RenewLease, WarmOutput, messages, proposal};
 
 #[test]
 fn log_entries() {
@@ -28,6 +28,6 @@ fn raft_state() {
 
 #[test]
 fn log_messages() {
-    let record = Record::sent("log").request::<FoldEverything>().request::<WarmOutput>();
+    let record = Record::sent("log").request::<FoldEverything>().request::<RenewLease>().request::<WarmOutput>();
     witnesses::add_requests(recovery::add_requests(peers::add_requests(messages::add_requests(record)))).check();
 }

@@ -7,7 +7,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use silt_core::catalog::{OnCommit, Table};
 use silt_core::error::SqlState;
 use silt_core::{Column, Error, ErrorKind, Result};
-use silt_fence::probe;
 use silt_fold::load::{ShuffleObject, TableLoader};
 use silt_log::{LoadCommand, LoadPhase, OpenLoad, Snapshot};
 use silt_store::{ExternalObject, ExternalStore};
@@ -42,7 +41,7 @@ pub(crate) fn load<'a>(
         if outcome.as_ref().is_err_and(blames_input)
             && let Some(objects) = workspace.resources().objects.get()
         {
-            probe::check_still_shared(&objects.loader.context.fence()).await?;
+            objects.loader.context.fence().check_still_shared().await?;
         }
         outcome
     })
@@ -95,12 +94,12 @@ async fn load_objects(workspace: &mut Workspace, sql: &str, bindings: &Bindings,
     let rows: u64 = shuffled.iter().map(ShuffleObject::rows).sum();
     // A copy of the store may have only a part of the input. With no rows, there are no files or shuffle that would show it.
     if rows == 0 && access::shares_the_clusters_endpoint(&resources) {
-        Box::pin(probe::confirm_endpoint(&loader.context.fence())).await?;
+        Box::pin(loader.context.fence().confirm_endpoint()).await?;
     }
     if is_bulk {
-        loader.prepare(&open, &table.schema, &shuffled).await?;
+        let files = loader.prepare(&open, &table.schema, &shuffled).await?;
         check_unchanged(&store, &objects).await?;
-        workspace.writes_mut().push_load(open);
+        workspace.writes_mut().push_load(open, files);
     } else {
         let mut write = gather(loader, &open, workspace, &table, &shuffled).await?;
         if generates_keys {

@@ -13,7 +13,7 @@
 //! on the last listing: of two statements that both wrote parts, at least one sees the other's, and fails. The claim also tells a
 //! load that the export may yet fail.
 //!
-//! The node's endpoint may lead to a copy of the store. The [probe] shows that it does not, and the last listing that it did not
+//! The node's endpoint may lead to a copy of the store. The [probe](Fence::confirm_endpoint) shows that it does not, and the last listing that it did not
 //! while the parts were put.
 
 use std::collections::BTreeSet;
@@ -26,7 +26,7 @@ use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
-use silt_fence::{Fence, probe};
+use silt_fence::Fence;
 use silt_files::exports::{ExportPart, check_whole};
 use silt_store::{BucketLocation, ExternalObject, ExternalStore};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
@@ -167,7 +167,7 @@ impl ExportUploads {
     /// Fails unless the prefix has all of the parts and nothing else, in the store that the other nodes have.
     async fn confirm(&self) -> Result<()> {
         if let Some(cluster) = &self.cluster {
-            probe::confirm_endpoint(cluster).await?;
+            cluster.confirm_endpoint().await?;
         }
         let listed = self.refuse_others().await?;
         for key in self.made.iter().skip(1).filter(|key| !listed.contains(*key)) {

@@ -1,0 +1,57 @@
+//! The steps that tell the log of new objects. Each takes a [`Confirmed`], so none can be taken without the fence.
+//!
+//! No other crate proposes these commands, which `tests/repository` checks. A bulk load is published by its transaction's commit,
+//! so there it is the write set that asks for the [`Confirmed`].
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use silt_core::catalog::{Checkpoint, File, JobOutput};
+use silt_core::{JobId, Lsn, ObjectName, Result};
+use silt_log::Maintenance;
+
+use crate::Fence;
+use crate::confirmation::{Confirmed, NewObjects};
+
+/// What a job has announced.
+pub struct JobFiles {
+    pub job: JobId,
+    pub output: Arc<JobOutput>,
+}
+
+impl NewObjects for JobFiles {
+    fn names(&self) -> BTreeSet<&ObjectName> {
+        self.output.objects().collect()
+    }
+}
+
+/// What a bulk load has announced.
+pub struct LoadFiles {
+    pub load: JobId,
+    pub files: Vec<Arc<File>>,
+}
+
+impl NewObjects for LoadFiles {
+    fn names(&self) -> BTreeSet<&ObjectName> {
+        self.files.iter().flat_map(|file| file.objects()).collect()
+    }
+}
+
+impl Fence {
+    /// Puts a job's output in place of its inputs.
+    pub async fn swap(&self, files: Confirmed<JobFiles>) -> Result<()> {
+        // The others may have agreed on another store while this node was away.
+        self.store.until_writable().await?;
+        self.log.propose(Maintenance::Swap { job: files.job }).await.map(drop)
+    }
+
+    /// Records the manifest of a pin. Nothing but that snapshot depends on it, so the checkpoint's confirmation stands for it too.
+    pub async fn save_pin(&self, saved: Checkpoint, open: &Confirmed<Checkpoint>) -> Result<()> {
+        self.log.propose(Maintenance::SavePin { saved, open_checkpoint: open.lsn }).await.map(drop)
+    }
+
+    /// Lets the log be truncated. Returns the LSN of the entry that does so.
+    pub async fn finish_checkpoint(&self, checkpoint: Confirmed<Checkpoint>) -> Result<Lsn> {
+        Ok(self.log.propose(Maintenance::FinishCheckpoint(checkpoint.clone())).await?.lsn)
+    }
+}
