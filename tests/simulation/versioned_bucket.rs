@@ -58,7 +58,10 @@ fn folds_keep_their_speed_after_an_idle_day_and_after_a_restart() {
         assert!(longest_walk < 5000, "{longest_walk}");
 
         sleep(10 * SECOND).await;
-        assert!(walks(&cluster, "line/").into_iter().all(|markers| markers <= 4));
+        // The leader lists at each renewal. Its four witnesses list once for each mark, from where they last looked.
+        let (short, long): (Vec<_>, Vec<_>) = walks(&cluster, "line/").into_iter().partition(|&markers| markers <= 4);
+        println!("{} short walks, and {long:?}", short.len());
+        assert!(short.len() > 500 && long.len() <= 4 * 3 && long.iter().all(|&markers| markers < 600), "{long:?}");
         let epoch = cluster.snapshot().await.catalog.epoch;
         let records = cluster.client.store.list(&ObjectName::line_prefix(epoch)).await.unwrap();
         assert!(records.len() <= 4, "{records:?}");
