@@ -55,6 +55,7 @@ Many early figures come from a machine that was busy with other work, and say so
 
 **Keeping the promises**
 - [A snapshot that outlasts its replicas](lasting-snapshots.md)
+- [One fence, and nodes that the simulation can run](one-fence.md), and [listing a bucket that keeps versions](delete-markers.md)
 - [Formats that cannot change unnoticed](format-versions.md)
 - [Roles, passwords and TLS](security.md)
 - [An independent review of the security page](security-review.md)
