@@ -66,11 +66,34 @@ number of significant places, and gives `TEXT` if a second appears. That takes c
 
 | source | result |
 |---|---|
-| 174 variants of a CSV, a JSON and a JSON Lines sample, into an existing table | None was misread. 106 gave the same rows, 25 gave the text that had been changed in them, and 43 were refused with a cause. |
+| 174 variants of a CSV, a JSON and a JSON Lines sample, into an existing table | None was misread. 106 gave the same rows, 25 differed only by the change that had been made in them, and 43 were refused with a cause. |
 | The same with `--create` | 100 gave the same rows. Numbers such as `1,234.5` stay text. A row of totals or of units is loaded as a row, and so are bare delimiters if there is no key. |
 | apache/parquet-testing, from a disk | `repeated_no_annotation` now has its rows. Every other file is loaded with the same count of rows, or refused, as by `0ea95f3a`. |
 
 The variants showed one bad message: a title above the header got the advice to list the columns.
+
+## What it cost
+
+1.5 million rows of 12 columns, 247 MB as CSV and 97 MB as Parquet, went into an empty keyed table with `silt load`, on one query node. Both builds were at `opt-level` 2 and took turns, and sums checked every load.
+The new one also had plain `NUMERIC`, and lacked the last two gains in splitting. The machine's 32 cores had a load of about 35 from other work. Times are in seconds.
+
+| load | runs | `0ea95f3a`: median, and range | one reader |
+|---|---|---|---|
+| Local CSV | 6 | 2.8, 2.3 to 3.5 | 2.6, 2.4 to 2.7 |
+| The same with `--create` | 6 | 7.5, 6.6 to 9.4 | 5.6, 5.4 to 5.9 |
+| Local Parquet | 6 | 3.2, 2.7 to 3.9 | 2.6, 1.9 to 7.4 |
+| CSV in a bucket | 6 | 1.1, 0.6 to 1.7 | 1.3, 1.1 to 1.7 |
+| Parquet in a bucket | 6 | 1.8, 1.3 to 2.1 | 2.1, 1.8 to 2.3 |
+| Three rows with `--create` | 6 | 0.05 | 0.06 |
+
+The loads from a bucket looked slower, so they were run nine more times by themselves, with the query node's user time. That showed no difference beyond the noise.
+
+| load | `0ea95f3a` | one reader | processor, before and after |
+|---|---|---|---|
+| CSV in a bucket | 0.72, 0.62 to 0.84 | 0.80, 0.68 to 2.08 | 2.99 and 2.79 |
+| Parquet in a bucket | 1.37, 1.12 to 1.72 | 1.40, 1.15 to 2.00 | 2.77 and 2.67 |
+
+`silt load` now makes one more request for each CSV object, to read its header before the tasks begin. A plain `COPY` does so only for an object that it divides.
 
 ## Left as it was
 

@@ -151,7 +151,7 @@ def the_files_of_a_folder_have_one_order_on_a_disk_and_in_a_bucket():
 @case
 def an_export_that_lacks_a_part_is_not_loaded():
     with loader("--set", "load.export_object_bytes=1MiB") as it:
-        it.sql.execute("COPY (SELECT g FROM generate_series(1, 500000) g) TO 's3://data/out/'")
+        it.sql.execute("COPY (SELECT g::bigint FROM generate_series(1, 500000) g) TO 's3://data/out/'")
         parts = {key[4:]: it.bucket.s3.get_object(Bucket="data", Key=key)["Body"].read() for key in it.bucket.keys("out/")}
         assert len(parts) > 2
         for lost in (0, 1, len(parts) - 1):
