@@ -64,6 +64,15 @@ async fn assert_contents(client: &Client, expected: &Contents) {
     }
 }
 
+/// The build of version 12 stored an instant without its zone, so those views are refused until they are made again.
+async fn give_zones_to_views(client: &Client, expected: &Contents) {
+    for view in expected.keys().filter(|relation| relation.starts_with("dated_")) {
+        let definition = rows_with_retry(client, &format!("SELECT pg_get_viewdef('{view}')")).await.concat();
+        assert_eq!(error_code(client, &format!("SELECT * FROM {view}")).await, "55000");
+        rows_with_retry(client, &format!("CREATE OR REPLACE VIEW {view} AS {definition}")).await;
+    }
+}
+
 /// Writes that depend on the old key indexes, versions, markers, sequences and defaults.
 async fn write(client: &Client, expected: &mut Contents) {
     let run = async |sql: &str| rows_with_retry(client, sql).await;
@@ -131,6 +140,9 @@ async fn older_data_is_read_written_and_folded() {
         cluster.up().await;
         assert!(std::fs::read_to_string(cluster.dir.join("cluster.json")).unwrap().contains("data_version"));
         let client = cluster.client(0).await;
+        if !expected.contains_key("retyped_tail") {
+            give_zones_to_views(&client, &expected).await;
+        }
         assert_contents(&client, &expected).await;
         let mut sources = vec!["feed|3"];
         let is_since_12 = expected.contains_key("padded_tail");
