@@ -95,7 +95,9 @@ fn read_as_instants(expr: &Expr) -> Vec<&Expr> {
     let is_call = |expr: &Expr, names: &[&str]| matches!(expr, Expr::Function(call) if names.iter().any(|name| call.name.to_string().eq_ignore_ascii_case(name)));
     let operands = match expr {
         Expr::Cast { data_type, expr, .. } if is_instant(data_type) => return vec![expr],
-        Expr::BinaryOp { left, op, right } if *op != BinaryOperator::StringConcat => vec![&**left, &**right],
+        Expr::BinaryOp { left, op, right } if !matches!(op, BinaryOperator::StringConcat | BinaryOperator::Plus) => {
+            vec![&**left, &**right]
+        }
         Expr::Function(Function { args: FunctionArguments::List(list), .. })
             if is_call(expr, &["age", "coalesce", "date_bin", "greatest", "least", "nullif"]) =>
         {
@@ -126,6 +128,7 @@ mod tests {
         };
         assert!(is_refused("now() - TIMESTAMPTZ '2020-01-01'") && is_refused("'{2020-01-01}'::timestamptz[]"));
         assert!(is_refused("date_bin('1 day', now(), '2020-01-01')") && !is_refused("current_date - '2020-01-01'"));
+        assert!(!is_refused("now() + '20200101'"));
         assert!(!is_refused("'2020-01-01 00:00:00+09'::timestamptz") && !is_refused("'2020-01-01'::timestamp"));
     }
 }
