@@ -51,7 +51,6 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_exec::statement::StatementValues;
 use silt_sql::error::{from_datafusion, to_datafusion};
-use silt_sql::functions::arithmetic::QUOTIENT_SCALE;
 use silt_sql::types::{Parameter, PgType, output};
 
 pub(crate) use self::checks::listed::ListedOperators;
@@ -76,7 +75,7 @@ pub use self::tree::writes::Overriding;
 use self::typing::nominal::Nominal;
 pub(crate) use self::typing::operands::Operators;
 pub use self::typing::text_types::TypedRows;
-use self::typing::{instants, limits, operands, quotients, rounding, strict, text_types, unbounded};
+use self::typing::{instants, keys, limits, operands, strict, text_types};
 use self::workarounds::correlated::Unnester;
 use self::workarounds::{barriers, beside_sets, correlated, draws, frames, ordering, short_circuits, structure};
 use crate::request::ResultColumn;
@@ -226,7 +225,7 @@ fn analyse_in(
     }
     let finished = finish(plan.clone(), Unnester::DataFusion)?;
     // DataFusion matches the rows of a subquery to the outer row only by plain columns.
-    if unbounded::has_outer_key(&finished.0).map_err(from_datafusion)? {
+    if keys::has_outer_key(&finished.0).map_err(from_datafusion)? {
         return Ok(finish(plan, Unnester::Silt).unwrap_or(finished));
     }
     Ok(finished)
@@ -245,9 +244,6 @@ fn finish(
     let plan = frames::resolve_offsets(plan, &relations.settings.time_zone).map_err(from_datafusion)?;
     let plan = coerce(plan, state, unnester).map_err(from_datafusion)?;
     instants::note(&plan, &mut relations.instants.borrow_mut()).map_err(from_datafusion)?;
-    let has_more_places = |ty: &DataType| matches!(ty, DataType::Decimal128(_, scale) if *scale > QUOTIENT_SCALE);
-    let adds_places = plan.schema().fields().iter().any(|field| has_more_places(field.data_type()))
-        && quotients::adds_places(&plan).map_err(from_datafusion)?;
     let columns = plan.schema().fields().iter().zip(text_types).map(|(field, text_type)| {
         let ty = PgType::of(field.data_type());
         let text_type = text_type.filter(|_| !matches!(field.data_type(), DataType::Struct(_)));
@@ -259,16 +255,11 @@ fn finish(
             ty: PgType { base: text_type.and_then(Nominal::shown_as).unwrap_or(ty.base), ..ty },
             is_record: relations.makes_records.get() && output::holds_rows(field.data_type()),
             is_declared,
-            is_computed: adds_places && !is_declared && has_more_places(field.data_type()),
+            is_computed: false,
             is_unbounded: false,
         }
     });
-    let mut columns: Vec<_> = columns.collect();
-    let plan = unbounded::apply(plan, relations.settings, &mut columns).map_err(from_datafusion)?;
-    let plan = match &relations.settings.write_demands {
-        Some(demands) => rounding::apply(plan, demands).map_err(from_datafusion)?,
-        None => plan,
-    };
+    let columns = columns.collect();
     let plan = strict::apply(plan, &relations.settings.time_zone).map_err(from_datafusion)?;
     growth::check(&plan).map_err(from_datafusion)?;
     let decorrelate = |plan| match unnester {

@@ -1,8 +1,7 @@
 //! Whether a parameter that is a number may have a fraction, and whether one that is a time may have a time of day.
 //!
-//! Drivers convert a value to the type that is described, and some cut off its fraction without a word. DataFusion's guess is wrong
-//! in two ways. It says integer beside `sum(bigint)` and `extract`, which [are integers](quotients) only here. And it reads
-//! the places of a parameter from the top of the plan, where PostgreSQL goes by the one that it reads first.
+//! Drivers convert a value to the type that is described, and some cut off its fraction without a word. DataFusion's guess may be
+//! wrong, since it reads the places of a parameter from the top of the plan, where PostgreSQL goes by the one that it reads first.
 
 use std::collections::HashMap;
 
@@ -17,7 +16,7 @@ use silt_sql::types::PgType;
 use super::checks::listed::OF_ONE_TYPE;
 use super::parameter_peers::{common_type, parameter_in};
 use super::parameter_places::index_in;
-use super::typing::quotients::{self, OuterWidths};
+use super::typing::numbers::{is_number, operands_of};
 
 pub(super) fn item_of(ty: PgType) -> DataType {
     PgType { is_array: false, ..ty }.arrow()
@@ -25,7 +24,6 @@ pub(super) fn item_of(ty: PgType) -> DataType {
 
 /// The parameters whose places are all beside numbers or times, and either all beside integers or none.
 pub(super) fn agreed_types(plan: &LogicalPlan) -> Result<Vec<(usize, PgType)>> {
-    let outer = OuterWidths::of(plan)?;
     let (mut counts, mut found) = (HashMap::<usize, usize>::new(), Vec::new());
     plan.apply_with_subqueries(|node| {
         let inputs = node.inputs();
@@ -34,7 +32,7 @@ pub(super) fn agreed_types(plan: &LogicalPlan) -> Result<Vec<(usize, PgType)>> {
             let types = types.into_iter().collect::<Option<Vec<_>>>();
             let ty = types
                 .and_then(|it| common_type(it.into_iter()))
-                .filter(|&ty| item_of(ty).is_numeric() || item_of(ty).is_temporal());
+                .filter(|&ty| is_number(&item_of(ty)) || item_of(ty).is_temporal());
             found.extend(parameters.into_iter().filter_map(|it| index_in(parameter_in(it)?).zip(ty)));
         };
         if let LogicalPlan::Union(union) = node {
@@ -48,7 +46,7 @@ pub(super) fn agreed_types(plan: &LogicalPlan) -> Result<Vec<(usize, PgType)>> {
                     _ => Either::Right(side),
                 });
                 if !parameters.is_empty() {
-                    note(parameters, others.into_iter().map(|side| outer.type_of_column(side, index)).collect());
+                    note(parameters, others.into_iter().map(|side| type_of_column(side, index)).collect());
                 }
             }
         }
@@ -64,15 +62,13 @@ pub(super) fn agreed_types(plan: &LogicalPlan) -> Result<Vec<(usize, PgType)>> {
                     _ => None,
                 };
                 if let Some((value @ Expr::Placeholder(_), query)) = compared {
-                    note(vec![value], vec![outer.type_of_column(query, 0)]);
+                    note(vec![value], vec![type_of_column(query, 0)]);
                 }
                 for peers in peers_in(expr) {
                     let (parameters, others): (Vec<_>, Vec<_>) =
                         peers.into_iter().partition(|it| matches!(it, Expr::Placeholder(_)));
                     if !parameters.is_empty() {
-                        let type_of =
-                            |it: &Expr| quotients::true_type(it, it.get_type(&schema).ok()?, &inputs, &outer, &schema);
-                        note(parameters, others.into_iter().map(type_of).collect());
+                        note(parameters, others.into_iter().map(|it| it.get_type(&schema).ok()).collect());
                     }
                 }
                 Ok(TreeNodeRecursion::Continue)
@@ -84,6 +80,10 @@ pub(super) fn agreed_types(plan: &LogicalPlan) -> Result<Vec<(usize, PgType)>> {
         (are_alike && counts.get(&index) == Some(&types.len())).then(|| (index, types[0]))
     };
     Ok(found.into_iter().into_group_map().into_iter().filter_map(agree).collect())
+}
+
+fn type_of_column(plan: &LogicalPlan, index: usize) -> Option<DataType> {
+    Some(plan.schema().fields().get(index)?.data_type().clone())
 }
 
 /// Whether it is a parameter that is a whole column of a set operation.
@@ -100,6 +100,7 @@ fn peers_in(expr: &Expr) -> Vec<Vec<&Expr>> {
             | Divide | Modulo => vec![vec![&*it.left, &*it.right]],
             _ => Vec::new(),
         },
+        _ if let Some(operands) = operands_of(expr) => vec![operands.iter().collect()],
         Expr::Between(it) if matches!(*it.expr, Expr::Placeholder(_)) => vec![vec![&*it.expr, &*it.low]],
         Expr::Between(it) => vec![vec![&*it.expr, &*it.low], vec![&*it.expr, &*it.high]],
         Expr::InList(it) if matches!(*it.expr, Expr::Placeholder(_)) && it.list.iter().any(Expr::any_column_refs) => {

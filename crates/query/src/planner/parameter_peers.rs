@@ -12,11 +12,11 @@ use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, lit};
 use silt_core::ColumnType;
 use silt_sql::functions::casts::{TO_JSON, TO_JSONB};
 use silt_sql::functions::overloads::Overloads;
-use silt_sql::types::PgType;
+use silt_sql::types::{NUMERIC, PgType};
 
 use super::checks::listed::OF_ONE_TYPE;
 use super::relations::Relations;
-use super::typing::text_types;
+use super::typing::{numbers, text_types};
 
 /// Shows `note` the name of each such parameter, with its type.
 pub(super) fn infer(plan: LogicalPlan, relations: &Relations<'_>, mut note: impl FnMut(&str, PgType)) -> Result<()> {
@@ -79,6 +79,7 @@ fn operand_types<'a>(expr: &'a Expr, schema: &DFSchema) -> Vec<(&'a Expr, PgType
             let wanted = call.args.iter().zip(overloads.wanted_types(&call.args, schema).unwrap_or_default());
             wanted.filter_map(|(value, ty)| Some((value, sendable(&ty)?))).collect()
         }
+        _ if let Some(operands) = numbers::operands_of(expr) => as_peers(operands, schema),
         Expr::ScalarFunction(call) if OF_ONE_TYPE.contains(&call.name()) => as_peers(&call.args, schema),
         Expr::WindowFunction(call) if ["lag", "lead"].contains(&call.fun.name()) => {
             as_peers(call.params.args.iter().step_by(2), schema)
@@ -105,8 +106,9 @@ fn as_peers<'a>(values: impl IntoIterator<Item = &'a Expr>, schema: &DFSchema) -
 
 pub(super) fn common_type(types: impl Iterator<Item = DataType>) -> Option<PgType> {
     let known = Vec::from_iter(types.filter(|ty| !ty.is_null()));
-    // DataFusion would choose a decimal for one and a float.
-    sendable(&known.iter().find(|ty| **ty == DataType::Float64).cloned().or_else(|| type_union_resolution(&known))?)
+    // DataFusion would choose a decimal for one and a float, and nothing for a plain `NUMERIC` and another number.
+    let widest = [DataType::Float64, NUMERIC].into_iter().find(|ty| known.contains(ty));
+    sendable(&widest.or_else(|| type_union_resolution(&known))?)
 }
 
 /// The type, if a client can send a value of it.

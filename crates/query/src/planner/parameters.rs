@@ -24,11 +24,9 @@ use super::relations::Relations;
 use super::tree::syntax::{
     arguments, case_when, cast, data_type, flow, last_name, literal, null, number, outcome, string, take,
 };
+use super::typing::numbers::is_number;
 use crate::request::ResultColumn;
 use crate::system::relation_operand;
-
-/// Enough for 38 digits on each side of the point.
-const WIDE_PRECISION: u64 = 76;
 
 /// A parameter has one type, which its first place gives it. So in `at >= $1 AND day >= $1`, the date is compared with a timestamp,
 /// where a quoted literal would lose its time of day. Only such a value costs this second planning.
@@ -76,7 +74,6 @@ pub(super) fn bind(query: &mut ast::Query, parameters: &[Parameter], zone: &Time
         // Beside an array or a `JSONB`, a parameter that the client calls a text is one, and not another of those.
         cast_joined(query, |expr| index_of(expr).and_then(|index| parameters.get(index)).is_some_and(is_declared));
         cast_open(query, |expr| is_open(expr, type_of));
-        widen_long_operands(query, parameters, zone);
         bind_lists_of_texts(query, type_of, |index| value(&parameters[index]))?;
     }
     for_each_placeholder(query, |index, expr| {
@@ -172,30 +169,6 @@ fn bind_places(query: &mut ast::Query, value: impl Fn(usize) -> Option<u8>) {
             && let Some(places) = index_of(argument).and_then(&value)
         {
             *argument = number(places);
-        }
-        ControlFlow::<()>::Continue(())
-    });
-}
-
-/// Casts each [long number](Parameter::long_scale) in a sum or a product to a type that is computed with all its digits.
-fn widen_long_operands(query: &mut ast::Query, parameters: &[Parameter], zone: &TimeZone) {
-    use BinaryOperator::*;
-    let scales = Vec::from_iter(parameters.iter().map(|parameter| parameter.long_scale(zone)));
-    if scales.iter().all(Option::is_none) {
-        return;
-    }
-    let _ = walk_expressions_mut(query, |expr| {
-        if let Expr::BinaryOp { left, op: Plus | Minus | Multiply, right } = expr {
-            for operand in [left, right] {
-                let value = match &**operand {
-                    Expr::Cast { expr, data_type: ast::DataType::Numeric(ast::ExactNumberInfo::None), .. } => &**expr,
-                    other => other,
-                };
-                if let Some(scale) = index_of(value).and_then(|index| *scales.get(index)?) {
-                    let digits = ast::ExactNumberInfo::PrecisionAndScale(WIDE_PRECISION, scale.into());
-                    **operand = cast(value.clone(), ast::DataType::Numeric(digits));
-                }
-            }
         }
         ControlFlow::<()>::Continue(())
     });
@@ -314,7 +287,7 @@ fn with_true_types(
     });
     let may_be_wrong = |index: usize, ty: PgType| {
         let may_be_cut = PgType::from(ColumnType::TimestampTz).keeps_more_than(ty);
-        item_of(ty).is_numeric() || may_be_cut && counts.get(&index).is_some_and(|&count| count > 1)
+        is_number(&item_of(ty)) || may_be_cut && counts.get(&index).is_some_and(|&count| count > 1)
     };
     let is_open = |index: usize| is_open(index) && types.get(index).is_some_and(|&ty| may_be_wrong(index, ty));
     if !(0..types.len()).any(is_open) {
@@ -487,6 +460,7 @@ fn named_type(name: &ast::DataType, relations: &Relations<'_>) -> Option<PgType>
         normalise_type(&mut name).ok()?;
     }
     match &name {
+        ast::DataType::Numeric(_) | ast::DataType::Decimal(_) | ast::DataType::Dec(_) => Some(ColumnType::AnyNumeric.into()),
         ast::DataType::JSON => Some(ColumnType::Json.into()),
         ast::DataType::JSONB => Some(ColumnType::Jsonb.into()),
         ast::DataType::Custom(name, _) if last_name(name) == "oid" => Some(BaseType::Oid.into()),

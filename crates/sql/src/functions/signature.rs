@@ -67,7 +67,7 @@ impl Type {
     pub(crate) const INSTANTS: &[Self] = &[Self::Date, Self::Timestamp, Self::TimestampTz];
 
     /// The type of an argument. DataFusion reads `1` as a `BIGINT` and `'a'` as text, so it matters what is a literal.
-    pub(crate) fn of_argument(ty: &DataType, literal: Option<&ScalarValue>) -> Self {
+    pub fn of_argument(ty: &DataType, literal: Option<&ScalarValue>) -> Self {
         match literal {
             Some(ScalarValue::Utf8(_)) => Self::Unknown,
             Some(ScalarValue::Int64(Some(value))) if i32::try_from(*value).is_ok() => Self::Int4,

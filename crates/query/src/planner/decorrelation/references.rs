@@ -15,7 +15,8 @@ use datafusion::logical_expr::planner::{PlannedRelation, RelationPlanner, Relati
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Join, LogicalPlan, Operator, Projection, Subquery};
 use datafusion::sql::sqlparser::ast::TableFactor;
-use silt_sql::functions::arithmetic::{FLOAT_DIV, FLOAT_REM, NUMERIC_DIV, NUMERIC_REM};
+use silt_sql::functions::arithmetic::{FLOAT_DIV, FLOAT_REM, NUMERIC_REM};
+use silt_sql::functions::numeric::{NUMERIC_DIV, NUMERIC_MOD};
 
 use crate::planner::rewrite::each_expr;
 use crate::planner::workarounds::draws::has_volatile_expression;
@@ -105,7 +106,7 @@ fn divides_or_parses(root: &Expr, schema: &DFSchema) -> bool {
         Expr::BinaryExpr(BinaryExpr { op: Operator::Divide | Operator::Modulo, right, .. }) => varies(right),
         Expr::Cast(cast) => is_text(&cast.expr) && !cast.field.data_type().is_string(),
         Expr::ScalarFunction(call)
-            if [&NUMERIC_DIV, &NUMERIC_REM, &FLOAT_DIV, &FLOAT_REM].iter().any(|it| ***it == call.func) =>
+            if [&NUMERIC_DIV, &NUMERIC_MOD, &NUMERIC_REM, &FLOAT_DIV, &FLOAT_REM].iter().any(|it| ***it == call.func) =>
         {
             varies(&call.args[1])
         }

@@ -1,27 +1,41 @@
 //! Casts and the names of types, respelled in the syntax tree.
 
 use datafusion::sql::sqlparser::ast::{self, CharacterLength, DataType, ExactNumberInfo, Expr, Value};
-use silt_core::{ColumnType, Result};
+use silt_core::error::SqlState;
+use silt_core::{ColumnType, Error, Numeric, Result};
 use silt_sql::types::declared::{MAX_NAME_BYTES, column_type, limit_precision};
-use silt_sql::types::input::Decimal;
 
 use super::{containers, times};
 use crate::planner::tree::syntax::{
     PADDED_MARK, arguments, call, cast, data_type, last_name, literal, number, string, string_in, take,
 };
+use crate::planner::typing::numbers::as_decimal;
 use crate::system::OID_ALIASES;
 
-/// A `NUMERIC` of just the precision and scale that this number has.
+/// PostgreSQL's limit for the precision that a type may declare.
+const MAX_PRECISION: u64 = 1000;
+
+/// A decimal of just the precision and scale that this number has, or else a plain `NUMERIC`.
 pub(super) fn numeric(text: &str) -> Result<Expr> {
-    let Decimal { unscaled, scale } = Decimal::from_exact_text(text.as_bytes())?;
-    let precision = (unscaled.unsigned_abs().checked_ilog10().unwrap_or(0) + 1).max(scale.into());
-    if scale > 0 {
+    let value = Numeric::parse(text.as_bytes())?;
+    Ok(match as_decimal(&value) {
         // DataFusion reads this spelling as a literal of that type, whose value a function's type can depend on.
-        let digits = format!("{:01$}", unscaled.unsigned_abs(), usize::from(scale) + 1);
-        let (whole, fraction) = digits.split_at(digits.len() - usize::from(scale));
-        return Ok(number(format!("{}{whole}.{fraction}", if unscaled < 0 { "-" } else { "" })));
+        Some((_, _, 1..)) => number(value),
+        Some((_, precision, _)) => {
+            cast(string(value.to_string()), DataType::Numeric(ExactNumberInfo::PrecisionAndScale(precision.into(), 0)))
+        }
+        None => cast(string(text), DataType::Numeric(ExactNumberInfo::None)),
+    })
+}
+
+/// The precision and scale of a `NUMERIC` that is wider than any decimal.
+fn wide_digits(ty: &DataType) -> Option<(u64, i64)> {
+    let (DataType::Numeric(digits) | DataType::Decimal(digits) | DataType::Dec(digits)) = ty else { return None };
+    match *digits {
+        ExactNumberInfo::Precision(precision @ 39..) => Some((precision, 0)),
+        ExactNumberInfo::PrecisionAndScale(precision @ 39.., scale) => Some((precision, scale)),
+        _ => None,
     }
-    Ok(cast(string(text), DataType::Numeric(ExactNumberInfo::PrecisionAndScale(precision.into(), scale.into()))))
 }
 
 /// Gives a type the one spelling that later passes know. Every type is in `pg_catalog` or `information_schema`,
@@ -32,6 +46,7 @@ pub(crate) fn normalise_type(ty: &mut DataType) -> Result<()> {
         DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, size)) => {
             *size = None;
             normalise_type(item)?;
+            limit_precision(item)?;
         }
         DataType::Custom(name, modifiers)
             if !modifiers.is_empty() && (name.0.len() > 1 || last_name(name) == "bpchar") =>
@@ -45,7 +60,7 @@ pub(crate) fn normalise_type(ty: &mut DataType) -> Result<()> {
         }
         _ => {}
     }
-    limit_precision(ty)
+    Ok(())
 }
 
 /// The name of the type, or of its elements, if that is `regclass` or one of its like.
@@ -132,7 +147,15 @@ pub(super) fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<
         DataType::Timestamp(..) | DataType::Time(..) | DataType::Interval { .. } => times::respell_cast(expr, ty)?,
         DataType::JSON => Some(call("json", [take(expr)])),
         DataType::JSONB => Some(call("jsonb", [take(expr)])),
-        DataType::Numeric(ExactNumberInfo::None) | DataType::Decimal(ExactNumberInfo::None) => {
+        _ if let Some((precision, scale)) = wide_digits(ty) => {
+            if precision > MAX_PRECISION {
+                let message = format!("NUMERIC precision {precision} must be between 1 and {MAX_PRECISION}");
+                return Err(Error::invalid(SqlState::INVALID_PARAMETER, message));
+            }
+            let digits = [number(precision), number(scale)].map(|it| cast(it, DataType::Int(None)));
+            Some(call("numeric_fit", [call("numeric", [take(expr)])].into_iter().chain(digits)))
+        }
+        DataType::Numeric(ExactNumberInfo::None) | DataType::Decimal(ExactNumberInfo::None) | DataType::Dec(ExactNumberInfo::None) => {
             Some(string_in(expr).map(numeric).transpose()?.unwrap_or_else(|| call("numeric", [take(expr)])))
         }
         DataType::Varchar(Some(CharacterLength::IntegerLength { length, .. }))

@@ -187,14 +187,15 @@ pub(crate) fn has_order(function: &Function) -> bool {
     function.over.is_none() && matches!(&function.args, FunctionArguments::List(list) if !list.clauses.is_empty())
 }
 
-/// Adjusts a call of `string_agg`, or one of `sum` or `avg` that has an order, now that its arguments have types.
+/// Adjusts a call of `string_agg`, or one of `sum` or `avg` that may have an order, now that its arguments have types.
 pub(crate) fn adjust(call: logical::Expr, schema: &DFSchema) -> Result<logical::Expr> {
     let mut total = match call {
         logical::Expr::AggregateFunction(total) if total.func.name() != "string_agg" => total,
         other => return adjust_string_agg(other, schema),
     };
     // Only a sum of floats depends on the order of its terms.
-    if !matches!(&total.params.args[..], [value] if value.get_type(schema).is_ok_and(|ty| ty.is_floating())) {
+    let is_of_floats = matches!(&total.params.args[..], [value] if value.get_type(schema).is_ok_and(|ty| ty.is_floating()));
+    if !is_of_floats || total.params.order_by.is_empty() {
         return Ok(logical::Expr::AggregateFunction(total));
     }
     let flags = [total.func.name() == "avg", std::mem::take(&mut total.params.distinct)].map(logical::lit);

@@ -24,6 +24,5 @@ pub(crate) mod short_aliases;
 pub(crate) mod spellings;
 pub(crate) mod times;
 pub(crate) mod whole_rows;
-mod wide_casts;
 pub(crate) mod wildcards;
 pub(crate) mod with_names;

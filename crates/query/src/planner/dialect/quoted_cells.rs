@@ -49,7 +49,7 @@ pub(crate) fn restore(mut node: LogicalPlan) -> Result<LogicalPlan> {
     Ok(node)
 }
 
-fn hidden_in(cell: &Expr) -> Option<&Expr> {
+pub(crate) fn hidden_in(cell: &Expr) -> Option<&Expr> {
     match cell {
         Expr::Cast(cast) => hidden_in(&cast.expr),
         Expr::ScalarFunction(call) if call.func == *NAMED_CAST => match &call.args[..] {

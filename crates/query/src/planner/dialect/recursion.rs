@@ -1,4 +1,4 @@
-//! What the names in a `WITH RECURSIVE` mean.
+//! What the names in a `WITH RECURSIVE` mean, and which of its columns may change their scales.
 //!
 //! Each of its queries may read any other, even a later one. DataFusion plans them in order, and would read a table of that
 //! name instead. It also drops a `WITH` that stands before the union of one of them.
@@ -6,12 +6,13 @@
 use std::collections::{BTreeSet, HashMap};
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{Cte, Query, SetExpr, With};
+use datafusion::sql::sqlparser::ast::{Cte, Expr, Query, SelectItem, SetExpr, Value, With};
 use silt_core::{Error, Result};
 use silt_sql::walk::walk_relations;
 
+use crate::planner::tree::names;
 use crate::planner::tree::parse::too_complex;
-use crate::planner::tree::syntax::{MAX_COPIED_BYTES, last_name, name_of, select_of};
+use crate::planner::tree::syntax::{MAX_COPIED_BYTES, TERM_MARK, last_name, literal, mark_as, name_of, select_of};
 
 pub(super) fn respell(with: &mut With) -> Result<()> {
     if !with.recursive {
@@ -65,4 +66,40 @@ fn give_with_to_each_term(query: &mut Query) -> Result<()> {
         **term = SetExpr::Query(alone);
     }
     Ok(())
+}
+
+/// Marks the columns of the terms, so that a decimal among them becomes a plain `NUMERIC`: `balance * 1.05` has more places in each
+/// round. The terms must agree, so a column that a wildcard may stand for in one of them is marked in none.
+pub(super) fn mark_columns(with: &mut With) {
+    for table in with.cte_tables.iter_mut().filter(|_| with.recursive) {
+        if !matches!(*table.query.body, SetExpr::SetOperation { .. }) {
+            continue;
+        }
+        let (mut lists, mut rows, mut bodies) = (Vec::new(), Vec::new(), vec![&mut *table.query.body]);
+        while let Some(body) = bodies.pop() {
+            match body {
+                SetExpr::SetOperation { left, right, .. } => bodies.extend([&mut **left, &mut **right]),
+                SetExpr::Query(query) => bodies.push(&mut query.body),
+                SetExpr::Select(select) => lists.push(&mut select.projection),
+                SetExpr::Values(values) => rows.extend(&mut values.rows),
+                _ => {}
+            }
+        }
+        let after_wildcards = |list: &[SelectItem]| list.iter().rev().take_while(|it| names::of_item(it).is_some()).count();
+        let count = lists.iter().map(|list| after_wildcards(list)).min().unwrap_or(0);
+        for item in lists.into_iter().flat_map(|list| list.iter_mut().rev().take(count)) {
+            match (names::of_item(item), &mut *item) {
+                (_, SelectItem::ExprWithAlias { expr, .. }) => mark_column(expr),
+                (Some(name), SelectItem::UnnamedExpr(expr)) => *item = names::item(mark_as(expr, TERM_MARK), name),
+                _ => {}
+            }
+        }
+        rows.into_iter().flat_map(|row| row.iter_mut().rev().take(count)).for_each(mark_column);
+    }
+}
+
+fn mark_column(value: &mut Expr) {
+    if matches!(literal(value), None | Some(Value::Number(..))) {
+        *value = mark_as(value, TERM_MARK);
+    }
 }

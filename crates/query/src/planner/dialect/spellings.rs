@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use chrono::DateTime;
 use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, DataType, ExactNumberInfo, Expr, LimitClause, Select, SelectItem, SetExpr, SetOperator,
+    self, BinaryOperator, DataType, Expr, LimitClause, Select, SelectItem, SetExpr, SetOperator,
     SetQuantifier, TableFactor, UnaryOperator, Value, VisitorMut,
 };
 use itertools::Itertools;
@@ -14,15 +14,12 @@ use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result};
 use silt_exec::settings::QuerySettings;
 use silt_exec::statement::StatementValues;
-use silt_sql::long_numbers::{self, FoldedConstant, is_extreme_float};
 use silt_sql::types::convert::array_items;
 use silt_sql::types::declared::column_type;
-use silt_sql::types::input::Decimal;
 use silt_sql::walk::walk_mut;
 
 use super::casts::{item_type, normalise_type, numeric, respell_cast, uncast_varchars};
 use super::named_windows::{self, NamedWindows};
-use super::wide_casts;
 use super::{
     collectors, containers, join_aliases, quoted_cells, quoted_conditions, recursion, row_in, rows, set_returning,
     times,
@@ -31,8 +28,8 @@ use crate::planner::checks::listed;
 use crate::planner::tree::names;
 use crate::planner::tree::parse::too_complex;
 use crate::planner::tree::syntax::{
-    EXTREME_MARK, LIST_MARK, MAX_COPIED_BYTES, NEGATED_MARK, arguments, binary, call, cast, data_type, flow,
-    is_volatile, last_name, literal, mark, mark_as, name_of, narrow, null, number, operator, outcome, string,
+    CELL_MARK, LIST_MARK, MAX_COPIED_BYTES, NEGATED_MARK, POSITIVE_MARK, arguments, binary, call, cast, data_type, flow,
+    has_mark, integer_in, is_volatile, last_name, literal, mark, mark_as, name_of, narrow, null, number, operator, outcome, string,
     string_in, take,
 };
 
@@ -80,7 +77,8 @@ impl VisitorMut for Dialect<'_> {
         flow(respell_query(query))
     }
 
-    fn post_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<Error> {
+    fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
+        query.with.iter_mut().for_each(recursion::mark_columns);
         self.windows.pop();
         ControlFlow::Continue(())
     }
@@ -111,29 +109,10 @@ impl VisitorMut for Dialect<'_> {
         flow(row_in::respell_value(expr))?;
         trim_listed_chars(expr);
         collectors::fold_separator(expr);
-        match long_numbers::fold(expr) {
-            Some(FoldedConstant::Number(digits)) => {
-                *expr = cast(string(digits), DataType::Numeric(ExactNumberInfo::None))
-            }
-            Some(FoldedConstant::Float(digits)) => *expr = cast(string(digits), DataType::DoublePrecision),
-            Some(FoldedConstant::Truth(truth)) => *expr = cast(Expr::value(Value::Boolean(truth)), DataType::Boolean),
-            None => {}
-        }
         if let Expr::Cast { data_type, .. } = expr {
-            wide_casts::spare(data_type);
             flow(normalise_type(data_type))?;
         }
         containers::cast_each_element(expr);
-        // A cast that gives the digits to keep may round a number that has more than any `NUMERIC`.
-        if let Expr::Cast { expr: value, data_type, .. } = expr
-            && (matches!(
-                column_type(data_type),
-                Ok(ColumnType::Numeric { .. } | ColumnType::Real | ColumnType::Double)
-            ) || matches!(data_type, DataType::BigNumeric(_)))
-            && let Some(digits) = number_in(value).filter(|it| Decimal::from_exact_text(it.as_bytes()).is_err())
-        {
-            **value = string(digits);
-        }
         // Without its minus, the least BIGINT is not one.
         if let Expr::UnaryOp { op: UnaryOperator::Minus, expr: digits } = expr
             && matches!(literal(digits), Some(Value::Number(digits, _)) if digits.parse() == Ok(i64::MIN.unsigned_abs()))
@@ -191,9 +170,9 @@ impl Dialect<'_> {
                 **expr = Expr::Nested(take(expr).into());
                 None
             }
-            Expr::UnaryOp { op: UnaryOperator::Minus, expr } if literal(expr).is_none() => {
-                **expr = mark_as(expr, NEGATED_MARK);
-                None
+            Expr::UnaryOp { op: UnaryOperator::Minus, expr } if literal(expr).is_none() => Some(mark_as(expr, NEGATED_MARK)),
+            Expr::UnaryOp { op: UnaryOperator::Plus, expr } if literal(expr).is_none() && integer_in(expr).is_none() => {
+                Some(mark_as(expr, POSITIVE_MARK))
             }
             Expr::UnaryOp { op, expr } => listed::respell_prefix(op, expr),
             Expr::Case { conditions, else_result, .. } => {
@@ -213,7 +192,6 @@ impl Dialect<'_> {
                 None
             }
             Expr::Cast { expr: value, data_type, .. } => {
-                let precision = wide_casts::restore(data_type).map(number);
                 let respelled = respell_cast(value, data_type)?;
                 // Arrow's type does not say that these were declared, so `typing/text_types.rs` reads it from the name.
                 let declares = matches!(
@@ -222,10 +200,7 @@ impl Dialect<'_> {
                 );
                 if declares || respelled.is_none() && literal(value).is_none() {
                     let name = string(data_type.to_string());
-                    Some(call(
-                        "named_cast",
-                        [respelled.unwrap_or_else(|| take(expr)), name].into_iter().chain(precision),
-                    ))
+                    Some(call("named_cast", [respelled.unwrap_or_else(|| take(expr)), name]))
                 } else {
                     respelled
                 }
@@ -317,14 +292,18 @@ impl Dialect<'_> {
             }
             "percentile_cont" | "percentile_disc" | "mode" => collectors::respell(function),
             "string_agg" => collectors::respell(function).or(Some(mark(&mut Expr::Function(function.clone())))),
-            "sum" | "avg" if collectors::has_order(function) => Some(mark(&mut Expr::Function(function.clone()))),
+            "sum" | "avg" => {
+                arguments(function).for_each(narrow);
+                let is_marked = collectors::has_order(function) || function.over.is_none() && arguments(function).any(|it| has_mark(it));
+                is_marked.then(|| mark(&mut Expr::Function(function.clone())))
+            }
             "floor" | "ceil" | "ceiling" | "round" | "trunc" => {
                 arguments(function).take(1).for_each(times::widen_rounded_field);
                 None
             }
             "lag" | "lead" => {
                 arguments(function).step_by(2).for_each(narrow);
-                None
+                (arguments(function).count() == 3).then(|| mark(&mut Expr::Function(function.clone())))
             }
             "array" => match &function.args {
                 ast::FunctionArguments::Subquery(query) => Some(collectors::array_of(query.clone())?),
@@ -412,13 +391,27 @@ fn respell_query(query: &mut ast::Query) -> Result<()> {
             SetExpr::SetOperation { left, right, .. } => bodies.extend([&mut **left, &mut **right]),
             SetExpr::Values(values) => {
                 quoted_cells::hide(values);
-                values.rows.iter_mut().flat_map(|row| row.iter_mut()).for_each(narrow);
+                let has_many = values.rows.len() > 1;
+                for cell in values.rows.iter_mut().flat_map(|row| row.iter_mut()) {
+                    if has_many && may_be_plain_numeric(cell) {
+                        *cell = mark_as(cell, CELL_MARK);
+                    }
+                    narrow(cell);
+                }
             }
             SetExpr::Select(_) | SetExpr::Query(_) | SetExpr::Table(_) => {}
             _ => return Err(Error::unsupported("a query cannot contain a write")),
         }
     }
     Ok(())
+}
+
+fn may_be_plain_numeric(cell: &Expr) -> bool {
+    match literal(cell) {
+        Some(Value::Number(digits, _)) => digits.len() > 38 || digits.contains(['e', 'E']),
+        Some(_) => false,
+        None => integer_in(cell).is_none(),
+    }
 }
 
 /// Where an `IN` list has several constants, they take the type of its subject, even those that are cast to `TEXT`. That shows
@@ -462,7 +455,7 @@ fn may_be_rounded(item: &Expr) -> bool {
         None => match item {
             Expr::UnaryOp { expr, .. } | Expr::Nested(expr) => may_be_rounded(expr),
             Expr::Cast { data_type, .. } => {
-                matches!(column_type(data_type), Ok(ColumnType::Numeric { .. } | ColumnType::Int | ColumnType::BigInt))
+                matches!(column_type(data_type), Ok(ColumnType::Numeric { .. } | ColumnType::AnyNumeric | ColumnType::Int | ColumnType::BigInt))
             }
             Expr::Function(function) => last_name(&function.name) != "row",
             _ => matches!(item, Expr::BinaryOp { .. }),
@@ -474,26 +467,9 @@ fn respell_literal(value: &mut Value) -> Result<Option<Expr>> {
     Ok(match value {
         Value::EscapedStringLiteral(text) | Value::UnicodeStringLiteral(text) => Some(string(std::mem::take(text))),
         Value::DollarQuotedString(dollars) => Some(string(std::mem::take(&mut dollars.value))),
-        Value::Number(digits, _) if digits.parse::<i64>().is_err() => {
-            let digits = digits.replace('_', "");
-            Some(match is_extreme_float(&digits) {
-                true => call("named_cast", [cast(string(digits), DataType::DoublePrecision), string(EXTREME_MARK)]),
-                false => numeric(&digits)?,
-            })
-        }
+        Value::Number(digits, _) if digits.parse::<i64>().is_err() => Some(numeric(&digits.replace('_', ""))?),
         _ => None,
     })
-}
-
-fn number_in(expr: &Expr) -> Option<String> {
-    match expr {
-        Expr::Nested(inner) => number_in(inner),
-        Expr::UnaryOp { op: UnaryOperator::Minus, expr } => {
-            number_in(expr).filter(|digits| !digits.starts_with('-')).map(|digits| format!("-{digits}"))
-        }
-        _ if let Some(Value::Number(digits, _)) = literal(expr) => Some(digits.replace('_', "")),
-        _ => None,
-    }
 }
 
 /// `x = ANY('{1,2}')` is `x IN ('1', '2')`, whose items take the type of `x`, and by which scans can prune.

@@ -11,10 +11,9 @@ use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Whitespace};
-use silt_core::ColumnType;
+use silt_core::{ColumnType, Numeric};
 use silt_exec::settings::QuerySettings;
 use silt_part::arrow_type;
-use silt_sql::types::input::Decimal;
 use silt_sql::types::{Parameter, PgType, TimeZone, convert};
 
 use crate::planner::parameter_places::index_in;
@@ -167,7 +166,7 @@ impl QueryShape {
         let value = |(text, ty): (&String, &DataType)| match ty {
             DataType::Utf8View => Some(ScalarValue::Utf8View(Some(text.clone()))),
             DataType::Decimal128(_, scale)
-                if i64::from(Decimal::from_text(text.as_bytes()).ok()?.scale) > i64::from(*scale) =>
+                if i64::from(Numeric::parse(text.as_bytes()).ok()?.scale()) > i64::from(*scale) =>
             {
                 None
             }

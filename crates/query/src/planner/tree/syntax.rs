@@ -227,7 +227,9 @@ pub(crate) fn integer_in(expr: &Expr) -> Option<i64> {
 }
 
 const MARK: &str = "once typed";
-pub(crate) const NEGATED_MARK: &str = "to be negated";
+/// The marks that stand for `-` and `+` before an operand, which DataFusion refuses for a plain `NUMERIC`.
+pub(crate) const NEGATED_MARK: &str = "negated";
+pub(crate) const POSITIVE_MARK: &str = "with a plus sign";
 /// The mark of a `coalesce` that stands for its first argument, with the type that both have in common.
 pub(crate) const MERGED_MARK: &str = "merged by using";
 /// The mark of a `coalesce` of two equal values that stands for the one with the wider type.
@@ -237,8 +239,10 @@ pub(crate) const WIDER_MARK: &str = "the wider one";
 pub(crate) const LEFT_TYPE_MARK: &str = "merged in the left type";
 /// The mark of an element that is cast with its array, and so must not be an array itself.
 pub(crate) const ELEMENT_MARK: &str = "element of an array";
-/// What a `named_cast` has for a name if it holds a number such as `1e300`, which is a float only because no `NUMERIC` can hold it.
-pub(crate) const EXTREME_MARK: &str = "extreme number";
+/// The mark of a cell of `VALUES` that may be a plain `NUMERIC`.
+pub(crate) const CELL_MARK: &str = "cell of a list of values";
+/// The mark of a column of a recursive query, whose scale may change with each round.
+pub(crate) const TERM_MARK: &str = "column of a recursion";
 /// Marks an item of a list that was written after `IN`, whose items have other types than those of an array after `= ANY`.
 pub(crate) const LIST_MARK: &str = "written as a list";
 /// Marks the operand of a cast to `BPCHAR`, which unlike any other cast keeps the padding of a `CHAR(n)`.
@@ -256,6 +260,15 @@ pub(crate) fn mark_as(expr: &mut Expr, mark: &str) -> Expr {
     Expr::Nested(binary(take(expr), BinaryOperator::Custom(mark.to_owned()), null()).into())
 }
 
+pub(crate) fn has_mark(expr: &Expr) -> bool {
+    match expr {
+        Expr::Nested(inner) => has_mark(inner),
+        Expr::BinaryOp { op, .. } => is_mark(op),
+        _ => false,
+    }
+}
+
 pub(crate) fn is_mark(op: &BinaryOperator) -> bool {
-    matches!(op, BinaryOperator::Custom(name) if [MARK, NEGATED_MARK, MERGED_MARK, WIDER_MARK, LEFT_TYPE_MARK, ELEMENT_MARK].contains(&name.as_str()))
+    const MARKS: [&str; 9] = [MARK, NEGATED_MARK, POSITIVE_MARK, MERGED_MARK, WIDER_MARK, LEFT_TYPE_MARK, ELEMENT_MARK, CELL_MARK, TERM_MARK];
+    matches!(op, BinaryOperator::Custom(name) if MARKS.contains(&name.as_str()))
 }

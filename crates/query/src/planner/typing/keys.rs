@@ -1,13 +1,14 @@
 //! Makes a plan compare, sort and group values by keys, where equal values may be stored differently.
 //!
 //! For `JSONB` and `BPCHAR`, [`super::text_types`] finds the places. Intervals show in Arrow's types, and their keys are their lengths.
+//! A plain `NUMERIC` shows there too, and its key leaves out its scale.
 
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue, not_impl_err};
-use datafusion::functions_aggregate::expr_fn::first_value;
+use datafusion::functions_aggregate::expr_fn::{first_value, min};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{
@@ -17,6 +18,8 @@ use silt_sql::functions::array_order::{ARRAY_KEY, WITH_ONE_ZERO, has_floats};
 use silt_sql::functions::intervals::{INTERVAL_KEY, has_interval};
 use silt_sql::functions::json::marked::MARK_JSONB;
 use silt_sql::functions::json::order::JSONB_KEY;
+use silt_sql::functions::numeric::NUMERIC_KEY;
+use silt_sql::types::NUMERIC;
 
 use super::jsonb_rows;
 use super::nominal::Nominal;
@@ -183,7 +186,7 @@ fn with_values_of_keys(node: LogicalPlan, has_key: impl Fn(usize, &Expr) -> bool
         let (name, (table, field)) = (format!("__shown value {index}"), schema.qualified_field(index));
         // The fields of a null row must be null too, which they are only in a literal.
         let null = lit(ScalarValue::try_new_null(&value.get_type(totals.input.schema())?)?);
-        calls.push(first_value(value, Vec::new()).alias(&name));
+        calls.push(one_of(value, field.data_type()).alias(&name));
         let shown =
             when(columns[index].clone().is_null(), null).otherwise(Expr::Column(Column::new_unqualified(name)))?;
         columns[index] = shown.alias_qualified(table.cloned(), field.name());
@@ -201,17 +204,24 @@ pub(super) fn with_exact_groups(node: &LogicalPlan) -> Result<Option<LogicalPlan
     Ok(Some(signed.map_children(regroup)?.data))
 }
 
-/// The same node, grouped by the keys of intervals, and of arrays and rows of floats. Returns `None` unless it groups by some.
+/// The same node, grouped by the keys of intervals, of plain `NUMERIC`s, and of arrays and rows of floats. Returns `None` unless it groups by some.
 fn group_by_lengths(node: &LogicalPlan) -> Result<Option<LogicalPlan>> {
     let use_key = |index, value: &mut Expr| {
-        let key = if has_floats(node.schema().field(index).data_type()) { &ARRAY_KEY } else { &INTERVAL_KEY };
+        let key = match node.schema().field(index).data_type() {
+            &NUMERIC => &NUMERIC_KEY,
+            ty if has_floats(ty) => &ARRAY_KEY,
+            _ => &INTERVAL_KEY,
+        };
         *value = key.call(vec![std::mem::take(value).unalias()]);
     };
     let is_of_floats = node.schema().fields().iter().all(|field| !has_interval(field.data_type()));
-    let has_float_arrays = node.schema().fields().iter().any(|field| has_floats(field.data_type()));
+    let has_number_keys = |totals: &Aggregate| {
+        let fields = node.schema().fields();
+        fields[..fields.len() - totals.aggr_expr.len()].iter().any(|field| has_equal_numbers(field.data_type()))
+    };
     match node {
         LogicalPlan::Aggregate(totals)
-            if has_float_arrays && let [sets @ Expr::GroupingSet(_)] = &totals.group_expr[..] =>
+            if has_number_keys(totals) && let [sets @ Expr::GroupingSet(_)] = &totals.group_expr[..] =>
         {
             let names = NamePreserver::new(node);
             let of_keys = |parent: Expr| {
@@ -232,7 +242,7 @@ fn group_by_lengths(node: &LogicalPlan) -> Result<Option<LogicalPlan>> {
             let grouped = LogicalPlan::Aggregate(totals);
             // This refuses any intervals among the keys.
             group_by_keys(&grouped, "interval", |_, ty| has_interval(ty), use_key)?;
-            let has_key = |index, key: &Expr| has_floats(node.schema().field(index).data_type()) && !key.is_volatile();
+            let has_key = |index, key: &Expr| has_equal_numbers(node.schema().field(index).data_type()) && !key.is_volatile();
             return with_values_of_keys(grouped, has_key).map(Some);
         }
         // It takes the two zeros for one by itself.
@@ -241,18 +251,39 @@ fn group_by_lengths(node: &LogicalPlan) -> Result<Option<LogicalPlan>> {
     }
     group_by_keys(
         node,
-        if is_of_floats { "float array" } else { "interval" },
-        |_, ty| has_interval(ty) || has_floats(ty),
+        if is_of_floats { "number" } else { "interval" },
+        |_, ty| has_interval(ty) || has_equal_numbers(ty),
         use_key,
     )
 }
 
+/// Whether two values of this type may differ only in the scale of a number, or in the sign of a zero that is inside them.
+fn has_equal_numbers(ty: &DataType) -> bool {
+    *ty == NUMERIC || has_floats(ty)
+}
+
 fn with_one_zero(value: Expr, schema: &DFSchema) -> Expr {
-    if value.get_type(schema).is_ok_and(|ty| has_floats(&ty)) {
-        WITH_ONE_ZERO.call(vec![value.unalias()])
-    } else {
-        value
+    match value.get_type(schema) {
+        Ok(NUMERIC) => NUMERIC_KEY.call(vec![value.unalias()]),
+        Ok(ty) if has_floats(&ty) => WITH_ONE_ZERO.call(vec![value.unalias()]),
+        _ => value,
     }
+}
+
+/// The aggregate that gives one of a group's equal values. `min` is by far the faster, and every rewrite can take it in two steps.
+fn one_of(value: Expr, ty: &DataType) -> Expr {
+    if *ty == NUMERIC { min(value) } else { first_value(value, Vec::new()) }
+}
+
+/// Whether a subquery has come to compare the key of a number or of a row that belongs to an outer query.
+pub(crate) fn has_outer_key(plan: &LogicalPlan) -> Result<bool> {
+    let is_one = |expr: &Expr| {
+        let is_key = matches!(expr, Expr::ScalarFunction(call) if [&*NUMERIC_KEY, &*WITH_ONE_ZERO].contains(&&call.func));
+        Ok(is_key && expr.contains_outer())
+    };
+    let stop_at = |found: bool| if found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue };
+    let walked = plan.apply_with_subqueries(|node| node.apply_expressions(|root| root.exists(is_one).map(stop_at)))?;
+    Ok(walked == TreeNodeRecursion::Stop)
 }
 
 /// Each group shows the value of one of its rows, as in PostgreSQL. The two functions take the index of a column.
@@ -284,7 +315,7 @@ fn group_by_keys(
     let mut columns = columns();
     for (index, key) in keys.iter_mut().enumerate().filter(|(index, _)| has_key(*index)) {
         let (name, (table, field)) = (format!("__{kind} value {index}"), schema.qualified_field(index));
-        totals.push(first_value(key.clone().unalias(), Vec::new()).alias(&name));
+        totals.push(one_of(key.clone().unalias(), field.data_type()).alias(&name));
         columns[index] = Expr::Column(Column::new_unqualified(name)).alias_qualified(table.cloned(), field.name());
         let value = key.clone().unalias();
         use_key(index, key);

@@ -1,24 +1,22 @@
 //! Passes over the logical plan that give expressions PostgreSQL's types, and its checked arithmetic and casts.
 
 pub(crate) mod calls;
-mod formulas;
+mod cells;
 pub(crate) mod instants;
 mod json_rules;
 mod json_sides;
 mod jsonb_rows;
-mod keys;
+pub(crate) mod keys;
 pub(crate) mod limits;
-mod long_constants;
 pub(crate) mod merged_strings;
 pub(crate) mod nominal;
+pub(crate) mod numbers;
 pub(crate) mod operands;
 mod padding;
-pub(crate) mod quotients;
-pub(crate) mod rounding;
 pub(crate) mod sides;
 pub(crate) mod strict;
 mod system_types;
-mod targets;
+pub(crate) mod targets;
 pub(crate) mod text_types;
 mod trimmed_fields;
-pub(crate) mod unbounded;
+mod zero_sums;

@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | anything and a quoted literal | text, or an error | the literal is read as the other's type |
 //! | a float and a decimal | a decimal, which can overflow | a float |
+//! | decimals of unlike scales, or too many digits | one scale, or an error | a [plain `NUMERIC`](numbers) |
 //! | a date and a timestamp | nanoseconds, which end in 2262 | microseconds |
 //! | two intervals, compared | months, then days, then time | their whole lengths |
 //!
@@ -24,24 +25,21 @@ use silt_core::Error;
 use silt_core::error::SqlState;
 use silt_part::arrow_type;
 use silt_sql::error::to_datafusion;
-use silt_sql::functions::arithmetic::{NUMERIC_DIV, NUMERIC_MUL, exact_scale};
 use silt_sql::functions::casts::{NAMED_CAST, TYPED_CASE};
-use silt_sql::types::{BaseType, PgType, declared};
+use silt_sql::functions::numeric::NUMERIC_NEG;
+use silt_sql::types::{BaseType, NUMERIC, PgType, declared};
 
-use super::quotients::{self, OuterWidths};
-use super::targets::{Use, quoted, target};
-use super::{calls, keys, sides};
+use super::numbers::{self, Digits, innermost, is_exact, is_number, with_innermost};
+use super::targets::{Use, quoted, target, with_quoted_numbers};
+use super::{calls, cells, keys, sides, zero_sums};
 use crate::planner::checks::listed;
 use crate::planner::dialect::collectors;
 use crate::planner::rewrite;
 use crate::planner::tree::syntax::{
-    ELEMENT_MARK, EXTREME_MARK, LEFT_TYPE_MARK, LIST_MARK, MERGED_MARK, NEGATED_MARK, WIDER_MARK, is_mark, last_name,
+    CELL_MARK, ELEMENT_MARK, LEFT_TYPE_MARK, LIST_MARK, MERGED_MARK, NEGATED_MARK, POSITIVE_MARK, TERM_MARK, WIDER_MARK, is_mark, last_name,
 };
 use crate::planner::workarounds::correlated::Unnester;
 use crate::planner::workarounds::{case_types, copies, correlated, grouping, scalar_nulls, structure, using};
-
-/// Past this, the exact scale of a product leaves too few of 38 digits before the point.
-const MAX_PRODUCT_SCALE: i8 = 20;
 
 /// The Arrow types of PostgreSQL's type names.
 #[derive(Debug)]
@@ -64,12 +62,14 @@ impl ExprPlanner for Operators {
     fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
         use BinaryOperator::*;
         let RawBinaryExpr { op, mut left, mut right } = raw;
-        if matches!(&op, Custom(mark) if mark == NEGATED_MARK) {
-            // DataFusion negates an interval, but not the duration that a difference of timestamps is.
-            if matches!(left.get_type(schema), Ok(DataType::Duration(_))) {
-                cast_to(&mut left, PgType::from(BaseType::Interval).arrow());
+        if let Custom(mark) = &op {
+            match mark.as_str() {
+                NEGATED_MARK => return Ok(PlannerResult::Planned(negated(left, schema))),
+                POSITIVE_MARK => return positive(left, schema).map(PlannerResult::Planned),
+                CELL_MARK => return cells::disguised(left, schema).map(PlannerResult::Planned),
+                TERM_MARK => return Ok(PlannerResult::Planned(with_any_scale(left, schema))),
+                _ => {}
             }
-            return Ok(PlannerResult::Planned(left));
         }
         if let Custom(mark) = &op
             && [MERGED_MARK, WIDER_MARK, LEFT_TYPE_MARK].contains(&mark.as_str())
@@ -85,11 +85,15 @@ impl ExprPlanner for Operators {
         if is_mark(&op) {
             return adjust_marked(left, schema).map(PlannerResult::Planned);
         }
-        let function = match op {
+        let computed = match op {
             Eq | NotEq | Lt | LtEq | Gt | GtEq => {
                 align(vec![&mut left, &mut right], schema, Use::Compared).map(|()| None)?
             }
-            Plus | Minus | Multiply | Divide | Modulo => arithmetic(&op, &mut left, &mut right, schema)?,
+            Plus => arithmetic(Operator::Plus, &mut left, &mut right, schema)?,
+            Minus => arithmetic(Operator::Minus, &mut left, &mut right, schema)?,
+            Multiply => arithmetic(Operator::Multiply, &mut left, &mut right, schema)?,
+            Divide => arithmetic(Operator::Divide, &mut left, &mut right, schema)?,
+            Modulo => arithmetic(Operator::Modulo, &mut left, &mut right, schema)?,
             StringConcat => {
                 let nulls =
                     [&mut left, &mut right].into_iter().filter(|it| it.as_literal() == Some(&ScalarValue::Null));
@@ -109,48 +113,61 @@ impl ExprPlanner for Operators {
             }
             _ => None,
         };
-        Ok(match function {
-            Some(function) => PlannerResult::Planned(function.call(vec![left, right])),
+        Ok(match computed {
+            Some(computed) => PlannerResult::Planned(computed),
+            None if op == Minus && [&left, &right].iter().all(|it| it.get_type(schema).ok() == Some(DataType::Date32)) => {
+                PlannerResult::Planned(cast(left - right, DataType::Int32))
+            }
             None => PlannerResult::Original(RawBinaryExpr { op, left, right }),
         })
     }
-}
 
-/// Casts the operands, and returns the function to use if DataFusion's operator will not do.
-fn arithmetic(
-    op: &BinaryOperator,
-    left: &mut Expr,
-    right: &mut Expr,
-    schema: &DFSchema,
-) -> Result<Option<&'static silt_sql::functions::LazyUdf>> {
-    use BinaryOperator::*;
-    if matches!(op, Plus | Minus) {
-        check_extremes([left, right], schema)?;
+    fn plan_array_literal(&self, mut items: Vec<Expr>, schema: &DFSchema) -> Result<PlannerResult<Vec<Expr>>> {
+        if items.iter().any(|item| holds_numerics(item, schema)) {
+            align(items.iter_mut().collect(), schema, Use::Chosen)?;
+        }
+        Ok(PlannerResult::Original(items))
     }
-    align(vec![left, right], schema, Use::Computed)?;
-    let (Ok(a), Ok(b)) = (left.get_type(schema), right.get_type(schema)) else { return Ok(None) };
-    Ok(match (op, exact_scale(&a).zip(exact_scale(&b))) {
-        (Divide, Some(_)) if a.is_decimal() || b.is_decimal() => Some(&NUMERIC_DIV),
-        (Multiply, Some((a, b))) if a + b > MAX_PRODUCT_SCALE => Some(&NUMERIC_MUL),
-        _ => None,
-    })
 }
 
-/// `1e40` is a float here, and a `NUMERIC` in PostgreSQL. That hardly shows in a product, but `1e40 + 1` would lose its 1.
-fn check_extremes(operands: [&Expr; 2], schema: &DFSchema) -> Result<()> {
-    fn is_extreme(operand: &Expr) -> bool {
-        match operand {
-            Expr::Negative(operand) => is_extreme(operand),
-            Expr::ScalarFunction(call) => call.func == *NAMED_CAST && call.args.get(1) == Some(&lit(EXTREME_MARK)),
-            _ => false,
+fn holds_numerics(value: &Expr, schema: &DFSchema) -> bool {
+    value.get_type(schema).is_ok_and(|ty| numbers::is_numeric(innermost(&ty)))
+}
+
+fn negated(mut operand: Expr, schema: &DFSchema) -> Expr {
+    match operand.get_type(schema) {
+        Ok(NUMERIC) => return NUMERIC_NEG.call(vec![operand]),
+        // DataFusion negates an interval, but not the duration that a difference of timestamps is.
+        Ok(DataType::Duration(_)) => cast_to(&mut operand, PgType::from(BaseType::Interval).arrow()),
+        _ => {}
+    }
+    Expr::Negative(operand.into())
+}
+
+fn positive(operand: Expr, schema: &DFSchema) -> Result<Expr> {
+    match operand.get_type(schema)? {
+        ty if is_number(&ty) || matches!(ty, DataType::Interval(_)) => Ok(operand),
+        ty => {
+            let message = format!("operator does not exist: + {}", PgType::of(&ty));
+            Err(to_datafusion(Error::invalid(SqlState::UNDEFINED_FUNCTION, message)))
         }
     }
-    let is_float = |operand: &Expr| !is_extreme(operand) && operand.get_type(schema).is_ok_and(|ty| ty.is_floating());
-    if operands.into_iter().any(is_extreme) && !operands.into_iter().any(is_float) {
-        let error = Error::invalid(SqlState::OUT_OF_RANGE, "numeric value out of range: it needs more than 38 digits");
-        return Err(to_datafusion(error.with_hint("Cast the number to float8.")));
+}
+
+/// The value, as a plain `NUMERIC` if it is a decimal.
+fn with_any_scale(value: Expr, schema: &DFSchema) -> Expr {
+    match value.get_type(schema) {
+        Ok(ty) if innermost(&ty).is_decimal() => cast(value, with_innermost(&ty, NUMERIC)),
+        _ => value,
     }
-    Ok(())
+}
+
+/// Casts the operands. If DataFusion's operator will not do, it takes them, and returns what to compute instead.
+fn arithmetic(op: Operator, left: &mut Expr, right: &mut Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    align(vec![left, right], schema, Use::Computed)?;
+    let (Ok(a), Ok(b)) = (left.get_type(schema), right.get_type(schema)) else { return Ok(None) };
+    let function = numbers::plain_operator(op, [(left, &a), (right, &b)]);
+    Ok(function.map(|function| function.call(vec![std::mem::take(left), std::mem::take(right)])))
 }
 
 /// Casts those of the operands for which DataFusion would choose badly, and leaves the rest to it.
@@ -175,6 +192,12 @@ fn align(mut operands: Vec<&mut Expr>, schema: &DFSchema, usage: Use) -> Result<
     }
     let known: Vec<_> =
         operands.iter().filter(|(_, operand)| quoted(operand).is_none()).map(|(ty, _)| ty.clone()).collect();
+    let typed = known.len();
+    let mut known = with_quoted_numbers(known, operands.iter().filter_map(|(_, operand)| quoted(operand)))?;
+    let digits = operands.iter().filter_map(|(ty, operand)| Digits::of_operand(operand, ty));
+    if usage == Use::Compared && !numbers::share_a_decimal(digits.chain(known[typed..].iter().filter_map(Digits::of))) {
+        known.push(NUMERIC);
+    }
     for (ty, operand) in operands {
         if let Some(target) = target(&ty, quoted(operand), &known, usage)?.filter(|target| *target != ty) {
             cast_to(operand, target);
@@ -202,7 +225,6 @@ fn cast_to(expr: &mut Expr, ty: DataType) {
 pub(crate) fn align_all(plan: LogicalPlan, unnester: Unnester) -> Result<LogicalPlan> {
     // Once one node's columns have changed, so may those of any above it.
     let mut is_stale = false;
-    let outer = OuterWidths::of(&plan)?;
     let aligned = plan.transform_up_with_subqueries(|mut node| {
         if let LogicalPlan::Union(union) = node {
             return sides::align_union(union, &mut is_stale).map(Transformed::yes);
@@ -214,24 +236,28 @@ pub(crate) fn align_all(plan: LogicalPlan, unnester: Unnester) -> Result<Logical
             is_stale = true;
             node = aligned;
         }
+        if let LogicalPlan::Values(values) = &node
+            && let Some(wider) = cells::widened(values)?
+        {
+            is_stale = true;
+            node = wider;
+        }
         if let Some(wider) = structure::widened(&node)? {
             is_stale = true;
             node = wider;
         }
-        let inputs: Vec<_> = node.inputs().into_iter().cloned().collect();
         let (schema, is_filter) =
             (merge_schema(&node.inputs()), matches!(node, LogicalPlan::Filter(_) | LogicalPlan::Join(_)));
-        let aligned = rewrite::each_expr(node, |mut expr| {
-            round_as_float(&mut expr, &inputs, &outer, &schema)?;
+        let aligned = rewrite::each_expr(node, |expr| {
             let mut expr = listed::resolve(expr, &schema)?;
             align_list(&mut expr, &schema)?;
-            is_stale |= read_quoted_fractions(&mut expr, &inputs, &outer, &schema, is_stale);
             match structure::repair(expr, &schema)? {
                 // The type of a branch may have changed, so each `CASE` is declared afresh.
                 case @ Expr::Case(_) => case_types::declare_type(case, &schema),
                 Expr::ScalarFunction(mut call) if call.func == *TYPED_CASE => Ok(call.args.swap_remove(0)),
                 Expr::ScalarFunction(call) => Ok(calls::adapt(call, &schema)),
-                Expr::BinaryExpr(binary) => divide(binary, &inputs, &outer, &schema, &mut is_stale),
+                Expr::BinaryExpr(binary) if is_stale => settle_again(binary, &schema),
+                Expr::Negative(operand) if is_stale => Ok(negated(*operand, &schema)),
                 Expr::OuterReferenceColumn(field, column) => Ok(scalar_nulls::outer_reference(&field, column)),
                 Expr::ScalarSubquery(query) if scalar_nulls::hides_null(&query) => {
                     is_stale = true;
@@ -264,109 +290,31 @@ pub(crate) fn align_all(plan: LogicalPlan, unnester: Unnester) -> Result<Logical
     Ok(aligned.data)
 }
 
-/// A half of a float goes to the even number. So must that of `date_part('day', d) / 4`, which is a float only in PostgreSQL.
-/// The result keeps its type, as stored views and recursive queries expect.
-fn round_as_float(expr: &mut Expr, inputs: &[LogicalPlan], outer: &OuterWidths, schema: &DFSchema) -> Result<()> {
-    let is_float = |value: &Expr| {
-        value.get_type(schema).is_ok_and(|ty| ty.is_decimal())
-            && quotients::is_float(value, &Vec::from_iter(inputs), outer, schema)
-    };
-    match expr {
-        Expr::Cast(it) if it.field.data_type().is_integer() && is_float(&it.expr) => {
-            cast_to(&mut it.expr, DataType::Float64);
-        }
-        Expr::ScalarFunction(call) if call.name() == "round" && matches!(&call.args[..], [it] if is_float(it)) => {
-            let ty = call.args[0].get_type(schema)?;
-            let rounded = call.func.call(vec![cast(call.args.remove(0), DataType::Float64)]);
-            call.args.push(cast(listed::resolve(rounded, schema)?, ty));
-        }
-        _ => {}
-    }
-    Ok(())
-}
-
-/// A quoted literal beside an integer that is a `NUMERIC` in PostgreSQL, such as `sum(bigint)`, may have a fraction.
-/// Returns whether one has been given another type.
-fn read_quoted_fractions(
-    expr: &mut Expr,
-    inputs: &[LogicalPlan],
-    outer: &OuterWidths,
-    schema: &DFSchema,
-    is_stale: bool,
-) -> bool {
-    let mut operands: Vec<&mut Expr> = match expr {
-        Expr::BinaryExpr(it) if it.op != Operator::StringConcat => vec![&mut it.left, &mut it.right],
-        Expr::Between(it) => vec![&mut it.expr, &mut it.low, &mut it.high],
-        Expr::InList(it) => std::iter::once(&mut *it.expr).chain(&mut it.list).collect(),
-        _ => return false,
-    };
-    let as_decimal = |operand: &Expr| {
-        let Expr::Cast(it) = operand else { return None };
-        let text = quoted(&it.expr).filter(|_| it.field.data_type().is_integer())?;
-        let known = [DataType::Decimal128(38, 0)];
-        let ty = target(&DataType::Utf8, Some(text), &known, Use::Compared).ok()??;
-        text.trim().parse::<i64>().is_err().then(|| cast(lit(text), ty))
-    };
-    let is_numeric = |it: &Expr| {
-        // A quotient of such integers has become a decimal since the literal was cast.
-        is_stale && it.get_type(schema).is_ok_and(|ty| ty.is_decimal())
-            || quotients::keeps_fraction([it, it], &Vec::from_iter(inputs), outer, schema) == Some(true)
-    };
-    if !operands.iter().any(|it| as_decimal(it).is_some()) || !operands.iter().any(|it| is_numeric(it)) {
-        return false;
-    }
-    for operand in &mut operands {
-        if let Some(decimal) = as_decimal(operand) {
-            **operand = decimal;
-        }
-    }
-    true
-}
-
-/// Keeps the fraction of a quotient if PostgreSQL would, and then settles again the operators that may be above one.
-fn divide(
-    binary: BinaryExpr,
-    inputs: &[LogicalPlan],
-    outer: &OuterWidths,
-    schema: &DFSchema,
-    is_stale: &mut bool,
-) -> Result<Expr> {
-    let BinaryExpr { mut left, op, mut right } = binary;
-    // The type must be the same whether or not a parameter is null, since a driver keeps its first description.
-    let is_integer = |operand: &Expr| operand.get_type(schema).is_ok_and(|ty| ty.is_integer() || ty.is_null());
-    if op == Operator::Divide && is_integer(&right) && is_integer(&left) {
-        let Some(keeps_fraction) = quotients::keeps_fraction([&left, &right], &Vec::from_iter(inputs), outer, schema)
-        else {
-            return not_impl_err!("this quotient is too complex: cast its operands");
-        };
-        if keeps_fraction {
-            *is_stale = true;
-            for operand in [&mut left, &mut right] {
-                if operand.get_type(schema)?.is_null() {
-                    cast_to(operand, DataType::Int64);
-                }
+/// Settles an operator whose operands may have changed their types since it was planned.
+fn settle_again(mut binary: BinaryExpr, schema: &DFSchema) -> Result<Expr> {
+    use Operator::*;
+    let BinaryExpr { left, op, right } = &mut binary;
+    let has_numeric = holds_numerics(left, schema) || holds_numerics(right, schema);
+    match *op {
+        Plus | Minus | Multiply | Divide | Modulo => {
+            if let Some(computed) = arithmetic(*op, left, right, schema)? {
+                return Ok(computed);
             }
-            return Ok(NUMERIC_DIV.call(vec![*left, *right]));
         }
-    }
-    let function = match op {
-        Operator::Divide if *is_stale => arithmetic(&BinaryOperator::Divide, &mut left, &mut right, schema)?,
-        Operator::Multiply if *is_stale => arithmetic(&BinaryOperator::Multiply, &mut left, &mut right, schema)?,
         // Beside `||`, a quoted literal is a text, whatever the other operand is.
-        _ if *is_stale && op != Operator::StringConcat => {
-            align(vec![&mut left, &mut right], schema, Use::Computed).map(|()| None)?
-        }
-        _ => None,
-    };
-    Ok(match function {
-        Some(function) => function.call(vec![*left, *right]),
-        None => Expr::BinaryExpr(BinaryExpr { left, op, right }),
-    })
+        StringConcat => {}
+        _ => align(vec![left, right], schema, if has_numeric { Use::Compared } else { Use::Computed })?,
+    }
+    Ok(Expr::BinaryExpr(binary))
 }
 
 /// Adjusts an expression that was [marked](crate::planner::tree::syntax::mark), now that its operands have types.
 fn adjust_marked(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    if let Some(total) = zero_sums::as_decimals(&expr, schema)? {
+        return Ok(total);
+    }
     if matches!(expr, Expr::AggregateFunction(_) | Expr::WindowFunction(_)) {
+        align_list(&mut expr, schema)?;
         return collectors::adjust(expr, schema);
     }
     if let Some(case) = nullif_of_unlike_types(&expr, schema)? {
@@ -387,7 +335,7 @@ fn nullif_of_unlike_types(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>
         (Ok(Date32), Ok(Timestamp(..))) | (Ok(Timestamp(_, None)), Ok(Timestamp(_, Some(_)))) => true,
         (Ok(Float32), Ok(other)) => other.is_numeric() && other != Float32,
         // Here `=` does cast the first, but not to a `REAL`.
-        (Ok(own), Ok(Float32)) if exact_scale(&own).is_some() => {
+        (Ok(own), Ok(Float32)) if is_exact(&own) => {
             return Ok(Some(call.func.call([value, other].map(|it| cast(it.clone(), Float64)).into())));
         }
         _ => false,
@@ -457,7 +405,7 @@ fn round_items_to_reals(within: &mut InList, schema: &DFSchema) {
     let types = constants.iter().map(|item| &**item).chain([&*within.expr]).flat_map(|value| value.get_type(schema));
     let types = Vec::from_iter(types);
     if constants.len() > 1 && types.contains(&DataType::Float32) && !types.contains(&DataType::Float64) {
-        let is_exact = |item: &&mut Expr| item.get_type(schema).is_ok_and(|ty| exact_scale(&ty).is_some());
+        let is_exact = |item: &&mut Expr| item.get_type(schema).is_ok_and(|ty| is_exact(&ty));
         constants.into_iter().filter(is_exact).for_each(|item| cast_to(item, DataType::Float32));
     }
 }
@@ -480,9 +428,25 @@ fn align_list(expr: &mut Expr, schema: &DFSchema) -> Result<()> {
             }
             align(thens.into_iter().chain(case.else_expr.as_deref_mut()).collect(), schema, Use::Chosen)
         }
+        Expr::WindowFunction(call)
+            if ["lag", "lead"].contains(&call.fun.name())
+                && let [value, _, default] = &mut call.params.args[..]
+                && (holds_numerics(value, schema) || holds_numerics(default, schema)) =>
+        {
+            align(vec![value, default], schema, Use::Chosen)
+        }
+        Expr::ScalarFunction(call) if call.name() == "nullif" && keeps_first_scale(&call.args, schema) => Ok(()),
         Expr::ScalarFunction(call) if listed::OF_ONE_TYPE.contains(&call.name()) => {
             align(call.args.iter_mut().collect(), schema, Use::Chosen)
         }
         _ => Ok(()),
     }
+}
+
+/// Whether these are the arguments of a `nullif` that can stay a decimal, as those of `nullif(amount, 0)` are.
+fn keeps_first_scale(arguments: &[Expr], schema: &DFSchema) -> bool {
+    let digits = |argument: &Expr| Digits::of_operand(argument, &argument.get_type(schema).ok()?);
+    let [first, second] = arguments else { return false };
+    first.get_type(schema).is_ok_and(|ty| ty.is_decimal())
+        && digits(first).zip(digits(second)).is_some_and(|(first, second)| numbers::keeps_first_scale(first, second))
 }

@@ -5,18 +5,18 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::{DataType, Field, TimeUnit};
+use datafusion::arrow::datatypes::{DataType, Field};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, NullEquality, Result, TableReference, not_impl_err};
 use datafusion::logical_expr::type_coercion::binary::binary_numeric_coercion;
 use datafusion::logical_expr::{
     Distinct, Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, RecursiveQuery, Union, cast, lit,
 };
-use silt_sql::functions::arithmetic::QUOTIENT_SCALE;
+use silt_sql::types::NUMERIC;
 
-use super::targets::{Use, quoted, target};
+use super::cells;
+use super::targets::{Use, quoted, target, with_quoted_numbers};
 use crate::planner::checks::listed;
-use crate::planner::workarounds::structure;
 
 /// Gives the set operation that an item of `FROM` or a subquery stands for, if any, the types of all its sides.
 pub(crate) fn settle_item(item: LogicalPlan) -> Result<LogicalPlan> {
@@ -28,7 +28,6 @@ pub(crate) fn settle_item(item: LogicalPlan) -> Result<LogicalPlan> {
 /// Below a union, whatever has a name has already been settled as an item.
 fn settle(node: LogicalPlan, is_above_union: bool) -> Result<Transformed<LogicalPlan>> {
     let is_column = |expr: &Expr| expr.clone().unalias().try_as_col().is_some();
-    let has_nanoseconds = |ty: &DataType| matches!(ty, DataType::Timestamp(TimeUnit::Nanosecond, _));
     let passes_columns_on = match &node {
         LogicalPlan::Union(_) => {
             let LogicalPlan::Union(union) = node.map_children(|side| settle(side, false))?.data else {
@@ -45,12 +44,7 @@ fn settle(node: LogicalPlan, is_above_union: bool) -> Result<Transformed<Logical
             let join = node.map_children(|side| settle(side, false))?.map_data(LogicalPlan::recompute_schema)?;
             return Ok(align_matched(&join.data)?.map_or(join, Transformed::yes));
         }
-        // DataFusion has made these of dates and timestamps.
-        LogicalPlan::Values(values)
-            if values.schema.fields().iter().any(|field| has_nanoseconds(field.data_type())) =>
-        {
-            return Ok(structure::with_wider_cells(values)?.map_or(Transformed::no(node), Transformed::yes));
-        }
+        LogicalPlan::Values(values) => return Ok(cells::widened(values)?.map_or(Transformed::no(node), Transformed::yes)),
         LogicalPlan::Distinct(Distinct::All(_)) | LogicalPlan::Sort(_) | LogicalPlan::Limit(_) => true,
         LogicalPlan::SubqueryAlias(_) | LogicalPlan::Subquery(_) => is_above_union,
         LogicalPlan::Projection(projection) => is_above_union && projection.expr.iter().all(is_column),
@@ -88,13 +82,12 @@ fn align(sides: Vec<Arc<LogicalPlan>>) -> Result<Vec<Arc<LogicalPlan>>> {
     let mut rows: Vec<Vec<Expr>> =
         sides.iter().map(|side| side.schema().columns().into_iter().map(Expr::Column).collect()).collect();
     for index in 0..rows[0].len() {
-        let known = known_types(&sides, index);
+        let known = known_types(&sides, index)?;
         listed::check_common_type(&known)?;
         for (row, side) in rows.iter_mut().zip(&sides) {
             let ty = side.schema().field(index).data_type();
             if let Some(target) = target(ty, literal_in(side, index), &known, Use::Chosen)?.filter(|it| it != ty) {
                 let (table, name) = row[index].qualified_name();
-                // `strict` refuses to round the numbers of a quoted array, but it must see them.
                 let value = literal_in(side, index).filter(|_| target.is_list()).map_or(row[index].clone(), lit);
                 row[index] = cast(value, target).alias_qualified(table, name);
             }
@@ -109,9 +102,10 @@ fn align(sides: Vec<Arc<LogicalPlan>>) -> Result<Vec<Arc<LogicalPlan>>> {
 }
 
 /// The types of one column in the sides that have more than a quoted literal for it.
-fn known_types(sides: &[Arc<LogicalPlan>], index: usize) -> Vec<DataType> {
+fn known_types(sides: &[Arc<LogicalPlan>], index: usize) -> Result<Vec<DataType>> {
     let typed = sides.iter().filter(|side| literal_in(side, index).is_none());
-    typed.map(|side| side.schema().field(index).data_type().clone()).collect()
+    let known = typed.map(|side| side.schema().field(index).data_type().clone()).collect();
+    with_quoted_numbers(known, sides.iter().filter_map(|side| literal_in(side, index)))
 }
 
 pub(super) fn literal_in(side: &LogicalPlan, index: usize) -> Option<&str> {
@@ -129,7 +123,7 @@ fn unaliased(expr: &Expr) -> &Expr {
 
 fn with_common_types(union: &DFSchema, sides: &[Arc<LogicalPlan>]) -> Result<DFSchema> {
     let field = |(index, (table, field)): (usize, (Option<&TableReference>, &Arc<Field>))| {
-        let known = known_types(sides, index);
+        let known = known_types(sides, index)?;
         let mut types = Vec::new();
         for side in sides {
             let ty = side.schema().field(index).data_type();
@@ -160,7 +154,7 @@ pub(super) fn check_rounds(query: &RecursiveQuery) -> Result<()> {
         if is_lossy(&later, first.data_type()) {
             return not_impl_err!(
                 "column {} of a recursive query does not fit the type that its first term gives it: \
-                 cast it there to a wider type, such as NUMERIC(38, 16) or INTERVAL",
+                 cast it there to a wider type, such as NUMERIC or INTERVAL",
                 index + 1
             );
         }
@@ -174,10 +168,10 @@ fn is_lossy(from: &DataType, to: &DataType) -> bool {
     match (from, to) {
         (List(from), List(to)) => is_lossy(from.data_type(), to.data_type()),
         (Struct(from), Struct(to)) => from.iter().zip(to).any(|(from, to)| is_lossy(from.data_type(), to.data_type())),
-        (Decimal128(_, from), Decimal128(_, to)) => from > to && *to < QUOTIENT_SCALE,
+        (Decimal128(_, from), Decimal128(_, to)) => from > to,
         (Decimal128(_, scale), to) => *scale > 0 && to.is_integer(),
         (Float64, Float32) | (Timestamp(..), Date32) | (Interval(_), Duration(_)) => true,
-        (Float32 | Float64, to) => to.is_integer() || to.is_decimal(),
+        (Float32 | Float64, to) => to.is_integer() || to.is_decimal() || *to == NUMERIC,
         _ => false,
     }
 }

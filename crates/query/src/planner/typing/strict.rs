@@ -13,16 +13,17 @@ use datafusion::logical_expr::{
     BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Projection, cast, lit, when,
 };
 use itertools::Itertools;
+use silt_core::Numeric;
 use silt_sql::error::to_datafusion;
 use silt_sql::functions::arithmetic::{
     CHECKED_ADD, CHECKED_MUL, CHECKED_SUB, FLOAT_ADD, FLOAT_DIV, FLOAT_MUL, FLOAT_NULLIF, FLOAT_REM, FLOAT_SUB,
-    NUMERIC_REM, ONE_NAN, QUOTIENT_SCALE,
+    NUMERIC_REM, ONE_NAN,
 };
 use silt_sql::functions::casts::{NAMED_CAST, PG_CAST, TYPED_CASE};
 use silt_sql::functions::limits::{JOIN_TEXTS, WITHIN_MEMORY};
-use silt_sql::types::{TimeZone, convert, input};
+use silt_sql::functions::numeric::NUMERIC_NULLIF;
+use silt_sql::types::{NUMERIC, TimeZone, convert};
 
-use super::{formulas, long_constants, rounding};
 use crate::planner::rewrite;
 use crate::planner::workarounds::filters::may_fail;
 use crate::planner::workarounds::{copies, ordering, short_circuits};
@@ -31,7 +32,7 @@ pub(crate) fn apply(plan: LogicalPlan, zone: &TimeZone) -> Result<LogicalPlan> {
     let strict = plan.transform_up_with_subqueries(|node| {
         let schema = merge_schema(&node.inputs());
         node.apply_expressions(|root| root.apply(check_quoted_number))?;
-        let mut strict = rewrite::each_expr(long_constants::shorten(node, &schema)?, |expr| {
+        let mut strict = rewrite::each_expr(node, |expr| {
             let expr = replace(ordering::compare_by_keys(expr, &schema)?, &schema, zone)?;
             Ok(copies::hide_from_simplifier(short_circuits::keep_guards_first(expr, &schema), &schema))
         })?;
@@ -77,12 +78,12 @@ fn check_quoted_number(expr: &Expr) -> Result<TreeNodeRecursion> {
         }
         _ => return Ok(TreeNodeRecursion::Continue),
     };
-    // A plain `NUMERIC` has a rule of its own.
-    match numbers.iter().flatten().find(|number| input::is_rounded_at(number.as_bytes(), scale as u8)) {
-        Some(number) if scale != QUOTIENT_SCALE => {
+    let is_rounded = |text: &&String| Numeric::parse(text.as_bytes()).is_ok_and(|it| it.trim_scale().scale() > scale as u16);
+    match numbers.iter().flatten().find(is_rounded) {
+        Some(number) => {
             not_impl_err!("'{number}' has more decimal places than the value beside it: write it without quotes")
         }
-        _ => Ok(TreeNodeRecursion::Continue),
+        None => Ok(TreeNodeRecursion::Continue),
     }
 }
 
@@ -116,12 +117,6 @@ pub(crate) fn apply_to(root: Expr, schema: &DFSchema, zone: &TimeZone) -> Result
 
 fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
     use Operator::*;
-    if let Some(exact) = formulas::of(&expr, schema)?.or_else(|| rounding::compare_text(&expr, schema)) {
-        return Ok(exact);
-    }
-    if let Some(exact) = formulas::compare_with_zero(&expr, schema)? {
-        return Ok(exact);
-    }
     Ok(match expr {
         Expr::BinaryExpr(BinaryExpr { left, op: op @ (Plus | Minus | Multiply | Divide | Modulo), right }) => {
             let (a, b) = (type_of(&left, schema)?, type_of(&right, schema)?);
@@ -173,7 +168,7 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
             let wraps_around = matches!((&from, to), (DataType::Timestamp(..), DataType::Time64(_)));
             match *cast.expr {
                 // Two keys of a join that differ only by a cast would be given one name.
-                _ if from == *to && from.is_list() => *cast.expr,
+                _ if from == *to && (from.is_list() || from == NUMERIC) => *cast.expr,
                 _ if !convert::differs_from_arrow(&from, to, zone) && !wraps_around => Expr::Cast(cast),
                 // At once, so that a bad literal is an error even if no row reaches it.
                 Expr::Literal(value, _) => {
@@ -189,6 +184,9 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
         }
         Expr::ScalarFunction(call) if call.name() == "nullif" && call.args[0].get_type(schema)?.is_floating() => {
             FLOAT_NULLIF.call(call.args)
+        }
+        Expr::ScalarFunction(call) if call.name() == "nullif" && call.args[0].get_type(schema)? == NUMERIC => {
+            NUMERIC_NULLIF.call(call.args)
         }
         Expr::ScalarFunction(call) => Expr::ScalarFunction(bounded(call, schema)?),
         Expr::AggregateFunction(mut call) => {

@@ -27,9 +27,13 @@ use datafusion::logical_expr::{
 };
 
 use silt_exec::materialized::as_marked;
+use crate::planner::typing::numbers::{Digits, is_numeric, share_a_decimal};
+use crate::planner::typing::targets::compared_with_plain;
 use silt_sql::functions::array_order::{ARRAY_KEY, WITH_ONE_ZERO, is_row_with_key};
 use silt_sql::functions::intervals::INTERVAL_KEY;
 use silt_sql::functions::limits::ONLY_ROW;
+use silt_sql::functions::numeric::NUMERIC_KEY;
+use silt_sql::types::NUMERIC;
 
 const ITEM: &str = "__item";
 const TOTAL: &str = "__total";
@@ -88,11 +92,12 @@ fn compared_as(a: &DataType, b: &DataType) -> Option<DataType> {
         (DataType::Float32, _) if b.is_integer() => Some(DataType::Float64),
         (DataType::Timestamp(..), DataType::Date32) => Some(a.clone()),
         (DataType::Timestamp(_, Some(_)), DataType::Timestamp(_, None)) => Some(a.clone()),
+        _ if !share_a_decimal([a, b].into_iter().filter_map(Digits::of)) => Some(NUMERIC),
         _ => None,
     }
 }
 
-/// Makes `IN` and `ANY` compare intervals by their whole lengths, arrays and rows by their keys, and unlike types as `=` does.
+/// Makes `IN` and `ANY` compare intervals by their whole lengths, numbers, arrays and rows by their keys, and unlike types as `=` does.
 pub(crate) fn by_length(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     // Arrow would take a null field for the least value, and PostgreSQL takes it for the greatest.
     let orders_rows = matches!(&expr, Expr::SetComparison(set)
@@ -102,7 +107,8 @@ pub(crate) fn by_length(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         && let Ok(ty) = needle.get_type(schema)
         && let [item] = &subquery.subquery.schema().columns()[..]
         && let item_type = subquery.subquery.schema().field(0).data_type()
-        && let wider = compared_as(&ty, item_type).or_else(|| compared_as(item_type, &ty))
+        && let plain = compared_with_plain(&ty, item_type)?
+        && let wider = plain.or_else(|| compared_as(&ty, item_type)).or_else(|| compared_as(item_type, &ty))
         && (orders_rows
             || wider.is_some()
             || matches!(ty, DataType::Interval(_) | DataType::Duration(_) | DataType::List(_))
@@ -110,7 +116,11 @@ pub(crate) fn by_length(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     {
         let common = comparison_coercion(&ty, item_type).unwrap_or(ty);
         let length = |value| match common {
-            _ if let Some(wider) = &wider => cast(value, wider.clone()),
+            _ if let Some(wider) = &wider => match wider {
+                &NUMERIC => NUMERIC_KEY.call(vec![cast(value, NUMERIC)]),
+                DataType::List(_) => ARRAY_KEY.call(vec![cast(value, wider.clone())]),
+                _ => cast(value, wider.clone()),
+            },
             DataType::Struct(_) if !orders_rows => INTERVAL_KEY.call(vec![WITH_ONE_ZERO.call(vec![value])]),
             DataType::Struct(_) | DataType::List(_) => ARRAY_KEY.call(vec![cast(value, common.clone())]),
             _ => cast(value, DataType::Duration(TimeUnit::Microsecond)),
@@ -258,7 +268,7 @@ pub(crate) fn check_outer_types(plan: &LogicalPlan) -> Result<()> {
                 && let Ok((_, actual)) = outer.qualified_field_from_column(&column)
                 && let (was, is) = (known.data_type(), actual.data_type())
                 && was != is
-                && (is.is_decimal() || is.is_floating() || is.is_temporal())
+                && (is_numeric(is) || is.is_floating() || is.is_temporal())
             {
                 return not_impl_err!("a subquery cannot refer to {column} here: cast it where it is made");
             }

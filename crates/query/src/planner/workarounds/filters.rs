@@ -24,6 +24,11 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
 use silt_sql::functions::arithmetic::ONE_NAN;
+use silt_sql::functions::casts::PG_CAST;
+use silt_sql::functions::numeric::NUMERIC_KEY;
+use silt_sql::types::NUMERIC;
+
+use crate::planner::typing::numbers::is_exact;
 use silt_sql::functions::extremes::SIGNED_KEY;
 
 use crate::planner::checks::growth;
@@ -216,9 +221,13 @@ pub(crate) fn may_fail(value: &Expr, schema: &DFSchema) -> bool {
                 (DataType::Decimal128(digits, places), DataType::Decimal128(precision, scale)) => {
                     places > *scale || digits as i8 - places > *precision as i8 - scale
                 }
+                (from, &NUMERIC) => !is_exact(&from),
                 (from, to) => !(from.is_numeric() && *to == DataType::Float64),
             },
-            Expr::ScalarFunction(call) => call.func != *ONE_NAN,
+            Expr::ScalarFunction(call) if call.func == *PG_CAST => {
+                !(type_of(expr) == NUMERIC && is_exact(&type_of(&call.args[0])))
+            }
+            Expr::ScalarFunction(call) => call.func != *ONE_NAN && call.func != *NUMERIC_KEY,
             Expr::ScalarSubquery(_) => true,
             _ => false,
         })

@@ -15,10 +15,9 @@ use datafusion::logical_expr::{
     Expr, ExprSchemable, LogicalPlan, WindowFrame, WindowFrameBound, WindowFrameUnits, cast,
 };
 use datafusion::sql::sqlparser::ast::{self, NamedWindowExpr, Value, VisitorMut, WindowSpec, WindowType};
-use silt_core::Error;
+use silt_core::{Error, Numeric};
 use silt_core::error::SqlState;
 use silt_sql::error::to_datafusion;
-use silt_sql::types::input::Decimal;
 use silt_sql::types::{BaseType, PgType, TimeZone, convert};
 use silt_sql::walk::walk_mut;
 
@@ -169,7 +168,7 @@ fn offsets_of(frame: &WindowFrame) -> Vec<&str> {
 
 /// A type in which these offsets can be added to any key of type `key`.
 fn wide_type(key: &DataType, offsets: &[&str], zone: &TimeZone) -> Result<DataType> {
-    let places = |text: &&str| Decimal::from_text(text.as_bytes()).map_or(0, |offset| offset.scale as i8);
+    let places = |text: &&str| Numeric::parse(text.as_bytes()).map_or(0, |offset| offset.scale().min(38) as i8);
     let places = offsets.iter().map(places).max().unwrap_or(0);
     let has_days = |text: &&str| {
         let offset = read_offset(&ScalarValue::from(*text), key);

@@ -1,7 +1,8 @@
 //! Orders that DataFusion would forget, or take from how a value is stored.
 //!
 //! `array_agg(a) FROM (SELECT a … ORDER BY b)` becomes `array_agg(a ORDER BY b)`, and likewise `row_number() OVER ()`.
-//! Intervals are ordered by their whole length, not field by field, and -0 is the same as 0. Arrays have keys of their own.
+//! Intervals are ordered by their whole length, not field by field, and -0 is the same as 0. Arrays have keys of their own,
+//! and so has a plain `NUMERIC`, whose bytes include its scale.
 //!
 //! The tests of sorts in subqueries, of intervals and of the two zeros in `random_finds.slt` show when this can go.
 
@@ -22,6 +23,8 @@ use silt_sql::functions::array_order::{
 };
 use silt_sql::functions::extremes::{FLOAT_MAX, FLOAT_MIN};
 use silt_sql::functions::intervals::{INTERVAL_KEY, has_interval};
+use silt_sql::functions::numeric::NUMERIC_KEY;
+use silt_sql::types::NUMERIC;
 
 use crate::planner::rewrite::each_expr;
 use crate::planner::tree::syntax::MAX_COPIED_BYTES;
@@ -123,6 +126,7 @@ pub(crate) fn with_sort_keys(plan: &LogicalPlan) -> Result<Option<(LogicalPlan, 
 /// What to compare in place of `value`.
 fn key(value: Expr, schema: &DFSchema) -> Result<Expr> {
     Ok(match value.get_type(schema)? {
+        NUMERIC => NUMERIC_KEY.call(vec![value]),
         DataType::List(_) => ARRAY_KEY.call(vec![value]),
         ty if has_floats(&ty) && has_interval(&ty) => INTERVAL_KEY.call(vec![WITH_ONE_ZERO.call(vec![value])]),
         ty if has_floats(&ty) => WITH_ONE_ZERO.call(vec![value]),
@@ -153,7 +157,7 @@ pub(crate) fn by_keys_in_aggregate<'a>(
 
 /// As [`by_keys`], for where DataFusion already takes the two zeros of a float for equal.
 pub(crate) fn by_lengths<'a>(values: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) -> Result<()> {
-    let has_key = |ty: DataType| ty.is_list() || has_interval(&ty) || has_floats(&ty);
+    let has_key = |ty: DataType| ty == NUMERIC || ty.is_list() || has_interval(&ty) || has_floats(&ty);
     by_keys(values.into_iter().filter(|value| value.get_type(schema).is_ok_and(has_key)), schema)
 }
 
@@ -210,6 +214,9 @@ pub(crate) fn compare_by_keys(mut expr: Expr, schema: &DFSchema) -> Result<Expr>
             if params.distinct && call.func.name() == "count" {
                 by_keys(&mut params.args, schema)?;
             }
+            if call.func.name() == "approx_distinct" && first_type(&params.args) == Some(NUMERIC) {
+                by_keys(&mut params.args, schema)?;
+            }
             if !params.distinct && call.func.name() != "percentile_cont" {
                 by_keys_in_aggregate(params.order_by.iter_mut().map(|key| &mut key.expr), schema)?;
             }
@@ -219,6 +226,9 @@ pub(crate) fn compare_by_keys(mut expr: Expr, schema: &DFSchema) -> Result<Expr>
                 return not_impl_err!("min and max of intervals are not supported in a window");
             }
             let params = &mut call.params;
+            if params.distinct && call.fun.name() == "count" && first_type(&params.args) == Some(NUMERIC) {
+                by_keys(&mut params.args, schema)?;
+            }
             by_keys(params.order_by.iter_mut().map(|key| &mut key.expr).chain(&mut params.partition_by), schema)?;
         }
         _ => {}

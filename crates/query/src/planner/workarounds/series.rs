@@ -3,11 +3,13 @@
 //! DataFusion takes two scans for the same if their names are, and would name every series `generate_series()`. One
 //! subquery then stands in for another. `lookalikes.slt` shows when this can go.
 
-use datafusion::common::{DFSchema, Result, TableReference, plan_err};
-use datafusion::logical_expr::LogicalPlanBuilder;
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{Column, DFSchema, Result, TableReference, plan_err};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlanBuilder, cast};
 use datafusion::logical_expr::planner::{PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning};
 use datafusion::sql::sqlparser::ast::{FunctionArg, FunctionArgExpr, TableFactor};
 use itertools::Itertools;
+use silt_sql::functions::signature::Type;
 
 use crate::planner::tree::syntax::last_name;
 
@@ -26,8 +28,20 @@ impl RelationPlanner for NamesSeries {
         let arguments: Vec<_> = call.args.into_iter().map(argument).try_collect()?;
         let function = last_name(&name);
         let name = TableReference::bare(format!("{function}({})", arguments.iter().format(", ")));
+        let is_of_ints = function == "generate_series" && are_ints(&arguments);
         let rows = planner.context_provider().get_table_function_source(&function, arguments)?;
-        let scan = LogicalPlanBuilder::scan(name, rows, None)?.build()?;
-        Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(scan, alias))))
+        let mut rows = LogicalPlanBuilder::scan(name, rows, None)?;
+        if is_of_ints {
+            let column = Column::from(rows.schema().qualified_field(0));
+            rows = rows.project([cast(column.clone().into(), DataType::Int32).alias(column.name)])?;
+        }
+        Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(rows.build()?, alias))))
     }
+}
+
+/// Whether PostgreSQL makes a series of `INT`s of these. DataFusion's is always one of `BIGINT`s.
+fn are_ints(arguments: &[Expr]) -> bool {
+    let type_of = |argument: &Expr| Some(Type::of_argument(&argument.get_type(&DFSchema::empty()).ok()?, argument.as_literal()));
+    let known = arguments.iter().filter_map(type_of).filter(|&ty| ty != Type::Unknown);
+    matches!(known.max(), Some(Type::Int2 | Type::Int4))
 }

@@ -1,21 +1,19 @@
 //! Repairs and refusals for the nodes of a plan that DataFusion would get wrong. `structure.slt` and `rows.slt` have a
 //! test of each, which shows when it can go.
 
-use datafusion::arrow::datatypes::{DataType, FieldRef, TimeUnit};
+use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, NullEquality, Result, ScalarValue, TableReference, not_impl_err};
+use datafusion::common::{DFSchema, NullEquality, Result, TableReference, not_impl_err};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::type_coercion::binary::type_union_coercion;
 use datafusion::logical_expr::{
     Between, BinaryExpr, Distinct, Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Operator, SortExpr,
-    Values, binary_expr, cast, lit,
+    binary_expr, cast, lit,
 };
 use itertools::Itertools;
-use silt_sql::error::to_datafusion;
 use silt_sql::functions::arithmetic::exact_scale;
 use silt_sql::functions::records::{RECORD_IS_NOT_NULL, RECORD_IS_NULL};
 use silt_sql::functions::sliding::MOVING_BIT_XOR;
-use silt_sql::types::input::Decimal;
 
 /// Refuses a node that DataFusion would answer wrongly.
 pub(crate) fn check(node: &LogicalPlan) -> Result<()> {
@@ -44,10 +42,6 @@ fn is_row(value: &Expr, schema: &DFSchema) -> bool {
 /// The same node with wider columns, if DataFusion has given it narrower ones than PostgreSQL would.
 pub(crate) fn widened(node: &LogicalPlan) -> Result<Option<LogicalPlan>> {
     match node {
-        LogicalPlan::Values(values) => match with_wider_cells(values)? {
-            Some(LogicalPlan::Values(wider)) => Ok(with_whole_literals(&wider)?.or(Some(LogicalPlan::Values(wider)))),
-            _ => with_whole_literals(values),
-        },
         LogicalPlan::Join(join) if join.null_equality == NullEquality::NullEqualsNull => with_common_types(join),
         _ => Ok(None),
     }
@@ -79,79 +73,6 @@ fn common_type(narrow: &DataType, other: &DataType) -> Option<DataType> {
         }
         _ => None,
     }
-}
-
-/// The type that a column of `VALUES` should have, if DataFusion has `given` it a narrower one than that of some of its cells. It
-/// makes decimals of floats beside decimals, and local times in nanoseconds of any timestamps beside dates.
-fn wider_type(given: &DataType, cells: &[DataType]) -> Option<DataType> {
-    let find = |test: fn(&DataType) -> bool| cells.iter().find(|ty| test(ty)).cloned();
-    match given {
-        DataType::List(item) => {
-            let item_of = |ty: &DataType| if let DataType::List(it) = ty { Some(it.data_type().clone()) } else { None };
-            let wider = wider_type(item.data_type(), &cells.iter().filter_map(item_of).collect_vec())?;
-            Some(DataType::new_list(wider, true))
-        }
-        DataType::Timestamp(TimeUnit::Nanosecond, _) => find(|ty| matches!(ty, DataType::Timestamp(_, Some(_))))
-            .or_else(|| find(|ty| matches!(ty, DataType::Timestamp(..)))),
-        _ if given.is_decimal() => find(|ty| *ty == DataType::Float64).or_else(|| find(DataType::is_floating)),
-        _ => None,
-    }
-}
-
-/// The same `VALUES`, with the [wider types](wider_type) of its columns. Returns `None` if there are none.
-pub(crate) fn with_wider_cells(values: &Values) -> Result<Option<LogicalPlan>> {
-    let mut rows = None;
-    for (column, field) in values.schema.fields().iter().enumerate() {
-        let cast_from = |row: &Vec<Expr>| match &row[column] {
-            Expr::Cast(cast) if cast.field.data_type() == field.data_type() => {
-                cast.expr.get_type(&DFSchema::empty()).ok()
-            }
-            _ => None,
-        };
-        let cells = values.values.iter().filter_map(cast_from).dedup().collect_vec();
-        let Some(wider) = wider_type(field.data_type(), &cells) else { continue };
-        for row in rows.get_or_insert_with(|| values.values.clone()) {
-            let written = match std::mem::take(&mut row[column]) {
-                Expr::Cast(cast) if cast.field.data_type() == field.data_type() => *cast.expr,
-                other => other,
-            };
-            row[column] = cast(written, wider.clone());
-        }
-    }
-    rows.map(|rows| LogicalPlanBuilder::values(rows)?.build()).transpose()
-}
-
-/// DataFusion reads a quoted literal in `VALUES` as the decimal type of the other rows, which may round it.
-fn with_whole_literals(values: &Values) -> Result<Option<LogicalPlan>> {
-    // A cast to a decimal that the query itself wrote is inside a call, so only DataFusion's own are seen here.
-    let was_text = |value: &Expr| matches!(value, Expr::Cast(cast) if cast.expr.get_type(&DFSchema::empty()).is_ok_and(|ty| ty.is_string()));
-    let decimals = values.schema.fields().iter().positions(|field| field.data_type().is_decimal());
-    let mixed = decimals.filter(|&column| values.values.iter().any(|row| was_text(&row[column]))).collect_vec();
-    if mixed.is_empty() {
-        return Ok(None);
-    }
-    let mut rows = values.values.clone();
-    for row in &mut rows {
-        for &column in &mixed {
-            if !was_text(&row[column]) {
-                continue;
-            }
-            // A parameter has a cast to its type.
-            let mut written = &row[column];
-            while let Expr::Cast(cast) = written {
-                written = &cast.expr;
-            }
-            let Expr::Literal(literal, _) = written else {
-                return not_impl_err!("a column of VALUES cannot have both texts and numbers");
-            };
-            if let Some(text) = literal.try_as_str().flatten() {
-                let Decimal { unscaled, scale } = Decimal::from_exact_text(text.as_bytes()).map_err(to_datafusion)?;
-                let precision = (unscaled.unsigned_abs().checked_ilog10().unwrap_or(0) as u8 + 1).max(scale);
-                row[column] = lit(ScalarValue::Decimal128(Some(unscaled), precision, scale as i8));
-            }
-        }
-    }
-    LogicalPlanBuilder::values(rows)?.build().map(Some)
 }
 
 fn takes_only_outer_columns(call: &Expr, schema: &DFSchema) -> bool {

@@ -84,7 +84,7 @@ pub(crate) fn width(ty: &DataType) -> u8 {
     match ty {
         DataType::Int32 => 1,
         DataType::Int64 => 2,
-        DataType::Decimal128(..) | DataType::Timestamp(_, None) => 3,
+        DataType::Decimal128(..) | &silt_sql::types::NUMERIC | DataType::Timestamp(_, None) => 3,
         DataType::Float32 | DataType::Timestamp(_, Some(_)) => 4,
         DataType::Float64 => 5,
         _ => 0,

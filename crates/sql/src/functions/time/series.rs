@@ -21,6 +21,8 @@ const MAX_BATCH_ITEMS: usize = 16 << 20;
 
 pub fn generate_series() -> Kernels {
     Kernels::default()
+        .of2(|_, start, stop| ints(start, stop, 1))
+        .of3(|_, start, stop, step| ints(start, stop, step))
         .of2(|_, start, stop| integers(start, stop, 1))
         .of3(|_, start, stop, step| integers(start, stop, step))
         .of3(|zone, Instant(start), Instant(stop), step: Interval| {
@@ -39,6 +41,11 @@ pub fn from_micros() -> Kernels {
     Kernels::default()
         .of2(|_, micros, _: Instant| Instant::new(micros))
         .of2(|_, micros, _: Timestamp| Timestamp::new(micros))
+}
+
+fn ints(start: i32, stop: i32, step: i32) -> Result<Series<i32>> {
+    // No item is beyond the stop.
+    Series::new(start.into(), stop.into(), step.into(), move |last| Ok(Some(last + i64::from(step))), |it| it as i32)
 }
 
 fn integers(start: i64, stop: i64, step: i64) -> Result<Series<i64>> {

@@ -1,0 +1,146 @@
+//! Which of its two forms a `NUMERIC` has in a plan.
+//!
+//! A `Decimal128` is one whose scale is the same in every row, and that is sure to fit 38 digits. Any other is a [plain](NUMERIC)
+//! one, with a scale for each value. Both have PostgreSQL's digits, so the choice changes only how fast a query is.
+
+use datafusion::arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::{Expr, Operator};
+use itertools::Itertools;
+use silt_core::{Numeric, Result};
+use silt_sql::functions::LazyUdf;
+use silt_sql::functions::numeric::{NUMERIC_ADD, NUMERIC_DIV, NUMERIC_MOD, NUMERIC_MUL, NUMERIC_SUB};
+use silt_sql::types::NUMERIC;
+
+/// The most digits that the values of an integer or a decimal have, on each side of the point.
+#[derive(Clone, Copy)]
+pub(crate) struct Digits {
+    whole: u8,
+    scale: u8,
+}
+
+impl Digits {
+    pub(crate) fn of(ty: &DataType) -> Option<Self> {
+        let (precision, scale) = match *ty {
+            DataType::Decimal128(precision, scale) => (precision, u8::try_from(scale).ok()?),
+            DataType::Int16 => (5, 0),
+            DataType::Int32 => (10, 0),
+            _ if ty.is_integer() => (19, 0),
+            _ => return None,
+        };
+        Some(Self { whole: precision - scale, scale })
+    }
+
+    /// A written integer has only its own digits, whatever its type is.
+    pub(super) fn of_operand(operand: &Expr, ty: &DataType) -> Option<Self> {
+        match written_integer(operand).filter(|_| ty.is_integer()) {
+            Some(value) => Some(Self { whole: count_digits(value.into()), scale: 0 }),
+            None => Self::of(ty),
+        }
+    }
+
+    fn fit(self) -> bool {
+        self.whole + self.scale <= DECIMAL128_MAX_PRECISION
+    }
+
+    /// Those of a type that holds the values of both.
+    fn with(self, other: Self) -> Self {
+        Self { whole: self.whole.max(other.whole), scale: self.scale.max(other.scale) }
+    }
+}
+
+pub(super) fn written_integer(operand: &Expr) -> Option<i64> {
+    match operand {
+        Expr::Cast(cast) if cast.field.data_type().is_integer() => written_integer(&cast.expr),
+        Expr::Literal(ScalarValue::Int64(value), _) => *value,
+        _ => None,
+    }
+}
+
+fn count_digits(coefficient: i128) -> u8 {
+    coefficient.unsigned_abs().checked_ilog10().unwrap_or(0) as u8 + 1
+}
+
+/// Whether it is a `NUMERIC`, in either form.
+pub(crate) fn is_numeric(ty: &DataType) -> bool {
+    *ty == NUMERIC || ty.is_decimal()
+}
+
+pub(crate) fn is_exact(ty: &DataType) -> bool {
+    is_numeric(ty) || ty.is_integer()
+}
+
+pub(crate) fn is_number(ty: &DataType) -> bool {
+    is_exact(ty) || ty.is_floating()
+}
+
+/// The type of an array's items, however many dimensions it has. Any other type is returned as it is.
+pub(crate) fn innermost(ty: &DataType) -> &DataType {
+    if let DataType::List(item) = ty { innermost(item.data_type()) } else { ty }
+}
+
+/// The type that has `item` in place of the [`innermost`].
+pub(crate) fn with_innermost(ty: &DataType, item: DataType) -> DataType {
+    match ty {
+        DataType::List(own) => DataType::new_list(with_innermost(own.data_type(), item), true),
+        _ => item,
+    }
+}
+
+/// The coefficient, precision and scale of the narrowest decimal that holds a number with all its places, if any does.
+pub(crate) fn as_decimal(number: &Numeric) -> Option<(i128, u8, u8)> {
+    let (coefficient, scale) = number.small()?;
+    let scale = u8::try_from(scale).ok()?;
+    let precision = count_digits(coefficient).max(scale);
+    (precision <= DECIMAL128_MAX_PRECISION).then_some((coefficient, precision, scale))
+}
+
+/// The type of a quoted literal that is read as a `NUMERIC`.
+pub(super) fn type_of_text(text: &str) -> Result<DataType> {
+    let decimal = as_decimal(&Numeric::parse(text.as_bytes())?);
+    Ok(decimal.map_or(NUMERIC, |(_, precision, scale)| DataType::Decimal128(precision, scale as i8)))
+}
+
+/// Whether one decimal type holds the values of all these, so that they can be compared in it.
+pub(crate) fn share_a_decimal(numbers: impl IntoIterator<Item = Digits>) -> bool {
+    numbers.into_iter().reduce(Digits::with).is_none_or(Digits::fit)
+}
+
+/// Whether a value that is chosen among these has the same scale, whichever it is.
+pub(super) fn share_a_scale(types: &[DataType]) -> bool {
+    types.iter().filter_map(Digits::of).map(|digits| digits.scale).all_equal()
+}
+
+/// Whether `nullif` of these keeps the scale of the first, if both are cast to one decimal type.
+pub(super) fn keeps_first_scale(first: Digits, second: Digits) -> bool {
+    first.scale >= second.scale && first.with(second).fit()
+}
+
+/// The function for an operator, if its result is a plain `NUMERIC`.
+pub(super) fn plain_operator(op: Operator, operands: [(&Expr, &DataType); 2]) -> Option<&'static LazyUdf> {
+    let types = operands.map(|(_, ty)| ty);
+    if !types.into_iter().any(is_numeric) || !types.into_iter().all(|ty| is_exact(ty) || ty.is_null()) {
+        return None;
+    }
+    let [left, right] = operands.map(|(operand, ty)| Digits::of_operand(operand, ty));
+    let outgrows = |result: fn(Digits, Digits) -> Digits| {
+        types.contains(&&NUMERIC) || left.zip(right).is_some_and(|(left, right)| !result(left, right).fit())
+    };
+    let sum = |a: Digits, b: Digits| Digits { whole: a.whole.max(b.whole) + 1, ..a.with(b) };
+    let product = |a: Digits, b: Digits| Digits { whole: a.whole + b.whole, scale: a.scale + b.scale };
+    match op {
+        Operator::Plus if outgrows(sum) => Some(&NUMERIC_ADD),
+        Operator::Minus if outgrows(sum) => Some(&NUMERIC_SUB),
+        Operator::Multiply if outgrows(product) => Some(&NUMERIC_MUL),
+        Operator::Modulo if outgrows(Digits::with) => Some(&NUMERIC_MOD),
+        Operator::Divide => Some(&NUMERIC_DIV),
+        _ => None,
+    }
+}
+
+/// The operands of a call that stands for an operator.
+pub(crate) fn operands_of(expr: &Expr) -> Option<&[Expr]> {
+    let Expr::ScalarFunction(call) = expr else { return None };
+    let operators = [&NUMERIC_ADD, &NUMERIC_SUB, &NUMERIC_MUL, &NUMERIC_DIV, &NUMERIC_MOD];
+    operators.into_iter().any(|operator| call.func == **operator).then_some(&call.args)
+}
