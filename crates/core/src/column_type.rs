@@ -38,6 +38,8 @@ pub enum ColumnType {
     Char {
         max_chars: u32,
     },
+    /// Plain `NUMERIC`, in which each value has a scale of its own. Since data version 16.
+    AnyNumeric,
 }
 
 macro_rules! item_types {
@@ -71,7 +73,7 @@ macro_rules! item_types {
 item_types! {
     Boolean, SmallInt, Int, BigInt, Real, Double, Numeric { precision: u8, scale: u8 }, Text,
     Varchar { max_chars: Option<u32> }, Bytea, Uuid, Date, Timestamp, TimestampTz, Json, Jsonb, Time, Interval,
-    Char { max_chars: u32 }
+    Char { max_chars: u32 }, AnyNumeric
 }
 
 impl ColumnType {
@@ -84,6 +86,7 @@ impl ColumnType {
             Boolean | SmallInt | Int | BigInt | Date | Timestamp | TimestampTz | Time => Class::Int,
             Real | Double => Class::Float,
             Numeric { .. } => Class::Decimal,
+            AnyNumeric => Class::Numeric,
             Text | Varchar { .. } | Char { .. } | Bytea | Uuid | Json | Jsonb | Interval | Array(_) => Class::Bytes,
         }
     }
@@ -155,6 +158,7 @@ impl fmt::Display for ColumnType {
             &Self::BPCHAR => "BPCHAR",
             Self::Char { max_chars } => return write!(f, "CHAR({max_chars})"),
             Self::Varchar { max_chars: None } => "VARCHAR",
+            Self::AnyNumeric => "NUMERIC",
             Self::Boolean => "BOOLEAN",
             Self::SmallInt => "SMALLINT",
             Self::Int => "INT",

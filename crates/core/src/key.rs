@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Class, Datum, Result, Value, varint};
+use crate::{Class, Datum, Result, Value, numeric, varint};
 
 /// Appends the key made of these values, none of which may be null.
 pub fn encode<'a>(values: impl ExactSizeIterator<Item = Datum<'a>>, out: &mut Vec<u8>) {
@@ -16,6 +16,7 @@ pub fn encode<'a>(values: impl ExactSizeIterator<Item = Datum<'a>>, out: &mut Ve
             Datum::Int(int) => out.extend_from_slice(&(int ^ i64::MIN).to_be_bytes()),
             Datum::Float(float) => out.extend_from_slice(&ordered_bits(float).to_be_bytes()),
             Datum::Decimal(decimal) => out.extend_from_slice(&(decimal ^ i128::MIN).to_be_bytes()),
+            Datum::Numeric(encoded) => out.extend_from_slice(numeric::key_of(encoded.as_bytes())),
             Datum::Bytes(bytes) if index + 1 == count => out.extend_from_slice(bytes),
             // Something follows, so mark the end: ("a", "bc") must differ from ("ab", "c").
             Datum::Bytes(bytes) => {
@@ -31,12 +32,13 @@ pub fn encode<'a>(values: impl ExactSizeIterator<Item = Datum<'a>>, out: &mut Ve
     }
 }
 
-/// The values of a key whose columns are of these classes.
+/// The values of a key whose columns are of these classes. A plain `NUMERIC` has lost its scale.
 pub fn decode(classes: &[Class], mut key: &[u8]) -> Result<Vec<Value>> {
     let value = |(index, class): (usize, &Class)| {
         Ok(match class {
             Class::Int => Value::Int(i64::from_be_bytes(varint::take_array(&mut key)?) ^ i64::MIN),
             Class::Decimal => Value::Decimal(i128::from_be_bytes(varint::take_array(&mut key)?) ^ i128::MIN),
+            Class::Numeric => Value::Numeric(numeric::take_key(&mut key)?.into()),
             Class::Float => {
                 let bits = u64::from_be_bytes(varint::take_array(&mut key)?);
                 Value::Float(f64::from_bits(if bits >> 63 == 1 { bits ^ 1 << 63 } else { !bits }))

@@ -21,6 +21,7 @@ pub fn encode<'a>(values: impl ExactSizeIterator<Item = Datum<'a>>, out: &mut Ve
             Datum::Float(float) => out.extend_from_slice(&float.to_le_bytes()),
             Datum::Decimal(decimal) => out.extend_from_slice(&decimal.to_le_bytes()),
             Datum::Bytes(bytes) => varint::put_bytes(out, bytes),
+            Datum::Numeric(encoded) => varint::put_bytes(out, encoded.as_bytes()),
         }
     }
 }
@@ -57,6 +58,7 @@ impl<'a> RowReader<'a> {
             Class::Float => Datum::Float(f64::from_le_bytes(varint::take_array(rest)?)),
             Class::Decimal => Datum::Decimal(i128::from_le_bytes(varint::take_array(rest)?)),
             Class::Bytes => Datum::Bytes(varint::take_bytes(rest)?),
+            Class::Numeric => Datum::Numeric(varint::take_bytes(rest)?.into()),
         })
     }
 

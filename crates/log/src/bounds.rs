@@ -61,7 +61,7 @@ fn check_name(name: &str) -> Result<()> {
 }
 
 fn value_bytes(value: &Value) -> u64 {
-    if let Value::Bytes(bytes) = value { bytes.len() as u64 } else { 0 }
+    value.as_datum().length_bytes() as u64
 }
 
 fn default_bytes(column: &Column) -> u64 {

@@ -11,6 +11,7 @@ mod formats;
 #[cfg(test)]
 mod fuzz;
 pub mod index;
+pub mod numeric;
 mod prefetch;
 pub mod vector;
 

@@ -11,7 +11,6 @@ use silt_core::names::WrittenName;
 use silt_core::{ColumnType, RelationName, Schema};
 use silt_exec::settings::QuerySettings;
 use silt_scan::reader::ReadSnapshot;
-use silt_sql::types::declared::plain_numeric;
 use silt_sql::types::output;
 use silt_sql::types::{BaseType, Parameter, PgType};
 
@@ -146,8 +145,8 @@ impl ResultColumn {
     /// one, so that rows which are added later are not rounded to the digits that the first ones happened to have.
     pub fn stored_type(&self) -> ColumnType {
         match self.ty.base {
-            BaseType::Column(ColumnType::Numeric { scale, .. }) if !self.is_declared => {
-                PgType { base: BaseType::Column(plain_numeric(scale)), ..self.ty }.stored()
+            BaseType::Column(ColumnType::Numeric { .. }) if !self.is_declared => {
+                PgType { base: BaseType::Column(ColumnType::AnyNumeric), ..self.ty }.stored()
             }
             _ => self.ty.stored(),
         }

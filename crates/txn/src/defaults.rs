@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{self, Expr};
 use futures::TryStreamExt;
-use silt_core::{Column, ColumnDefault, ColumnType, Error, Result, SequenceKind, Value};
+use silt_core::{Column, ColumnDefault, Error, Result, SequenceKind, Value};
 use silt_query::Overriding;
 use silt_sql::stored_dates::{check_stored_dates, check_stored_instants};
 use silt_sql::walk::walk_expressions_mut;
@@ -62,7 +62,7 @@ pub async fn draw_defaults(
     bindings: &Bindings,
 ) -> Result<Vec<Value>> {
     let default = Expr::Identifier("DEFAULT".into());
-    let expr = match assigned(&default, column, false, bindings)? {
+    let expr = match assigned(&default, column, bindings)? {
         Assigned::Value(value) => return Ok(vec![value; count as usize]),
         Assigned::Expression(expr) => expr.into_owned(),
         Assigned::Generated => return Err(Error::internal("a sequence's values are borrowed, not drawn")),
@@ -80,8 +80,8 @@ pub async fn draw_defaults(
     while let Some(batch) = rows.try_next().await? {
         for drawn in assign::results(&batch, rows.columns(), bindings.zone())? {
             for row in 0..batch.num_rows() {
-                let value = drawn.value_for(row, column, false, bindings.zone())?;
-                size_bytes += if let Value::Bytes(bytes) = &value { bytes.len() } else { 0 };
+                let value = drawn.value_for(row, column, bindings.zone())?;
+                size_bytes += value.as_datum().length_bytes();
                 values.push(value);
                 if size_bytes >= MAX_DRAW_BYTES {
                     return Ok(values);
@@ -101,7 +101,7 @@ pub enum Assigned<'a> {
     Generated,
 }
 
-pub fn assigned<'a>(expr: &'a Expr, column: &Column, is_plain_key: bool, bindings: &Bindings) -> Result<Assigned<'a>> {
+pub fn assigned<'a>(expr: &'a Expr, column: &Column, bindings: &Bindings) -> Result<Assigned<'a>> {
     let expr = match &column.default {
         _ if !syntax::is_default_keyword(expr) => Cow::Borrowed(expr),
         ColumnDefault::Constant(value) => return Ok(Assigned::Value(value.clone())),
@@ -114,14 +114,8 @@ pub fn assigned<'a>(expr: &'a Expr, column: &Column, is_plain_key: bool, binding
         }
     };
     let Some(value) = bindings.literal(&expr, column.ty)? else {
-        // A key that is a plain `NUMERIC` may not be rounded.
-        let rounded = bindings.rounded_for(&expr, column).filter(|_| !is_plain_key);
-        let adapted = rounded.or(bindings.joined_for(&expr, column)?);
-        return Ok(Assigned::Expression(adapted.map_or(expr, Cow::Owned)));
+        return Ok(Assigned::Expression(bindings.joined_for(&expr, column)?.map_or(expr, Cow::Owned)));
     };
-    if is_plain_key && let Ok(Some(Value::Bytes(digits))) = bindings.literal(&expr, ColumnType::Text) {
-        assign::check_key_digits(&digits)?;
-    }
     Ok(Assigned::Value(value))
 }
 
@@ -139,12 +133,11 @@ pub fn is_overridden(column: &Column, overriding: Overriding) -> Result<bool> {
 pub fn inserted<'a>(
     expr: &'a Expr,
     column: &Column,
-    is_plain_key: bool,
     overriding: Overriding,
     bindings: &Bindings,
 ) -> Result<Assigned<'a>> {
     if !syntax::is_default_keyword(expr) && is_overridden(column, overriding)? {
         return Ok(Assigned::Generated);
     }
-    assigned(expr, column, is_plain_key, bindings)
+    assigned(expr, column, bindings)
 }

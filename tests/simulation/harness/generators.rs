@@ -3,7 +3,7 @@
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
-use silt_core::{Class, Column, ColumnId, ColumnType, Schema, Value};
+use silt_core::{Class, Column, ColumnId, ColumnType, Numeric, Schema, Value};
 use silt_log::Alteration;
 
 use super::{Row, Write};
@@ -21,6 +21,7 @@ pub fn random_write(random: &mut StdRng, schema: &Schema, keys: i64, step: u32) 
             Class::Int => Value::Int(number),
             Class::Float => Value::Float(number as f64 / 2.0),
             Class::Decimal => Value::Decimal(number.into()),
+            Class::Numeric => Value::from(&Numeric::new(number.into(), (step % 3) as u16)),
             Class::Bytes => Value::Bytes(format!("text {number}").into()),
         };
         values.insert(column.id, value);

@@ -229,7 +229,7 @@ impl Story {
                 Value::Int(key) if column.name == "k" => Some(format!("k{key}")),
                 Value::Int(int) => Some(format!("{}={int}", column.name)),
                 Value::Float(float) => Some(format!("{}={float:?}", column.name)),
-                Value::Decimal(_) => unreachable!("no story has decimals"),
+                Value::Decimal(_) | Value::Numeric(_) => unreachable!("no story has decimals"),
                 Value::Bytes(bytes) => Some(format!("{}={}", column.name, String::from_utf8_lossy(bytes))),
             });
             { columns }.join(" ")

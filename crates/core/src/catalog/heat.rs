@@ -86,10 +86,8 @@ impl SortKeyRange {
                 Self::Fixed { low: Value::Int(low & !mask), high: Value::Int(high | mask) }
             }
             (low, high, _) => {
-                let short = |bound| match bound {
-                    Value::Bytes(bytes) if bytes.len() > MAX_BOUND_BYTES => Value::Null,
-                    bound => bound,
-                };
+                let short =
+                    |bound: Value| if bound.as_datum().length_bytes() > MAX_BOUND_BYTES { Value::Null } else { bound };
                 Self::Fixed { low: short(low), high: short(high) }
             }
         }

@@ -219,6 +219,21 @@ impl<'a> Encoded<'a> {
         }
     }
 
+    /// The most that its text can take, which is known without decoding it.
+    pub fn text_bytes(&self) -> usize {
+        let Some(key) = Key::read(self.as_bytes()) else { return 0 };
+        let scale = match self.as_bytes()[key.bytes.len()..] {
+            [LONG_SCALE, high, low] => u16::from_be_bytes([high, low]),
+            [scale, ..] => scale.into(),
+            [] => 0,
+        };
+        let places = scale.max(key.needed_places().unwrap_or(0));
+        match key.bytes[0] ^ key.mask {
+            ZERO | INFINITY | NAN => "-Infinity".len() + usize::from(scale),
+            _ => "-0.".len() + key.magnitude.max(0) as usize + usize::from(places),
+        }
+    }
+
     #[inline]
     pub fn decode(self) -> Result<Numeric> {
         Numeric::decode(self.as_bytes())

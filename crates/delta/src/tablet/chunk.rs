@@ -190,9 +190,7 @@ impl Chunk {
         self.begin_building();
         let mut bytes = VALUE_BYTES * values.len();
         for (builder, &value) in self.builders.iter_mut().zip(values) {
-            if let Datum::Bytes(text) = value {
-                bytes += text.len();
-            }
+            bytes += value.length_bytes();
             builder.push(value);
         }
         self.body_bytes += bytes as u64;

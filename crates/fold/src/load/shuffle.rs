@@ -87,7 +87,11 @@ impl ShuffleObject {
 
 /// What a row takes once it is in columns, where even a null has its place. In a parcel, a null is one bit.
 pub(super) fn least_row_bytes(schema: &Schema) -> u64 {
-    schema.columns.iter().map(|column| if column.ty.class() == Class::Decimal { 16 } else { 8 }).sum()
+    schema
+        .columns
+        .iter()
+        .map(|column| if matches!(column.ty.class(), Class::Decimal | Class::Numeric) { 16 } else { 8 })
+        .sum()
 }
 
 /// The rows that one task has read and not yet uploaded.

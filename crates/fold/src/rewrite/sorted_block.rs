@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
-use silt_core::{Class, Datum, Error, Result, Schema, key};
+use silt_core::{Datum, Error, Result, Schema, key};
 use silt_part::Vector;
 
 pub struct SortedBlock {
@@ -160,12 +160,10 @@ fn sort_keys(schema: &Schema, vectors: &[Vector], live: &[u32]) -> (Vec<u8>, Vec
 }
 
 fn measure(vectors: &[Vector], live: &[u32], rows: &mut [RowLayout]) {
-    for vector in vectors.iter().filter(|vector| vector.class() == Class::Bytes) {
+    for vector in vectors.iter().filter(|vector| vector.class().has_any_length()) {
         for &row in live {
-            if let Datum::Bytes(bytes) = vector.get(place_in(vector, row) as usize) {
-                let plain_bytes = &mut rows[row as usize].plain_bytes;
-                *plain_bytes = plain_bytes.saturating_add(bytes.len() as u32);
-            }
+            let plain_bytes = &mut rows[row as usize].plain_bytes;
+            *plain_bytes = plain_bytes.saturating_add(vector.get(place_in(vector, row) as usize).length_bytes() as u32);
         }
     }
 }

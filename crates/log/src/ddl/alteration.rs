@@ -135,7 +135,12 @@ pub(super) fn alter_column(
         }
         Alteration::RetypeColumn { name, to } => {
             let index = find(schema, name)?;
-            schema.columns[index].ty = *to;
+            let column = &mut schema.columns[index];
+            // The table has been emptied, so no row reads the backfill.
+            if [column.ty.item(), to.item()].contains(&ColumnType::AnyNumeric) {
+                column.backfill = Value::Null;
+            }
+            column.ty = *to;
         }
         Alteration::SetDefault { name, default } => {
             let index = find(schema, name)?;
@@ -274,6 +279,7 @@ fn is_of(value: &Value, ty: ColumnType) -> bool {
             decimal.unsigned_abs() < 10_u128.pow(precision.into())
         }
         (Value::Decimal(_), _) => false,
+        (Value::Numeric(bytes), _) => ty.class() == Class::Numeric && silt_core::Numeric::decode(bytes).is_ok(),
     }
 }
 

@@ -8,6 +8,7 @@ use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use parquet::file::reader::ChunkReader;
 use silt_core::{ColumnType, Datum, Error, Result};
 
+use super::numerics;
 use crate::Vector;
 
 /// About how many items a slice has.
@@ -46,6 +47,7 @@ pub(super) fn decode_in_slices<T: ChunkReader + 'static>(
     reader: ParquetRecordBatchReaderBuilder<T>,
     rows: usize,
     items: usize,
+    ty: ColumnType,
 ) -> Result<Vector> {
     let items_per_row = items.div_ceil(rows.max(1));
     let slice_rows = if items <= WHOLE_BLOCK_ITEMS {
@@ -57,7 +59,7 @@ pub(super) fn decode_in_slices<T: ChunkReader + 'static>(
     };
     let _turn = (items_per_row > HUGE_ARRAY_ITEMS).then(|| HUGE_ARRAY.lock());
     let batches = reader.with_batch_size(slice_rows.max(1)).build().map_err(Error::corrupt)?;
-    let slices = batches.map(|batch| Vector::from_arrow(batch.map_err(Error::corrupt)?.column(0)));
+    let slices = batches.map(|batch| numerics::from_stored(batch.map_err(Error::corrupt)?.column(0), ty));
     let mut slices = slices.collect::<Result<Vec<_>>>()?;
     if slices.is_empty() || slices.iter().map(Vector::len).sum::<usize>() != rows {
         return Err(Error::corrupt("has the wrong number of rows"));

@@ -120,7 +120,9 @@ impl ColumnPages {
             let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(bytes, metadata);
             let mut reader = reader.with_batch_size(stored.rows as usize).build().map_err(Error::corrupt)?;
             match reader.next().transpose().map_err(Error::corrupt)? {
-                Some(batch) if batch.num_rows() == stored.rows as usize => Vector::from_arrow(batch.column(0)),
+                Some(batch) if batch.num_rows() == stored.rows as usize => {
+                    super::numerics::from_stored(batch.column(0), self.ty)
+                }
                 _ => Err(Error::corrupt("has the wrong number of rows")),
             }
         };

@@ -100,6 +100,7 @@ impl FileLayout {
             (Class::Bytes, ..) => unpacked().max(4 * rows),
             (_, Value::Int(min), Value::Int(max)) => rows * code_bytes(max.abs_diff(*min).into()),
             (_, Value::Decimal(min), Value::Decimal(max)) => rows * code_bytes(max.abs_diff(*min)),
+            (Class::Numeric, ..) => rows * 4,
             (Class::Float, ..) => rows * 8,
             _ => rows,
         };
@@ -120,7 +121,12 @@ impl FileLayout {
             .with_row_groups(vec![block as usize]);
         let read = || {
             let items = metadata.metadata().row_group(block as usize).column(index).num_values();
-            arrays::decode_in_slices(reader, stored.bounds.rows as usize, items as usize)
+            arrays::decode_in_slices(
+                reader,
+                stored.bounds.rows as usize,
+                items as usize,
+                self.contents.columns[index].1,
+            )
         };
         contain_panics("a page", read).map_err(|error| corrupt(&error))
     }

@@ -9,6 +9,7 @@
 mod arrays;
 mod directory;
 mod layout;
+mod numerics;
 mod packing;
 mod pages;
 mod writer;
@@ -63,11 +64,11 @@ impl TableOfContents {
     }
 }
 
-/// The type that a column is written to Parquet as, whose vectors hold the same values. Parquet's own interval has neither
-/// signs nor microseconds, so an interval is written as its text in ISO 8601.
+/// The type that a column is written to Parquet as. Parquet's own interval has neither signs nor microseconds, so an
+/// interval is written as its text in ISO 8601, which is what its vector holds. So is a plain `NUMERIC`: see [`numerics`].
 fn parquet_form(ty: ColumnType) -> ColumnType {
     match ty {
-        ColumnType::Interval => ColumnType::Text,
+        ColumnType::Interval | ColumnType::AnyNumeric => ColumnType::Text,
         ColumnType::Array(item) => parquet_form(item.into()).array(),
         _ => ty,
     }

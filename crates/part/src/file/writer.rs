@@ -19,7 +19,7 @@ use silt_core::{ColumnType, Error, Result, Schema};
 
 use super::directory::{ColumnPages, PageDirectory, StoredPage};
 use super::pages::{self, PageSize, Pages};
-use super::{CONTENTS_KEY, PAGE_ROWS, StoredVector, TableOfContents, arrays, parquet_form};
+use super::{CONTENTS_KEY, PAGE_ROWS, StoredVector, TableOfContents, arrays, numerics, parquet_form};
 use crate::vector::Values;
 use crate::{BLOCK_ROWS, Bounds, Vector, arrow_type};
 
@@ -76,7 +76,7 @@ impl FileWriter {
         let (parquet, columns) = ArrowWriter::try_new_with_options(Vec::new(), arrow_schema.clone(), options)
             .and_then(ArrowWriter::into_serialized_writer)
             .map_err(Error::internal)?;
-        let types = schema.columns.iter().map(|column| parquet_form(column.ty)).collect();
+        let types = schema.columns.iter().map(|column| column.ty).collect();
         let stored = parquet.schema_descr().clone();
         let encoder = BlockEncoder { columns: Arc::new(columns), schema: arrow_schema, stored, types };
         let columns = schema.columns.iter().map(|column| (column.id, column.ty)).collect();
@@ -178,9 +178,9 @@ impl BlockEncoder {
         assert!(vectors.len() == self.types.len() && vectors.iter().all(|vector| vector.len() == rows));
         let writers = self.columns.create_column_writers(0).map_err(Error::internal)?;
         let columns = writers.into_iter().enumerate().map(|(index, mut writer)| {
-            let vector = &vectors[index];
-            let ty = self.types[index];
-            let bounds = vector.bounds();
+            let bounds = vectors[index].bounds();
+            let respelled = numerics::to_stored(&vectors[index], self.types[index])?;
+            let (vector, ty) = (respelled.as_ref().unwrap_or(&vectors[index]), parquet_form(self.types[index]));
             let is_dictionary = matches!(vector.values(), Values::Dictionary { .. });
             vector.check_text(ty)?;
             if let Some(pages) = pages::encode(vector, &bounds, self.stored.column(index)) {

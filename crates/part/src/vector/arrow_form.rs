@@ -11,7 +11,8 @@ use arrow::datatypes::*;
 use silt_core::{Class, ColumnType, Datum, Error, Result};
 
 use super::composite::{decode_interval, encode_interval, items_of, push_item};
-use super::{Code, Codes, Strings, Values, Vector};
+use super::{Code, Codes, Strings, Unaligned, Values, Vector};
+use crate::numeric::NumericBuilder;
 use crate::with_codes;
 
 const UUID_BYTES: i32 = 16;
@@ -26,6 +27,7 @@ pub fn arrow_type(ty: ColumnType) -> DataType {
         ColumnType::Real => DataType::Float32,
         ColumnType::Double => DataType::Float64,
         ColumnType::Numeric { precision, scale } => DataType::Decimal128(precision, scale as i8),
+        ColumnType::AnyNumeric => DataType::BinaryView,
         ColumnType::Text
         | ColumnType::Varchar { .. }
         | ColumnType::Char { .. }
@@ -110,6 +112,20 @@ impl Vector {
             (Values::Decimals(decimals), DataType::Decimal128(..)) => {
                 primitive::<Decimal128Type>(ty, rows.map(|row| decimals[row]).collect(), nulls)
             }
+            (Values::Numerics(numerics), DataType::BinaryView) if numerics.exceptions.is_none() => {
+                let encode = |row, offset| numerics.encode(offset, numerics.shown_at(row));
+                Arc::new(with_codes!(&numerics.offsets, offsets => {
+                    crate::numeric::from_short(rows.map(|row| encode(row, offsets[row].wide())), nulls)
+                }))
+            }
+            (Values::Numerics(_) | Values::EncodedNumerics(_), DataType::BinaryView) => {
+                let mut numbers = NumericBuilder::with_capacity(rows.len());
+                rows.for_each(|row| match self.get(row) {
+                    Datum::Numeric(encoded) => numbers.push_encoded(Some(encoded.as_bytes())),
+                    _ => numbers.push_encoded(None),
+                });
+                Arc::new(numbers.finish())
+            }
             (Values::Floats(floats), DataType::Float32) => {
                 primitive::<Float32Type>(ty, rows.map(|row| floats[row] as f32).collect(), nulls)
             }
@@ -143,7 +159,7 @@ impl Vector {
         })
     }
 
-    /// Takes any [`arrow_type`], and the other layouts of text and bytes.
+    /// Takes any [`arrow_type`], and the other layouts of text.
     pub fn from_arrow(array: &dyn Array) -> Result<Self> {
         let nulls = array.logical_nulls();
         macro_rules! ints {
@@ -186,7 +202,14 @@ impl Vector {
             DataType::Utf8View => strings!(array.as_string_view()),
             DataType::Utf8 => strings!(array.as_string::<i32>()),
             DataType::LargeUtf8 => strings!(array.as_string::<i64>()),
-            DataType::BinaryView => strings!(array.as_binary_view()),
+            DataType::BinaryView => {
+                let mut numbers = Unaligned::with_capacity(array.len());
+                array.as_binary_view().iter().for_each(|encoded| match encoded {
+                    Some(encoded) => numbers.push(encoded),
+                    None => numbers.push_null(),
+                });
+                numbers.finish()
+            }
             DataType::Binary => strings!(array.as_binary::<i32>()),
             DataType::FixedSizeBinary(_) => strings!(array.as_fixed_size_binary()),
             DataType::Dictionary(key, word) if (&**key, &**word) == (&DataType::Int32, &DataType::Utf8) => {

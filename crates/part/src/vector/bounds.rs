@@ -53,14 +53,13 @@ impl Vector {
         let (min, max) = match &self.values {
             _ if nulls == rows => (Datum::Null, Datum::Null),
             Values::Ints { min, max, .. } => (self.int_datum(*min), self.int_datum(*max)),
+            Values::Numerics(numerics) => extremes(numerics.extremes().map(Datum::Numeric)),
             Values::Dictionary { words, .. } => extremes_of_text(words.iter()),
             Values::Strings(strings) if nulls == 0 => extremes_of_text(strings.iter()),
             _ => extremes(self.iter().filter(|datum| !datum.is_null())),
         };
-        let keep = |bound: Datum<'_>| match bound {
-            Datum::Bytes(bytes) if bytes.len() > MAX_BOUND_BYTES => Value::Null,
-            _ => bound.to_value(),
-        };
+        let keep =
+            |bound: Datum<'_>| if bound.length_bytes() > MAX_BOUND_BYTES { Value::Null } else { bound.to_value() };
         Bounds { min: keep(min), max: keep(max), nulls, rows }
     }
 }

@@ -6,7 +6,7 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 use silt_core::{Class, Datum, Result, Value, row};
 
 use super::short_words::ShortWords;
-use super::{Bounds, Strings, Values, Vector, strings};
+use super::{Bounds, Strings, Unaligned, Values, Vector, strings};
 
 #[derive(Clone, Debug)]
 pub struct VectorBuilder {
@@ -41,6 +41,7 @@ enum Plain {
     },
     Floats(Vec<f64>),
     Decimals(Vec<i128>),
+    Numerics(Unaligned),
     /// Text starts as this, and becomes `Strings` when it no longer fits.
     Words(ShortWords),
     Strings {
@@ -55,6 +56,7 @@ impl VectorBuilder {
             Class::Int => Plain::Ints { ints: Vec::new(), min: i64::MAX, max: i64::MIN },
             Class::Float => Plain::Floats(Vec::new()),
             Class::Decimal => Plain::Decimals(Vec::new()),
+            Class::Numeric => Plain::Numerics(Unaligned::default()),
             Class::Bytes => Plain::Words(ShortWords::default()),
         };
         Self { values, nulls: NullsBuilder::default() }
@@ -71,6 +73,7 @@ impl VectorBuilder {
             }
             Plain::Floats(floats) => floats.clear(),
             Plain::Decimals(decimals) => decimals.clear(),
+            Plain::Numerics(numerics) => numerics.clear(),
             Plain::Words(words) => *words = ShortWords::default(),
             Plain::Strings { ends, data } => {
                 ends.clear();
@@ -84,6 +87,7 @@ impl VectorBuilder {
             Plain::Ints { ints, .. } => ints.len(),
             Plain::Floats(floats) => floats.len(),
             Plain::Decimals(decimals) => decimals.len(),
+            Plain::Numerics(numerics) => numerics.len(),
             Plain::Words(words) => words.len(),
             Plain::Strings { ends, .. } => ends.len(),
         }
@@ -99,6 +103,7 @@ impl VectorBuilder {
             Plain::Ints { ints, .. } => 8 * ints.capacity(),
             Plain::Floats(floats) => 8 * floats.capacity(),
             Plain::Decimals(decimals) => 16 * decimals.capacity(),
+            Plain::Numerics(numerics) => numerics.size_bytes(),
             Plain::Words(words) => words.size_bytes(),
             Plain::Strings { ends, data } => 4 * ends.capacity() + data.capacity(),
         };
@@ -115,6 +120,7 @@ impl VectorBuilder {
             }
             (Plain::Floats(floats), Datum::Float(float)) => floats.push(float),
             (Plain::Decimals(decimals), Datum::Decimal(decimal)) => decimals.push(decimal),
+            (Plain::Numerics(numerics), Datum::Numeric(encoded)) => numerics.push(encoded.as_bytes()),
             (_, Datum::Bytes(bytes)) => self.push_bytes(bytes, bytes.len()),
             (_, Datum::Null) => self.push_null(),
             (_, datum) => panic!("{datum:?} is not of its column's class"),
@@ -141,6 +147,13 @@ impl VectorBuilder {
             }
             Plain::Floats(_) => self.push_each(rows, index, Class::Float)?,
             Plain::Decimals(_) => self.push_each(rows, index, Class::Decimal)?,
+            Plain::Numerics(_) => {
+                for row in rows {
+                    let datum = row.next(index, Class::Numeric)?;
+                    text_bytes += datum.length_bytes();
+                    self.push(datum);
+                }
+            }
             Plain::Words(_) | Plain::Strings { .. } => {
                 for row in rows {
                     let before = row.rest();
@@ -192,6 +205,7 @@ impl VectorBuilder {
             Plain::Ints { ints, .. } => ints.push(0),
             Plain::Floats(floats) => floats.push(0.0),
             Plain::Decimals(decimals) => decimals.push(0),
+            Plain::Numerics(numerics) => numerics.push_null(),
             Plain::Words(_) | Plain::Strings { .. } => self.push_bytes(&[0; 16], 0),
         }
     }
@@ -207,6 +221,7 @@ impl VectorBuilder {
             Plain::Ints { ints, .. } => Datum::Int(ints[row]),
             Plain::Floats(floats) => Datum::Float(floats[row]),
             Plain::Decimals(decimals) => Datum::Decimal(decimals[row]),
+            Plain::Numerics(numerics) => Datum::Numeric(numerics.get(row)),
             Plain::Words(words) => Datum::Bytes(words.get(row)),
             Plain::Strings { ends, data } => Datum::Bytes(string(ends, data, row)),
         }
@@ -229,6 +244,7 @@ impl VectorBuilder {
             Plain::Ints { ints, .. } => Vector::from_ints(Class::Int, &ints[rows], nulls),
             Plain::Floats(floats) => Vector::new(Class::Float, nulls, Values::Floats(floats[rows].to_vec().into())),
             Plain::Decimals(decimals) => Vector::from_decimals(&decimals[rows], nulls),
+            Plain::Numerics(numerics) => numerics.slice(rows),
             Plain::Words(words) => words.slice(rows, nulls),
             Plain::Strings { ends, data } => {
                 let values = match strings::dictionary(rows.clone().map(|row| string(ends, data, row))) {

@@ -54,7 +54,7 @@ pub fn decode_items<'a>(class: Class, array: &'a [u8], items: &mut Vec<Datum<'a>
 }
 
 /// An array's items, up to the first that is damaged.
-pub(super) fn items_of(class: Class, mut array: &[u8]) -> impl Iterator<Item = Result<Datum<'_>>> + Clone {
+pub(crate) fn items_of(class: Class, mut array: &[u8]) -> impl Iterator<Item = Result<Datum<'_>>> + Clone {
     std::iter::from_fn(move || {
         let rest = Some(std::mem::take(&mut array)).filter(|rest| !rest.is_empty())?;
         Some(RowReader::new(rest, 1).and_then(|mut reader| {
@@ -84,7 +84,7 @@ mod tests {
     fn fuzz_interval_and_array() {
         silt_fuzz::fuzz(&[b"P12M2DT-0.500000S".to_vec(), vec![0, 14, 1]], |input| {
             decode_interval(input).ok();
-            for class in [Class::Int, Class::Float, Class::Decimal, Class::Bytes] {
+            for class in [Class::Int, Class::Float, Class::Decimal, Class::Bytes, Class::Numeric] {
                 decode_items(class, input, &mut Vec::new()).ok();
             }
         });

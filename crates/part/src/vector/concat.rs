@@ -6,7 +6,7 @@ use arrow::array::NullBufferBuilder;
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 
 use super::strings::WordInterner;
-use super::{Code, Codes, Values, Vector};
+use super::{Code, Codes, Numerics, Values, Vector};
 use crate::with_codes;
 
 /// What becomes of one source's codes.
@@ -21,7 +21,7 @@ impl Vector {
     /// All rows of each source in turn. There must be at least one.
     pub fn concat(sources: &[&Vector]) -> Self {
         let class = sources[0].class;
-        if let Some(values) = ints(sources).or_else(|| dictionary(sources)) {
+        if let Some(values) = ints(sources).or_else(|| dictionary(sources)).or_else(|| numerics(sources)) {
             return Self::new(class, nulls(sources), values);
         }
         let rows = |(index, source): (u32, &&Vector)| (0..source.len() as u32).map(move |row| (index, row));
@@ -41,9 +41,32 @@ fn nulls(sources: &[&Vector]) -> Option<NullBuffer> {
 }
 
 fn ints(sources: &[&Vector]) -> Option<Values> {
+    let (min, max, offsets) = join_ints(sources, |values| match values {
+        Values::Ints { min, max, offsets } => Some((*min, *max, offsets)),
+        _ => None,
+    })?;
+    Some(Values::Ints { min, max, offsets })
+}
+
+/// Only if every number has the same scale.
+fn numerics(sources: &[&Vector]) -> Option<Values> {
+    let Values::Numerics(Numerics { scale, .. }) = sources[0].values else { return None };
+    let (min, max, offsets) = join_ints(sources, |values| match values {
+        Values::Numerics(it @ Numerics { shown: None, exceptions: None, .. }) if it.scale == scale => {
+            Some((it.min, it.max, &it.offsets))
+        }
+        _ => None,
+    })?;
+    Some(Values::Numerics(Numerics { min, max, offsets, scale, shown: None, exceptions: None }))
+}
+
+fn join_ints(
+    sources: &[&Vector],
+    ints_of: impl Fn(&Values) -> Option<(i64, i64, &Codes)>,
+) -> Option<(i64, i64, Codes)> {
     let (mut bounds, mut parts) = (None, Vec::new());
     for source in sources {
-        let &Values::Ints { min, max, ref offsets } = &source.values else { return None };
+        let (min, max, offsets) = ints_of(&source.values)?;
         let has_values = source.nulls.as_ref().map_or(0, NullBuffer::null_count) < source.len();
         if has_values {
             bounds = Some(bounds.map_or((min, max), |(low, high)| (min.min(low), max.max(high))));
@@ -53,7 +76,7 @@ fn ints(sources: &[&Vector]) -> Option<Values> {
     let (min, max) = bounds.unwrap_or((0, 0));
     let recode = |theirs: Option<i64>| theirs.map_or(Recode::Zero, |theirs| Recode::Shift(theirs.abs_diff(min)));
     let parts = parts.into_iter().map(|(offsets, theirs)| (offsets, recode(theirs)));
-    Some(Values::Ints { min, max, offsets: join(parts.collect(), max.abs_diff(min)) })
+    Some((min, max, join(parts.collect(), max.abs_diff(min))))
 }
 
 fn dictionary(sources: &[&Vector]) -> Option<Values> {

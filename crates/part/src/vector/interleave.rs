@@ -6,7 +6,7 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 use silt_core::{Class, Datum};
 
 use super::strings::WordInterner;
-use super::{Values, Vector};
+use super::{Unaligned, Values, Vector};
 
 impl Vector {
     /// The rows named by `picks`, each a source's index and a row in it. All sources must be of `class`.
@@ -23,6 +23,11 @@ impl Vector {
 }
 
 fn gather(class: Class, sources: &[&Vector], picks: impl ExactSizeIterator<Item = (usize, usize)> + Clone) -> Vector {
+    if class == Class::Numeric {
+        let mut numerics = Unaligned::with_capacity(picks.len());
+        picks.for_each(|(source, row)| numerics.push_row(sources[source], row));
+        return numerics.finish();
+    }
     let nulls = sources.iter().any(|source| source.nulls.is_some()).then(|| {
         NullBuffer::new(picks.clone().map(|(source, row)| !sources[source].is_null(row)).collect::<BooleanBuffer>())
     });

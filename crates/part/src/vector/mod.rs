@@ -18,6 +18,7 @@ mod codes;
 pub mod composite;
 mod concat;
 mod interleave;
+mod numerics;
 mod patch;
 mod scatter;
 mod short_words;
@@ -33,6 +34,8 @@ pub use self::arrow_form::arrow_type;
 pub use self::bounds::Bounds;
 pub use self::builder::VectorBuilder;
 pub use self::codes::{Code, Codes};
+pub(crate) use self::numerics::Unaligned;
+pub use self::numerics::{Exceptions, Numerics};
 pub use self::scatter::Scattered;
 pub use self::strings::Strings;
 use crate::with_codes;
@@ -63,6 +66,9 @@ pub enum Values {
         codes: Codes,
     },
     Strings(Strings),
+    Numerics(Numerics),
+    /// Plain `NUMERIC`s, too few of which fit in codes.
+    EncodedNumerics(Strings),
 }
 
 impl Vector {
@@ -124,7 +130,8 @@ impl Vector {
             Values::Ints { offsets: codes, .. } | Values::Dictionary { codes, .. } => codes.len(),
             Values::Floats(floats) => floats.len(),
             Values::Decimals(decimals) => decimals.len(),
-            Values::Strings(strings) => strings.len(),
+            Values::Strings(strings) | Values::EncodedNumerics(strings) => strings.len(),
+            Values::Numerics(numerics) => numerics.offsets.len(),
         }
     }
 
@@ -145,7 +152,8 @@ impl Vector {
             Values::Floats(floats) => floats.inner().len(),
             Values::Decimals(decimals) => decimals.inner().len(),
             Values::Dictionary { words, codes } => words.size_bytes() + codes.as_bytes().len(),
-            Values::Strings(strings) => strings.size_bytes(),
+            Values::Strings(strings) | Values::EncodedNumerics(strings) => strings.size_bytes(),
+            Values::Numerics(numerics) => numerics.size_bytes(),
         };
         size_of::<Self>() + values + self.nulls.as_ref().map_or(0, |nulls| nulls.buffer().len())
     }
@@ -164,6 +172,8 @@ impl Vector {
             Values::Decimals(decimals) => Datum::Decimal(decimals[row]),
             Values::Dictionary { words, codes } => Datum::Bytes(words.get(codes.get(row) as usize)),
             Values::Strings(strings) => Datum::Bytes(strings.get(row)),
+            Values::Numerics(numerics) => Datum::Numeric(numerics.get(row)),
+            Values::EncodedNumerics(encoded) => Datum::Numeric(encoded.get(row).into()),
         }
     }
 
@@ -220,6 +230,6 @@ impl PartialEq for Vector {
     fn eq(&self, other: &Self) -> bool {
         self.class == other.class
             && self.len() == other.len()
-            && self.iter().zip(other.iter()).all(|(a, b)| a.total_cmp(b).is_eq())
+            && self.iter().zip(other.iter()).all(|(a, b)| a.is_same(b))
     }
 }

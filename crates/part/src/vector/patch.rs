@@ -40,7 +40,7 @@ impl Vector {
                 }
                 Values::Floats(floats.into())
             }
-            Values::Decimals(_) | Values::Strings(_) => return None,
+            Values::Decimals(_) | Values::Strings(_) | Values::Numerics(_) | Values::EncodedNumerics(_) => return None,
         };
         Some(Self::new(self.class, self.patched_nulls(len, changes), values))
     }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use silt_core::envelope::Format;
 use silt_core::{Class, Error, Result};
 
-use super::{Codes, Strings, Values, Vector};
+use super::{Codes, Exceptions, Numerics, Strings, Values, Vector, numerics};
 
 pub(crate) const FORMAT: Format = Format { name: "a vector", magic: *b"SVEC" };
 
@@ -25,11 +25,24 @@ pub(crate) struct VectorHeader {
 /// The width of codes is not stored: it is the narrowest that holds the highest.
 #[derive(Serialize, Deserialize)]
 enum Coding {
-    Ints { min: i64, max: i64 },
+    Ints {
+        min: i64,
+        max: i64,
+    },
     Floats,
     Decimals,
-    Dictionary { words: u32 },
+    Dictionary {
+        words: u32,
+    },
     Strings,
+    /// The offsets, then any shown scales, and then the rows and the bytes of any exceptions. Since data version 16.
+    Numerics {
+        min: i64,
+        max: i64,
+        scale: u8,
+        has_shown: bool,
+        exceptions: u32,
+    },
 }
 
 impl Vector {
@@ -39,7 +52,11 @@ impl Vector {
             Values::Floats(_) => Coding::Floats,
             Values::Decimals(_) => Coding::Decimals,
             Values::Dictionary { words, .. } => Coding::Dictionary { words: words.len() as u32 },
-            Values::Strings(_) => Coding::Strings,
+            Values::Strings(_) | Values::EncodedNumerics(_) => Coding::Strings,
+            &Values::Numerics(Numerics { min, max, scale, ref shown, ref exceptions, .. }) => {
+                let exceptions = exceptions.as_ref().map_or(0, |exceptions| exceptions.rows.len() as u32);
+                Coding::Numerics { min, max, scale, has_shown: shown.is_some(), exceptions }
+            }
         };
         let header =
             VectorHeader { class: self.class, rows: self.len() as u32, has_nulls: self.nulls.is_some(), coding };
@@ -57,7 +74,15 @@ impl Vector {
                     put_strings(words, out);
                     out.extend_from_slice(codes.as_bytes());
                 }
-                Values::Strings(strings) => put_strings(strings, out),
+                Values::Strings(strings) | Values::EncodedNumerics(strings) => put_strings(strings, out),
+                Values::Numerics(Numerics { offsets, shown, exceptions, .. }) => {
+                    out.extend_from_slice(offsets.as_bytes());
+                    out.extend_from_slice(shown.as_deref().unwrap_or_default());
+                    if let Some(exceptions) = exceptions {
+                        out.extend_from_slice(exceptions.rows.inner());
+                        put_strings(&exceptions.encoded, out);
+                    }
+                }
             }
         });
     }
@@ -97,6 +122,17 @@ fn parse(header: VectorHeader, mut input: &[u8]) -> Option<Vector> {
             codes: take_codes(input, rows, words.checked_sub(1)?.into())?,
         },
         (Coding::Strings, Class::Bytes) => Values::Strings(take_strings(input, rows)?),
+        (Coding::Strings, Class::Numeric) => Values::EncodedNumerics(take_strings(input, rows)?),
+        (Coding::Numerics { min, max, scale, has_shown, exceptions }, Class::Numeric)
+            if min <= max && scale <= numerics::MAX_SCALE =>
+        {
+            let offsets = take_codes(input, rows, max.abs_diff(min))?;
+            let is_within = |shown: &ScalarBuffer<u8>| shown.iter().copied().max() <= Some(scale);
+            let shown = if has_shown { Some(take(input, rows).filter(is_within)?) } else { None };
+            let exceptions =
+                if exceptions > 0 { Some(take_exceptions(input, exceptions as usize, rows)?.into()) } else { None };
+            Values::Numerics(Numerics { min, max, offsets, scale, shown, exceptions })
+        }
         _ => return None,
     };
     input.is_empty().then(|| Vector::new(header.class, nulls, values))
@@ -114,6 +150,12 @@ fn take_codes(input: &mut &[u8], rows: usize, highest: u64) -> Option<Codes> {
         Codes::U64(_) => Codes::U64(take(input, rows)?),
     };
     (codes.highest() <= highest).then_some(codes)
+}
+
+fn take_exceptions(input: &mut &[u8], count: usize, all_rows: usize) -> Option<Exceptions> {
+    let rows = take::<u32>(input, count)?;
+    let is_sound = rows.is_sorted_by(|a, b| a < b) && (*rows.last()? as usize) < all_rows;
+    Some(Exceptions { rows, encoded: take_strings(input, count).filter(|_| is_sound)? })
 }
 
 fn take_strings(input: &mut &[u8], count: usize) -> Option<Strings> {

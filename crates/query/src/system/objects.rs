@@ -365,8 +365,9 @@ fn default_text(table: &Table, column: &Column, names: &NameContext) -> Option<S
             let text = cast(&value, &arrow_type(ColumnType::Text), &TimeZone::utc()).ok()?;
             let text = ScalarValue::try_from_array(&text, 0).ok()?;
             let text = text.try_as_str()??;
-            let is_number =
-                value.data_type().is_numeric() && text.ends_with(|last: char| last.is_ascii_digit()) && text != "-0";
+            let is_number = (value.data_type().is_numeric() || column.ty == ColumnType::AnyNumeric)
+                && text.ends_with(|last: char| last.is_ascii_digit())
+                && text != "-0";
             Some(if is_number || column.ty == ColumnType::Boolean { text.to_owned() } else { literal(text) })
         }
     }

@@ -123,17 +123,18 @@ impl Layout {
         removed.iter().for_each(|&key| filled.set_bit(places.find_or_add(key) as usize, false));
         added_places.iter().flatten().for_each(|&place| filled.set_bit(place as usize, true));
 
-        let patch = |(&column, old): (&StoredColumn, &Arc<Vector>)| {
-            let mut changes = Vec::new();
-            for (frame, places) in added.iter().zip(&added_places) {
-                let (vector, rows) = frame.column(column);
-                let values = places.iter().zip(rows).map(|(&place, &row)| (place, vector.get(row as usize)));
-                changes.extend(values.filter(|&(place, value)| {
-                    place as usize >= old.len() || old.get(place as usize).total_cmp(value).is_ne()
-                }));
-            }
-            if changes.is_empty() { Some(old.clone()) } else { old.patched(len, &changes).map(Arc::new) }
-        };
+        let patch =
+            |(&column, old): (&StoredColumn, &Arc<Vector>)| {
+                let mut changes = Vec::new();
+                for (frame, places) in added.iter().zip(&added_places) {
+                    let (vector, rows) = frame.column(column);
+                    let values = places.iter().zip(rows).map(|(&place, &row)| (place, vector.get(row as usize)));
+                    changes.extend(values.filter(|&(place, value)| {
+                        place as usize >= old.len() || !old.get(place as usize).is_same(value)
+                    }));
+                }
+                if changes.is_empty() { Some(old.clone()) } else { old.patched(len, &changes).map(Arc::new) }
+            };
         let vectors = columns.iter().zip(&self.vectors).map(patch).collect::<Option<_>>()?;
         Some(Self::new(vectors, places, filled.finish()))
     }

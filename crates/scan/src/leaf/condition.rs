@@ -20,6 +20,8 @@ use crate::reader::PartView;
 
 /// Past this many keys, a scan is likely to be cheaper than finding each of them.
 pub const MAX_KEYS: usize = 1024;
+/// The function that the planner puts around a plain `NUMERIC` to compare it.
+const NUMERIC_KEY: &str = "numeric_key";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Condition {
@@ -99,7 +101,12 @@ impl Condition {
     }
 
     fn compare(left: &Expr, op: Operator, right: &Expr, schema: &Schema) -> Option<Self> {
-        Self::comparing(column_of(left, schema)?, op, right.as_literal()?)
+        let (column, is_key) = match left {
+            Expr::ScalarFunction(call) if call.name() == NUMERIC_KEY => (column_of(call.args.first()?, schema)?, true),
+            _ => (column_of(left, schema)?, false),
+        };
+        // A plain `NUMERIC` is compared by its key. Its bare bytes would tell `1.0` from `1.00`, which no bound does.
+        (is_key == (column.ty == ColumnType::AnyNumeric)).then(|| Self::comparing(column, op, right.as_literal()?))?
     }
 
     /// The condition that is met by exactly the rows for which `column op literal` is true, if there is one.
@@ -273,7 +280,8 @@ fn value_of(literal: &ScalarValue) -> Option<Value> {
         Float64(Some(double)) => float(*double),
         Decimal128(Some(decimal), ..) => Some(Value::Decimal(*decimal)),
         Utf8(Some(text)) | Utf8View(Some(text)) => bytes(text.as_bytes()),
-        Binary(Some(binary)) | BinaryView(Some(binary)) | FixedSizeBinary(_, Some(binary)) => bytes(binary),
+        Binary(Some(binary)) | FixedSizeBinary(_, Some(binary)) => bytes(binary),
+        BinaryView(Some(number)) => Some(Value::Numeric(Bytes::copy_from_slice(number))),
         _ => None,
     }
 }

@@ -271,7 +271,9 @@ impl ExecutionPlan for ScanExec {
             None => Precision::Inexact(live),
             Some(_) => Precision::Inexact(live / spec.partitions),
         };
-        let width = |column: &Column| if matches!(column.ty.class(), Class::Bytes | Class::Decimal) { 16 } else { 8 };
+        let width = |column: &Column| {
+            if matches!(column.ty.class(), Class::Bytes | Class::Decimal | Class::Numeric) { 16 } else { 8 }
+        };
         let row_bytes: usize = spec.columns.iter().map(width).sum();
         let total_byte_size = num_rows.map(|rows| rows * row_bytes).to_inexact();
         Ok(Arc::new(Statistics { num_rows, total_byte_size, ..Statistics::new_unknown(&self.schema()) }))

@@ -15,7 +15,7 @@ use futures::future::BoxFuture;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use silt_core::catalog::{SortKeyRange, Table};
-use silt_core::{Class, Column, Result, TableId, Value};
+use silt_core::{Class, Column, ColumnType, Result, TableId, Value};
 use silt_part::arrow_type;
 use silt_sql::error::to_datafusion;
 
@@ -107,6 +107,11 @@ impl SiltTable {
         // A value that the column cannot hold becomes a null, which equals nothing.
         let of_key = |(name, values): (&str, &ArrayRef)| {
             let column = schema.column_named(name).filter(|column| schema.key.contains(&column.id))?;
+            // Arrow's casts know nothing of a plain `NUMERIC`, and would take its bytes for a string.
+            let is_plain = |ty: &_| *ty == arrow_type(ColumnType::AnyNumeric);
+            if is_plain(values.data_type()) != is_plain(&arrow_type(column.ty)) {
+                return None;
+            }
             Some((column, cast(values, &arrow_type(column.ty)).ok()?))
         };
         let arrays = arrays.filter_map(of_key).unique_by(|(column, _)| column.id).collect_vec();

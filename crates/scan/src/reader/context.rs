@@ -12,7 +12,7 @@ use itertools::{Either, Itertools};
 use metrics::counter;
 use silt_core::catalog::Member;
 use silt_core::error::SqlState;
-use silt_core::{Class, Column, ColumnId, ColumnType, Error, ErrorKind, Extent, Lsn, Result, TabletId};
+use silt_core::{Column, ColumnId, ColumnType, Error, ErrorKind, Extent, Lsn, Result, TabletId};
 use silt_delta::{Fetched, Want};
 use silt_host::stall::{note_progress, waiting_for};
 use silt_host::{Reservation, memory};
@@ -65,7 +65,7 @@ impl BlockId {
             (Some(footer), ..) => {
                 footer.layout.uncompressed_bytes(self.block, column).unwrap_or(0).max(2 * self.stored_bytes(column))
             }
-            (None, Some(ty), PartOrigin::Chunk { widest_bytes, .. }) if ty.class() == Class::Bytes => *widest_bytes,
+            (None, Some(ty), PartOrigin::Chunk { widest_bytes, .. }) if ty.class().has_any_length() => *widest_bytes,
             (None, ..) => 0,
         };
         guess.max(2 * rows)

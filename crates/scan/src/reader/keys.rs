@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use silt_core::catalog::Table;
 use silt_core::error::SqlState;
-use silt_core::{Datum, Error, PartId, Result, TableId, Value};
+use silt_core::{Error, PartId, Result, TableId, Value};
 use silt_host::stall::waiting_for;
 use silt_host::{ByteBudget, Reservation};
 use silt_part::BLOCK_ROWS;
@@ -108,9 +108,7 @@ impl ReadContext {
         let vectors = self.pick_rows(&wanted, &table.schema.columns).await?;
         // A dictionary or a default may give one long string to every row.
         let data = vectors.iter().flat_map(|vector| (0..found.len()).map(|row| vector.get(row)));
-        if !memory
-            .try_grow(data.map(|datum| if let Datum::Bytes(bytes) = datum { bytes.len() as u64 } else { 0 }).sum())
-        {
+        if !memory.try_grow(data.map(|datum| datum.length_bytes() as u64).sum()) {
             let message = format!("the rows of {} are too wide to read so many at once", table.name);
             return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, message));
         }

@@ -96,7 +96,7 @@ impl Type {
             ColumnType::SmallInt => Self::Int2,
             ColumnType::Int => Self::Int4,
             ColumnType::BigInt => Self::Int8,
-            ColumnType::Numeric { .. } => Self::Numeric,
+            ColumnType::Numeric { .. } | ColumnType::AnyNumeric => Self::Numeric,
             ColumnType::Real => Self::Float4,
             ColumnType::Double => Self::Float8,
             ColumnType::Text | ColumnType::Varchar { .. } | ColumnType::Char { .. } => Self::Text,

@@ -28,7 +28,7 @@ use super::input::several_dimensions;
 use super::input::time::{Qualifier, interval, time_of_day};
 use super::interval::Interval;
 use super::output::{MAX_BATCH_BYTES, Printer};
-use super::{BaseType, PgType, TimeZone, input};
+use super::{BaseType, NUMERIC, PgType, TimeZone, input, numeric_casts};
 use crate::error::from_arrow;
 
 const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
@@ -66,6 +66,9 @@ pub fn cast(values: &ArrayRef, to: &DataType, zone: &TimeZone) -> Result<ArrayRe
             )
         }
         Some(Route::OtherDimensions) => return Err(several_dimensions()),
+        Some(Route::Unpack(ty)) => cast(&plain(values, &ty)?, to, zone)?,
+        Some(Route::ToNumeric) => numeric_casts::to_numeric(values)?,
+        Some(Route::FromNumeric) => numeric_casts::from_numeric(values.as_binary_view(), to)?,
         Some(Route::Print) => print(values, zone)?,
         Some(Route::ThroughText) => floats_as_decimals(values, to)?,
         Some(Route::Reread) => parse(print(values, zone)?.as_string_view(), PgType::of(to), zone)?,
@@ -123,6 +126,10 @@ enum Route {
     EachElement,
     /// Arrow would wrap each element in a list, or print the inner lists.
     OtherDimensions,
+    /// From a dictionary of this type.
+    Unpack(DataType),
+    ToNumeric,
+    FromNumeric,
     ThroughText,
     Reread,
     /// From a decimal of this scale.
@@ -148,6 +155,7 @@ impl Route {
     fn between(from: &DataType, to: &DataType, zone: &TimeZone) -> Option<Self> {
         use DataType::*;
         Some(match (from, to) {
+            (Dictionary(_, from), to) if **from == NUMERIC || *to == NUMERIC => Self::Unpack((**from).clone()),
             (Null | Dictionary(..), _) | (_, Null | Dictionary(..)) => return None,
             (List(from), List(to)) => match (from.data_type(), to.data_type()) {
                 (from, to) if !from.is_null() && matches!(from, List(_)) != matches!(to, List(_)) => {
@@ -158,6 +166,9 @@ impl Route {
             (_, List(to)) if matches!(to.data_type(), List(_)) => Self::OtherDimensions,
             _ if from.is_string() && !to.is_string() => Self::Parse,
             _ if to.is_string() && !from.is_string() => Self::Print,
+            (&NUMERIC, &NUMERIC) => return None,
+            (_, &NUMERIC) => Self::ToNumeric,
+            (&NUMERIC, _) => Self::FromNumeric,
             _ if from.is_floating() && to.is_decimal() => Self::ThroughText,
             _ if from.is_floating() && to.is_integer() => Self::RoundFloat,
             _ if from.is_decimal() && to.is_integer() => Self::RoundDecimal,

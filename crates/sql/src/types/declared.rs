@@ -18,11 +18,6 @@ pub const PLAIN_SCALE: u8 = 16;
 /// Nobody chose its scale, so digits that are written to it are [refused, and not rounded off](super::input::text).
 pub const PLAIN_NUMERIC: ColumnType = ColumnType::Numeric { precision: 38, scale: PLAIN_SCALE };
 
-/// Plain `NUMERIC`, with more places if it needs them to hold values of this scale.
-pub fn plain_numeric(scale: u8) -> ColumnType {
-    ColumnType::Numeric { precision: 38, scale: scale.max(PLAIN_SCALE) }
-}
-
 /// The type that a cast to this name gives.
 pub fn column_type(ty: &DataType) -> Result<ColumnType> {
     use DataType::*;
@@ -41,9 +36,7 @@ pub fn column_type(ty: &DataType) -> Result<ColumnType> {
         DoublePrecision | Float8 | Double(ExactNumberInfo::None) => ColumnType::Double,
         Float(ExactNumberInfo::None | ExactNumberInfo::Precision(25..=53)) => ColumnType::Double,
         Numeric(digits) | Decimal(digits) | Dec(digits) => match *digits {
-            ExactNumberInfo::None => {
-                return Err(Error::unsupported("NUMERIC needs a precision and scale, such as NUMERIC(18,2)"));
-            }
+            ExactNumberInfo::None => ColumnType::AnyNumeric,
             ExactNumberInfo::Precision(precision) => numeric(precision, 0)?,
             ExactNumberInfo::PrecisionAndScale(precision, scale) => numeric(precision, scale)?,
         },
@@ -87,13 +80,10 @@ pub fn limit_precision(ty: &mut DataType) -> Result<()> {
     Ok(())
 }
 
-/// The type of a column that is declared with this name. For plain `NUMERIC`, which Silt lacks, it is the nearest.
+/// The type of a column that is declared with this name.
 pub fn declared_type(ty: &DataType) -> Result<ColumnType> {
     use DataType::*;
     match ty {
-        Numeric(ExactNumberInfo::None) | Decimal(ExactNumberInfo::None) | Dec(ExactNumberInfo::None) => {
-            Ok(PLAIN_NUMERIC)
-        }
         Timestamp(Some(_), zone) => column_type(&Timestamp(None, *zone)),
         Time(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => Ok(ColumnType::Time),
         Interval { fields: None | Some(IntervalFields::DayToSecond), .. } => Ok(ColumnType::Interval),
@@ -127,7 +117,6 @@ pub fn planned_type(ty: &DataType) -> Option<ColumnType> {
         Timestamp(..) => Some(ColumnType::Timestamp),
         Float(ExactNumberInfo::Precision(0)) => Some(ColumnType::Real),
         Float(_) => Some(ColumnType::Double),
-        Numeric(ExactNumberInfo::None) => Some(PLAIN_NUMERIC),
         Character(_) | CharacterVarying(_) => Some(ColumnType::Text),
         _ => None,
     })

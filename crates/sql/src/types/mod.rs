@@ -8,6 +8,7 @@ pub mod convert;
 pub mod declared;
 pub mod input;
 pub mod interval;
+mod numeric_casts;
 pub mod output;
 mod parameter;
 mod seconds;
@@ -18,11 +19,15 @@ use std::fmt;
 
 use datafusion::arrow::datatypes::DataType;
 use silt_core::ColumnType;
+pub use silt_part::numeric;
 
 pub use self::convert::convert;
 pub use self::parameter::Parameter;
 pub use self::seconds::round_seconds;
 pub use self::zone::{DateOrder, TimeZone};
+
+/// The Arrow type of a plain `NUMERIC`, which nothing else has.
+pub const NUMERIC: DataType = DataType::BinaryView;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct PgType {
@@ -41,9 +46,6 @@ pub enum BaseType {
     /// The one-byte `"char"` of PostgreSQL's catalogs. Only a result has it.
     Char,
 }
-
-/// `NUMERIC` with no precision given. A parameter of this type keeps its own scale.
-const ANY_NUMERIC: ColumnType = ColumnType::Numeric { precision: 38, scale: 16 };
 
 /// What `pg_type` says of a type.
 struct PgTypeRow {
@@ -75,7 +77,7 @@ static ENTRIES: [PgTypeRow; 21] = {
         entry(Column(BigInt), [20, 1016], 8, "int8", "bigint"),
         entry(Column(Real), [700, 1021], 4, "float4", "real"),
         entry(Column(Double), [701, 1022], 8, "float8", "double precision"),
-        entry(Column(ANY_NUMERIC), [1700, 1231], -1, "numeric", "numeric"),
+        entry(Column(AnyNumeric), [1700, 1231], -1, "numeric", "numeric"),
         entry(Column(Text), [25, 1009], -1, "text", "text"),
         entry(Column(Varchar { max_chars: None }), [1043, 1015], -1, "varchar", "character varying"),
         entry(Column(ColumnType::BPCHAR), [1042, 1014], -1, "bpchar", "character"),
@@ -147,8 +149,8 @@ impl PgType {
         let (BaseType::Column(own), BaseType::Column(other)) = (self.base, other.base) else { return false };
         matches!(
             (own, other),
-            (Real | Double | Numeric { .. }, SmallInt | Int | BigInt)
-                | (Double | Numeric { .. }, Real)
+            (Real | Double | Numeric { .. } | AnyNumeric, SmallInt | Int | BigInt)
+                | (Double | Numeric { .. } | AnyNumeric, Real)
                 | (Timestamp | TimestampTz, Date)
                 | (TimestampTz, Timestamp)
         )
@@ -173,7 +175,8 @@ impl PgType {
                 ColumnType::Numeric { precision, scale: (*scale).clamp(0, 38) as u8 }
             }
             FixedSizeBinary(16) => ColumnType::Uuid,
-            Binary | LargeBinary | BinaryView | FixedSizeBinary(_) => ColumnType::Bytea,
+            BinaryView => ColumnType::AnyNumeric,
+            Binary | LargeBinary | FixedSizeBinary(_) => ColumnType::Bytea,
             Date32 | Date64 => ColumnType::Date,
             Timestamp(_, None) => ColumnType::Timestamp,
             Timestamp(_, Some(_)) => ColumnType::TimestampTz,
@@ -248,7 +251,7 @@ impl PgType {
 
     fn entry(self) -> &'static PgTypeRow {
         let base = match self.base {
-            BaseType::Column(ColumnType::Numeric { .. }) => BaseType::Column(ANY_NUMERIC),
+            BaseType::Column(ColumnType::Numeric { .. }) => BaseType::Column(ColumnType::AnyNumeric),
             BaseType::Column(ColumnType::Varchar { .. }) => BaseType::Column(ColumnType::Varchar { max_chars: None }),
             BaseType::Column(ColumnType::Char { .. }) => BaseType::Column(ColumnType::BPCHAR),
             base => base,

@@ -7,7 +7,7 @@ use std::borrow::Cow;
 
 use bytes::{Buf, Bytes, TryGetError};
 use silt_core::error::SqlState;
-use silt_core::{ColumnType, Datum, Error, Result};
+use silt_core::{ColumnType, Error, Result};
 use silt_part::VectorBuilder;
 
 use super::output::Printer;
@@ -83,8 +83,7 @@ fn spell(base: BaseType, mut bytes: &[u8], zone: &TimeZone) -> Result<String> {
     let mut scratch = Vec::new();
     let (ty, datum) = match (base, bytes.len()) {
         (BaseType::Column(ColumnType::Numeric { .. }), _) => {
-            let input::Decimal { unscaled, scale } = input::Decimal::from_binary(bytes)?;
-            (ColumnType::Numeric { precision: 38, scale }, Datum::Decimal(unscaled))
+            return spell(BaseType::Column(ColumnType::AnyNumeric), bytes, zone);
         }
         (BaseType::Column(ty), _) => (ty, input::binary(ty, bytes, &mut scratch)?),
         (BaseType::Oid, 4) => return Ok(bytes.get_u32().to_string()),

@@ -14,7 +14,7 @@ use silt_log::{Alteration, Ddl, check_backfill};
 use silt_sql::types::declared::{declared_type, second_digits};
 use silt_sql::types::round_seconds;
 use silt_txn::defaults::draw_defaults;
-use silt_txn::values::assign::is_text;
+use silt_txn::values::assign::{is_number, is_text};
 use silt_txn::values::literal::Bindings;
 use silt_txn::values::stored;
 use silt_txn::values::syntax::{self, refuse, unsupported};
@@ -207,9 +207,15 @@ impl AlterPlanner<'_> {
                 let to = declared_type(data_type)?;
                 refuse(self.retyped.iter().any(|(earlier, _)| *earlier == name), "changing a column's type twice")?;
                 // The values may have trailing spaces, or be too long, so each has to be converted.
-                if (matches!(to.item(), ColumnType::Char { .. }) || column.ty.item() == ColumnType::BPCHAR)
+                let is_repadded = (matches!(to.item(), ColumnType::Char { .. })
+                    || column.ty.item() == ColumnType::BPCHAR)
                     && is_text(column.ty.item())
-                    && is_text(to.item())
+                    && is_text(to.item());
+                // Older parts could not say which scale the column had last, and so which one their numbers should show.
+                let is_rescaled = [column.ty.item(), to.item()].contains(&ColumnType::AnyNumeric)
+                    && is_number(column.ty.item())
+                    && is_number(to.item());
+                if (is_repadded || is_rescaled)
                     && (to == to.item()) == (column.ty == column.ty.item())
                     && !column.ty.widens_to(to)
                 {

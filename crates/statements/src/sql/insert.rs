@@ -307,7 +307,6 @@ async fn evaluate(
     bindings: &Bindings,
 ) -> Result<Vec<Option<Value>>> {
     let column_of = |position: usize| &writer.table.schema.columns[given[position % given.len()]];
-    let is_plain_key = |position| assign::is_plain_key(&writer.table.schema, column_of(position));
     let at = |position: usize, error| {
         let row = writer.rows_ended + (position / given.len()) as u64 + 1;
         rows::locate(&writer.table.name, Some(&column_of(position).name), row, error)
@@ -316,9 +315,7 @@ async fn evaluate(
     let mut computed = Vec::new();
     for (position, expr) in rows.iter().copied().flatten().enumerate() {
         values.push(
-            match inserted(expr, column_of(position), is_plain_key(position), overriding, bindings)
-                .map_err(|error| at(position, error))?
-            {
+            match inserted(expr, column_of(position), overriding, bindings).map_err(|error| at(position, error))? {
                 Assigned::Value(value) => Some(value),
                 Assigned::Generated => None,
                 Assigned::Expression(value) => {
@@ -340,11 +337,9 @@ async fn evaluate(
         let batch = batches.first().filter(|batch| batches.len() == 1 && batch.num_rows() == 1);
         let batch = batch.ok_or_else(|| Error::unsupported("an expression in VALUES must give exactly one row"))?;
         for (&(position, _), output) in computed.iter().zip(assign::results(batch, &columns, bindings.zone())?) {
-            let value = output.value_for(0, column_of(position), is_plain_key(position), bindings.zone());
+            let value = output.value_for(0, column_of(position), bindings.zone());
             let value = value.map_err(|error| at(position, error))?;
-            if let Value::Bytes(bytes) = &value {
-                buffer::reserve(&memory, bytes.len() as u64)?;
-            }
+            buffer::reserve(&memory, value.as_datum().length_bytes() as u64)?;
             values[position] = Some(value);
         }
     }

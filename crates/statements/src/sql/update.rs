@@ -116,8 +116,7 @@ pub(super) async fn prepare(
                 moves_keys |= key_output.is_some();
                 let place = || format!("{}.{}", table.name, column.name);
                 ColumnSource::of(
-                    defaults::assigned(expr, column, assign::is_plain_key(&table.schema, column), bindings)
-                        .map_err(|error| error.context(place()))?,
+                    defaults::assigned(expr, column, bindings).map_err(|error| error.context(place()))?,
                     output,
                 )
             }

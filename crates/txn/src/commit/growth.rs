@@ -108,7 +108,7 @@ fn chunk_bytes(steps: &[WriteStep]) -> u64 {
 
 /// Whether a partial update can copy a value of any length.
 fn has_long_values(schema: &Schema) -> bool {
-    schema.columns.iter().any(|column| column.ty.class() == Class::Bytes && !schema.key.contains(&column.id))
+    schema.columns.iter().any(|column| column.ty.class().has_any_length() && !schema.key.contains(&column.id))
 }
 
 /// The long values that these keys have in the snapshot.
@@ -161,7 +161,7 @@ async fn copied_bytes(
         let schema = &write.table.schema;
         // The rows that were written before a column was added read its backfill.
         let added = schema.columns.iter().filter(|column| column.id >= writes[0].table.schema.next_column);
-        let backfill_bytes: usize = added.map(|column| length(column.backfill.as_datum())).sum();
+        let backfill_bytes: usize = added.map(|column| column.backfill.as_datum().length_bytes()).sum();
         for buffered in &write.batches {
             for change in write.load(buffered, keys, &resources.host.cores).await?.iter() {
                 let (hash, change) = change?;
@@ -189,10 +189,6 @@ async fn copied_bytes(
     Ok(copied_bytes)
 }
 
-fn length(datum: Datum<'_>) -> usize {
-    if let Datum::Bytes(bytes) = datum { bytes.len() } else { 0 }
-}
-
 /// The most that each long value of one row may have.
 #[derive(Default)]
 struct LongValues(Vec<(ColumnId, usize)>);
@@ -215,10 +211,10 @@ impl LongValues {
             }
         }
         let before = BTreeMap::from_iter(self.0.drain(..));
-        let texts = || schema.columns.iter().enumerate().filter(|(_, column)| column.ty.class() == Class::Bytes);
+        let texts = || schema.columns.iter().enumerate().filter(|(_, column)| column.ty.class().has_any_length());
         let long_bytes = UNCOUNTED_ROW_BYTES / texts().count().max(1);
         for (index, column) in texts() {
-            let length_in = |values: &[Datum<'_>]| values.get(index).copied().map_or(0, length);
+            let length_in = |values: &[Datum<'_>]| values.get(index).copied().map_or(0, Datum::length_bytes);
             // A change with a version may be ignored, so it is not certain to replace anything.
             let replaces = change.version.is_none() && named.is_none_or(|bits| convert::is_named(bits, index));
             let kept = if replaces { 0 } else { before.get(&column.id).copied().unwrap_or(length_in(&stored)) };

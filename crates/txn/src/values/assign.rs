@@ -8,11 +8,12 @@ use std::io::Write;
 use datafusion::arrow::array::{ArrayRef, RecordBatch};
 use datafusion::arrow::datatypes::DataType;
 use silt_core::error::SqlState;
-use silt_core::{Class, Column, ColumnType, Datum, Error, Result, Schema, Value};
+use silt_core::numeric::Encoded;
+use silt_core::{Class, Column, ColumnType, Datum, Error, Numeric, Result, Schema, Value};
 use silt_part::Vector;
 use silt_part::vector::composite::{decode_items, push_item};
 use silt_query::{Exactness, ResultColumn};
-use silt_sql::types::declared::{PLAIN_NUMERIC, PLAIN_SCALE};
+use silt_sql::types::declared::PLAIN_SCALE;
 use silt_sql::types::{self, PgType, TimeZone, input};
 
 const DAY_MICROS: i64 = 86_400_000_000;
@@ -26,7 +27,7 @@ pub fn is_integer(ty: ColumnType) -> bool {
 }
 
 pub fn is_number(ty: ColumnType) -> bool {
-    is_integer(ty) || matches!(ty.class(), Class::Float | Class::Decimal)
+    is_integer(ty) || matches!(ty.class(), Class::Float | Class::Decimal | Class::Numeric)
 }
 
 pub fn mismatch(from: impl std::fmt::Display, to: ColumnType) -> Error {
@@ -75,6 +76,9 @@ pub fn value<'a>(
         }
         (Datum::Bytes(text), Text | Varchar { .. } | Char { .. }, _)
         | (Datum::Bytes(text), Json | Jsonb, Json | Jsonb) => input::text(to, text, zone, scratch)?,
+        (Datum::Numeric(_), _, AnyNumeric) => datum,
+        (Datum::Numeric(encoded), ..) if is_number(to) => from_numeric(&encoded.decode()?, to)?,
+        (_, _, AnyNumeric) if is_number(from) => Datum::Numeric(Encoded::of(&to_numeric(from, datum)?, scratch)),
         (Datum::Float(_), _, Numeric { precision, scale }) => {
             let digits = spell_number(from, datum, to)?;
             Datum::Decimal(input::rounded_decimal(&digits, precision, scale).map_err(|_| too_large(&digits, to))?)
@@ -126,7 +130,28 @@ fn moment(from: ColumnType, datum: i64, to: ColumnType, zone: &TimeZone) -> Resu
     }))
 }
 
-/// Numbers change type by way of their digits, so that there is one set of rules for rounding and range.
+fn to_numeric(from: ColumnType, datum: Datum<'_>) -> Result<Numeric> {
+    Ok(match (datum, from) {
+        (Datum::Int(int), _) => int.into(),
+        (Datum::Float(real), ColumnType::Real) => Numeric::from_f32(real as f32),
+        (Datum::Float(double), _) => Numeric::from_f64(double),
+        (Datum::Decimal(unscaled), ColumnType::Numeric { scale, .. }) => Numeric::new(unscaled, scale.into()),
+        _ => return Err(mismatch(from, ColumnType::AnyNumeric)),
+    })
+}
+
+fn from_numeric(number: &Numeric, to: ColumnType) -> Result<Datum<'static>> {
+    let converted = match to {
+        ColumnType::Real => number.to_f32().map(|real| Datum::Float(real.into())),
+        ColumnType::Double => number.to_f64().map(Datum::Float),
+        ColumnType::Numeric { precision, scale } => number.to_decimal(precision, scale).map(Datum::Decimal),
+        _ => number.to_i64().and_then(|int| input::check_int(to, int)).map(Datum::Int),
+    };
+    let is_too_large = |error: &Error| error.sql_state() == SqlState::OUT_OF_RANGE;
+    converted.map_err(|error| if is_too_large(&error) { too_large(number.to_string().as_bytes(), to) } else { error })
+}
+
+/// The other numbers change type by way of their digits, so that there is one set of rules for rounding and range.
 fn spell_number(from: ColumnType, datum: Datum<'_>, to: ColumnType) -> Result<Vec<u8>> {
     let mut digits = Vec::with_capacity(48);
     match (datum, from) {
@@ -148,8 +173,7 @@ fn spell_number(from: ColumnType, datum: Datum<'_>, to: ColumnType) -> Result<Ve
 /// A number from its digits. Unlike text, it is rounded to fit an integer column.
 pub fn number(digits: &[u8], to: ColumnType, zone: &TimeZone) -> Result<Datum<'static>> {
     let read_as = if is_integer(to) { ColumnType::Numeric { precision: 38, scale: 0 } } else { to };
-    let explain = |error| if to == PLAIN_NUMERIC { error } else { too_large(digits, to) };
-    match input::text(read_as, digits, zone, &mut Vec::new()).map_err(explain)? {
+    match input::text(read_as, digits, zone, &mut Vec::new()).map_err(|_| too_large(digits, to))? {
         Datum::Decimal(whole) if is_integer(to) => {
             Ok(Datum::Int(input::check_int(to, whole.try_into().map_err(|_| too_large(digits, to))?)?))
         }
@@ -162,11 +186,6 @@ pub fn number(digits: &[u8], to: ColumnType, zone: &TimeZone) -> Result<Datum<'s
 fn too_large(digits: &[u8], to: ColumnType) -> Error {
     let message = format!("{} is out of range for {to}", String::from_utf8_lossy(&digits[..digits.len().min(64)]));
     Error::invalid(SqlState::OUT_OF_RANGE, message)
-}
-
-/// Whether the column is a plain `NUMERIC` in the key. Not even a float may be rounded there, or two keys could become one.
-pub fn is_plain_key(schema: &Schema, column: &Column) -> bool {
-    column.ty == PLAIN_NUMERIC && schema.key.contains(&column.id)
 }
 
 /// How exact a query must keep a value for this column. A key that holds 16 places must get all that the value has.
@@ -185,43 +204,16 @@ pub fn key_demands(schema: &Schema) -> Vec<(String, Exactness)> {
     columns.map(|column| (column.name.to_string(), exactness(schema, column))).collect()
 }
 
-/// Refuses the digits of a value of a [plain key](is_plain_key), if it cannot hold them all.
-pub fn check_key_digits(digits: &[u8]) -> Result<()> {
-    match input::is_rounded_at(digits, PLAIN_SCALE) {
-        true => Err(input::too_many_places(format_args!("the key {}", String::from_utf8_lossy(digits)))),
-        false => Ok(()),
-    }
-}
-
-/// The same, for a value that has a type.
-pub fn check_key_value(from: ColumnType, datum: Datum<'_>) -> Result<()> {
-    match datum {
-        Datum::Null => Ok(()),
-        Datum::Bytes(digits) => check_key_digits(digits),
-        _ => check_key_digits(&spell_number(from, datum, PLAIN_NUMERIC)?),
-    }
-}
-
 /// A column of a query's result.
 pub struct OutputColumn {
     pub ty: ColumnType,
     pub values: Vector,
-    /// Whether its decimal places come from arithmetic, so that a plain `NUMERIC` may round them as it does a quotient's.
-    pub is_computed: bool,
 }
 
 impl OutputColumn {
     /// The value of one row, as the column `to` holds it.
-    pub fn value_for(&self, row: usize, to: &Column, is_plain_key: bool, zone: &TimeZone) -> Result<Value> {
-        let datum = self.values.get(row);
-        if self.is_computed && !is_plain_key && to.ty == PLAIN_NUMERIC && matches!(datum, Datum::Decimal(_)) {
-            return input::rounded_decimal(&spell_number(self.ty, datum, to.ty)?, 38, PLAIN_SCALE).map(Value::Decimal);
-        }
-        let stored = value(self.ty, datum, to.ty, zone, &mut Vec::new())?.to_value();
-        if is_plain_key {
-            check_key_value(self.ty, datum)?;
-        }
-        Ok(stored)
+    pub fn value_for(&self, row: usize, to: &Column, zone: &TimeZone) -> Result<Value> {
+        value(self.ty, self.values.get(row), to.ty, zone, &mut Vec::new()).map(Datum::to_value)
     }
 }
 
@@ -232,7 +224,7 @@ pub fn results(batch: &RecordBatch, columns: &[ResultColumn], zone: &TimeZone) -
         // Arrow's type does not say that a text is a `CHAR`.
         let is_char = matches!(declared.item(), ColumnType::Char { .. })
             && (declared == declared.item()) == (output.ty == output.ty.item());
-        Ok(OutputColumn { ty: if is_char { declared } else { output.ty }, is_computed: column.is_computed, ..output })
+        Ok(OutputColumn { ty: if is_char { declared } else { output.ty }, ..output })
     };
     batch.columns().iter().zip(columns).map(described).collect()
 }
@@ -251,5 +243,5 @@ fn output(array: &ArrayRef, zone: &TimeZone) -> Result<OutputColumn> {
         DataType::Null => Vector::constant(ty.class(), Datum::Null, array.len()),
         _ => Vector::from_arrow(&types::convert(array, ty.into(), zone)?)?,
     };
-    Ok(OutputColumn { ty, values, is_computed: false })
+    Ok(OutputColumn { ty, values })
 }

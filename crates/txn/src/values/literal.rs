@@ -101,23 +101,6 @@ impl Bindings {
             && walk_expressions(condition, find).is_break()
     }
 
-    /// A sum or a product with a [long number](Parameter::long_scale), cast to the scale of its column. The engine computes more than
-    /// 38 digits only for such a cast.
-    pub fn rounded_for(&self, expr: &Expr, column: &Column) -> Option<Expr> {
-        use ast::BinaryOperator::{Divide, Minus, Multiply, Plus};
-        let ColumnType::Numeric { scale, .. } = column.ty else { return None };
-        let is_long = |index: usize| self.parameters.get(index).and_then(|it| it.long_scale(self.zone())).is_some();
-        let is_rounded = matches!(bare(expr), Expr::BinaryOp { op: Plus | Minus | Multiply | Divide, .. })
-            && parameters_in(expr).into_iter().any(is_long);
-        is_rounded.then(|| Expr::Cast {
-            kind: CastKind::Cast,
-            expr: Box::new(expr.clone()),
-            data_type: ast::DataType::Numeric(ast::ExactNumberInfo::PrecisionAndScale(38, scale.into())),
-            array: false,
-            format: None,
-        })
-    }
-
     /// `bytes || $1`, with a quoted literal for each parameter that is declared as a string. Joined as texts, the two would be read
     /// as the column's type afterwards, and so as other bytes than were sent.
     pub fn joined_for(&self, expr: &Expr, column: &Column) -> Result<Option<Expr>> {
@@ -202,17 +185,17 @@ impl Bindings {
         match digits.parse() {
             Ok(int) => self.assign(ColumnType::BigInt, Datum::Int(int), ty).map(Some),
             _ if digits.contains('_') => self.number(&digits.replace('_', ""), ty),
-            _ if assign::is_number(ty) => Ok(Some(match assign::number(digits.as_bytes(), ty, self.zone())? {
-                // `-0.0` is a `NUMERIC`, which has only one zero.
-                Datum::Float(float) => Value::Float(float + 0.0),
-                other => other.to_value(),
-            })),
-            _ => self.decimal(input::Decimal::from_text(digits.as_bytes())?, ty).map(Some),
+            _ if assign::is_number(ty) && ty != ColumnType::AnyNumeric => {
+                Ok(Some(match assign::number(digits.as_bytes(), ty, self.zone())? {
+                    // `-0.0` is a `NUMERIC`, which has only one zero.
+                    Datum::Float(float) => Value::Float(float + 0.0),
+                    other => other.to_value(),
+                }))
+            }
+            _ => self
+                .assign(ColumnType::AnyNumeric, self.text(digits.as_bytes(), ColumnType::AnyNumeric)?.as_datum(), ty)
+                .map(Some),
         }
-    }
-
-    fn decimal(&self, decimal: input::Decimal, ty: ColumnType) -> Result<Value> {
-        self.assign(ColumnType::Numeric { precision: 38, scale: decimal.scale }, Datum::Decimal(decimal.unscaled), ty)
     }
 
     fn parameter(&self, parameter: &Parameter, ty: ColumnType) -> Result<Option<Value>> {
@@ -220,17 +203,13 @@ impl Bindings {
         let sent_as = parameter.ty.map_or(Some(ty), |declared| declared.as_column());
         let Some(sent_as) = sent_as.filter(|_| !parameter.is_regclass) else { return Ok(None) };
         let mut scratch = Vec::new();
-        let value = match (sent_as, parameter.binary) {
-            (ColumnType::Numeric { .. }, true) if ty == declared::PLAIN_NUMERIC => {
-                input::binary(ty, bytes, &mut scratch).map(Datum::to_value)
-            }
-            (ColumnType::Numeric { .. }, false) if ty == declared::PLAIN_NUMERIC => self.text(bytes, ty),
-            (ColumnType::Numeric { .. }, true) => self.decimal(input::Decimal::from_binary(bytes)?, ty),
-            (ColumnType::Numeric { .. }, false) => self.decimal(input::Decimal::from_text(bytes)?, ty),
-            (_, true) => self.assign(sent_as, input::binary(sent_as, bytes, &mut scratch)?, ty),
-            (_, false) => self.assign(sent_as, input::text(sent_as, bytes, self.zone(), &mut scratch)?, ty),
+        // A number is sent with a scale of its own, whatever the type of its place.
+        let sent_as = if let ColumnType::Numeric { .. } = sent_as { ColumnType::AnyNumeric } else { sent_as };
+        let sent = match parameter.binary {
+            true => input::binary(sent_as, bytes, &mut scratch)?,
+            false => input::text(sent_as, bytes, self.zone(), &mut scratch)?,
         };
-        value.map(Some)
+        self.assign(sent_as, sent, ty).map(Some)
     }
 
     /// An explicit cast can do more than an assignment, so whatever an assignment refuses is left to the engine.
@@ -240,10 +219,7 @@ impl Bindings {
         ty: ColumnType,
         inner: impl FnOnce(ColumnType) -> Result<Option<Value>>,
     ) -> Result<Option<Value>> {
-        // An assignment would refuse to round to the scale of a plain `NUMERIC`, which this cast asks for.
-        let Some(via) = declared::column_type(via).ok().filter(|&via| via != declared::PLAIN_NUMERIC) else {
-            return Ok(None);
-        };
+        let Ok(via) = declared::column_type(via) else { return Ok(None) };
         match inner(via) {
             Ok(Some(value)) => self.assign(via, value.as_datum(), ty).map(Some),
             Err(error) if ![SqlState::DATATYPE_MISMATCH, SqlState::STRING_TOO_LONG].contains(&error.sql_state()) => {

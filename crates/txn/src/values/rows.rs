@@ -7,8 +7,8 @@ use std::sync::Arc;
 use silt_core::catalog::Table;
 use silt_core::change::{Action, Batch, BatchBuilder, Change};
 use silt_core::error::SqlState;
+use silt_core::numeric::SHORT_BYTES;
 use silt_core::{Class, ColumnDefault, ColumnType, Datum, Error, KeyHash, RelationName, Result, Value, key, row};
-use silt_sql::types::declared::PLAIN_NUMERIC;
 use silt_sql::types::{TimeZone, input, round_seconds};
 
 use super::assign::{self, OutputColumn};
@@ -89,6 +89,7 @@ struct PartialRow {
 enum RowValue {
     Scalar(Datum<'static>),
     Bytes { start: usize, end: usize },
+    Numeric { start: usize, end: usize },
 }
 
 impl PartialRow {
@@ -104,11 +105,19 @@ impl PartialRow {
             Datum::Int(int) => RowValue::Scalar(Datum::Int(int)),
             Datum::Float(float) => RowValue::Scalar(Datum::Float(float)),
             Datum::Decimal(decimal) => RowValue::Scalar(Datum::Decimal(decimal)),
-            Datum::Bytes(_) if self.is_too_long() => RowValue::Scalar(Datum::Null),
+            Datum::Numeric(encoded) if let Ok(short) = <[u8; SHORT_BYTES]>::try_from(encoded.as_bytes()) => {
+                RowValue::Scalar(Datum::Numeric(short.into()))
+            }
+            Datum::Bytes(_) | Datum::Numeric(_) if self.is_too_long() => RowValue::Scalar(Datum::Null),
             Datum::Bytes(bytes) => {
                 let start = self.bytes.len();
                 self.bytes.extend_from_slice(bytes);
                 RowValue::Bytes { start, end: self.bytes.len() }
+            }
+            Datum::Numeric(encoded) => {
+                let start = self.bytes.len();
+                self.bytes.extend_from_slice(encoded.as_bytes());
+                RowValue::Numeric { start, end: self.bytes.len() }
             }
         };
     }
@@ -118,6 +127,7 @@ impl PartialRow {
         match self.values[column] {
             RowValue::Scalar(datum) => datum,
             RowValue::Bytes { start, end } => Datum::Bytes(&self.bytes[start..end]),
+            RowValue::Numeric { start, end } => Datum::Numeric(self.bytes[start..end].into()),
         }
     }
 }
@@ -201,7 +211,7 @@ impl RowWriter {
             Ok(datum) => self.current.set(column, datum),
             Err(error) => return Err(self.at(Some(column), error)),
         }
-        self.check_plain_key(column, || assign::check_key_digits(text))
+        Ok(())
     }
 
     #[inline]
@@ -210,7 +220,7 @@ impl RowWriter {
             Ok(datum) => self.current.set(column, datum),
             Err(error) => return Err(self.at(Some(column), error)),
         }
-        self.check_plain_key(column, || assign::check_key_digits(input::binary_as_text(bytes, &mut Vec::new())?))
+        Ok(())
     }
 
     pub fn set_from(&mut self, column: usize, from: ColumnType, datum: Datum<'_>) -> Result<()> {
@@ -218,27 +228,12 @@ impl RowWriter {
             Ok(datum) => self.current.set(column, datum),
             Err(error) => return Err(self.at(Some(column), error)),
         }
-        self.check_plain_key(column, || assign::check_key_value(from, datum))
+        Ok(())
     }
 
     /// Sets the value that a query has given for one of its rows.
     pub fn set_output(&mut self, column: usize, output: &OutputColumn, row: usize) -> Result<()> {
-        let (schema, to) = (&self.table.schema, &self.table.schema.columns[column]);
-        if !output.is_computed || to.ty != PLAIN_NUMERIC {
-            return self.set_from(column, output.ty, output.values.get(row));
-        }
-        let value = output.value_for(row, to, assign::is_plain_key(schema, to), &self.zone);
-        let value = value.map_err(|error| self.at(Some(column), error))?;
-        self.set(column, value.as_datum());
-        Ok(())
-    }
-
-    #[inline]
-    fn check_plain_key(&self, column: usize, check: impl FnOnce() -> Result<()>) -> Result<()> {
-        match assign::is_plain_key(&self.table.schema, &self.table.schema.columns[column]) {
-            true => check().map_err(|error| self.at(Some(column), error)),
-            false => Ok(()),
-        }
+        self.set_from(column, output.ty, output.values.get(row))
     }
 
     /// Sets a value that claims to be of the column's type, but comes from outside and so must be checked. An interval or an
@@ -249,6 +244,10 @@ impl RowWriter {
             (Datum::Bytes(bytes), _, ColumnType::Bytea | ColumnType::Uuid) => self.set_binary(column, bytes),
             (Datum::Int(nanos), _, ColumnType::Time) => self.set_binary(column, &nanos.div_euclid(1000).to_be_bytes()),
             (Datum::Bytes(text), Class::Bytes, _) => self.set_text(column, text),
+            (Datum::Numeric(encoded), Class::Numeric, _) => {
+                let number = encoded.decode().map_err(|error| self.at(Some(column), error))?;
+                self.set_from(column, ty, Value::from(&number).as_datum())
+            }
             (Datum::Float(_), Class::Float, _) => self.set_from(column, ColumnType::Double, datum),
             (Datum::Int(..0 | 2..), _, ColumnType::Boolean) => self.set_from(column, ColumnType::BigInt, datum),
             (Datum::Null, ..) | (Datum::Int(_), Class::Int, _) | (Datum::Decimal(_), Class::Decimal, _) => {

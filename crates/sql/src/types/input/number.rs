@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::io::Write;
 
 use silt_core::error::SqlState;
-use silt_core::{ColumnType, Error, Result};
+use silt_core::{ColumnType, Error, Numeric, Result};
 
 use super::{not_a, not_binary, out_of_range, quoted};
 use crate::types::declared::{PLAIN_NUMERIC, PLAIN_SCALE};
@@ -16,7 +16,7 @@ const FLOAT_DIGITS: std::ops::RangeInclusive<usize> = 12..=17;
 const MAX_EXACT_PLACES: i64 = 18;
 /// PostgreSQL gives a quotient at least this many digits.
 const MIN_QUOTIENT_DIGITS: usize = 16;
-const ANY_NUMERIC: ColumnType = ColumnType::Numeric { precision: MAX_DIGITS, scale: 0 };
+const ANY_NUMERIC: ColumnType = ColumnType::AnyNumeric;
 
 #[inline]
 fn split_sign(input: &[u8]) -> (bool, &[u8]) {
@@ -68,6 +68,14 @@ pub(super) fn float(ty: ColumnType, input: &[u8]) -> Result<f64> {
 /// Arrow would sort a negative NaN first, and tell NaNs apart. SQL has just one.
 pub(super) fn one_nan(value: f64) -> f64 {
     if value.is_nan() { f64::NAN.abs() } else { value }
+}
+
+#[inline]
+pub(super) fn numeric(input: &[u8]) -> Result<Numeric> {
+    Numeric::parse(input).map_err(|error| match error.sql_state() {
+        SqlState::INVALID_TEXT => not_a(ColumnType::AnyNumeric, input),
+        _ => out_of_range(ColumnType::AnyNumeric, input),
+    })
 }
 
 /// A decimal as it is spelled: `-12.50e3`.
@@ -173,7 +181,9 @@ pub fn is_printed_float(input: &[u8]) -> bool {
 /// The unscaled value of a number, whatever digits it loses.
 pub fn rounded_decimal(input: &[u8], precision: u8, scale: u8) -> Result<i128> {
     let ty = ColumnType::Numeric { precision, scale };
-    let unscaled = Spelling::read(input).ok_or_else(|| not_a(ty, input))?.unscaled(scale);
+    // `NaN` and the infinities are numbers, but not of this type.
+    let unreadable = || if Numeric::parse(input).is_ok() { out_of_range(ty, input) } else { not_a(ty, input) };
+    let unscaled = Spelling::read(input).ok_or_else(unreadable)?.unscaled(scale);
     unscaled.filter(|unscaled| unscaled.abs() < 10_i128.pow(precision.into())).ok_or_else(|| out_of_range(ty, input))
 }
 
@@ -235,8 +245,9 @@ pub fn binary_as_text<'a>(input: &[u8], out: &'a mut Vec<u8>) -> Result<&'a [u8]
     match u16::from_be_bytes(*sign) {
         0 => out.push(b'0'),
         0x4000 => out.extend_from_slice(b"-0"),
-        0xc000 => return Err(out_of_range(ANY_NUMERIC, b"NaN")),
-        0xd000 | 0xf000 => return Err(out_of_range(ANY_NUMERIC, b"Infinity")),
+        0xc000 => return Ok(b"NaN"),
+        0xd000 => return Ok(b"Infinity"),
+        0xf000 => return Ok(b"-Infinity"),
         _ => return Err(broken()),
     }
     for &group in groups {
@@ -244,13 +255,10 @@ pub fn binary_as_text<'a>(input: &[u8], out: &'a mut Vec<u8>) -> Result<&'a [u8]
         out.extend([group / 1000, group / 100 % 10, group / 10 % 10, group % 10].map(|digit| b'0' + digit as u8));
     }
     // Zeros are added or dropped at the end until the spelling has the scale that was declared.
-    let mut exponent = 4 * (i32::from(i16::from_be_bytes(*weight)) + 1 - groups.len() as i32);
-    let wanted = -i32::from(u16::from_be_bytes(*scale).min(MAX_DIGITS.into()));
-    while exponent < wanted && out.len() > 2 && out.pop_if(|digit| *digit == b'0').is_some() {
-        exponent += 1;
-    }
-    let zeros = (exponent - wanted).clamp(0, 2 * i32::from(MAX_DIGITS));
-    out.resize(out.len() + zeros as usize, b'0');
-    write!(out, "e{}", exponent - zeros)?;
+    let scale = Some(u16::from_be_bytes(*scale)).filter(|&scale| scale <= Numeric::MAX_SCALE).ok_or_else(broken)?;
+    let zeros = i32::from(scale) + 4 * (i32::from(i16::from_be_bytes(*weight)) + 1 - groups.len() as i32);
+    let start = out.len() - 4 * groups.len();
+    out.resize(out.len().saturating_add_signed(zeros as isize).max(start), b'0');
+    write!(out, "e-{scale}")?;
     Ok(out)
 }

@@ -3,8 +3,8 @@
 //! A [`Printer`] casts a column to the Arrow type of its [`PgType`] once. After that, writing a value cannot fail, so
 //! a row is never left half written.
 
+mod numeric;
 mod record;
-mod unbounded;
 
 use std::io::Write;
 
@@ -19,13 +19,14 @@ use datafusion::arrow::datatypes::{
 use datafusion::arrow::error::ArrowError;
 use datafusion::arrow::util::display::ArrayFormatter;
 use silt_core::error::SqlState;
+use silt_core::numeric::Encoded;
 use silt_core::{ColumnType, Error, Result};
 
 pub(super) use self::record::MAX_BATCH_BYTES;
 pub use self::record::{holds_rows, record_oid};
 use super::calendar::DAY_MICROS;
 use super::interval::Interval;
-use super::{BaseType, PgType, TimeZone};
+use super::{BaseType, NUMERIC, PgType, TimeZone};
 
 /// PostgreSQL's binary dates count from the year 2000.
 pub(super) const DAYS_TO_2000: i32 = 10_957;
@@ -43,8 +44,15 @@ pub struct Printer {
 
 impl Printer {
     pub fn new(ty: PgType, values: &ArrayRef, zone: &TimeZone) -> Result<Self> {
-        let values = &record::rows_as_text(values, zone)?;
-        let values = conform(values, ty).map_err(|error| Error::invalid(SqlState::OUT_OF_RANGE, error))?;
+        let mut values = record::rows_as_text(values, zone)?;
+        let is_plain = |ty: PgType| ty.base == BaseType::Column(ColumnType::AnyNumeric);
+        if !ty.is_array && is_plain(ty) != is_plain(PgType::of(values.data_type())) {
+            values = super::convert::cast(&values, &ty.arrow(), zone)?;
+        }
+        let values = conform(&values, ty).map_err(|error| Error::invalid(SqlState::OUT_OF_RANGE, error))?;
+        if let Some(numbers) = values.as_binary_view_opt() {
+            silt_part::numeric::iter(numbers).try_for_each(|number| number.map(drop))?;
+        }
         let items = match ty.is_array {
             true => {
                 let items = values.as_list::<i32>().values();
@@ -69,6 +77,7 @@ impl Printer {
                 (Some(items), _) => self.items_of(row).map(|item| items.size_bytes(item)).sum(),
                 (None, DataType::Utf8View) => self.values.as_string_view().value(row).len() + self.padding(row),
                 (None, DataType::Binary) => 2 * self.values.as_binary::<i32>().value(row).len(),
+                (None, &NUMERIC) => Encoded::from(self.values.as_binary_view().value(row)).text_bytes(),
                 (None, ty) => 2 * ty.primitive_width().unwrap_or(8),
             }
     }
@@ -87,12 +96,7 @@ impl Printer {
             BaseType::Column(BigInt) | BaseType::Oid => integer(values.as_primitive::<Int64Type>().value(row), out),
             BaseType::Column(Real) => float(values.as_primitive::<Float32Type>().value(row), 1e6, out),
             BaseType::Column(Double) => float(values.as_primitive::<Float64Type>().value(row), 1e15, out),
-            BaseType::Column(Numeric { .. }) if let Some(texts) = values.as_string_view_opt() => {
-                unbounded::text(texts.value(row), out);
-            }
-            BaseType::Column(Numeric { scale, .. }) => {
-                decimal(values.as_primitive::<Decimal128Type>().value(row), scale, out);
-            }
+            BaseType::Column(Numeric { .. } | AnyNumeric) => self.number(row).write(out),
             BaseType::Column(Text | Varchar { .. } | Char { .. } | Json | Jsonb) | BaseType::Char => {
                 out.put_slice(values.as_string_view().value(row).as_bytes());
                 out.put_bytes(b' ', self.padding(row));
@@ -146,12 +150,7 @@ impl Printer {
             BaseType::Char => out.push(values.as_string_view().value(row).bytes().next().unwrap_or(0)),
             BaseType::Column(Real) => out.put_f32(values.as_primitive::<Float32Type>().value(row)),
             BaseType::Column(Double) => out.put_f64(values.as_primitive::<Float64Type>().value(row)),
-            BaseType::Column(Numeric { .. }) if let Some(texts) = values.as_string_view_opt() => {
-                unbounded::binary(texts.value(row), out);
-            }
-            BaseType::Column(Numeric { scale, .. }) => {
-                decimal_binary(values.as_primitive::<Decimal128Type>().value(row), scale, out);
-            }
+            BaseType::Column(Numeric { .. } | AnyNumeric) => numeric::binary(&self.number(row), out),
             BaseType::Column(Text | Varchar { .. } | Char { .. } | Json) => self.text(row, out),
             BaseType::Column(Jsonb) => {
                 out.push(1);
@@ -203,6 +202,13 @@ impl Printer {
                 (max_chars as usize).saturating_sub(self.values.as_string_view().value(row).chars().count())
             }
             _ => 0,
+        }
+    }
+
+    fn number(&self, row: usize) -> silt_core::Numeric {
+        match self.values.as_primitive_opt::<Decimal128Type>() {
+            Some(decimals) => silt_core::Numeric::new(decimals.value(row), decimals.scale() as u16),
+            None => silt_part::numeric::at(self.values.as_binary_view(), row).expect("each was checked"),
         }
     }
 
@@ -290,11 +296,11 @@ fn conform(values: &ArrayRef, ty: PgType) -> Result<ArrayRef, ArrowError> {
     let strict = CastOptions { safe: false, ..CastOptions::default() };
     match values.data_type() {
         DataType::Duration(_) => cast_with_options(values, &DataType::Duration(TimeUnit::Microsecond), &strict),
-        DataType::Utf8View if matches!(ty.as_column(), Some(ColumnType::Numeric { .. })) => {
-            Ok(std::sync::Arc::clone(values))
-        }
         // The items have a printer of their own. Arrow's cast would turn the days of a duration into hours.
         DataType::List(item) if matches!(item.data_type(), DataType::List(_) | DataType::Duration(_)) => {
+            Ok(std::sync::Arc::clone(values))
+        }
+        DataType::List(item) if *item.data_type() == NUMERIC || ty.base == BaseType::Column(ColumnType::AnyNumeric) => {
             Ok(std::sync::Arc::clone(values))
         }
         // PostgreSQL has nothing like Arrow's structs and maps.
@@ -331,41 +337,6 @@ fn float<F: Into<f64> + Copy + std::fmt::Display + std::fmt::LowerExp>(value: F,
         let (digits, exponent) = text.split_once('e').unwrap_or((&text, "0"));
         put(out, format_args!("{digits}e{:+03}", exponent.parse::<i32>().unwrap_or(0)));
     }
-}
-
-fn decimal(unscaled: i128, scale: u8, out: &mut Vec<u8>) {
-    let unit = 10_u128.pow(scale.into());
-    out.extend((unscaled < 0).then_some(b'-'));
-    integer(unscaled.unsigned_abs() / unit, out);
-    if scale > 0 {
-        put(out, format_args!(".{:01$}", unscaled.unsigned_abs() % unit, usize::from(scale)));
-    }
-}
-
-fn decimal_binary(unscaled: i128, scale: u8, out: &mut Vec<u8>) {
-    let mut rest = unscaled.unsigned_abs();
-    let mut digits = Vec::with_capacity(11);
-    let odd_places = u32::from(scale % 4);
-    if odd_places > 0 {
-        digits.push((rest % 10_u128.pow(odd_places) * 10_u128.pow(4 - odd_places)) as u16);
-        rest /= 10_u128.pow(odd_places);
-    }
-    while rest > 0 {
-        digits.push((rest % 10_000) as u16);
-        rest /= 10_000;
-    }
-    put_groups(&digits, unscaled < 0, scale.into(), out);
-}
-
-/// Writes digits in base 10,000, with no zeros at either end. They are given from the last, and aligned on the decimal point.
-fn put_groups(digits: &[u16], is_negative: bool, scale: u16, out: &mut Vec<u8>) {
-    let weight = digits.len() as i16 - scale.div_ceil(4) as i16 - 1;
-    let digits = &digits[digits.iter().take_while(|&&digit| digit == 0).count()..];
-    out.put_u16(digits.len() as u16);
-    out.put_i16(if digits.is_empty() { 0 } else { weight });
-    out.put_u16(if is_negative { 0x4000 } else { 0 });
-    out.put_u16(scale);
-    digits.iter().rev().for_each(|&digit| out.put_u16(digit));
 }
 
 /// Returns the era, which comes after any time and offset.

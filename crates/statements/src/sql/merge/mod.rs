@@ -64,7 +64,6 @@ impl MergePlan {
             let mut sources = Vec::new();
             for (index, column) in schema.columns.iter().enumerate() {
                 let given = clause.assignments.iter().find(|(assigned, _)| *assigned == index).map(|(_, expr)| expr);
-                let is_plain_key = assign::is_plain_key(schema, column);
                 let assigned = match (clause.action, given) {
                     (RowAction::Nothing | RowAction::Delete, _) => break,
                     (RowAction::Update, None) => {
@@ -76,12 +75,12 @@ impl MergePlan {
                     {
                         Ok(defaults::Assigned::Expression(Cow::Borrowed(expr)))
                     }
-                    (RowAction::Update, Some(expr)) => defaults::assigned(expr, column, is_plain_key, bindings),
+                    (RowAction::Update, Some(expr)) => defaults::assigned(expr, column, bindings),
                     (RowAction::Insert(_), _) if index == schema.visible_columns().len() => {
                         Ok(defaults::Assigned::Generated)
                     }
                     (RowAction::Insert(overriding), _) => {
-                        defaults::inserted(given.unwrap_or(&default), column, is_plain_key, overriding, bindings)
+                        defaults::inserted(given.unwrap_or(&default), column, overriding, bindings)
                     }
                 };
                 let assigned =

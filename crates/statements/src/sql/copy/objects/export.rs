@@ -121,8 +121,13 @@ impl ObjectShape {
                 format!("column \"{name}\" is given more than once"),
             ));
         }
-        // Parquet's own interval has only milliseconds, and no sign.
-        let stored = |ty: PgType| if ty.base == BaseType::Interval { PgType::TEXT } else { ty };
+        let stored = |ty: PgType| match ty.base {
+            // Parquet's own interval has only milliseconds, and no sign.
+            BaseType::Interval => PgType::TEXT,
+            // Its decimal has one scale, which would have to be chosen before any value is known.
+            BaseType::Column(ColumnType::AnyNumeric) => PgType { is_array: ty.is_array, ..PgType::TEXT },
+            _ => ty,
+        };
         let types = columns.iter().map(|column| stored(column.ty)).collect_vec();
         let fields = columns.iter().zip(&types).map(|(column, ty)| Field::new(&column.name, ty.arrow(), true));
         Ok(Self { schema: Arc::new(ArrowSchema::new(fields.collect_vec())), types, zone: zone.clone() })
