@@ -47,6 +47,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [Joins of big tables, and TPC-H](joins-by-key-filters.md), [plans that fell off a cliff](no-cliffs.md), and [the memory that a query did not count](uncounted-memory.md)
 - [PostgreSQL's meaning on DataFusion](postgresql-on-datafusion.md), and [what random queries found](random-queries.md)
 - [Lists of functions, and edge values](lists-of-functions.md)
+- [A scale for each value](plain-numeric.md): plain `NUMERIC`, in place of the tracing of digits
 - [Text, patterns, arrays and JSON](text-patterns-and-json.md)
 - [Dates and times of our own](dates-and-times.md)
 - [Rows, frames and grouping sets](rows-frames-and-grouping-sets.md)
@@ -131,7 +132,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [D-20: A date in a view or a default changed with its reader](bugs/d-20-dates-in-views.md)
 - [D-21: `silt load --create` took floats for text](bugs/d-21-floats-guessed-as-text.md)
 - [D-22: `-0.0` was stored as a float's negative zero](bugs/d-22-minus-zero-literal.md)
-- [D-23: A long number is stored as the short one beside it (open)](bugs/d-23-long-number-stored-as-a-short-one.md)
+- [D-23: A long number is stored as the short one beside it](bugs/d-23-long-number-stored-as-a-short-one.md)
 - [D-24: A window that is ordered by a constant fails if its query reads no column](bugs/d-24-window-of-no-columns.md)
 - [D-35: A plain `NUMERIC` refused the quotients of other programs](bugs/d-35-quotients-of-other-programs.md)
 - [D-36: A `CHAR(n)` missed padded values in set operations and arrays](bugs/d-36-char-beside-varchar.md)
@@ -150,7 +151,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [D-100: A write that compares a ratio with a rounded constant is refused](bugs/d-100-rounded-constant-refuses-a-write.md)
 - [D-101: A ratio differs from its own copy](bugs/d-101-ratio-differs-from-its-copy.md)
 - [D-102: Arithmetic on long numbers goes on after its statement has ended](bugs/d-102-long-arithmetic-is-not-cancelled.md)
-- [D-103: Pages in the order of a ratio can skip a row (open)](bugs/d-103-pages-by-a-ratio-skip-a-row.md)
+- [D-103: Pages in the order of a ratio can skip a row](bugs/d-103-pages-by-a-ratio-skip-a-row.md)
 - [D-104: An `inet` parameter was still compared as a text after a subquery](bugs/d-104-foreign-parameter-through-a-subquery.md)
 - [D-105: A cast to `numeric(65,30)` fails from 100,000,000 where it is only compared with a constant](bugs/d-105-wide-cast-overflows.md)
 - [D-106: An old view begins to overflow](bugs/d-106-old-view-overflows.md)
@@ -165,7 +166,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [D-140: A path missed a value under a repeated name](bugs/d-140-a-path-through-a-repeated-name.md)
 - [D-141: An array lost the sign of its zero in a recursion and in grouping sets](bugs/d-141-an-array-loses-the-sign-of-its-zero.md)
 - [D-142: Old offsets of some zones are not those of PostgreSQL on Debian](bugs/d-142-zones-before-1970.md)
-- [D-143: A product with a literal such as `1e-30` is not exact (open)](bugs/d-143-products-of-extreme-literals.md)
+- [D-143: A product with a literal such as `1e-30` is not exact](bugs/d-143-products-of-extreme-literals.md)
 - [D-144: `clock_timestamp()` stood still during a statement](bugs/d-144-the-clock-stood-still.md)
 - [D-145: A cast to `name` cut nothing beside a catalog](bugs/d-145-a-cast-to-name-beside-a-catalog.md)
 - [D-146: A group showed another draw of its random key](bugs/d-146-a-group-showed-another-draw.md)
@@ -264,7 +265,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [K-15: UPDATE, DELETE and MERGE can read the hidden key](bugs/k-15-hidden-key-can-be-read.md)
 - [K-17: `make test` did not install or pin all that it needs](bugs/k-17-unpinned-judges.md)
 - [K-18: The actions of a foreign key are accepted and never carried out](bugs/k-18-foreign-key-actions-ignored.md)
-- [K-20: Arithmetic at the edge of a type gave another number (partly fixed)](bugs/k-20-edges-of-types.md)
+- [K-20: Arithmetic at the edge of a type gave another number](bugs/k-20-edges-of-types.md)
 - [K-21, K-13, K-22: A query does not know its transaction's time and settings](bugs/k-21-two-times-in-a-transaction.md)
 - [K-23: An upsert that its version voids is counted, and returns the stored row](bugs/k-23-ignored-upsert-is-returned.md)
 - [K-24: Writes stop if one log node restarts while another is away](bugs/k-24-restart-while-another-is-away.md)

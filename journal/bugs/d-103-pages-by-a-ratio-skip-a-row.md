@@ -1,4 +1,6 @@
-# D-103: Pages in the order of a ratio can skip a row (open)
+# D-103: Pages in the order of a ratio can skip a row
+
+**Closed** by [a scale for each value](../plain-numeric.md). A ratio is shown with the digits by which it is sorted. All its cases hold. The rest of this page is from before that.
 
 **How it showed.** In an independent review of [D-85](d-85-rounded-numbers-decide.md). PostgreSQL gives `15000 / 11000` four more places than `15 / 11`, and sorts it later. Silt now sorts them so too, but shows both as
 `1.3636363636363636`. A client that asks for the rows after the ratio and the id that it read last can therefore miss the other row, or get it twice.

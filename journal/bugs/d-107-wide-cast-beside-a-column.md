@@ -13,5 +13,5 @@ averages, rounds, casts or shows it. The optimiser then drops the narrow decimal
 **Tests.** `digits.a_large_value_in_a_wide_numeric_is_compared_with_a_column`, and `…_is_shown_totalled_and_grouped`. Some 1,500 generated statements were compared with PostgreSQL, before and after.
 An independent review then found three regressions: [D-127](d-127-wide-number-differs-from-its-copy.md), [D-128](d-128-wide-quotient-loses-places.md) and [D-129](d-129-wide-quotient-is-not-exported.md).
 
-**Cost.** Those uses are computed row by row, and prune no scan. A worker of an earlier release lacks two of the steps, and fails such a query. The [other uses](../../docs/sql.md#digits-that-decide) still have 38 digits, and fail with `22003` beyond them.
+**Cost.** Those uses are computed row by row, and prune no scan. A worker of an earlier release lacks two of the steps, and fails such a query. The other uses still have 38 digits, and fail with `22003` beyond them.
 Over 200,000 rows, `sum(a::numeric(65,30) / 1000)` took 7 s in an unoptimized build, where the optimized one before had taken 18 ms.

@@ -1,4 +1,6 @@
-# D-143: A product with a literal such as `1e-30` is not exact (open)
+# D-143: A product with a literal such as `1e-30` is not exact
+
+**Closed** by [a scale for each value](../plain-numeric.md). Such a literal is a plain `NUMERIC`. All its cases hold. The rest of this page is from before that.
 
 **How it showed.** An independent audit found it among the listed differences: `1e-30 * 3 = 3e-30` was false.
 

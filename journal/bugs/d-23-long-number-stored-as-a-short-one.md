@@ -1,4 +1,6 @@
-# D-23: A long number is stored as the short one beside it (open)
+# D-23: A long number is stored as the short one beside it
+
+**Closed** by [a scale for each value](../plain-numeric.md). A plain `NUMERIC` stores every digit. All its cases hold. The rest of this page is from before that.
 
 **How it showed.** A plain `NUMERIC` takes `0.30000000000000004` for `0.3`. `DELETE … WHERE text::numeric = v` and `WHERE v <= 0.3` choose wrong rows, `DISTINCT` merges the two, and `round(v, 2)` of `0.11499999999999999` is 0.12.
 

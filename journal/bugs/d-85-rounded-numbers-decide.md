@@ -37,4 +37,4 @@ Two more were rejected by reasoning alone. Comparing all the digits with a *stor
 would make it differ from the same product wherever `q` cannot be traced.
 
 **What is left** is D-23 and K-20. A stored `0.3` may have come from `0.3` or from `0.30000000000000004`. The table is the same either way, and PostgreSQL's answers to `text::numeric = v` differ. So no rule of
-comparison is right for both, and refusing was [D-70](d-70-floats-of-a-feed-refused.md). [Keeping the two apart when they are stored](d-23-long-number-stored-as-a-short-one.md) failed too. That needs a stored type with a scale for each value. [The SQL reference](../../docs/sql.md#digits-that-decide) lists the other places that still see 16 places.
+comparison is right for both, and refusing was [D-70](d-70-floats-of-a-feed-refused.md). [Keeping the two apart when they are stored](d-23-long-number-stored-as-a-short-one.md) failed too. That needs a stored type with a scale for each value. The SQL reference lists the other places that still see 16 places.

@@ -1,4 +1,6 @@
-# K-20: Arithmetic at the edge of a type gave another number (partly fixed)
+# K-20: Arithmetic at the edge of a type gave another number
+
+**Closed** by [a scale for each value](../plain-numeric.md). A quotient is a plain `NUMERIC`, and keeps its digits where it is shown, stored or totalled. All its cases hold. The rest of this page is from before that.
 
 **How it showed.** `1e308::float8 * 10` was `Infinity`, and `extract(epoch …)` lost its microseconds. `1::numeric / 3e15 * 3e15` is 0.9.
 

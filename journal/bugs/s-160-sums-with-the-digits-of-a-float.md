@@ -1,10 +1,12 @@
 # S-160, S-166: A sum or a product with all the digits of a float overflowed
 
+**Closed** by [a scale for each value](../plain-numeric.md). Such a parameter is a plain `NUMERIC`. All its cases hold. The rest of this page is from before that.
+
 **How it showed.** With asyncpg, `SET balance = balance + $1` and `sum(cents) * $1` of the float `0.1` got `22003`. So did a `BigDecimal` of a double with JDBC. An independent tester of [S-156](s-156-long-constants.md) found it.
 
 **Cause.** The parameter has 38 places, which leaves the result no digit before the point.
 
-**Fix, in part.** A `NUMERIC` parameter of over 28 places and 15 digits is cast to 76 digits where it is an operand of `+`, `-` or `*`. Such a cast is [computed with all its digits](../../docs/sql.md#digits-that-decide).
+**Fix, in part.** A `NUMERIC` parameter of over 28 places and 15 digits is cast to 76 digits where it is an operand of `+`, `-` or `*`. Such a cast is computed with all its digits.
 A write casts such a value to the scale of its `NUMERIC` column, unless that is a plain `NUMERIC` in a key.
 
 **What is left.** It still fails where that cast has only 38 digits: in `coalesce` and its like, inside `sum` or `avg`, in a window, and where `INSERT … SELECT` stores it unrounded. To round the parameter to 16 places instead was tried by hand.

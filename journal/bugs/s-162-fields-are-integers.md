@@ -1,5 +1,7 @@
 # S-162, S-163: Whole fields of a time are integers, which shows in rare quotients and in halves
 
+**Closed** by [a scale for each value](../plain-numeric.md). `extract` gives a `NUMERIC` and `date_part` a float, so nothing is traced. All its cases hold. The rest of this page is from before that.
+
 **How it showed.** An independent tester of [S-157](s-157-quotient-of-an-outer-field.md) found both.
 
 - A recursive query that divides a column which began as an `extract` gets `0A000`. So does a quotient of an outer column, if another subquery has the same alias and column name, and only one of the two is an `extract` (S-162). Both are refused in stored views too.

@@ -1,0 +1,44 @@
+# A scale for each value
+
+## The problem
+
+Plain `NUMERIC` was `NUMERIC(38,16)`, and so was every quotient and average. A stored `1.50` read back as `1.5000000000000000`, `1 / 1e18` showed zero,
+and `NaN` or `1e22` would stop a feed. To compare such numbers rightly, the planner traced each one back to where it had been rounded, and computed
+it a second time in big integers. One expression so had two values, and each repair of the trace made another answer wrong:
+[K-20](bugs/k-20-edges-of-types.md), [D-23](bugs/d-23-long-number-stored-as-a-short-one.md) and [D-103](bugs/d-103-pages-by-a-ratio-skip-a-row.md) list the attempts.
+
+## The form in a plan
+
+DataFusion coerces, sorts, groups, joins and sends values by their Arrow type. So the question was which type it could get wrong least silently.
+
+| form | why not, or why |
+|---|---|
+| `Decimal256` with a scale packed in | It has 76 digits, and DataFusion would add and cast the packed bits without complaint. |
+| A struct of coefficient and scale | The planner takes every struct for a row, and Arrow would order by the fields. |
+| Text, with a mark in the side table as `JSONB` has | The mark must be carried through every node, and where it is lost the value sorts as text. |
+| Bytes of a binary coefficient, with a computed key | The quickest to decode. But wherever a key was forgotten, the order would be nonsense. |
+| **Bytes that sort as the numbers do, followed by the scale** | Chosen. `min`, `max` and any forgotten sort are right. A forgotten key can only tell `1.5` from `1.50`. The key is the same bytes with the scale zeroed. |
+
+None of the others was built. The Arrow type must be one that nothing else has, so that no side table is needed. The first choice was `LargeBinary`,
+on the guess that DataFusion makes a `BinaryView` of bytes beside a text. Its source says the reverse: it makes a `LargeBinary`, which would then have been
+read as a number. So the type is `BinaryView`, in which an ordinary value of 12 bytes also needs no buffer.
+
+## Decimals stay
+
+Making every `NUMERIC` plain would have been simplest, and would have taken money off the scan's integer sums and off the choice of top groups.
+Instead a `Decimal128` is a `NUMERIC` whose scale is known when the query is planned. It is allowed only where PostgreSQL's scale is the same in every
+row and 38 digits are sure to do ([`numbers.rs`](../crates/query/src/planner/typing/numbers.rs)). The two forms then print alike, and the choice affects only speed.
+`sum(bigint)` and `extract` are decimals by that rule, so the trace that found which integers were really `NUMERIC`s went too.
+
+The rule makes `CASE WHEN paid THEN amount ELSE 0 END` plain, since PostgreSQL shows that zero as `0`. To keep `0.00` would have been a second value again.
+But its sum is a common measure, and has the zero's scale only if every term is that zero. So it is planned as the sum of decimals and a count of the amounts
+([`zero_sums.rs`](../crates/query/src/planner/typing/zero_sums.rs)).
+
+## Where DataFusion had to be got round
+
+It asks for types while it builds the plan, and has no common type for bytes and a number.
+
+- Operators, `CASE`, `coalesce` and arrays have hooks or marks, and are cast as they are built.
+- `VALUES` has no hook. A plain cell is shown to it as a decimal, and the casts are replaced afterwards.
+- A recursive term is cast to the first term's types at once. So decimals in both terms are made plain, which also lets `balance * 1.05` gain places in each round.
+- `RANGE` adds its offset in the key's Arrow type. A plain key is cast to a decimal of 20 places, and one that does not fit exactly is refused.
