@@ -21,6 +21,7 @@ pub mod limits;
 pub mod lists;
 mod numbers;
 pub mod overloads;
+pub mod range_key;
 pub mod records;
 mod regex;
 mod rowwise;

@@ -18,7 +18,8 @@ use datafusion::sql::sqlparser::ast::{self, NamedWindowExpr, Value, VisitorMut, 
 use silt_core::{Error, Numeric};
 use silt_core::error::SqlState;
 use silt_sql::error::to_datafusion;
-use silt_sql::types::{BaseType, PgType, TimeZone, convert};
+use silt_sql::functions::range_key::{RANGE_KEY, RANGE_KEY_SCALE};
+use silt_sql::types::{BaseType, NUMERIC, PgType, TimeZone, convert};
 use silt_sql::walk::walk_mut;
 
 use crate::planner::rewrite::each_expr;
@@ -133,7 +134,9 @@ fn settle_node(node: LogicalPlan, zone: &TimeZone) -> Result<LogicalPlan> {
         check_counts(&params.window_frame)?;
         for key in params.order_by.iter_mut().map(|key| &mut key.expr).chain(&mut params.partition_by) {
             if let Some((_, ty)) = widened.iter().find(|(known, _)| known == key) {
-                *key = cast(std::mem::take(key), ty.clone());
+                let value = std::mem::take(key);
+                let is_plain = value.get_type(&schema)? == NUMERIC;
+                *key = cast(if is_plain { RANGE_KEY.call(vec![value]) } else { value }, ty.clone());
             }
         }
         if let (WindowFrameUnits::Range, Some(key)) = (params.window_frame.units, params.order_by.first()) {
@@ -178,6 +181,7 @@ fn wide_type(key: &DataType, offsets: &[&str], zone: &TimeZone) -> Result<DataTy
         DataType::Int16 | DataType::Int32 if places == 0 => DataType::Int64,
         DataType::Int64 if places == 0 => DataType::Decimal128(38, 0),
         DataType::Decimal128(_, scale) => DataType::Decimal128(38, places.max(*scale)),
+        &NUMERIC => DataType::Decimal128(38, places.max(RANGE_KEY_SCALE as i8)),
         DataType::Float32 | DataType::Float64 => DataType::Float64,
         DataType::Date32 | DataType::Timestamp(_, None) => DataType::Timestamp(TimeUnit::Microsecond, None),
         // `windows/calendar_frames.rs` counts days and months in the zone that the type names.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::List;
 use crate::functions::aggregates::{buckets, collected, digest, offsets, statistics};
-use crate::functions::{bitmaps, extremes, intervals, records, sliding, sum};
+use crate::functions::{bitmaps, extremes, intervals, range_key, records, sliding, sum};
 
 pub(super) fn list(list: &mut List) {
     list.postgres("sum avg").aggregates(sum::all());
@@ -29,6 +29,7 @@ pub(super) fn list(list: &mut List) {
     list.internal("moving_bit_xor").aggregates([Arc::clone(&sliding::MOVING_BIT_XOR)]);
     list.internal("sign_bit signed_key").scalars([extremes::SIGN_BIT.clone(), extremes::SIGNED_KEY.clone()]);
     list.internal("bitmap_word bitmap_bit bitmap_count").scalars(bitmaps::all());
+    list.internal("range_key").scalars([range_key::RANGE_KEY.clone()]);
     list.internal("interval_key").scalars([intervals::INTERVAL_KEY.clone()]);
     list.internal("average_of").scalars([sum::AVERAGE_OF.clone()]);
     list.internal("joined with_separator joined_pairs percentile_of discrete_percentile_of mode_of total_in_order")
