@@ -460,7 +460,9 @@ fn named_type(name: &ast::DataType, relations: &Relations<'_>) -> Option<PgType>
         normalise_type(&mut name).ok()?;
     }
     match &name {
-        ast::DataType::Numeric(_) | ast::DataType::Decimal(_) | ast::DataType::Dec(_) => Some(ColumnType::AnyNumeric.into()),
+        ast::DataType::Numeric(_) | ast::DataType::Decimal(_) | ast::DataType::Dec(_) => {
+            Some(ColumnType::AnyNumeric.into())
+        }
         ast::DataType::JSON => Some(ColumnType::Json.into()),
         ast::DataType::JSONB => Some(ColumnType::Jsonb.into()),
         ast::DataType::Custom(name, _) if last_name(name) == "oid" => Some(BaseType::Oid.into()),

@@ -14,10 +14,12 @@ pub const RANGE_KEY_SCALE: u8 = 20;
 
 /// `range_key(number)` is the decimal that equals it, and fails if there is none.
 pub static RANGE_KEY: LazyUdf = LazyUdf::new(|| {
-    let returns = |types: &[&DataType]| (types == [&NUMERIC]).then_some(DataType::Decimal128(38, RANGE_KEY_SCALE as i8));
+    let returns =
+        |types: &[&DataType]| (types == [&NUMERIC]).then_some(DataType::Decimal128(38, RANGE_KEY_SCALE as i8));
     Function::udf("range_key", Nulls::IfFirstArgumentIs, returns, |call| {
         let numbers = call.array(0)?;
-        let keys = numbers.as_binary_view().iter().map(|bytes| bytes.map(|it| exactly(&Numeric::decode(it)?)).transpose());
+        let keys =
+            numbers.as_binary_view().iter().map(|bytes| bytes.map(|it| exactly(&Numeric::decode(it)?)).transpose());
         Ok(Arc::new(keys.collect::<Result<Decimal128Array>>()?.with_data_type(call.result_type().clone())))
     })
 });

@@ -106,7 +106,9 @@ fn divides_or_parses(root: &Expr, schema: &DFSchema) -> bool {
         Expr::BinaryExpr(BinaryExpr { op: Operator::Divide | Operator::Modulo, right, .. }) => varies(right),
         Expr::Cast(cast) => is_text(&cast.expr) && !cast.field.data_type().is_string(),
         Expr::ScalarFunction(call)
-            if [&NUMERIC_DIV, &NUMERIC_MOD, &NUMERIC_REM, &FLOAT_DIV, &FLOAT_REM].iter().any(|it| ***it == call.func) =>
+            if [&NUMERIC_DIV, &NUMERIC_MOD, &NUMERIC_REM, &FLOAT_DIV, &FLOAT_REM]
+                .iter()
+                .any(|it| ***it == call.func) =>
         {
             varies(&call.args[1])
         }

@@ -155,7 +155,9 @@ pub(super) fn respell_cast(expr: &mut Expr, ty: &mut DataType) -> Result<Option<
             let digits = [number(precision), number(scale)].map(|it| cast(it, DataType::Int(None)));
             Some(call("numeric_fit", [call("numeric", [take(expr)])].into_iter().chain(digits)))
         }
-        DataType::Numeric(ExactNumberInfo::None) | DataType::Decimal(ExactNumberInfo::None) | DataType::Dec(ExactNumberInfo::None) => {
+        DataType::Numeric(ExactNumberInfo::None)
+        | DataType::Decimal(ExactNumberInfo::None)
+        | DataType::Dec(ExactNumberInfo::None) => {
             Some(string_in(expr).map(numeric).transpose()?.unwrap_or_else(|| call("numeric", [take(expr)])))
         }
         DataType::Varchar(Some(CharacterLength::IntegerLength { length, .. }))

@@ -194,7 +194,8 @@ pub(crate) fn adjust(call: logical::Expr, schema: &DFSchema) -> Result<logical::
         other => return adjust_string_agg(other, schema),
     };
     // Only a sum of floats depends on the order of its terms.
-    let is_of_floats = matches!(&total.params.args[..], [value] if value.get_type(schema).is_ok_and(|ty| ty.is_floating()));
+    let is_of_floats =
+        matches!(&total.params.args[..], [value] if value.get_type(schema).is_ok_and(|ty| ty.is_floating()));
     if !is_of_floats || total.params.order_by.is_empty() {
         return Ok(logical::Expr::AggregateFunction(total));
     }

@@ -85,7 +85,8 @@ pub(super) fn mark_columns(with: &mut With) {
                 _ => {}
             }
         }
-        let after_wildcards = |list: &[SelectItem]| list.iter().rev().take_while(|it| names::of_item(it).is_some()).count();
+        let after_wildcards =
+            |list: &[SelectItem]| list.iter().rev().take_while(|it| names::of_item(it).is_some()).count();
         let count = lists.iter().map(|list| after_wildcards(list)).min().unwrap_or(0);
         for item in lists.into_iter().flat_map(|list| list.iter_mut().rev().take(count)) {
             match (names::of_item(item), &mut *item) {

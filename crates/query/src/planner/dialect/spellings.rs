@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use chrono::DateTime;
 use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, DataType, Expr, LimitClause, Select, SelectItem, SetExpr, SetOperator,
-    SetQuantifier, TableFactor, UnaryOperator, Value, VisitorMut,
+    self, BinaryOperator, DataType, Expr, LimitClause, Select, SelectItem, SetExpr, SetOperator, SetQuantifier,
+    TableFactor, UnaryOperator, Value, VisitorMut,
 };
 use itertools::Itertools;
 use silt_core::error::SqlState;
@@ -28,9 +28,9 @@ use crate::planner::checks::listed;
 use crate::planner::tree::names;
 use crate::planner::tree::parse::too_complex;
 use crate::planner::tree::syntax::{
-    CELL_MARK, LIST_MARK, MAX_COPIED_BYTES, NEGATED_MARK, POSITIVE_MARK, arguments, binary, call, cast, data_type, flow,
-    has_mark, integer_in, is_volatile, last_name, literal, mark, mark_as, name_of, narrow, null, number, operator, outcome, string,
-    string_in, take,
+    CELL_MARK, LIST_MARK, MAX_COPIED_BYTES, NEGATED_MARK, POSITIVE_MARK, arguments, binary, call, cast, data_type,
+    flow, has_mark, integer_in, is_volatile, last_name, literal, mark, mark_as, name_of, narrow, null, number,
+    operator, outcome, string, string_in, take,
 };
 
 pub(crate) fn respell(query: &mut ast::Query, session: &SessionInputs<'_>) -> Result<()> {
@@ -170,8 +170,12 @@ impl Dialect<'_> {
                 **expr = Expr::Nested(take(expr).into());
                 None
             }
-            Expr::UnaryOp { op: UnaryOperator::Minus, expr } if literal(expr).is_none() => Some(mark_as(expr, NEGATED_MARK)),
-            Expr::UnaryOp { op: UnaryOperator::Plus, expr } if literal(expr).is_none() && integer_in(expr).is_none() => {
+            Expr::UnaryOp { op: UnaryOperator::Minus, expr } if literal(expr).is_none() => {
+                Some(mark_as(expr, NEGATED_MARK))
+            }
+            Expr::UnaryOp { op: UnaryOperator::Plus, expr }
+                if literal(expr).is_none() && integer_in(expr).is_none() =>
+            {
                 Some(mark_as(expr, POSITIVE_MARK))
             }
             Expr::UnaryOp { op, expr } => listed::respell_prefix(op, expr),
@@ -294,7 +298,8 @@ impl Dialect<'_> {
             "string_agg" => collectors::respell(function).or(Some(mark(&mut Expr::Function(function.clone())))),
             "sum" | "avg" => {
                 arguments(function).for_each(narrow);
-                let is_marked = collectors::has_order(function) || function.over.is_none() && arguments(function).any(|it| has_mark(it));
+                let is_marked = collectors::has_order(function)
+                    || function.over.is_none() && arguments(function).any(|it| has_mark(it));
                 is_marked.then(|| mark(&mut Expr::Function(function.clone())))
             }
             "floor" | "ceil" | "ceiling" | "round" | "trunc" => {
@@ -455,7 +460,10 @@ fn may_be_rounded(item: &Expr) -> bool {
         None => match item {
             Expr::UnaryOp { expr, .. } | Expr::Nested(expr) => may_be_rounded(expr),
             Expr::Cast { data_type, .. } => {
-                matches!(column_type(data_type), Ok(ColumnType::Numeric { .. } | ColumnType::AnyNumeric | ColumnType::Int | ColumnType::BigInt))
+                matches!(
+                    column_type(data_type),
+                    Ok(ColumnType::Numeric { .. } | ColumnType::AnyNumeric | ColumnType::Int | ColumnType::BigInt)
+                )
             }
             Expr::Function(function) => last_name(&function.name) != "row",
             _ => matches!(item, Expr::BinaryOp { .. }),

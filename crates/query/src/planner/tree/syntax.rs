@@ -269,6 +269,16 @@ pub(crate) fn has_mark(expr: &Expr) -> bool {
 }
 
 pub(crate) fn is_mark(op: &BinaryOperator) -> bool {
-    const MARKS: [&str; 9] = [MARK, NEGATED_MARK, POSITIVE_MARK, MERGED_MARK, WIDER_MARK, LEFT_TYPE_MARK, ELEMENT_MARK, CELL_MARK, TERM_MARK];
+    const MARKS: [&str; 9] = [
+        MARK,
+        NEGATED_MARK,
+        POSITIVE_MARK,
+        MERGED_MARK,
+        WIDER_MARK,
+        LEFT_TYPE_MARK,
+        ELEMENT_MARK,
+        CELL_MARK,
+        TERM_MARK,
+    ];
     matches!(op, BinaryOperator::Custom(name) if MARKS.contains(&name.as_str()))
 }

@@ -47,7 +47,8 @@ pub(super) fn widened(values: &Values) -> Result<Option<LogicalPlan>> {
                 return not_impl_err!("a column of VALUES cannot have both texts and numbers");
             }
             // DataFusion has given a bare null the type of its column.
-            let written = if written.as_literal().is_some_and(ScalarValue::is_null) { &Expr::default() } else { written };
+            let written =
+                if written.as_literal().is_some_and(ScalarValue::is_null) { &Expr::default() } else { written };
             row[column] = cast(written.clone(), with_innermost(given, wider.clone()));
         }
     }

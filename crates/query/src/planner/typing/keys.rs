@@ -221,7 +221,8 @@ fn group_by_lengths(node: &LogicalPlan) -> Result<Option<LogicalPlan>> {
     };
     match node {
         LogicalPlan::Aggregate(totals)
-            if has_number_keys(totals) && let [sets @ Expr::GroupingSet(_)] = &totals.group_expr[..] =>
+            if has_number_keys(totals)
+                && let [sets @ Expr::GroupingSet(_)] = &totals.group_expr[..] =>
         {
             let names = NamePreserver::new(node);
             let of_keys = |parent: Expr| {
@@ -242,7 +243,8 @@ fn group_by_lengths(node: &LogicalPlan) -> Result<Option<LogicalPlan>> {
             let grouped = LogicalPlan::Aggregate(totals);
             // This refuses any intervals among the keys.
             group_by_keys(&grouped, "interval", |_, ty| has_interval(ty), use_key)?;
-            let has_key = |index, key: &Expr| has_equal_numbers(node.schema().field(index).data_type()) && !key.is_volatile();
+            let has_key =
+                |index, key: &Expr| has_equal_numbers(node.schema().field(index).data_type()) && !key.is_volatile();
             return with_values_of_keys(grouped, has_key).map(Some);
         }
         // It takes the two zeros for one by itself.
@@ -278,7 +280,8 @@ fn one_of(value: Expr, ty: &DataType) -> Expr {
 /// Whether a subquery has come to compare the key of a number or of a row that belongs to an outer query.
 pub(crate) fn has_outer_key(plan: &LogicalPlan) -> Result<bool> {
     let is_one = |expr: &Expr| {
-        let is_key = matches!(expr, Expr::ScalarFunction(call) if [&*NUMERIC_KEY, &*WITH_ONE_ZERO].contains(&&call.func));
+        let is_key =
+            matches!(expr, Expr::ScalarFunction(call) if [&*NUMERIC_KEY, &*WITH_ONE_ZERO].contains(&&call.func));
         Ok(is_key && expr.contains_outer())
     };
     let stop_at = |found: bool| if found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue };

@@ -36,7 +36,8 @@ use crate::planner::checks::listed;
 use crate::planner::dialect::collectors;
 use crate::planner::rewrite;
 use crate::planner::tree::syntax::{
-    CELL_MARK, ELEMENT_MARK, LEFT_TYPE_MARK, LIST_MARK, MERGED_MARK, NEGATED_MARK, POSITIVE_MARK, TERM_MARK, WIDER_MARK, is_mark, last_name,
+    CELL_MARK, ELEMENT_MARK, LEFT_TYPE_MARK, LIST_MARK, MERGED_MARK, NEGATED_MARK, POSITIVE_MARK, TERM_MARK,
+    WIDER_MARK, is_mark, last_name,
 };
 use crate::planner::workarounds::correlated::Unnester;
 use crate::planner::workarounds::{case_types, copies, correlated, grouping, scalar_nulls, structure, using};
@@ -115,7 +116,9 @@ impl ExprPlanner for Operators {
         };
         Ok(match computed {
             Some(computed) => PlannerResult::Planned(computed),
-            None if op == Minus && [&left, &right].iter().all(|it| it.get_type(schema).ok() == Some(DataType::Date32)) => {
+            None if op == Minus
+                && [&left, &right].iter().all(|it| it.get_type(schema).ok() == Some(DataType::Date32)) =>
+            {
                 PlannerResult::Planned(cast(left - right, DataType::Int32))
             }
             None => PlannerResult::Original(RawBinaryExpr { op, left, right }),
@@ -430,10 +433,10 @@ fn align_list(expr: &mut Expr, schema: &DFSchema) -> Result<()> {
         }
         Expr::WindowFunction(call)
             if ["lag", "lead"].contains(&call.fun.name())
-                && let [value, _, default] = &mut call.params.args[..]
+                && let [value, _, default] = &call.params.args[..]
                 && (holds_numerics(value, schema) || holds_numerics(default, schema)) =>
         {
-            align(vec![value, default], schema, Use::Chosen)
+            align(call.params.args.iter_mut().step_by(2).collect(), schema, Use::Chosen)
         }
         Expr::ScalarFunction(call) if call.name() == "nullif" && keeps_first_scale(&call.args, schema) => Ok(()),
         Expr::ScalarFunction(call) if listed::OF_ONE_TYPE.contains(&call.name()) => {

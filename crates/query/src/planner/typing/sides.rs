@@ -44,7 +44,9 @@ fn settle(node: LogicalPlan, is_above_union: bool) -> Result<Transformed<Logical
             let join = node.map_children(|side| settle(side, false))?.map_data(LogicalPlan::recompute_schema)?;
             return Ok(align_matched(&join.data)?.map_or(join, Transformed::yes));
         }
-        LogicalPlan::Values(values) => return Ok(cells::widened(values)?.map_or(Transformed::no(node), Transformed::yes)),
+        LogicalPlan::Values(values) => {
+            return Ok(cells::widened(values)?.map_or(Transformed::no(node), Transformed::yes));
+        }
         LogicalPlan::Distinct(Distinct::All(_)) | LogicalPlan::Sort(_) | LogicalPlan::Limit(_) => true,
         LogicalPlan::SubqueryAlias(_) | LogicalPlan::Subquery(_) => is_above_union,
         LogicalPlan::Projection(projection) => is_above_union && projection.expr.iter().all(is_column),

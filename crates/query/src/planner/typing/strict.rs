@@ -78,7 +78,8 @@ fn check_quoted_number(expr: &Expr) -> Result<TreeNodeRecursion> {
         }
         _ => return Ok(TreeNodeRecursion::Continue),
     };
-    let is_rounded = |text: &&String| Numeric::parse(text.as_bytes()).is_ok_and(|it| it.trim_scale().scale() > scale as u16);
+    let is_rounded =
+        |text: &&String| Numeric::parse(text.as_bytes()).is_ok_and(|it| it.trim_scale().scale() > scale as u16);
     match numbers.iter().flatten().find(is_rounded) {
         Some(number) => {
             not_impl_err!("'{number}' has more decimal places than the value beside it: write it without quotes")

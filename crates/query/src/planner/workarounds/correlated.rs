@@ -26,9 +26,9 @@ use datafusion::logical_expr::{
     binary_expr, cast, lit, not, when,
 };
 
-use silt_exec::materialized::as_marked;
 use crate::planner::typing::numbers::{Digits, is_numeric, share_a_decimal};
 use crate::planner::typing::targets::compared_with_plain;
+use silt_exec::materialized::as_marked;
 use silt_sql::functions::array_order::{ARRAY_KEY, WITH_ONE_ZERO, is_row_with_key};
 use silt_sql::functions::intervals::INTERVAL_KEY;
 use silt_sql::functions::limits::ONLY_ROW;

@@ -15,8 +15,8 @@ use datafusion::logical_expr::{
     Expr, ExprSchemable, LogicalPlan, WindowFrame, WindowFrameBound, WindowFrameUnits, cast,
 };
 use datafusion::sql::sqlparser::ast::{self, NamedWindowExpr, Value, VisitorMut, WindowSpec, WindowType};
-use silt_core::{Error, Numeric};
 use silt_core::error::SqlState;
+use silt_core::{Error, Numeric};
 use silt_sql::error::to_datafusion;
 use silt_sql::functions::range_key::{RANGE_KEY, RANGE_KEY_SCALE};
 use silt_sql::types::{BaseType, NUMERIC, PgType, TimeZone, convert};

@@ -5,8 +5,8 @@
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Column, DFSchema, Result, TableReference, plan_err};
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlanBuilder, cast};
 use datafusion::logical_expr::planner::{PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlanBuilder, cast};
 use datafusion::sql::sqlparser::ast::{FunctionArg, FunctionArgExpr, TableFactor};
 use itertools::Itertools;
 use silt_sql::functions::signature::Type;
@@ -41,7 +41,8 @@ impl RelationPlanner for NamesSeries {
 
 /// Whether PostgreSQL makes a series of `INT`s of these. DataFusion's is always one of `BIGINT`s.
 fn are_ints(arguments: &[Expr]) -> bool {
-    let type_of = |argument: &Expr| Some(Type::of_argument(&argument.get_type(&DFSchema::empty()).ok()?, argument.as_literal()));
+    let type_of =
+        |argument: &Expr| Some(Type::of_argument(&argument.get_type(&DFSchema::empty()).ok()?, argument.as_literal()));
     let known = arguments.iter().filter_map(type_of).filter(|&ty| ty != Type::Unknown);
     matches!(known.max(), Some(Type::Int2 | Type::Int4))
 }
