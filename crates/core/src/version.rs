@@ -44,6 +44,7 @@ use crate::{Error, Result};
 /// 15. The catalog has the bounds of only some of a wide file's columns.
 ///     It also names the nodes that disagree about the store.
 /// 16. Not released yet, so its layout may still change.
+///     A column may be a plain `NUMERIC`, with a scale for each value.
 pub const DATA_VERSION: u16 = 16;
 
 /// The data version of the last release. Layouts up to this one are frozen. A later one is open: `make formats` records it

@@ -125,40 +125,9 @@ pub struct QuerySettings {
     /// Whether the query's rows are to be written. Only planning reads it.
     #[serde(skip)]
     pub is_stored: bool,
-    /// Whether they go to a client, who can be shown a `NUMERIC` with a scale for each value. Only planning reads it.
+    /// Whether its conditions choose rows to change or to delete. Only planning reads it.
     #[serde(skip)]
-    pub is_shown: bool,
-    /// Present if they are written to a table that was there before.
-    #[serde(skip)]
-    pub write_demands: Option<WriteDemands>,
-}
-
-/// Where a write cannot bear that its query rounds a number to the places of a plain `NUMERIC`.
-#[derive(Clone, Debug)]
-pub struct WriteDemands {
-    /// One for each of the query's first columns. The others may be approximate.
-    pub outputs: Vec<Exactness>,
-    /// Whether the query's conditions choose rows to change or to delete.
     pub chooses_rows: bool,
-    /// The names of the key columns of the table that is written, and what each asks of a value.
-    pub keys: Vec<(String, Exactness)>,
-}
-
-/// How exact a value must be. Each level includes those before it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Exactness {
-    #[default]
-    Approximate,
-    /// The comparisons that it comes from must be right.
-    Condition,
-    /// No cast may round it onto a constant that it is compared with.
-    Bounds,
-    /// No cast may round it at all, unless it is spelled as a float is.
-    LongNumbers,
-    /// Nor if it is spelled so.
-    Casts,
-    /// Nor may a quotient, a product or the cast of a float.
-    Arithmetic,
 }
 
 /// What a call of `set_config` asks for. No value means the default.
@@ -274,8 +243,7 @@ impl Default for QuerySettings {
             statement: Weak::new(),
             changes: None,
             is_stored: false,
-            is_shown: false,
-            write_demands: None,
+            chooses_rows: false,
         }
     }
 }

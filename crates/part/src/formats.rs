@@ -4,7 +4,9 @@ use arrow::datatypes::IntervalMonthDayNano;
 use bytes::Bytes;
 use parquet::file::metadata::ParquetMetaDataReader;
 use silt_core::catalog::Bitmap;
-use silt_core::{Class, ColumnType, Datum, Extent, FileId, JobId, Lsn, PartId, Position, Schema, UnixMillis, Value};
+use silt_core::{
+    Class, ColumnType, Datum, Extent, FileId, JobId, Lsn, Numeric, PartId, Position, Schema, UnixMillis, Value,
+};
 use silt_formats::Record;
 
 use crate::index::{Entry, IndexReader, IndexWriter, Key, page};
@@ -14,6 +16,15 @@ use crate::{BLOCK_ROWS, DeleteBitmap, FileWriter, Vector, bitmap, file};
 #[test]
 fn vectors() {
     let numbers = Vec::from_iter((0..300).map(|number: u32| number.to_string()));
+    let numerics = |texts: &[&str]| {
+        Vec::from_iter(texts.iter().map(|text| Value::from(&Numeric::parse(text.as_bytes()).unwrap())))
+    };
+    let money = numerics(&["12.50", "-0.99"]);
+    let mixed = numerics(&["12.50", "7", "NaN", "0.3", "1", "2", "3", "4"]);
+    let long = numerics(&["1e300", "0.33333333333333333333"]);
+    fn with_null(values: &[Value]) -> Vec<Datum<'_>> {
+        values.iter().map(Value::as_datum).chain([Datum::Null]).collect()
+    }
     let columns = [
         ("ints-8", Class::Int, vec![Datum::Int(-5), Datum::Null, Datum::Int(200)]),
         ("ints-16", Class::Int, vec![Datum::Int(-5), Datum::Int(300)]),
@@ -24,6 +35,9 @@ fn vectors() {
         ("decimals", Class::Decimal, vec![Datum::Decimal(1 << 100), Datum::Null]),
         ("few-strings", Class::Bytes, [Datum::Bytes(b"yes"), Datum::Bytes(b"no"), Datum::Null].repeat(4)),
         ("many-strings", Class::Bytes, numbers.iter().map(|number| Datum::Bytes(number.as_bytes())).collect()),
+        ("numerics", Class::Numeric, with_null(&money)),
+        ("numerics-with-exceptions", Class::Numeric, with_null(&mixed)),
+        ("long-numerics", Class::Numeric, with_null(&long)),
     ];
     let mut record = Record::stored("vector").envelope::<wire::VectorHeader>(wire::FORMAT);
     for (name, class, rows) in columns {
@@ -99,8 +113,12 @@ fn base_files() {
     use ColumnType::*;
     let decimals = [1, 9, 18, 38].map(|precision| Numeric { precision, scale: 1 });
     let others = [Boolean, SmallInt, Int, BigInt, Real, Double, Text, Bytea, Uuid, Date, Timestamp, TimestampTz];
-    let types =
-        [&decimals[..], &others, &[Varchar { max_chars: Some(5) }, Json, Jsonb, Time, Interval, Int.array()]].concat();
+    let types = [
+        &decimals[..],
+        &others,
+        &[Varchar { max_chars: Some(5) }, Json, Jsonb, Time, Interval, Int.array(), AnyNumeric, AnyNumeric.array()],
+    ]
+    .concat();
     let mut record = Record::stored("base-file")
         .envelope::<file::TableOfContents>(file::CONTENTS)
         .constant("contents-key", file::CONTENTS_KEY)

@@ -1,8 +1,14 @@
 //! Whatever form a column takes, and by whatever road, its values come back the same and within its bounds.
 
 use proptest::prelude::*;
-use silt_core::{Class, ColumnId, ColumnType, Datum, KeyHash, Schema, Value};
+use silt_core::{Class, ColumnId, ColumnType, Datum, KeyHash, Numeric, Schema, Value};
+use silt_part::vector::Values;
+use silt_part::vector::composite::push_item;
 use silt_part::{BLOCK_ROWS, Bounds, FileLayout, FileWriter, PageDirectory, Vector, VectorBuilder};
+
+fn number(text: &str) -> Value {
+    Value::from(&Numeric::parse(text.as_bytes()).unwrap())
+}
 
 fn value(ty: ColumnType) -> BoxedStrategy<Value> {
     let bytes = |bytes: Vec<u8>| Value::Bytes(bytes.into());
@@ -16,6 +22,21 @@ fn value(ty: ColumnType) -> BoxedStrategy<Value> {
             let limit = 10_i128.pow(precision.into());
             (1 - limit..limit).prop_map(Value::Decimal).boxed()
         }
+        ColumnType::AnyNumeric => prop_oneof![
+            20 => "-?[0-9]{1,6}\\.[0-9]{2}",
+            10 => "-?[0-9]{1,6}(\\.[0-9]{0,4})?",
+            1 => "-?[0-9]{1,30}\\.[0-9]{0,30}(e-?[0-9]{1,3})?",
+            1 => "NaN|-?Infinity|0e-[0-9]{1,2}|1e-[0-9]{2}|-?922337203685477580[789]",
+        ]
+        .prop_map(|text| number(&text))
+        .boxed(),
+        ColumnType::Array(item) => prop::collection::vec(prop::option::of(value(item.into())), 0..4)
+            .prop_map(move |items| {
+                let mut array = Vec::new();
+                items.iter().for_each(|item| push_item(item.as_ref().map_or(Datum::Null, Value::as_datum), &mut array));
+                bytes(array)
+            })
+            .boxed(),
         ColumnType::Text => prop_oneof!["[ab]{0,2}", ".{0,40}"].prop_map(move |text| bytes(text.into())).boxed(),
         ColumnType::Bytea => any::<Vec<u8>>().prop_map(bytes).boxed(),
         ColumnType::Uuid => any::<[u8; 16]>().prop_map(move |uuid| bytes(uuid.into())).boxed(),
@@ -28,7 +49,7 @@ fn column() -> impl Strategy<Value = (ColumnType, Vec<Value>)> {
     use ColumnType::*;
     let numerics = [1, 9, 18, 38].map(|precision| Numeric { precision, scale: 1 });
     let others = [Boolean, SmallInt, Int, BigInt, Real, Double, Text, Text, Bytea, Uuid, Date, Timestamp, TimestampTz];
-    let types = prop::sample::select([&numerics[..], &others].concat());
+    let types = prop::sample::select([&numerics[..], &others, &[AnyNumeric, AnyNumeric, AnyNumeric.array()]].concat());
     (types, prop::sample::select(vec![0.001, 0.5, 0.999])).prop_flat_map(|(ty, present)| {
         let value = prop::option::weighted(present, value(ty)).prop_map(|value| value.unwrap_or(Value::Null));
         (Just(ty), prop_oneof![prop::collection::vec(value.clone(), 1..5), prop::collection::vec(value, 1..700)])
@@ -36,7 +57,7 @@ fn column() -> impl Strategy<Value = (ColumnType, Vec<Value>)> {
 }
 
 fn holds(vector: &Vector, values: &[Value]) -> bool {
-    vector.len() == values.len() && vector.iter().zip(values).all(|(a, b)| a.total_cmp(b.as_datum()).is_eq())
+    vector.len() == values.len() && vector.iter().zip(values).all(|(a, b)| a.is_same(b.as_datum()))
 }
 
 fn bounded(bounds: &Bounds, values: &[Value]) -> bool {
@@ -179,4 +200,36 @@ fn a_file_of_several_blocks_is_streamed_and_checked() {
             assert!(layout.decode(block, column.id, bytes.into()).is_err());
         }
     }
+}
+
+/// Sums add the codes, so money must stay in narrow ones however it is spelled, and beside a few odd values.
+#[test]
+fn plain_numerics_of_money_are_narrow_codes() {
+    let money = |row: u32| match row % 1000 {
+        0 => "NaN".to_owned(),
+        1 => "0.30000000000000004441".to_owned(),
+        2 => "1e-17".to_owned(),
+        _ => format!("{}", f64::from(row % 60_000) / 100.0 + 100.0).chars().take(6).collect(),
+    };
+    let values = Vec::from_iter((0..BLOCK_ROWS).map(|row| number(&money(row))));
+    let built = Vector::from_datums(Class::Numeric, values.iter().map(Value::as_datum));
+    let (read, _) = through_a_file(ColumnType::AnyNumeric, built.clone());
+    for vector in [built, read] {
+        let Values::Numerics(numerics) = vector.values() else { panic!("it has no codes") };
+        assert_eq!((numerics.scale, numerics.exceptions.as_ref().map(|it| it.rows.len())), (2, Some(198)));
+        assert!(holds(&vector, &values) && vector.size_bytes() < 4 * BLOCK_ROWS as usize);
+    }
+}
+
+#[test]
+fn a_number_with_a_long_text_stays_small_in_a_file() {
+    let values = Vec::from_iter((1..1000).map(|row| number(&format!("{row}e2000"))));
+    let vector = Vector::from_datums(Class::Numeric, values.iter().map(Value::as_datum));
+    let schema = Schema::new(&[("column", ColumnType::AnyNumeric)], 1);
+    let mut writer = FileWriter::new(&schema).unwrap();
+    writer.write_block(std::slice::from_ref(&vector)).unwrap();
+    let file = writer.finish().unwrap();
+    let layout = FileLayout::parse(file.bytes.slice(file.footer.start as usize..), file.footer_checksum).unwrap();
+    assert!(layout.uncompressed_bytes(0, schema.columns[0].id) < Some(50_000));
+    assert!(holds(&through_a_file(ColumnType::AnyNumeric, vector).0, &values));
 }

@@ -29,8 +29,7 @@ pub use self::system::{FetchSettings, visit_regclass_names};
 pub use silt_exec::distributed::Distribution;
 pub use silt_exec::runtime::ParsePermit;
 pub use silt_exec::settings::{
-    Distribute, EngineSettings, Exactness, PlanCacheMode, QuerySettings, SettingChange, SettingChanges, WriteDemands,
-    ZoneUse,
+    Distribute, EngineSettings, PlanCacheMode, QuerySettings, SettingChange, SettingChanges, ZoneUse,
 };
 pub use silt_exec::statement::StatementValues;
 

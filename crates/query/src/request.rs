@@ -111,23 +111,11 @@ pub struct ResultColumn {
     pub is_record: bool,
     /// Whether a column or a cast gave a `NUMERIC` its digits. Otherwise they only suit the values of this query.
     pub(crate) is_declared: bool,
-    /// Whether a `NUMERIC` has more places than a plain one, and may have got them from arithmetic.
-    pub is_computed: bool,
-    /// Whether a `NUMERIC` comes as a text, and each value has a scale of its own.
-    pub is_unbounded: bool,
 }
 
 impl ResultColumn {
     pub fn new(name: impl Into<String>, ty: PgType) -> Self {
-        Self {
-            name: name.into(),
-            suffix: String::new(),
-            ty,
-            is_record: false,
-            is_declared: true,
-            is_computed: false,
-            is_unbounded: false,
-        }
+        Self { name: name.into(), suffix: String::new(), ty, is_record: false, is_declared: true }
     }
 
     /// The type that a client is told.
@@ -135,9 +123,9 @@ impl ResultColumn {
         if self.is_record { output::record_oid(self.ty.is_array) } else { self.ty.oid() }
     }
 
-    /// What the catalog shows after the name of its type, if it is a view's column. A tool may cast other values to
+    /// What a client, or the catalog of a view's columns, is shown after the name of its type. A tool may cast other values to
     /// that type, so a computed `NUMERIC` shows no digits.
-    pub(crate) fn modifier(&self) -> i32 {
+    pub fn modifier(&self) -> i32 {
         if self.is_declared { self.ty.modifier() } else { -1 }
     }
 

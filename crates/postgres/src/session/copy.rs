@@ -142,9 +142,7 @@ impl Session {
     async fn export(&mut self, query: Sql, permit: ParsePermit, url: &str) -> Result<u64> {
         let role = self.confirmed_role().await?;
         let export = self.client.watch(silt_statements::export(&self.server.transactions, role, url)).await?;
-        let mut query = self.query_request(query, &[]).await?;
-        // A column of Parquet has one scale.
-        Arc::make_mut(&mut query.settings).is_shown = false;
+        let query = self.query_request(query, &[]).await?;
         let rows = self.client.watch(self.server.engine.run(query)).await?;
         drop(permit);
         self.client.watch(export.write(rows, &self.variables.query.time_zone)).await

@@ -90,9 +90,7 @@ impl Session {
     pub(super) async fn query_request(&mut self, sql: impl Into<Sql>, parameters: &[Parameter]) -> Result<Query> {
         let sql = sql.into();
         let scope = Box::pin(self.scope(&sql)).await?;
-        let mut settings = self.statement_settings();
-        Arc::make_mut(&mut settings).is_shown = true;
-        Ok(Query { sql, parameters: parameters.to_vec(), settings, scope })
+        Ok(Query { sql, parameters: parameters.to_vec(), settings: self.statement_settings(), scope })
     }
 
     /// The result of `SHOW name`, or of `SHOW ALL` if there is no name.

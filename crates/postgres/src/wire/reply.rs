@@ -144,7 +144,7 @@ impl ReplyBuffer {
                 body.put_slice(&[0; 6]);
                 body.put_u32(column.oid());
                 body.put_i16(column.ty.size_bytes());
-                body.put_i32(if column.is_unbounded { -1 } else { column.ty.modifier() });
+                body.put_i32(column.modifier());
                 body.put_u16(formats.is_binary(index).into());
             }
         });

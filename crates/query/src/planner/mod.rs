@@ -255,8 +255,6 @@ fn finish(
             ty: PgType { base: text_type.and_then(Nominal::shown_as).unwrap_or(ty.base), ..ty },
             is_record: relations.makes_records.get() && output::holds_rows(field.data_type()),
             is_declared,
-            is_computed: false,
-            is_unbounded: false,
         }
     });
     let columns = columns.collect();

@@ -120,7 +120,7 @@ pub(super) fn with_compared_chars(
     }
     let mut places = places_of(query, parameters, is_wanted, relations).ok()?;
     // PostgreSQL reads the `SET` of an `UPDATE`, for which the select list may stand, after its `WHERE`.
-    let is_set = relations.settings.write_demands.as_ref().is_some_and(|demands| demands.chooses_rows);
+    let is_set = relations.settings.chooses_rows;
     places.retain(|place| !(is_set && place.is_in_select_list || relations.settings.is_stored && place.is_result));
     let first_places = places.iter().unique_by(|place| place.parameter);
     let chars = Vec::from_iter(first_places.filter(|it| it.wanted == Some(Wanted::Char)).map(|it| it.parameter));

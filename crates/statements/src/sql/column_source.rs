@@ -1,10 +1,9 @@
 //! Where a statement that writes back the rows of a query gets each column of a row.
 
 use datafusion::sql::sqlparser::ast::Expr;
-use silt_core::{Result, Schema, Value};
-use silt_query::{Exactness, WriteDemands};
+use silt_core::{Result, Value};
 use silt_txn::defaults::Assigned;
-use silt_txn::values::assign::{self, OutputColumn};
+use silt_txn::values::assign::OutputColumn;
 use silt_txn::values::rows::RowWriter;
 
 pub(super) enum ColumnSource {
@@ -16,20 +15,6 @@ pub(super) enum ColumnSource {
     Generated,
 }
 
-/// What a statement that changes the rows it finds asks of its query, given the sources of the columns that it writes.
-pub(super) fn demands<'a>(
-    schema: &Schema,
-    outputs: usize,
-    sources: impl Iterator<Item = (usize, &'a ColumnSource)>,
-) -> WriteDemands {
-    let mut outputs = vec![Exactness::Approximate; outputs];
-    for (column, source) in sources {
-        if let ColumnSource::Computed(output) = *source {
-            outputs[output] = assign::exactness(schema, &schema.columns[column]);
-        }
-    }
-    WriteDemands { outputs, chooses_rows: true, keys: assign::key_demands(schema) }
-}
 
 impl ColumnSource {
     /// `output` adds an expression to the query, and returns its index there.

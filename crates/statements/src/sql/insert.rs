@@ -9,10 +9,11 @@ use datafusion::sql::sqlparser::ast::{
     self, Expr, Insert, OnConflictAction, OnInsert, SelectItem, SetExpr, TableObject,
 };
 use futures::TryStreamExt;
+use itertools::Itertools;
 use silt_core::access::Privileges;
 use silt_core::catalog::{Catalog, Table};
 use silt_core::{Column, ColumnType, Error, Result, Value};
-use silt_query::{Overriding, WriteDemands};
+use silt_query::Overriding;
 use silt_sql::types::{Parameter, PgType};
 use silt_sql::walk::walk_expressions;
 use silt_txn::checks;
@@ -90,13 +91,6 @@ impl<'a> InsertTarget<'a> {
     /// A query of one row, which has the values of these expressions.
     fn select(&self, expressions: Vec<Expr>) -> ast::Query {
         ast::Query { with: self.with.clone(), ..syntax::select(expressions, vec![], None) }
-    }
-
-    /// The bindings for a query whose outputs go to these columns.
-    fn bindings_for<'c>(&self, columns: impl Iterator<Item = &'c Column>, bindings: &Bindings) -> Bindings {
-        let schema = &self.table.schema;
-        let outputs = columns.map(|column| assign::exactness(schema, column)).collect();
-        bindings.demanding(WriteDemands { outputs, chooses_rows: false, keys: assign::key_demands(schema) })
     }
 
     fn schema_columns(&self) -> impl Iterator<Item = &Column> {
@@ -246,8 +240,7 @@ pub(super) async fn insert(
             }
         }
         InsertSource::Query(query) => {
-            let demanding = target.bindings_for(target.schema_columns(), bindings);
-            let mut rows = workspace.query((**query).clone(), &demanding).await?;
+            let mut rows = workspace.query((**query).clone(), bindings).await?;
             (writer, given, missing) = start(rows.columns().len())?;
             let overridden = given.iter().map(|&index| is_overridden(&target.table.schema.columns[index], overriding));
             let overridden = overridden.collect::<Result<Vec<_>>>()?;
@@ -329,8 +322,7 @@ async fn evaluate(
     let memory = workspace.resources().budgets.working_memory();
     for computed in computed.chunks(EXPRESSIONS_AT_A_TIME) {
         let query = target.select(computed.iter().map(|(_, expr)| Expr::clone(expr)).collect());
-        let demanding = target.bindings_for(computed.iter().map(|&(position, _)| column_of(position)), bindings);
-        let result = workspace.query(query, &demanding).await?;
+        let result = workspace.query(query, bindings).await?;
         let columns = result.columns().to_vec();
         let batches: Vec<_> = result.try_collect().await?;
         let batches: Vec<_> = batches.iter().filter(|batch| batch.num_rows() > 0).collect();

@@ -18,7 +18,7 @@ use silt_core::access::Privileges;
 use silt_core::catalog::Table;
 use silt_core::error::SqlState;
 use silt_core::{Datum, Error, Result, key};
-use silt_query::{QueryScope, WriteDemands};
+use silt_query::QueryScope;
 use silt_scan::reader::DeferredPin;
 use silt_scan::reader::ReadSnapshot;
 use silt_txn::buffer::KeySet;
@@ -53,7 +53,6 @@ pub(super) struct PreparedUpdate {
     joins: bool,
     scope: QueryScope,
     bindings: Bindings,
-    demands: WriteDemands,
     /// Other writers can fill the delta, and so end an ordinary snapshot. They must not fail a lone statement.
     _durable_pin: Option<DeferredPin>,
 }
@@ -131,7 +130,6 @@ pub(super) async fn prepare(
         outputs.push(syntax::field(alias, column));
         outputs.len() - 1
     });
-    let demands = column_source::demands(&table.schema, outputs.len(), columns.iter().map(|(at, it)| (*at, it)));
     let query = request.query(outputs)?;
     // A statement such as `DELETE FROM t` shows its client nothing of the rows, so it needs no SELECT privilege.
     let computes = columns.iter().any(|(_, source)| matches!(source, ColumnSource::Computed(_)));
@@ -157,7 +155,6 @@ pub(super) async fn prepare(
         moves_keys,
         joins: !request.others.is_empty(),
         bindings: bindings.clone(),
-        demands,
     })
 }
 
@@ -198,7 +195,7 @@ async fn write_back(
         [(); 2].map(|()| RowWriter::new(table, &every_column, bindings.zone(), &workspace.resources().settings));
     let mut old_keys = KeySet::new(&workspace.resources().budgets);
     let mut old_key = Vec::new();
-    let query = bindings.demanding(update.demands.clone()).query(query, scope);
+    let query = bindings.choosing_rows().query(query, scope);
     let mut rows = workspace.resources().engine.run(query).await?;
     while let Some(batch) = rows.try_next().await? {
         let outputs = assign::results(&batch, rows.columns(), bindings.zone())?;

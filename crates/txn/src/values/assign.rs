@@ -9,11 +9,10 @@ use datafusion::arrow::array::{ArrayRef, RecordBatch};
 use datafusion::arrow::datatypes::DataType;
 use silt_core::error::SqlState;
 use silt_core::numeric::Encoded;
-use silt_core::{Class, Column, ColumnType, Datum, Error, Numeric, Result, Schema, Value};
+use silt_core::{Class, Column, ColumnType, Datum, Error, Numeric, Result, Value};
 use silt_part::Vector;
 use silt_part::vector::composite::{decode_items, push_item};
-use silt_query::{Exactness, ResultColumn};
-use silt_sql::types::declared::PLAIN_SCALE;
+use silt_query::ResultColumn;
 use silt_sql::types::{self, PgType, TimeZone, input};
 
 const DAY_MICROS: i64 = 86_400_000_000;
@@ -186,22 +185,6 @@ pub fn number(digits: &[u8], to: ColumnType, zone: &TimeZone) -> Result<Datum<'s
 fn too_large(digits: &[u8], to: ColumnType) -> Error {
     let message = format!("{} is out of range for {to}", String::from_utf8_lossy(&digits[..digits.len().min(64)]));
     Error::invalid(SqlState::OUT_OF_RANGE, message)
-}
-
-/// How exact a query must keep a value for this column. A key that holds 16 places must get all that the value has.
-pub fn exactness(schema: &Schema, column: &Column) -> Exactness {
-    match column.ty {
-        _ if !schema.key.contains(&column.id) => Exactness::Approximate,
-        ColumnType::Numeric { scale: PLAIN_SCALE.., .. } => Exactness::Arithmetic,
-        ty if is_integer(ty) || ty.class() == Class::Decimal => Exactness::Condition,
-        _ => Exactness::Casts,
-    }
-}
-
-/// The name and the [`exactness`] of each column of the key.
-pub fn key_demands(schema: &Schema) -> Vec<(String, Exactness)> {
-    let columns = schema.key.iter().filter_map(|&id| schema.column(id));
-    columns.map(|column| (column.name.to_string(), exactness(schema, column))).collect()
 }
 
 /// A column of a query's result.

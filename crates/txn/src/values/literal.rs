@@ -9,7 +9,7 @@ use silt_core::catalog::{Catalog, SearchPath, Table, refuse_system_schema};
 use silt_core::error::SqlState;
 use silt_core::names::{WrittenName, no_such_relation};
 use silt_core::{Column, ColumnType, Datum, Error, RelationName, Result, Value};
-use silt_query::{Query, QueryScope, QuerySettings, StatementValues, WriteDemands};
+use silt_query::{Query, QueryScope, QuerySettings, StatementValues};
 use silt_sql::types::{DateOrder, Parameter, PgType, TimeZone, declared, input};
 use silt_sql::walk::{Tree, walk_expressions};
 
@@ -43,10 +43,10 @@ impl Bindings {
         bindings
     }
 
-    /// The same, if rounding must not choose among the keys or the rows of the table.
-    pub fn demanding(&self, demands: WriteDemands) -> Self {
+    /// The same, for rows that go to a table that is already there.
+    pub fn choosing_rows(&self) -> Self {
         let mut bindings = self.storing();
-        Arc::make_mut(&mut bindings.settings).write_demands = Some(demands);
+        Arc::make_mut(&mut bindings.settings).chooses_rows = true;
         bindings
     }
 

@@ -15,7 +15,6 @@ use futures::TryStreamExt;
 use silt_core::error::SqlState;
 use silt_core::{Datum, Error, Result, key};
 use silt_host::Reservation;
-use silt_query::Exactness;
 use silt_sql::walk::walk_expressions;
 use silt_txn::buffer::{self, KeySet};
 use silt_txn::checks;
@@ -126,9 +125,6 @@ pub(super) async fn merge(
     let query_memory = workspace.resources().budgets.working_memory();
     let mut plan = MergePlan::new(&request, bindings, &query_memory)?;
     let sources = plan.clauses.iter().flat_map(|(_, sources)| sources.iter().enumerate());
-    let mut demands = column_source::demands(&table.schema, plan.outputs.len(), sources);
-    // The first output is the number of the clause that takes the row.
-    demands.outputs[0] = Exactness::Condition;
     let query = request.query(std::mem::take(&mut plan.outputs))?;
     let mut scope = workspace.scope_of(&query).await?;
     scope.substitutes.extend(target::rows_with_key(workspace, table).await?);
@@ -139,7 +135,7 @@ pub(super) async fn merge(
     let mut merger = Merger::new(workspace, &request, ReadBasis::new(&scope.snapshot, repair), bindings);
 
     let mut taken = vec![0; plan.clauses.len()];
-    let mut rows = engine.run(bindings.demanding(demands).query(query, &scope)).await?;
+    let mut rows = engine.run(bindings.choosing_rows().query(query, &scope)).await?;
     drop(query_memory);
     while let Some(batch) = rows.try_next().await? {
         let outputs = assign::results(&batch, rows.columns(), bindings.zone())?;
