@@ -178,10 +178,6 @@ impl VisitorMut for TypedPlaces<'_> {
                 {
                     self.require(count, DataType::Int(None));
                 }
-                // The type of its result would depend on a quoted field, and so differ from the one that was described.
-                if name == "date_part" {
-                    arguments(function).take(1).for_each(|field| self.require(field, DataType::Text));
-                }
                 if name.starts_with("percentile_") && !function.within_group.is_empty() {
                     arguments(function).for_each(|fraction| self.require(fraction, DataType::DoublePrecision));
                 }

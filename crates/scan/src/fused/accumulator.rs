@@ -3,6 +3,8 @@
 //! A sum is not checked for overflow row by row. Before each block, the accumulator sets aside the most that the block
 //! could add to one total. When there is no room left for that, it refuses the block, and the caller emits the totals
 //! and starts a new array.
+//!
+//! The totals of a [`PlainTerm`] are held at the greatest scale of any block so far.
 
 use std::sync::Arc;
 
@@ -14,17 +16,26 @@ use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::{Column, Literal};
 use silt_part::Vector;
 use silt_sql::functions::bitmaps::{BITMAP_BIT, bit_of};
+use silt_sql::types::NUMERIC;
 
 use super::formula::{Frame, FrameFormula};
 use super::occupancy::{Occupancy, RowBuckets};
+use super::plain_term::{PlainTerm, Scales};
 use super::term::{Linear, Term, array_of, digits_of};
+
+const MAX_ROOM: u64 = i64::MAX as u64;
 
 /// An aggregate function that we can compute ourselves.
 pub struct AggregateKernel {
     operation: AggregateOperation,
-    term: Term,
+    argument: KernelArgument,
     /// The type of its partial state.
     state: DataType,
+}
+
+enum KernelArgument {
+    Fixed(Term),
+    Plain(PlainTerm),
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -47,7 +58,8 @@ impl AggregateKernel {
     /// What it adds up, if it is a sum or an average of a linear function of one column.
     pub fn linear_sum(&self) -> Option<Linear> {
         let adds = matches!(self.operation, AggregateOperation::Sum | AggregateOperation::Average);
-        self.term.as_linear().filter(|linear| adds && linear.column.is_some())
+        let KernelArgument::Fixed(term) = &self.argument else { return None };
+        term.as_linear().filter(|linear| adds && linear.column.is_some())
     }
 
     pub fn read(function: &AggregateFunctionExpr, arguments: &FrameFormula) -> Option<Self> {
@@ -60,23 +72,27 @@ impl AggregateKernel {
         let operation = match function.fun().name() {
             _ if function.is_distinct() => return None,
             "count" if is_there || argument.is::<Column>() => {
-                return Some(Self { operation: AggregateOperation::Count, term: Term::Constant(0), state });
+                return Some(Self { operation: AggregateOperation::Count, argument: KernelArgument::Fixed(Term::Constant(0)), state });
             }
-            "sum" if is_number => AggregateOperation::Sum,
-            "avg" if is_number => AggregateOperation::Average,
+            "sum" if is_number || ty == NUMERIC => AggregateOperation::Sum,
+            "avg" if is_number || ty == NUMERIC => AggregateOperation::Average,
             "min" if is_ordered => AggregateOperation::Min,
             "max" if is_ordered => AggregateOperation::Max,
             "bit_or" => {
                 let bit = argument.downcast_ref::<ScalarFunctionExpr>().filter(|it| *it.fun() == **BITMAP_BIT)?;
                 return Some(Self {
                     operation: AggregateOperation::Bits,
-                    term: Term::read(&bit.args()[0], arguments)?,
+                    argument: KernelArgument::Fixed(Term::read(&bit.args()[0], arguments)?),
                     state,
                 });
             }
             _ => return None,
         };
-        Some(Self { operation, term: Term::read(argument, arguments)?, state })
+        let argument = match ty {
+            NUMERIC => KernelArgument::Plain(PlainTerm::read(argument, arguments)?),
+            _ => KernelArgument::Fixed(Term::read(argument, arguments)?),
+        };
+        Some(Self { operation, argument, state })
     }
 }
 
@@ -108,12 +124,22 @@ pub struct ArrayAccumulator {
     counts: Option<Vec<i64>>,
     /// What can still be added to any total.
     room: u64,
+    /// What computes the values of the block that was last admitted.
+    term: Term,
+    /// Only for a plain `NUMERIC`.
+    scales: Option<Scales>,
 }
 
 impl ArrayAccumulator {
     /// Returns `None` if even an empty accumulator might overflow on this block.
     pub fn new(kernel: &Arc<AggregateKernel>, buckets: usize, vectors: &[Arc<Vector>], rows: usize) -> Option<Self> {
-        let mut accumulator = Self { kernel: kernel.clone(), totals: Vec::new(), counts: None, room: i64::MAX as u64 };
+        let (term, scales) = match &kernel.argument {
+            KernelArgument::Fixed(term) => (term.clone(), None),
+            KernelArgument::Plain(_) => (Term::Constant(0), Some(Scales::new(buckets))),
+        };
+        let mut accumulator =
+            Self { kernel: kernel.clone(), totals: Vec::new(), counts: None, room: MAX_ROOM, term, scales };
+        accumulator.rescale(vectors)?;
         accumulator.need(vectors, rows).filter(|&need| need <= accumulator.room)?;
         if kernel.operation != AggregateOperation::Count {
             accumulator.totals = vec![kernel.operation.identity(); buckets];
@@ -121,15 +147,32 @@ impl ArrayAccumulator {
         Some(accumulator)
     }
 
+    /// Brings the totals and this block's values to one scale, if they are plain `NUMERIC`s. `None` if that cannot be done.
+    fn rescale(&mut self, vectors: &[Arc<Vector>]) -> Option<()> {
+        let (KernelArgument::Plain(plain), Some(scales)) = (&self.kernel.argument, &mut self.scales) else {
+            return Some(());
+        };
+        let (term, scale) = plain.in_block(vectors)?;
+        if scale > scales.held {
+            let factor = 10_u64.pow((scale - scales.held).into());
+            self.room = MAX_ROOM.checked_sub((MAX_ROOM - self.room).checked_mul(factor)?)?;
+            self.totals.iter_mut().for_each(|total| *total *= factor as i64);
+            scales.held = scale;
+        }
+        self.term = term.shifted((scales.held - scale).into())?;
+        Some(())
+    }
+
     fn need(&self, vectors: &[Arc<Vector>], rows: usize) -> Option<u64> {
-        let (min, max) = self.kernel.term.bounds(vectors)?;
+        let (min, max) = self.term.bounds(vectors)?;
         let adds = matches!(self.kernel.operation, AggregateOperation::Sum | AggregateOperation::Average);
         min.unsigned_abs().max(max.unsigned_abs()).checked_mul(if adds { rows as u64 } else { 0 })
     }
 
     /// Sets aside room for up to `rows` rows of this block. Returns false if they might overflow a total.
     pub fn admit(&mut self, vectors: &[Arc<Vector>], rows: usize) -> bool {
-        let room = self.need(vectors, rows).and_then(|need| self.room.checked_sub(need));
+        let need = self.rescale(vectors).and_then(|()| self.need(vectors, rows));
+        let room = need.and_then(|need| self.room.checked_sub(need));
         let Some(room) = room else { return false };
         self.room = room;
         true
@@ -174,7 +217,7 @@ impl ArrayAccumulator {
         let totals = base.totals.iter().zip(base.counts.as_deref().unwrap_or(counts));
         let totals =
             totals.map(|(total, &rows)| total.wrapping_mul(own.factor).wrapping_add(for_each_row.wrapping_mul(rows)));
-        Self { kernel: self.kernel.clone(), totals: totals.collect(), counts: base.counts.clone(), room: self.room }
+        Self { kernel: self.kernel.clone(), totals: totals.collect(), counts: base.counts.clone(), room: self.room, term: self.term.clone(), scales: None }
     }
 
     /// Whether it has totals, and has left no row out so far.
@@ -184,6 +227,9 @@ impl ArrayAccumulator {
 
     /// Takes all the rows, and counts them too if asked. That costs less in the same loop than in one of its own.
     pub fn combine(&mut self, frame: &Frame, buckets: &RowBuckets, counts: Option<&mut [i64]>) {
+        if let (KernelArgument::Plain(plain), Some(scales)) = (&self.kernel.argument, &mut self.scales) {
+            scales.note(plain, frame, buckets);
+        }
         match self.kernel.operation {
             AggregateOperation::Count => counts.into_iter().for_each(|counts| buckets.count(frame.len(), counts)),
             AggregateOperation::Sum | AggregateOperation::Average => {
@@ -203,7 +249,7 @@ impl ArrayAccumulator {
         counts: Option<&mut [i64]>,
         by: impl Fn(i64, i64) -> i64,
     ) {
-        let term = &self.kernel.term;
+        let term = &self.term;
         let totals = &mut self.totals[..];
         buckets.prefetch(totals);
         counts.iter().for_each(|counts| buckets.prefetch(counts));
@@ -243,7 +289,11 @@ impl ArrayAccumulator {
             return Ok(vec![array_of(state, counts(), None)?]);
         }
         let valid = self.counts.is_some().then(|| counts().into_iter().map(|count| count > 0).collect());
-        let mut states = vec![array_of(state, gather(&self.totals, operation), valid)?];
+        let totals = gather(&self.totals, operation);
+        let mut states = vec![match &self.scales {
+            Some(scales) => scales.numbers(&totals, firsts, lanes, valid),
+            None => array_of(state, totals, valid)?,
+        }];
         if operation == AggregateOperation::Average {
             states.push(Arc::new(UInt64Array::from_iter_values(counts().into_iter().map(i64::unsigned_abs))));
         }
@@ -251,6 +301,6 @@ impl ArrayAccumulator {
     }
 
     pub fn size_bytes(&self) -> usize {
-        size_of_val(&self.totals[..]) + size_of_val(self.counts.as_deref().unwrap_or_default())
+        size_of_val(&self.totals[..]) + size_of_val(self.counts.as_deref().unwrap_or_default()) + self.scales.as_ref().map_or(0, Scales::size_bytes)
     }
 }

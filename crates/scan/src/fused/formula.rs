@@ -11,7 +11,7 @@ use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::utils::collect_columns;
 use itertools::Itertools;
 use silt_core::ColumnType;
-use silt_part::vector::{Code, Codes, Values};
+use silt_part::vector::{Code, Codes, Numerics, Values};
 use silt_part::{Vector, arrow_type, prefetch_ahead};
 use silt_sql::error::to_datafusion;
 
@@ -96,9 +96,10 @@ impl FrameFormula {
     }
 }
 
-/// The least and the greatest, and each row's offset from the least, of a vector that is known to be of integers.
+/// The least and the greatest, and each row's offset from the least, of a vector that is known to be of integers, or
+/// of numbers at one scale.
 pub fn integers(vector: &Vector) -> (i64, i64, &Codes) {
-    let Values::Ints { min, max, offsets } = vector.values() else { unreachable!("it is not of integers") };
+    let (Values::Ints { min, max, offsets } | Values::Numerics(Numerics { min, max, offsets, .. })) = vector.values() else { unreachable!("it is not of integers") };
     (*min, *max, offsets)
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::AsArray;
-use datafusion::common::Result;
+use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::GroupsAccumulator;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::{CaseExpr, CastExpr, Column, Literal};
@@ -15,6 +15,7 @@ use super::chain::Chain;
 use super::filter::CodeFilter;
 use super::formula::{Frame, FrameFormula, StoredColumn};
 use super::group_key::{KeyColumn, is_bitmap_word, step_of};
+use super::plain_term::number_of;
 use super::term::integer_of;
 
 /// One call of an aggregate function, on [resolved](Chain::resolve) expressions.
@@ -69,7 +70,7 @@ impl CaseArgument {
         let is_zero_otherwise = match case.else_expr().map(|it| it.downcast_ref::<Literal>().map(Literal::value)) {
             None => false,
             Some(Some(null)) if null.is_null() => false,
-            Some(Some(zero)) if integer_of(zero) == Some(0) && aggregate.function.fun().name() == "sum" => true,
+            Some(Some(zero)) if is_zero(zero) && aggregate.function.fun().name() == "sum" => true,
             Some(_) => return None,
         };
         let value = match cast {
@@ -78,6 +79,11 @@ impl CaseArgument {
         };
         Some(Self { condition: read_filter(condition, chain)?, value: chain.formula(&[value])?, is_zero_otherwise })
     }
+}
+
+/// Whether adding it changes neither a sum nor the places that the sum shows.
+fn is_zero(constant: &ScalarValue) -> bool {
+    integer_of(constant) == Some(0) || number_of(constant).and_then(|number| number.small()) == Some((0, 0))
 }
 
 fn read_filter(filter: &Expr, chain: &Chain) -> Option<(Option<CodeFilter>, FrameFormula)> {

@@ -10,7 +10,7 @@
 //! 3. [`direct_join`] finds each row's match in a small table, by subtracting from its key. [`layouts`] keeps those
 //!    tables ready from one query to the next.
 //! 4. [`group_key`] and [`group_array`] compute each row's bucket in an array of groups, without hashing.
-//! 5. [`term`] and [`accumulator`] compute the aggregates' arguments and add them to their buckets.
+//! 5. [`term`], [`plain_term`] and [`accumulator`] compute the aggregates' arguments and add them to their buckets.
 //!
 //! A step takes a block only if the block's codes and bounds allow it, and otherwise falls back to DataFusion's
 //! expressions, hash tables and accumulators. The answer is the same either way. Grouping keys and all but the simplest
@@ -37,6 +37,7 @@ mod mask;
 mod merge;
 mod occupancy;
 mod partial_states;
+mod plain_term;
 mod reuse;
 mod simd;
 mod stream_input;

@@ -17,13 +17,14 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_expr::expressions::{BinaryExpr, CastExpr, Column, Literal};
-use silt_part::vector::Values;
+use silt_part::vector::{Numerics, Values};
 use silt_part::{Vector, with_codes};
 
 use super::Expr;
 use super::formula::{Frame, FrameFormula, StoredColumn, code_at, integers};
 
 /// A decimal is its digits, without the point. What a term gives for a row with a null input means nothing.
+#[derive(Clone)]
 pub enum Term {
     Column(StoredColumn),
     Constant(i64),
@@ -57,15 +58,7 @@ impl Term {
         }
         let digits = |expr: &Expr| digits_of(&formula.type_of(expr)?);
         let (scale, limit) = digits(expr)?;
-        let rescaled = |operand: &Expr| {
-            let term = Self::read(operand, formula)?;
-            let places = scale.checked_sub(digits(operand)?.0)?;
-            Some(match (term, 10_i64.checked_pow(places)?) {
-                (term, 1) => term,
-                (Self::Constant(constant), factor) => Self::Constant(constant.checked_mul(factor)?),
-                (term, factor) => term.with(Arithmetic::Multiply, Self::Constant(factor)),
-            })
-        };
+        let rescaled = |operand: &Expr| Self::read(operand, formula)?.shifted(scale.checked_sub(digits(operand)?.0)?);
         let term = match (expr.downcast_ref::<CastExpr>(), arithmetic_of(expr)) {
             (Some(cast), _) => rescaled(cast.expr())?,
             (_, Some((left, Arithmetic::Multiply, right))) if digits(left)?.0 + digits(right)?.0 == scale => {
@@ -77,7 +70,16 @@ impl Term {
         Some(Self::Within(Box::new(term), limit))
     }
 
-    fn with(self, arithmetic: Arithmetic, right: Self) -> Self {
+    /// The same value with so many more places.
+    pub fn shifted(self, places: u32) -> Option<Self> {
+        Some(match (self, 10_i64.checked_pow(places)?) {
+            (term, 1) => term,
+            (Self::Constant(constant), factor) => Self::Constant(constant.checked_mul(factor)?),
+            (term, factor) => term.with(Arithmetic::Multiply, Self::Constant(factor)),
+        })
+    }
+
+    pub fn with(self, arithmetic: Arithmetic, right: Self) -> Self {
         Self::Arithmetic(Box::new(self), arithmetic, Box::new(right))
     }
 
@@ -109,7 +111,7 @@ impl Term {
     pub fn bounds(&self, vectors: &[Arc<Vector>]) -> Option<(i64, i64)> {
         match self {
             Self::Column(input) => match *vectors[input.vector].values() {
-                Values::Ints { min, max, .. } => Some((min, max)),
+                Values::Ints { min, max, .. } | Values::Numerics(Numerics { min, max, .. }) => Some((min, max)),
                 _ => None,
             },
             &Self::Constant(constant) => Some((constant, constant)),

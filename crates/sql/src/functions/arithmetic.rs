@@ -53,7 +53,7 @@ pub static FLOAT_NULLIF: LazyUdf = LazyUdf::new(|| {
 /// Arrow keeps only four more places than the dividend has, and truncates.
 pub static NUMERIC_DIV: LazyUdf = LazyUdf::new(|| {
     let returns = |types: &[&DataType]| rounded_type(types, |dividend, _| dividend);
-    Function::udf("numeric_div", Nulls::IfAnyArgumentIs, returns, |call| {
+    Function::udf("decimal_div", Nulls::IfAnyArgumentIs, returns, |call| {
         decimals(call, |[dividend, divisor], [left, right, result]| quotient(dividend, divisor, result + right - left))
     })
 });
@@ -77,7 +77,7 @@ pub static NUMERIC_REM: LazyUdf = LazyUdf::new(|| {
 /// For products whose exact scale would leave little room before the point, such as that of two quotients.
 pub static NUMERIC_MUL: LazyUdf = LazyUdf::new(|| {
     let returns = |types: &[&DataType]| rounded_type(types, i8::max);
-    Function::udf("numeric_mul", Nulls::IfAnyArgumentIs, returns, |call| {
+    Function::udf("decimal_mul", Nulls::IfAnyArgumentIs, returns, |call| {
         decimals(call, |[a, b], [left, right, result]| {
             rounded(i256::from_i128(a) * i256::from_i128(b), power_of_ten(left + right - result)?)
         })

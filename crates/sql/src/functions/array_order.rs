@@ -1,4 +1,4 @@
-//! The order of arrays, in which a null element is the greatest, -0 is 0, and intervals go by their lengths.
+//! The order of arrays, in which a null element is the greatest, -0 is 0, 1.0 is 1, and intervals go by their lengths.
 //!
 //! Arrow puts null elements wherever it is asked to put null arrays, and compares floats by their bits. So wherever it would
 //! compare two arrays it is given their keys, which are bytes that sort as the arrays should.
@@ -17,6 +17,7 @@ use silt_core::Result;
 use super::limits::check_size;
 use super::{Call, Function, LazyUdf, Nulls, intervals};
 use crate::error::from_arrow;
+use crate::types::NUMERIC;
 use crate::types::convert::plain;
 
 /// `array_key(array)`. Two keys can be compared if the elements of both arrays have one type.
@@ -47,9 +48,13 @@ pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
         .into()
 }
 
-/// Whether this is an array or a row that may equal another without having its bytes, because it holds floats.
+/// Whether this is an array or a row that may equal another without having its bytes, because it holds floats or plain
+/// `NUMERIC`s.
 pub fn has_floats(ty: &DataType) -> bool {
-    let holds_floats = |field: &FieldRef| field.data_type().is_floating() || has_floats(field.data_type());
+    let holds_floats = |field: &FieldRef| match field.data_type() {
+        &NUMERIC => true,
+        ty => ty.is_floating() || has_floats(ty),
+    };
     match ty {
         DataType::List(item) => holds_floats(item),
         DataType::Struct(fields) => fields.iter().any(holds_floats),
@@ -67,7 +72,7 @@ pub(super) fn comparable(values: &ArrayRef) -> Result<ArrayRef> {
     with_one_zero(&intervals::keys(values)?)
 }
 
-/// Turns -0 into 0, at any depth.
+/// Turns -0 into 0, and a plain `NUMERIC` into its key, at any depth.
 pub fn with_one_zero(values: &ArrayRef) -> Result<ArrayRef> {
     Ok(match values.data_type() {
         ty @ DataType::List(_) if has_floats(ty) => {
@@ -78,6 +83,7 @@ pub fn with_one_zero(values: &ArrayRef) -> Result<ArrayRef> {
             let (fields, columns, nulls) = values.as_struct().clone().into_parts();
             Arc::new(StructArray::new(fields, columns.iter().map(with_one_zero).try_collect()?, nulls))
         }
+        &NUMERIC => Arc::new(silt_part::numeric::keys(values.as_binary_view())),
         ty if ty.is_floating() => {
             let floats = plain(values, &DataType::Float64)?;
             let floats = floats.as_primitive::<Float64Type>().unary::<_, Float64Type>(|value| value + 0.0);

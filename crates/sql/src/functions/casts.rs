@@ -9,13 +9,13 @@ use datafusion::logical_expr::{Operator, ScalarUDF};
 use datafusion::physical_expr_common::datum::apply_cmp;
 use silt_core::{ColumnType, Error, Result};
 
-use super::arithmetic::QUOTIENT_SCALE;
+use super::array_order::with_one_zero;
 use super::unbounded::MIN_SHOWN_DIGITS;
 use super::{Call, Function, LazyUdf, Nulls};
 use crate::error::from_datafusion;
 use crate::types::convert::{array_items, output_text, plain};
 use crate::types::declared::PLAIN_SCALE;
-use crate::types::{PgType, TimeZone, convert, input};
+use crate::types::{NUMERIC, PgType, TimeZone, convert, input};
 
 /// `pg_cast(value, NULL::target)`. A further argument only tells one call from another.
 pub static PG_CAST: LazyUdf = LazyUdf::new(|| {
@@ -40,9 +40,10 @@ pub static TYPED_CASE: LazyUdf = LazyUdf::new(|| {
 pub static IS_BETWEEN: LazyUdf = LazyUdf::new(|| {
     let returns = |types: &[&DataType]| (types.len() == 3).then_some(DataType::Boolean);
     Function::udf("is_between", Nulls::IfAnyArgumentIs, returns, |call| {
-        let value = call.array(0)?;
+        let key = |values: ArrayRef| if *values.data_type() == NUMERIC { with_one_zero(&values) } else { Ok(values) };
+        let value = key(call.array(0)?)?;
         let compare = |op, end| {
-            let end = call.array_as(end, value.data_type())?;
+            let end = key(call.array_as(end, value.data_type())?)?;
             let holds = apply_cmp(op, &Arc::clone(&value).into(), &end.into());
             holds.and_then(|holds| holds.into_array(call.rows)).map_err(from_datafusion)
         };
@@ -190,12 +191,12 @@ fn cast_to_result(call: &Call) -> Result<ArrayRef> {
     call.array_as(0, call.result_type())
 }
 
-/// `::numeric` keeps the scale of an exact number. All values of a column share one scale, so others get a fixed one.
+/// `::numeric` gives a decimal if every value has the same scale.
 fn any_numeric(types: &[&DataType]) -> Option<DataType> {
     match types {
         [ty @ DataType::Decimal128(..)] => Some((*ty).clone()),
         [ty] if ty.is_integer() => Some(DataType::Decimal128(20, 0)),
-        [ty] if ty.is_floating() || ty.is_string() || ty.is_null() => Some(DataType::Decimal128(38, QUOTIENT_SCALE)),
+        [ty] if **ty == NUMERIC || ty.is_floating() || ty.is_string() || ty.is_null() => Some(NUMERIC),
         _ => None,
     }
 }

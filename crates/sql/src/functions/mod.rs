@@ -20,6 +20,7 @@ pub mod lazy;
 pub mod limits;
 pub mod lists;
 mod numbers;
+pub mod numeric;
 pub mod overloads;
 pub mod range_key;
 pub mod records;

@@ -20,12 +20,11 @@ use itertools::Itertools;
 use silt_core::error::{Near, SqlState};
 use silt_core::{Error, Result};
 
-use super::arithmetic::QUOTIENT_SCALE;
+use super::arithmetic::exact_scale;
 use super::signature::{self, Type};
 use super::{Call, Function, Nulls};
 use crate::error::{FUNCTION_HINT, near, to_datafusion};
-use crate::types::PgType;
-use crate::types::input::Decimal;
+use crate::types::{NUMERIC, PgType};
 
 /// How a call is written in SQL.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -174,7 +173,10 @@ impl Overloads {
                 }
                 Ok(function.call(exprs))
             }
-            Body::Inline(body) => body(exprs).cast_to(&result, schema),
+            Body::Inline(body) => {
+                let computed = body(exprs);
+                Ok(if computed.get_type(schema)? == result { computed } else { cast(computed, result) })
+            }
             Body::Native => Err(to_datafusion(Error::unsupported(format!("cast the operands of {}", self.name)))),
         }
     }
@@ -203,7 +205,7 @@ impl Overloads {
             _ => ty.concrete().unwrap_or(PgType::TEXT).arrow(),
         };
         let convert = |(&parameter, argument): (&Type, &Argument<'_>)| match (parameter, argument.listed_type()) {
-            (Type::Numeric, _) => argument.as_decimal(),
+            (Type::Numeric, _) => Ok(argument.as_numeric()),
             (Type::TextArray, Type::Array) if PgType::of(&argument.ty).base != PgType::TEXT.base => {
                 Err(self.refusal(SqlState::UNDEFINED_FUNCTION, "does not exist", given))
             }
@@ -264,16 +266,13 @@ impl Argument<'_> {
         Type::of_argument(&self.ty, self.literal)
     }
 
-    /// The decimal type that holds its values, exactly unless they are floats.
-    fn as_decimal(&self) -> Result<DataType> {
-        Ok(match (&self.ty, self.literal) {
-            (DataType::Decimal128(..), _) => self.ty.clone(),
-            (_, Some(ScalarValue::Utf8(Some(text)))) => {
-                DataType::Decimal128(38, Decimal::from_text(text.as_bytes())?.scale as i8)
-            }
-            (ty, _) if ty.is_floating() => DataType::Decimal128(38, QUOTIENT_SCALE),
-            _ => DataType::Decimal128(20, 0),
-        })
+    /// The type that holds its values as a `NUMERIC`. It is a decimal if they all have one scale.
+    fn as_numeric(&self) -> DataType {
+        match &self.ty {
+            DataType::Decimal128(..) => self.ty.clone(),
+            ty if ty.is_integer() => DataType::Decimal128(20, 0),
+            _ => NUMERIC,
+        }
     }
 }
 
@@ -302,6 +301,7 @@ fn common_type(mut elements: Vec<DataType>) -> Option<DataType> {
         Type::Array if !elements.iter().all_equal() => {
             Some(DataType::new_list(common_type(elements.iter().map(item_of).collect::<Option<_>>()?)?, true))
         }
+        Type::Numeric if !elements.iter().map(exact_scale).all_equal_value().is_ok_and(|scale| scale.is_some()) => Some(NUMERIC),
         Type::Numeric | Type::Array | Type::Record => type_union_resolution(&elements),
         _ => widest.concrete().map(PgType::arrow),
     }

@@ -6,8 +6,8 @@
 //! `gcd(1, '2')` is `gcd(int4, int4)`, and `length('a')` is `length(text)`.
 //!
 //! There is one addition. Some values are `BIGINT`s in Silt and `INT`s in PostgreSQL, such as those of
-//! `generate_series`. Some are floats here and `NUMERIC`s there, such as a `stddev` of integers. So if nothing else fits,
-//! a `BIGINT` is taken for an `INT` and a float for a `NUMERIC`, and must then be small enough.
+//! `generate_series`. So if nothing else fits, a `BIGINT` is taken for an `INT`, and must then be small enough. In the same way a float
+//! is taken for a `NUMERIC`, as in `round(x::float8, 2)`.
 
 use std::fmt;
 
@@ -113,7 +113,7 @@ impl Type {
         }
     }
 
-    /// `None` if it stands for several types. A `Numeric` is given the precision and scale of a plain `NUMERIC`.
+    /// `None` if it stands for several types. A `Numeric` is the plain one.
     pub fn concrete(self) -> Option<PgType> {
         match self {
             Self::TextArray => Some(PgType { is_array: true, ..PgType::TEXT }),

@@ -1,15 +1,16 @@
 //! `sum` and `avg` that never wrap.
 //!
-//! Integers and decimals add up in 128 bits, and only the final total must fit the result. So whether a sum of
-//! `BIGINT`s overflows does not depend on the order of its rows, or on how they were divided among workers.
+//! Integers and decimals add up in 128 bits, and only the final total must fit the result. So whether a sum overflows does not depend
+//! on the order of its rows, or on how they were divided among workers.
 //!
 //! | | result | partial state |
 //! |---|---|---|
-//! | `sum(integer)` | `BIGINT` | the total, as `Decimal128(38, 0)`; null if there were no values |
+//! | `sum(SMALLINT)`, `sum(INT)` | `BIGINT` | the total, as `Decimal128(38, 0)`; null if there were no values |
+//! | `sum(BIGINT)` | `NUMERIC(38, 0)` | the same |
 //! | `sum(NUMERIC(p, s))` | `NUMERIC(38, s)` | the total, as `Decimal128(38, s)` |
-//! | `avg` of either | `NUMERIC`, 16 places | the same total, and a `UInt64` count |
+//! | `avg` of any of them | plain `NUMERIC` | the same total, and a `UInt64` count |
 //!
-//! Floats go to [`FloatSums`], and intervals to [`IntervalTotal`].
+//! Plain `NUMERIC`s go to a [`Formula`], floats to [`FloatSums`], and intervals to [`IntervalTotal`].
 
 use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
@@ -19,7 +20,7 @@ use datafusion::arrow::array::{
 };
 use datafusion::arrow::buffer::{NullBuffer, OffsetBuffer};
 use datafusion::arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Decimal128Type, Field, FieldRef, Int64Type, UInt64Type,
+    ArrowPrimitiveType, DataType, Decimal128Type, Field, FieldRef, Int32Type, Int64Type, UInt64Type,
 };
 use datafusion::common::{Result, ScalarValue, plan_err};
 use datafusion::functions_aggregate::{average::avg_udaf, sum::sum_udaf};
@@ -28,35 +29,19 @@ use datafusion::logical_expr::utils::{AggregateOrderSensitivity, format_state_na
 use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, EmitTo, GroupsAccumulator, ReversedUDAF, Signature, Volatility,
 };
-use silt_core::Error;
+use silt_core::{Error, Numeric};
 use silt_core::error::SqlState;
 
-use super::arithmetic::{QUOTIENT_SCALE, exact_scale, overflow, quotient};
+use super::arithmetic::{exact_scale, overflow};
 use super::float_sum::{FloatSum, FloatSums, kept};
 use super::intervals::IntervalTotal;
 use super::sliding::FloatFrame;
-use super::{Function, LazyUdf, Nulls};
+use super::numeric::totals::Formula;
+use super::rowwise::Output;
 use crate::error::to_datafusion;
-use crate::types::{BaseType, PgType};
+use crate::types::{BaseType, NUMERIC, PgType};
 
 pub static EXACT_SUM: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Exact::udaf(false, sum_udaf()));
-
-/// `average_of(sum, count)` is what `avg` gives for values with this exact sum and count.
-pub static AVERAGE_OF: LazyUdf = LazyUdf::new(|| {
-    let returns = |types: &[&DataType]| match types {
-        [DataType::Decimal128(_, scale), DataType::Int64] => Some(DataType::Decimal128(38, QUOTIENT_SCALE.max(*scale))),
-        _ => None,
-    };
-    Function::udf("average_of", Nulls::Whenever, returns, |call| {
-        let (sums, counts) = (call.array(0)?, call.array(1)?);
-        let sums = sums.as_primitive::<Decimal128Type>();
-        let shift = QUOTIENT_SCALE.max(sums.scale()) - sums.scale();
-        let totals = sums.iter().zip(counts.as_primitive::<Int64Type>()).map(|(sum, count)| sum.zip(count));
-        let averages = totals.map(|total| total.map(|(sum, count)| quotient(sum, count.into(), shift)).transpose());
-        let averages: Decimal128Array = averages.collect::<silt_core::Result<_>>()?;
-        Ok(Arc::new(averages.with_data_type(call.result_type().clone())))
-    })
-});
 
 pub(super) fn all() -> [Arc<AggregateUDF>; 2] {
     [Arc::clone(&EXACT_SUM), Exact::udaf(true, avg_udaf())]
@@ -81,7 +66,14 @@ impl Exact {
         Some(GroupSums { averages: self.averages, scale, result, sums: Vec::new(), counts: Vec::new() })
     }
 
-    fn single(&self, arguments: &AccumulatorArgs) -> Option<Box<dyn Accumulator>> {
+    fn formula(&self, argument: &Field) -> Option<Formula> {
+        (*argument.data_type() == NUMERIC).then_some(if self.averages { Formula::Average } else { Formula::Sum })
+    }
+
+    fn single(&self, arguments: &AccumulatorArgs, takes_back: bool) -> Option<Box<dyn Accumulator>> {
+        if let Some(formula) = self.formula(&arguments.expr_fields[0]) {
+            return Some(formula.accumulator(arguments, takes_back));
+        }
         if is_interval(arguments.return_type()) {
             return Some(Box::new(IntervalTotal::new(self.averages)));
         }
@@ -105,9 +97,10 @@ impl AggregateUDFImpl for Exact {
 
     fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
         Ok(vec![match types {
+            [DataType::Int8 | DataType::Int16 | DataType::Int32] => DataType::Int32,
             [ty] if ty.is_integer() || ty.is_null() => DataType::Int64,
             [ty] if ty.is_floating() => DataType::Float64,
-            [ty @ DataType::Decimal128(..)] => ty.clone(),
+            [ty @ (DataType::Decimal128(..) | NUMERIC)] => ty.clone(),
             [ty] if is_interval(ty) => PgType::from(BaseType::Interval).arrow(),
             _ => return plan_err!("No function matches {}({types:?})", self.name()),
         }])
@@ -116,9 +109,10 @@ impl AggregateUDFImpl for Exact {
     fn return_type(&self, types: &[DataType]) -> Result<DataType> {
         Ok(match (exact_scale(&types[0]), self.averages) {
             _ if is_interval(&types[0]) => PgType::from(BaseType::Interval).arrow(),
+            _ if types[0] == NUMERIC => NUMERIC,
             (None, _) => self.inexact.return_type(types)?,
-            (Some(scale), true) => DataType::Decimal128(38, scale.max(QUOTIENT_SCALE)),
-            (Some(_), false) if types[0].is_integer() => DataType::Int64,
+            (Some(_), true) => NUMERIC,
+            (Some(_), false) if types[0] == DataType::Int32 => DataType::Int64,
             (Some(scale), false) => DataType::Decimal128(38, scale),
         })
     }
@@ -127,6 +121,9 @@ impl AggregateUDFImpl for Exact {
         let field = |name, ty| Arc::new(Field::new(format_state_name(arguments.name, name), ty, true));
         if is_interval(arguments.return_type()) {
             return Ok(IntervalTotal::STATE.map(|(name, ty)| field(name, ty)).into());
+        }
+        if let Some(formula) = self.formula(&arguments.input_fields[0]) {
+            return Ok(formula.state_fields(&arguments));
         }
         let Some(scale) = exact_scale(arguments.input_fields[0].data_type()) else {
             return self.inexact.state_fields(arguments);
@@ -140,14 +137,14 @@ impl AggregateUDFImpl for Exact {
     }
 
     fn accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        Ok(self.single(&arguments).unwrap_or_else(|| Box::new(FloatSum::new(self.averages, arguments.is_distinct))))
+        Ok(self.single(&arguments, false).unwrap_or_else(|| Box::new(FloatSum::new(self.averages, arguments.is_distinct))))
     }
 
     fn create_sliding_accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
         if *arguments.return_type() == DataType::Float64 && !arguments.is_distinct {
             return Ok(Box::new(FloatFrame { averages: self.averages, values: [].into() }));
         }
-        self.single(&arguments).map_or_else(|| self.inexact.create_sliding_accumulator(arguments), Ok)
+        self.single(&arguments, true).map_or_else(|| self.inexact.create_sliding_accumulator(arguments), Ok)
     }
 
     fn groups_accumulator_supported(&self, arguments: AccumulatorArgs) -> bool {
@@ -155,6 +152,9 @@ impl AggregateUDFImpl for Exact {
     }
 
     fn create_groups_accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
+        if let Some(formula) = self.formula(&arguments.expr_fields[0]) {
+            return Ok(formula.groups_accumulator());
+        }
         match self.totals(&arguments) {
             Some(totals) => Ok(Box::new(totals)),
             None => Ok(Box::new(FloatSums::new(self.averages))),
@@ -212,26 +212,26 @@ impl GroupSums {
 
     fn result_of(&self, sums: &[i128], counts: &[u64]) -> Result<ArrayRef> {
         let totals = sums.iter().zip(counts).map(|(&sum, &count)| (count > 0).then_some((sum, count)));
-        let Some(scale) = exact_scale(&self.result).filter(|_| self.result.is_decimal()) else {
+        if self.averages {
+            let average = |(sum, count): (i128, u64)| Numeric::new(sum, self.scale as u16).div(&i128::from(count).into());
+            return Numeric::collect(totals.map(|total| total.map(average).transpose()), &NUMERIC).map_err(to_datafusion);
+        } else if self.result == DataType::Int64 {
             let too_big =
                 |_| to_datafusion(Error::invalid(SqlState::OUT_OF_RANGE, "the sum is out of range for BIGINT"));
             let sums = totals.map(|total| total.map(|(sum, _)| i64::try_from(sum).map_err(too_big)).transpose());
             return Ok(Arc::new(sums.collect::<Result<Int64Array>>()?));
-        };
-        let finish = |(sum, count): (i128, u64)| match self.averages {
-            true => quotient(sum, count.into(), scale - self.scale),
-            false if sum.unsigned_abs() < 10_u128.pow(38) => Ok(sum),
-            false => Err(overflow()),
-        };
+        }
+        let finish = |(sum, _): (i128, u64)| if sum.unsigned_abs() < 10_u128.pow(38) { Ok(sum) } else { Err(overflow()) };
         let results = totals.map(|total| total.map(finish).transpose().map_err(to_datafusion));
         Ok(Arc::new(results.collect::<Result<Decimal128Array>>()?.with_data_type(self.result.clone())))
     }
 }
 
 fn for_each_value(values: &ArrayRef, mut visit: impl FnMut(Option<i128>)) {
-    match values.as_primitive_opt::<Int64Type>() {
-        Some(integers) => integers.iter().for_each(|value| visit(value.map(i128::from))),
-        None => values.as_primitive::<Decimal128Type>().iter().for_each(visit),
+    match values.data_type() {
+        DataType::Int32 => values.as_primitive::<Int32Type>().iter().for_each(|value| visit(value.map(i128::from))),
+        DataType::Int64 => values.as_primitive::<Int64Type>().iter().for_each(|value| visit(value.map(i128::from))),
+        _ => values.as_primitive::<Decimal128Type>().iter().for_each(visit),
     }
 }
 
@@ -245,9 +245,10 @@ impl GroupsAccumulator for GroupSums {
     ) -> Result<()> {
         self.grow(group_count);
         let kept = kept(&values[0], filter);
-        match values[0].as_primitive_opt::<Int64Type>() {
-            Some(integers) => self.add(integers, groups, kept),
-            None => self.add(values[0].as_primitive::<Decimal128Type>(), groups, kept),
+        match values[0].data_type() {
+            DataType::Int32 => self.add(values[0].as_primitive::<Int32Type>(), groups, kept),
+            DataType::Int64 => self.add(values[0].as_primitive::<Int64Type>(), groups, kept),
+            _ => self.add(values[0].as_primitive::<Decimal128Type>(), groups, kept),
         }
     }
 
@@ -294,15 +295,18 @@ struct RunningSum {
     distinct: Option<HashMap<i128, i64>>,
 }
 
+/// The sum and the count of integers, none of which is null.
+fn whole_total<T: ArrowPrimitiveType<Native: Into<i128>>>(integers: &ArrayRef) -> (Option<i128>, i64) {
+    (Some(integers.as_primitive::<T>().values().iter().map(|&value| value.into()).sum()), integers.len() as i64)
+}
+
 impl RunningSum {
     /// Adds values if `sign` is 1, and takes them back if it is -1.
     fn change(&mut self, values: &ArrayRef, sign: i64) -> Result<()> {
         let (mut sum, mut count) = (Some(0_i128), 0_i64);
-        match (values.as_primitive_opt::<Int64Type>(), &mut self.distinct) {
-            (Some(integers), None) if integers.null_count() == 0 => {
-                (sum, count) =
-                    (Some(integers.values().iter().map(|&value| i128::from(value)).sum()), integers.len() as i64);
-            }
+        match (values.data_type(), &mut self.distinct) {
+            (DataType::Int32, None) if values.null_count() == 0 => (sum, count) = whole_total::<Int32Type>(values),
+            (DataType::Int64, None) if values.null_count() == 0 => (sum, count) = whole_total::<Int64Type>(values),
             (_, distinct) => for_each_value(values, |value| {
                 let Some(value) = value else { return };
                 if let Some(distinct) = distinct {

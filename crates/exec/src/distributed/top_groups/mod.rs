@@ -21,17 +21,24 @@
 mod heads;
 mod threshold;
 
+use std::sync::Arc;
+
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use datafusion::arrow::buffer::ScalarBuffer;
 use datafusion::arrow::datatypes::{DataType, Decimal128Type, Int64Type};
 use datafusion::common::Result;
 use datafusion::physical_expr::expressions::Column;
+use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
+use silt_core::Numeric;
+use silt_core::numeric::POWERS_OF_TEN;
 use silt_scan::fused::{FusedExec, has_mergeable_states};
+use silt_sql::functions::numeric::NUMERIC_KEY;
+use silt_sql::types::NUMERIC;
 
 pub use self::heads::HeadsExec;
 pub use self::threshold::ThresholdExec;
@@ -41,6 +48,8 @@ use crate::Plan;
 const MAX_LIMIT: usize = 1 << 10;
 const LEAST_HEAD_ROWS: usize = 2048;
 const HEAD_ROWS_PER_RESULT: usize = 16;
+/// Plain `NUMERIC`s are compared as integers at this scale.
+const SCORE_SCALE: u16 = 18;
 
 type Rows = BoxStream<'static, Result<RecordBatch>>;
 
@@ -60,11 +69,11 @@ impl Ranking {
         let sort = plan.downcast_ref::<SortExec>()?;
         let limit = sort.fetch().filter(|limit| (1..=MAX_LIMIT).contains(limit))?;
         let first = Some(sort.expr().first()).filter(|first| first.options.descending)?;
-        let mut column = first.expr.downcast_ref::<Column>()?.index();
+        let mut column = column_of(&first.expr)?;
         let mut below = sort.input();
         let aggregate = loop {
             if let Some(projection) = below.downcast_ref::<ProjectionExec>() {
-                column = projection.expr()[column].expr.downcast_ref::<Column>()?.index();
+                column = column_of(&projection.expr()[column].expr)?;
             } else if !below.is::<FusedExec>() {
                 break below.downcast_ref::<AggregateExec>()?;
             }
@@ -78,7 +87,7 @@ impl Ranking {
         let states_before = before.iter().map(|call| Some(call.state_fields().ok()?.len())).sum::<Option<usize>>()?;
         // A sum of floats depends on the order of its terms, so no bound on it is exact.
         let is_exact = match &scored.state_fields().ok()?[..] {
-            [state] => matches!(state.data_type(), DataType::Int64 | DataType::Decimal128(..)),
+            [state] => matches!(state.data_type(), DataType::Int64 | DataType::Decimal128(..) | &NUMERIC),
             _ => false,
         };
         let adds_up = matches!(scored.fun().name(), "sum" | "count") && !scored.is_distinct();
@@ -89,6 +98,12 @@ impl Ranking {
     fn head_rows(self) -> usize {
         LEAST_HEAD_ROWS + self.limit * HEAD_ROWS_PER_RESULT
     }
+}
+
+/// The column that an expression is, or is the key of.
+fn column_of(expr: &Arc<dyn PhysicalExpr>) -> Option<usize> {
+    let key = expr.downcast_ref::<ScalarFunctionExpr>().filter(|call| *call.fun() == **NUMERIC_KEY);
+    Some(key.map_or(expr, |key| &key.args()[0]).downcast_ref::<Column>()?.index())
 }
 
 /// Whether it is the final step of an aggregate whose groups are not known to be few. A plan has no exchange if they were
@@ -103,10 +118,17 @@ fn may_have_many_groups(aggregate: &AggregateExec) -> bool {
     }
 }
 
-/// Returns `None` if any score is null, since nulls may be sorted first.
+/// Returns `None` if any score is null, since nulls may be sorted first, or is a plain `NUMERIC` that no decimal holds.
 fn scores_of(column: &ArrayRef) -> Option<ScalarBuffer<i128>> {
     if column.null_count() > 0 {
         return None;
+    }
+    if let Some(numbers) = column.as_binary_view_opt() {
+        let score = |number: Numeric| {
+            let (coefficient, scale) = number.small()?;
+            coefficient.checked_mul(POWERS_OF_TEN[usize::from(SCORE_SCALE.checked_sub(scale)?)])
+        };
+        return silt_part::numeric::iter(numbers).map(|number| score(number.ok()??)).collect();
     }
     match column.as_primitive_opt::<Int64Type>() {
         Some(ints) => Some(ints.values().iter().map(|&int| i128::from(int)).collect()),

@@ -229,11 +229,7 @@ impl Dialect<'_> {
                 respell_cast(&mut text, &mut typed.data_type)?
             }
             Expr::Interval(interval) => Some(times::respell_interval(interval)?),
-            Expr::Extract { field, expr, .. } => Some(times::respell_field("extract", &field.to_string(), take(expr))),
-            Expr::Floor { expr, .. } | Expr::Ceil { expr, .. } => {
-                times::widen_rounded_field(expr);
-                None
-            }
+            Expr::Extract { field, expr, .. } => Some(times::respell_field(&field.to_string(), take(expr))),
             Expr::AtTimeZone { timestamp, time_zone } => Some(call("timezone", [take(time_zone), take(timestamp)])),
             Expr::AnyOp { left, compare_op, right, .. } => quantified(left, compare_op, right, false)?,
             Expr::AllOp { left, compare_op, right } => quantified(left, compare_op, right, true)?,
@@ -301,10 +297,6 @@ impl Dialect<'_> {
                 let is_marked = collectors::has_order(function)
                     || function.over.is_none() && arguments(function).any(|it| has_mark(it));
                 is_marked.then(|| mark(&mut Expr::Function(function.clone())))
-            }
-            "floor" | "ceil" | "ceiling" | "round" | "trunc" => {
-                arguments(function).take(1).for_each(times::widen_rounded_field);
-                None
             }
             "lag" | "lead" => {
                 arguments(function).step_by(2).for_each(narrow);

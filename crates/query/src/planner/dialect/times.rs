@@ -129,26 +129,19 @@ fn interval_literal(text: &str, qualifier: Qualifier, places: Option<u64>) -> Re
     }))
 }
 
-/// `extract` or `date_part` of a field that the query names. Whole fields are integers, and extracted seconds are exact.
-pub(crate) fn respell_field(function: &str, field: &str, time: Expr) -> Expr {
+/// `extract` of a field that the query names, as a decimal wherever the field has one scale.
+pub(crate) fn respell_field(field: &str, time: Expr) -> Expr {
     let field = field.trim_matches(['\'', '"']).to_ascii_lowercase();
-    let whole = |field: &str, time| call(&format!("{function}_whole"), [string(field), time]);
+    let whole = |field: &str, time| call("extract_whole", [string(field), time]);
     let (microsecond, places) = match Unit::named(&field) {
-        Some(Unit::Second) if function == "extract" => ("0.000001", 6),
-        Some(Unit::Millisecond) if function == "extract" => ("0.001", 3),
-        _ if function == "extract" && field == "epoch" => return call("extract_epoch", [time]),
+        Some(Unit::Second) => ("0.000001", 6),
+        Some(Unit::Millisecond) => ("0.001", 3),
+        _ if field == "epoch" => return call("extract_epoch", [time]),
         _ if is_whole_field(&field) => return whole(&field, time),
-        _ => return call(function, [string(field), time]),
+        _ => return call("extract", [string(field), time]),
     };
     let microsecond = cast(string(microsecond), DataType::Numeric(ExactNumberInfo::PrecisionAndScale(6, places)));
     binary(whole("microsecond", time), BinaryOperator::Multiply, microsecond)
-}
-
-/// `floor` and its like make a float of an `INTEGER`, but a `NUMERIC` of a `BIGINT`, as they must of an `extract`.
-pub(crate) fn widen_rounded_field(value: &mut Expr) {
-    if matches!(value, Expr::Function(function) if last_name(&function.name) == "extract_whole") {
-        *value = cast(take(value), DataType::BigInt(None));
-    }
 }
 
 /// The calls that read the clock, or that are short for something else. `now` gives the text of the query's time.
@@ -181,7 +174,7 @@ pub(crate) fn respell_call(name: &str, function: &mut ast::Function, now: impl F
         }
         ("date", _, [time]) => Some(call("named_cast", [cast(take(time), DataType::Date), string("DATE")])),
         ("age", _, [time]) => Some(call(name, [cast(instant(), DataType::Date), take(time)])),
-        ("date_part" | "extract", _, [field, time]) => string_in(field).map(|it| respell_field(name, it, take(time))),
+        ("extract", _, [field, time]) => string_in(field).map(|it| respell_field(it, take(time))),
         _ => None,
     })
 }

@@ -15,10 +15,12 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Column, Result};
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::logical_expr::expr::AggregateFunction;
-use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, GroupingSet, LogicalPlan, cast, ident};
+use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, GroupingSet, LogicalPlan, ident};
 use itertools::Itertools;
 use silt_sql::functions::casts::NAMED_CAST;
-use silt_sql::functions::sum::{AVERAGE_OF, EXACT_SUM};
+use silt_sql::functions::numeric::NUMERIC_DIV;
+use silt_sql::functions::sum::EXACT_SUM;
+use silt_sql::types::NUMERIC;
 
 use super::results::{as_count, in_place_of, simple_calls};
 
@@ -49,14 +51,11 @@ pub(super) fn grouped_first(totals: &Aggregate) -> Result<Option<LogicalPlan>> {
         let ty = call.params.args[0].get_type(totals.input.schema())?;
         results.push(match (call.func.name(), &ty) {
             ("count", _) => as_count(in_two_steps(call.clone()))?,
-            ("min" | "max", _) | ("sum", DataType::Int64 | DataType::Decimal128(..)) => in_two_steps(call.clone()),
-            ("avg", DataType::Int64 | DataType::Decimal128(..=MOST_AVERAGED_DIGITS, _)) => {
-                let mut sum = AggregateFunction { func: EXACT_SUM.clone(), ..call.clone() };
-                if ty.is_integer() {
-                    sum.params.args[0] = cast(call.params.args[0].clone(), DataType::Decimal128(19, 0));
-                }
+            ("min" | "max", _) | ("sum", DataType::Int32 | DataType::Int64 | DataType::Decimal128(..) | &NUMERIC) => in_two_steps(call.clone()),
+            ("avg", DataType::Int32 | DataType::Int64 | DataType::Decimal128(..=MOST_AVERAGED_DIGITS, _) | &NUMERIC) => {
+                let sum = AggregateFunction { func: EXACT_SUM.clone(), ..call.clone() };
                 let count = AggregateFunction { func: count_udaf(), ..call.clone() };
-                AVERAGE_OF.call(vec![in_two_steps(sum), in_two_steps(count)])
+                NUMERIC_DIV.call(vec![in_two_steps(sum), in_two_steps(count)])
             }
             _ => return Ok(None),
         });

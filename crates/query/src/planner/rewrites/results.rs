@@ -1,8 +1,9 @@
 //! What the rewrites of an aggregate have in common: reading its calls, and giving their results the old names.
 
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::Result;
 use datafusion::logical_expr::expr::AggregateFunction;
-use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, LogicalPlanBuilder, lit, when};
+use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, cast, lit, when};
 
 /// The aggregate's calls, if each has one argument and no order.
 pub fn simple_calls(totals: &Aggregate) -> Option<Vec<&AggregateFunction>> {
@@ -19,13 +20,15 @@ fn simple_call(aggregate: &Expr) -> Option<&AggregateFunction> {
 
 /// A count that was made by another aggregate, which may give a null where a count never does.
 pub fn as_count(total: Expr) -> Result<Expr> {
-    when(total.clone().is_not_null(), total).otherwise(lit(0_i64))
+    when(total.clone().is_not_null(), cast(total, DataType::Int64)).otherwise(lit(0_i64))
 }
 
-/// Projects `results` from `groups`, under the names of the columns of `old`.
+/// Projects `results` from `groups`, with the names and types of the columns of `old`. A sum of sums may be of a wider type.
 pub fn in_place_of(old: &Aggregate, groups: Aggregate, results: Vec<Expr>) -> Result<LogicalPlan> {
     assert_eq!(results.len(), old.schema.fields().len(), "each column has its result");
-    let named = results.into_iter().zip(old.schema.iter());
-    let named = named.map(|(result, (table, field))| result.alias_qualified(table.cloned(), field.name()));
+    let mut named = Vec::new();
+    for (result, (table, field)) in results.into_iter().zip(old.schema.iter()) {
+        named.push(result.cast_to(field.data_type(), &groups.schema)?.alias_qualified(table.cloned(), field.name()));
+    }
     LogicalPlanBuilder::from(LogicalPlan::Aggregate(groups)).project(named)?.build()
 }

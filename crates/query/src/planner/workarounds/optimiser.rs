@@ -21,10 +21,11 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{NullEquality, Result, ScalarValue};
 use datafusion::logical_expr::utils::conjunction;
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, lit, when};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, Projection, binary_expr, lit, when};
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 use itertools::Itertools;
 use silt_sql::functions::casts::NAMED_CAST;
+use silt_sql::types::NUMERIC;
 
 use super::correlated_casts::ComputeCorrelatedCasts;
 use super::dependencies::{ForgetDependencies, forget};
@@ -211,13 +212,37 @@ fn count_distinct(rule: &Rule, node: LogicalPlan, config: &dyn OptimizerConfig) 
     // The rule gives its own columns names such as `alias1` and `group_alias_0`, whether or not a key has one of them.
     let is_taken = |name: &str| name.trim_start_matches("group_").starts_with("alias");
     let may_clash = node.schema().fields().iter().any(|field| is_taken(field.name()));
-    let mut grouped = if may_clash { Transformed::no(node) } else { rule.rewrite(node, config)? };
+    // It would group plain `NUMERIC`s by their bytes, and so add both `1.0` and `1.00`.
+    let has_numerics = needs_signs && has_distinct_numerics(&node)?;
+    let schema = Arc::clone(node.schema());
+    let mut grouped = if may_clash || has_numerics { Transformed::no(node) } else { rule.rewrite(node, config)? };
     if grouped.transformed && needs_signs {
         // The rule makes a projection of the totals of a grouping, which would show each distinct zero as 0.
         let signed = |groups| Ok(Transformed::yes(with_signs_of_zeros(&groups)?.unwrap_or(groups)));
         grouped.data = grouped.data.map_children(|totals| totals.map_children(signed))?.data;
     }
+    if let (true, LogicalPlan::Projection(results)) = (grouped.transformed, &grouped.data)
+        && results.schema.iter().zip(schema.iter()).any(|((_, new), (_, old))| new.data_type() != old.data_type())
+    {
+        // It adds up a sum in two steps, and the second makes a `NUMERIC` of a `BIGINT`.
+        let typed = results.expr.iter().zip(schema.iter()).map(|(result, (table, field))| {
+            let typed = result.clone().unalias().cast_to(field.data_type(), results.input.schema())?;
+            Ok(typed.alias_qualified(table.cloned(), field.name()))
+        });
+        let typed = Projection::try_new(typed.collect::<Result<_>>()?, Arc::clone(&results.input))?;
+        grouped.data = LogicalPlan::Projection(typed);
+    }
     grouped.transform_data(super::distinct_texts::rewrite)
+}
+
+/// Whether the node has a distinct aggregate of plain `NUMERIC`s.
+fn has_distinct_numerics(node: &LogicalPlan) -> Result<bool> {
+    let LogicalPlan::Aggregate(totals) = node else { return Ok(false) };
+    let is_numeric = |value: &Expr| value.get_type(totals.input.schema()).is_ok_and(|ty| ty == NUMERIC);
+    let is_distinct = |part: &Expr| {
+        Ok(matches!(part, Expr::AggregateFunction(it) if it.params.distinct && it.params.args.iter().any(is_numeric)))
+    };
+    totals.aggr_expr.iter().map(|call| call.exists(is_distinct)).fold_ok(false, |a, b| a || b)
 }
 
 /// It is given the whole plan.

@@ -22,13 +22,22 @@ pub(crate) fn with_signs_of_zeros(node: &LogicalPlan) -> Result<Option<LogicalPl
     let (mut columns, own_calls) = (columns(), calls.len());
     for (index, key) in grouping_set_to_exprlist(&keys)?.into_iter().enumerate() {
         let (name, (table, field)) = (format!("__signed zero {index}"), schema.qualified_field(index));
-        if field.data_type().is_floating() && !key.is_volatile() {
+        if field.data_type().is_floating() && !key.is_volatile() && may_be_negative_zero(key) {
             calls.push(min(SIGN_BIT.call(vec![key.clone().unalias()])).alias(&name));
             let shown = SIGNED_KEY.call(vec![columns[index].clone(), Expr::Column(Column::new_unqualified(name))]);
             columns[index] = shown.alias_qualified(table.cloned(), field.name());
         }
     }
     (calls.len() > own_calls).then(|| regrouped(input, keys, calls, own_calls, columns)).transpose()
+}
+
+/// A field of a time never is, and asking would compute it again for each row.
+fn may_be_negative_zero(key: &Expr) -> bool {
+    match key {
+        Expr::Alias(alias) => may_be_negative_zero(&alias.expr),
+        Expr::ScalarFunction(call) => !call.name().starts_with("date_part("),
+        _ => true,
+    }
 }
 
 /// A grouping that has gained calls after its first `own_calls`, and shows these columns in place of those that it had.

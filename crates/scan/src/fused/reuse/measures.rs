@@ -7,7 +7,7 @@
 //! | `min`, `max`, `bool_and`, `bool_or` | an extreme | changes nothing, unless it held the extreme |
 //!
 //! The first measure is always `count(*)`, which says when a group is gone. A query with any other aggregate is not
-//! reused: a sum of floats, for one, would drift with every correction.
+//! reused: a sum of floats, for one, would drift with every correction, and one of plain `NUMERIC`s would keep the places of a dead row.
 
 use std::sync::Arc;
 
@@ -23,7 +23,7 @@ use itertools::Itertools;
 use silt_core::ColumnType;
 use silt_part::arrow_type;
 use silt_sql::functions::sum::EXACT_SUM;
-use silt_sql::types::PgType;
+use silt_sql::types::{NUMERIC, PgType};
 
 use crate::fused::Expr;
 use crate::fused::grouping::Aggregate;
@@ -141,7 +141,8 @@ pub fn exactly(array: &ArrayRef, ty: &DataType) -> Result<ArrayRef> {
 
 /// The type of a vector that can hold such values and give the same ones back.
 pub fn stored_as(ty: &DataType) -> Option<ColumnType> {
-    let stored = PgType::of(ty).as_column()?;
+    // A vector would give the key of a plain `NUMERIC` back as a value, with a scale.
+    let stored = PgType::of(ty).as_column().filter(|_| *ty != NUMERIC)?;
     let is_relabelled = matches!(ty, DataType::Utf8 | DataType::Timestamp(TimeUnit::Microsecond, _));
     (is_relabelled || arrow_type(stored) == *ty).then_some(stored)
 }

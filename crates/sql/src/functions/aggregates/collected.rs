@@ -19,6 +19,7 @@ use crate::error::{from_arrow, from_datafusion};
 use crate::functions::array_order::comparable;
 use crate::functions::float_sum::{checked_add, empty_total};
 use crate::functions::{Call, Function, LazyUdf, Nulls};
+use crate::types::NUMERIC;
 use crate::types::convert::plain;
 use crate::types::interval::Interval;
 
@@ -110,7 +111,7 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
     }
     let between = |types: &[&DataType]| match item_type(types)? {
         DataType::Interval(_) | DataType::Duration(_) => for_fractions(types, INTERVAL),
-        ty => for_fractions(types, DataType::Float64).filter(|_| ty.is_numeric()),
+        ty => for_fractions(types, DataType::Float64).filter(|_| ty.is_numeric() || ty == NUMERIC),
     };
     let item = |types: &[&DataType]| for_fractions(types, item_type(types)?);
     vec![
@@ -201,7 +202,7 @@ fn percentiles(call: &Call, compute: impl Fn(&[(usize, Option<f64>)]) -> Result<
 
 /// `percentile_of(sorted array, fraction)`. DataFusion's `percentile_cont` interpolates to only six digits.
 fn continuous_percentile(call: &Call) -> Result<ArrayRef> {
-    if item_type(&[call.borrowed_array(0)?.data_type()]).is_some_and(|ty| ty.is_numeric()) {
+    if item_type(&[call.borrowed_array(0)?.data_type()]).is_some_and(|ty| ty.is_numeric() || ty == NUMERIC) {
         return interpolate::<Float64Type>(call, |low, high, share| Ok(low + (high - low) * share));
     }
     interpolate::<IntervalMonthDayNanoType>(call, |low, high, share| {

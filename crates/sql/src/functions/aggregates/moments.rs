@@ -26,9 +26,6 @@ impl Axis {
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Moments {
     pub count: f64,
-    /// What `x` is measured from. For integers and decimals it is the first value, unscaled, so that large values
-    /// which lie close together stay apart as floats. For floats it is zero.
-    origin: i128,
     pub x: Axis,
     pub y: Axis,
     /// The sum of the products of each point's two distances from the means.
@@ -36,31 +33,23 @@ pub(super) struct Moments {
 }
 
 const FLOATS: usize = 6;
-pub(super) const ENCODED_BYTES: usize = size_of::<i128>() + FLOATS * size_of::<f64>();
+pub(super) const ENCODED_BYTES: usize = FLOATS * size_of::<f64>();
 
 impl Moments {
     pub(crate) fn of_point(x: f64, y: f64) -> Self {
         // Adding zero turns -0 into 0, so that equal points have equal encodings.
         let axis = |value: f64| Axis { sum: value + 0.0, squares: if value.is_finite() { 0.0 } else { f64::NAN } };
         let (x, y) = (axis(x), axis(y));
-        Self { count: 1.0, origin: 0, x, y, products: x.squares + y.squares }
+        Self { count: 1.0, x, y, products: x.squares + y.squares }
     }
 
-    pub(crate) fn of_exact(unscaled: i128) -> Self {
-        Self { count: 1.0, origin: unscaled, ..Self::default() }
-    }
-
-    pub fn merge(&mut self, mut other: Self) {
+    pub fn merge(&mut self, other: Self) {
         if other.count == 0.0 {
             return;
         }
         if self.count == 0.0 {
             *self = other;
             return;
-        }
-        if other.origin != self.origin {
-            let distance = other.origin.abs_diff(self.origin) as f64;
-            other.x.sum += other.count * if other.origin > self.origin { distance } else { -distance };
         }
         let count = self.count + other.count;
         let is_one_point = other.count == 1.0;
@@ -85,19 +74,15 @@ impl Moments {
     pub fn encode(&self) -> [u8; ENCODED_BYTES] {
         let floats = [self.count, self.x.sum, self.x.squares, self.y.sum, self.y.squares, self.products];
         let mut bytes = [0; ENCODED_BYTES];
-        let (origin, rest) = bytes.split_at_mut(size_of::<i128>());
-        origin.copy_from_slice(&self.origin.to_le_bytes());
-        rest.copy_from_slice(floats.map(f64::to_le_bytes).as_flattened());
+        bytes.copy_from_slice(floats.map(f64::to_le_bytes).as_flattened());
         bytes
     }
 
     pub fn decode(bytes: &[u8; ENCODED_BYTES]) -> Self {
-        let (origin, rest) = bytes.split_first_chunk().expect("the encoding begins with the origin");
-        let floats: [f64; FLOATS] = std::array::from_fn(|index| f64::from_le_bytes(rest.as_chunks().0[index]));
+        let floats: [f64; FLOATS] = std::array::from_fn(|index| f64::from_le_bytes(bytes.as_chunks().0[index]));
         let [count, x_sum, x_squares, y_sum, y_squares, products] = floats;
         Self {
             count,
-            origin: i128::from_le_bytes(*origin),
             x: Axis { sum: x_sum, squares: x_squares },
             y: Axis { sum: y_sum, squares: y_squares },
             products,
@@ -119,7 +104,7 @@ mod tests {
 
     #[test]
     fn the_moments_do_not_depend_on_how_the_points_were_divided() {
-        let values = [3, -4, 10, 7, 7, 1].map(|offset| Moments::of_exact(i128::from(i64::MAX) + offset));
+        let values = [3.0, -4.0, 10.0, 7.0, 7.0, 1.0].map(|offset| Moments::of_point(1e6 + offset, 0.0));
         for cut in 0..=values.len() {
             let (left, right) = values.split_at(cut);
             let parts = [left, right].map(|part| part.iter().copied().collect::<Moments>().encode());

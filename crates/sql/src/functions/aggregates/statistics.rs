@@ -4,12 +4,14 @@
 //! moving frame because they subtract the rows that leave it. `aggregates.slt` has a test of each.
 //!
 //! A partial state is a byte string of encoded moments: one for a plain call, and one for each point with `DISTINCT`.
+//!
+//! The variance and the deviation of exact numbers are exact, and go to a [`Formula`] instead.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, AsArray, BinaryArray, BooleanArray, Float64Array, Int64Array};
-use datafusion::arrow::datatypes::{DataType, Decimal128Type, Field, FieldRef, Float64Type, Int64Type};
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Float64Type};
 use datafusion::common::{Result, ScalarValue, internal_err, plan_err};
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::utils::{AggregateOrderSensitivity, format_state_name};
@@ -18,9 +20,13 @@ use datafusion::logical_expr::{
 };
 
 use super::moments::{ENCODED_BYTES, Moments};
-use crate::functions::arithmetic::exact_scale;
+use crate::error::to_datafusion;
 use crate::functions::float_sum::overflow;
+use crate::functions::numeric::is_exact;
+use crate::functions::numeric::totals::Formula;
 use crate::functions::sliding::check_if_long;
+use crate::types::convert::cast;
+use crate::types::{NUMERIC, TimeZone};
 
 /// The result for a set of at least one point.
 type StatisticFormula = fn(&Moments) -> Option<f64>;
@@ -77,10 +83,16 @@ struct Statistic {
 }
 
 impl Statistic {
-    fn finisher(&self, arguments: &AccumulatorArgs) -> Finisher {
+    fn finisher(&self) -> Finisher {
         let (name, _, formula) = STATISTICS[self.index];
-        let scale = exact_scale(arguments.expr_fields[0].data_type()).unwrap_or(0);
-        Finisher { formula, is_count: name == COUNT, squared_unit: 100_f64.powi(scale.into()) }
+        Finisher { formula, is_count: name == COUNT }
+    }
+
+    /// How to compute it exactly, if its first argument has this type.
+    fn exact(&self, ty: &DataType) -> Option<Formula> {
+        let (name, arguments, _) = STATISTICS[self.index];
+        let formula = Formula::Variance { of_sample: !name.ends_with("_pop"), takes_root: name.starts_with("stddev") };
+        (arguments == 1 && is_exact(ty)).then_some(formula)
     }
 }
 
@@ -95,19 +107,21 @@ impl AggregateUDFImpl for Statistic {
 
     fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
         let (name, arguments, _) = STATISTICS[self.index];
-        if types.len() != arguments || !types.iter().all(|ty| ty.is_numeric() || ty.is_null() || *ty == DataType::Utf8)
-        {
+        let is_number = |ty: &DataType| is_exact(ty) || ty.is_floating() || ty.is_null() || *ty == DataType::Utf8;
+        if types.len() != arguments || !types.iter().all(is_number) {
             return plan_err!("No function matches {name}({types:?})");
         }
-        Ok(match types {
-            [ty] if ty.is_integer() => vec![DataType::Int64],
-            [ty @ DataType::Decimal128(_, 0..)] => vec![ty.clone()],
-            _ => vec![DataType::Float64; arguments],
-        })
+        // DataFusion cannot cast a plain `NUMERIC`.
+        let is_kept = |ty: &DataType| *ty == NUMERIC || self.exact(ty).is_some();
+        Ok(types.iter().map(|ty| if is_kept(ty) { ty.clone() } else { DataType::Float64 }).collect())
     }
 
-    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
-        Ok(if self.name() == COUNT { DataType::Int64 } else { DataType::Float64 })
+    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+        Ok(match self.exact(&types[0]) {
+            Some(_) => NUMERIC,
+            None if self.name() == COUNT => DataType::Int64,
+            None => DataType::Float64,
+        })
     }
 
     fn default_value(&self, ty: &DataType) -> Result<ScalarValue> {
@@ -115,20 +129,29 @@ impl AggregateUDFImpl for Statistic {
     }
 
     fn state_fields(&self, arguments: StateFieldsArgs) -> Result<Vec<FieldRef>> {
+        if let Some(formula) = self.exact(arguments.input_fields[0].data_type()) {
+            return Ok(formula.state_fields(&arguments));
+        }
         Ok(vec![Arc::new(Field::new(format_state_name(arguments.name, "moments"), DataType::Binary, true))])
     }
 
     fn accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        if let Some(formula) = self.exact(arguments.expr_fields[0].data_type()) {
+            return Ok(formula.accumulator(&arguments, false));
+        }
         let rows = if arguments.is_distinct {
             AccumulatedRows::Distinct(BTreeSet::new())
         } else {
             AccumulatedRows::All(Moments::default())
         };
-        Ok(Box::new(OneGroup { finisher: self.finisher(&arguments), rows }))
+        Ok(Box::new(OneGroup { finisher: self.finisher(), rows }))
     }
 
     fn create_sliding_accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        Ok(Box::new(MovingFrame { finisher: self.finisher(&arguments), points: VecDeque::new() }))
+        if let Some(formula) = self.exact(arguments.expr_fields[0].data_type()) {
+            return Ok(formula.accumulator(&arguments, true));
+        }
+        Ok(Box::new(MovingFrame { finisher: self.finisher(), points: VecDeque::new() }))
     }
 
     fn groups_accumulator_supported(&self, arguments: AccumulatorArgs) -> bool {
@@ -136,7 +159,10 @@ impl AggregateUDFImpl for Statistic {
     }
 
     fn create_groups_accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
-        Ok(Box::new(GroupedMoments { finisher: self.finisher(&arguments), sets: Vec::new() }))
+        if let Some(formula) = self.exact(arguments.expr_fields[0].data_type()) {
+            return Ok(formula.groups_accumulator());
+        }
+        Ok(Box::new(GroupedMoments { finisher: self.finisher(), sets: Vec::new() }))
     }
 
     fn order_sensitivity(&self) -> AggregateOrderSensitivity {
@@ -149,8 +175,6 @@ impl AggregateUDFImpl for Statistic {
 struct Finisher {
     formula: StatisticFormula,
     is_count: bool,
-    /// Decimals are added up unscaled, so their squares are too large by this factor.
-    squared_unit: f64,
 }
 
 impl Finisher {
@@ -161,8 +185,7 @@ impl Finisher {
         if sets.iter().any(Moments::has_overflowed) {
             return Err(overflow());
         }
-        let result = |mut set: Moments| {
-            set.x.squares /= self.squared_unit;
+        let result = |set: Moments| {
             let result = if set.count > 0.0 { (self.formula)(&set) } else { None };
             // Arrow would sort a NaN with a minus sign below all numbers.
             result.map(|result| if result.is_nan() { f64::NAN } else { result })
@@ -176,23 +199,22 @@ impl Finisher {
 }
 
 /// Calls `visit` with the number and the point of each row that has no null argument and passes the filter.
-fn for_each_point(arguments: &[ArrayRef], filter: Option<&BooleanArray>, mut visit: impl FnMut(usize, Moments)) {
+fn for_each_point(arguments: &[ArrayRef], filter: Option<&BooleanArray>, mut visit: impl FnMut(usize, Moments)) -> Result<()> {
     let passed = filter.map(|filter| Vec::from_iter(filter.iter().map(|passes| passes == Some(true))));
     let mut offer = |(row, point): (usize, Option<Moments>)| {
         if let Some(point) = point.filter(|_| passed.as_ref().is_none_or(|passed| passed[row])) {
             visit(row, point);
         }
     };
+    let as_floats = |values| cast(values, &DataType::Float64, &TimeZone::utc()).map_err(to_datafusion);
+    let arguments = arguments.iter().map(as_floats).collect::<Result<Vec<_>>>()?;
     let floats = |index: usize| arguments[index].as_primitive::<Float64Type>().iter();
-    if let Some(integers) = arguments[0].as_primitive_opt::<Int64Type>() {
-        integers.iter().map(|x| Some(Moments::of_exact(x?.into()))).enumerate().for_each(&mut offer);
-    } else if let Some(decimals) = arguments[0].as_primitive_opt::<Decimal128Type>() {
-        decimals.iter().map(|x| x.map(Moments::of_exact)).enumerate().for_each(&mut offer);
-    } else if arguments.len() == 1 {
+    if arguments.len() == 1 {
         floats(0).map(|x| Some(Moments::of_point(x?, 0.0))).enumerate().for_each(&mut offer);
     } else {
         floats(0).zip(floats(1)).map(|(y, x)| Some(Moments::of_point(x?, y?))).enumerate().for_each(&mut offer);
     }
+    Ok(())
 }
 
 /// Calls `visit` with the number of each row of partial states, and each set of moments in it.
@@ -220,8 +242,7 @@ impl GroupsAccumulator for GroupedMoments {
         group_count: usize,
     ) -> Result<()> {
         self.sets.resize(group_count, Moments::default());
-        for_each_point(arguments, filter, |row, point| self.sets[groups[row]].merge(point));
-        Ok(())
+        for_each_point(arguments, filter, |row, point| self.sets[groups[row]].merge(point))
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], group_count: usize) -> Result<()> {
@@ -232,7 +253,7 @@ impl GroupsAccumulator for GroupedMoments {
 
     fn convert_to_state(&self, arguments: &[ArrayRef], filter: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
         let mut sets = vec![Moments::default(); arguments[0].len()];
-        for_each_point(arguments, filter, |row, point| sets[row] = point);
+        for_each_point(arguments, filter, |row, point| sets[row] = point)?;
         Ok(states_of(&sets))
     }
 
@@ -273,8 +294,7 @@ impl AccumulatedRows {
 
 impl Accumulator for OneGroup {
     fn update_batch(&mut self, arguments: &[ArrayRef]) -> Result<()> {
-        for_each_point(arguments, None, |_, point| self.rows.add(point));
-        Ok(())
+        for_each_point(arguments, None, |_, point| self.rows.add(point))
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
@@ -312,13 +332,11 @@ struct MovingFrame {
 
 impl Accumulator for MovingFrame {
     fn update_batch(&mut self, entering: &[ArrayRef]) -> Result<()> {
-        for_each_point(entering, None, |_, point| self.points.push_back(point));
-        Ok(())
+        for_each_point(entering, None, |_, point| self.points.push_back(point))
     }
 
     fn retract_batch(&mut self, leaving: &[ArrayRef]) -> Result<()> {
-        for_each_point(leaving, None, |_, _| _ = self.points.pop_front());
-        Ok(())
+        for_each_point(leaving, None, |_, _| _ = self.points.pop_front())
     }
 
     fn supports_retract_batch(&self) -> bool {

@@ -31,7 +31,6 @@ pub(super) fn list(list: &mut List) {
     list.internal("bitmap_word bitmap_bit bitmap_count").scalars(bitmaps::all());
     list.internal("range_key").scalars([range_key::RANGE_KEY.clone()]);
     list.internal("interval_key").scalars([intervals::INTERVAL_KEY.clone()]);
-    list.internal("average_of").scalars([sum::AVERAGE_OF.clone()]);
     list.internal("joined with_separator joined_pairs percentile_of discrete_percentile_of mode_of total_in_order")
         .scalars(collected::all());
     list.internal("record record_is_null record_is_not_null").scalars(records::all());

@@ -3,13 +3,14 @@
 use datafusion::arrow::array::AsArray;
 use datafusion::arrow::datatypes::{DataType, Int64Type};
 use datafusion::functions::math;
+use silt_core::numeric::Rounding;
 
 use super::List;
-use crate::functions::arithmetic;
+use crate::functions::{arithmetic, numeric};
 use crate::functions::formula::NUMERIC_FORMULA;
-use crate::functions::numbers::decimals::{self, COMMON_SCALE, LIKE_ARGUMENT, ROUNDED, Rounding, WHOLE};
-use crate::functions::numbers::{floats, integers, powers};
-use crate::functions::overloads::Returns;
+use crate::functions::numbers::{floats, integers};
+use crate::functions::numeric::exact::{self, LIKE_ARGUMENT, ROUNDED};
+use crate::functions::numeric::powers;
 use crate::functions::signature::Type::{self, *};
 use crate::functions::unbounded::{BOUNDED, UNBOUNDED};
 
@@ -34,10 +35,12 @@ pub(super) fn list(list: &mut List) {
     list.postgres("pi random");
     list.postgres("width_bucket")
         .kernel(&[Float8, Float8, Float8, Int4], Int4, |call| call.map4(floats::width_bucket))
-        .kernel(&[Numeric, Numeric, Numeric, Int4], Int4, decimals::width_bucket);
+        .kernel(&[Numeric, Numeric, Numeric, Int4], Int4, |call| call.map_numbers(exact::width_bucket));
     list.postgres("float4send").kernel(&[Float4], Bytea, |call| call.map1(|x: f32| Ok(x.to_be_bytes().to_vec())));
     list.postgres("float8send").kernel(&[Float8], Bytea, |call| call.map1(|x: f64| Ok(x.to_be_bytes().to_vec())));
-    list.extension("isnan", "Whether a float is `NaN`.");
+    list.extension("isnan", "Whether a number is `NaN`.")
+        .kernel(&[Float8], Bool, |call| call.map1(|x: f64| Ok(x.is_nan())))
+        .kernel(&[Numeric], Bool, |call| call.map_numbers(|[x]| Ok(x.is_nan())));
     list.internal("as_oid")
         .kernel(&[Int4], Int8, |call| call.map1(|x: i32| Ok(i64::from(x as u32))))
         .kernel(&[Int8], Int8, |call| call.map1(integers::oid))
@@ -56,38 +59,42 @@ fn arithmetic(list: &mut List) {
     list.operator("%").native(EXACT, EXACT);
     list.operator("-").native_prefix(Type::NUMBERS);
     list.internal(
-        "checked_add checked_sub checked_mul numeric_div numeric_mul numeric_rem float_nullif one_nan
+        "checked_add checked_sub checked_mul decimal_div decimal_mul numeric_rem float_nullif one_nan
          checked_float_add checked_float_sub checked_float_mul checked_float_div checked_float_rem
          unrounded_div unrounded_mul",
     )
     .scalars(arithmetic::all());
+    list.internal(
+        "numeric_add numeric_sub numeric_mul numeric_div numeric_mod numeric_neg numeric_key numeric_fit numeric_nullif",
+    )
+    .scalars(numeric::all());
     list.internal("numeric_formula unbounded bounded").scalars([
         NUMERIC_FORMULA.clone(),
         UNBOUNDED.clone(),
         BOUNDED.clone(),
     ]);
 
-    let abs = list.postgres("abs").delegate(&[Numeric], LIKE_ARGUMENT, math::abs());
+    let abs = list.postgres("abs").kernel(&[Numeric], LIKE_ARGUMENT, |call| call.map_numbers(|[x]| Ok(x.abs())));
     for ty in [Int2, Int4, Int8, Float4, Float8] {
         abs.delegate(&[ty], ty, math::abs());
     }
     list.operator_for("@", "abs");
     list.postgres("mod").planned();
-    list.postgres("div").kernel(&[Numeric, Numeric], WHOLE, decimals::div);
+    list.postgres("div").kernel(&[Numeric, Numeric], Numeric, |call| call.map_numbers(|[a, b]| a.div_trunc(&b)));
     list.postgres("sign").kernel(&[Float8], Float8, |call| call.map1(floats::sign)).kernel(
         &[Numeric],
         ROUNDED,
-        |call| call.map1(|x: i128| Ok(x.signum())),
+        |call| call.map_numbers(exact::sign),
     );
     list.postgres("gcd")
         .kernel(&[Int4, Int4], Int4, |call| call.map2(integers::gcd::<i32>))
         .kernel(&[Int8, Int8], Int8, |call| call.map2(integers::gcd::<i64>))
-        .kernel(&[Numeric, Numeric], COMMON_SCALE, |call| decimals::at_common_scale(call, integers::gcd));
+        .kernel(&[Numeric, Numeric], Numeric, |call| call.map_numbers(exact::gcd));
     list.postgres("lcm")
         .kernel(&[Int4, Int4], Int4, |call| call.map2(integers::lcm::<i32>))
         .kernel(&[Int8, Int8], Int8, |call| call.map2(integers::lcm::<i64>))
-        .kernel(&[Numeric, Numeric], COMMON_SCALE, |call| decimals::at_common_scale(call, integers::lcm));
-    list.postgres("factorial").kernel(&[Int8], WHOLE, |call| call.map1(integers::factorial));
+        .kernel(&[Numeric, Numeric], Numeric, |call| call.map_numbers(exact::lcm));
+    list.postgres("factorial").kernel(&[Int8], Numeric, |call| call.map1(exact::factorial));
 }
 
 fn bits(list: &mut List) {
@@ -121,42 +128,38 @@ fn rounding(list: &mut List) {
         let entry = list
             .postgres(names)
             .kernel(&[Float8], Float8, move |call| call.map1(|x| Ok(of_float(x))))
-            .kernel(&[Numeric], ROUNDED, move |call| decimals::round(call, rounding))
-            // PostgreSQL makes a float of a `BIGINT`. But here it may be a sum, which must keep all its digits.
-            .inline(&[Int8], ROUNDED, |mut arguments| arguments.remove(0));
-        if matches!(rounding, Rounding::HalfAwayFromZero | Rounding::TowardsZero) {
-            entry.kernel(&[Numeric, Int4], ROUNDED, move |call| decimals::round(call, rounding));
+            .kernel(&[Numeric], ROUNDED, move |call| exact::round(call, rounding));
+        if matches!(rounding, Rounding::Nearest | Rounding::Truncate) {
+            entry.kernel(&[Numeric, Int4], ROUNDED, move |call| exact::round(call, rounding));
         }
     };
-    add("round", Rounding::HalfAwayFromZero, f64::round_ties_even);
-    add("trunc", Rounding::TowardsZero, f64::trunc);
-    add("floor", Rounding::Down, f64::floor);
-    add("ceil ceiling", Rounding::Up, f64::ceil);
-    list.postgres("min_scale").kernel(&[Numeric], Int4, decimals::min_scale);
+    add("round", Rounding::Nearest, f64::round_ties_even);
+    add("trunc", Rounding::Truncate, f64::trunc);
+    add("floor", Rounding::Floor, f64::floor);
+    add("ceil ceiling", Rounding::Ceiling, f64::ceil);
+    list.postgres("scale").kernel(&[Numeric], Int4, |call| call.map_numbers(|[x]| Ok(exact::scale(&x))));
+    list.postgres("min_scale").kernel(&[Numeric], Int4, |call| call.map_numbers(|[x]| Ok(exact::scale(&x.trim_scale()))));
+    list.postgres("trim_scale").kernel(&[Numeric], Numeric, |call| call.map_numbers(|[x]| Ok(x.trim_scale())));
 }
 
 fn powers(list: &mut List) {
-    macro_rules! exact {
-        ($entry:expr, $parameters:expr, $formula:path) => {
-            let returns = Returns::computed(Numeric, |arguments| powers::result_type($formula, arguments));
-            $entry.kernel($parameters, returns, |call| powers::compute($formula, call));
+    list.postgres("power pow")
+        .kernel(&[Float8, Float8], Float8, |call| call.map2(floats::power))
+        .kernel(&[Numeric, Numeric], Numeric, |call| call.map_numbers(powers::power));
+    macro_rules! function {
+        ($name:literal, $of_both:ident) => {
+            list.postgres($name)
+                .kernel(&[Float8], Float8, |call| call.map1(floats::$of_both))
+                .kernel(&[Numeric], Numeric, |call| call.map_numbers(powers::$of_both))
         };
     }
-    let power = list.postgres("power pow").kernel(&[Float8, Float8], Float8, |call| call.map2(floats::power));
-    exact!(power, &[Numeric, Numeric], powers::power);
-    let sqrt = list.postgres("sqrt").kernel(&[Float8], Float8, |call| call.map1(floats::sqrt));
-    exact!(sqrt, &[Numeric], powers::sqrt);
-    let exp = list.postgres("exp").kernel(&[Float8], Float8, |call| call.map1(floats::exp));
-    exact!(exp, &[Numeric], powers::exp);
-    let ln = list.postgres("ln").kernel(&[Float8], Float8, |call| call.map1(floats::ln));
-    exact!(ln, &[Numeric], powers::ln);
-    let log10 = list.postgres("log10").kernel(&[Float8], Float8, |call| call.map1(floats::log10));
-    exact!(log10, &[Numeric], powers::log);
-    let log = list.postgres("log").kernel(&[Float8], Float8, |call| call.map1(floats::log10));
-    exact!(log, &[Numeric], powers::log);
-    exact!(log, &[Numeric, Numeric], powers::log);
+    function!("sqrt", sqrt);
+    function!("exp", exp);
+    function!("ln", ln);
+    function!("log10", log10);
+    function!("log", log10).kernel(&[Numeric, Numeric], Numeric, |call| call.map_numbers(powers::log));
     list.postgres("cbrt").kernel(&[Float8], Float8, |call| call.map1(|x: f64| Ok(x.cbrt())));
-    list.extension("log2", "The logarithm to base 2, as a float.");
+    list.extension("log2", "The logarithm to base 2, as a float.").delegate(&[Float8], Float8, math::log2());
 
     list.operator_for("^", "power");
     list.operator_for("||/", "cbrt");

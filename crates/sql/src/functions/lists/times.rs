@@ -3,8 +3,8 @@
 use itertools::Itertools;
 
 use super::{List, ListEntry};
-use crate::functions::numbers::decimals;
 use crate::functions::numbers::template::{Printed, to_char};
+use crate::functions::numeric::exact;
 use crate::functions::rowwise::typed::{Kernels, TypedKernel};
 use crate::functions::signature::Type::{self, *};
 use crate::functions::time::{clock, constructors, fields, operators, series, templates, truncation, years};
@@ -36,8 +36,8 @@ pub(super) fn list(list: &mut List) {
     list.postgres("justify_days").typed(operators::justify_days());
     list.postgres("justify_interval").typed(operators::justify_interval());
     list.postgres("isfinite").typed(fields::is_finite());
-    list.postgres("extract").typed(fields::extract(f64::from));
-    list.postgres("date_part").typed(fields::date_part(f64::from));
+    list.postgres("extract").typed(fields::extract());
+    list.postgres("date_part").with_year_ranges(fields::date_part());
     list.postgres("date_trunc").typed(truncation::date_trunc());
     list.postgres("date_bin").typed(truncation::date_bin());
     list.postgres("make_date").typed(constructors::make_date());
@@ -45,13 +45,12 @@ pub(super) fn list(list: &mut List) {
     list.postgres("make_timestamp").typed(constructors::make_timestamp());
     list.postgres("make_timestamptz").typed(constructors::make_timestamptz());
     list.postgres("make_interval").typed(constructors::make_interval());
-    let whole = |unscaled| Printed::Exact { unscaled, scale: 0 };
     let float = |value, digits: u32| Printed::Float { value, significant_digits: digits as usize };
     list.postgres("to_char")
         .typed(templates::to_char())
-        .kernel(&[Numeric, Text], Text, decimals::to_char)
-        .kernel(&[Int4, Text], Text, move |call| call.map2(|it: i32, text| to_char(whole(it.into()), text)))
-        .kernel(&[Int8, Text], Text, move |call| call.map2(|it: i64, text| to_char(whole(it.into()), text)))
+        .kernel(&[Numeric, Text], Text, exact::to_char)
+        .kernel(&[Int4, Text], Text, exact::to_char)
+        .kernel(&[Int8, Text], Text, exact::to_char)
         .kernel(&[Float4, Text], Text, move |call| {
             call.map2(|it: f32, text| to_char(float(it.into(), f32::DIGITS), text))
         })
@@ -67,8 +66,7 @@ pub(super) fn list(list: &mut List) {
             .typed(constructors::from_count(unit_micros));
     }
 
-    list.internal("extract_whole").with_year_ranges(fields::extract(fields::whole));
-    list.internal("date_part_whole").with_year_ranges(fields::date_part(fields::whole));
+    list.internal("extract_whole").with_year_ranges(fields::extract_whole());
     list.internal("extract_epoch").typed(fields::epoch());
     list.internal("round_time").typed(truncation::round_time());
     list.internal("from_micros").typed(series::from_micros());

@@ -75,6 +75,6 @@ pub(crate) fn width_bucket(value: f64, first: f64, last: f64, count: i32) -> Res
     bucket(value, first, last, count, || {
         // Halving keeps the differences of very large numbers finite.
         let half = if (last - first).is_finite() { 1.0 } else { 0.5 };
-        (f64::from(count) * ((value * half - first * half) / (last * half - first * half))) as i32
+        Ok((f64::from(count) * ((value * half - first * half) / (last * half - first * half))) as i32)
     })
 }

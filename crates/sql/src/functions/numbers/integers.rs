@@ -1,9 +1,8 @@
-//! Functions of integers. `gcd` and `lcm` also serve decimals, once those have one scale.
+//! Functions of integers.
 
 use silt_core::Result;
 
 use super::out_of_range;
-use crate::functions::arithmetic::overflow;
 
 pub(crate) fn gcd<T: Into<i128> + TryFrom<u128>>(a: T, b: T) -> Result<T> {
     narrow(euclid(a.into().unsigned_abs(), b.into().unsigned_abs()))
@@ -11,7 +10,7 @@ pub(crate) fn gcd<T: Into<i128> + TryFrom<u128>>(a: T, b: T) -> Result<T> {
 
 pub(crate) fn lcm<T: Into<i128> + TryFrom<u128>>(a: T, b: T) -> Result<T> {
     let (a, b) = (a.into().unsigned_abs(), b.into().unsigned_abs());
-    narrow((a / euclid(a, b).max(1)).checked_mul(b).ok_or_else(overflow)?)
+    narrow((a / euclid(a, b).max(1)).saturating_mul(b))
 }
 
 fn euclid(mut a: u128, mut b: u128) -> u128 {
@@ -23,14 +22,6 @@ fn euclid(mut a: u128, mut b: u128) -> u128 {
 
 fn narrow<T: TryFrom<u128>>(value: u128) -> Result<T> {
     T::try_from(value).map_err(|_| out_of_range("integer"))
-}
-
-pub(crate) fn factorial(n: i64) -> Result<i128> {
-    if n < 0 {
-        return Err(out_of_range("the argument of factorial is"));
-    }
-    // 33! has 37 digits, and 34! does not fit.
-    (1..=i128::from(n)).try_fold(1_i128, i128::checked_mul).ok_or_else(overflow)
 }
 
 /// An OID is an unsigned number of 32 bits.

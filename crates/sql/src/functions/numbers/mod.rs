@@ -3,16 +3,14 @@
 //! DataFusion's own compute in floats whatever their arguments are, and answer `NaN` or `Infinity` where PostgreSQL
 //! raises an error.
 
-pub(super) mod decimals;
 pub(super) mod floats;
 pub(super) mod integers;
-pub(super) mod powers;
 pub(super) mod template;
 
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
-fn check_logarithm(value: f64) -> Result<()> {
+pub(super) fn check_logarithm(value: f64) -> Result<()> {
     let what = if value == 0.0 { "zero" } else { "a negative number" };
     if value <= 0.0 {
         return Err(Error::invalid(SqlState::INVALID_LOGARITHM, format!("cannot take logarithm of {what}")));
@@ -20,14 +18,14 @@ fn check_logarithm(value: f64) -> Result<()> {
     Ok(())
 }
 
-fn check_square_root(value: f64) -> Result<()> {
+pub(super) fn check_square_root(value: f64) -> Result<()> {
     if value < 0.0 {
         return Err(Error::invalid(SqlState::INVALID_POWER, "cannot take square root of a negative number"));
     }
     Ok(())
 }
 
-fn check_power(base: f64, exponent: f64, is_whole_exponent: bool) -> Result<()> {
+pub(super) fn check_power(base: f64, exponent: f64, is_whole_exponent: bool) -> Result<()> {
     let problem = if base == 0.0 && exponent < 0.0 {
         "zero raised to a negative power is undefined"
     } else if base < 0.0 && !is_whole_exponent {
@@ -40,7 +38,7 @@ fn check_power(base: f64, exponent: f64, is_whole_exponent: bool) -> Result<()> 
 
 /// `width_bucket`: which of `count` equal buckets from `first` to `last` holds a value, counting from 1. Those outside
 /// are in bucket 0 or `count + 1`. For one inside, `whole_buckets` says how many lie before it.
-fn bucket<T: PartialOrd>(value: T, first: T, last: T, count: i32, whole_buckets: impl Fn() -> i32) -> Result<i32> {
+pub(super) fn bucket<T: PartialOrd>(value: T, first: T, last: T, count: i32, whole_buckets: impl Fn() -> Result<i32>) -> Result<i32> {
     if count <= 0 || first == last {
         let message = "the count must be greater than zero, and the bounds must differ";
         return Err(Error::invalid(SqlState::INVALID_BUCKET, message));
@@ -50,10 +48,10 @@ fn bucket<T: PartialOrd>(value: T, first: T, last: T, count: i32, whole_buckets:
     if is_before {
         return Ok(0);
     }
-    let before = if is_past { count } else { whole_buckets().min(count - 1) };
+    let before = if is_past { count } else { whole_buckets()?.min(count - 1) };
     before.checked_add(1).ok_or_else(|| out_of_range("integer"))
 }
 
-fn out_of_range(what: &str) -> Error {
+pub(super) fn out_of_range(what: &str) -> Error {
     Error::invalid(SqlState::OUT_OF_RANGE, format!("{what} out of range"))
 }

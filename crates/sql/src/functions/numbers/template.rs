@@ -12,9 +12,11 @@
 //!
 //! The patterns that depend on the locale are as in the locale `C`.
 
+use dashu_int::UBig;
+use dashu_int::ops::UnsignedAbs;
 use itertools::Itertools;
 use silt_core::error::SqlState;
-use silt_core::{Error, Result};
+use silt_core::{Error, Numeric, Result};
 
 #[derive(Clone, Copy, PartialEq)]
 enum NumberPattern {
@@ -48,11 +50,8 @@ enum NumberPattern {
 
 /// A number on its way to be printed.
 #[derive(Clone, Copy)]
-pub(crate) enum Printed {
-    Exact {
-        unscaled: i128,
-        scale: i8,
-    },
+pub(crate) enum Printed<'a> {
+    Exact(&'a Numeric),
     /// A float shows no more than its significant digits, unless they are all before the point.
     Float {
         value: f64,
@@ -139,7 +138,11 @@ pub(crate) fn to_char(number: Printed, template: &str) -> Result<String> {
         .patterns
         .iter()
         .find_map(|it| if let NumberPattern::Roman { is_upper } = it { Some(*is_upper) } else { None });
-    if matches!(number, Printed::Float { value, .. } if !value.is_finite()) {
+    let is_finite = match number {
+        Printed::Exact(value) => value.is_finite(),
+        Printed::Float { value, .. } => value.is_finite(),
+    };
+    if !is_finite {
         return Err(Error::unsupported("to_char cannot format NaN or an infinity"));
     }
     if template.has(NumberPattern::Exponent) {
@@ -166,24 +169,24 @@ fn rounded(number: Printed, shift: usize, places: usize) -> (bool, String, Strin
             let (whole, fraction) = text.split_once('.').unwrap_or((&text, ""));
             (value.is_sign_negative(), whole.to_owned(), fraction.to_owned())
         }
-        Printed::Exact { unscaled, scale } => {
-            let (wanted, scale) = (shift + places, scale as usize);
-            let digits = match scale.checked_sub(wanted) {
-                Some(dropped) => without_digits(unscaled.unsigned_abs(), dropped).to_string(),
-                None if unscaled == 0 => "0".to_owned(),
-                None => unscaled.unsigned_abs().to_string() + &"0".repeat(wanted - scale),
-            };
-            let padded = "0".repeat((places + 1).saturating_sub(digits.len())) + &digits;
-            let (whole, fraction) = padded.split_at(padded.len() - places);
-            (unscaled < 0 && digits != "0", whole.to_owned(), fraction.to_owned())
-        }
+        Printed::Exact(value) => rounded_exactly(value, shift as i64, places),
     }
 }
 
-/// Drops the last digits, rounding half up.
-fn without_digits(size: u128, count: usize) -> u128 {
-    let unit = 10_u128.pow(count as u32);
-    (size + unit / 2) / unit
+fn rounded_exactly(value: &Numeric, shift: i64, places: usize) -> (bool, String, String) {
+    let (coefficient, scale) = value.big().expect("the number is finite");
+    let size = coefficient.unsigned_abs();
+    let digits = match i64::from(scale) - shift - places as i64 {
+        dropped @ 0.. => {
+            let unit = UBig::from(10_u8).pow(dropped as usize);
+            ((size + &unit / 2_u8) / unit).to_string()
+        }
+        _ if size.is_zero() => "0".to_owned(),
+        lacking => size.to_string() + &"0".repeat(-lacking as usize),
+    };
+    let padded = "0".repeat((places + 1).saturating_sub(digits.len())) + &digits;
+    let (whole, fraction) = padded.split_at(padded.len() - places);
+    (value.signum() < 0 && digits != "0", whole.to_owned(), fraction.to_owned())
 }
 
 /// What each slot shows. A space is padding before the number, and the slots past the end show nothing.
@@ -294,11 +297,10 @@ fn scientific(number: Printed, places: usize) -> String {
             let (mantissa, exponent) = text.split_once('e').expect("this format has an exponent");
             (value.is_sign_negative(), mantissa.to_owned(), exponent.parse().expect("it is a number"))
         }
-        Printed::Exact { unscaled, scale } => {
-            let magnitude = unscaled.unsigned_abs().checked_ilog10().unwrap_or(0) as i8;
-            let (_, whole, fraction) = rounded(Printed::Exact { unscaled, scale: magnitude }, 0, places);
-            let exponent = if unscaled == 0 { 0 } else { i32::from(magnitude - scale) };
-            (unscaled < 0, if places == 0 { whole } else { format!("{whole}.{fraction}") }, exponent)
+        Printed::Exact(value) => {
+            let exponent = value.magnitude().map_or(0, |magnitude| magnitude - 1);
+            let (is_negative, whole, fraction) = rounded_exactly(value, (-exponent).into(), places);
+            (is_negative, if places == 0 { whole } else { format!("{whole}.{fraction}") }, exponent)
         }
     };
     format!("{}{mantissa}e{exponent:+03}", if is_negative { '-' } else { ' ' })

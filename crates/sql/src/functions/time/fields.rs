@@ -1,7 +1,7 @@
 //! `extract` and `date_part`.
 //!
-//! Both return floats. Where a query names a field that is always whole, the planner calls `extract_whole` or
-//! `date_part_whole` instead, because integers are faster to group and to send. The two differ only for a date:
+//! `date_part` returns a float, and `extract` a `NUMERIC`. Where a query names the field, its scale is known, and the planner calls
+//! `extract_whole` or `extract_epoch`, whose decimals are faster to compare and to group. The two functions also differ for a date:
 //! `date_part` takes it for its midnight, and `extract` refuses to find a time in it.
 
 use std::sync::Arc;
@@ -11,13 +11,14 @@ use datafusion::arrow::array::{ArrayRef, Decimal128Array};
 use datafusion::arrow::buffer::NullBuffer;
 use datafusion::arrow::datatypes::DataType;
 use silt_core::error::SqlState;
-use silt_core::{Error, Result};
+use silt_core::{Error, Numeric, Result};
 
 use super::values::{Date, FromText, Instant, Time, Timestamp};
 use crate::functions::overloads::Returns;
+use crate::functions::rowwise::Output;
 use crate::functions::rowwise::typed::{Kernels, SqlTyped, TypedOutput};
 use crate::functions::signature::Type;
-use crate::types::TimeZone;
+use crate::types::{NUMERIC, TimeZone};
 use crate::types::calendar::{
     DAY_MICROS, EPOCH_JULIAN_DAY, HOUR_MICROS, MINUTE_MICROS, date_of, monday_of, period_of, sql_year,
 };
@@ -74,23 +75,63 @@ pub fn is_whole_field(name: &str) -> bool {
         .is_ok_and(|field| !matches!(field, Of(Unit::Second | Unit::Millisecond) | Julian | Epoch))
 }
 
-pub fn extract<R: TypedOutput>(result: impl Fn(f64) -> R + Copy + Send + Sync + 'static) -> Kernels {
-    kernels(of_date, result)
+/// The value of a field.
+#[derive(Clone, Copy)]
+enum Found {
+    Whole(i64),
+    /// A count of microseconds, in units of ten to this power of them.
+    Micros(i128, u16),
+    /// A day, and the microseconds that have passed of it.
+    Julian(i64, i64),
 }
 
-pub fn date_part<R: TypedOutput>(result: impl Fn(f64) -> R + Copy + Send + Sync + 'static) -> Kernels {
-    kernels(|field, date| of_timestamp(field, date.midnight()), result)
+impl Found {
+    #[inline]
+    fn float(self) -> Result<f64> {
+        Ok(match self {
+            Self::Whole(whole) => whole as f64,
+            Self::Micros(micros, places) => micros as f64 / 10_f64.powi(places.into()),
+            Self::Julian(day, micros) => day as f64 + micros as f64 / 1e6 / 86_400.0,
+        })
+    }
+
+    fn numeric(self) -> Result<Numeric> {
+        match self {
+            Self::Whole(whole) => Ok(whole.into()),
+            Self::Micros(micros, places) => Ok(Numeric::new(micros, places)),
+            Self::Julian(day, micros) => Numeric::from(micros).div(&DAY_MICROS.into())?.add(&day.into()),
+        }
+    }
+
+    #[inline]
+    fn whole(self) -> Result<Decimal<0>> {
+        let Self::Whole(whole) = self else { return Err(Error::internal("a field that has a fraction was taken for whole")) };
+        Ok(Decimal(whole.into()))
+    }
 }
 
-/// `extract(epoch …)`, which has too many digits for a float.
+pub fn extract() -> Kernels {
+    kernels(of_date, Found::numeric)
+}
+
+/// `extract` of a field that [is whole](is_whole_field).
+pub fn extract_whole() -> Kernels {
+    kernels(of_date, Found::whole)
+}
+
+pub fn date_part() -> Kernels {
+    kernels(|field, date| of_timestamp(field, date.midnight()), Found::float)
+}
+
+/// `extract(epoch …)`.
 pub fn epoch() -> Kernels {
-    let seconds = |micros: i64| Ok(Seconds::<6>(micros.into()));
+    let seconds = |micros: i64| Ok(Decimal::<6>(micros.into()));
     Kernels::default()
         .of1(move |_, Instant(micros)| seconds(micros))
         .of1(move |_, Timestamp(micros)| seconds(micros))
         .of1(move |_, Time(micros)| seconds(micros))
-        .of1(|_, Date(days)| Ok(Seconds::<0>(i128::from(days) * 86_400)))
-        .of1(|_, interval: Interval| Ok(Seconds::<6>(epoch_micros(interval))))
+        .of1(|_, Date(days)| Ok(Decimal::<0>(i128::from(days) * 86_400)))
+        .of1(|_, interval: Interval| Ok(Decimal::<6>(epoch_micros(interval))))
 }
 
 /// A year has 365¼ days, and a month that is left over has 30.
@@ -101,29 +142,37 @@ fn epoch_micros(Interval { months, days, micros }: Interval) -> i128 {
 
 /// The unscaled value of a `NUMERIC` with so many places.
 #[derive(Default)]
-struct Seconds<const SCALE: i8>(i128);
+struct Decimal<const SCALE: i8>(i128);
 
-impl<const SCALE: i8> Seconds<SCALE> {
-    const ARROW: DataType = DataType::Decimal128(17 + SCALE as u8, SCALE);
+impl<const SCALE: i8> Decimal<SCALE> {
+    /// A whole one has the type that a `BIGINT` is cast to, so that it is compared with one as it is.
+    const ARROW: DataType = DataType::Decimal128(if SCALE == 0 { 20 } else { 17 + SCALE as u8 }, SCALE);
 }
 
-impl<const SCALE: i8> SqlTyped for Seconds<SCALE> {
+impl<const SCALE: i8> SqlTyped for Decimal<SCALE> {
     const TYPE: Type = Type::Numeric;
 }
 
-impl<const SCALE: i8> TypedOutput for Seconds<SCALE> {
+impl<const SCALE: i8> TypedOutput for Decimal<SCALE> {
     fn returns() -> Returns {
         Returns::computed(Self::TYPE, |_| Self::ARROW)
     }
 
     fn write(values: Vec<Self>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
-        let values = values.into_iter().map(|seconds| seconds.0).collect();
+        let values = values.into_iter().map(|decimal| decimal.0).collect();
         Ok(Arc::new(Decimal128Array::new(values, nulls).with_data_type(Self::ARROW)))
     }
 }
 
-pub fn whole(field: f64) -> i32 {
-    field as i32
+impl SqlTyped for Numeric {
+    const TYPE: Type = Type::Numeric;
+}
+
+impl TypedOutput for Numeric {
+    fn write(values: Vec<Self>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
+        let is_valid = |row| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row));
+        Self::collect(values.into_iter().enumerate().map(|(row, value)| Ok(is_valid(row).then_some(value))), &NUMERIC)
+    }
 }
 
 /// Silt has no infinite dates.
@@ -132,34 +181,34 @@ pub fn is_finite() -> Kernels {
 }
 
 fn kernels<R: TypedOutput>(
-    of_date: impl Fn(TimeField, Date) -> Result<f64> + Send + Sync + 'static,
-    result: impl Fn(f64) -> R + Copy + Send + Sync + 'static,
+    of_date: impl Fn(TimeField, Date) -> Result<Found> + Send + Sync + 'static,
+    result: impl Fn(Found) -> Result<R> + Copy + Send + Sync + 'static,
 ) -> Kernels {
     Kernels::default()
-        .of2(move |zone, field, instant| of_instant(field, instant, zone).map(result))
-        .of2(move |_, field, timestamp| of_timestamp(field, timestamp).map(result))
-        .of2(move |_, field, date| of_date(field, date).map(result))
-        .of2(move |_, field, interval| of_interval(field, interval).map(result))
-        .of2(move |_, field, time| of_time(field, time).map(result))
+        .of2(move |zone, field, instant| of_instant(field, instant, zone).and_then(result))
+        .of2(move |_, field, timestamp| of_timestamp(field, timestamp).and_then(result))
+        .of2(move |_, field, date| of_date(field, date).and_then(result))
+        .of2(move |_, field, interval| of_interval(field, interval).and_then(result))
+        .of2(move |_, field, time| of_time(field, time).and_then(result))
 }
 
 #[inline]
-fn of_instant(field: TimeField, instant: Instant, zone: &TimeZone) -> Result<f64> {
+fn of_instant(field: TimeField, instant: Instant, zone: &TimeZone) -> Result<Found> {
     Ok(match field {
-        TimeField::Epoch => instant.0 as f64 / 1e6,
-        TimeField::Offset => zone.offset_seconds(instant.0).into(),
-        TimeField::OffsetHour => (zone.offset_seconds(instant.0) / 3600).into(),
-        TimeField::OffsetMinute => (zone.offset_seconds(instant.0) / 60 % 60).into(),
+        TimeField::Epoch => Found::Micros(instant.0.into(), 6),
+        TimeField::Offset => Found::Whole(zone.offset_seconds(instant.0).into()),
+        TimeField::OffsetHour => Found::Whole((zone.offset_seconds(instant.0) / 3600).into()),
+        TimeField::OffsetMinute => Found::Whole((zone.offset_seconds(instant.0) / 60 % 60).into()),
         _ => of_timestamp(field, instant.local(zone))?,
     })
 }
 
 #[inline]
-fn of_timestamp(field: TimeField, Timestamp(micros): Timestamp) -> Result<f64> {
+fn of_timestamp(field: TimeField, Timestamp(micros): Timestamp) -> Result<Found> {
     let (days, time) = (micros.div_euclid(DAY_MICROS), micros.rem_euclid(DAY_MICROS));
     match field {
-        TimeField::Epoch => Ok(micros as f64 / 1e6),
-        TimeField::Julian => Ok((days + EPOCH_JULIAN_DAY) as f64 + time as f64 / 1e6 / 86_400.0),
+        TimeField::Epoch => Ok(Found::Micros(micros.into(), 6)),
+        TimeField::Julian => Ok(Found::Julian(days + EPOCH_JULIAN_DAY, time)),
         TimeField::Of(unit) if unit < Unit::Day => of_time(field, Time(time)),
         TimeField::Offset | TimeField::OffsetHour | TimeField::OffsetMinute => Err(field.unsupported("timestamp")),
         _ => of_date(field, Date(days)),
@@ -167,7 +216,7 @@ fn of_timestamp(field: TimeField, Timestamp(micros): Timestamp) -> Result<f64> {
 }
 
 #[inline]
-fn of_date(field: TimeField, Date(days): Date) -> Result<f64> {
+fn of_date(field: TimeField, Date(days): Date) -> Result<Found> {
     let date = date_of(days)?;
     let year = i64::from(date.year());
     let value = match field {
@@ -187,25 +236,25 @@ fn of_date(field: TimeField, Date(days): Date) -> Result<f64> {
         TimeField::Epoch => days * 86_400,
         _ => return Err(field.unsupported("date")),
     };
-    Ok(value as f64)
+    Ok(Found::Whole(value))
 }
 
 /// The time may be that of an interval, and so be negative or longer than a day.
 #[inline]
-fn of_time(field: TimeField, Time(micros): Time) -> Result<f64> {
+fn of_time(field: TimeField, Time(micros): Time) -> Result<Found> {
     let past_minute = micros % MINUTE_MICROS;
     Ok(match field {
-        TimeField::Of(Unit::Microsecond) => past_minute as f64,
-        TimeField::Of(Unit::Millisecond) => past_minute as f64 / 1e3,
-        TimeField::Of(Unit::Second) => past_minute as f64 / 1e6,
-        TimeField::Of(Unit::Minute) => (micros / MINUTE_MICROS % 60) as f64,
-        TimeField::Of(Unit::Hour) => (micros / HOUR_MICROS) as f64,
-        TimeField::Epoch => micros as f64 / 1e6,
+        TimeField::Of(Unit::Microsecond) => Found::Whole(past_minute),
+        TimeField::Of(Unit::Millisecond) => Found::Micros(past_minute.into(), 3),
+        TimeField::Of(Unit::Second) => Found::Micros(past_minute.into(), 6),
+        TimeField::Of(Unit::Minute) => Found::Whole(micros / MINUTE_MICROS % 60),
+        TimeField::Of(Unit::Hour) => Found::Whole(micros / HOUR_MICROS),
+        TimeField::Epoch => Found::Micros(micros.into(), 6),
         _ => return Err(field.unsupported("time")),
     })
 }
 
-fn of_interval(field: TimeField, Interval { months, days, micros }: Interval) -> Result<f64> {
+fn of_interval(field: TimeField, Interval { months, days, micros }: Interval) -> Result<Found> {
     let value = match field {
         TimeField::Of(unit) if unit < Unit::Day => return of_time(field, Time(micros)),
         TimeField::Of(Unit::Day) => days,
@@ -215,8 +264,8 @@ fn of_interval(field: TimeField, Interval { months, days, micros }: Interval) ->
         TimeField::Of(Unit::Decade) => months / 120,
         TimeField::Of(Unit::Century) => months / 1_200,
         TimeField::Of(Unit::Millennium) => months / 12_000,
-        TimeField::Epoch => return Ok(epoch_micros(Interval { months, days, micros }) as f64 / 1e6),
+        TimeField::Epoch => return Ok(Found::Micros(epoch_micros(Interval { months, days, micros }), 6)),
         _ => return Err(field.unsupported("interval")),
     };
-    Ok(value as f64)
+    Ok(Found::Whole(value))
 }

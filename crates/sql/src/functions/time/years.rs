@@ -50,10 +50,13 @@ impl ScalarUDFImpl for WithYearRanges {
 }
 
 fn range_of(arguments: &[Expr], year: &Expr, context: &SimplifyContext) -> Option<PreimageResult> {
-    let ([Expr::Literal(field, _), time], Expr::Literal(ScalarValue::Int32(Some(year)), _)) = (arguments, year) else {
-        return None;
+    let [Expr::Literal(field, _), time] = arguments else { return None };
+    let year = match *year.as_literal()? {
+        ScalarValue::Decimal128(year, _, 0) => i32::try_from(year?).ok()?,
+        ScalarValue::Float64(Some(year)) if f64::from(year as i32) == year => year as i32,
+        _ => return None,
     };
-    if Unit::named(&field.try_as_str()??.to_ascii_lowercase())? != Unit::Year || *year == 0 {
+    if Unit::named(&field.try_as_str()??.to_ascii_lowercase())? != Unit::Year || year == 0 {
         return None;
     }
     let ty = context.get_data_type(time).ok()?;
@@ -70,7 +73,7 @@ fn range_of(arguments: &[Expr], year: &Expr, context: &SimplifyContext) -> Optio
             _ => return None,
         })
     };
-    let year = astronomical_year((*year).into());
+    let year = astronomical_year(year.into());
     let range = Range::try_new(first_of(year)?, first_of(year + 1)?).ok()?;
     Some(PreimageResult::Range { expr: time.clone(), interval: Box::new(range) })
 }

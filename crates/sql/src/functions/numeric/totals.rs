@@ -1,0 +1,341 @@
+//! Sums and averages of plain `NUMERIC`, and variances of any exact numbers.
+//!
+//! Each is a formula over exact [`Totals`], so it does not depend on the order of the rows, or on how they were divided among
+//! workers. A partial state is the sum, which is null if there were no values; then the count, unless the sum is all that is wanted;
+//! then, for a variance, the sum of the squares. With `DISTINCT` it is a list of the values.
+
+use std::collections::BTreeMap;
+use std::collections::hash_map::{Entry, HashMap};
+use std::sync::Arc;
+
+use datafusion::arrow::array::{ArrayRef, AsArray, BooleanArray, UInt64Array};
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef, UInt64Type};
+use datafusion::common::utils::SingleRowListArrayBuilder;
+use datafusion::common::{Result as DataFusionResult, ScalarValue};
+use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
+use datafusion::logical_expr::utils::format_state_name;
+use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
+use silt_core::numeric::Rounding;
+use silt_core::{Numeric, Result};
+
+use super::Numbers;
+use super::operands::long_size_bytes;
+use super::powers::sqrt_to;
+use crate::error::to_datafusion;
+use crate::functions::float_sum::kept;
+use crate::functions::rowwise::Output;
+use crate::types::NUMERIC;
+
+/// What is wanted of the totals.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Formula {
+    Sum,
+    Average,
+    Variance { of_sample: bool, takes_root: bool },
+}
+
+impl Formula {
+    pub fn state_fields(self, arguments: &StateFieldsArgs) -> Vec<FieldRef> {
+        let field = |(name, ty)| Arc::new(Field::new(format_state_name(arguments.name, name), ty, true));
+        if arguments.is_distinct {
+            return vec![field(("distinct", DataType::new_list(NUMERIC, true)))];
+        }
+        let all = [("sum", NUMERIC), ("count", DataType::UInt64), ("squares", NUMERIC)];
+        all.into_iter().take(self.state_columns()).map(field).collect()
+    }
+
+    /// One that can take values back has more to keep.
+    pub fn accumulator(self, arguments: &AccumulatorArgs, takes_back: bool) -> Box<dyn Accumulator> {
+        let (distinct, frame) = (arguments.is_distinct.then(HashMap::new), takes_back.then(FrameContents::default));
+        Box::new(OneTotal { formula: self, totals: Totals::default(), distinct, frame, long_bytes: 0 })
+    }
+
+    pub fn groups_accumulator(self) -> Box<dyn GroupsAccumulator> {
+        Box::new(GroupTotals { formula: self, groups: Vec::new(), long_bytes: 0 })
+    }
+
+    fn state_columns(self) -> usize {
+        match self {
+            Self::Sum => 1,
+            Self::Average => 2,
+            Self::Variance { .. } => 3,
+        }
+    }
+
+    #[inline]
+    fn add(self, totals: &mut Totals, value: &Numeric) -> Result<()> {
+        totals.count += 1;
+        totals.sum = totals.sum.add(value)?;
+        if let Self::Variance { .. } = self {
+            totals.squares = totals.squares.add(&value.mul(value)?)?;
+        }
+        Ok(())
+    }
+
+    /// The value must be finite. The scales stay as they were.
+    fn take_back(self, totals: &mut Totals, value: &Numeric) -> Result<()> {
+        totals.count -= 1;
+        totals.sum = totals.sum.sub(value)?;
+        if let Self::Variance { .. } = self {
+            totals.squares = totals.squares.sub(&value.mul(value)?)?;
+        }
+        Ok(())
+    }
+
+    fn result(self, Totals { count, sum, squares }: &Totals) -> Result<Option<Numeric>> {
+        let number = |count: u64| Numeric::new(count.into(), 0);
+        Ok(Some(match self {
+            _ if *count == 0 => return Ok(None),
+            Self::Sum => sum.clone(),
+            Self::Average => sum.div(&number(*count))?,
+            Self::Variance { of_sample: true, .. } if *count == 1 => return Ok(None),
+            Self::Variance { .. } if !sum.is_finite() => Numeric::NAN,
+            Self::Variance { of_sample, takes_root } => {
+                let spread = number(*count).mul(squares)?.sub(&sum.mul(sum)?)?;
+                if spread.signum() <= 0 {
+                    return Ok(Some(Numeric::ZERO));
+                }
+                let variance = spread.div(&number(*count).mul(&number(count - u64::from(of_sample)))?)?;
+                if takes_root { sqrt_to(&variance, variance.scale())? } else { variance }
+            }
+        }))
+    }
+
+    fn results(self, groups: &[Totals]) -> DataFusionResult<ArrayRef> {
+        Numeric::collect(groups.iter().map(|totals| self.result(totals)), &NUMERIC).map_err(to_datafusion)
+    }
+
+    fn states(self, groups: &[Totals]) -> DataFusionResult<Vec<ArrayRef>> {
+        let numbers = |part: fn(&Totals) -> &Numeric| {
+            let parts = groups.iter().map(|totals| Ok((totals.count > 0).then(|| part(totals).clone())));
+            Numeric::collect(parts, &NUMERIC).map_err(to_datafusion)
+        };
+        let column = |index| match index {
+            0 => numbers(|totals| &totals.sum),
+            1 => Ok(Arc::new(UInt64Array::from_iter_values(groups.iter().map(|totals| totals.count))) as ArrayRef),
+            _ => numbers(|totals| &totals.squares),
+        };
+        (0..self.state_columns()).map(column).collect()
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+struct Totals {
+    /// A sum only asks whether it is zero, so it does not keep it exact.
+    count: u64,
+    sum: Numeric,
+    squares: Numeric,
+}
+
+impl Totals {
+    /// Adds a row of partial states, whose sum this is.
+    fn merge(&mut self, sum: &Numeric, states: &[ArrayRef], row: usize) -> Result<()> {
+        self.sum = self.sum.add(sum)?;
+        self.count += states.get(1).map_or(1, |counts| counts.as_primitive::<UInt64Type>().value(row));
+        if let Some(squares) = states.get(2) {
+            self.squares = self.squares.add(&silt_part::numeric::at(squares.as_binary_view(), row)?)?;
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn long_bytes(&self) -> usize {
+        long_size_bytes(&self.sum) + long_size_bytes(&self.squares)
+    }
+}
+
+/// Calls `visit` with the number and the value of each row that is not null and passes the filter.
+#[inline]
+fn for_each_value(
+    values: &ArrayRef,
+    filter: Option<&BooleanArray>,
+    mut visit: impl FnMut(usize, Numeric) -> Result<()>,
+) -> DataFusionResult<()> {
+    let numbers = Numbers::of(values).map_err(to_datafusion)?;
+    let offer = |row| visit(row, numbers.get(row)?);
+    match kept(values, filter) {
+        None => (0..values.len()).try_for_each(offer),
+        Some(kept) => kept.valid_indices().try_for_each(offer),
+    }
+    .map_err(to_datafusion)
+}
+
+struct GroupTotals {
+    formula: Formula,
+    groups: Vec<Totals>,
+    /// What the groups' big integers take.
+    long_bytes: usize,
+}
+
+impl GroupTotals {
+    #[inline]
+    fn change(&mut self, group: usize, change: impl FnOnce(&mut Totals) -> Result<()>) -> Result<()> {
+        let totals = &mut self.groups[group];
+        let before = totals.long_bytes();
+        change(totals)?;
+        self.long_bytes = self.long_bytes + totals.long_bytes() - before;
+        Ok(())
+    }
+
+    fn take(&mut self, emit: EmitTo) -> Vec<Totals> {
+        let taken = emit.take_needed(&mut self.groups);
+        self.long_bytes -= taken.iter().map(Totals::long_bytes).sum::<usize>();
+        taken
+    }
+}
+
+impl GroupsAccumulator for GroupTotals {
+    fn update_batch(
+        &mut self,
+        values: &[ArrayRef],
+        groups: &[usize],
+        filter: Option<&BooleanArray>,
+        group_count: usize,
+    ) -> DataFusionResult<()> {
+        self.groups.resize(group_count, Totals::default());
+        let formula = self.formula;
+        for_each_value(&values[0], filter, |row, value| self.change(groups[row], |totals| formula.add(totals, &value)))
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], group_count: usize) -> DataFusionResult<()> {
+        self.groups.resize(group_count, Totals::default());
+        for_each_value(&states[0], None, |row, sum| self.change(groups[row], |totals| totals.merge(&sum, states, row)))
+    }
+
+    fn convert_to_state(&self, values: &[ArrayRef], filter: Option<&BooleanArray>) -> DataFusionResult<Vec<ArrayRef>> {
+        let mut rows = vec![Totals::default(); values[0].len()];
+        for_each_value(&values[0], filter, |row, value| self.formula.add(&mut rows[row], &value))?;
+        self.formula.states(&rows)
+    }
+
+    fn state(&mut self, emit: EmitTo) -> DataFusionResult<Vec<ArrayRef>> {
+        self.formula.states(&self.take(emit))
+    }
+
+    fn evaluate(&mut self, emit: EmitTo) -> DataFusionResult<ArrayRef> {
+        self.formula.results(&self.take(emit))
+    }
+
+    fn size(&self) -> usize {
+        self.groups.capacity() * size_of::<Totals>() + self.long_bytes
+    }
+}
+
+/// One total: of a whole input, a window's frame, or a group's distinct values.
+#[derive(Debug)]
+struct OneTotal {
+    formula: Formula,
+    totals: Totals,
+    /// How often each value is present. Of equal ones, the first is the one that counts.
+    distinct: Option<HashMap<Numeric, u64>>,
+    frame: Option<FrameContents>,
+    /// What the big integers among the distinct values take.
+    long_bytes: usize,
+}
+
+/// What subtracting cannot undo.
+#[derive(Debug, Default)]
+struct FrameContents {
+    /// How many of the values have each scale. The greatest is that of their sum.
+    scales: BTreeMap<u16, u64>,
+    /// The values that are not finite, which are left out of the totals.
+    others: BTreeMap<Numeric, u64>,
+}
+
+fn remove_one<K: Ord>(counts: &mut BTreeMap<K, u64>, key: &K) {
+    match counts.get_mut(key) {
+        Some(count @ 2..) => *count -= 1,
+        _ => _ = counts.remove(key),
+    }
+}
+
+impl OneTotal {
+    #[inline]
+    fn add(&mut self, value: Numeric) -> Result<()> {
+        if let Some(distinct) = &mut self.distinct {
+            let copies = distinct.entry(value.clone()).or_default();
+            *copies += 1;
+            if *copies > 1 {
+                return Ok(());
+            }
+            self.long_bytes += long_size_bytes(&value);
+        }
+        match &mut self.frame {
+            Some(frame) if !value.is_finite() => {
+                *frame.others.entry(value).or_default() += 1;
+                return Ok(());
+            }
+            Some(frame) => *frame.scales.entry(value.scale()).or_default() += 1,
+            None => {}
+        }
+        self.formula.add(&mut self.totals, &value)
+    }
+
+    fn take_back(&mut self, mut value: Numeric) -> Result<()> {
+        if let Some(Entry::Occupied(mut copies)) = self.distinct.as_mut().map(|it| it.entry(value.clone())) {
+            *copies.get_mut() -= 1;
+            if *copies.get() > 0 {
+                return Ok(());
+            }
+            value = copies.remove_entry().0;
+            self.long_bytes -= long_size_bytes(&value);
+        }
+        let frame = self.frame.as_mut().expect("only a frame takes values back");
+        if !value.is_finite() {
+            remove_one(&mut frame.others, &value);
+            return Ok(());
+        }
+        remove_one(&mut frame.scales, &value.scale());
+        self.formula.take_back(&mut self.totals, &value)?;
+        let scale = frame.scales.last_key_value().map_or(0, |(&scale, _)| i32::from(scale));
+        if scale < self.totals.sum.scale().into() {
+            self.totals.sum = self.totals.sum.round(scale, Rounding::Truncate)?;
+            self.totals.squares = self.totals.squares.round(2 * scale, Rounding::Truncate)?;
+        }
+        Ok(())
+    }
+}
+
+impl Accumulator for OneTotal {
+    fn update_batch(&mut self, values: &[ArrayRef]) -> DataFusionResult<()> {
+        for_each_value(&values[0], None, |_, value| self.add(value))
+    }
+
+    fn retract_batch(&mut self, values: &[ArrayRef]) -> DataFusionResult<()> {
+        for_each_value(&values[0], None, |_, value| self.take_back(value))
+    }
+
+    fn supports_retract_batch(&self) -> bool {
+        self.frame.is_some()
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> DataFusionResult<()> {
+        if self.distinct.is_some() {
+            return states[0].as_list::<i32>().iter().flatten().try_for_each(|values| self.update_batch(&[values]));
+        }
+        for_each_value(&states[0], None, |row, sum| self.totals.merge(&sum, states, row))
+    }
+
+    fn state(&mut self) -> DataFusionResult<Vec<ScalarValue>> {
+        let Some(distinct) = &self.distinct else {
+            let states = self.formula.states(std::slice::from_ref(&self.totals))?;
+            return states.iter().map(|state| ScalarValue::try_from_array(state, 0)).collect();
+        };
+        let values = Numeric::collect(distinct.keys().map(|it| Ok(Some(it.clone()))), &NUMERIC);
+        Ok(vec![SingleRowListArrayBuilder::new(values.map_err(to_datafusion)?).build_list_scalar()])
+    }
+
+    fn evaluate(&mut self) -> DataFusionResult<ScalarValue> {
+        let mut totals = self.totals.clone();
+        for (value, copies) in self.frame.iter().flat_map(|frame| &frame.others) {
+            totals.sum = totals.sum.add(value).map_err(to_datafusion)?;
+            totals.count += copies;
+        }
+        Ok(ScalarValue::BinaryView(self.formula.result(&totals).map_err(to_datafusion)?.map(|it| it.to_bytes())))
+    }
+
+    fn size(&self) -> usize {
+        let distinct_bytes = self.distinct.as_ref().map_or(0, |it| it.capacity() * size_of::<(Numeric, u64)>());
+        size_of::<Self>() + self.totals.long_bytes() + distinct_bytes + self.long_bytes
+    }
+}
