@@ -205,7 +205,7 @@ def compare(seed, silt, postgres, counts):
             for sql in of_columns(draw):
                 check(sql)
         for _ in range(EXPRESSIONS // 3):
-            silt.execute(f"SET silt.distribute = {draw.choice(['auto', 'gather', 'shuffle'])}")
+            silt.execute(f"SET silt.distribute = {draw.choice(['auto', 'always', 'shuffle'])}")
             for sql in of_money(draw):
                 check(sql)
         silt.execute("RESET silt.distribute")

@@ -17,7 +17,6 @@ import math
 import os
 import re
 import sys
-from decimal import Decimal
 from pathlib import Path
 
 import psycopg
@@ -32,8 +31,6 @@ CONSTANTS_IN_A_QUERY = 40
 TEXT_LIKE = {"varchar": "text", "name": "text", "bpchar": "text", '"char"': "text"}
 # Mathematical libraries, and sums taken in another order, differ in their last digits.
 FLOAT_TOLERANCE = {"float4": 1e-6, "float8": 1e-14}
-QUOTIENT_PLACES = 16
-MAX_DIGITS = 38
 
 
 def type_name(oid):
@@ -46,18 +43,9 @@ def type_name(oid):
 def is_same_value(type, ours, theirs):
     if ours == theirs or None in (ours, theirs):
         return ours == theirs
-    if type in FLOAT_TOLERANCE:
-        return float(ours) != 0 and math.isclose(float(ours), float(theirs), rel_tol=FLOAT_TOLERANCE[type])
-    if type == "numeric[]":
-        pairs = itertools.zip_longest(*(re.findall(r"[^{},]+", it) for it in (ours, theirs)))
-        return all(is_same_value("numeric", *(None if it == "NULL" else it for it in pair)) for pair in pairs)
-    if type != "numeric" or not Decimal(theirs).is_finite():
+    if type not in FLOAT_TOLERANCE:
         return False
-    # A column has one scale, so zeros may follow. What Silt rounds has 16 places, and PostgreSQL rounds it elsewhere.
-    places = [len(it.partition(".")[2]) for it in (ours, theirs)]
-    digits = [sum(map(str.isdigit, it)) for it in (ours, theirs)]
-    is_rounded = (places[0] >= QUOTIENT_PLACES or digits[0] >= MAX_DIGITS) and digits[1] >= QUOTIENT_PLACES
-    return abs(Decimal(ours) - Decimal(theirs)) <= (Decimal(10) ** -min(places) if is_rounded else 0)
+    return float(ours) != 0 and math.isclose(float(ours), float(theirs), rel_tol=FLOAT_TOLERANCE[type])
 
 
 def verdict(ours, theirs):

@@ -48,6 +48,7 @@ def scripts(budget_gigabytes: float) -> list[Suite]:
         Suite("dbt", [PYTHON, "tests/dbt/run.py", SILT], cores=2, gigabytes=3),
         Suite("races", [PYTHON, "tests/races/run.py", SILT], cores=3, gigabytes=3),
         Suite("edges", [PYTHON, "tests/differential/edges.py", SILT], cores=6, gigabytes=4),
+        Suite("arithmetic", [PYTHON, "tests/differential/arithmetic.py", SILT], cores=2, gigabytes=3),
         Suite("shapes", [PYTHON, "tests/differential/shapes.py", SILT], cores=5, gigabytes=6),
         Suite("tools", unittests("tests/tools", ".venv/tools/bin/python"), cores=2, gigabytes=3),
         Suite("superset", [PYTHON, "tests/superset/run.py", SILT], cores=1, gigabytes=3),
