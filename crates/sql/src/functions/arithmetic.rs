@@ -1,13 +1,13 @@
-//! Arithmetic that fails rather than wrap, and divides decimals to a useful number of places.
+//! Arithmetic that fails rather than wrap.
 //!
 //! DataFusion's own operators can check for overflow too, but lose that flag when they are folded as constants or
 //! sent to a worker. A function keeps its name.
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, AsArray, Datum, Decimal128Array, Float64Array};
+use datafusion::arrow::array::{ArrayRef, AsArray, Datum, Float64Array};
 use datafusion::arrow::compute::kernels::numeric;
-use datafusion::arrow::datatypes::{DataType, Decimal128Type, Float64Type, i256};
+use datafusion::arrow::datatypes::{DataType, Float64Type};
 use datafusion::arrow::error::ArrowError;
 use datafusion::logical_expr::binary::BinaryTypeCoercer;
 use datafusion::logical_expr::{Operator, ScalarUDF};
@@ -18,10 +18,6 @@ use silt_core::{Error, Result};
 use super::{Call, Function, LazyUdf, Nulls};
 use crate::error::from_datafusion;
 use crate::types::convert::plain;
-use crate::types::input::too_many_places;
-
-/// The places that a quotient or an average gets, which is what PostgreSQL gives to one of ordinary size.
-pub const QUOTIENT_SCALE: i8 = 16;
 
 pub static CHECKED_ADD: LazyUdf = LazyUdf::new(|| checked("checked_add", numeric::add));
 pub static CHECKED_SUB: LazyUdf = LazyUdf::new(|| checked("checked_sub", numeric::sub));
@@ -50,14 +46,6 @@ pub static FLOAT_NULLIF: LazyUdf = LazyUdf::new(|| {
     })
 });
 
-/// Arrow keeps only four more places than the dividend has, and truncates.
-pub static NUMERIC_DIV: LazyUdf = LazyUdf::new(|| {
-    let returns = |types: &[&DataType]| rounded_type(types, |dividend, _| dividend);
-    Function::udf("decimal_div", Nulls::IfAnyArgumentIs, returns, |call| {
-        decimals(call, |[dividend, divisor], [left, right, result]| quotient(dividend, divisor, result + right - left))
-    })
-});
-
 /// DataFusion's optimiser takes `price % 1` to be 0, as it is for an integer. The type is that of its operator.
 pub static NUMERIC_REM: LazyUdf = LazyUdf::new(|| {
     let returns = |types: &[&DataType]| match types {
@@ -65,59 +53,14 @@ pub static NUMERIC_REM: LazyUdf = LazyUdf::new(|| {
         _ => None,
     };
     Function::udf("numeric_rem", Nulls::IfAnyArgumentIs, returns, |call| {
-        decimals(call, |[dividend, divisor], [left, right, result]| {
-            // At their common scale they may have 76 digits, and Arrow would let them wrap.
-            let rescaled = |value, scale: i8| Ok::<_, Error>(i256::from_i128(value) * power_of_ten(result - scale)?);
-            let rest = rescaled(dividend, left)?.checked_rem(rescaled(divisor, right)?).ok_or_else(division_by_zero)?;
-            rest.to_i128().ok_or_else(overflow)
-        })
+        call.map_numbers(|[dividend, divisor]| dividend.rem(&divisor))
     })
 });
-
-/// For products whose exact scale would leave little room before the point, such as that of two quotients.
-pub static NUMERIC_MUL: LazyUdf = LazyUdf::new(|| {
-    let returns = |types: &[&DataType]| rounded_type(types, i8::max);
-    Function::udf("decimal_mul", Nulls::IfAnyArgumentIs, returns, |call| {
-        decimals(call, |[a, b], [left, right, result]| {
-            rounded(i256::from_i128(a) * i256::from_i128(b), power_of_ten(left + right - result)?)
-        })
-    })
-});
-
-/// [`NUMERIC_DIV`] for a key, which must not be rounded.
-pub static UNROUNDED_DIV: LazyUdf = LazyUdf::new(|| {
-    let returns = |types: &[&DataType]| rounded_type(types, |dividend, _| dividend);
-    Function::udf("unrounded_div", Nulls::IfAnyArgumentIs, returns, |call| {
-        decimals(call, |[dividend, divisor], [left, right, result]| {
-            let shifted = i256::from_i128(dividend).checked_mul(power_of_ten(result + right - left)?);
-            unrounded(shifted.ok_or_else(overflow)?, i256::from_i128(divisor), "a quotient in a key")
-        })
-    })
-});
-
-/// [`NUMERIC_MUL`] for a key.
-pub static UNROUNDED_MUL: LazyUdf = LazyUdf::new(|| {
-    let returns = |types: &[&DataType]| rounded_type(types, i8::max);
-    Function::udf("unrounded_mul", Nulls::IfAnyArgumentIs, returns, |call| {
-        decimals(call, |[a, b], [left, right, result]| {
-            let product = i256::from_i128(a) * i256::from_i128(b);
-            unrounded(product, power_of_ten(left + right - result)?, "a product in a key")
-        })
-    })
-});
-
-fn unrounded(dividend: i256, divisor: i256, what: &str) -> Result<i128> {
-    match dividend.checked_rem(divisor).ok_or_else(division_by_zero)? {
-        i256::ZERO => rounded(dividend, divisor),
-        _ => Err(too_many_places(what)),
-    }
-}
 
 pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
-    let exact = [&CHECKED_ADD, &CHECKED_SUB, &CHECKED_MUL, &NUMERIC_DIV, &NUMERIC_MUL, &NUMERIC_REM];
+    let exact = [&CHECKED_ADD, &CHECKED_SUB, &CHECKED_MUL, &NUMERIC_REM];
     let others = [&FLOAT_ADD, &FLOAT_SUB, &FLOAT_MUL, &FLOAT_DIV, &FLOAT_REM, &FLOAT_NULLIF, &ONE_NAN];
-    let of_keys = [&UNROUNDED_DIV, &UNROUNDED_MUL];
-    exact.into_iter().chain(of_keys).chain(others).map(|function| Arc::clone(function)).collect()
+    exact.into_iter().chain(others).map(|function| Arc::clone(function)).collect()
 }
 
 type ArithmeticKernel = fn(&dyn Datum, &dyn Datum) -> Result<ArrayRef, ArrowError>;
@@ -181,63 +124,6 @@ pub fn exact_scale(ty: &DataType) -> Option<i8> {
         DataType::Decimal128(_, scale) => Some((*scale).max(0)),
         _ => ty.is_integer().then_some(0),
     }
-}
-
-fn rounded_type(types: &[&DataType], scale: fn(i8, i8) -> i8) -> Option<DataType> {
-    let [left, right] = types else { return None };
-    Some(DataType::Decimal128(38, scale(exact_scale(left)?, exact_scale(right)?).max(QUOTIENT_SCALE)))
-}
-
-/// Applies `operation` to each pair of unscaled values. It is also told the scales of the two, and of its result.
-fn decimals(call: &Call, operation: impl Fn([i128; 2], [i8; 3]) -> Result<i128>) -> Result<ArrayRef> {
-    let scale = |ty| exact_scale(ty).unwrap_or(0);
-    let fields = &call.arguments.arg_fields;
-    let scales = [scale(fields[0].data_type()), scale(fields[1].data_type()), scale(call.result_type())];
-    let left = call.array_as(0, &DataType::Decimal128(38, scales[0]))?;
-    let right = call.array_as(1, &DataType::Decimal128(38, scales[1]))?;
-    let pairs = left.as_primitive::<Decimal128Type>().iter().zip(right.as_primitive::<Decimal128Type>());
-    let results = pairs.map(|(a, b)| a.zip(b).map(|pair| operation(pair.into(), scales)).transpose());
-    Ok(Arc::new(results.collect::<Result<Decimal128Array>>()?.with_data_type(call.result_type().clone())))
-}
-
-const POWERS_OF_TEN: [i128; 39] = {
-    let (mut powers, mut exponent) = ([1; 39], 1);
-    while exponent < powers.len() {
-        powers[exponent] = powers[exponent - 1] * 10;
-        exponent += 1;
-    }
-    powers
-};
-
-/// `dividend × 10^shift / divisor`, rounded half away from zero.
-pub(super) fn quotient(dividend: i128, divisor: i128, shift: i8) -> Result<i128> {
-    if divisor == 0 {
-        return Err(division_by_zero());
-    }
-    // Most quotients need no more than 128 bits on the way, and those are several times as quick.
-    let narrow = || {
-        let shifted = dividend.checked_mul(*POWERS_OF_TEN.get(usize::try_from(shift).ok()?)?)?;
-        let nudged = shifted.checked_add(divisor.checked_abs()? / 2 * dividend.signum())?;
-        nudged.checked_div(divisor).filter(|result| result.unsigned_abs() < 10_u128.pow(38))
-    };
-    if let Some(result) = narrow() {
-        return Ok(result);
-    }
-    let shifted = i256::from_i128(dividend).checked_mul(power_of_ten(shift)?).ok_or_else(overflow)?;
-    rounded(shifted, i256::from_i128(divisor))
-}
-
-pub(super) fn rounded(dividend: i256, divisor: i256) -> Result<i128> {
-    let half = divisor.wrapping_abs() / i256::from_i128(2) * dividend.signum();
-    let result = dividend.checked_add(half).and_then(|nudged| (nudged / divisor).to_i128());
-    result.filter(|result| result.unsigned_abs() < 10_u128.pow(38)).ok_or_else(overflow)
-}
-
-pub(super) fn power_of_ten(exponent: i8) -> Result<i256> {
-    if let Some(&power) = usize::try_from(exponent).ok().and_then(|exponent| POWERS_OF_TEN.get(exponent)) {
-        return Ok(i256::from_i128(power));
-    }
-    u32::try_from(exponent).ok().and_then(|exponent| i256::from_i128(10).checked_pow(exponent)).ok_or_else(overflow)
 }
 
 pub(super) fn overflow() -> Error {

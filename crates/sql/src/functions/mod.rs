@@ -13,7 +13,6 @@ pub mod bpchar;
 pub mod casts;
 pub mod extremes;
 mod float_sum;
-pub mod formula;
 pub mod intervals;
 pub mod json;
 pub mod lazy;
@@ -31,7 +30,6 @@ pub mod sliding;
 pub mod sum;
 mod text;
 pub mod time;
-pub mod unbounded;
 
 use std::cell::OnceCell;
 use std::fmt;

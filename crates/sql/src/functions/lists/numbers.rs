@@ -7,12 +7,10 @@ use silt_core::numeric::Rounding;
 
 use super::List;
 use crate::functions::{arithmetic, numeric};
-use crate::functions::formula::NUMERIC_FORMULA;
 use crate::functions::numbers::{floats, integers};
 use crate::functions::numeric::exact::{self, LIKE_ARGUMENT, ROUNDED};
 use crate::functions::numeric::powers;
 use crate::functions::signature::Type::{self, *};
-use crate::functions::unbounded::{BOUNDED, UNBOUNDED};
 
 pub(super) fn list(list: &mut List) {
     list.type_names(&["bool", "boolean", "smallint", "int2", "int", "integer", "int4", "bigint", "int8"]);
@@ -59,20 +57,14 @@ fn arithmetic(list: &mut List) {
     list.operator("%").native(EXACT, EXACT);
     list.operator("-").native_prefix(Type::NUMBERS);
     list.internal(
-        "checked_add checked_sub checked_mul decimal_div decimal_mul numeric_rem float_nullif one_nan
-         checked_float_add checked_float_sub checked_float_mul checked_float_div checked_float_rem
-         unrounded_div unrounded_mul",
+        "checked_add checked_sub checked_mul numeric_rem float_nullif one_nan
+         checked_float_add checked_float_sub checked_float_mul checked_float_div checked_float_rem",
     )
     .scalars(arithmetic::all());
     list.internal(
         "numeric_add numeric_sub numeric_mul numeric_div numeric_mod numeric_neg numeric_key numeric_fit numeric_nullif",
     )
     .scalars(numeric::all());
-    list.internal("numeric_formula unbounded bounded").scalars([
-        NUMERIC_FORMULA.clone(),
-        UNBOUNDED.clone(),
-        BOUNDED.clone(),
-    ]);
 
     let abs = list.postgres("abs").kernel(&[Numeric], LIKE_ARGUMENT, |call| call.map_numbers(|[x]| Ok(x.abs())));
     for ty in [Int2, Int4, Int8, Float4, Float8] {

@@ -42,7 +42,7 @@ pub(super) fn list(list: &mut List) {
          oid_name cut_unknown_name",
     )
     .planned();
-    list.internal("pg_cast named_cast typed_case is_between numeric unrounded is_clear compare_number")
+    list.internal("pg_cast named_cast typed_case is_between numeric")
         .scalars(casts::all());
     list.internal("within_memory room_to_repeat join_texts only_row raise_error").scalars(limits::all());
     list.internal("struct named_struct get_field");
