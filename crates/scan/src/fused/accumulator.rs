@@ -72,7 +72,11 @@ impl AggregateKernel {
         let operation = match function.fun().name() {
             _ if function.is_distinct() => return None,
             "count" if is_there || argument.is::<Column>() => {
-                return Some(Self { operation: AggregateOperation::Count, argument: KernelArgument::Fixed(Term::Constant(0)), state });
+                return Some(Self {
+                    operation: AggregateOperation::Count,
+                    argument: KernelArgument::Fixed(Term::Constant(0)),
+                    state,
+                });
             }
             "sum" if is_number || ty == NUMERIC => AggregateOperation::Sum,
             "avg" if is_number || ty == NUMERIC => AggregateOperation::Average,
@@ -217,7 +221,14 @@ impl ArrayAccumulator {
         let totals = base.totals.iter().zip(base.counts.as_deref().unwrap_or(counts));
         let totals =
             totals.map(|(total, &rows)| total.wrapping_mul(own.factor).wrapping_add(for_each_row.wrapping_mul(rows)));
-        Self { kernel: self.kernel.clone(), totals: totals.collect(), counts: base.counts.clone(), room: self.room, term: self.term.clone(), scales: None }
+        Self {
+            kernel: self.kernel.clone(),
+            totals: totals.collect(),
+            counts: base.counts.clone(),
+            room: self.room,
+            term: self.term.clone(),
+            scales: None,
+        }
     }
 
     /// Whether it has totals, and has left no row out so far.
@@ -301,6 +312,8 @@ impl ArrayAccumulator {
     }
 
     pub fn size_bytes(&self) -> usize {
-        size_of_val(&self.totals[..]) + size_of_val(self.counts.as_deref().unwrap_or_default()) + self.scales.as_ref().map_or(0, Scales::size_bytes)
+        size_of_val(&self.totals[..])
+            + size_of_val(self.counts.as_deref().unwrap_or_default())
+            + self.scales.as_ref().map_or(0, Scales::size_bytes)
     }
 }

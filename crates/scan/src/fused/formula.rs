@@ -99,7 +99,10 @@ impl FrameFormula {
 /// The least and the greatest, and each row's offset from the least, of a vector that is known to be of integers, or
 /// of numbers at one scale.
 pub fn integers(vector: &Vector) -> (i64, i64, &Codes) {
-    let (Values::Ints { min, max, offsets } | Values::Numerics(Numerics { min, max, offsets, .. })) = vector.values() else { unreachable!("it is not of integers") };
+    let (Values::Ints { min, max, offsets } | Values::Numerics(Numerics { min, max, offsets, .. })) = vector.values()
+    else {
+        unreachable!("it is not of integers")
+    };
     (*min, *max, offsets)
 }
 

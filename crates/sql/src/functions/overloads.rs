@@ -301,7 +301,9 @@ fn common_type(mut elements: Vec<DataType>) -> Option<DataType> {
         Type::Array if !elements.iter().all_equal() => {
             Some(DataType::new_list(common_type(elements.iter().map(item_of).collect::<Option<_>>()?)?, true))
         }
-        Type::Numeric if !elements.iter().map(exact_scale).all_equal_value().is_ok_and(|scale| scale.is_some()) => Some(NUMERIC),
+        Type::Numeric if !elements.iter().map(exact_scale).all_equal_value().is_ok_and(|scale| scale.is_some()) => {
+            Some(NUMERIC)
+        }
         Type::Numeric | Type::Array | Type::Record => type_union_resolution(&elements),
         _ => widest.concrete().map(PgType::arrow),
     }

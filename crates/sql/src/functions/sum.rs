@@ -29,15 +29,15 @@ use datafusion::logical_expr::utils::{AggregateOrderSensitivity, format_state_na
 use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, EmitTo, GroupsAccumulator, ReversedUDAF, Signature, Volatility,
 };
-use silt_core::{Error, Numeric};
 use silt_core::error::SqlState;
+use silt_core::{Error, Numeric};
 
 use super::arithmetic::{exact_scale, overflow};
 use super::float_sum::{FloatSum, FloatSums, kept};
 use super::intervals::IntervalTotal;
-use super::sliding::FloatFrame;
 use super::numeric::totals::Formula;
 use super::rowwise::Output;
+use super::sliding::FloatFrame;
 use crate::error::to_datafusion;
 use crate::types::{BaseType, NUMERIC, PgType};
 
@@ -137,7 +137,9 @@ impl AggregateUDFImpl for Exact {
     }
 
     fn accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        Ok(self.single(&arguments, false).unwrap_or_else(|| Box::new(FloatSum::new(self.averages, arguments.is_distinct))))
+        Ok(self
+            .single(&arguments, false)
+            .unwrap_or_else(|| Box::new(FloatSum::new(self.averages, arguments.is_distinct))))
     }
 
     fn create_sliding_accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
@@ -213,15 +215,18 @@ impl GroupSums {
     fn result_of(&self, sums: &[i128], counts: &[u64]) -> Result<ArrayRef> {
         let totals = sums.iter().zip(counts).map(|(&sum, &count)| (count > 0).then_some((sum, count)));
         if self.averages {
-            let average = |(sum, count): (i128, u64)| Numeric::new(sum, self.scale as u16).div(&i128::from(count).into());
-            return Numeric::collect(totals.map(|total| total.map(average).transpose()), &NUMERIC).map_err(to_datafusion);
+            let average =
+                |(sum, count): (i128, u64)| Numeric::new(sum, self.scale as u16).div(&i128::from(count).into());
+            return Numeric::collect(totals.map(|total| total.map(average).transpose()), &NUMERIC)
+                .map_err(to_datafusion);
         } else if self.result == DataType::Int64 {
             let too_big =
                 |_| to_datafusion(Error::invalid(SqlState::OUT_OF_RANGE, "the sum is out of range for BIGINT"));
             let sums = totals.map(|total| total.map(|(sum, _)| i64::try_from(sum).map_err(too_big)).transpose());
             return Ok(Arc::new(sums.collect::<Result<Int64Array>>()?));
         }
-        let finish = |(sum, _): (i128, u64)| if sum.unsigned_abs() < 10_u128.pow(38) { Ok(sum) } else { Err(overflow()) };
+        let finish =
+            |(sum, _): (i128, u64)| if sum.unsigned_abs() < 10_u128.pow(38) { Ok(sum) } else { Err(overflow()) };
         let results = totals.map(|total| total.map(finish).transpose().map_err(to_datafusion));
         Ok(Arc::new(results.collect::<Result<Decimal128Array>>()?.with_data_type(self.result.clone())))
     }

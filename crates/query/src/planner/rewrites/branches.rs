@@ -74,7 +74,8 @@ pub(super) fn by_branches(totals: &Aggregate, functions: &dyn FunctionRegistry) 
 
 /// Whether the `max` of one value of this type is sure to be that very value.
 fn is_kept_by_max(ty: &DataType) -> bool {
-    ty.is_signed_integer() || matches!(ty, DataType::Decimal128(..) | &NUMERIC | DataType::Date32 | DataType::Timestamp(..))
+    ty.is_signed_integer()
+        || matches!(ty, DataType::Decimal128(..) | &NUMERIC | DataType::Date32 | DataType::Timestamp(..))
 }
 
 /// Whether it only filters and projects a stored table, and gives the same rows each time.

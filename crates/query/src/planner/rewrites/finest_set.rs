@@ -51,8 +51,13 @@ pub(super) fn grouped_first(totals: &Aggregate) -> Result<Option<LogicalPlan>> {
         let ty = call.params.args[0].get_type(totals.input.schema())?;
         results.push(match (call.func.name(), &ty) {
             ("count", _) => as_count(in_two_steps(call.clone()))?,
-            ("min" | "max", _) | ("sum", DataType::Int32 | DataType::Int64 | DataType::Decimal128(..) | &NUMERIC) => in_two_steps(call.clone()),
-            ("avg", DataType::Int32 | DataType::Int64 | DataType::Decimal128(..=MOST_AVERAGED_DIGITS, _) | &NUMERIC) => {
+            ("min" | "max", _) | ("sum", DataType::Int32 | DataType::Int64 | DataType::Decimal128(..) | &NUMERIC) => {
+                in_two_steps(call.clone())
+            }
+            (
+                "avg",
+                DataType::Int32 | DataType::Int64 | DataType::Decimal128(..=MOST_AVERAGED_DIGITS, _) | &NUMERIC,
+            ) => {
                 let sum = AggregateFunction { func: EXACT_SUM.clone(), ..call.clone() };
                 let count = AggregateFunction { func: count_udaf(), ..call.clone() };
                 NUMERIC_DIV.call(vec![in_two_steps(sum), in_two_steps(count)])

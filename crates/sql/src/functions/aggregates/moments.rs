@@ -81,12 +81,7 @@ impl Moments {
     pub fn decode(bytes: &[u8; ENCODED_BYTES]) -> Self {
         let floats: [f64; FLOATS] = std::array::from_fn(|index| f64::from_le_bytes(bytes.as_chunks().0[index]));
         let [count, x_sum, x_squares, y_sum, y_squares, products] = floats;
-        Self {
-            count,
-            x: Axis { sum: x_sum, squares: x_squares },
-            y: Axis { sum: y_sum, squares: y_squares },
-            products,
-        }
+        Self { count, x: Axis { sum: x_sum, squares: x_squares }, y: Axis { sum: y_sum, squares: y_squares }, products }
     }
 }
 

@@ -199,7 +199,11 @@ impl Finisher {
 }
 
 /// Calls `visit` with the number and the point of each row that has no null argument and passes the filter.
-fn for_each_point(arguments: &[ArrayRef], filter: Option<&BooleanArray>, mut visit: impl FnMut(usize, Moments)) -> Result<()> {
+fn for_each_point(
+    arguments: &[ArrayRef],
+    filter: Option<&BooleanArray>,
+    mut visit: impl FnMut(usize, Moments),
+) -> Result<()> {
     let passed = filter.map(|filter| Vec::from_iter(filter.iter().map(|passes| passes == Some(true))));
     let mut offer = |(row, point): (usize, Option<Moments>)| {
         if let Some(point) = point.filter(|_| passed.as_ref().is_none_or(|passed| passed[row])) {

@@ -6,11 +6,11 @@ use datafusion::functions::math;
 use silt_core::numeric::Rounding;
 
 use super::List;
-use crate::functions::{arithmetic, numeric};
 use crate::functions::numbers::{floats, integers};
 use crate::functions::numeric::exact::{self, LIKE_ARGUMENT, ROUNDED};
 use crate::functions::numeric::powers;
 use crate::functions::signature::Type::{self, *};
+use crate::functions::{arithmetic, numeric};
 
 pub(super) fn list(list: &mut List) {
     list.type_names(&["bool", "boolean", "smallint", "int2", "int", "integer", "int4", "bigint", "int8"]);
@@ -117,10 +117,11 @@ fn bits(list: &mut List) {
 
 fn rounding(list: &mut List) {
     let mut add = |names, rounding, of_float: fn(f64) -> f64| {
-        let entry = list
-            .postgres(names)
-            .kernel(&[Float8], Float8, move |call| call.map1(|x| Ok(of_float(x))))
-            .kernel(&[Numeric], ROUNDED, move |call| exact::round(call, rounding));
+        let entry = list.postgres(names).kernel(&[Float8], Float8, move |call| call.map1(|x| Ok(of_float(x)))).kernel(
+            &[Numeric],
+            ROUNDED,
+            move |call| exact::round(call, rounding),
+        );
         if matches!(rounding, Rounding::Nearest | Rounding::Truncate) {
             entry.kernel(&[Numeric, Int4], ROUNDED, move |call| exact::round(call, rounding));
         }
@@ -130,19 +131,24 @@ fn rounding(list: &mut List) {
     add("floor", Rounding::Floor, f64::floor);
     add("ceil ceiling", Rounding::Ceiling, f64::ceil);
     list.postgres("scale").kernel(&[Numeric], Int4, |call| call.map_numbers(|[x]| Ok(exact::scale(&x))));
-    list.postgres("min_scale").kernel(&[Numeric], Int4, |call| call.map_numbers(|[x]| Ok(exact::scale(&x.trim_scale()))));
+    list.postgres("min_scale")
+        .kernel(&[Numeric], Int4, |call| call.map_numbers(|[x]| Ok(exact::scale(&x.trim_scale()))));
     list.postgres("trim_scale").kernel(&[Numeric], Numeric, |call| call.map_numbers(|[x]| Ok(x.trim_scale())));
 }
 
 fn powers(list: &mut List) {
-    list.postgres("power pow")
-        .kernel(&[Float8, Float8], Float8, |call| call.map2(floats::power))
-        .kernel(&[Numeric, Numeric], Numeric, |call| call.map_numbers(powers::power));
+    list.postgres("power pow").kernel(&[Float8, Float8], Float8, |call| call.map2(floats::power)).kernel(
+        &[Numeric, Numeric],
+        Numeric,
+        |call| call.map_numbers(powers::power),
+    );
     macro_rules! function {
         ($name:literal, $of_both:ident) => {
-            list.postgres($name)
-                .kernel(&[Float8], Float8, |call| call.map1(floats::$of_both))
-                .kernel(&[Numeric], Numeric, |call| call.map_numbers(powers::$of_both))
+            list.postgres($name).kernel(&[Float8], Float8, |call| call.map1(floats::$of_both)).kernel(
+                &[Numeric],
+                Numeric,
+                |call| call.map_numbers(powers::$of_both),
+            )
         };
     }
     function!("sqrt", sqrt);

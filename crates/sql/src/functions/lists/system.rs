@@ -42,8 +42,7 @@ pub(super) fn list(list: &mut List) {
          oid_name cut_unknown_name",
     )
     .planned();
-    list.internal("pg_cast named_cast typed_case is_between numeric")
-        .scalars(casts::all());
+    list.internal("pg_cast named_cast typed_case is_between numeric").scalars(casts::all());
     list.internal("within_memory room_to_repeat join_texts only_row raise_error").scalars(limits::all());
     list.internal("struct named_struct get_field");
     list.refused("arrow_cast arrow_try_cast arrow_field arrow_metadata arrow_typeof cast_to_type try_cast_to_type");

@@ -38,7 +38,13 @@ pub(super) fn check_power(base: f64, exponent: f64, is_whole_exponent: bool) -> 
 
 /// `width_bucket`: which of `count` equal buckets from `first` to `last` holds a value, counting from 1. Those outside
 /// are in bucket 0 or `count + 1`. For one inside, `whole_buckets` says how many lie before it.
-pub(super) fn bucket<T: PartialOrd>(value: T, first: T, last: T, count: i32, whole_buckets: impl Fn() -> Result<i32>) -> Result<i32> {
+pub(super) fn bucket<T: PartialOrd>(
+    value: T,
+    first: T,
+    last: T,
+    count: i32,
+    whole_buckets: impl Fn() -> Result<i32>,
+) -> Result<i32> {
     if count <= 0 || first == last {
         let message = "the count must be greater than zero, and the bounds must differ";
         return Err(Error::invalid(SqlState::INVALID_BUCKET, message));

@@ -42,9 +42,8 @@ pub static NUMERIC_FIT: LazyUdf = LazyUdf::new(|| {
 });
 
 /// DataFusion's `nullif` compares bytes, and so tells `1.0` from `1`.
-pub static NUMERIC_NULLIF: LazyUdf = LazyUdf::new(|| {
-    Function::udf("numeric_nullif", Nulls::Whenever, of_exact::<2>, |call| unless_equal(call, keys))
-});
+pub static NUMERIC_NULLIF: LazyUdf =
+    LazyUdf::new(|| Function::udf("numeric_nullif", Nulls::Whenever, of_exact::<2>, |call| unless_equal(call, keys)));
 
 pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
     let operators = [&NUMERIC_ADD, &NUMERIC_SUB, &NUMERIC_MUL, &NUMERIC_DIV, &NUMERIC_MOD, &NUMERIC_NEG];

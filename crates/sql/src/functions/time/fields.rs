@@ -18,12 +18,12 @@ use crate::functions::overloads::Returns;
 use crate::functions::rowwise::Output;
 use crate::functions::rowwise::typed::{Kernels, SqlTyped, TypedOutput};
 use crate::functions::signature::Type;
-use crate::types::{NUMERIC, TimeZone};
 use crate::types::calendar::{
     DAY_MICROS, EPOCH_JULIAN_DAY, HOUR_MICROS, MINUTE_MICROS, date_of, monday_of, period_of, sql_year,
 };
 use crate::types::interval::{Interval, MONTH_DAYS};
 use crate::types::unit::Unit;
+use crate::types::{NUMERIC, TimeZone};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) enum TimeField {
@@ -105,7 +105,9 @@ impl Found {
 
     #[inline]
     fn whole(self) -> Result<Decimal<0>> {
-        let Self::Whole(whole) = self else { return Err(Error::internal("a field that has a fraction was taken for whole")) };
+        let Self::Whole(whole) = self else {
+            return Err(Error::internal("a field that has a fraction was taken for whole"));
+        };
         Ok(Decimal(whole.into()))
     }
 }
