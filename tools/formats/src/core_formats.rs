@@ -3,7 +3,8 @@
 use silt_core::change::{Action, Batch, BatchBuilder, Change};
 use silt_core::object::Publisher;
 use silt_core::{
-    ColumnType, Datum, Epoch, Error, JobId, KeyHash, Lsn, ObjectName, Schema, SchemaVersion, TableId, key, row,
+    Class, ColumnType, Datum, Epoch, Error, JobId, KeyHash, Lsn, Numeric, ObjectName, Schema, SchemaVersion, TableId,
+    key, row,
 };
 
 use crate::Record;
@@ -43,7 +44,25 @@ fn rows_keys_and_changes() {
     changes.iter().for_each(|&change| builder.push(change));
     let batch = builder.finish(TableId(1), SchemaVersion::ZERO);
 
+    let numerics = ["-12.50", "1e-300", "NaN"].map(|text| Numeric::parse(text.as_bytes()).unwrap());
+    let (shown, trimmed) = (numerics.each_ref().map(Value::from), numerics.each_ref().map(Numeric::trim_scale));
+    let (mut numeric_row, mut numeric_key) = (Vec::new(), Vec::new());
+    row::encode(shown.iter().map(Value::as_datum), &mut numeric_row);
+    key::encode(shown.iter().map(Value::as_datum), &mut numeric_key);
+
     Record::stored("rows-and-keys")
+        .sample("row-of-numerics", shown.to_vec(), numeric_row, |bytes| {
+            let mut datums = Vec::new();
+            row::decode(&Schema::new(&[("column", ColumnType::AnyNumeric); 3], 1), bytes, &mut datums)?;
+            Ok(datums.into_iter().map(Datum::to_value).collect())
+        })
+        .sample("key-of-numerics", trimmed.map(|number| number.to_string()).to_vec(), numeric_key, |bytes| {
+            let text = |value: Value| match value {
+                Value::Numeric(encoded) => Ok(Numeric::decode(&encoded)?.to_string()),
+                other => Ok(format!("{other:?}")),
+            };
+            key::decode(&[Class::Numeric; 3], bytes)?.into_iter().map(text).collect()
+        })
         .sample("row", values.to_vec(), row, move |bytes| {
             let mut datums = Vec::new();
             row::decode(&schema, bytes, &mut datums)?;

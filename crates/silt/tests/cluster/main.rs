@@ -39,6 +39,7 @@ mod memory;
 mod memory_limit;
 mod mistakes;
 mod narrowing;
+mod numerics;
 mod objects;
 mod old_snapshots;
 mod outages;
