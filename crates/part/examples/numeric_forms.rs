@@ -1,6 +1,6 @@
 //! The size and speed of a block of money in each of its forms, as `NUMERIC(12,2)` and as plain `NUMERIC`.
 //!
-//! `cargo run --release --workspace --example numeric_forms`. See journal/plain-numeric-storage.md.
+//! Build it with `cargo build --release --workspace --example numeric_forms`. See journal/plain-numeric-storage.md.
 
 use std::hint::black_box;
 use std::time::Instant;

@@ -7,7 +7,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, Schema as ArrowSchema};
+use arrow::datatypes::{DataType, Schema as ArrowSchema};
 use bytes::Bytes;
 use parquet::arrow::ArrowSchemaConverter;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
@@ -19,7 +19,7 @@ use silt_core::error::contain_panics;
 use silt_core::{ColumnId, ColumnType, Error, Result};
 
 use crate::index::DIRECTORY;
-use crate::{BLOCK_ROWS, Vector, arrow_type};
+use crate::{BLOCK_ROWS, Vector};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PageDirectory {
@@ -38,6 +38,15 @@ pub struct ColumnPages {
     /// Parquet's dictionary page, which comes first, and which each of the others needs.
     pub(super) dictionary: Option<StoredPage>,
     pub(super) pages: Vec<StoredPage>,
+    /// Empty unless Parquet has several columns for this one. Their pages do not line up, so all of them count as one page.
+    #[serde(deserialize_with = "silt_core::version::since::<16, _, _>")]
+    pub(super) leaves: Vec<StoredLeaf>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct StoredLeaf {
+    pub size_bytes: u32,
+    pub is_compressed: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -77,7 +86,10 @@ impl PageDirectory {
 
     /// The memory that it holds.
     pub fn size_bytes(&self) -> usize {
-        self.columns.iter().map(|column| size_of_val(column) + size_of_val(&column.pages[..])).sum()
+        self.columns
+            .iter()
+            .map(|column| size_of_val(column) + size_of_val(&column.pages[..]) + size_of_val(&column.leaves[..]))
+            .sum()
     }
 
     /// Returns `None` for a column that the file was written without.
@@ -136,24 +148,28 @@ impl ColumnPages {
         dictionary_bytes: usize,
         page_bytes: usize,
     ) -> Result<ArrowReaderMetadata, ParquetError> {
-        let schema_of = |ty: DataType| ArrowSchema::new(vec![Field::new("column", ty, true)]);
-        let ty = arrow_type(super::parquet_form(self.ty));
-        let stored = Arc::new(ArrowSchemaConverter::new().convert(&schema_of(ty.clone()))?);
-        let column = ColumnChunkMetaData::builder(stored.column(0))
-            .set_compression(if self.is_compressed { Compression::LZ4_RAW } else { Compression::UNCOMPRESSED })
-            .set_num_values(rows.into())
-            .set_total_compressed_size((dictionary_bytes + page_bytes) as i64)
-            .set_dictionary_page_offset(self.dictionary.as_ref().map(|_| 0))
-            .set_data_page_offset(dictionary_bytes as i64)
-            .build()?;
+        let schema_of = |text: &DataType| ArrowSchema::new(vec![super::field_of("column", self.ty, text)]);
+        let stored = Arc::new(ArrowSchemaConverter::new().convert(&schema_of(&DataType::Utf8View))?);
+        let whole =
+            [StoredLeaf { size_bytes: (dictionary_bytes + page_bytes) as u32, is_compressed: self.is_compressed }];
+        let (mut start, mut chunks) = (0, Vec::new());
+        for (leaf, column) in
+            if self.leaves.is_empty() { &whole[..] } else { &self.leaves }.iter().zip(stored.columns())
+        {
+            let chunk = ColumnChunkMetaData::builder(column.clone())
+                .set_compression(if leaf.is_compressed { Compression::LZ4_RAW } else { Compression::UNCOMPRESSED })
+                .set_num_values(rows.into())
+                .set_total_compressed_size(leaf.size_bytes.into())
+                .set_dictionary_page_offset(self.dictionary.as_ref().map(|_| start))
+                .set_data_page_offset(start + dictionary_bytes as i64);
+            chunks.push(chunk.build()?);
+            start += i64::from(leaf.size_bytes);
+        }
         let group = RowGroupMetaData::builder(stored.clone()).set_num_rows(rows.into());
-        let group = group.set_column_metadata(vec![column]).build()?;
+        let group = group.set_column_metadata(chunks).build()?;
         let file = FileMetaData::new(1, rows.into(), None, None, stored, None);
-        let read_as = match ty {
-            DataType::Utf8View if self.is_dictionary => super::dictionary_type(),
-            ty => ty,
-        };
-        let options = ArrowReaderOptions::new().with_schema(Arc::new(schema_of(read_as)));
+        let text = if self.is_dictionary { super::dictionary_type() } else { DataType::Utf8View };
+        let options = ArrowReaderOptions::new().with_schema(Arc::new(schema_of(&text)));
         ArrowReaderMetadata::try_new(Arc::new(ParquetMetaData::new(file, vec![group])), options)
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, Schema as ArrowSchema};
+use arrow::datatypes::{DataType, Schema as ArrowSchema};
 use bytes::{Buf, Bytes};
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
@@ -13,13 +13,15 @@ use parquet::file::reader::{ChunkReader, Length};
 use silt_core::error::contain_panics;
 use silt_core::{Class, ColumnId, ColumnType, Error, Result, Value};
 
-use super::{CONTENTS_KEY, StoredVector, TableOfContents, arrays, dictionary_type, parquet_form};
-use crate::{Bounds, Vector, arrow_type};
+use super::{CONTENTS_KEY, StoredVector, TableOfContents, arrays, dictionary_type, field_of, leaves_of};
+use crate::{Bounds, Vector};
 
 /// A parsed footer. Columns go by id; one that the file was written without has no type, bytes or bounds.
 #[derive(Debug)]
 pub struct FileLayout {
     contents: TableOfContents,
+    /// Where each column's leaves start among Parquet's columns, and where the last end.
+    first_leaves: Vec<usize>,
     /// The same footer, set up to read text as plain strings and as dictionaries.
     plain: ArrowReaderMetadata,
     dictionary: ArrowReaderMetadata,
@@ -40,8 +42,12 @@ impl FileLayout {
         let contents = keys.find(|entry| entry.key == CONTENTS_KEY).and_then(|entry| entry.value.as_deref());
         let contents = TableOfContents::from_text(contents.unwrap_or_default())?;
         let columns = contents.columns.len();
+        let mut first_leaves = vec![0];
+        for (index, &(_, ty)) in contents.columns.iter().enumerate() {
+            first_leaves.push(first_leaves[index] + leaves_of(ty).len());
+        }
         if contents.blocks.len() != parquet.num_row_groups()
-            || columns != parquet.file_metadata().schema_descr().num_columns()
+            || first_leaves[columns] != parquet.file_metadata().schema_descr().num_columns()
             || contents.blocks.iter().any(|block| block.len() != columns || block.is_empty())
         {
             return Err(Error::corrupt("a file's table of contents disagrees with its footer"));
@@ -50,6 +56,7 @@ impl FileLayout {
             plain: reader_metadata(&parquet, &contents, &DataType::Utf8View)?,
             dictionary: reader_metadata(&parquet, &contents, &dictionary_type())?,
             contents,
+            first_leaves,
         })
     }
 
@@ -80,8 +87,9 @@ impl FileLayout {
 
     /// How large those bytes are once they are decompressed, by the footer's account.
     pub fn uncompressed_bytes(&self, block: u32, column: ColumnId) -> Option<u64> {
-        let chunk = self.plain.metadata().row_groups().get(block as usize)?.columns().get(self.index_of(column)?)?;
-        Some(chunk.uncompressed_size().clamp(0, u32::MAX.into()) as u64)
+        let chunks = self.plain.metadata().row_groups().get(block as usize)?.columns();
+        let chunks = chunks.get(self.leaves(self.index_of(column)?))?;
+        Some(chunks.iter().map(|chunk| chunk.uncompressed_size().clamp(0, u32::MAX.into()) as u64).sum())
     }
 
     /// In the type that the column was written as.
@@ -94,13 +102,13 @@ impl FileLayout {
         let (index, StoredVector { bounds, is_dictionary, .. }) = self.stored(block, column)?;
         let rows = u64::from(bounds.rows);
         let code_bytes = |highest: u128| (u64::from(highest.checked_ilog2().unwrap_or(0)) / 8 + 1).next_power_of_two();
-        let unpacked = || self.plain.metadata().row_group(block as usize).column(index).uncompressed_size() as u64;
+        let unpacked = || self.uncompressed_bytes(block, column).unwrap_or(0);
         let values = match (self.contents.columns[index].1.class(), &bounds.min, &bounds.max) {
             (Class::Bytes, ..) if *is_dictionary => unpacked().max(rows),
             (Class::Bytes, ..) => unpacked().max(4 * rows),
             (_, Value::Int(min), Value::Int(max)) => rows * code_bytes(max.abs_diff(*min).into()),
             (_, Value::Decimal(min), Value::Decimal(max)) => rows * code_bytes(max.abs_diff(*min)),
-            (Class::Numeric, ..) => rows * 4,
+            (Class::Numeric, ..) => unpacked().max(4 * rows),
             (Class::Float, ..) => rows * 8,
             _ => rows,
         };
@@ -117,10 +125,10 @@ impl FileLayout {
         let metadata = if stored.is_dictionary { &self.dictionary } else { &self.plain };
         let slice = FileSlice { start: stored.bytes.start, bytes };
         let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(slice, metadata.clone())
-            .with_projection(ProjectionMask::leaves(metadata.parquet_schema(), [index]))
+            .with_projection(ProjectionMask::leaves(metadata.parquet_schema(), self.leaves(index)))
             .with_row_groups(vec![block as usize]);
         let read = || {
-            let items = metadata.metadata().row_group(block as usize).column(index).num_values();
+            let items = metadata.metadata().row_group(block as usize).column(self.first_leaves[index]).num_values();
             arrays::decode_in_slices(
                 reader,
                 stored.bounds.rows as usize,
@@ -129,6 +137,10 @@ impl FileLayout {
             )
         };
         contain_panics("a page", read).map_err(|error| corrupt(&error))
+    }
+
+    fn leaves(&self, index: usize) -> Range<usize> {
+        self.first_leaves[index]..self.first_leaves[index + 1]
     }
 
     fn index_of(&self, column: ColumnId) -> Option<usize> {
@@ -147,10 +159,7 @@ fn reader_metadata(
     text: &DataType,
 ) -> Result<ArrowReaderMetadata> {
     let stored = parquet.file_metadata().schema_descr().root_schema().get_fields().iter();
-    let fields = stored.zip(&contents.columns).map(|(stored, &(_, ty))| {
-        let ty = arrow_type(parquet_form(ty));
-        Field::new(stored.name(), if ty == DataType::Utf8View { text.clone() } else { ty }, true)
-    });
+    let fields = stored.zip(&contents.columns).map(|(stored, &(_, ty))| field_of(stored.name(), ty, text));
     let options = ArrowReaderOptions::new().with_schema(Arc::new(ArrowSchema::new(fields.collect::<Vec<_>>())));
     ArrowReaderMetadata::try_new(parquet.clone(), options).map_err(Error::corrupt)
 }
@@ -189,17 +198,19 @@ impl ChunkReader for FileSlice {
 /// Both fuzz targets recompute the checksums, so that the damage reaches the Parquet library.
 #[cfg(test)]
 mod tests {
-    use silt_core::{Datum, Schema};
+    use silt_core::{Datum, Numeric, Schema};
 
     use super::*;
     use crate::{FileWriter, WrittenFile};
 
     fn file() -> (Schema, WrittenFile) {
+        let short = |number: Numeric| Datum::Numeric(number.encode_short().unwrap().into());
         let columns = [
             (ColumnType::BigInt, [Datum::Int(-5), Datum::Null, Datum::Int(70_000)]),
             (ColumnType::Double, [Datum::Float(1.5), Datum::Float(2.0), Datum::Null]),
             (ColumnType::Numeric { precision: 38, scale: 0 }, [Datum::Decimal(1 << 100); 3]),
             (ColumnType::Text, [Datum::Bytes(b"one"), Datum::Null, Datum::Bytes(b"one")]),
+            (ColumnType::AnyNumeric, [short(Numeric::new(1250, 2)), Datum::Null, short(Numeric::NAN)]),
         ];
         let schema = Schema::new(&columns.map(|(ty, _)| ("column", ty)), 1);
         let mut writer = FileWriter::new(&schema).unwrap();

@@ -14,7 +14,7 @@ mod packing;
 mod pages;
 mod writer;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Field};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use serde::{Deserialize, Serialize};
@@ -24,7 +24,7 @@ use silt_core::{ColumnId, ColumnType, Error, Result};
 pub use self::directory::{ColumnPages, PageDirectory, PageLocation};
 pub use self::layout::FileLayout;
 pub use self::writer::{BlockEncoder, EncodedBlock, FileWriter, WrittenFile};
-use crate::Bounds;
+use crate::{Bounds, arrow_type};
 
 pub(crate) const CONTENTS_KEY: &str = "silt.contents";
 pub(crate) const CONTENTS: Format = Format { name: "a file's table of contents", magic: *b"SFIL" };
@@ -64,8 +64,23 @@ impl TableOfContents {
     }
 }
 
+/// A column as Parquet's writer and reader are told of it. `text` is the type in which a column of text is wanted.
+fn field_of(name: &str, ty: ColumnType, text: &DataType) -> Field {
+    if ty == ColumnType::AnyNumeric {
+        let leaves = numerics::LEAVES.map(|(name, ty)| Field::new(name, arrow_type(ty), true));
+        return Field::new_struct(name, leaves.to_vec(), false);
+    }
+    let ty = arrow_type(parquet_form(ty));
+    Field::new(name, if ty == DataType::Utf8View { text.clone() } else { ty }, true)
+}
+
+/// The types of the columns that Parquet has for one of a table's. They lie end to end in each row group.
+fn leaves_of(ty: ColumnType) -> Vec<ColumnType> {
+    if ty == ColumnType::AnyNumeric { numerics::LEAVES.map(|(_, ty)| ty).to_vec() } else { vec![parquet_form(ty)] }
+}
+
 /// The type that a column is written to Parquet as. Parquet's own interval has neither signs nor microseconds, so an
-/// interval is written as its text in ISO 8601, which is what its vector holds. So is a plain `NUMERIC`: see [`numerics`].
+/// interval is written as its text in ISO 8601, which is what its vector holds.
 fn parquet_form(ty: ColumnType) -> ColumnType {
     match ty {
         ColumnType::Interval | ColumnType::AnyNumeric => ColumnType::Text,

@@ -1,78 +1,78 @@
-//! A plain `NUMERIC` is written to Parquet as its text, because a decimal there has one scale for the whole file.
+//! A plain `NUMERIC` in Parquet, whose own decimal has one scale for the whole file. It is a group of three columns:
 //!
-//! A number such as `1e100000` has few bytes and a very long text. So that a block stays near its size in memory, it is
-//! written as `\x` and its bytes in hexadecimal.
+//! ```text
+//!            unscaled   scale   text
+//! 12.50      1250       2       null
+//! NaN        null       null    NaN       and so is any number with more digits than 64 bits hold
+//! ```
+//!
+//! The first two are packed as integers are, so a scale that never changes takes next to nothing. An array is a list of texts.
+//!
+//! A number such as `1e100000` has few bytes and a very long text. So that a block stays near its size in memory, its text is
+//! `\x` and its bytes in hexadecimal.
 
-use arrow::array::{Array, AsArray};
-use arrow::datatypes::Int32Type;
+use arrow::array::{Array, AsArray, StructArray};
+use arrow::datatypes::{Int32Type, Int64Type};
 use silt_core::numeric::Encoded;
 use silt_core::{Class, ColumnType, Datum, Error, Numeric, Result};
 
+use crate::vector::Unaligned;
 use crate::vector::composite::{items_of, push_item};
-use crate::vector::{Unaligned, Values};
 use crate::{Vector, VectorBuilder};
+
+pub(super) const LEAVES: [(&str, ColumnType); 3] =
+    [("unscaled", ColumnType::BigInt), ("scale", ColumnType::Int), ("text", ColumnType::Text)];
 
 /// A number whose text would be longer than this, and three characters for each of its bytes, is written in hexadecimal.
 const FREE_CHARACTERS: usize = 64;
 
-/// The vector that Parquet is given for a column of this type, unless that is the column's own.
-pub(super) fn to_stored(vector: &Vector, ty: ColumnType) -> Result<Option<Vector>> {
+/// A vector for each of the [leaves](super::leaves_of) of a column of this type.
+pub(super) fn to_leaves(vector: &Vector, ty: ColumnType) -> Result<Vec<Vector>> {
     let mut text = Vec::new();
-    match ty {
-        ColumnType::AnyNumeric => {
-            let mut texts = VectorBuilder::new(Class::Bytes);
-            for row in 0..vector.len() {
-                texts.push(match vector.values() {
-                    Values::Numerics(numerics)
-                        if let Some(number) = numerics.coded(row).filter(|_| !vector.is_null(row)) =>
-                    {
-                        text.clear();
-                        number.write(&mut text);
-                        Datum::Bytes(&text)
-                    }
-                    _ => spell(vector.get(row), &mut text)?,
-                });
-            }
-            Ok(Some(texts.finish()))
-        }
-        _ if ty.item() == ColumnType::AnyNumeric => {
-            map_items(vector, Class::Numeric, |item, out| spell(item, &mut text).map(|item| push_item(item, out)))
-                .map(Some)
-        }
-        _ => Ok(None),
+    if ty.item() != ColumnType::AnyNumeric {
+        return Ok(vec![vector.clone()]);
     }
+    if ty != ColumnType::AnyNumeric {
+        let push = |item: Datum<'_>, out: &mut _| spell(item, &mut text).map(|item| push_item(item, out));
+        return Ok(vec![map_items(vector, Class::Numeric, push)?]);
+    }
+    let mut numbers = Unaligned::with_capacity(vector.len());
+    (0..vector.len()).for_each(|row| numbers.push_row(vector, row));
+    let [unscaled, scales] = numbers.parts();
+    if unscaled.null_count() == vector.null_count() {
+        return Ok(vec![unscaled, scales, Vector::constant(Class::Bytes, Datum::Null, vector.len())]);
+    }
+    let mut texts = VectorBuilder::new(Class::Bytes);
+    for row in 0..vector.len() {
+        texts.push(if unscaled.is_null(row) { spell(vector.get(row), &mut text)? } else { Datum::Null });
+    }
+    Ok(vec![unscaled, scales, texts.finish()])
 }
 
 /// The vector of a column of this type, from what Parquet has given.
 pub(super) fn from_stored(array: &dyn Array, ty: ColumnType) -> Result<Vector> {
-    if ty != ColumnType::AnyNumeric {
-        let (vector, mut scratch) = (Vector::from_arrow(array)?, Vec::new());
-        if ty.item() != ColumnType::AnyNumeric {
-            return Ok(vector);
-        }
-        return map_items(&vector, Class::Bytes, |item, out| {
-            let number = if let Datum::Bytes(text) = item { Some(read(text)?) } else { None };
-            push_item(number.map_or(Datum::Null, |number| Datum::Numeric(Encoded::of(&number, &mut scratch))), out);
-            Ok(())
-        });
+    if let Some(group) = array.as_struct_opt() {
+        return from_group(group);
     }
-    let mut numbers = Unaligned::with_capacity(array.len());
-    if let Some(dictionary) = array.as_dictionary_opt::<Int32Type>() {
-        // The word of a null row is empty.
-        let words = dictionary.values().as_string::<i32>().iter().map(|word| read(word?.as_bytes()).ok());
-        let words = Vec::from_iter(words);
-        for code in dictionary.keys() {
-            match code.map(|code| words.get(code as usize)) {
-                None => numbers.push_null(),
-                Some(Some(Some(number))) => numbers.push_number(number),
-                Some(_) => return Err(malformed()),
-            }
-        }
-    } else {
-        for text in array.as_string_view_opt().ok_or_else(malformed)? {
-            match text {
-                None => numbers.push_null(),
-                Some(text) => numbers.push_number(&read(text.as_bytes())?),
+    let (vector, mut scratch) = (Vector::from_arrow(array)?, Vec::new());
+    if ty.item() != ColumnType::AnyNumeric {
+        return Ok(vector);
+    }
+    map_items(&vector, Class::Bytes, |item, out| {
+        let number = if let Datum::Bytes(text) = item { Some(read(text)?) } else { None };
+        push_item(number.map_or(Datum::Null, |number| Datum::Numeric(Encoded::of(&number, &mut scratch))), out);
+        Ok(())
+    })
+}
+
+fn from_group(group: &StructArray) -> Result<Vector> {
+    let [unscaled, scales, texts] = group.columns() else { return Err(malformed()) };
+    let (unscaled, scales) = (unscaled.as_primitive::<Int64Type>(), scales.as_primitive::<Int32Type>());
+    let mut numbers = Unaligned::of_parts(unscaled, scales).ok_or_else(malformed)?;
+    if texts.null_count() < texts.len() {
+        for (row, text) in texts.as_string_view().iter().enumerate() {
+            if let Some(text) = text {
+                numbers.set_other(row, &read(text.as_bytes())?);
             }
         }
     }

@@ -7,19 +7,21 @@ use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, Field, Schema as ArrowSchema, SchemaRef};
 use bytes::Bytes;
 use itertools::izip;
-use parquet::arrow::arrow_writer::{ArrowColumnChunk, ArrowRowGroupWriterFactory, ArrowWriterOptions, compute_leaves};
+use parquet::arrow::arrow_writer::{
+    ArrowColumnChunk, ArrowColumnWriter, ArrowRowGroupWriterFactory, ArrowWriterOptions, compute_leaves,
+};
 use parquet::arrow::{ArrowWriter, PARQUET_FIELD_ID_META_KEY};
 use parquet::basic::Compression;
-use parquet::file::metadata::KeyValue;
+use parquet::file::metadata::{ColumnChunkMetaData, KeyValue};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::SchemaDescriptor;
 use silt_core::catalog::ColumnStats;
 use silt_core::{ColumnType, Error, Result, Schema};
 
-use super::directory::{ColumnPages, PageDirectory, StoredPage};
+use super::directory::{ColumnPages, PageDirectory, StoredLeaf, StoredPage};
 use super::pages::{self, PageSize, Pages};
-use super::{CONTENTS_KEY, PAGE_ROWS, StoredVector, TableOfContents, arrays, numerics, parquet_form};
+use super::{CONTENTS_KEY, PAGE_ROWS, StoredVector, TableOfContents, arrays, field_of, leaves_of, numerics};
 use crate::vector::Values;
 use crate::{BLOCK_ROWS, Bounds, Vector, arrow_type};
 
@@ -46,10 +48,11 @@ pub struct BlockEncoder {
 
 pub struct EncodedBlock {
     rows: u32,
-    columns: Vec<(EncodedColumn, Bounds, bool)>,
+    /// The leaves of each column, its bounds, and whether it is a dictionary.
+    columns: Vec<(Vec<EncodedLeaf>, Bounds, bool)>,
 }
 
-enum EncodedColumn {
+enum EncodedLeaf {
     Ours(Pages),
     Library(ArrowColumnChunk, Vec<PageSize>),
 }
@@ -69,7 +72,7 @@ impl FileWriter {
     pub fn new(schema: &Schema) -> Result<Self> {
         let fields = schema.columns.iter().map(|column| {
             let id = HashMap::from([(PARQUET_FIELD_ID_META_KEY.to_owned(), column.id.to_string())]);
-            Field::new(&column.name, arrow_type(parquet_form(column.ty)), true).with_metadata(id)
+            field_of(&column.name, column.ty, &DataType::Utf8View).with_metadata(id)
         });
         let arrow_schema = Arc::new(ArrowSchema::new(fields.collect::<Vec<_>>()));
         let options = ArrowWriterOptions::new().with_properties(properties()).with_skip_arrow_metadata(true);
@@ -117,28 +120,34 @@ impl FileWriter {
         assert!(self.rows.is_multiple_of(BLOCK_ROWS), "a block follows one that was not full");
         let mut group = self.parquet.next_row_group().map_err(Error::internal)?;
         let mut described = Vec::new();
-        for (chunk, bounds, is_dictionary) in block.columns {
-            let (appended, sizes) = match chunk {
-                EncodedColumn::Ours(pages) => (group.append_column(&pages.bytes, pages.described), pages.sizes),
-                EncodedColumn::Library(chunk, sizes) => (chunk.append_to_row_group(&mut group), sizes),
-            };
-            appended.map_err(Error::internal)?;
-            described.push((bounds, is_dictionary, sizes));
+        for (leaves, bounds, is_dictionary) in block.columns {
+            let sizes = leaves.into_iter().map(|leaf| match leaf {
+                EncodedLeaf::Ours(pages) => group.append_column(&pages.bytes, pages.described).map(|()| pages.sizes),
+                EncodedLeaf::Library(chunk, sizes) => chunk.append_to_row_group(&mut group).map(|()| sizes),
+            });
+            described.push((bounds, is_dictionary, sizes.collect::<Result<Vec<_>, _>>().map_err(Error::internal)?));
         }
         let group = group.close().map_err(Error::internal)?;
         self.parquet.flush()?;
         let mut vectors = Vec::new();
         let mut columns = Vec::new();
-        for (chunk, (bounds, is_dictionary, sizes), &(id, ty)) in
-            izip!(group.columns(), described, &self.contents.columns)
-        {
-            let (start, len) = chunk.byte_range();
+        let mut chunks = group.columns();
+        for ((bounds, is_dictionary, sizes), &(id, ty)) in described.into_iter().zip(&self.contents.columns) {
+            let own = chunks.split_off(..sizes.len()).expect("each leaf has a chunk");
+            let (start, len) = (own[0].byte_range().0, own.iter().map(|chunk| chunk.byte_range().1).sum::<u64>());
             let written = &self.parquet.inner()[(start - self.taken_bytes) as usize..][..len as usize];
             let checksum = crc32fast::hash(written);
             vectors.push(StoredVector { bytes: start..start + len, checksum, bounds, is_dictionary });
-            let (dictionary, pages) = stored_pages(written, &sizes);
-            let is_compressed = chunk.compression() != Compression::UNCOMPRESSED;
-            columns.push(ColumnPages { id, ty, is_compressed, is_dictionary, start, dictionary, pages });
+            let leaf = |chunk: &ColumnChunkMetaData| StoredLeaf {
+                size_bytes: chunk.byte_range().1 as u32,
+                is_compressed: chunk.compression() != Compression::UNCOMPRESSED,
+            };
+            let whole = [PageSize { rows: block.rows, size_bytes: len as u32 }];
+            let (sizes, leaves) =
+                if own.len() == 1 { (&sizes[0][..], Vec::new()) } else { (&whole[..], own.iter().map(leaf).collect()) };
+            let (dictionary, pages) = stored_pages(written, sizes);
+            let is_compressed = leaf(&own[0]).is_compressed;
+            columns.push(ColumnPages { id, ty, is_compressed, is_dictionary, start, dictionary, pages, leaves });
         }
         self.contents.blocks.push(vectors);
         self.rows += block.rows;
@@ -176,31 +185,42 @@ impl BlockEncoder {
         let rows = vectors[0].len();
         assert!(rows > 0 && rows <= BLOCK_ROWS as usize, "a block of {rows} rows");
         assert!(vectors.len() == self.types.len() && vectors.iter().all(|vector| vector.len() == rows));
-        let writers = self.columns.create_column_writers(0).map_err(Error::internal)?;
-        let columns = writers.into_iter().enumerate().map(|(index, mut writer)| {
-            let bounds = vectors[index].bounds();
-            let respelled = numerics::to_stored(&vectors[index], self.types[index])?;
-            let (vector, ty) = (respelled.as_ref().unwrap_or(&vectors[index]), parquet_form(self.types[index]));
-            let is_dictionary = matches!(vector.values(), Values::Dictionary { .. });
-            vector.check_text(ty)?;
-            if let Some(pages) = pages::encode(vector, &bounds, self.stored.column(index)) {
-                return Ok((EncodedColumn::Ours(pages.map_err(Error::internal)?), bounds, is_dictionary));
-            }
-            let mut write = |array: ArrayRef| {
-                let leaves = compute_leaves(self.schema.field(index), &array).map_err(Error::internal)?;
-                leaves.iter().try_for_each(|leaf| writer.write(leaf)).map_err(Error::internal)
-            };
-            if matches!(arrow_type(ty), DataType::List(_)) {
-                arrays::encode_in_slices(vector, ty, write)?;
-            } else {
-                write(vector.to_arrow(ty)?)?;
-            }
-            let mut chunk = writer.close().map_err(Error::internal)?;
-            let sizes = take_page_sizes(&mut chunk, rows as u32);
-            Ok((EncodedColumn::Library(chunk, sizes), bounds, is_dictionary))
+        let mut writers = self.columns.create_column_writers(0).map_err(Error::internal)?.into_iter().enumerate();
+        let columns = izip!(vectors, self.types.iter(), self.schema.fields()).map(|(vector, &ty, field)| {
+            let bounds = vector.bounds();
+            let leaves = izip!(numerics::to_leaves(vector, ty)?, leaves_of(ty), writers.by_ref());
+            let leaves = leaves.map(|(leaf, leaf_type, (index, writer))| {
+                let own_bounds = (leaf_type != ty).then(|| leaf.bounds());
+                leaf.check_text(leaf_type)?;
+                match pages::encode(&leaf, own_bounds.as_ref().unwrap_or(&bounds), self.stored.column(index)) {
+                    Some(pages) => pages.map(EncodedLeaf::Ours).map_err(Error::internal),
+                    None => encode_by_library(&leaf, leaf_type, field, writer),
+                }
+            });
+            Ok((leaves.collect::<Result<_>>()?, bounds, matches!(vector.values(), Values::Dictionary { .. })))
         });
         Ok(EncodedBlock { rows: rows as u32, columns: columns.collect::<Result<_>>()? })
     }
+}
+
+fn encode_by_library(
+    vector: &Vector,
+    ty: ColumnType,
+    field: &Field,
+    mut writer: ArrowColumnWriter,
+) -> Result<EncodedLeaf> {
+    let mut write = |array: ArrayRef| {
+        let leaves = compute_leaves(field, &array).map_err(Error::internal)?;
+        leaves.iter().try_for_each(|leaf| writer.write(leaf)).map_err(Error::internal)
+    };
+    if matches!(arrow_type(ty), DataType::List(_)) {
+        arrays::encode_in_slices(vector, ty, write)?;
+    } else {
+        write(vector.to_arrow(ty)?)?;
+    }
+    let mut chunk = writer.close().map_err(Error::internal)?;
+    let sizes = take_page_sizes(&mut chunk, vector.len() as u32);
+    Ok(EncodedLeaf::Library(chunk, sizes))
 }
 
 /// Takes the library's offset index out of a column, because the page directory has the same and the checksums too.

@@ -49,7 +49,7 @@ impl Bounds {
 impl Vector {
     /// Free for integers; otherwise it reads the values.
     pub fn bounds(&self) -> Bounds {
-        let (nulls, rows) = (self.nulls().map_or(0, |nulls| nulls.null_count()) as u32, self.len() as u32);
+        let (nulls, rows) = (self.null_count() as u32, self.len() as u32);
         let (min, max) = match &self.values {
             _ if nulls == rows => (Datum::Null, Datum::Null),
             Values::Ints { min, max, .. } => (self.int_datum(*min), self.int_datum(*max)),

@@ -67,7 +67,7 @@ fn join_ints(
     let (mut bounds, mut parts) = (None, Vec::new());
     for source in sources {
         let (min, max, offsets) = ints_of(&source.values)?;
-        let has_values = source.nulls.as_ref().map_or(0, NullBuffer::null_count) < source.len();
+        let has_values = source.null_count() < source.len();
         if has_values {
             bounds = Some(bounds.map_or((min, max), |(low, high)| (min.min(low), max.max(high))));
         }

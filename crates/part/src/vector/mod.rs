@@ -125,6 +125,10 @@ impl Vector {
         self.nulls.as_ref()
     }
 
+    pub fn null_count(&self) -> usize {
+        self.nulls.as_ref().map_or(0, NullBuffer::null_count)
+    }
+
     pub fn len(&self) -> usize {
         match &self.values {
             Values::Ints { offsets: codes, .. } | Values::Dictionary { codes, .. } => codes.len(),

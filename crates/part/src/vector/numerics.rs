@@ -9,7 +9,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::buffer::{NullBuffer, ScalarBuffer};
+use arrow::array::{Array, Int32Array, Int64Array};
+use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use silt_core::numeric::{Encoded, POWERS_OF_TEN, SHORT_BYTES};
 use silt_core::{Class, Numeric};
 
@@ -155,27 +156,42 @@ impl Unaligned {
             Some((coefficient, scale @ ..=MAX_SCALE)) if let Ok(coefficient) = coefficient.try_into() => {
                 self.push_parts(coefficient, scale);
             }
-            _ => self.push_other(|out| out.extend_from_slice(encoded)),
+            _ => self.push_other(encoded),
         }
     }
 
-    #[inline]
-    pub fn push_number(&mut self, number: &Numeric) {
-        match number.small() {
-            Some((coefficient, scale))
-                if scale <= MAX_SCALE.into()
-                    && let Ok(coefficient) = coefficient.try_into() =>
-            {
-                self.push_parts(coefficient, scale as u8);
-            }
-            _ => self.push_other(|out| number.encode(out)),
-        }
-    }
-
-    fn push_other(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
+    fn push_other(&mut self, encoded: &[u8]) {
         self.push_parts(self.ends.len() as i64, OTHER);
-        encode(&mut self.others);
+        self.others.extend_from_slice(encoded);
         self.ends.push(self.others.len());
+    }
+
+    /// Replaces a row by a number that has no [parts](Self::parts).
+    pub fn set_other(&mut self, row: usize, number: &Numeric) {
+        (self.coefficients[row], self.scales[row]) = (self.ends.len() as i64, OTHER);
+        number.encode(&mut self.others);
+        self.ends.push(self.others.len());
+    }
+
+    /// Each row's coefficient, and its scale. Both are null where the number is not finite, or too long.
+    pub fn parts(&self) -> [Vector; 2] {
+        let has_parts = |row: usize| self.scales[row] <= MAX_SCALE;
+        let nulls = Some(NullBuffer::new(BooleanBuffer::collect_bool(self.len(), has_parts)));
+        let nulls = nulls.filter(|nulls| nulls.null_count() > 0);
+        [
+            Vector::from_ints(Class::Int, &self.coefficients, nulls.clone()),
+            Vector::from_ints(Class::Int, &self.scales, nulls),
+        ]
+    }
+
+    /// A row with no parts is null. Returns `None` if a scale is out of range.
+    pub fn of_parts(coefficients: &Int64Array, scales: &Int32Array) -> Option<Self> {
+        let mut narrow = Vec::from_iter(scales.values().iter().map(|&scale| (scale as u32).min(OTHER.into()) as u8));
+        if let Some(nulls) = scales.nulls() {
+            (!nulls.inner()).set_indices().for_each(|row| narrow[row] = NULL);
+        }
+        let is_sound = narrow.iter().fold(true, |is_sound, &scale| is_sound & ((scale <= MAX_SCALE) | (scale == NULL)));
+        is_sound.then(|| Self { coefficients: coefficients.values().to_vec(), scales: narrow, ..Self::default() })
     }
 
     /// Codes are taken without being encoded on their way.
@@ -211,7 +227,9 @@ impl Unaligned {
 
     pub fn slice(&self, rows: Range<usize>) -> Vector {
         let (coefficients, scales) = (&self.coefficients[rows.clone()], &self.scales[rows.clone()]);
-        let nulls = scales.contains(&NULL).then(|| NullBuffer::from_iter(scales.iter().map(|&scale| scale != NULL)));
+        let nulls = scales
+            .contains(&NULL)
+            .then(|| NullBuffer::new(BooleanBuffer::collect_bool(scales.len(), |row| scales[row] != NULL)));
         let first = scales.iter().copied().find(|&scale| scale != NULL).unwrap_or(0);
         let values = if first != OTHER && scales.iter().fold(true, |same, &it| same & ((it == first) | (it == NULL))) {
             Values::Numerics(narrow(coefficients, nulls.clone(), first))

@@ -173,9 +173,14 @@ async fn binary_parameters_and_results_have_the_words_of_postgresql() {
 async fn another_engine_reads_them_from_the_base_files() {
     let cluster = Cluster::with(&["--query-nodes=1"]).await;
     let client = cluster.client(0).await;
-    rows(&client, "CREATE TABLE t (n NUMERIC, a NUMERIC[]); INSERT INTO t VALUES (-1.50, '{NaN,2}'); CHECKPOINT").await;
+    rows(
+        &client,
+        "CREATE TABLE t (n NUMERIC, a NUMERIC[]); INSERT INTO t VALUES (-1.50, '{NaN,2}'), ('inf', NULL); CHECKPOINT",
+    )
+    .await;
     let files = format!("read_parquet('{}/**/*.parquet')", cluster.dir.display());
-    assert_eq!(duckdb(&[format!("SELECT concat_ws(' ', n, a[1], a[2]) FROM {files}")]).await, [["-1.50 NaN 2"]]);
+    let query = format!("SELECT concat_ws(' ', n.unscaled, n.scale, n.text, a[1], a[2]) FROM {files} ORDER BY 1");
+    assert_eq!(duckdb(&[query]).await, [["-150 2 NaN 2", "Infinity"]]);
 }
 
 #[tokio::test]
