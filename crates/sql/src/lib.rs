@@ -9,7 +9,6 @@ pub mod batch_rows;
 pub mod cancel;
 pub mod error;
 pub mod functions;
-pub mod long_numbers;
 pub mod plan_walk;
 pub mod print;
 pub mod scratch;

@@ -4,7 +4,7 @@ use silt_core::change::{Action, Batch, BatchBuilder, Change};
 use silt_core::object::Publisher;
 use silt_core::{
     Class, ColumnType, Datum, Epoch, Error, JobId, KeyHash, Lsn, Numeric, ObjectName, Schema, SchemaVersion, TableId,
-    key, row,
+    Value, key, row,
 };
 
 use crate::Record;

@@ -73,8 +73,9 @@ impl<'a> Spelling<'a> {
     }
 }
 
+/// Whether a number is negative, and what follows its sign.
 #[inline]
-fn split_sign(input: &[u8]) -> (bool, &[u8]) {
+pub fn split_sign(input: &[u8]) -> (bool, &[u8]) {
     match input {
         [b'-', rest @ ..] => (true, rest),
         [b'+', rest @ ..] => (false, rest),

@@ -19,7 +19,7 @@ use datafusion::arrow::datatypes::{
     IntervalMonthDayNanoType, IntervalUnit, Time64NanosecondType, TimeUnit, TimestampMicrosecondType,
 };
 use silt_core::error::SqlState;
-use silt_core::{ColumnType, Datum, Error, Result};
+use silt_core::{ColumnType, Datum, Error, Numeric, Result};
 use silt_part::VectorBuilder;
 
 use super::calendar::{DAY_MICROS, overflow};
@@ -75,7 +75,7 @@ pub fn cast(values: &ArrayRef, to: &DataType, zone: &TimeZone) -> Result<ArrayRe
         Some(Route::NarrowFloat) => narrow_floats(values)?,
         Some(Route::NearestFloat(scale)) => {
             let decimals = values.as_primitive::<Decimal128Type>();
-            Arc::new(decimals.unary::<_, Float64Type>(|unscaled| nearest_float(unscaled, scale)))
+            Arc::new(decimals.try_unary::<_, Float64Type, _>(|unscaled| Numeric::new(unscaled, scale).to_f64())?)
         }
         Some(Route::RoundFloat) => {
             let floats = plain(values, &DataType::Float64)?;
@@ -133,7 +133,7 @@ enum Route {
     ThroughText,
     Reread,
     /// From a decimal of this scale.
-    NearestFloat(i8),
+    NearestFloat(u16),
     RoundFloat,
     NarrowFloat,
     RoundDecimal,
@@ -176,7 +176,9 @@ impl Route {
             // Arrow divides by a power of ten, and so rounds twice.
             (Decimal128(..), Float32) => Self::Reread,
             // Up to this many digits, both sides of that division are exact.
-            (Decimal128(digits, scale), Float64) if u32::from(*digits) > f64::DIGITS => Self::NearestFloat(*scale),
+            (&Decimal128(digits, scale @ 0..), Float64) if u32::from(digits) > f64::DIGITS => {
+                Self::NearestFloat(scale as u16)
+            }
             (Decimal128(_, from), Decimal128(_, to)) if to < from => Self::Rescale,
             (Interval(_), Duration(_)) => Self::Flatten,
             (Duration(_), Interval(_)) => Self::IntoDays,
@@ -206,19 +208,6 @@ fn floats_as_decimals(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     let floats = plain(values, &DataType::Float64)?;
     let decimals = floats.as_primitive::<Float64Type>().iter().map(|float| float.map(read).transpose());
     Ok(Arc::new(decimals.collect::<Result<Decimal128Array>>()?.with_data_type(silt_part::arrow_type(ty))))
-}
-
-/// The float that is nearest to `unscaled × 10^-scale`.
-pub fn nearest_float(unscaled: i128, scale: i8) -> f64 {
-    const EXACT_POWERS: [f64; 23] = [
-        1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15, 1e16, 1e17, 1e18, 1e19,
-        1e20, 1e21, 1e22,
-    ];
-    match usize::try_from(scale).ok().and_then(|scale| EXACT_POWERS.get(scale)) {
-        // A quotient of two exact floats is rounded only once.
-        Some(power) if unscaled.unsigned_abs() <= 1 << f64::MANTISSA_DIGITS => unscaled as f64 / power,
-        _ => format!("{unscaled}e{}", -i32::from(scale)).parse().expect("it is a number"),
-    }
 }
 
 /// Arrow would give an infinity, or zero.

@@ -13,10 +13,6 @@ use silt_core::{ColumnType, Error, Result};
 pub const MAX_VARCHAR: u64 = 10 << 20;
 /// The most that a value of the type `name` holds.
 pub const MAX_NAME_BYTES: usize = 63;
-/// Any `BIGINT` fits, and so does a quotient, which has 16 places.
-pub const PLAIN_SCALE: u8 = 16;
-/// Nobody chose its scale, so digits that are written to it are [refused, and not rounded off](super::input::text).
-pub const PLAIN_NUMERIC: ColumnType = ColumnType::Numeric { precision: 38, scale: PLAIN_SCALE };
 
 /// The type that a cast to this name gives.
 pub fn column_type(ty: &DataType) -> Result<ColumnType> {

@@ -13,11 +13,6 @@ use silt_part::VectorBuilder;
 use super::output::Printer;
 use super::{BaseType, PgType, TimeZone, input};
 
-/// The decimals of most languages have no more places than this.
-const MAX_USUAL_SCALE: u8 = 28;
-/// A number with no more digits than a float always keeps was meant exactly.
-const FLOAT_DIGITS: u32 = f64::DIGITS;
-
 /// A `$n`, as the client sent it.
 #[derive(Clone, Debug)]
 pub struct Parameter {
@@ -55,15 +50,6 @@ impl Parameter {
     /// Whether it ends in spaces, and its places must say whether those count.
     pub fn has_open_spaces(&self) -> bool {
         self.is_open() && self.bytes.as_ref().is_some_and(|text| text.ends_with(b" "))
-    }
-
-    /// Its scale, if it is a `NUMERIC` with so many places that a sum or a product would hardly fit in 38 digits. Some drivers send
-    /// a float so, with all the digits of its exact value.
-    pub fn long_scale(&self, zone: &TimeZone) -> Option<u8> {
-        self.ty?.as_column().filter(|ty| matches!(ty, ColumnType::Numeric { .. }))?;
-        let number = input::Decimal::from_text(self.text(zone).ok()??.as_bytes()).ok()?;
-        (number.scale > MAX_USUAL_SCALE && number.unscaled.unsigned_abs() >= 10_u128.pow(FLOAT_DIGITS))
-            .then_some(number.scale)
     }
 
     pub fn text(&self, zone: &TimeZone) -> Result<Option<Cow<'_, str>>> {

@@ -11,9 +11,9 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 use serde_json::value::RawValue;
 use silt_core::error::SqlState;
+use silt_core::numeric::Spelling;
 use silt_core::{ColumnType, Error, Result};
 
-use super::number::Spelling;
 use super::{not_a, out_of_range, utf8};
 
 /// Bounds the stack, and the work: each level reads its contents again.

@@ -19,10 +19,8 @@ use silt_part::vector::composite::{encode_interval, push_item};
 
 pub use self::array::array_items;
 pub(super) use self::array::{binary_items, several_dimensions};
-pub(crate) use self::number::Spelling;
-pub use self::number::{
-    Decimal, binary_as_text, check_int, is_printed_float, is_rounded_at, rounded_decimal, too_many_places,
-};
+use self::number::binary_as_text;
+pub use self::number::{check_int, rounded_decimal};
 use super::calendar::{DAY_MICROS, POSTGRES_EPOCH_DAYS, overflow};
 pub use super::calendar::{check_date, check_timestamp};
 use super::{PgType, TimeZone};
@@ -38,8 +36,8 @@ pub fn text<'a>(ty: ColumnType, input: &'a [u8], zone: &TimeZone, scratch: &'a m
         Char { max_chars } => Datum::Bytes(unpadded(varchar(input, max_chars)?)),
         Boolean => Datum::Int(boolean(input).ok_or_else(|| not_a(ty, input))?.into()),
         Real | Double => Datum::Float(number::float(ty, input)?),
-        Numeric { precision, scale } => Datum::Decimal(number::written_decimal(input, precision, scale)?),
-        AnyNumeric => Datum::Numeric(Encoded::of(&number::numeric(input)?, scratch)),
+        Numeric { precision, scale } => Datum::Decimal(rounded_decimal(input, precision, scale)?),
+        AnyNumeric => Datum::Numeric(Encoded::of(&number::numeric(ty, input)?, scratch)),
         Date => Datum::Int(time::date(input, zone.date_order)?),
         Timestamp | TimestampTz => Datum::Int(time::timestamp(ty, input, zone)?),
         Json => Datum::Bytes(json::check(input).map(|_| input)?),
@@ -67,9 +65,9 @@ pub fn binary<'a>(ty: ColumnType, input: &'a [u8], scratch: &'a mut Vec<u8>) -> 
         Real => Datum::Float(number::one_nan(f32::from_be_bytes(exactly(ty, input)?).into())),
         Double => Datum::Float(number::one_nan(f64::from_be_bytes(exactly(ty, input)?))),
         Numeric { precision, scale } => {
-            Datum::Decimal(number::written_decimal(binary_as_text(input, scratch)?, precision, scale)?)
+            Datum::Decimal(rounded_decimal(binary_as_text(input, scratch)?, precision, scale)?)
         }
-        AnyNumeric => Datum::Numeric(Encoded::of(&number::numeric(binary_as_text(input, scratch)?)?, scratch)),
+        AnyNumeric => Datum::Numeric(Encoded::of(&number::numeric(ty, binary_as_text(input, scratch)?)?, scratch)),
         Date => Datum::Int(check_date(i64::from(i32::from_be_bytes(exactly(ty, input)?)) + POSTGRES_EPOCH_DAYS)?),
         Timestamp | TimestampTz => {
             let micros = i64::from_be_bytes(exactly(ty, input)?);

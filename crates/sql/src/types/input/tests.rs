@@ -109,12 +109,17 @@ fn bad_text_gets_the_code_that_postgres_gives() {
 
 #[test]
 fn binary_numerics_keep_their_scale() {
-    let read = |words: &[u16]| Decimal::from_binary(&words.iter().flat_map(|w| w.to_be_bytes()).collect::<Vec<_>>());
-    assert_eq!(read(&[3, 1, 0x4000, 2, 1, 2345, 5000]), Ok(Decimal { unscaled: -1_234_550, scale: 2 }));
-    assert_eq!(read(&[1, 2, 0, 1, 7]), Ok(Decimal { unscaled: 7_000_000_000, scale: 1 }));
-    assert_eq!(read(&[1, 0xfffe, 0, 8, 12]), Ok(Decimal { unscaled: 12, scale: 8 }));
-    assert_eq!(read(&[0, 0, 0, 3]), Ok(Decimal { unscaled: 0, scale: 3 }));
-    assert!(read(&[0, 0, 0xc000, 0]).is_err() && read(&[2, 0, 0, 0, 1]).is_err());
+    let read = |words: &[u16]| {
+        let bytes = Vec::from_iter(words.iter().flat_map(|word| word.to_be_bytes()));
+        let Value::Numeric(encoded) = binary(AnyNumeric, &bytes, &mut Vec::new())?.to_value() else { panic!() };
+        silt_core::Numeric::decode(&encoded).map(|number| number.to_string())
+    };
+    assert_eq!(read(&[3, 1, 0x4000, 2, 1, 2345, 5000]).unwrap(), "-12345.50");
+    assert_eq!(read(&[1, 2, 0, 1, 7]).unwrap(), "700000000.0");
+    assert_eq!(read(&[1, 0xfffe, 0, 8, 12]).unwrap(), "0.00000012");
+    assert_eq!(read(&[0, 0, 0, 3]).unwrap(), "0.000");
+    assert_eq!(read(&[0, 0, 0xc000, 0]).unwrap(), "NaN");
+    assert!(read(&[2, 0, 0, 0, 1]).is_err());
 }
 
 #[test]
@@ -139,7 +144,7 @@ proptest! {
             let _ = text(ty, &input, &zone, &mut Vec::new());
             let _ = binary(ty, &input, &mut Vec::new());
         }
-        let _ = (Decimal::from_text(&input), Decimal::from_binary(&input));
+
     }
 
     #[test]
@@ -155,7 +160,7 @@ fn fuzz_value() {
     use silt_core::ColumnType::*;
     let numeric = Numeric { precision: 38, scale: 9 };
     let types = [Boolean, BigInt, Real, numeric, Varchar { max_chars: Some(3) }, Bytea, Uuid, Date, TimestampTz, Jsonb];
-    let types = [&types[..], &[Time, Interval, Int.array(), Interval.array(), Text.array()]].concat();
+    let types = [&types[..], &[Time, Interval, Int.array(), Interval.array(), Text.array(), AnyNumeric]].concat();
     let examples: [&[u8]; 8] = [
         br#"{"1 day 2:03", NULL, 4}"#,
         b"\0\0\0\x01\0\0\0\x01\0\0\0\x17\0\0\0\x02\0\0\0\x01\0\0\0\x04\0\0\0\x07\xff\xff\xff\xff",
