@@ -2,8 +2,6 @@
 //!
 //! A `COPY` from or to object storage needs neither, and is only handed to the transaction manager.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use datafusion::sql::sqlparser::ast::{self, CopyTarget};
 use itertools::Itertools;

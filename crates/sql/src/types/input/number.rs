@@ -4,9 +4,9 @@ use std::io::Write;
 
 use silt_core::error::SqlState;
 use silt_core::numeric::split_sign;
-use silt_core::{ColumnType, Error, Numeric, Result};
+use silt_core::{ColumnType, Numeric, Result};
 
-use super::{not_a, not_binary, out_of_range, quoted};
+use super::{not_a, not_binary, out_of_range};
 
 #[inline]
 pub(super) fn int(ty: ColumnType, input: &[u8]) -> Result<i64> {
