@@ -68,7 +68,8 @@ def expression(draw, leaf, depth):
         return draw.choice([*forms, "gcd({a}, {b})", "trim_scale(greatest({a}, {b}))"]).format(a=a, b=b)
     if kind < 0.88:
         forms = ["round({a}, {n})", "trunc({a}, {n})", "round({a})", "ceil({a})", "floor({a})", "abs({a})", "(- {a})"]
-        forms += ["sign({a})", "trim_scale({a})", "({a})::text::numeric", "({a} % 1000)::numeric(12,4)"]
+        forms += ["sign({a})", "trim_scale({a})", "({a})::text::numeric", "({a} % 1000)::numeric(45,30)"]
+        forms += ["nullif({a} % 1000, 'NaN')::numeric(12,4)"]
         return draw.choice(forms).format(a=a, n=draw.choice([-5, -1, 0, 1, 2, 2, 4, 17, 30, 60]))
     forms = ["sqrt(abs({a}))", "ln(nullif(abs({a}), 0))", "log(nullif(abs({a}), 0))", "exp({a} % 50)"]
     forms += ["power({a} % 1000, {n})", "power(abs({a} % 1000), 0.{n}7)", "log({n}.5, nullif(abs({a}), 0))"]
@@ -128,7 +129,7 @@ def of_columns(draw):
 
     x, y = computed(draw.randint(1, 3)), computed(draw.randint(0, 1))
     yield f"SELECT {x} FROM t ORDER BY id"
-    yield f"SELECT id FROM t WHERE {x} {draw.choice(['<', '=', '>=', '<>'])} {y} ORDER BY {y} DESC, id"
+    yield f"SELECT id FROM t WHERE {x} {draw.choice(['<', '=', '>=', '<>'])} {y} ORDER BY {y} + d DESC, id"
     # Of equal values, either may be the one that is shown.
     totals = ["sum({})", "avg({})", "var_samp({})", "var_pop({})", "stddev({})", "stddev_pop({})"]
     others = ["trim_scale(min({}))", "trim_scale(max({}))", "trim_scale(sum(DISTINCT {}))", "count(DISTINCT {})"]

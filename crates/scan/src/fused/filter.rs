@@ -1,7 +1,7 @@
 //! Filters that test one column's codes, and clear the bits of the rows that fail.
 //!
-//! A comparison of integers with a constant is a range of codes. Any other predicate of one column is put to each
-//! value that the block's codes can stand for, if there are few, and rows then only look their answer up:
+//! A comparison of integers or numbers with a constant is a range of codes. Any other predicate of one column is put to
+//! each value that the block's codes can stand for, if there are few, and rows then only look their answer up:
 //!
 //! ```text
 //! coupon LIKE 'WINTER%'     words  WINTER-1  SUMMER-7  WINTER-4     passing codes  0, 2
@@ -11,51 +11,86 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use datafusion::logical_expr::Operator;
+use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_expr::expressions::{BinaryExpr, Column, Literal};
 use itertools::Itertools;
-use silt_core::{Class, Datum};
+use silt_core::numeric::Rounding;
+use silt_core::{Class, Datum, Numeric};
 use silt_part::vector::{Code, Values};
 use silt_part::{Vector, arrow_type, with_codes};
+use silt_sql::functions::numeric::NUMERIC_KEY;
 
 use super::Expr;
 use super::formula::{FrameFormula, StoredColumn, integers, truths};
 use super::mask::SelectionMask;
+use super::plain_term::number_of;
 use super::term::integer_of;
 
 /// Up to this many codes are compared with, which is done many rows at a time. More are looked up, a row at a time.
 const MAX_COMPARISONS: usize = 4;
+/// Beyond any integer in a vector.
+const FAR: i128 = i128::MAX / 2;
 
 /// A predicate on one column of the scanned table.
 pub struct CodeFilter {
     column: StoredColumn,
-    range: Option<RangeInclusive<i128>>,
+    comparison: Option<(Operator, Constant)>,
+}
+
+enum Constant {
+    /// As the column's vectors hold it.
+    Integer(i128),
+    /// A plain `NUMERIC`, whose place among the codes depends on each block's scale.
+    Number(Numeric),
 }
 
 impl CodeFilter {
     pub fn read(conjunct: &Expr, predicate: &FrameFormula) -> Option<Self> {
         let [column @ StoredColumn { table: 0, .. }] = predicate.inputs[..] else { return None };
-        Some(Self { column, range: range_of(conjunct, column) })
+        Some(Self { column, comparison: comparison_of(conjunct, column) })
     }
 
     /// The bytes that it may read for each row. Cheap filters go first, since later ones can skip the rows that they
     /// drop.
     pub fn cost(&self, vectors: &[Arc<Vector>]) -> usize {
         let vector = &vectors[self.column.vector];
-        if self.range.is_some() && vector.is_sorted() { 0 } else { vector.size_bytes() / vector.len() }
+        if self.comparison.is_some() && vector.is_sorted() { 0 } else { vector.size_bytes() / vector.len() }
     }
 
     /// Clears the bits of the rows that fail. Returns false, and leaves the mask unchanged, if this block's codes
     /// cannot decide the predicate.
     pub fn apply(&self, predicate: &FrameFormula, vectors: &[Arc<Vector>], mask: &mut SelectionMask) -> bool {
         let vector = &vectors[self.column.vector];
-        let (Some(range), Values::Ints { .. }) = (&self.range, vector.values()) else {
+        let Some(range) = self.range_in(vector) else {
             return self.apply_by_values(predicate, vector, mask).is_some();
         };
-        keep_within(vector, range, mask);
+        keep_within(vector, &range, mask);
         if let Some(valid) = vector.nulls() {
             mask.keep_valid(valid);
         }
         true
+    }
+
+    /// The integers that pass, if this vector holds its values as integers and the predicate is a comparison.
+    fn range_in(&self, vector: &Vector) -> Option<RangeInclusive<i128>> {
+        let (op, constant) = self.comparison.as_ref()?;
+        let [floor, ceiling] = match (constant, vector.values()) {
+            (&Constant::Integer(value), Values::Ints { .. }) => [value; 2],
+            (Constant::Number(number), Values::Numerics(numerics)) if numerics.exceptions.is_none() => {
+                let rounded = |rounding| Some(number.round(numerics.scale.into(), rounding).ok()?.small()?.0);
+                [rounded(Rounding::Floor)?, rounded(Rounding::Ceiling)?]
+            }
+            _ => return None,
+        }
+        .map(|value| value.clamp(-FAR, FAR));
+        match op {
+            Operator::Eq => Some(ceiling..=floor),
+            Operator::Lt => Some(-FAR..=ceiling - 1),
+            Operator::LtEq => Some(-FAR..=floor),
+            Operator::Gt => Some(floor + 1..=FAR),
+            Operator::GtEq => Some(ceiling..=FAR),
+            _ => None,
+        }
     }
 
     fn apply_by_values(&self, predicate: &FrameFormula, vector: &Vector, mask: &mut SelectionMask) -> Option<()> {
@@ -125,19 +160,15 @@ fn among<C: Code>(few: &[usize], wanted: bool) -> impl Fn(C) -> bool {
     move |code| few.iter().fold(false, |found, &one| found | (code == one)) == wanted
 }
 
-/// The values that pass, if the conjunct compares the column with a constant of its own type.
-fn range_of(conjunct: &Expr, column: StoredColumn) -> Option<RangeInclusive<i128>> {
-    let comparison = conjunct.downcast_ref::<BinaryExpr>().filter(|binary| binary.left().is::<Column>())?;
+/// The operator and the constant, if the conjunct compares the column with one of its own type.
+fn comparison_of(conjunct: &Expr, column: StoredColumn) -> Option<(Operator, Constant)> {
+    use Operator::{Eq, Gt, GtEq, Lt, LtEq};
+    let comparison = conjunct.downcast_ref::<BinaryExpr>().filter(|it| matches!(it.op(), Eq | Lt | LtEq | Gt | GtEq))?;
     let constant = comparison.right().downcast_ref::<Literal>()?.value();
-    let value = integer_of(constant).filter(|_| constant.data_type() == arrow_type(column.ty))?;
-    const FAR: i128 = i128::MAX / 2;
-    let value = value.clamp(-FAR, FAR);
-    match comparison.op() {
-        Operator::Eq => Some(value..=value),
-        Operator::Lt => Some(-FAR..=value - 1),
-        Operator::LtEq => Some(-FAR..=value),
-        Operator::Gt => Some(value + 1..=FAR),
-        Operator::GtEq => Some(value..=FAR),
-        _ => None,
-    }
+    let key = comparison.left().downcast_ref::<ScalarFunctionExpr>().filter(|call| *call.fun() == **NUMERIC_KEY);
+    let (compared, value) = match key {
+        Some(key) => (&key.args()[0], Constant::Number(number_of(constant)?)),
+        None => (comparison.left(), Constant::Integer(integer_of(constant)?)),
+    };
+    (compared.is::<Column>() && constant.data_type() == arrow_type(column.ty)).then_some((*comparison.op(), value))
 }

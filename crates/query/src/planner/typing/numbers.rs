@@ -123,6 +123,8 @@ pub(super) fn plain_operator(op: Operator, operands: [(&Expr, &DataType); 2]) ->
         return None;
     }
     let [left, right] = operands.map(|(operand, ty)| Digits::of_operand(operand, ty));
+    // DataFusion gives a null the type of the other operand.
+    let (left, right) = (left.or(right), right.or(left));
     let outgrows = |result: fn(Digits, Digits) -> Digits| {
         types.contains(&&NUMERIC) || left.zip(right).is_some_and(|(left, right)| !result(left, right).fit())
     };

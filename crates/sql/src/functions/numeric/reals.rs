@@ -10,7 +10,7 @@ use silt_core::{Error, Numeric, Result};
 pub(super) type Real = FBig<HalfAway>;
 
 /// A result is first rounded to this many more places, so that one which lies exactly halfway is seen to.
-const GUARD_PLACES: i32 = 10;
+const GUARD_PLACES: i32 = 20;
 /// These absorb the errors of the steps. An exponent, which has up to ten digits, multiplies them.
 const SPARE_DIGITS: i32 = 14;
 /// No series is summed to more digits, since that cannot be cancelled. Any `exp` needs fewer.
