@@ -163,7 +163,8 @@ fn among<C: Code>(few: &[usize], wanted: bool) -> impl Fn(C) -> bool {
 /// The operator and the constant, if the conjunct compares the column with one of its own type.
 fn comparison_of(conjunct: &Expr, column: StoredColumn) -> Option<(Operator, Constant)> {
     use Operator::{Eq, Gt, GtEq, Lt, LtEq};
-    let comparison = conjunct.downcast_ref::<BinaryExpr>().filter(|it| matches!(it.op(), Eq | Lt | LtEq | Gt | GtEq))?;
+    let comparison =
+        conjunct.downcast_ref::<BinaryExpr>().filter(|it| matches!(it.op(), Eq | Lt | LtEq | Gt | GtEq))?;
     let constant = comparison.right().downcast_ref::<Literal>()?.value();
     let key = comparison.left().downcast_ref::<ScalarFunctionExpr>().filter(|call| *call.fun() == **NUMERIC_KEY);
     let (compared, value) = match key {

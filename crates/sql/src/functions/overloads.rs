@@ -59,6 +59,8 @@ impl Overload {
 pub struct Returns {
     pub shown: Type,
     exactly: Option<fn(&[Argument<'_>]) -> DataType>,
+    /// Whether the Arrow type is the same in every call.
+    is_fixed: bool,
 }
 
 /// An argument while a call is planned.
@@ -71,18 +73,26 @@ pub struct Argument<'a> {
 
 impl From<Type> for Returns {
     fn from(shown: Type) -> Self {
-        Self { shown, exactly: None }
+        Self { shown, exactly: None, is_fixed: true }
     }
 }
 
 impl Returns {
     /// For a result whose Arrow type depends on the arguments, as a decimal's scale does, or that no [`Type`] names.
     pub const fn computed(shown: Type, exactly: fn(&[Argument<'_>]) -> DataType) -> Self {
-        Self { shown, exactly: Some(exactly) }
+        Self { shown, exactly: Some(exactly), is_fixed: false }
+    }
+
+    /// For a result that is always a decimal with these digits.
+    pub const fn decimal<const PRECISION: u8, const SCALE: i8>() -> Self {
+        Self { shown: Type::Numeric, exactly: Some(|_| DataType::Decimal128(PRECISION, SCALE)), is_fixed: true }
     }
 
     fn fixed(self) -> Option<DataType> {
-        self.shown.concrete().filter(|_| self.exactly.is_none()).map(PgType::arrow)
+        match self.exactly {
+            Some(exactly) => self.is_fixed.then(|| exactly(&[])),
+            None => self.shown.concrete().map(PgType::arrow),
+        }
     }
 
     /// Unless its type is fixed, a kernel is told it by one more argument, a null, which the body does not see.

@@ -298,6 +298,14 @@ impl Dialect<'_> {
                     || function.over.is_none() && arguments(function).any(|it| has_mark(it));
                 is_marked.then(|| mark(&mut Expr::Function(function.clone())))
             }
+            "median" | "approx_median" | "approx_percentile_cont" => {
+                let measured = |value: &mut Expr| *value = call("as_measured", [take(value)]);
+                match function.within_group.first_mut() {
+                    Some(key) => measured(&mut key.expr),
+                    None => arguments(function).take(1).for_each(measured),
+                }
+                None
+            }
             "lag" | "lead" => {
                 arguments(function).step_by(2).for_each(narrow);
                 (arguments(function).count() == 3).then(|| mark(&mut Expr::Function(function.clone())))

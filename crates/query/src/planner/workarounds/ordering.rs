@@ -188,12 +188,18 @@ pub(crate) fn compare_by_keys(mut expr: Expr, schema: &DFSchema) -> Result<Expr>
         {
             call.func = Arc::clone(&NULLIF_ARRAY);
         }
-        Expr::ScalarFunction(call) if matches!(first_type(&call.args), Some(DataType::List(_))) => match call.name() {
-            "greatest" => call.func = Arc::clone(&GREATEST_ARRAY),
-            "least" => call.func = Arc::clone(&LEAST_ARRAY),
-            "nullif" => call.func = Arc::clone(&NULLIF_ARRAY),
-            _ => {}
-        },
+        // Of equal numbers, `greatest` and `least` give the first, whatever its scale.
+        Expr::ScalarFunction(call) if matches!(first_type(&call.args), Some(DataType::List(_) | NUMERIC)) => {
+            match call.name() {
+                "greatest" => call.func = Arc::clone(&GREATEST_ARRAY),
+                "least" => call.func = Arc::clone(&LEAST_ARRAY),
+                "nullif" => call.func = Arc::clone(&NULLIF_ARRAY),
+                "array_distinct" if first_type(&call.args).is_some_and(|ty| has_floats(&ty)) => {
+                    call.args[0] = WITH_ONE_ZERO.call(vec![std::mem::take(&mut call.args[0])]);
+                }
+                _ => {}
+            }
+        }
         Expr::AggregateFunction(call) => {
             let params = &mut call.params;
             if ["min", "max"].contains(&call.func.name()) {

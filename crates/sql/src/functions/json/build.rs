@@ -122,7 +122,7 @@ fn encode(values: &ArrayRef, separator: &str, zone: &TimeZone) -> Result<StringV
             Ok(cast(values, &DataType::Utf8View, zone)?.as_string_view().clone())
         }
         // NaN and Infinity are not JSON numbers.
-        Some(SmallInt | Int | BigInt | Real | Double | Numeric { .. }) => {
+        Some(SmallInt | Int | BigInt | Real | Double | Numeric { .. } | AnyNumeric) => {
             each(&|text| if text.ends_with(char::is_alphabetic) { string(text) } else { text.to_owned() })
         }
         Some(Timestamp | TimestampTz) => each(&|text| string(&iso_8601(text))),

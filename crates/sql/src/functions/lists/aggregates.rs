@@ -2,9 +2,14 @@
 
 use std::sync::Arc;
 
+use datafusion::arrow::datatypes::DataType;
+
 use super::List;
 use crate::functions::aggregates::{buckets, collected, digest, offsets, statistics};
+use crate::functions::overloads::Returns;
+use crate::functions::signature::Type;
 use crate::functions::{bitmaps, extremes, intervals, range_key, records, sliding, sum};
+use crate::types::NUMERIC;
 
 pub(super) fn list(list: &mut List) {
     list.postgres("sum avg").aggregates(sum::all());
@@ -20,10 +25,17 @@ pub(super) fn list(list: &mut List) {
     list.postgres("lag lead nth_value").windows(offsets::all());
     list.postgres("ntile").windows([buckets::ntile()]);
     list.extension("any_value", "One of the group's values that is not null.");
-    list.extension("median", "The middle value, or the mean of the middle two. Of integers it is a float.");
+    list.extension(
+        "median",
+        "The middle value, or the mean of the middle two. Of integers and plain `NUMERIC`s it is a float.",
+    );
     list.extension("approx_distinct", "An estimate of `count(DISTINCT x)`, by HyperLogLog.");
     list.extension("approx_median approx_percentile_cont", "An estimate of a percentile, by t-digest.")
         .aggregates([digest::approx_percentile_cont()]);
+    // DataFusion's `median` and its estimates of percentiles take any number but a plain `NUMERIC`.
+    let taken =
+        Returns::computed(Type::Any, |it| if it[0].ty == NUMERIC { DataType::Float64 } else { it[0].ty.clone() });
+    list.internal("as_measured").inline(&[Type::Any], taken, |mut arguments| arguments.remove(0));
     list.internal("float_min float_max")
         .aggregates([&extremes::FLOAT_MIN, &extremes::FLOAT_MAX].map(|it| Arc::clone(it)));
     list.internal("moving_bit_xor").aggregates([Arc::clone(&sliding::MOVING_BIT_XOR)]);

@@ -104,7 +104,7 @@ impl Found {
     }
 
     #[inline]
-    fn whole(self) -> Result<Decimal<0>> {
+    fn whole(self) -> Result<Whole> {
         let Self::Whole(whole) = self else {
             return Err(Error::internal("a field that has a fraction was taken for whole"));
         };
@@ -127,13 +127,13 @@ pub fn date_part() -> Kernels {
 
 /// `extract(epoch …)`.
 pub fn epoch() -> Kernels {
-    let seconds = |micros: i64| Ok(Decimal::<6>(micros.into()));
+    let seconds = |micros: i64| Ok::<Seconds, _>(Decimal(micros.into()));
     Kernels::default()
         .of1(move |_, Instant(micros)| seconds(micros))
         .of1(move |_, Timestamp(micros)| seconds(micros))
         .of1(move |_, Time(micros)| seconds(micros))
-        .of1(|_, Date(days)| Ok(Decimal::<0>(i128::from(days) * 86_400)))
-        .of1(|_, interval: Interval| Ok(Decimal::<6>(epoch_micros(interval))))
+        .of1(|_, Date(days)| Ok::<Whole, _>(Decimal(i128::from(days) * 86_400)))
+        .of1(|_, interval: Interval| Ok::<Seconds, _>(Decimal(epoch_micros(interval))))
 }
 
 /// A year has 365¼ days, and a month that is left over has 30.
@@ -142,27 +142,26 @@ fn epoch_micros(Interval { months, days, micros }: Interval) -> i128 {
     i128::from(quarter_days) * i128::from(DAY_MICROS / 4) + i128::from(micros)
 }
 
-/// The unscaled value of a `NUMERIC` with so many places.
+/// The unscaled value of a `NUMERIC` with these digits.
 #[derive(Default)]
-struct Decimal<const SCALE: i8>(i128);
+struct Decimal<const PRECISION: u8, const SCALE: i8>(i128);
 
-impl<const SCALE: i8> Decimal<SCALE> {
-    /// A whole one has the type that a `BIGINT` is cast to, so that it is compared with one as it is.
-    const ARROW: DataType = DataType::Decimal128(if SCALE == 0 { 20 } else { 17 + SCALE as u8 }, SCALE);
-}
+/// It has the type that a `BIGINT` is cast to, so that it is compared with one as it is.
+type Whole = Decimal<20, 0>;
+type Seconds = Decimal<23, 6>;
 
-impl<const SCALE: i8> SqlTyped for Decimal<SCALE> {
+impl<const PRECISION: u8, const SCALE: i8> SqlTyped for Decimal<PRECISION, SCALE> {
     const TYPE: Type = Type::Numeric;
 }
 
-impl<const SCALE: i8> TypedOutput for Decimal<SCALE> {
+impl<const PRECISION: u8, const SCALE: i8> TypedOutput for Decimal<PRECISION, SCALE> {
     fn returns() -> Returns {
-        Returns::computed(Self::TYPE, |_| Self::ARROW)
+        Returns::decimal::<PRECISION, SCALE>()
     }
 
     fn write(values: Vec<Self>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
         let values = values.into_iter().map(|decimal| decimal.0).collect();
-        Ok(Arc::new(Decimal128Array::new(values, nulls).with_data_type(Self::ARROW)))
+        Ok(Arc::new(Decimal128Array::new(values, nulls).with_data_type(DataType::Decimal128(PRECISION, SCALE))))
     }
 }
 
