@@ -6,13 +6,15 @@
 use std::collections::{BTreeSet, HashMap};
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{Cte, Expr, Query, SelectItem, SetExpr, Value, With};
+use datafusion::sql::sqlparser::ast::{Cte, Expr, ObjectName, Query, SelectItem, SetExpr, Value, With};
 use silt_core::{Error, Result};
 use silt_sql::walk::walk_relations;
 
 use crate::planner::tree::names;
 use crate::planner::tree::parse::too_complex;
-use crate::planner::tree::syntax::{MAX_COPIED_BYTES, TERM_MARK, last_name, literal, mark_as, name_of, select_of};
+use crate::planner::tree::syntax::{
+    MAX_COPIED_BYTES, ROUND_MARK, TERM_MARK, last_name, literal, mark_as, name_of, select_of,
+};
 
 pub(super) fn respell(with: &mut With) -> Result<()> {
     if !with.recursive {
@@ -72,35 +74,50 @@ fn give_with_to_each_term(query: &mut Query) -> Result<()> {
 /// round. The terms must agree, so a column that a wildcard may stand for in one of them is marked in none.
 pub(super) fn mark_columns(with: &mut With) {
     for table in with.cte_tables.iter_mut().filter(|_| with.recursive) {
-        if !matches!(*table.query.body, SetExpr::SetOperation { .. }) {
+        let name = name_of(&table.alias.name);
+        let is_own = |read: &ObjectName| {
+            if last_name(read) == name { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        };
+        if walk_relations(&table.query, is_own).is_continue() {
             continue;
         }
-        let (mut lists, mut rows, mut bodies) = (Vec::new(), Vec::new(), vec![&mut *table.query.body]);
-        while let Some(body) = bodies.pop() {
+        let SetExpr::SetOperation { left, right, .. } = &mut *table.query.body else { continue };
+        let (mut lists, mut rows) = (Vec::new(), Vec::new());
+        let mut bodies = vec![(&mut **left, TERM_MARK), (&mut **right, ROUND_MARK)];
+        while let Some((body, mark)) = bodies.pop() {
             match body {
-                SetExpr::SetOperation { left, right, .. } => bodies.extend([&mut **left, &mut **right]),
-                SetExpr::Query(query) => bodies.push(&mut query.body),
-                SetExpr::Select(select) => lists.push(&mut select.projection),
+                SetExpr::SetOperation { left, right, .. } => {
+                    bodies.extend([(&mut **left, TERM_MARK), (&mut **right, TERM_MARK)])
+                }
+                // Only a select list that ends its term has DataFusion's casts put into it.
+                SetExpr::Query(query) => {
+                    bodies.push((&mut query.body, if query.order_by.is_none() { mark } else { TERM_MARK }))
+                }
+                SetExpr::Select(select) => {
+                    lists.push((&mut select.projection, if select.distinct.is_none() { mark } else { TERM_MARK }))
+                }
                 SetExpr::Values(values) => rows.extend(&mut values.rows),
                 _ => {}
             }
         }
         let after_wildcards =
             |list: &[SelectItem]| list.iter().rev().take_while(|it| names::of_item(it).is_some()).count();
-        let count = lists.iter().map(|list| after_wildcards(list)).min().unwrap_or(0);
-        for item in lists.into_iter().flat_map(|list| list.iter_mut().rev().take(count)) {
-            match (names::of_item(item), &mut *item) {
-                (_, SelectItem::ExprWithAlias { expr, .. }) => mark_column(expr),
-                (Some(name), SelectItem::UnnamedExpr(expr)) => *item = names::item(mark_as(expr, TERM_MARK), name),
-                _ => {}
+        let count = lists.iter().map(|(list, _)| after_wildcards(list)).min().unwrap_or(0);
+        for (list, mark) in lists {
+            for item in list.iter_mut().rev().take(count) {
+                match (names::of_item(item), &mut *item) {
+                    (_, SelectItem::ExprWithAlias { expr, .. }) => mark_column(expr, mark),
+                    (Some(name), SelectItem::UnnamedExpr(expr)) => *item = names::item(mark_as(expr, mark), name),
+                    _ => {}
+                }
             }
         }
-        rows.into_iter().flat_map(|row| row.iter_mut().rev().take(count)).for_each(mark_column);
+        rows.into_iter().flat_map(|row| row.iter_mut().rev().take(count)).for_each(|cell| mark_column(cell, TERM_MARK));
     }
 }
 
-fn mark_column(value: &mut Expr) {
+fn mark_column(value: &mut Expr, mark: &str) {
     if matches!(literal(value), None | Some(Value::Number(..))) {
-        *value = mark_as(value, TERM_MARK);
+        *value = mark_as(value, mark);
     }
 }

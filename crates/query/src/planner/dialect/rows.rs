@@ -17,8 +17,7 @@ use silt_sql::walk::walk_expressions_mut;
 use crate::planner::checks::listed::OF_ONE_TYPE;
 use crate::planner::tree::parse::too_complex;
 use crate::planner::tree::syntax::{
-    MAX_COPIED_BYTES, arguments, binary, call, flow, is_volatile, last_name, literal, mark, narrow, outcome, string_in,
-    take,
+    MAX_COPIED_BYTES, arguments, binary, call, flow, is_volatile, last_name, literal, mark, narrow, outcome, take,
 };
 
 /// Each field of a compared row makes the tree deeper.
@@ -101,18 +100,6 @@ fn has_table_argument(function: &Function) -> bool {
     list.args.iter().any(|argument| matches!(argument, FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(_))))
 }
 
-/// In `x IS DISTINCT FROM 'a'`, the literal must take the type of `x` before DataFusion asks for that of the result.
-pub(super) fn mark_if_quoted(mut test: Expr) -> Expr {
-    match &test {
-        Expr::IsDistinctFrom(left, right) | Expr::IsNotDistinctFrom(left, right)
-            if string_in(left).or(string_in(right)).is_some() =>
-        {
-            mark(&mut test)
-        }
-        _ => test,
-    }
-}
-
 /// What to put in place of `expr`, if it compares rows that are written out.
 fn comparison(expr: &mut Expr) -> Result<Option<Expr>> {
     use BinaryOperator::*;
@@ -125,7 +112,7 @@ fn comparison(expr: &mut Expr) -> Result<Option<Expr>> {
                 pairs
                     .into_iter()
                     .map(|(left, right)| Expr::IsDistinctFrom(left.into(), right.into()))
-                    .map(mark_if_quoted),
+                    .map(|mut test| mark(&mut test)),
                 Or,
             )
         }),
@@ -134,7 +121,7 @@ fn comparison(expr: &mut Expr) -> Result<Option<Expr>> {
                 pairs
                     .into_iter()
                     .map(|(left, right)| Expr::IsNotDistinctFrom(left.into(), right.into()))
-                    .map(mark_if_quoted),
+                    .map(|mut test| mark(&mut test)),
                 And,
             )
         }),

@@ -183,7 +183,7 @@ impl Dialect<'_> {
                 conditions.iter_mut().map(|when| &mut when.result).chain(else_result.as_deref_mut()).for_each(narrow);
                 Some(mark(expr))
             }
-            Expr::IsDistinctFrom(..) | Expr::IsNotDistinctFrom(..) => Some(rows::mark_if_quoted(take(expr))),
+            Expr::IsDistinctFrom(..) | Expr::IsNotDistinctFrom(..) => Some(mark(expr)),
             Expr::InList { list, .. } => {
                 untype_padded_texts(list);
                 if let Some(item) = list.iter_mut().find(|item| may_be_rounded(item)) {

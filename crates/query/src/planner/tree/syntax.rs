@@ -243,6 +243,8 @@ pub(crate) const ELEMENT_MARK: &str = "element of an array";
 pub(crate) const CELL_MARK: &str = "cell of a list of values";
 /// The mark of a column of a recursive query, whose scale may change with each round.
 pub(crate) const TERM_MARK: &str = "column of a recursion";
+/// The same in the select list of its recursive term, which takes the types of the first.
+pub(crate) const ROUND_MARK: &str = "column of a later round";
 /// Marks an item of a list that was written after `IN`, whose items have other types than those of an array after `= ANY`.
 pub(crate) const LIST_MARK: &str = "written as a list";
 /// Marks the operand of a cast to `BPCHAR`, which unlike any other cast keeps the padding of a `CHAR(n)`.
@@ -269,7 +271,7 @@ pub(crate) fn has_mark(expr: &Expr) -> bool {
 }
 
 pub(crate) fn is_mark(op: &BinaryOperator) -> bool {
-    const MARKS: [&str; 9] = [
+    const MARKS: [&str; 10] = [
         MARK,
         NEGATED_MARK,
         POSITIVE_MARK,
@@ -279,6 +281,7 @@ pub(crate) fn is_mark(op: &BinaryOperator) -> bool {
         ELEMENT_MARK,
         CELL_MARK,
         TERM_MARK,
+        ROUND_MARK,
     ];
     matches!(op, BinaryOperator::Custom(name) if MARKS.contains(&name.as_str()))
 }

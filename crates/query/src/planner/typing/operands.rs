@@ -36,8 +36,8 @@ use crate::planner::checks::listed;
 use crate::planner::dialect::collectors;
 use crate::planner::rewrite;
 use crate::planner::tree::syntax::{
-    CELL_MARK, ELEMENT_MARK, LEFT_TYPE_MARK, LIST_MARK, MERGED_MARK, NEGATED_MARK, POSITIVE_MARK, TERM_MARK,
-    WIDER_MARK, is_mark, last_name,
+    CELL_MARK, ELEMENT_MARK, LEFT_TYPE_MARK, LIST_MARK, MERGED_MARK, NEGATED_MARK, POSITIVE_MARK, ROUND_MARK,
+    TERM_MARK, WIDER_MARK, is_mark, last_name,
 };
 use crate::planner::workarounds::correlated::Unnester;
 use crate::planner::workarounds::{case_types, copies, correlated, grouping, scalar_nulls, structure, using};
@@ -68,7 +68,11 @@ impl ExprPlanner for Operators {
                 NEGATED_MARK => return Ok(PlannerResult::Planned(negated(left, schema))),
                 POSITIVE_MARK => return positive(left, schema).map(PlannerResult::Planned),
                 CELL_MARK => return cells::disguised(left, schema).map(PlannerResult::Planned),
-                TERM_MARK => return Ok(PlannerResult::Planned(with_any_scale(left, schema))),
+                // DataFusion will not cast an integer to the plain `NUMERIC` of a first term, but it casts a null to anything.
+                ROUND_MARK if left.get_type(schema).is_ok_and(|ty| ty.is_integer()) => {
+                    return Ok(PlannerResult::Planned(TYPED_CASE.call(vec![left, lit(ScalarValue::Null)])));
+                }
+                TERM_MARK | ROUND_MARK => return Ok(PlannerResult::Planned(with_any_scale(left, schema))),
                 _ => {}
             }
         }

@@ -148,9 +148,10 @@ fn with_common_types(union: &DFSchema, sides: &[Arc<LogicalPlan>]) -> Result<DFS
 pub(super) fn check_rounds(query: &RecursiveQuery) -> Result<()> {
     for (index, first) in query.static_term.schema().fields().iter().enumerate() {
         let later = match super::keys::unmarked_term(&query.recursive_term) {
-            LogicalPlan::Projection(projection) if let Expr::Cast(cast) = unaliased(&projection.expr[index]) => {
-                cast.expr.get_type(projection.input.schema())?
-            }
+            LogicalPlan::Projection(projection) => match unaliased(&projection.expr[index]) {
+                Expr::Cast(cast) => cast.expr.get_type(projection.input.schema())?,
+                other => other.get_type(projection.input.schema())?,
+            },
             term => term.schema().field(index).data_type().clone(),
         };
         if is_lossy(&later, first.data_type()) {
@@ -172,6 +173,7 @@ fn is_lossy(from: &DataType, to: &DataType) -> bool {
         (Struct(from), Struct(to)) => from.iter().zip(to).any(|(from, to)| is_lossy(from.data_type(), to.data_type())),
         (Decimal128(_, from), Decimal128(_, to)) => from > to,
         (Decimal128(_, scale), to) => *scale > 0 && to.is_integer(),
+        (from, Null) => !from.is_null(),
         (Float64, Float32) | (Timestamp(..), Date32) | (Interval(_), Duration(_)) => true,
         (Float32 | Float64, to) => to.is_integer() || to.is_decimal() || *to == NUMERIC,
         _ => false,
