@@ -36,7 +36,7 @@ pub(crate) fn spell_out(query: &mut Query) -> Result<()> {
             *expr = call("make_array", std::mem::take(&mut array.elem));
         }
         if let Expr::Function(function) = expr
-            && has_untyped_argument(function)
+            && needs_common_type(function)
         {
             *expr = mark(expr);
         }
@@ -48,14 +48,11 @@ pub(crate) fn spell_out(query: &mut Query) -> Result<()> {
     }))
 }
 
-/// Whether an argument must be given the type of the others before DataFusion checks the call.
-fn has_untyped_argument(function: &mut Function) -> bool {
+/// Whether an argument may have to be given the type of the others before DataFusion checks the call.
+fn needs_common_type(function: &mut Function) -> bool {
     let name = last_name(&function.name);
-    let is_untyped = |argument: &mut Expr| match literal(argument) {
-        Some(Value::SingleQuotedString(_)) => name == "make_array",
-        value => value == Some(&Value::Null),
-    };
-    OF_ONE_TYPE.contains(&&*name) && arguments(function).any(is_untyped)
+    name == "make_array"
+        || OF_ONE_TYPE.contains(&&*name) && arguments(function).any(|it| literal(it) == Some(&Value::Null))
 }
 
 /// The fields of a row that is written out.
