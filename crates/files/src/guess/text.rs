@@ -7,7 +7,6 @@ use std::collections::HashMap;
 
 use itertools::Itertools;
 use silt_core::{ColumnType, Result};
-use silt_sql::types::declared::PLAIN_NUMERIC;
 use silt_sql::types::{DateOrder, TimeZone};
 
 use super::spelling::{DateReading, Manners, type_of_moment, type_of_string, type_of_text};
@@ -20,7 +19,7 @@ use crate::{InputFile, folder, malformed};
 
 const CANDIDATES: [ColumnType; 10] = {
     use ColumnType::*;
-    [Boolean, BigInt, Double, PLAIN_NUMERIC, Uuid, Date, Timestamp, TimestampTz, Text, Jsonb]
+    [Boolean, BigInt, Double, AnyNumeric, Uuid, Date, Timestamp, TimestampTz, Text, Jsonb]
 };
 /// How much of a file is read at a time.
 const READ_BYTES: u64 = 4 << 20;
@@ -281,7 +280,7 @@ impl TextGuess {
         let is_number = matches!(own, BigInt | Double);
         column.types.get_or_insert_with(|| CANDIDATES.to_vec()).retain(|&ty| match ty {
             Double => is_number && fits_double(text),
-            PLAIN_NUMERIC => is_number && fits_plain_numeric(text),
+            AnyNumeric => is_number && fits_plain_numeric(text),
             Timestamp => matches!(own, Date | Timestamp),
             Text => own != Jsonb,
             Jsonb => true,
@@ -326,8 +325,7 @@ fn fits_double(number: &str) -> bool {
 }
 
 fn fits_plain_numeric(number: &str) -> bool {
-    let (whole, fraction) = number.split_once('.').unwrap_or((number, ""));
-    !number.contains(['e', 'E']) && whole.len() <= 22 && fraction.len() <= 16
+    !number.contains(['e', 'E']) && silt_core::Numeric::parse(number.as_bytes()).is_ok()
 }
 
 #[cfg(test)]

@@ -204,7 +204,9 @@ fn as_meant(field: &Field, values: &ArrayRef, column: &TargetColumn) -> Result<A
         (_, ColumnType::Bytea, to) if is_json || is_text(to) => cast(&cast(values, DataType::Binary)?, DataType::Utf8),
         (_, ColumnType::Uuid, ColumnType::Bytea) => cast(values, DataType::Binary),
         // An assignment would keep only 6 or 15 digits. The shortest text that gives the float back has all that it says.
-        (_, ColumnType::Real | ColumnType::Double, ColumnType::Numeric { .. }) => cast(values, DataType::Utf8),
+        (_, ColumnType::Real | ColumnType::Double, ColumnType::Numeric { .. } | ColumnType::AnyNumeric) => {
+            cast(values, DataType::Utf8)
+        }
         _ => Ok(values.clone()),
     }
 }
