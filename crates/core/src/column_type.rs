@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Class, Datum};
+use crate::Class;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ColumnType {
@@ -114,6 +114,7 @@ impl ColumnType {
             (_, Numeric { precision, scale }) => {
                 self.digits().is_some_and(|(whole, fraction)| whole <= precision - scale && fraction <= scale)
             }
+            (_, AnyNumeric) if self.digits().is_some() => true,
             _ => self == wider,
         }
     }
@@ -123,18 +124,7 @@ impl ColumnType {
         self.class() == other.class() && self.scale() == other.scale()
     }
 
-    /// Converts a value of this type to one that it [widens to](Self::widens_to).
-    pub fn widen(self, datum: Datum<'_>, wider: Self) -> Datum<'_> {
-        let factor = || 10_i128.pow(u32::from(wider.scale() - self.scale()));
-        match (datum, wider.class()) {
-            (Datum::Int(int), Class::Float) => Datum::Float(int as f64),
-            (Datum::Int(int), Class::Decimal) => Datum::Decimal(i128::from(int) * factor()),
-            (Datum::Decimal(decimal), _) => Datum::Decimal(decimal * factor()),
-            _ => datum,
-        }
-    }
-
-    fn scale(self) -> u8 {
+    pub(crate) fn scale(self) -> u8 {
         self.digits().map_or(0, |(_, fraction)| fraction)
     }
 
@@ -183,6 +173,7 @@ impl fmt::Display for ColumnType {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Column, ColumnId, Datum, Numeric, Value};
 
     #[test]
     fn widening_keeps_the_number() {
@@ -191,7 +182,13 @@ mod tests {
         assert!(!ColumnType::BigInt.widens_to(cents));
         assert!(!ColumnType::BigInt.widens_to(ColumnType::Double));
         assert!(!cents.widens_to(ColumnType::Numeric { precision: 12, scale: 3 }));
-        assert_eq!(ColumnType::Int.widen(Datum::Int(-7), cents), Datum::Decimal(-700));
+        let mut column = Column::new(ColumnId(1), "amount", cents);
+        assert_eq!(column.widen(ColumnType::Int, Datum::Int(-7)), Datum::Decimal(-700));
+        column.widen_to(ColumnType::AnyNumeric);
+        let widened = |datum| column.widen(ColumnType::Int, datum).to_value();
+        assert_eq!(widened(Datum::Int(-7)), Value::from(&Numeric::new(-700, 2)));
+        let longest = column.widen(cents, Datum::Decimal(10_i128.pow(38) - 1)).to_value();
+        assert_eq!(longest, Value::from(&Numeric::new(10_i128.pow(38) - 1, 2)));
         assert!(ColumnType::Int.is_held_like(ColumnType::BigInt) && !ColumnType::Int.is_held_like(cents));
     }
 }

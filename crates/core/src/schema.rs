@@ -8,7 +8,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Check, ColumnId, ColumnType, Constraint, ConstraintKind, SchemaVersion, Sequence, SequenceId, Value};
+use crate::numeric::Encoded;
+use crate::{Check, Class, ColumnId, ColumnType, Constraint, ConstraintKind, Datum, SchemaVersion, Sequence, SequenceId, Value};
 
 /// The name of a hidden key's column. No other column may be given it.
 pub const HIDDEN_KEY: &str = "_silt_row";
@@ -34,13 +35,55 @@ pub struct Column {
     /// The `p` of `TIMESTAMP(p)`, `TIME(p)` or `INTERVAL(p)`: the decimal places to which seconds are rounded when written.
     #[serde(deserialize_with = "crate::version::since::<8, _, _>")]
     pub second_digits: Option<u8>,
+    /// The scale that a plain `NUMERIC` had just before it became one. Every older value shows it, whatever it was written as.
+    #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
+    pub former_scale: u8,
 }
 
 impl Column {
     /// A nullable column with no default.
     pub fn new(id: ColumnId, name: impl Into<String>, ty: ColumnType) -> Self {
         let default = ColumnDefault::Constant(Value::Null);
-        Self { id, name: name.into(), ty, nullable: true, default, backfill: Value::Null, second_digits: None }
+        Self {
+            id,
+            name: name.into(),
+            ty,
+            nullable: true,
+            default,
+            backfill: Value::Null,
+            second_digits: None,
+            former_scale: 0,
+        }
+    }
+
+    /// Converts a value that was written as a type which [widens to](ColumnType::widens_to) the column's.
+    pub fn widen<'a>(&self, written_as: ColumnType, datum: Datum<'a>) -> Datum<'a> {
+        let rescaled = |unscaled: i128, scale: u8| unscaled * 10_i128.pow(u32::from(scale - written_as.scale()));
+        let plain =
+            |unscaled| Datum::Numeric(Encoded::of_decimal(rescaled(unscaled, self.former_scale), self.former_scale));
+        match (datum, self.ty.class()) {
+            (Datum::Int(int), Class::Float) => Datum::Float(int as f64),
+            (Datum::Int(int), Class::Decimal) => Datum::Decimal(rescaled(int.into(), self.ty.scale())),
+            (Datum::Int(int), Class::Numeric) => plain(int.into()),
+            (Datum::Decimal(unscaled), Class::Numeric) => plain(unscaled),
+            (Datum::Decimal(unscaled), _) => Datum::Decimal(rescaled(unscaled, self.ty.scale())),
+            _ => datum,
+        }
+    }
+
+    /// Gives it a type that its own [widens to](ColumnType::widens_to), and brings its default and its backfill along.
+    pub fn widen_to(&mut self, wider: ColumnType) {
+        let from = std::mem::replace(&mut self.ty, wider);
+        if wider == ColumnType::AnyNumeric && from != wider {
+            self.former_scale = from.scale();
+        }
+        self.backfill = self.widen(from, self.backfill.as_datum()).to_value();
+        if let ColumnDefault::Constant(value) = &self.default {
+            self.default = ColumnDefault::Constant(self.widen(from, value.as_datum()).to_value());
+        }
+        if let ColumnDefault::Sequence(sequence) = &mut self.default {
+            sequence.widen(from, wider);
+        }
     }
 
     pub fn sequence(&self) -> Option<&Sequence> {

@@ -45,6 +45,8 @@ pub enum Datum<'a> {
     Numeric(Encoded<'a>),
 }
 
+const _: () = assert!(size_of::<Datum<'_>>() == 32, "rows are passed around as these");
+
 /// An owned value.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Value {

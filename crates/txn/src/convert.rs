@@ -9,7 +9,7 @@ use silt_core::{Column, ColumnDefault, ColumnType, Datum, Error, Result, Schema,
 /// A column's value in a row of an older schema, by the rule that stored parts are read by.
 pub fn value_in<'a>(column: &'a Column, older: &Schema, value_at: impl FnOnce(usize) -> Datum<'a>) -> Datum<'a> {
     match older.index_of(column.id) {
-        Some(index) => older.columns[index].ty.widen(value_at(index), column.ty),
+        Some(index) => column.widen(older.columns[index].ty, value_at(index)),
         None => column.backfill.as_datum(),
     }
 }

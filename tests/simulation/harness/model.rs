@@ -75,7 +75,7 @@ impl Model {
     pub fn alter(&mut self, schema: Arc<Schema>) {
         for row in self.rows.values_mut() {
             let value = |column: &Column| match self.schema.column(column.id) {
-                Some(old) => (column.id, old.ty.widen(row[&column.id].as_datum(), column.ty).to_value()),
+                Some(old) => (column.id, column.widen(old.ty, row[&column.id].as_datum()).to_value()),
                 None => (column.id, column.backfill.clone()),
             };
             *row = schema.columns.iter().map(value).collect();

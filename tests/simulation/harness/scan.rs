@@ -106,7 +106,7 @@ impl Scan<'_> {
 
     fn block_rows(&self, columns: &[(ColumnId, ColumnType)], vectors: &[Vector]) -> Vec<Row> {
         let value = |row: usize, column: &Column| match columns.iter().position(|&(id, _)| id == column.id) {
-            Some(index) => columns[index].1.widen(vectors[index].get(row), column.ty).to_value(),
+            Some(index) => column.widen(columns[index].1, vectors[index].get(row)).to_value(),
             None => column.backfill.clone(),
         };
         let row = |row| self.schema.columns.iter().map(|column| (column.id, value(row, column))).collect();

@@ -176,13 +176,21 @@ impl Numeric {
 }
 
 /// A number's bytes. A vector of codes has none to lend, so short ones are held by value.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug)]
 pub struct Encoded<'a>(Held<'a>);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug)]
 enum Held<'a> {
     Short([u8; SHORT_BYTES]),
+    /// Two groups, which is the most that a decimal of 38 digits needs.
+    Medium([u8; SHORT_BYTES + GROUP_BYTES]),
     Long(&'a [u8]),
+}
+
+impl PartialEq for Encoded<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        self.as_bytes() == other.as_bytes()
+    }
 }
 
 impl<'a> From<&'a [u8]> for Encoded<'a> {
@@ -211,10 +219,21 @@ impl<'a> Encoded<'a> {
         scratch[..].into()
     }
 
+    /// That of a value of a `NUMERIC(p,s)`.
+    pub fn of_decimal(unscaled: i128, scale: u8) -> Self {
+        let number = Numeric::new(unscaled, scale.into());
+        Self(number.encode_short().map(Held::Short).unwrap_or_else(|| {
+            let bytes = number.to_bytes();
+            let medium = || Held::Medium(bytes[..].try_into().expect("a decimal has at most two groups"));
+            bytes[..].try_into().map_or_else(|_| medium(), Held::Short)
+        }))
+    }
+
     #[inline]
     pub fn as_bytes(&self) -> &[u8] {
         match &self.0 {
             Held::Short(short) => short,
+            Held::Medium(medium) => medium,
             Held::Long(long) => long,
         }
     }

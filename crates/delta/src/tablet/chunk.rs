@@ -337,7 +337,7 @@ impl Chunk {
             let Some(index) = same_place.then_some(at).or_else(|| self.index_of(column.id)) else {
                 return Ok(column.backfill.clone());
             };
-            let widen = |datum: Datum<'_>| self.column_types[index].1.widen(datum, column.ty).to_value();
+            let widen = |datum: Datum<'_>| column.widen(self.column_types[index].1, datum).to_value();
             Ok(match run.map(|run| &run.columns) {
                 None => widen(self.builders[index].get(row)),
                 Some(Columns::InMemory(vectors)) => widen(vectors[index].get(row)),

@@ -43,8 +43,8 @@ pub struct Candidate<'a> {
 impl<'a> Candidate<'a> {
     pub fn new(file: &'a File, dead: u32, schema: &Schema) -> Self {
         let bounds = |id: &ColumnId| {
-            let (stats, ty) = (file.columns.get(*id)?, schema.column(*id)?.ty);
-            Some((stats.ty.widen(stats.min.as_datum(), ty), stats.ty.widen(stats.max.as_datum(), ty)))
+            let (stats, column) = (file.columns.get(*id)?, schema.column(*id)?);
+            Some((column.widen(stats.ty, stats.min.as_datum()), column.widen(stats.ty, stats.max.as_datum())))
         };
         let bounds = schema.order_by.first().and_then(bounds).filter(|(min, max)| !min.is_null() && !max.is_null());
         let (min, max) = bounds.unwrap_or((Datum::Null, Datum::Null));

@@ -78,7 +78,7 @@ pub(crate) fn sorted_block(
         return Err(Error::corrupt("a block is not of the shape that its part claims"));
     }
     let vectors = schema.columns.iter().map(|column| match columns.iter().position(|(id, _)| *id == column.id) {
-        Some(index) => vectors[index].widen(columns[index].1, column.ty),
+        Some(index) => vectors[index].widen(columns[index].1, column),
         None => {
             let is_read_by_row =
                 schema.key.iter().chain(&schema.order_by).chain(&schema.version_column).contains(&column.id);

@@ -125,13 +125,7 @@ pub(super) fn alter_column(
             if !is_sound(to) || !from.widens_to(to) || (compared && !from.is_held_like(to)) {
                 return Err(Error::unsupported(format!("{table}.{name} cannot be widened from {from} to {to}")));
             }
-            column.ty = to;
-            column.backfill = from.widen(column.backfill.as_datum(), to).to_value();
-            match &mut column.default {
-                ColumnDefault::Constant(value) => *value = from.widen(value.as_datum(), to).to_value(),
-                ColumnDefault::Sequence(sequence) => sequence.widen(from, to),
-                ColumnDefault::Expression(_) => {}
-            }
+            column.widen_to(to);
         }
         Alteration::RetypeColumn { name, to } => {
             let index = find(schema, name)?;

@@ -28,7 +28,7 @@ pub(crate) mod wire;
 use std::sync::OnceLock;
 
 use arrow::buffer::{NullBuffer, ScalarBuffer};
-use silt_core::{Class, ColumnType, Datum};
+use silt_core::{Class, Column, ColumnType, Datum};
 
 pub use self::arrow_form::arrow_type;
 pub use self::bounds::Bounds;
@@ -185,13 +185,13 @@ impl Vector {
         (0..self.len()).map(|row| self.get(row))
     }
 
-    /// Brings a vector that was written as `from` to a type that it [widens to](ColumnType::widens_to).
+    /// Brings a vector that was written as `from` to the present type of its column.
     #[must_use]
-    pub fn widen(&self, from: ColumnType, to: ColumnType) -> Self {
-        if from.is_held_like(to) {
+    pub fn widen(&self, from: ColumnType, column: &Column) -> Self {
+        if from.is_held_like(column.ty) {
             return self.clone();
         }
-        Self::from_datums(to.class(), self.iter().map(|datum| from.widen(datum, to)))
+        Self::from_datums(column.ty.class(), self.iter().map(|datum| column.widen(from, datum)))
     }
 
     #[inline]

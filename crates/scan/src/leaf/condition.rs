@@ -71,7 +71,7 @@ impl<'a> ZoneMap<'a> {
     }
 
     fn widened(column: &Column, from: ColumnType, bounds: [&'a Value; 2], has_nulls: bool, has_values: bool) -> Self {
-        let [min, max] = bounds.map(|bound| from.widen(bound.as_datum(), column.ty));
+        let [min, max] = bounds.map(|bound| column.widen(from, bound.as_datum()));
         Self { min, max, has_nulls, has_values }
     }
 }

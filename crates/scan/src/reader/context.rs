@@ -233,7 +233,7 @@ impl ReadContext {
             };
             let found = if block.footer.is_some() { in_files.next() } else { in_chunks.next() };
             let vector = found.expect("there is one result for each request").into_vector();
-            if written_as.is_held_like(column.ty) { vector } else { Arc::new(vector.widen(written_as, column.ty)) }
+            if written_as.is_held_like(column.ty) { vector } else { Arc::new(vector.widen(written_as, column)) }
         };
         Ok(blocks.iter().map(|block| columns.iter().map(|column| present(block, column)).collect()).collect())
     }

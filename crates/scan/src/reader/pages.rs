@@ -80,7 +80,7 @@ impl ReadContext {
 
         let mut found = found.into_iter().flatten();
         let present = |column: &Column| match directory.column(column.id).map(ColumnPages::column_type) {
-            Some(written_as) => found.next().expect("each was found or fetched").widen(written_as, column.ty),
+            Some(written_as) => found.next().expect("each was found or fetched").widen(written_as, column),
             None => Vector::constant(column.ty.class(), column.backfill.as_datum(), wanted.rows.len()),
         };
         Ok(columns.iter().map(present).collect())

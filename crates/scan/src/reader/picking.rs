@@ -91,7 +91,7 @@ impl ReadContext {
                 return Vector::constant(column.ty.class(), column.backfill.as_datum(), rows.len());
             };
             let values = fetched[index..].iter().step_by(written.len());
-            Vector::from_datums(column.ty.class(), values.map(|value| written_as.widen(value.get(0), column.ty)))
+            Vector::from_datums(column.ty.class(), values.map(|value| column.widen(written_as, value.get(0))))
         };
         Ok(columns.iter().map(present).collect())
     }

@@ -193,3 +193,29 @@ async fn a_version_is_never_a_plain_numeric() {
     rows(&client, "INSERT INTO t VALUES (1.0, 5); CHECKPOINT; INSERT INTO t VALUES (1.00, 4), (2.0, 1), (2, 2)").await;
     assert_eq!(rows(&client, "SELECT * FROM t ORDER BY k").await, ["1.0|5", "2|2"]);
 }
+
+/// A table with versions cannot be rewritten, so this also shows that no row is.
+#[tokio::test]
+async fn a_column_that_becomes_plain_shows_the_last_scale_that_it_had() {
+    let cluster = Cluster::start().await;
+    let client = cluster.client(0).await;
+    let steps = [
+        "CREATE TABLE t (k INT PRIMARY KEY, v INT NOT NULL, n INT DEFAULT 7) WITH (version_column = 'v', order_by = 'n')",
+        "INSERT INTO t VALUES (1, 1, 10); CHECKPOINT; ALTER SYSTEM SET folding = off",
+        "ALTER TABLE t ALTER n TYPE NUMERIC(12, 1); INSERT INTO t VALUES (2, 1, 2.5)",
+        "ALTER TABLE t ALTER n TYPE NUMERIC(38, 2); INSERT INTO t VALUES (3, 1, -123456789012345678901234567890.25)",
+        "ALTER TABLE t ALTER n TYPE NUMERIC; INSERT INTO t VALUES (4, 1, 0.125), (5, 1, DEFAULT)",
+        "INSERT INTO t VALUES (2, 2, 0) ON CONFLICT (k) DO UPDATE SET v = EXCLUDED.v",
+    ];
+    for statement in steps.iter().flat_map(|step| step.split("; ")) {
+        rows(&client, statement).await;
+    }
+    for when in ["before a fold", "after it"] {
+        let expected = ["10.00", "2.50", "-123456789012345678901234567890.25", "0.125", "7.00"];
+        assert_eq!(rows(&client, "SELECT n FROM t ORDER BY k").await, expected, "{when}");
+        assert_eq!(rows(&client, "SELECT n FROM t WHERE k = 1").await, ["10.00"], "{when}");
+        assert_eq!(rows(&client, "SELECT k FROM t WHERE n IN (10, 2.5) ORDER BY k").await, ["1", "2"], "{when}");
+        assert_eq!(rows(&client, "SELECT sum(n) FROM t WHERE n > 0").await, ["19.625"], "{when}");
+        rows(&client, "CHECKPOINT").await;
+    }
+}

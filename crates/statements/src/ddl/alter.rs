@@ -211,13 +211,14 @@ impl AlterPlanner<'_> {
                     || column.ty.item() == ColumnType::BPCHAR)
                     && is_text(column.ty.item())
                     && is_text(to.item());
-                // Older parts could not say which scale the column had last, and so which one their numbers should show.
                 let is_rescaled = [column.ty.item(), to.item()].contains(&ColumnType::AnyNumeric)
                     && is_number(column.ty.item())
                     && is_number(to.item());
+                // The bytes of a key, and so its tablet, change with its kind of number.
+                let is_rekeyed = is_rescaled && column.ty != to && table.schema.key.contains(&column.id);
                 if (is_repadded || is_rescaled)
                     && (to == to.item()) == (column.ty == column.ty.item())
-                    && !column.ty.widens_to(to)
+                    && (is_rekeyed || !column.ty.widens_to(to))
                 {
                     self.retyped.push((name, to));
                     return Ok(());
