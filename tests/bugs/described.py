@@ -122,7 +122,8 @@ def the_first_place_of_a_time_says_whether_it_has_a_time_of_day():
 def all_the_digits_of_a_float_may_be_added_and_multiplied():
     """S-160. asyncpg sends these in binary for a parameter that is described as `NUMERIC`."""
     sides = both(*ROWS, "CREATE TABLE p (u NUMERIC PRIMARY KEY, v NUMERIC); INSERT INTO p VALUES (1, 1000.5)")
-    assert outcome(sides[0], "INSERT INTO p VALUES (1 + %b, 0)", [Decimal(0.1)]) == "22003", "a key was rounded"
+    got, right = (outcome(db, "INSERT INTO p VALUES (1 + %b, 0) RETURNING u::text", [Decimal(0.1)]) for db in sides)
+    assert isinstance(right, list) and got == right, f"a key became {got}, and in PostgreSQL {right}"
     for value in map(Decimal, (0.1, -0.075, 19.99)):
         for statement in [
             "SELECT round(m + %b, 4), round(%b * m, 2), abs(m - %b) < 3 FROM w ORDER BY id",

@@ -8,7 +8,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::numeric::Encoded;
+use crate::numeric::NumericBytes;
 use crate::{Check, Class, ColumnId, ColumnType, Constraint, ConstraintKind, Datum, SchemaVersion, Sequence, SequenceId, Value};
 
 /// The name of a hidden key's column. No other column may be given it.
@@ -59,8 +59,9 @@ impl Column {
     /// Converts a value that was written as a type which [widens to](ColumnType::widens_to) the column's.
     pub fn widen<'a>(&self, written_as: ColumnType, datum: Datum<'a>) -> Datum<'a> {
         let rescaled = |unscaled: i128, scale: u8| unscaled * 10_i128.pow(u32::from(scale - written_as.scale()));
-        let plain =
-            |unscaled| Datum::Numeric(Encoded::of_decimal(rescaled(unscaled, self.former_scale), self.former_scale));
+        let plain = |unscaled| {
+            Datum::Numeric(NumericBytes::of_decimal(rescaled(unscaled, self.former_scale), self.former_scale))
+        };
         match (datum, self.ty.class()) {
             (Datum::Int(int), Class::Float) => Datum::Float(int as f64),
             (Datum::Int(int), Class::Decimal) => Datum::Decimal(rescaled(int.into(), self.ty.scale())),

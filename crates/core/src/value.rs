@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Numeric;
-use crate::numeric::{Encoded, key_of};
+use crate::numeric::{NumericBytes, key_of};
 
 /// The physical representation of a column type.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -42,7 +42,7 @@ pub enum Datum<'a> {
     Float(f64),
     Decimal(i128),
     Bytes(&'a [u8]),
-    Numeric(Encoded<'a>),
+    Numeric(NumericBytes<'a>),
 }
 
 const _: () = assert!(size_of::<Datum<'_>>() == 32, "rows are passed around as these");

@@ -56,7 +56,7 @@ pub fn key_of(encoded: &[u8]) -> &[u8] {
     if encoded.len() == SHORT_BYTES {
         &encoded[..SHORT_BYTES - 1]
     } else {
-        Key::read(encoded).map_or(encoded, |key| key.bytes)
+        KeyParts::read(encoded).map_or(encoded, |key| key.bytes)
     }
 }
 
@@ -68,7 +68,7 @@ pub fn normalize(encoded: &[u8], out: &mut Vec<u8>) {
 
 /// Takes a key from the start of `input`, and returns its number's normal form.
 pub fn take_key(input: &mut &[u8]) -> Result<Vec<u8>> {
-    let key = Key::read(input).ok_or_else(malformed)?.bytes;
+    let key = KeyParts::read(input).ok_or_else(malformed)?.bytes;
     *input = &input[key.len()..];
     Ok([key, &[0]].concat())
 }
@@ -165,7 +165,7 @@ impl Numeric {
     }
 
     fn decode_rare(encoded: &[u8]) -> Option<Self> {
-        let key = Key::read(encoded)?;
+        let key = KeyParts::read(encoded)?;
         let scale = match encoded[key.bytes.len()..] {
             [scale] => scale.into(),
             [LONG_SCALE, high, low] => u16::from_be_bytes([high, low]),
@@ -177,7 +177,7 @@ impl Numeric {
 
 /// A number's bytes. A vector of codes has none to lend, so short ones are held by value.
 #[derive(Clone, Copy, Debug)]
-pub struct Encoded<'a>(Held<'a>);
+pub struct NumericBytes<'a>(Held<'a>);
 
 #[derive(Clone, Copy, Debug)]
 enum Held<'a> {
@@ -187,27 +187,27 @@ enum Held<'a> {
     Long(&'a [u8]),
 }
 
-impl PartialEq for Encoded<'_> {
+impl PartialEq for NumericBytes<'_> {
     fn eq(&self, other: &Self) -> bool {
         self.as_bytes() == other.as_bytes()
     }
 }
 
-impl<'a> From<&'a [u8]> for Encoded<'a> {
+impl<'a> From<&'a [u8]> for NumericBytes<'a> {
     #[inline]
     fn from(bytes: &'a [u8]) -> Self {
         Self(bytes.try_into().map_or(Held::Long(bytes), Held::Short))
     }
 }
 
-impl From<[u8; SHORT_BYTES]> for Encoded<'_> {
+impl From<[u8; SHORT_BYTES]> for NumericBytes<'_> {
     #[inline]
     fn from(short: [u8; SHORT_BYTES]) -> Self {
         Self(Held::Short(short))
     }
 }
 
-impl<'a> Encoded<'a> {
+impl<'a> NumericBytes<'a> {
     /// `scratch` holds the bytes if they are not short.
     #[inline]
     pub fn of(number: &Numeric, scratch: &'a mut Vec<u8>) -> Self {
@@ -240,7 +240,7 @@ impl<'a> Encoded<'a> {
 
     /// The most that its text can take, which is known without decoding it.
     pub fn text_bytes(&self) -> usize {
-        let Some(key) = Key::read(self.as_bytes()) else { return 0 };
+        let Some(key) = KeyParts::read(self.as_bytes()) else { return 0 };
         let scale = match self.as_bytes()[key.bytes.len()..] {
             [LONG_SCALE, high, low] => u16::from_be_bytes([high, low]),
             [scale, ..] => scale.into(),
@@ -260,7 +260,7 @@ impl<'a> Encoded<'a> {
 }
 
 /// The parts of a key.
-struct Key<'a> {
+struct KeyParts<'a> {
     bytes: &'a [u8],
     /// All ones for a negative number, whose bytes are complemented.
     mask: u8,
@@ -268,7 +268,7 @@ struct Key<'a> {
     groups: &'a [[u8; GROUP_BYTES]],
 }
 
-impl<'a> Key<'a> {
+impl<'a> KeyParts<'a> {
     fn read(input: &'a [u8]) -> Option<Self> {
         let (&head, rest) = input.split_first()?;
         let mask = if head < ZERO { 0xff } else { 0 };

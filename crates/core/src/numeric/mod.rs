@@ -20,7 +20,7 @@ use dashu_int::ops::{BitTest, UnsignedAbs};
 use dashu_int::{IBig, Sign, UBig};
 
 pub use self::arithmetic::Rounding;
-pub use self::encoding::{Encoded, SHORT_BYTES, key_of, normalize, take_key};
+pub use self::encoding::{NumericBytes, SHORT_BYTES, key_of, normalize, take_key};
 pub use self::text::{Spelling, split_sign};
 use crate::error::SqlState;
 use crate::{Error, Result};

@@ -139,7 +139,7 @@ proptest! {
     fn a_number_comes_back_from_its_text_its_bytes_and_its_key(value in numbers()) {
         let (text, bytes) = (value.to_string(), value.to_bytes());
         prop_assert_eq!(&number(&text).to_string(), &text);
-        prop_assert!((text.len()..text.len() + 9).contains(&Encoded::from(&bytes[..]).text_bytes()));
+        prop_assert!((text.len()..text.len() + 9).contains(&NumericBytes::from(&bytes[..]).text_bytes()));
         prop_assert_eq!(shown(Numeric::decode(&bytes)), text);
         let mut rest = &bytes[..];
         prop_assert_eq!(shown(Numeric::decode(&take_key(&mut rest).unwrap())), value.trim_scale().to_string());

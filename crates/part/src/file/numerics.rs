@@ -13,7 +13,7 @@
 
 use arrow::array::{Array, AsArray, StructArray};
 use arrow::datatypes::{Int32Type, Int64Type};
-use silt_core::numeric::Encoded;
+use silt_core::numeric::NumericBytes;
 use silt_core::{Class, ColumnType, Datum, Error, Numeric, Result};
 
 use crate::vector::Unaligned;
@@ -60,7 +60,7 @@ pub(super) fn from_stored(array: &dyn Array, ty: ColumnType) -> Result<Vector> {
     }
     map_items(&vector, Class::Bytes, |item, out| {
         let number = if let Datum::Bytes(text) = item { Some(read(text)?) } else { None };
-        push_item(number.map_or(Datum::Null, |number| Datum::Numeric(Encoded::of(&number, &mut scratch))), out);
+        push_item(number.map_or(Datum::Null, |number| Datum::Numeric(NumericBytes::of(&number, &mut scratch))), out);
         Ok(())
     })
 }

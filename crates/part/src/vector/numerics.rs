@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, Int32Array, Int64Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
-use silt_core::numeric::{Encoded, POWERS_OF_TEN, SHORT_BYTES};
+use silt_core::numeric::{NumericBytes, POWERS_OF_TEN, SHORT_BYTES};
 use silt_core::{Class, Numeric};
 
 use super::{Codes, Strings, Values, Vector};
@@ -44,7 +44,7 @@ pub struct Exceptions {
 
 impl Numerics {
     #[inline]
-    pub(super) fn get(&self, row: usize) -> Encoded<'_> {
+    pub(super) fn get(&self, row: usize) -> NumericBytes<'_> {
         match self.exception(row) {
             Some(encoded) => encoded.into(),
             None => self.encode(self.offsets.get(row), self.shown_at(row)).into(),
@@ -88,9 +88,12 @@ impl Numerics {
     }
 
     /// Values among which are the least and the greatest.
-    pub(super) fn extremes(&self) -> impl Iterator<Item = Encoded<'_>> {
+    pub(super) fn extremes(&self) -> impl Iterator<Item = NumericBytes<'_>> {
         let exceptions = self.exceptions.iter().flat_map(|exceptions| exceptions.encoded.iter());
-        [self.min, self.max].map(|end| encode(end, self.scale).into()).into_iter().chain(exceptions.map(Encoded::from))
+        [self.min, self.max]
+            .map(|end| encode(end, self.scale).into())
+            .into_iter()
+            .chain(exceptions.map(NumericBytes::from))
     }
 
     pub(super) fn size_bytes(&self) -> usize {
@@ -210,9 +213,9 @@ impl Unaligned {
 
     /// A null row has no bytes.
     #[inline]
-    pub fn get(&self, row: usize) -> Encoded<'_> {
+    pub fn get(&self, row: usize) -> NumericBytes<'_> {
         match (self.coefficients[row], self.scales[row]) {
-            (_, NULL) => Encoded::from(&[][..]),
+            (_, NULL) => NumericBytes::from(&[][..]),
             (index, OTHER) => {
                 let start = (index as usize).checked_sub(1).map_or(0, |before| self.ends[before]);
                 self.others[start..self.ends[index as usize]].into()

@@ -8,7 +8,7 @@ use std::io::Write;
 use datafusion::arrow::array::{ArrayRef, RecordBatch};
 use datafusion::arrow::datatypes::DataType;
 use silt_core::error::SqlState;
-use silt_core::numeric::Encoded;
+use silt_core::numeric::NumericBytes;
 use silt_core::{Class, Column, ColumnType, Datum, Error, Numeric, Result, Value};
 use silt_part::Vector;
 use silt_part::vector::composite::{decode_items, push_item};
@@ -77,7 +77,7 @@ pub fn value<'a>(
         | (Datum::Bytes(text), Json | Jsonb, Json | Jsonb) => input::text(to, text, zone, scratch)?,
         (Datum::Numeric(_), _, AnyNumeric) => datum,
         (Datum::Numeric(encoded), ..) if is_number(to) => from_numeric(&encoded.decode()?, to)?,
-        (_, _, AnyNumeric) if is_number(from) => Datum::Numeric(Encoded::of(&to_numeric(from, datum)?, scratch)),
+        (_, _, AnyNumeric) if is_number(from) => Datum::Numeric(NumericBytes::of(&to_numeric(from, datum)?, scratch)),
         (Datum::Float(_), _, Numeric { precision, scale }) => {
             let digits = spell_number(from, datum, to)?;
             Datum::Decimal(input::rounded_decimal(&digits, precision, scale).map_err(|_| too_large(&digits, to))?)

@@ -13,7 +13,7 @@ pub mod time;
 
 use bytes::Buf;
 use silt_core::error::SqlState;
-use silt_core::numeric::Encoded;
+use silt_core::numeric::NumericBytes;
 use silt_core::{ColumnType, Datum, Error, Result};
 use silt_part::vector::composite::{encode_interval, push_item};
 
@@ -37,7 +37,7 @@ pub fn text<'a>(ty: ColumnType, input: &'a [u8], zone: &TimeZone, scratch: &'a m
         Boolean => Datum::Int(boolean(input).ok_or_else(|| not_a(ty, input))?.into()),
         Real | Double => Datum::Float(number::float(ty, input)?),
         Numeric { precision, scale } => Datum::Decimal(rounded_decimal(input, precision, scale)?),
-        AnyNumeric => Datum::Numeric(Encoded::of(&number::numeric(ty, input)?, scratch)),
+        AnyNumeric => Datum::Numeric(NumericBytes::of(&number::numeric(ty, input)?, scratch)),
         Date => Datum::Int(time::date(input, zone.date_order)?),
         Timestamp | TimestampTz => Datum::Int(time::timestamp(ty, input, zone)?),
         Json => Datum::Bytes(json::check(input).map(|_| input)?),
@@ -67,7 +67,7 @@ pub fn binary<'a>(ty: ColumnType, input: &'a [u8], scratch: &'a mut Vec<u8>) -> 
         Numeric { precision, scale } => {
             Datum::Decimal(rounded_decimal(binary_as_text(input, scratch)?, precision, scale)?)
         }
-        AnyNumeric => Datum::Numeric(Encoded::of(&number::numeric(ty, binary_as_text(input, scratch)?)?, scratch)),
+        AnyNumeric => Datum::Numeric(NumericBytes::of(&number::numeric(ty, binary_as_text(input, scratch)?)?, scratch)),
         Date => Datum::Int(check_date(i64::from(i32::from_be_bytes(exactly(ty, input)?)) + POSTGRES_EPOCH_DAYS)?),
         Timestamp | TimestampTz => {
             let micros = i64::from_be_bytes(exactly(ty, input)?);

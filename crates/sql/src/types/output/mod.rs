@@ -19,14 +19,14 @@ use datafusion::arrow::datatypes::{
 use datafusion::arrow::error::ArrowError;
 use datafusion::arrow::util::display::ArrayFormatter;
 use silt_core::error::SqlState;
-use silt_core::numeric::Encoded;
+use silt_core::numeric::NumericBytes;
 use silt_core::{ColumnType, Error, Result};
 
 pub(super) use self::record::MAX_BATCH_BYTES;
 pub use self::record::{holds_rows, record_oid};
 use super::calendar::DAY_MICROS;
 use super::interval::Interval;
-use super::{BaseType, NUMERIC, PgType, TimeZone};
+use super::{BaseType, NUMERIC, PgType, TimeZone, numeric_casts};
 
 /// PostgreSQL's binary dates count from the year 2000.
 pub(super) const DAYS_TO_2000: i32 = 10_957;
@@ -45,9 +45,10 @@ pub struct Printer {
 impl Printer {
     pub fn new(ty: PgType, values: &ArrayRef, zone: &TimeZone) -> Result<Self> {
         let mut values = record::rows_as_text(values, zone)?;
-        let is_plain = |ty: PgType| ty.base == BaseType::Column(ColumnType::AnyNumeric);
-        if !ty.is_array && is_plain(ty) != is_plain(PgType::of(values.data_type())) {
-            values = super::convert::cast(&values, &ty.arrow(), zone)?;
+        if ty.stored() == ColumnType::AnyNumeric && values.data_type().is_numeric() {
+            values = numeric_casts::to_numeric(&values)?;
+        } else if let Some(numbers) = values.as_binary_view_opt().filter(|_| ty.stored() != ColumnType::AnyNumeric) {
+            values = numeric_casts::from_numeric(numbers, &ty.arrow())?;
         }
         let values = conform(&values, ty).map_err(|error| Error::invalid(SqlState::OUT_OF_RANGE, error))?;
         if let Some(numbers) = values.as_binary_view_opt() {
@@ -77,7 +78,7 @@ impl Printer {
                 (Some(items), _) => self.items_of(row).map(|item| items.size_bytes(item)).sum(),
                 (None, DataType::Utf8View) => self.values.as_string_view().value(row).len() + self.padding(row),
                 (None, DataType::Binary) => 2 * self.values.as_binary::<i32>().value(row).len(),
-                (None, &NUMERIC) => Encoded::from(self.values.as_binary_view().value(row)).text_bytes(),
+                (None, &NUMERIC) => NumericBytes::from(self.values.as_binary_view().value(row)).text_bytes(),
                 (None, ty) => 2 * ty.primitive_width().unwrap_or(8),
             }
     }
