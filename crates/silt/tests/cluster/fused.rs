@@ -11,13 +11,14 @@ use crate::harness::{Cluster, rows, try_rows};
 const TABLES: &str = "
     CREATE TABLE facts (id BIGINT PRIMARY KEY, tiny SMALLINT, mid INT, wide BIGINT, price NUMERIC(30, 2), word TEXT,
         many TEXT, flag BOOLEAN, at TIMESTAMP, zoned TIMESTAMPTZ, day DATE, ratio DOUBLE PRECISION,
-        rate NUMERIC(5, 3), huge BIGINT, edge BIGINT, era TEXT, spaced INT, token UUID) WITH (order_by = 'at');
+        rate NUMERIC(5, 3), huge BIGINT, edge BIGINT, era TEXT, spaced INT, token UUID, cash NUMERIC, odd NUMERIC)
+        WITH (order_by = 'at');
     CREATE TABLE near (k INT PRIMARY KEY, label TEXT, size INT);
     CREATE TABLE far (k BIGINT PRIMARY KEY, label TEXT, size INT);
     CREATE TABLE whole (k INT PRIMARY KEY, label TEXT, weight REAL, size NUMERIC(25, 1));
     INSERT INTO whole SELECT g, 'u' || g, nullif(g % 3, 1), nullif(g % 9, 2) FROM generate_series(-30, 600) g;
     INSERT INTO near SELECT g, nullif('n' || g % 7, 'n3'), g % 11 FROM generate_series(-20, 900) g WHERE g % 5 <> 0;
-    INSERT INTO far SELECT g * 1000003 - 90000000000, 'f' || g, nullif(g % 4, 1) FROM generate_series(0, 9000, 3) g";
+    INSERT INTO far SELECT g * 1000003 - 90000000000, 'f' || g, nullif(g % 4, 1) FROM generate_series(0, 9000::bigint, 3) g";
 
 /// Each batch has other ranges, and so other widths of code. Only some have nulls. `edge` lies just inside `limit`, and
 /// `huge` reaches it, so that some sums fill a 64-bit cell in two blocks and others in two rows.
@@ -25,17 +26,19 @@ fn fill(first: u32, count: u32, spread: u32, limit: i64) -> String {
     let (last, sign) = (first + count, limit.signum());
     format!(
         "INSERT INTO facts (id, tiny, mid, wide, price, word, many, flag, at, zoned, day, ratio, rate, huge, edge, era,
-                            spaced, token)
+                            spaced, token, cash, odd)
          SELECT g, h % 9 - 4, nullif(h % {spread} - 30, 7), h % 9001 * 1000003 - 90000000000,
                 CASE WHEN g = 140001 THEN 99999999999999999999999.5 ELSE h % {spread} * 0.25 END,
                 nullif('w' || h % 13, 'w{}'), 'm' || h % 50021, nullif(h % 3, 2) = 1,
                 t, t, DATE '2024-01-01' + CAST(h % 40 AS INT), h % 8 * 0.5,
                 h % 1999 * 0.001 - 1, ({limit}) / (1 + h % 50 / 49), ({limit}) - h % 70 * {sign}, 'e' || (g / 9000 + h % 3),
                 CASE WHEN h % 97 > 0 THEN g / 200000 * 1000000000 - g / 5 END,
-                CAST('00000000-0000-0000-0000-00000000000' || nullif(h % 5, 3) AS UUID)
+                CAST('00000000-0000-0000-0000-00000000000' || nullif(h % 5, 3) AS UUID),
+                round(nullif(h % {spread}, 5) * 0.125 - 9, CAST(least(h % 9, {spread} % 3 + 1) AS INT)),
+                CASE WHEN g = 70001 THEN 'NaN' WHEN g = 160001 THEN 1e30 ELSE h % 1000 * 0.01 END
          FROM (SELECT g, g * 2654435761 % 1000003 AS h,
                       to_timestamp_micros((g - {spread}) * 1700000 + g % 7 * 999999) AS t
-               FROM generate_series({first}, {last}) g) s",
+               FROM generate_series({first}, {last}::bigint) g) s",
         spread % 17
     )
 }
@@ -50,7 +53,7 @@ const FILTERS: &[&str] = &[
     "day > DATE '2024-01-1#'", "ratio > 1.#", "tiny < mid", "(tiny = 1 OR word = 'w#')", "id % 7 = #", "id > 6#000",
     "CASE WHEN tiny <> 0 THEN 12 / tiny END > #", "100 / (added - 3) > #", "added = 5", "added > #",
     "at > TIMESTAMP '1970-01-01 1#:00:00'", "huge > #", "edge <= -9223372036854775800", "era <> 'e#'", "rate < 0.#",
-    "mid % 3 = 1", "id BETWEEN #0000 AND #0100",
+    "mid % 3 = 1", "id BETWEEN #0000 AND #0100", "cash > #.125", "cash <= #.1234", "cash = #.5", "cash < -#", "odd >= #.005",
 ];
 #[rustfmt::skip]
 const KEYS: &[&str] = &[
@@ -73,6 +76,8 @@ const AGGREGATES: &[&str] = &[
     "sum(CASE WHEN id > # THEN mid ELSE 0 END)", "sum(CASE WHEN tiny < mid THEN price ELSE 0 END)",
     "sum(CASE WHEN tiny = 0 THEN tiny * huge * huge ELSE 0 END)", "count(CASE WHEN mid > #0 THEN word END)",
     "max(CASE WHEN flag THEN day END)", "avg(CASE WHEN flag THEN mid ELSE 0 END)", "min(CASE WHEN flag THEN tiny ELSE NULL END)",
+    "sum(cash)", "avg(cash)", "sum(odd)", "sum(cash * rate - odd)", "avg(-cash + #.5)", "sum(cash * edge)", "var_pop(cash)",
+    "sum(price * price * rate)", "sum(CASE WHEN flag THEN cash ELSE 0 END)", "sum(cash) FILTER (WHERE tiny = #)", "max(odd)",
     // The oracle has `::text` for `~`, which keeps it from bitmaps.
     "count(DISTINCT mid~)", "count(DISTINCT id~)", "count(DISTINCT edge~)", "count(DISTINCT tiny~)",
     "count(DISTINCT wide~)", "count(DISTINCT (id % 1#0 - 50)~)", "count(DISTINCT mid~) FILTER (WHERE flag)",
@@ -168,6 +173,11 @@ async fn random_queries_agree_with_the_ordinary_operators() {
     let plan = rows(&fused, joined).await;
     let ran = |operator: &str| plan.iter().any(|line| line.contains(operator) && line.contains("output_rows"));
     assert!(ran("FusedExec") && !ran("HashJoinExec") && !ran("FilterExec"), "{plan:#?}");
+
+    // Without keys, an aggregate is fused only if every call adds codes.
+    let money = "EXPLAIN SELECT sum(cash), avg(cash * tiny), sum(CASE WHEN flag THEN cash ELSE 0 END) FROM facts";
+    let plan = rows(&fused, money).await;
+    assert!(plan.windows(2).any(|it| it[0].contains("FusedExec") && it[1].contains("mode=Partial")), "{plan:#?}");
 
     // Each block's sum fits a cell, but not two blocks' together.
     let overfull = "SELECT avg(huge) FROM facts WHERE id < 130000";

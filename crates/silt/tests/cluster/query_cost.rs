@@ -169,6 +169,8 @@ async fn a_big_table_is_pruned_ranked_and_merged_as_the_plain_plan_would() {
     // Nothing tells the planner how many values a text has.
     rows(&client, "SELECT 'buyer ' || buyer FROM sales GROUP BY 1 ORDER BY count(*) DESC LIMIT 5").await;
     assert_eq!([count("settled").await, count("unsettled").await], [2.0, 0.0]);
+    rows(&client, "SELECT buyer FROM sales GROUP BY buyer ORDER BY sum(trim_scale(cents * 0.01)) DESC LIMIT 5").await;
+    assert_eq!([count("settled").await, count("unsettled").await], [3.0, 0.0]);
 
     let mut random = random(0);
     let compare_all = async {
@@ -192,8 +194,14 @@ async fn a_big_table_is_pruned_ranked_and_merged_as_the_plain_plan_would() {
                 "at",
             ];
             let keys = any_of(&keys, &mut random);
-            let scores =
-                ["sum(cents)", "count(*)", "sum(balance)", "sum(-cents)", "count(*) FILTER (WHERE cents < ##)"];
+            let scores = [
+                "sum(cents)",
+                "count(*)",
+                "sum(balance)",
+                "sum(-cents)",
+                "sum(cents / 8.0)",
+                "count(*) FILTER (WHERE cents < ##)",
+            ];
             let score = any_of(&scores, &mut random);
             let limit = any_of(&["1", "1#", "2# OFFSET #", "9##"], &mut random);
             let other =
@@ -213,5 +221,5 @@ async fn a_big_table_is_pruned_ranked_and_merged_as_the_plain_plan_would() {
         }
     };
     while_writing(&cluster, CHANGES_TO_SALES, compare_all).await;
-    assert!(count("settled").await > 2.0 && count("unsettled").await > 0.0, "both outcomes were compared");
+    assert!(count("settled").await > 3.0 && count("unsettled").await > 0.0, "both outcomes were compared");
 }

@@ -25,7 +25,7 @@ fn fill(ids: &str, salt: u32) -> String {
          SELECT g, t, t, h % 9 - 4, nullif(h % 200 - 30, 7), CASE WHEN h % 5003 = 0 THEN h % 40 END, h * 0.25,
                 nullif('w' || h % 13, 'w5'), nullif(h % 3, 2) = 1, h % 8 * 0.5
          FROM (SELECT g, (g + {salt}) * 2654435761 % 1000003 AS h, to_timestamp_micros(g * 180000) AS t
-               FROM generate_series({ids}) g) s"
+               FROM generate_series({ids}::bigint) g) s"
     )
 }
 

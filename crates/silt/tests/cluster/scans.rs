@@ -31,7 +31,7 @@ async fn totals<const N: usize>(client: &Client, sql: &str, names: [&str; N]) ->
 }
 
 pub async fn fill(client: &Client, table: &str, keys: std::ops::Range<u32>) {
-    let series = format!("generate_series({}, {}) AS s(n)", keys.start, keys.end - 1);
+    let series = format!("generate_series({}, {}::bigint) AS s(n)", keys.start, keys.end - 1);
     rows(client, &format!("INSERT INTO {table} SELECT n, n * 7919 % 1000003, 'w' || n % 10 FROM {series}")).await;
 }
 

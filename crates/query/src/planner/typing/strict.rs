@@ -21,7 +21,6 @@ use silt_sql::functions::arithmetic::{
 };
 use silt_sql::functions::casts::{NAMED_CAST, PG_CAST, TYPED_CASE};
 use silt_sql::functions::limits::{JOIN_TEXTS, WITHIN_MEMORY};
-use silt_sql::functions::numeric::NUMERIC_NULLIF;
 use silt_sql::types::{NUMERIC, TimeZone, convert};
 
 use crate::planner::rewrite;
@@ -185,9 +184,6 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
         }
         Expr::ScalarFunction(call) if call.name() == "nullif" && call.args[0].get_type(schema)?.is_floating() => {
             FLOAT_NULLIF.call(call.args)
-        }
-        Expr::ScalarFunction(call) if call.name() == "nullif" && call.args[0].get_type(schema)? == NUMERIC => {
-            NUMERIC_NULLIF.call(call.args)
         }
         Expr::ScalarFunction(call) => Expr::ScalarFunction(bounded(call, schema)?),
         Expr::AggregateFunction(mut call) => {

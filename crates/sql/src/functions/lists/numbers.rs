@@ -61,10 +61,8 @@ fn arithmetic(list: &mut List) {
          checked_float_add checked_float_sub checked_float_mul checked_float_div checked_float_rem",
     )
     .scalars(arithmetic::all());
-    list.internal(
-        "numeric_add numeric_sub numeric_mul numeric_div numeric_mod numeric_neg numeric_key numeric_fit numeric_nullif",
-    )
-    .scalars(numeric::all());
+    list.internal("numeric_add numeric_sub numeric_mul numeric_div numeric_mod numeric_neg numeric_key numeric_fit")
+        .scalars(numeric::all());
 
     let abs = list.postgres("abs").kernel(&[Numeric], LIKE_ARGUMENT, |call| call.map_numbers(|[x]| Ok(x.abs())));
     for ty in [Int2, Int4, Int8, Float4, Float8] {

@@ -16,7 +16,7 @@ use datafusion::logical_expr::ScalarUDF;
 use silt_core::{Numeric, Result};
 
 pub(super) use self::operands::Numbers;
-use super::array_order::{first, keys, unless_equal, with_one_zero};
+use super::array_order::{first, with_one_zero};
 use super::{Function, LazyUdf, Nulls};
 use crate::types::NUMERIC;
 
@@ -41,13 +41,9 @@ pub static NUMERIC_FIT: LazyUdf = LazyUdf::new(|| {
     Function::udf("numeric_fit", Nulls::IfAnyArgumentIs, returns, |call| call.map_numbers(exact::fit))
 });
 
-/// DataFusion's `nullif` compares bytes, and so tells `1.0` from `1`.
-pub static NUMERIC_NULLIF: LazyUdf =
-    LazyUdf::new(|| Function::udf("numeric_nullif", Nulls::Whenever, of_exact::<2>, |call| unless_equal(call, keys)));
-
 pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
     let operators = [&NUMERIC_ADD, &NUMERIC_SUB, &NUMERIC_MUL, &NUMERIC_DIV, &NUMERIC_MOD, &NUMERIC_NEG];
-    operators.into_iter().chain([&NUMERIC_KEY, &NUMERIC_FIT, &NUMERIC_NULLIF]).map(|it| Arc::clone(it)).collect()
+    operators.into_iter().chain([&NUMERIC_KEY, &NUMERIC_FIT]).map(|it| Arc::clone(it)).collect()
 }
 
 /// Whether it is an integer, a decimal or a plain `NUMERIC`.

@@ -1,6 +1,6 @@
 //! Sums and averages of plain `NUMERIC`, and variances of any exact numbers.
 //!
-//! Each is a formula over exact [`Totals`], so it does not depend on the order of the rows, or on how they were divided among
+//! Each is a formula over [`ExactSums`], so it does not depend on the order of the rows, or on how they were divided among
 //! workers. A partial state is the sum, which is null if there were no values; then the count, unless the sum is all that is wanted;
 //! then, for a variance, the sum of the squares. With `DISTINCT` it is a list of the values.
 
@@ -47,7 +47,7 @@ impl Formula {
     /// One that can take values back has more to keep.
     pub fn accumulator(self, arguments: &AccumulatorArgs, takes_back: bool) -> Box<dyn Accumulator> {
         let (distinct, frame) = (arguments.is_distinct.then(HashMap::new), takes_back.then(FrameContents::default));
-        Box::new(OneTotal { formula: self, totals: Totals::default(), distinct, frame, long_bytes: 0 })
+        Box::new(OneTotal { formula: self, totals: ExactSums::default(), distinct, frame, long_bytes: 0 })
     }
 
     pub fn groups_accumulator(self) -> Box<dyn GroupsAccumulator> {
@@ -63,7 +63,7 @@ impl Formula {
     }
 
     #[inline]
-    fn add(self, totals: &mut Totals, value: &Numeric) -> Result<()> {
+    fn add(self, totals: &mut ExactSums, value: &Numeric) -> Result<()> {
         totals.count += 1;
         totals.sum = totals.sum.add(value)?;
         if let Self::Variance { .. } = self {
@@ -73,7 +73,7 @@ impl Formula {
     }
 
     /// The value must be finite. The scales stay as they were.
-    fn take_back(self, totals: &mut Totals, value: &Numeric) -> Result<()> {
+    fn take_back(self, totals: &mut ExactSums, value: &Numeric) -> Result<()> {
         totals.count -= 1;
         totals.sum = totals.sum.sub(value)?;
         if let Self::Variance { .. } = self {
@@ -82,7 +82,7 @@ impl Formula {
         Ok(())
     }
 
-    fn result(self, Totals { count, sum, squares }: &Totals) -> Result<Option<Numeric>> {
+    fn result(self, ExactSums { count, sum, squares }: &ExactSums) -> Result<Option<Numeric>> {
         let number = |count: u64| Numeric::new(count.into(), 0);
         Ok(Some(match self {
             _ if *count == 0 => return Ok(None),
@@ -101,12 +101,12 @@ impl Formula {
         }))
     }
 
-    fn results(self, groups: &[Totals]) -> DataFusionResult<ArrayRef> {
+    fn results(self, groups: &[ExactSums]) -> DataFusionResult<ArrayRef> {
         Numeric::collect(groups.iter().map(|totals| self.result(totals)), &NUMERIC).map_err(to_datafusion)
     }
 
-    fn states(self, groups: &[Totals]) -> DataFusionResult<Vec<ArrayRef>> {
-        let numbers = |part: fn(&Totals) -> &Numeric| {
+    fn states(self, groups: &[ExactSums]) -> DataFusionResult<Vec<ArrayRef>> {
+        let numbers = |part: fn(&ExactSums) -> &Numeric| {
             let parts = groups.iter().map(|totals| Ok((totals.count > 0).then(|| part(totals).clone())));
             Numeric::collect(parts, &NUMERIC).map_err(to_datafusion)
         };
@@ -120,14 +120,14 @@ impl Formula {
 }
 
 #[derive(Clone, Debug, Default)]
-struct Totals {
+struct ExactSums {
     /// A sum only asks whether it is zero, so it does not keep it exact.
     count: u64,
     sum: Numeric,
     squares: Numeric,
 }
 
-impl Totals {
+impl ExactSums {
     /// Adds a row of partial states, whose sum this is.
     fn merge(&mut self, sum: &Numeric, states: &[ArrayRef], row: usize) -> Result<()> {
         self.sum = self.sum.add(sum)?;
@@ -162,14 +162,14 @@ fn for_each_value(
 
 struct GroupTotals {
     formula: Formula,
-    groups: Vec<Totals>,
+    groups: Vec<ExactSums>,
     /// What the groups' big integers take.
     long_bytes: usize,
 }
 
 impl GroupTotals {
     #[inline]
-    fn change(&mut self, group: usize, change: impl FnOnce(&mut Totals) -> Result<()>) -> Result<()> {
+    fn change(&mut self, group: usize, change: impl FnOnce(&mut ExactSums) -> Result<()>) -> Result<()> {
         let totals = &mut self.groups[group];
         let before = totals.long_bytes();
         change(totals)?;
@@ -177,9 +177,9 @@ impl GroupTotals {
         Ok(())
     }
 
-    fn take(&mut self, emit: EmitTo) -> Vec<Totals> {
+    fn take(&mut self, emit: EmitTo) -> Vec<ExactSums> {
         let taken = emit.take_needed(&mut self.groups);
-        self.long_bytes -= taken.iter().map(Totals::long_bytes).sum::<usize>();
+        self.long_bytes -= taken.iter().map(ExactSums::long_bytes).sum::<usize>();
         taken
     }
 }
@@ -192,18 +192,18 @@ impl GroupsAccumulator for GroupTotals {
         filter: Option<&BooleanArray>,
         group_count: usize,
     ) -> DataFusionResult<()> {
-        self.groups.resize(group_count, Totals::default());
+        self.groups.resize(group_count, ExactSums::default());
         let formula = self.formula;
         for_each_value(&values[0], filter, |row, value| self.change(groups[row], |totals| formula.add(totals, &value)))
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], group_count: usize) -> DataFusionResult<()> {
-        self.groups.resize(group_count, Totals::default());
+        self.groups.resize(group_count, ExactSums::default());
         for_each_value(&states[0], None, |row, sum| self.change(groups[row], |totals| totals.merge(&sum, states, row)))
     }
 
     fn convert_to_state(&self, values: &[ArrayRef], filter: Option<&BooleanArray>) -> DataFusionResult<Vec<ArrayRef>> {
-        let mut rows = vec![Totals::default(); values[0].len()];
+        let mut rows = vec![ExactSums::default(); values[0].len()];
         for_each_value(&values[0], filter, |row, value| self.formula.add(&mut rows[row], &value))?;
         self.formula.states(&rows)
     }
@@ -217,7 +217,7 @@ impl GroupsAccumulator for GroupTotals {
     }
 
     fn size(&self) -> usize {
-        self.groups.capacity() * size_of::<Totals>() + self.long_bytes
+        self.groups.capacity() * size_of::<ExactSums>() + self.long_bytes
     }
 }
 
@@ -225,7 +225,7 @@ impl GroupsAccumulator for GroupTotals {
 #[derive(Debug)]
 struct OneTotal {
     formula: Formula,
-    totals: Totals,
+    totals: ExactSums,
     /// How often each value is present. Of equal ones, the first is the one that counts.
     distinct: Option<HashMap<Numeric, u64>>,
     frame: Option<FrameContents>,

@@ -77,7 +77,7 @@ pub fn is_whole_field(name: &str) -> bool {
 
 /// The value of a field.
 #[derive(Clone, Copy)]
-enum Found {
+enum FieldValue {
     Whole(i64),
     /// A count of microseconds, in units of ten to this power of them.
     Micros(i128, u16),
@@ -85,7 +85,7 @@ enum Found {
     Julian(i64, i64),
 }
 
-impl Found {
+impl FieldValue {
     #[inline]
     fn float(self) -> Result<f64> {
         Ok(match self {
@@ -113,16 +113,16 @@ impl Found {
 }
 
 pub fn extract() -> Kernels {
-    kernels(of_date, Found::numeric)
+    kernels(of_date, FieldValue::numeric)
 }
 
 /// `extract` of a field that [is whole](is_whole_field).
 pub fn extract_whole() -> Kernels {
-    kernels(of_date, Found::whole)
+    kernels(of_date, FieldValue::whole)
 }
 
 pub fn date_part() -> Kernels {
-    kernels(|field, date| of_timestamp(field, date.midnight()), Found::float)
+    kernels(|field, date| of_timestamp(field, date.midnight()), FieldValue::float)
 }
 
 /// `extract(epoch …)`.
@@ -182,8 +182,8 @@ pub fn is_finite() -> Kernels {
 }
 
 fn kernels<R: TypedOutput>(
-    of_date: impl Fn(TimeField, Date) -> Result<Found> + Send + Sync + 'static,
-    result: impl Fn(Found) -> Result<R> + Copy + Send + Sync + 'static,
+    of_date: impl Fn(TimeField, Date) -> Result<FieldValue> + Send + Sync + 'static,
+    result: impl Fn(FieldValue) -> Result<R> + Copy + Send + Sync + 'static,
 ) -> Kernels {
     Kernels::default()
         .of2(move |zone, field, instant| of_instant(field, instant, zone).and_then(result))
@@ -194,22 +194,22 @@ fn kernels<R: TypedOutput>(
 }
 
 #[inline]
-fn of_instant(field: TimeField, instant: Instant, zone: &TimeZone) -> Result<Found> {
+fn of_instant(field: TimeField, instant: Instant, zone: &TimeZone) -> Result<FieldValue> {
     Ok(match field {
-        TimeField::Epoch => Found::Micros(instant.0.into(), 6),
-        TimeField::Offset => Found::Whole(zone.offset_seconds(instant.0).into()),
-        TimeField::OffsetHour => Found::Whole((zone.offset_seconds(instant.0) / 3600).into()),
-        TimeField::OffsetMinute => Found::Whole((zone.offset_seconds(instant.0) / 60 % 60).into()),
+        TimeField::Epoch => FieldValue::Micros(instant.0.into(), 6),
+        TimeField::Offset => FieldValue::Whole(zone.offset_seconds(instant.0).into()),
+        TimeField::OffsetHour => FieldValue::Whole((zone.offset_seconds(instant.0) / 3600).into()),
+        TimeField::OffsetMinute => FieldValue::Whole((zone.offset_seconds(instant.0) / 60 % 60).into()),
         _ => of_timestamp(field, instant.local(zone))?,
     })
 }
 
 #[inline]
-fn of_timestamp(field: TimeField, Timestamp(micros): Timestamp) -> Result<Found> {
+fn of_timestamp(field: TimeField, Timestamp(micros): Timestamp) -> Result<FieldValue> {
     let (days, time) = (micros.div_euclid(DAY_MICROS), micros.rem_euclid(DAY_MICROS));
     match field {
-        TimeField::Epoch => Ok(Found::Micros(micros.into(), 6)),
-        TimeField::Julian => Ok(Found::Julian(days + EPOCH_JULIAN_DAY, time)),
+        TimeField::Epoch => Ok(FieldValue::Micros(micros.into(), 6)),
+        TimeField::Julian => Ok(FieldValue::Julian(days + EPOCH_JULIAN_DAY, time)),
         TimeField::Of(unit) if unit < Unit::Day => of_time(field, Time(time)),
         TimeField::Offset | TimeField::OffsetHour | TimeField::OffsetMinute => Err(field.unsupported("timestamp")),
         _ => of_date(field, Date(days)),
@@ -217,7 +217,7 @@ fn of_timestamp(field: TimeField, Timestamp(micros): Timestamp) -> Result<Found>
 }
 
 #[inline]
-fn of_date(field: TimeField, Date(days): Date) -> Result<Found> {
+fn of_date(field: TimeField, Date(days): Date) -> Result<FieldValue> {
     let date = date_of(days)?;
     let year = i64::from(date.year());
     let value = match field {
@@ -237,25 +237,25 @@ fn of_date(field: TimeField, Date(days): Date) -> Result<Found> {
         TimeField::Epoch => days * 86_400,
         _ => return Err(field.unsupported("date")),
     };
-    Ok(Found::Whole(value))
+    Ok(FieldValue::Whole(value))
 }
 
 /// The time may be that of an interval, and so be negative or longer than a day.
 #[inline]
-fn of_time(field: TimeField, Time(micros): Time) -> Result<Found> {
+fn of_time(field: TimeField, Time(micros): Time) -> Result<FieldValue> {
     let past_minute = micros % MINUTE_MICROS;
     Ok(match field {
-        TimeField::Of(Unit::Microsecond) => Found::Whole(past_minute),
-        TimeField::Of(Unit::Millisecond) => Found::Micros(past_minute.into(), 3),
-        TimeField::Of(Unit::Second) => Found::Micros(past_minute.into(), 6),
-        TimeField::Of(Unit::Minute) => Found::Whole(micros / MINUTE_MICROS % 60),
-        TimeField::Of(Unit::Hour) => Found::Whole(micros / HOUR_MICROS),
-        TimeField::Epoch => Found::Micros(micros.into(), 6),
+        TimeField::Of(Unit::Microsecond) => FieldValue::Whole(past_minute),
+        TimeField::Of(Unit::Millisecond) => FieldValue::Micros(past_minute.into(), 3),
+        TimeField::Of(Unit::Second) => FieldValue::Micros(past_minute.into(), 6),
+        TimeField::Of(Unit::Minute) => FieldValue::Whole(micros / MINUTE_MICROS % 60),
+        TimeField::Of(Unit::Hour) => FieldValue::Whole(micros / HOUR_MICROS),
+        TimeField::Epoch => FieldValue::Micros(micros.into(), 6),
         _ => return Err(field.unsupported("time")),
     })
 }
 
-fn of_interval(field: TimeField, Interval { months, days, micros }: Interval) -> Result<Found> {
+fn of_interval(field: TimeField, Interval { months, days, micros }: Interval) -> Result<FieldValue> {
     let value = match field {
         TimeField::Of(unit) if unit < Unit::Day => return of_time(field, Time(micros)),
         TimeField::Of(Unit::Day) => days,
@@ -265,8 +265,8 @@ fn of_interval(field: TimeField, Interval { months, days, micros }: Interval) ->
         TimeField::Of(Unit::Decade) => months / 120,
         TimeField::Of(Unit::Century) => months / 1_200,
         TimeField::Of(Unit::Millennium) => months / 12_000,
-        TimeField::Epoch => return Ok(Found::Micros(epoch_micros(Interval { months, days, micros }), 6)),
+        TimeField::Epoch => return Ok(FieldValue::Micros(epoch_micros(Interval { months, days, micros }), 6)),
         _ => return Err(field.unsupported("interval")),
     };
-    Ok(Found::Whole(value))
+    Ok(FieldValue::Whole(value))
 }
