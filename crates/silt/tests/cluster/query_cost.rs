@@ -57,9 +57,9 @@ const JOINED_TABLES: &str = "
     CREATE TABLE sparse (k BIGINT PRIMARY KEY, tier TEXT, size INT, weight DOUBLE PRECISION, price NUMERIC(30, 2));
     INSERT INTO visits SELECT g, nullif(g * 7 % 120000 - 1000, 5), g % 100 FROM generate_series(1, 150000) g;
     INSERT INTO dense SELECT g, 't' || g % 5, g % 50, g % 8 * 0.5, g % 9 FROM generate_series(0, 99999) g;
-    INSERT INTO sparse SELECT g * 1000003, 't' || g, g % 50, g % 8 * 0.5, g % 9 FROM generate_series(0, 19999) g;
+    INSERT INTO sparse SELECT g * 1000003, 't' || g, g % 50, g % 8 * 0.5, g % 9 FROM generate_series(0, 19999::bigint) g;
     CREATE TABLE trips (id INT PRIMARY KEY, who BIGINT, cents INT);
-    INSERT INTO trips SELECT g, g % 25000 * 1000003, g % 100 FROM generate_series(1, 60000) g;
+    INSERT INTO trips SELECT g, g % 25000 * 1000003, g % 100 FROM generate_series(1, 60000::bigint) g;
     CHECKPOINT";
 
 const CHANGES_TO_JOINED_TABLES: &[&str] = &[

@@ -224,8 +224,10 @@ async fn a_summary_is_shared_and_corrected_and_never_changes_an_error() {
     assert!(!same("SELECT flag, sum(12 / tiny) FROM facts WHERE tiny <> 1 GROUP BY flag").await);
 
     // A sum that overflows, and then no longer does.
-    let huge = "SELECT flag, sum(id) FROM facts GROUP BY flag";
-    run(&client, "INSERT INTO facts (id, at, tiny) VALUES (9223372036854775807, '1970-01-01', 0)").await;
+    let huge = "SELECT flag, sum(id::numeric(38,19)) FROM facts GROUP BY flag";
+    for id in [i64::MAX, i64::MAX / 9] {
+        run(&client, &format!("INSERT INTO facts (id, at, tiny) VALUES ({id}, '1970-01-01', 0)")).await;
+    }
     assert!(!same(huge).await);
     run(&client, "DELETE FROM facts WHERE id > 1000000").await;
     assert!(same(huge).await);

@@ -77,9 +77,9 @@ async fn the_answers_are_duckdbs() {
     assert_eq!(failures, 0.0, "some query fell back to one node");
 }
 
-/// Exactly, except for quotients, which have 16 places here and are floats in DuckDB.
+/// Exactly, except for quotients, which are floats in DuckDB. Nothing else has more than six places.
 fn is_same(ours: &str, theirs: &str) -> bool {
-    let is_quotient = ours.split_once('.').is_some_and(|(_, places)| places.len() >= 16);
+    let is_quotient = ours.split_once('.').is_some_and(|(_, places)| places.len() > 6);
     match (ours.parse::<f64>(), theirs.parse::<f64>()) {
         (Ok(ours), Ok(theirs)) if is_quotient => (ours - theirs).abs() <= 1e-12 * theirs.abs(),
         _ => ours == theirs,
