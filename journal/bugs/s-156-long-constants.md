@@ -4,7 +4,7 @@
 
 **Cause.** Both sides were cast to 38 places, which leaves no digit before the point.
 
-**Fix.** [`long_constants.rs`](../../crates/query/src/planner/typing/long_constants.rs) replaces a constant of over 20 places by one that has one more place than the other side, and compares alike with each of its values.
+**Fix.** `long_constants.rs` replaces a constant of over 20 places by one that has one more place than the other side, and compares alike with each of its values.
 
 **Test.** The case.
 

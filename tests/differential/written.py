@@ -7,7 +7,7 @@ A query is sent as it is written. It must give the written rows, or fail if Silt
 through `Replay`. A query that a judge cannot be held to has a comment that says why:
 
     # DuckDB differs: it rounds the text '1.5' to an integer.
-    # Both differ: a sum of integers has 64 bits here.
+    # Both differ: a sum of decimals has 38 digits here.
 
 A mark on a query that does agree is an error too.
 
@@ -56,7 +56,7 @@ def records(path):
 
 
 def is_same(written, found):
-    """Numbers are compared by value. A quotient has 16 places in Silt, and is a float in DuckDB."""
+    """Numbers are compared by value. A quotient is a float in DuckDB."""
     if written == found:
         return True
     try:

@@ -8,6 +8,7 @@
 //! | [`checks`] | The lists of what a query may use. |
 //! | [`workarounds`] | Repairs and refusals for DataFusion's bugs. |
 //! | [`dialect`] | Rewrites of the syntax that DataFusion lacks, or reads with another meaning. |
+//! | [`numbers`] | The choice between the two forms of a `NUMERIC`. |
 //! | [`typing`] | PostgreSQL's rules for types, arithmetic and casts. |
 //! | [`decorrelation`] | The unnesting of correlated subqueries into joins. |
 //! | [`common_tables`] | The choice of the `WITH` queries that are computed once for all their readers. |
@@ -26,6 +27,7 @@ mod dialect;
 mod inner_order;
 mod needed_keys;
 mod parameter_bytes;
+mod numbers;
 mod parameter_numbers;
 mod parameter_peers;
 mod parameter_places;

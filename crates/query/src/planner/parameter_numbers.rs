@@ -14,9 +14,9 @@ use itertools::{Either, Itertools};
 use silt_sql::types::PgType;
 
 use super::checks::listed::OF_ONE_TYPE;
+use super::numbers::{is_number, operands_of};
 use super::parameter_peers::{common_type, parameter_in};
 use super::parameter_places::index_in;
-use super::typing::numbers::{is_number, operands_of};
 
 pub(super) fn item_of(ty: PgType) -> DataType {
     PgType { is_array: false, ..ty }.arrow()

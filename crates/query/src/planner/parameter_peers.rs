@@ -15,8 +15,9 @@ use silt_sql::functions::overloads::Overloads;
 use silt_sql::types::{NUMERIC, PgType};
 
 use super::checks::listed::OF_ONE_TYPE;
+use super::numbers;
 use super::relations::Relations;
-use super::typing::{numbers, text_types};
+use super::typing::text_types;
 
 /// Shows `note` the name of each such parameter, with its type.
 pub(super) fn infer(plan: LogicalPlan, relations: &Relations<'_>, mut note: impl FnMut(&str, PgType)) -> Result<()> {

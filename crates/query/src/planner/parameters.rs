@@ -16,6 +16,7 @@ use silt_sql::types::{BaseType, Parameter, PgType, TimeZone};
 use silt_sql::walk::{walk_expressions, walk_expressions_mut};
 
 use super::dialect::casts::normalise_type;
+use super::numbers::is_number;
 use super::parameter_numbers::{agreed_types, item_of};
 use super::parameter_places::{
     cast_joined, cast_open, compared_operands, fill_unplannable, for_each_place, index_in, index_of, mark_unplannable,
@@ -24,7 +25,6 @@ use super::relations::Relations;
 use super::tree::syntax::{
     arguments, case_when, cast, data_type, flow, last_name, literal, null, number, outcome, string, take,
 };
-use super::typing::numbers::is_number;
 use crate::request::ResultColumn;
 use crate::system::relation_operand;
 

@@ -6,10 +6,10 @@ use silt_core::{ColumnType, Error, Numeric, Result};
 use silt_sql::types::declared::{MAX_NAME_BYTES, column_type, limit_precision};
 
 use super::{containers, times};
+use crate::planner::numbers::decimal_digits;
 use crate::planner::tree::syntax::{
     PADDED_MARK, arguments, call, cast, data_type, last_name, literal, number, string, string_in, take,
 };
-use crate::planner::typing::numbers::as_decimal;
 use crate::system::OID_ALIASES;
 
 /// PostgreSQL's limit for the precision that a type may declare.
@@ -18,10 +18,10 @@ const MAX_PRECISION: u64 = 1000;
 /// A decimal of just the precision and scale that this number has, or else a plain `NUMERIC`.
 pub(super) fn numeric(text: &str) -> Result<Expr> {
     let value = Numeric::parse(text.as_bytes())?;
-    Ok(match as_decimal(&value) {
+    Ok(match decimal_digits(&value) {
         // DataFusion reads this spelling as a literal of that type, whose value a function's type can depend on.
-        Some((_, _, 1..)) => number(value),
-        Some((_, precision, _)) => {
+        Some((_, 1..)) => number(value),
+        Some((precision, _)) => {
             cast(string(value.to_string()), DataType::Numeric(ExactNumberInfo::PrecisionAndScale(precision.into(), 0)))
         }
         None => cast(string(text), DataType::Numeric(ExactNumberInfo::None)),

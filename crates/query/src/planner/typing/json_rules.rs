@@ -188,7 +188,7 @@ pub(super) fn over_json(expr: &mut Expr, types: &[TextType], schema: &DFSchema) 
             let wanted = match to {
                 _ if to.is_string() || to.is_nested() => return Ok(None),
                 DataType::Boolean if types[0] == Some(Nominal::Jsonb) => "boolean",
-                _ if super::numbers::is_number(to) && types[0] == Some(Nominal::Jsonb) => "number",
+                _ if crate::planner::numbers::is_number(to) && types[0] == Some(Nominal::Jsonb) => "number",
                 _ => return Err(refusal("this cast")),
             };
             let scalar = listed_call("jsonb_of_type", vec![std::mem::take(&mut explicit.expr), lit(wanted)]);

@@ -29,11 +29,11 @@ use silt_sql::functions::casts::{NAMED_CAST, TYPED_CASE};
 use silt_sql::functions::numeric::NUMERIC_NEG;
 use silt_sql::types::{BaseType, NUMERIC, PgType, declared};
 
-use super::numbers::{self, Digits, innermost, is_exact, is_number, with_innermost};
 use super::targets::{Use, quoted, target, with_quoted_numbers};
 use super::{calls, cells, keys, sides, zero_sums};
 use crate::planner::checks::listed;
 use crate::planner::dialect::collectors;
+use crate::planner::numbers::{self, MaxDigits, innermost, is_exact, is_number, with_innermost};
 use crate::planner::rewrite;
 use crate::planner::tree::syntax::{
     CELL_MARK, ELEMENT_MARK, LEFT_TYPE_MARK, LIST_MARK, MERGED_MARK, NEGATED_MARK, POSITIVE_MARK, ROUND_MARK,
@@ -201,8 +201,10 @@ fn align(mut operands: Vec<&mut Expr>, schema: &DFSchema, usage: Use) -> Result<
         operands.iter().filter(|(_, operand)| quoted(operand).is_none()).map(|(ty, _)| ty.clone()).collect();
     let typed = known.len();
     let mut known = with_quoted_numbers(known, operands.iter().filter_map(|(_, operand)| quoted(operand)))?;
-    let digits = operands.iter().filter_map(|(ty, operand)| Digits::of_operand(operand, ty));
-    if usage == Use::Compared && !numbers::share_a_decimal(digits.chain(known[typed..].iter().filter_map(Digits::of))) {
+    let digits = operands.iter().filter_map(|(ty, operand)| MaxDigits::of_operand(operand, ty));
+    if usage == Use::Compared
+        && !numbers::share_a_decimal(digits.chain(known[typed..].iter().filter_map(MaxDigits::of)))
+    {
         known.push(NUMERIC);
     }
     for (ty, operand) in operands {
@@ -452,7 +454,7 @@ fn align_list(expr: &mut Expr, schema: &DFSchema) -> Result<()> {
 
 /// Whether these are the arguments of a `nullif` that can stay a decimal, as those of `nullif(amount, 0)` are.
 fn keeps_first_scale(arguments: &[Expr], schema: &DFSchema) -> bool {
-    let digits = |argument: &Expr| Digits::of_operand(argument, &argument.get_type(schema).ok()?);
+    let digits = |argument: &Expr| MaxDigits::of_operand(argument, &argument.get_type(schema).ok()?);
     let [first, second] = arguments else { return false };
     first.get_type(schema).is_ok_and(|ty| ty.is_decimal())
         && digits(first).zip(digits(second)).is_some_and(|(first, second)| numbers::keeps_first_scale(first, second))

@@ -8,7 +8,7 @@ use silt_part::arrow_type;
 use silt_sql::error::to_datafusion;
 use silt_sql::types::{BaseType, NUMERIC, PgType};
 
-use super::numbers::{innermost, is_exact, is_numeric, share_a_scale, type_of_text, with_innermost};
+use crate::planner::numbers::{innermost, is_exact, is_numeric, share_a_scale, type_of_text, with_innermost};
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Use {
@@ -90,10 +90,4 @@ pub(super) fn target(ty: &DataType, quoted: Option<&str>, known: &[DataType], us
 
 pub(super) fn quoted(expr: &Expr) -> Option<&str> {
     if let Expr::Literal(ScalarValue::Utf8(text), _) = expr { text.as_deref() } else { None }
-}
-
-/// The type in which two values are compared, if one of them is a plain `NUMERIC` or an array of them.
-pub(crate) fn compared_with_plain(a: &DataType, b: &DataType) -> Result<Option<DataType>> {
-    let Some(plain) = [a, b].into_iter().find(|ty| *innermost(ty) == NUMERIC) else { return Ok(None) };
-    target(plain, None, &[a.clone(), b.clone()], Use::Compared)
 }

@@ -11,7 +11,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit, when};
 use itertools::Itertools;
 use silt_sql::types::NUMERIC;
 
-use super::numbers::written_integer;
+use crate::planner::numbers::written_integer;
 
 /// What to compute in place of a call, if it is such a `sum` or `avg`.
 pub(super) fn as_decimals(call: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {

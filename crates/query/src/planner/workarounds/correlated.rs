@@ -26,8 +26,7 @@ use datafusion::logical_expr::{
     binary_expr, cast, lit, not, when,
 };
 
-use crate::planner::typing::numbers::{Digits, is_numeric, share_a_decimal};
-use crate::planner::typing::targets::compared_with_plain;
+use crate::planner::numbers::{MaxDigits, compared_with_plain, is_numeric, share_a_decimal};
 use silt_exec::materialized::as_marked;
 use silt_sql::functions::array_order::{ARRAY_KEY, WITH_ONE_ZERO, is_row_with_key};
 use silt_sql::functions::intervals::INTERVAL_KEY;
@@ -92,7 +91,7 @@ fn compared_as(a: &DataType, b: &DataType) -> Option<DataType> {
         (DataType::Float32, _) if b.is_integer() => Some(DataType::Float64),
         (DataType::Timestamp(..), DataType::Date32) => Some(a.clone()),
         (DataType::Timestamp(_, Some(_)), DataType::Timestamp(_, None)) => Some(a.clone()),
-        _ if !share_a_decimal([a, b].into_iter().filter_map(Digits::of)) => Some(NUMERIC),
+        _ if !share_a_decimal([a, b].into_iter().filter_map(MaxDigits::of)) => Some(NUMERIC),
         _ => None,
     }
 }
@@ -107,7 +106,7 @@ pub(crate) fn by_length(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         && let Ok(ty) = needle.get_type(schema)
         && let [item] = &subquery.subquery.schema().columns()[..]
         && let item_type = subquery.subquery.schema().field(0).data_type()
-        && let plain = compared_with_plain(&ty, item_type)?
+        && let plain = compared_with_plain(&ty, item_type)
         && let wider = plain.or_else(|| compared_as(&ty, item_type)).or_else(|| compared_as(item_type, &ty))
         && (orders_rows
             || wider.is_some()

@@ -28,7 +28,7 @@ use silt_sql::functions::casts::PG_CAST;
 use silt_sql::functions::numeric::NUMERIC_KEY;
 use silt_sql::types::NUMERIC;
 
-use crate::planner::typing::numbers::is_exact;
+use crate::planner::numbers::is_exact;
 use silt_sql::functions::extremes::SIGNED_KEY;
 
 use crate::planner::checks::growth;

@@ -9,17 +9,18 @@ use datafusion::logical_expr::{Expr, Operator};
 use itertools::Itertools;
 use silt_core::{Numeric, Result};
 use silt_sql::functions::LazyUdf;
+pub(crate) use silt_sql::functions::numeric::is_exact;
 use silt_sql::functions::numeric::{NUMERIC_ADD, NUMERIC_DIV, NUMERIC_MOD, NUMERIC_MUL, NUMERIC_SUB};
 use silt_sql::types::NUMERIC;
 
 /// The most digits that the values of an integer or a decimal have, on each side of the point.
 #[derive(Clone, Copy)]
-pub(crate) struct Digits {
+pub(crate) struct MaxDigits {
     whole: u8,
     scale: u8,
 }
 
-impl Digits {
+impl MaxDigits {
     pub(crate) fn of(ty: &DataType) -> Option<Self> {
         let (precision, scale) = match *ty {
             DataType::Decimal128(precision, scale) => (precision, u8::try_from(scale).ok()?),
@@ -32,7 +33,7 @@ impl Digits {
     }
 
     /// A written integer has only its own digits, whatever its type is.
-    pub(super) fn of_operand(operand: &Expr, ty: &DataType) -> Option<Self> {
+    pub(crate) fn of_operand(operand: &Expr, ty: &DataType) -> Option<Self> {
         match written_integer(operand).filter(|_| ty.is_integer()) {
             Some(value) => Some(Self { whole: count_digits(value.into()), scale: 0 }),
             None => Self::of(ty),
@@ -49,7 +50,7 @@ impl Digits {
     }
 }
 
-pub(super) fn written_integer(operand: &Expr) -> Option<i64> {
+pub(crate) fn written_integer(operand: &Expr) -> Option<i64> {
     match operand {
         Expr::Cast(cast) if cast.field.data_type().is_integer() => written_integer(&cast.expr),
         Expr::Literal(ScalarValue::Int64(value), _) => *value,
@@ -64,10 +65,6 @@ fn count_digits(coefficient: i128) -> u8 {
 /// Whether it is a `NUMERIC`, in either form.
 pub(crate) fn is_numeric(ty: &DataType) -> bool {
     *ty == NUMERIC || ty.is_decimal()
-}
-
-pub(crate) fn is_exact(ty: &DataType) -> bool {
-    is_numeric(ty) || ty.is_integer()
 }
 
 pub(crate) fn is_number(ty: &DataType) -> bool {
@@ -87,54 +84,61 @@ pub(crate) fn with_innermost(ty: &DataType, item: DataType) -> DataType {
     }
 }
 
-/// The coefficient, precision and scale of the narrowest decimal that holds a number with all its places, if any does.
-pub(crate) fn as_decimal(number: &Numeric) -> Option<(i128, u8, u8)> {
+/// The precision and scale of the narrowest decimal that holds a number with all its places, if any does.
+pub(crate) fn decimal_digits(number: &Numeric) -> Option<(u8, u8)> {
     let (coefficient, scale) = number.small()?;
     let scale = u8::try_from(scale).ok()?;
     let precision = count_digits(coefficient).max(scale);
-    (precision <= DECIMAL128_MAX_PRECISION).then_some((coefficient, precision, scale))
+    (precision <= DECIMAL128_MAX_PRECISION).then_some((precision, scale))
 }
 
 /// The type of a quoted literal that is read as a `NUMERIC`.
-pub(super) fn type_of_text(text: &str) -> Result<DataType> {
-    let decimal = as_decimal(&Numeric::parse(text.as_bytes())?);
-    Ok(decimal.map_or(NUMERIC, |(_, precision, scale)| DataType::Decimal128(precision, scale as i8)))
+pub(crate) fn type_of_text(text: &str) -> Result<DataType> {
+    let decimal = decimal_digits(&Numeric::parse(text.as_bytes())?);
+    Ok(decimal.map_or(NUMERIC, |(precision, scale)| DataType::Decimal128(precision, scale as i8)))
 }
 
 /// Whether one decimal type holds the values of all these, so that they can be compared in it.
-pub(crate) fn share_a_decimal(numbers: impl IntoIterator<Item = Digits>) -> bool {
-    numbers.into_iter().reduce(Digits::with).is_none_or(Digits::fit)
+pub(crate) fn share_a_decimal(numbers: impl IntoIterator<Item = MaxDigits>) -> bool {
+    numbers.into_iter().reduce(MaxDigits::with).is_none_or(MaxDigits::fit)
+}
+
+/// The type in which two values are compared, if one of them is a plain `NUMERIC` or an array of them.
+pub(crate) fn compared_with_plain(a: &DataType, b: &DataType) -> Option<DataType> {
+    let plain = [a, b].into_iter().find(|ty| *innermost(ty) == NUMERIC)?;
+    let has_floats = [a, b].into_iter().any(|ty| innermost(ty).is_floating());
+    Some(with_innermost(plain, if has_floats { DataType::Float64 } else { NUMERIC }))
 }
 
 /// Whether a value that is chosen among these has the same scale, whichever it is.
-pub(super) fn share_a_scale(types: &[DataType]) -> bool {
-    types.iter().filter_map(Digits::of).map(|digits| digits.scale).all_equal()
+pub(crate) fn share_a_scale(types: &[DataType]) -> bool {
+    types.iter().filter_map(MaxDigits::of).map(|digits| digits.scale).all_equal()
 }
 
 /// Whether `nullif` of these keeps the scale of the first, if both are cast to one decimal type.
-pub(super) fn keeps_first_scale(first: Digits, second: Digits) -> bool {
+pub(crate) fn keeps_first_scale(first: MaxDigits, second: MaxDigits) -> bool {
     first.scale >= second.scale && first.with(second).fit()
 }
 
 /// The function for an operator, if its result is a plain `NUMERIC`.
-pub(super) fn plain_operator(op: Operator, operands: [(&Expr, &DataType); 2]) -> Option<&'static LazyUdf> {
+pub(crate) fn plain_operator(op: Operator, operands: [(&Expr, &DataType); 2]) -> Option<&'static LazyUdf> {
     let types = operands.map(|(_, ty)| ty);
     if !types.into_iter().any(is_numeric) || !types.into_iter().all(|ty| is_exact(ty) || ty.is_null()) {
         return None;
     }
-    let [left, right] = operands.map(|(operand, ty)| Digits::of_operand(operand, ty));
+    let [left, right] = operands.map(|(operand, ty)| MaxDigits::of_operand(operand, ty));
     // DataFusion gives a null the type of the other operand.
     let (left, right) = (left.or(right), right.or(left));
-    let outgrows = |result: fn(Digits, Digits) -> Digits| {
+    let outgrows = |result: fn(MaxDigits, MaxDigits) -> MaxDigits| {
         types.contains(&&NUMERIC) || left.zip(right).is_some_and(|(left, right)| !result(left, right).fit())
     };
-    let sum = |a: Digits, b: Digits| Digits { whole: a.whole.max(b.whole) + 1, ..a.with(b) };
-    let product = |a: Digits, b: Digits| Digits { whole: a.whole + b.whole, scale: a.scale + b.scale };
+    let sum = |a: MaxDigits, b: MaxDigits| MaxDigits { whole: a.whole.max(b.whole) + 1, ..a.with(b) };
+    let product = |a: MaxDigits, b: MaxDigits| MaxDigits { whole: a.whole + b.whole, scale: a.scale + b.scale };
     match op {
         Operator::Plus if outgrows(sum) => Some(&NUMERIC_ADD),
         Operator::Minus if outgrows(sum) => Some(&NUMERIC_SUB),
         Operator::Multiply if outgrows(product) => Some(&NUMERIC_MUL),
-        Operator::Modulo if outgrows(Digits::with) => Some(&NUMERIC_MOD),
+        Operator::Modulo if outgrows(MaxDigits::with) => Some(&NUMERIC_MOD),
         Operator::Divide => Some(&NUMERIC_DIV),
         _ => None,
     }
