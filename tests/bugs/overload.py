@@ -415,7 +415,7 @@ def store_reads(cluster):
 def rewrite(connection, first, last, step=1):
     """Replaces rows by equal ones, which makes tombstones and changes no answer."""
     row = "i, i % 1000, i * 7919 % 100003, md5(i::text) || md5((i + 1)::text)"
-    return outcome(connection, f"INSERT INTO orders SELECT {row} FROM generate_series({first}, {last}, {step}) i")
+    return outcome(connection, f"INSERT INTO orders SELECT {row} FROM generate_series({first}, {last}::bigint, {step}) i")
 
 
 @case

@@ -17,7 +17,7 @@ def shop():
         c.execute("CREATE TABLE orders (id BIGINT PRIMARY KEY, region INT, game INT, cents BIGINT, amount FLOAT8, note TEXT)")
         c.execute("CREATE TABLE items (id BIGINT PRIMARY KEY, quantity INT)")
         for first in range(1, ROWS, 400_000):
-            ids = f"generate_series({first}, {first + 399_999}) AS ids (i)"
+            ids = f"generate_series({first}, {first + 399_999}::bigint) AS ids (i)"
             c.execute(f"""INSERT INTO orders SELECT i, i % 16, i % 499, i % 1000, (i * 7919 % 100003) / 100::float8,
                           'a note of some length about the order, as people write them ' || i FROM {ids}""")
             c.execute(f"INSERT INTO items SELECT i, i % 7 FROM {ids}")

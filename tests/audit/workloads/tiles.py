@@ -57,7 +57,7 @@ def send(client, step):
                 client.run(statement)
             client.run(f"""INSERT INTO facts (k, day, a, b, amount)
                            SELECT k, k / {ROWS // DAYS}, k % {SIDE}, k / 7 % {SIDE}, (k + {n}) * 7919 % 1000003
-                           FROM generate_series(0, {ROWS - 1}) k""")
+                           FROM generate_series(0, {ROWS - 1}::bigint) k""")
         case "copy", changes:
             client.copy("facts (k, day, a, b, amount, _deleted)", changes)
         case "raise", k:

@@ -106,7 +106,7 @@ async fn a_lookup_takes_scanned_columns_from_the_holder_of_its_block() {
     rows(&client, "CREATE TABLE t (k BIGINT PRIMARY KEY, a BIGINT) WITH (tablets = 1)").await;
     rows(
         &client,
-        &format!("INSERT INTO t SELECT k, k * k % 1000003 * k % 999983 FROM generate_series(0, {ROWS} - 1) k"),
+        &format!("INSERT INTO t SELECT k, k * k % 1000003 * k % 999983 FROM generate_series(0, {ROWS}::bigint - 1) k"),
     )
     .await;
     rows(&client, "CHECKPOINT").await;

@@ -14,7 +14,7 @@ const MISSES: [&str; 3] = ["store_bytes", "delta_bytes", "cache_misses"];
 
 async fn add_events(client: &Client, times: std::ops::Range<u64>) {
     for first in times.step_by(400_000) {
-        let series = format!("generate_series({first}, {}) AS s (n)", first + 399_999);
+        let series = format!("generate_series({first}, {}::bigint) AS s (n)", first + 399_999);
         let insert = format!("INSERT INTO events SELECT n, n, n % 5, n * 7919 % 1000003, sqrt(n) FROM {series}");
         rows_with_retry(client, &insert).await;
     }
