@@ -152,7 +152,7 @@ def owner_under_a_view(condition, setup=""):
     [(name,)] = admin.execute("SELECT current_schema()")
     admin.execute(f"CREATE ROLE {name}; GRANT ALL ON SCHEMA {name} TO {name}")
     client.execute(f"SET ROLE {name}")
-    client.execute(f"CREATE TABLE t AS SELECT 1 AS a; {MEND_W}; CREATE VIEW w AS SELECT lag(x, 1, '1.5') OVER () AS x FROM base")
+    client.execute(f"CREATE TABLE t AS SELECT 1 AS a; {MEND_W}; CREATE VIEW w AS SELECT (ARRAY[x] || '{{1.5}}')[1] AS x FROM base")
     client.execute(setup)
     admin.execute(f"CREATE VIEW v AS SELECT secret FROM secrets WHERE {condition}; GRANT SELECT ON v TO {name}")
     assert outcome(client, "SELECT * FROM v") == []

@@ -29,7 +29,7 @@ async fn with_a_folded_table() -> (Cluster, Client) {
     let create = "CREATE TABLE t (k BIGINT PRIMARY KEY, a INT, b BIGINT, c TEXT, d TEXT, e TEXT, \
         f DOUBLE PRECISION, g NUMERIC(20, 2), h BOOLEAN) WITH (tablets = 1)";
     rows(&client, create).await;
-    rows(&client, &format!("INSERT INTO t SELECT {COLUMNS} FROM generate_series(0, {ROWS} - 1) k")).await;
+    rows(&client, &format!("INSERT INTO t SELECT {COLUMNS} FROM generate_series(0, {ROWS}::bigint - 1) k")).await;
     rows(&client, "CHECKPOINT").await;
     (cluster, client)
 }

@@ -69,7 +69,9 @@ impl<'a> OnConflict<'a> {
         let mut assignments = syntax::assignments(table, &update.assignments)?;
         let is_kept = |index: usize| {
             let is_float = matches!(schema.columns[index].ty, ColumnType::Real | ColumnType::Double);
-            keeps_zeros && is_key(index) && is_float && assignments.iter().all(|&(assigned, _)| assigned != index)
+            // The stored key may be spelled in another way: with the other zero, or with another scale.
+            let may_differ = keeps_zeros && is_float || schema.columns[index].ty == ColumnType::AnyNumeric;
+            may_differ && is_key(index) && assignments.iter().all(|&(assigned, _)| assigned != index)
         };
         let kept = Vec::from_iter((0..schema.columns.len()).filter(|&index| is_kept(index)));
         assignments.retain(|pair| !(is_key(pair.0) && is_copy(pair)));
