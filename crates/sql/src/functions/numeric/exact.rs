@@ -35,7 +35,7 @@ fn rounded_type(arguments: &[Argument<'_>]) -> DataType {
     };
     // Rounding up can add a digit.
     let whole_digits = i64::from(precision) - i64::from(scale) + i64::from(places < scale.into());
-    match u8::try_from(whole_digits + places.max(0)) {
+    match u8::try_from(whole_digits.saturating_add(places.max(0))) {
         Ok(digits @ 1..=DECIMAL128_MAX_PRECISION) => DataType::Decimal128(digits, places.max(0) as i8),
         _ => NUMERIC,
     }
