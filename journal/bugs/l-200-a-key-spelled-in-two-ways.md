@@ -8,4 +8,4 @@ It takes a grouped primary key, and an item whose type differs in PostgreSQL. Th
 
 **What was tried.** Nothing. Names would have to be resolved before they are compared. The fix of L-172 stays, because without it no view that needs a key is restored.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, which is expected to fail. It uses a cast to `name`, because `extract` now has PostgreSQL's type.

@@ -294,8 +294,8 @@ DAYS = "CREATE TABLE t (id INT PRIMARY KEY, day DATE, n INT); INSERT INTO t VALU
 
 @sql_case
 def a_view_that_spells_a_computed_key_in_two_ways_is_restored():
-    view = "CREATE VIEW v AS SELECT id, extract(year FROM t.day) AS y FROM t GROUP BY id, extract(year FROM day)"
-    check_restores(DAYS + view, "SELECT id, y::int FROM v")
+    view = "CREATE VIEW v AS SELECT id, t.day::text::name AS y FROM t GROUP BY id, day::text::name"
+    check_restores(DAYS + view, "SELECT id, y::text FROM v")
 
 
 @sql_case
@@ -329,8 +329,8 @@ def distinct_on_may_ask_whether_a_constant_key_is_grouped():
 
 @sql_case
 def a_view_that_needs_a_key_is_restored_where_its_types_differ():
-    view = "CREATE VIEW v AS SELECT c.name, sum(n::bigint) AS total FROM c JOIN o ON o.c = c.id GROUP BY c.id"
-    check_restores(CUSTOMERS + view, "SELECT name, total::int FROM v")
+    view = "CREATE VIEW v AS SELECT c.name, sum(n)::text::name AS total FROM c JOIN o ON o.c = c.id GROUP BY c.id"
+    check_restores(CUSTOMERS + view, "SELECT name, total::text FROM v")
 
 
 @sql_case
