@@ -34,6 +34,9 @@ The rule makes `CASE WHEN paid THEN amount ELSE 0 END` plain, since PostgreSQL s
 But its sum is a common measure, and has the zero's scale only if every term is that zero. So it is planned as the sum of decimals and a count of the amounts
 ([`zero_sums.rs`](../crates/query/src/planner/typing/zero_sums.rs)).
 
+A decimal column beside a plain constant, as in `price > (SELECT avg(price) …)`, was at first cast row by row, which no scan can prune by. The constant now becomes
+the decimal halfway between the column's two neighbouring values ([`thresholds.rs`](../crates/query/src/planner/typing/thresholds.rs)).
+
 ## Where DataFusion had to be got round
 
 It asks for types while it builds the plan, and has no common type for bytes and a number.
@@ -41,4 +44,5 @@ It asks for types while it builds the plan, and has no common type for bytes and
 - Operators, `CASE`, `coalesce` and arrays have hooks or marks, and are cast as they are built.
 - `VALUES` has no hook. A plain cell is shown to it as a decimal, and the casts are replaced afterwards.
 - A recursive term is cast to the first term's types at once. So decimals in both terms are made plain, which also lets `balance * 1.05` gain places in each round.
+  That first broke an integer in the recursive term, which Arrow cannot cast to bytes. It is now shown to DataFusion as a null.
 - `RANGE` adds its offset in the key's Arrow type. A plain key is cast to a decimal of 20 places, and one that does not fit exactly is refused.

@@ -44,6 +44,12 @@ impl MaxDigits {
         self.whole + self.scale <= DECIMAL128_MAX_PRECISION
     }
 
+    /// The decimal type that also has a value between any two of these, and one beyond each end.
+    pub(crate) fn with_halves(self) -> Option<DataType> {
+        let finer = Self { scale: self.scale + 1, ..self };
+        finer.fit().then_some(DataType::Decimal128(DECIMAL128_MAX_PRECISION, finer.scale as i8))
+    }
+
     /// Those of a type that holds the values of both.
     fn with(self, other: Self) -> Self {
         Self { whole: self.whole.max(other.whole), scale: self.scale.max(other.scale) }

@@ -214,7 +214,8 @@ async fn one_node_lists_the_queries_of_another() {
 async fn a_large_query_spills_or_fails_alone() {
     let (cluster, _wire) = start(&["--set=engine.memory_bytes=100000000", "--set=engine.threads=4"]).await;
     let client = cluster.client(0).await;
-    let sorted = "SELECT n FROM generate_series(1, 10000000::bigint) n ORDER BY (n * 7919) % 10000019, n OFFSET 9999999";
+    let sorted =
+        "SELECT n FROM generate_series(1, 10000000::bigint) n ORDER BY (n * 7919) % 10000019, n OFFSET 9999999";
     let plan = rows(&client, &format!("EXPLAIN ANALYZE VERBOSE {sorted}")).await.join("\n");
     assert!(plan.lines().any(|line| line.contains("SortExec") && !line.contains("spill_count=0")), "{plan}");
     assert_eq!(rows(&client, sorted).await.len(), 1);

@@ -17,5 +17,6 @@ pub(crate) mod strict;
 mod system_types;
 mod targets;
 pub(crate) mod text_types;
+mod thresholds;
 mod trimmed_fields;
 mod zero_sums;

@@ -23,6 +23,7 @@ use silt_sql::functions::casts::{NAMED_CAST, PG_CAST, TYPED_CASE};
 use silt_sql::functions::limits::{JOIN_TEXTS, WITHIN_MEMORY};
 use silt_sql::types::{NUMERIC, TimeZone, convert};
 
+use super::thresholds;
 use crate::planner::rewrite;
 use crate::planner::workarounds::filters::may_fail;
 use crate::planner::workarounds::{copies, ordering, short_circuits};
@@ -31,7 +32,7 @@ pub(crate) fn apply(plan: LogicalPlan, zone: &TimeZone) -> Result<LogicalPlan> {
     let strict = plan.transform_up_with_subqueries(|node| {
         let schema = merge_schema(&node.inputs());
         node.apply_expressions(|root| root.apply(check_quoted_number))?;
-        let mut strict = rewrite::each_expr(node, |expr| {
+        let mut strict = rewrite::each_expr(thresholds::as_decimals(node, &schema)?, |expr| {
             let expr = replace(ordering::compare_by_keys(expr, &schema)?, &schema, zone)?;
             Ok(copies::hide_from_simplifier(short_circuits::keep_guards_first(expr, &schema), &schema))
         })?;

@@ -18,7 +18,7 @@ use datafusion::sql::sqlparser::ast::{self, NamedWindowExpr, Value, VisitorMut, 
 use silt_core::error::SqlState;
 use silt_core::{Error, Numeric};
 use silt_sql::error::to_datafusion;
-use silt_sql::functions::range_key::{RANGE_KEY, RANGE_KEY_SCALE};
+use silt_sql::functions::decimal_keys::{RANGE_KEY, RANGE_KEY_SCALE};
 use silt_sql::types::{BaseType, NUMERIC, PgType, TimeZone, convert};
 use silt_sql::walk::walk_mut;
 
