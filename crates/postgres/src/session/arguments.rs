@@ -33,7 +33,8 @@ impl Session {
             let declared = prepared.parameter(index);
             let (ty, zone) = (declared.ty.unwrap_or(column.ty), &self.variables.query.time_zone);
             // The text of a fraction is no integer, but the number is rounded to one.
-            let is_rounded = ty.arrow().is_integer() && (value.data_type().is_numeric() || *value.data_type() == silt_sql::types::NUMERIC);
+            let is_rounded = ty.arrow().is_integer()
+                && (value.data_type().is_numeric() || *value.data_type() == silt_sql::types::NUMERIC);
             let (given, value) =
                 if is_rounded { (ty, convert::cast(value, &ty.arrow(), zone)?) } else { (column.ty, value.clone()) };
             let printer = Printer::new(given, &value, zone)?;

@@ -15,7 +15,6 @@ pub(super) enum ColumnSource {
     Generated,
 }
 
-
 impl ColumnSource {
     /// `output` adds an expression to the query, and returns its index there.
     pub fn of(assigned: Assigned<'_>, output: impl FnOnce(Expr) -> usize) -> Self {

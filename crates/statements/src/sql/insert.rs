@@ -9,7 +9,6 @@ use datafusion::sql::sqlparser::ast::{
     self, Expr, Insert, OnConflictAction, OnInsert, SelectItem, SetExpr, TableObject,
 };
 use futures::TryStreamExt;
-use itertools::Itertools;
 use silt_core::access::Privileges;
 use silt_core::catalog::{Catalog, Table};
 use silt_core::{Column, ColumnType, Error, Result, Value};
@@ -240,7 +239,7 @@ pub(super) async fn insert(
             }
         }
         InsertSource::Query(query) => {
-            let mut rows = workspace.query((**query).clone(), bindings).await?;
+            let mut rows = workspace.query((**query).clone(), &bindings.storing()).await?;
             (writer, given, missing) = start(rows.columns().len())?;
             let overridden = given.iter().map(|&index| is_overridden(&target.table.schema.columns[index], overriding));
             let overridden = overridden.collect::<Result<Vec<_>>>()?;
@@ -322,7 +321,7 @@ async fn evaluate(
     let memory = workspace.resources().budgets.working_memory();
     for computed in computed.chunks(EXPRESSIONS_AT_A_TIME) {
         let query = target.select(computed.iter().map(|(_, expr)| Expr::clone(expr)).collect());
-        let result = workspace.query(query, bindings).await?;
+        let result = workspace.query(query, &bindings.storing()).await?;
         let columns = result.columns().to_vec();
         let batches: Vec<_> = result.try_collect().await?;
         let batches: Vec<_> = batches.iter().filter(|batch| batch.num_rows() > 0).collect();

@@ -31,7 +31,7 @@ use silt_txn::values::rows::RowWriter;
 use silt_txn::values::{assign, syntax};
 use silt_txn::workspace::{Redo, Workspace};
 
-use super::column_source::{self, ColumnSource};
+use super::column_source::ColumnSource;
 use super::request::UpdateRequest;
 use super::{Done, point, target};
 

@@ -43,7 +43,7 @@ impl Bindings {
         bindings
     }
 
-    /// The same, for rows that go to a table that is already there.
+    /// The same, for a query whose conditions choose rows to change or to delete.
     pub fn choosing_rows(&self) -> Self {
         let mut bindings = self.storing();
         Arc::make_mut(&mut bindings.settings).chooses_rows = true;

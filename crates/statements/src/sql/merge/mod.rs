@@ -29,7 +29,7 @@ use silt_txn::workspace::Workspace;
 
 pub(super) use self::request::MergeRequest;
 use self::request::RowAction;
-use super::column_source::{self, ColumnSource};
+use super::column_source::ColumnSource;
 use super::{Done, target};
 
 /// How many keys are looked up in one request.
@@ -124,7 +124,6 @@ pub(super) async fn merge(
     request.refuse_second_meaning(bindings)?;
     let query_memory = workspace.resources().budgets.working_memory();
     let mut plan = MergePlan::new(&request, bindings, &query_memory)?;
-    let sources = plan.clauses.iter().flat_map(|(_, sources)| sources.iter().enumerate());
     let query = request.query(std::mem::take(&mut plan.outputs))?;
     let mut scope = workspace.scope_of(&query).await?;
     scope.substitutes.extend(target::rows_with_key(workspace, table).await?);
