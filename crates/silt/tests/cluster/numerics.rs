@@ -8,7 +8,7 @@ use silt_core::Numeric;
 use tokio_postgres::Client;
 use tokio_postgres::types::{FromSql, IsNull, ToSql, Type, to_sql_checked};
 
-use crate::bucket::Bucket;
+use crate::bucket::{Bucket, TINY_LOADS};
 use crate::harness::{Cluster, error_code, rows, rows_with_retry};
 use crate::tpch::duckdb;
 
@@ -97,7 +97,7 @@ async fn every_digit_survives_folds_restarts_and_lost_disks() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_digit_survives_each_copy_format_and_a_bucket() {
-    let (_bucket, cluster) = Bucket::with_cluster(&["--query-nodes=1"]).await;
+    let (_bucket, cluster) = Bucket::with_cluster(&["--query-nodes=1", TINY_LOADS]).await;
     let client = cluster.client(0).await;
     let expected = Vec::from_iter((0..20_000).map(|k| format!("{k}|{}|{{{},NULL}}", amount(k), amount(k + 1))));
     let create = async |name: &str| {
@@ -181,6 +181,10 @@ async fn another_engine_reads_them_from_the_base_files() {
     let files = format!("read_parquet('{}/**/*.parquet')", cluster.dir.display());
     let query = format!("SELECT concat_ws(' ', n.unscaled, n.scale, n.text, a[1], a[2]) FROM {files} ORDER BY 1");
     assert_eq!(duckdb(&[query]).await, [["-150 2 NaN 2", "Infinity"]]);
+    let query = format!(
+        "SELECT coalesce(n.text, n.unscaled || 'e-' || n.scale)::DECIMAL(18,2)::text FROM {files} WHERE a IS NOT NULL"
+    );
+    assert_eq!(duckdb(&[query]).await, [["-1.50"]]);
 }
 
 #[tokio::test]
