@@ -23,6 +23,8 @@ None of the others was built. The Arrow type must be one that nothing else has, 
 on the guess that DataFusion makes a `BinaryView` of bytes beside a text. Its source says the reverse: it makes a `LargeBinary`, which would then have been
 read as a number. So the type is `BinaryView`, in which an ordinary value of 12 bytes also needs no buffer.
 
+[Its bytes, blocks and files](plain-numeric-storage.md) have a page of their own.
+
 ## Decimals stay
 
 Making every `NUMERIC` plain would have been simplest, and would have taken money off the scan's integer sums and off the choice of top groups.

@@ -11,6 +11,7 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator};
 use itertools::{Either, Itertools};
+use silt_sql::functions::overloads::Overloads;
 use silt_sql::types::PgType;
 
 use super::checks::listed::OF_ONE_TYPE;
@@ -80,6 +81,30 @@ pub(super) fn agreed_types(plan: &LogicalPlan) -> Result<Vec<(usize, PgType)>> {
         (are_alike && counts.get(&index) == Some(&types.len())).then(|| (index, types[0]))
     };
     Ok(found.into_iter().into_group_map().into_iter().filter_map(agree).collect())
+}
+
+/// The parameters that calls take as integers.
+pub(super) fn integer_arguments(plan: &LogicalPlan) -> Result<Vec<(usize, PgType)>> {
+    let mut found = Vec::new();
+    plan.apply_with_subqueries(|node| {
+        let mut note = |expr: &Expr| {
+            if let Expr::ScalarFunction(call) = expr
+                && call.args.iter().any(|it| matches!(it, Expr::Placeholder(_)))
+                && let Some(overloads) = Overloads::of(&call.func)
+            {
+                let wanted = overloads.wanted_types(&call.args, &merge_schema(&node.inputs())).unwrap_or_default();
+                let integers = call
+                    .args
+                    .iter()
+                    .zip(wanted)
+                    .filter(|(it, ty)| matches!(it, Expr::Placeholder(_)) && ty.is_integer());
+                found.extend(integers.filter_map(|(it, ty)| Some((index_in(parameter_in(it)?)?, PgType::of(&ty)))));
+            }
+            Ok(TreeNodeRecursion::Continue)
+        };
+        node.apply_expressions(|root| root.apply(&mut note))
+    })?;
+    Ok(found)
 }
 
 fn type_of_column(plan: &LogicalPlan, index: usize) -> Option<DataType> {

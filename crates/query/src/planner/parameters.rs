@@ -17,7 +17,7 @@ use silt_sql::walk::{walk_expressions, walk_expressions_mut};
 
 use super::dialect::casts::normalise_type;
 use super::numbers::is_number;
-use super::parameter_numbers::{agreed_types, item_of};
+use super::parameter_numbers::{agreed_types, integer_arguments, item_of};
 use super::parameter_places::{
     cast_joined, cast_open, compared_operands, fill_unplannable, for_each_place, index_in, index_of, mark_unplannable,
 };
@@ -386,6 +386,12 @@ fn infer(mut query: Box<ast::Query>, types: &mut Vec<Option<PgType>>, relations:
         })
     })
     .map_err(from_datafusion)?;
+    // A fraction could not be passed to such a call, whatever its other places say.
+    for (index, ty) in integer_arguments(&plan).map_err(from_datafusion)? {
+        if open.contains(&index) && types[index].is_some_and(|guess| guess.keeps_more_than(ty)) {
+            types[index] = Some(ty);
+        }
+    }
     open.retain(|&index| types[index].is_some_and(is_text));
     Ok(open)
 }
