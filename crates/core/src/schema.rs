@@ -9,7 +9,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::numeric::NumericBytes;
-use crate::{Check, Class, ColumnId, ColumnType, Constraint, ConstraintKind, Datum, SchemaVersion, Sequence, SequenceId, Value};
+use crate::{
+    Check, Class, ColumnId, ColumnType, Constraint, ConstraintKind, Datum, SchemaVersion, Sequence, SequenceId, Value,
+};
 
 /// The name of a hidden key's column. No other column may be given it.
 pub const HIDDEN_KEY: &str = "_silt_row";
