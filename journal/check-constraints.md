@@ -10,7 +10,8 @@
 | On every batch that a transaction keeps | It is one place. But proposed rows pass there too, and so do rows that a rewrite only moves, which `NOT VALID` lets stay. |
 | **On each finished write, by one query for each batch** | The conditions mean just what they do in a query. The same call serves a redone statement, a write that another's `ALTER` has converted, and the tasks of a load. |
 
-A table with no check pays one test of its schema for each statement.
+A table with no check pays one test of its schema for each statement. One with two checks of integers took about twice as long to write, by the method of [the other writes](what-blind-writes-promise.md#what-it-cost) but in a
+build with no optimisation: 20 to 22 ms for a row against 10 to 15, and 2.1 to 2.4 s for a `COPY` against 0.9 to 1.2. An optimised build was not timed. The conditions are planned for each batch, and keeping that plan was not tried.
 
 A partial update was first meant to read its row whenever it left a checked column out. That is nearly always, and it would have made racing feeds conflict on their busiest keys.
 But a stored row already meets a check of which the update sets no column, and a new row is the proposed one. So the row is read only if a check mixes set and kept columns, or if the proposed row would not do as a new one.

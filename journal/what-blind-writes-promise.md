@@ -51,3 +51,14 @@ A rename or a dropped column changes no value, and so adds none. The hot path pa
 | **Name the original's column, and hand its count over when it goes** | One field of a sequence, and a small set in the catalog so that a drop searches only the tables that borrow. |
 
 Both tables take from one range on each node, so a lone client still sees 1, 2, 3, and a table that borrows nothing pays nothing.
+
+## What it cost
+
+One client wrote new keys to a table of five columns on one query node, three times in turn with each table. The two builds had the same optimisation and ran one after the other, on a machine that was busy with other work.
+A row is the median of 150 lone inserts, and a `COPY` has 300,000 rows.
+
+| write | a row, before | a row, after | `COPY`, before | `COPY`, after |
+|---|---|---|---|---|
+| A plain upsert | 2.5 to 3.4 ms | 2.8 to 3.1 ms | 0.12 to 0.17 s | 0.12 to 0.13 s |
+| With a `version_column` | 4.8 to 5.6 ms | 3.1 to 3.6 ms | 0.45 to 0.49 s | 0.12 to 0.22 s |
+| By a role that lacks `UPDATE` | 3.4 to 3.7 ms | 5.1 to 6.0 ms | 0.13 to 0.14 s | 0.35 to 0.70 s |
