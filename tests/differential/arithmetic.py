@@ -158,6 +158,7 @@ def of_money(draw):
     column, bound = draw.choice(["price", "cost", "fee"]), draw.choice([number(draw, 3, 4), "0", "1e30", "'NaN'"])
     where = draw.choice(["true", "id > 15000", *(f"{column} {it} {bound}" for it in ("<", "<=", "=", ">", ">="))])
     calls = f"sum({a}), avg({b}), sum({c}) FILTER (WHERE n <> 3)"
+    calls += draw.choice(["", ", min(cost), max(cost)", ", trim_scale(max(price)), trim_scale(min(fee))"])
     yield f"SELECT {calls} FROM sales WHERE {where}"
     yield f"SELECT g, {calls} FROM sales WHERE {where} GROUP BY g ORDER BY g"
     yield f"SELECT id / 2, sum({a}) AS s FROM sales WHERE {a} IS NOT NULL GROUP BY 1 ORDER BY s DESC, 1 LIMIT 5"

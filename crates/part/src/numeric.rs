@@ -2,13 +2,36 @@
 
 use arrow::array::{Array, BinaryViewArray, NullBufferBuilder, make_view};
 use arrow::buffer::{Buffer, NullBuffer};
-use silt_core::numeric::{SHORT_BYTES, normalize};
+use silt_core::numeric::{SHORT_BYTES, Small, decode_small, encode_small, normalize};
 use silt_core::{Numeric, Result};
 
 /// The number in a row that is not null.
 #[inline]
 pub fn at(array: &BinaryViewArray, row: usize) -> Result<Numeric> {
     Numeric::decode(array.value(row))
+}
+
+/// The number in a row, if it is finite and lies in its view. That of a null row means nothing.
+#[inline(always)]
+pub fn small_at(array: &BinaryViewArray, row: usize) -> Option<Small> {
+    let view = array.views()[row];
+    if view as u32 == SHORT_BYTES as u32 { decode_small(view >> u32::BITS) } else { None }
+}
+
+/// An array of so many rows, unless one has no number or a long one.
+#[inline(always)]
+pub fn from_small(
+    rows: usize,
+    nulls: Option<NullBuffer>,
+    number: impl Fn(usize) -> Option<Small>,
+) -> Option<BinaryViewArray> {
+    let mut builder = NumericBuilder { views: vec![0; rows], ..NumericBuilder::with_capacity(0) };
+    for (row, view) in builder.views.iter_mut().enumerate() {
+        if nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
+            *view = encode_small(number(row)?)? << u32::BITS | SHORT_BYTES as u128;
+        }
+    }
+    Some(builder.into_array(nulls))
 }
 
 #[inline]

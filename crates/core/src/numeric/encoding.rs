@@ -21,10 +21,12 @@
 use dashu_int::IBig;
 use dashu_int::ops::UnsignedAbs;
 
-use super::{Form, Numeric, POWERS_OF_TEN, count_digits};
+use super::{Form, Numeric, POWERS_OF_TEN, Small, count_digits};
 use crate::{Error, Result};
 
 pub const SHORT_BYTES: usize = 12;
+/// Those of a short number, before its scale.
+const KEY_BITS: usize = 8 * (SHORT_BYTES - 1);
 const GROUP_DIGITS: u32 = 23;
 const GROUP_BYTES: usize = 10;
 
@@ -77,22 +79,13 @@ impl Numeric {
     /// Its bytes, if it has at most 23 digits and is not very large or small.
     #[inline]
     pub fn encode_short(&self) -> Option<[u8; SHORT_BYTES]> {
-        let (head, group) = match self.0 {
-            Form::Small(0, _) => (ZERO, 0),
-            Form::Small(coefficient, scale) => {
-                let digits = count_digits(coefficient.unsigned_abs());
-                let padding = GROUP_DIGITS.checked_sub(digits)?;
-                (near_head(digits as i32 - i32::from(scale))?, coefficient.unsigned_abs() * power(padding))
-            }
-            Form::Big(..) => return None,
-            Form::NegativeInfinity | Form::Infinity => (INFINITY, 0),
-            Form::NaN => (NAN, 0),
+        let packed = match self.0 {
+            Form::Small(coefficient, scale) => encode_small((coefficient, scale)),
+            Form::Big(..) => None,
+            Form::NegativeInfinity | Form::Infinity => pack(INFINITY, 0, self.signum() < 0, 0),
+            Form::NaN => pack(NAN, 0, false, 0),
         };
-        let scale = u8::try_from(self.scale()).ok().filter(|&scale| scale != LONG_SCALE)?;
-        let key = u128::from(head) << 120 | group << 41;
-        let mut bytes = *if self.signum() < 0 { !key } else { key }.to_be_bytes().first_chunk()?;
-        bytes[SHORT_BYTES - 1] = scale;
-        Some(bytes)
+        packed?.to_le_bytes().first_chunk().copied()
     }
 
     /// Appends its bytes.
@@ -146,22 +139,11 @@ impl Numeric {
     }
 
     /// The coefficient and the scale, if the number is finite, has at most 23 digits, and needs no more places than it says.
-    #[inline]
+    #[inline(always)]
     pub fn decode_short(encoded: &[u8; SHORT_BYTES]) -> Option<(i128, u8)> {
-        let mut bytes = [0; 16];
-        bytes[..SHORT_BYTES].copy_from_slice(encoded);
-        let (is_negative, scale) = (encoded[0] < ZERO, encoded[SHORT_BYTES - 1]);
-        let key = if is_negative { !u128::from_be_bytes(bytes) } else { u128::from_be_bytes(bytes) };
-        let (head, group) = ((key >> 120) as u8, key << 8 >> 49);
-        let digits = i32::from(head) - MIDDLE + i32::from(scale);
-        if !(TINY + 1..HUGE).contains(&head) || !(1..=GROUP_DIGITS as i32).contains(&digits) {
-            return (head == ZERO).then_some((0, scale));
-        }
-        let padding = GROUP_DIGITS - digits as u32;
-        let size = (group >> padding).wrapping_mul(INVERSES[padding as usize]);
-        // A group that is no multiple of the power gives a very large product.
-        let is_exact = size < power(digits as u32) && group.trailing_zeros() >= padding;
-        is_exact.then(|| (if is_negative { -(size as i128) } else { size as i128 }, scale))
+        let (low, high) = encoded.split_at(8);
+        let (low, high) = (u64::from_le_bytes(low.try_into().ok()?), u32::from_le_bytes(high.try_into().ok()?));
+        decode_small(u128::from(high) << 64 | u128::from(low)).map(|(coefficient, scale)| (coefficient, scale as u8))
     }
 
     fn decode_rare(encoded: &[u8]) -> Option<Self> {
@@ -322,6 +304,41 @@ impl<'a> KeyParts<'a> {
         let groups = (0..digits.div_ceil(GROUP_DIGITS)).map(|index| format!("{:023}", self.group(index as usize)));
         String::from_iter(groups)[..digits as usize].parse().ok()
     }
+}
+
+/// As [`Numeric::encode_short`], with the bytes in a little-endian integer. That stays in registers, where an array would be written
+/// in pieces and read whole, which stalls the processor.
+#[inline(always)]
+pub fn encode_small((coefficient, scale): Small) -> Option<u128> {
+    let digits = count_digits(coefficient.unsigned_abs());
+    let group = coefficient.unsigned_abs() * power(GROUP_DIGITS.checked_sub(digits)?);
+    let head = if coefficient == 0 { ZERO } else { near_head(digits as i32 - i32::from(scale))? };
+    pack(head, group, coefficient < 0, scale)
+}
+
+#[inline(always)]
+fn pack(head: u8, group: u128, is_negative: bool, scale: u16) -> Option<u128> {
+    let scale = u8::try_from(scale).ok().filter(|&scale| scale != LONG_SCALE)?;
+    let key = u128::from(head) << 120 | group << 41;
+    let key = if is_negative { !key } else { key };
+    Some((key.swap_bytes() & ((1 << KEY_BITS) - 1)) | u128::from(scale) << KEY_BITS)
+}
+
+/// The reverse of [`encode_small`], if the number is finite.
+#[inline(always)]
+pub fn decode_small(packed: u128) -> Option<Small> {
+    let (is_negative, scale) = ((packed as u8) < ZERO, u16::from((packed >> KEY_BITS) as u8));
+    let key = if is_negative { !packed } else { packed }.swap_bytes();
+    let (head, group) = ((key >> 120) as u8, key << 8 >> 49);
+    let digits = i32::from(head) - MIDDLE + i32::from(scale);
+    if !(TINY + 1..HUGE).contains(&head) || !(1..=GROUP_DIGITS as i32).contains(&digits) {
+        return (head == ZERO).then_some((0, scale));
+    }
+    let padding = GROUP_DIGITS - digits as u32;
+    let size = (group >> padding).wrapping_mul(INVERSES[padding as usize]);
+    // A group that is no multiple of the power gives a very large product.
+    let is_exact = size < power(digits as u32) && group.trailing_zeros() >= padding;
+    is_exact.then(|| (if is_negative { -(size as i128) } else { size as i128 }, scale))
 }
 
 #[inline]

@@ -10,6 +10,7 @@
 mod arithmetic;
 mod conversion;
 mod encoding;
+pub mod small;
 #[cfg(test)]
 mod tests;
 mod text;
@@ -19,8 +20,9 @@ use std::cmp::Ordering;
 use dashu_int::ops::{BitTest, UnsignedAbs};
 use dashu_int::{IBig, Sign, UBig};
 
-pub use self::arithmetic::Rounding;
-pub use self::encoding::{NumericBytes, SHORT_BYTES, key_of, normalize, take_key};
+pub use self::encoding::{NumericBytes, SHORT_BYTES, decode_small, encode_small, key_of, normalize, take_key};
+pub use self::small::{POWERS_OF_TEN, Rounding, Small};
+use self::small::{count_digits, shift_left};
 pub use self::text::{Spelling, split_sign};
 use crate::error::SqlState;
 use crate::{Error, Result};
@@ -39,24 +41,13 @@ enum Form {
     NaN,
 }
 
-/// Every power of ten that fits in an `i128`.
-pub const POWERS_OF_TEN: [i128; 39] = {
-    let mut powers = [1; 39];
-    let mut exponent = 1;
-    while exponent < powers.len() {
-        powers[exponent] = 10 * powers[exponent - 1];
-        exponent += 1;
-    }
-    powers
-};
-
 impl Numeric {
     pub const ZERO: Self = Self::new(0, 0);
     pub const NAN: Self = Self(Form::NaN);
     pub const INFINITY: Self = Self(Form::Infinity);
     pub const NEG_INFINITY: Self = Self(Form::NegativeInfinity);
     /// The most digits after the point, as in PostgreSQL.
-    pub const MAX_SCALE: u16 = 16_383;
+    pub const MAX_SCALE: u16 = small::MAX_SCALE;
     /// The most digits before the point, as in PostgreSQL.
     pub const MAX_MAGNITUDE: i32 = 131_072;
 
@@ -87,7 +78,7 @@ impl Numeric {
 
     /// The coefficient and the scale, if the number is finite and its coefficient fits.
     #[inline]
-    pub fn small(&self) -> Option<(i128, u16)> {
+    pub fn small(&self) -> Option<Small> {
         if let Form::Small(coefficient, scale) = self.0 { Some((coefficient, scale)) } else { None }
     }
 
@@ -144,15 +135,10 @@ impl Numeric {
         Some(digits as i32 - i32::from(self.scale()))
     }
 
-    /// Both coefficients at the larger of the two scales, if they fit.
-    #[inline]
-    fn align_small(&self, other: &Self) -> Option<(i128, i128, u16)> {
-        let ((ours, our_scale), (theirs, their_scale)) = (self.small()?, other.small()?);
-        Some(match our_scale.cmp(&their_scale) {
-            Ordering::Equal => (ours, theirs, our_scale),
-            Ordering::Less => (shift_left(ours, (their_scale - our_scale).into())?, theirs, their_scale),
-            Ordering::Greater => (ours, shift_left(theirs, (our_scale - their_scale).into())?, our_scale),
-        })
+    /// What a function of [`small`] makes of two numbers, if both are small.
+    #[inline(always)]
+    fn with_small<T>(&self, other: &Self, function: impl FnOnce(Small, Small) -> Option<T>) -> Option<T> {
+        function(self.small()?, other.small()?)
     }
 
     /// Both coefficients at the larger of the two scales, if both numbers are finite.
@@ -169,6 +155,13 @@ impl Numeric {
     }
 }
 
+impl From<Small> for Numeric {
+    #[inline]
+    fn from((coefficient, scale): Small) -> Self {
+        Self::new(coefficient, scale)
+    }
+}
+
 impl Default for Numeric {
     fn default() -> Self {
         Self::ZERO
@@ -178,7 +171,7 @@ impl Default for Numeric {
 impl Ord for Numeric {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
-        self.align_small(other).map_or_else(|| self.cmp_rare(other), |(ours, theirs, _)| ours.cmp(&theirs))
+        self.with_small(other, small::align).map_or_else(|| self.cmp_rare(other), |(ours, theirs, _)| ours.cmp(&theirs))
     }
 }
 
@@ -205,29 +198,6 @@ impl std::hash::Hash for Numeric {
             None => state.write(key_of(&self.to_bytes())),
         }
     }
-}
-
-/// `coefficient * 10^places`, if that fits.
-#[inline]
-fn shift_left(coefficient: i128, places: u32) -> Option<i128> {
-    multiply(coefficient, *POWERS_OF_TEN.get(places as usize)?)
-}
-
-/// A product of two 64-bit factors is one instruction, and needs no check.
-#[inline]
-fn multiply(left: i128, right: i128) -> Option<i128> {
-    match (i64::try_from(left), i64::try_from(right)) {
-        (Ok(left), Ok(right)) => Some(i128::from(left) * i128::from(right)),
-        _ => left.checked_mul(right),
-    }
-}
-
-/// Zero has none. Unlike `ilog10`, this does not divide.
-#[inline]
-fn count_digits(number: u128) -> u32 {
-    // 1233 / 4096 is just below log10(2).
-    let at_least = ((u128::BITS - number.leading_zeros()) * 1233) >> 12;
-    at_least + u32::from(number >= POWERS_OF_TEN[at_least as usize] as u128)
 }
 
 fn count_big_digits(number: &IBig) -> u32 {

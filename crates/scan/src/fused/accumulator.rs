@@ -67,7 +67,8 @@ impl AggregateKernel {
         let ty = arguments.type_of(argument)?;
         let state = function.state_fields().ok()?.first()?.data_type().clone();
         let is_number = digits_of(&ty).is_some();
-        let is_ordered = is_number || matches!(ty, DataType::Date32 | DataType::Timestamp(..));
+        let is_plain_column = ty == NUMERIC && argument.is::<Column>();
+        let is_ordered = is_number || is_plain_column || matches!(ty, DataType::Date32 | DataType::Timestamp(..));
         let is_there = argument.downcast_ref::<Literal>().is_some_and(|literal| !literal.value().is_null());
         let operation = match function.fun().name() {
             _ if function.is_distinct() => return None,
@@ -157,7 +158,13 @@ impl ArrayAccumulator {
             return Some(());
         };
         let (term, scale) = plain.in_block(vectors)?;
-        if scale > scales.held {
+        if matches!(self.kernel.operation, AggregateOperation::Min | AggregateOperation::Max) {
+            // An extreme is one of the values, so it shows their places only if they all show the same.
+            if !plain.shows_its_scale(vectors) || !self.totals.is_empty() && scale != scales.held {
+                return None;
+            }
+            scales.held = scale;
+        } else if scale > scales.held {
             let factor = 10_u64.pow((scale - scales.held).into());
             self.room = MAX_ROOM.checked_sub((MAX_ROOM - self.room).checked_mul(factor)?)?;
             self.totals.iter_mut().for_each(|total| *total *= factor as i64);

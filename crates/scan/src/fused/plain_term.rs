@@ -85,6 +85,12 @@ impl PlainTerm {
         (scale <= MAX_SCALE).then_some((term, scale))
     }
 
+    /// Whether it is a column, all of whose values in this block show the places that the block has.
+    pub fn shows_its_scale(&self, vectors: &[Arc<Vector>]) -> bool {
+        let Self::Column(column) = self else { return false };
+        matches!(vectors[column.vector].values(), Values::Numerics(numerics) if numerics.shown.is_none())
+    }
+
     /// The places that the frame's rows show. Its block must have [a term](Self::in_block).
     fn shown(&self, frame: &Frame) -> ShownPlaces {
         use ShownPlaces::{All, Each};

@@ -78,6 +78,7 @@ const AGGREGATES: &[&str] = &[
     "max(CASE WHEN flag THEN day END)", "avg(CASE WHEN flag THEN mid ELSE 0 END)", "min(CASE WHEN flag THEN tiny ELSE NULL END)",
     "sum(cash)", "avg(cash)", "sum(odd)", "sum(cash * rate - odd)", "avg(-cash + #.5)", "sum(cash * edge)", "var_pop(cash)",
     "sum(price * price * rate)", "sum(CASE WHEN flag THEN cash ELSE 0 END)", "sum(cash) FILTER (WHERE tiny = #)", "max(odd)",
+    "min(odd) FILTER (WHERE id < 6#000)", "max(cash)",
     // The oracle has `::text` for `~`, which keeps it from bitmaps.
     "count(DISTINCT mid~)", "count(DISTINCT id~)", "count(DISTINCT edge~)", "count(DISTINCT tiny~)",
     "count(DISTINCT wide~)", "count(DISTINCT (id % 1#0 - 50)~)", "count(DISTINCT mid~) FILTER (WHERE flag)",

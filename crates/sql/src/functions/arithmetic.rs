@@ -13,6 +13,7 @@ use datafusion::logical_expr::binary::BinaryTypeCoercer;
 use datafusion::logical_expr::{Operator, ScalarUDF};
 use datafusion::physical_expr_common::datum::apply;
 use silt_core::error::SqlState;
+use silt_core::numeric::small;
 use silt_core::{Error, Result};
 
 use super::{Call, Function, LazyUdf, Nulls};
@@ -53,7 +54,10 @@ pub static NUMERIC_REM: LazyUdf = LazyUdf::new(|| {
         _ => None,
     };
     Function::udf("numeric_rem", Nulls::IfAnyArgumentIs, returns, |call| {
-        call.map_numbers(|[dividend, divisor]| dividend.rem(&divisor))
+        call.map_small_numbers(
+            |[dividend, divisor]| small::rem(dividend, divisor),
+            |[dividend, divisor]| dividend.rem(&divisor),
+        )
     })
 });
 

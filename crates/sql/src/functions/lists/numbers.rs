@@ -64,7 +64,9 @@ fn arithmetic(list: &mut List) {
     list.internal("numeric_add numeric_sub numeric_mul numeric_div numeric_mod numeric_neg numeric_key numeric_fit")
         .scalars(numeric::all());
 
-    let abs = list.postgres("abs").kernel(&[Numeric], LIKE_ARGUMENT, |call| call.map_numbers(|[x]| Ok(x.abs())));
+    let abs = list.postgres("abs").kernel(&[Numeric], LIKE_ARGUMENT, |call| {
+        call.map_small_numbers(|[(x, scale)]| Some((x.checked_abs()?, scale)), |[x]| Ok(x.abs()))
+    });
     for ty in [Int2, Int4, Int8, Float4, Float8] {
         abs.delegate(&[ty], ty, math::abs());
     }

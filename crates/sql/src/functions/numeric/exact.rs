@@ -8,7 +8,7 @@ use datafusion::arrow::array::ArrayRef;
 use datafusion::arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use datafusion::common::ScalarValue;
 use silt_core::error::SqlState;
-use silt_core::numeric::Rounding;
+use silt_core::numeric::{Rounding, small};
 use silt_core::{Error, Numeric, Result};
 
 use super::Numbers;
@@ -44,8 +44,11 @@ fn rounded_type(arguments: &[Argument<'_>]) -> DataType {
 /// To a whole number, or to as many places as the second argument says.
 pub(crate) fn round(call: &Call, rounding: Rounding) -> Result<ArrayRef> {
     match call.argument_count() {
-        1 => call.map_numbers(|[value]| value.round(0, rounding)),
-        _ => call.map_numbers(|[value, places]| value.round(integer(&places)?, rounding)),
+        1 => call.map_small_numbers(|[value]| small::round(value, 0, rounding), |[value]| value.round(0, rounding)),
+        _ => call.map_small_numbers(
+            |[value, (places, _)]| small::round(value, places.try_into().ok()?, rounding),
+            |[value, places]| value.round(integer(&places)?, rounding),
+        ),
     }
 }
 

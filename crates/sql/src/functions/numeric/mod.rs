@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::logical_expr::ScalarUDF;
+use silt_core::numeric::{Small, small};
 use silt_core::{Numeric, Result};
 
 pub(super) use self::operands::Numbers;
@@ -20,11 +21,11 @@ use super::array_order::{first, with_one_zero};
 use super::{Function, LazyUdf, Nulls};
 use crate::types::NUMERIC;
 
-pub static NUMERIC_ADD: LazyUdf = LazyUdf::new(|| operator("numeric_add", Numeric::add));
-pub static NUMERIC_SUB: LazyUdf = LazyUdf::new(|| operator("numeric_sub", Numeric::sub));
-pub static NUMERIC_MUL: LazyUdf = LazyUdf::new(|| operator("numeric_mul", Numeric::mul));
-pub static NUMERIC_DIV: LazyUdf = LazyUdf::new(|| operator("numeric_div", Numeric::div));
-pub static NUMERIC_MOD: LazyUdf = LazyUdf::new(|| operator("numeric_mod", Numeric::rem));
+pub static NUMERIC_ADD: LazyUdf = LazyUdf::new(|| operator("numeric_add", small::add, Numeric::add));
+pub static NUMERIC_SUB: LazyUdf = LazyUdf::new(|| operator("numeric_sub", small::sub, Numeric::sub));
+pub static NUMERIC_MUL: LazyUdf = LazyUdf::new(|| operator("numeric_mul", small::mul, Numeric::mul));
+pub static NUMERIC_DIV: LazyUdf = LazyUdf::new(|| operator("numeric_div", small::div, Numeric::div));
+pub static NUMERIC_MOD: LazyUdf = LazyUdf::new(|| operator("numeric_mod", small::rem, Numeric::rem));
 
 pub static NUMERIC_NEG: LazyUdf = LazyUdf::new(|| {
     Function::udf("numeric_neg", Nulls::IfAnyArgumentIs, of_exact::<1>, |call| call.map_numbers(|[it]| Ok(it.neg())))
@@ -57,9 +58,10 @@ fn of_exact<const N: usize>(types: &[&DataType]) -> Option<DataType> {
 
 fn operator(
     name: &'static str,
+    quick: impl Fn(Small, Small) -> Option<Small> + Send + Sync + 'static,
     operate: impl Fn(&Numeric, &Numeric) -> Result<Numeric> + Send + Sync + 'static,
 ) -> Arc<ScalarUDF> {
     Function::udf(name, Nulls::IfAnyArgumentIs, of_exact::<2>, move |call| {
-        call.map_numbers(|[left, right]| operate(&left, &right))
+        call.map_small_numbers(|[left, right]| quick(left, right), |[left, right]| operate(&left, &right))
     })
 }

@@ -2,18 +2,19 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, AsArray, BinaryViewArray, new_null_array};
+use datafusion::arrow::array::{ArrayRef, AsArray, BinaryViewArray, Decimal128Array, new_null_array};
 use datafusion::arrow::buffer::ScalarBuffer;
 use datafusion::arrow::datatypes::{DataType, Decimal128Type, Int64Type};
 use datafusion::logical_expr::ColumnarValue;
 use itertools::Itertools;
+use silt_core::numeric::Small;
 use silt_core::{Numeric, Result};
 use silt_part::numeric::{self, NumericBuilder};
 
 use crate::error::from_datafusion;
 use crate::functions::Call;
 use crate::functions::limits::check_size;
-use crate::functions::rowwise::Output;
+use crate::functions::rowwise::{Output, any_null};
 use crate::types::convert::{cast, plain};
 use crate::types::{NUMERIC, TimeZone};
 
@@ -40,6 +41,17 @@ impl Numbers {
         })
     }
 
+    /// `None` if the number needs [`Self::get`].
+    #[inline(always)]
+    pub fn small(&self, row: usize) -> Option<Small> {
+        match self {
+            Self::Integers(integers) => Some((integers[row].into(), 0)),
+            Self::Decimals(decimals, scale) => Some((decimals[row], *scale)),
+            Self::Plain(values) => numeric::small_at(values, row),
+            Self::Constant(value) => value.small(),
+        }
+    }
+
     /// The row must not be null.
     #[inline(always)]
     pub fn get(&self, row: usize) -> Result<Numeric> {
@@ -58,22 +70,9 @@ impl Call {
         &self,
         function: impl Fn([Numeric; N]) -> Result<R>,
     ) -> Result<ArrayRef> {
-        let (mut operands, mut arrays) = (Vec::new(), Vec::new());
-        for argument in &self.arguments.args[..N] {
-            operands.push(match argument {
-                ColumnarValue::Array(array) => {
-                    arrays.push(array);
-                    Numbers::of(array)?
-                }
-                ColumnarValue::Scalar(value) if value.is_null() => {
-                    return Ok(new_null_array(self.result_type(), self.rows));
-                }
-                ColumnarValue::Scalar(value) => {
-                    Numbers::Constant(Numbers::of(&value.to_array().map_err(from_datafusion)?)?.get(0)?)
-                }
-            });
-        }
-        let operands: [Numbers; N] = operands.into_iter().collect_array().expect("there is one for each argument");
+        let Some((operands, arrays)) = self.operands::<N>()? else {
+            return Ok(new_null_array(self.result_type(), self.rows));
+        };
         self.map_rows(&arrays, |row| {
             let mut values = [const { Numeric::ZERO }; N];
             for (value, operand) in values.iter_mut().zip(&operands) {
@@ -81,6 +80,54 @@ impl Call {
             }
             function(values)
         })
+    }
+
+    /// As [`Self::map_numbers`], but first tries `quick`, which is the same function for small numbers, on the whole batch.
+    pub(crate) fn map_small_numbers<const N: usize>(
+        &self,
+        quick: impl Fn([Small; N]) -> Option<Small>,
+        function: impl Fn([Numeric; N]) -> Result<Numeric>,
+    ) -> Result<ArrayRef> {
+        let Some((operands, arrays)) = self.operands::<N>()? else { return self.map_numbers(function) };
+        let nulls = any_null(&arrays);
+        let result = |row| {
+            let mut values = [(0, 0); N];
+            for (value, operand) in values.iter_mut().zip(&operands) {
+                *value = operand.small(row)?;
+            }
+            quick(values)
+        };
+        let results = match *self.result_type() {
+            // It is sure to fit, or the call would not have this type.
+            ref ty @ DataType::Decimal128(_, scale) => {
+                let unscaled = |row| match &nulls {
+                    Some(nulls) if nulls.is_null(row) => Some(0),
+                    _ => result(row).filter(|result| result.1 == scale as u16).map(|result| result.0),
+                };
+                let decimals = (0..self.rows).map(unscaled).collect::<Option<Vec<_>>>();
+                decimals.map(|it| Arc::new(Decimal128Array::new(it.into(), nulls).with_data_type(ty.clone())) as _)
+            }
+            _ => numeric::from_small(self.rows, nulls, result).map(|it| Arc::new(it) as _),
+        };
+        results.map_or_else(|| self.map_numbers(function), Ok)
+    }
+
+    /// The first `N` arguments, and the arrays among them. `None` if one is a null constant.
+    fn operands<const N: usize>(&self) -> Result<Option<([Numbers; N], Vec<&ArrayRef>)>> {
+        let (mut operands, mut arrays) = (Vec::new(), Vec::new());
+        for argument in &self.arguments.args[..N] {
+            operands.push(match argument {
+                ColumnarValue::Array(array) => {
+                    arrays.push(array);
+                    Numbers::of(array)?
+                }
+                ColumnarValue::Scalar(value) if value.is_null() => return Ok(None),
+                ColumnarValue::Scalar(value) => {
+                    Numbers::Constant(Numbers::of(&value.to_array().map_err(from_datafusion)?)?.get(0)?)
+                }
+            });
+        }
+        Ok(Some((operands.into_iter().collect_array().expect("there is one for each argument"), arrays)))
     }
 }
 

@@ -15,7 +15,7 @@ use datafusion::common::{Result as DataFusionResult, ScalarValue};
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::utils::format_state_name;
 use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
-use silt_core::numeric::Rounding;
+use silt_core::numeric::{Rounding, Small, small};
 use silt_core::{Numeric, Result};
 
 use super::Numbers;
@@ -62,7 +62,18 @@ impl Formula {
         }
     }
 
-    #[inline]
+    /// As [`Self::add`], unless some number is not small. Then nothing is changed.
+    #[inline(always)]
+    fn add_small(self, totals: &mut ExactSums, value: Small) -> Option<()> {
+        let sum = small::add(totals.sum.small()?, value)?;
+        if let Self::Variance { .. } = self {
+            totals.squares = small::add(totals.squares.small()?, small::mul(value, value)?)?.into();
+        }
+        totals.sum = sum.into();
+        totals.count += 1;
+        Some(())
+    }
+
     fn add(self, totals: &mut ExactSums, value: &Numeric) -> Result<()> {
         totals.count += 1;
         totals.sum = totals.sum.add(value)?;
@@ -145,19 +156,27 @@ impl ExactSums {
 }
 
 /// Calls `visit` with the number and the value of each row that is not null and passes the filter.
-#[inline]
 fn for_each_value(
     values: &ArrayRef,
     filter: Option<&BooleanArray>,
     mut visit: impl FnMut(usize, Numeric) -> Result<()>,
 ) -> DataFusionResult<()> {
-    let numbers = Numbers::of(values).map_err(to_datafusion)?;
-    let offer = |row| visit(row, numbers.get(row)?);
-    match kept(values, filter) {
-        None => (0..values.len()).try_for_each(offer),
-        Some(kept) => kept.valid_indices().try_for_each(offer),
+    for_each_row(values, filter, |row, numbers| visit(row, numbers.get(row)?))
+}
+
+#[inline(always)]
+fn for_each_row(
+    values: &ArrayRef,
+    filter: Option<&BooleanArray>,
+    mut visit: impl FnMut(usize, &Numbers) -> Result<()>,
+) -> DataFusionResult<()> {
+    let (numbers, kept) = (Numbers::of(values).map_err(to_datafusion)?, kept(values, filter));
+    for row in 0..values.len() {
+        if kept.as_ref().is_none_or(|kept| kept.is_valid(row)) {
+            visit(row, &numbers).map_err(to_datafusion)?;
+        }
     }
-    .map_err(to_datafusion)
+    Ok(())
 }
 
 struct GroupTotals {
@@ -168,7 +187,6 @@ struct GroupTotals {
 }
 
 impl GroupTotals {
-    #[inline]
     fn change(&mut self, group: usize, change: impl FnOnce(&mut ExactSums) -> Result<()>) -> Result<()> {
         let totals = &mut self.groups[group];
         let before = totals.long_bytes();
@@ -194,7 +212,12 @@ impl GroupsAccumulator for GroupTotals {
     ) -> DataFusionResult<()> {
         self.groups.resize(group_count, ExactSums::default());
         let formula = self.formula;
-        for_each_value(&values[0], filter, |row, value| self.change(groups[row], |totals| formula.add(totals, &value)))
+        for_each_row(&values[0], filter, |row, numbers| {
+            match numbers.small(row).and_then(|value| formula.add_small(&mut self.groups[groups[row]], value)) {
+                Some(()) => Ok(()),
+                None => self.change(groups[row], |totals| formula.add(totals, &numbers.get(row)?)),
+            }
+        })
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], group_count: usize) -> DataFusionResult<()> {
@@ -250,7 +273,6 @@ fn remove_one<K: Ord>(counts: &mut BTreeMap<K, u64>, key: &K) {
 }
 
 impl OneTotal {
-    #[inline]
     fn add(&mut self, value: Numeric) -> Result<()> {
         if let Some(distinct) = &mut self.distinct {
             let copies = distinct.entry(value.clone()).or_default();
@@ -298,7 +320,14 @@ impl OneTotal {
 
 impl Accumulator for OneTotal {
     fn update_batch(&mut self, values: &[ArrayRef]) -> DataFusionResult<()> {
-        for_each_value(&values[0], None, |_, value| self.add(value))
+        let takes_all = self.distinct.is_none() && self.frame.is_none();
+        for_each_row(&values[0], None, |row, numbers| {
+            let small = numbers.small(row).filter(|_| takes_all);
+            match small.and_then(|value| self.formula.add_small(&mut self.totals, value)) {
+                Some(()) => Ok(()),
+                None => self.add(numbers.get(row)?),
+            }
+        })
     }
 
     fn retract_batch(&mut self, values: &[ArrayRef]) -> DataFusionResult<()> {

@@ -207,7 +207,7 @@ impl<T: Output> Output for Option<T> {
 }
 
 /// The rows in which any of the arrays is null.
-fn any_null(arrays: &[&ArrayRef]) -> Option<NullBuffer> {
+pub(super) fn any_null(arrays: &[&ArrayRef]) -> Option<NullBuffer> {
     arrays.iter().fold(None, |nulls, array| NullBuffer::union(nulls.as_ref(), array.logical_nulls().as_ref()))
 }
 
