@@ -51,6 +51,40 @@ The same would serve decimals, and has not been tried.
 `1e131071` has 15 bytes, and a text of 131,072 characters. A block of such numbers would pass the 2 GiB of a vector on its way to a file. So a text that is far
 longer than its number's bytes is replaced by those bytes in hexadecimal.
 
+## Speed
+
+The machine was busy, with a load of about 40 on 32 cores. Everything was built at the level of the tests, with assertions on.
+
+Nanoseconds a row for the same block, as the range of the medians of three alternating runs:
+
+| column | build from values | reorder | write to a file | read from a file | to Arrow |
+|---|---|---|---|---|---|
+| `NUMERIC(12,2)` | 3.8 to 4.0 | 1.8 to 2.0 | 24 | 4.3 to 4.6 | 0.5 to 0.6 |
+| `NUMERIC(38,16)` | 2.7 to 4.6 | 4.9 to 6.6 | 110 to 123 | 4.7 to 6.0 | 0.6 to 0.8 |
+| plain, always two places | 20 to 22 | 3.7 to 6.1 | 11 to 14 | 3.8 to 4.4 | 10 to 11 |
+| the same, stored as text | | | 47 to 71 | 32 to 43 | |
+| plain, with no zeros at the end | 30 to 38 | 14 to 20 | 15 to 20 | 13 to 17 | 10 to 11 |
+| plain, 1% `NaN` | 30 to 36 | 23 to 36 | 31 to 49 | 15 to 21 | 24 to 28 |
+| plain, quotients | 41 to 44 | 40 to 53 | 107 to 128 | 53 to 56 | 19 to 20 |
+
+One multiplication should take about 2 ns, so the first and the last column are far from their limit. Keeping the 12 bytes in an integer, and not in an array that is
+written in pieces and read whole, then took the way to Arrow from 10.5 to 6.5 ns. It did nothing for building, which is 2% of a `COPY`, and was left.
+Exceptions cost a binary search for each row.
+
+The nodes' processor time in nanoseconds a row, for 5 million such amounts on one query node, before that change. These are the best and the worst of three alternating runs, with counts and sums checked:
+
+| statement | `NUMERIC(12,2)` | `NUMERIC(38,16)` | plain |
+|---|---|---|---|
+| `COPY FROM STDIN` | 970 to 1,050 | 950 to 1,130 | 960 to 1,230 |
+| `CHECKPOINT` | 325 to 379 | 366 to 413 | 268 to 333 |
+| `sum`, with an empty cache and a local store | 18 to 121 | 25 to 27 | 14 to 17 |
+| `sum`, cached | 2.7 to 3.1 | 5.4 to 6.6 | 2.9 to 3.0 |
+| `count(*) WHERE v > 5000` | 3.0 to 4.4 | 7.6 to 7.8 | 2.9 to 3.3 |
+| `COPY TO STDOUT` | 90 to 96 | 117 to 129 | 172 to 196 |
+
+Inserting one row and reading it back took 10 to 13 ms with each type. `NUMERIC(p,s)` is now read and printed by the same code as a plain number. Against `0ea95f3a`, its `COPY TO`
+went from between 112 and 124 ns to between 81 and 95, and its `COPY FROM` from between 1,150 and 1,250 to between 910 and 1,100.
+
 ## Changing a column's type
 
 The first version rewrote the table, because widening at once would have given a wrong answer. A part that was written as `INT`, in a column that then became `NUMERIC(12,2)`

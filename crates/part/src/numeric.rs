@@ -28,7 +28,7 @@ pub fn from_small(
     let mut builder = NumericBuilder { views: vec![0; rows], ..NumericBuilder::with_capacity(0) };
     for (row, view) in builder.views.iter_mut().enumerate() {
         if nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
-            *view = encode_small(number(row)?)? << u32::BITS | SHORT_BYTES as u128;
+            *view = view_of(encode_small(number(row)?)?);
         }
     }
     Some(builder.into_array(nulls))
@@ -66,11 +66,8 @@ pub fn keys(array: &BinaryViewArray) -> BinaryViewArray {
 }
 
 #[inline]
-pub(crate) fn from_short(
-    numbers: impl Iterator<Item = [u8; SHORT_BYTES]>,
-    nulls: Option<NullBuffer>,
-) -> BinaryViewArray {
-    NumericBuilder { views: numbers.map(inline_view).collect(), ..NumericBuilder::with_capacity(0) }.into_array(nulls)
+pub(crate) fn from_packed(numbers: impl Iterator<Item = u128>, nulls: Option<NullBuffer>) -> BinaryViewArray {
+    NumericBuilder { views: numbers.map(view_of).collect(), ..NumericBuilder::with_capacity(0) }.into_array(nulls)
 }
 
 pub struct NumericBuilder {
@@ -131,9 +128,12 @@ impl NumericBuilder {
 }
 
 /// A view is its length, and then the bytes if they fit.
-#[inline]
-fn inline_view(short: [u8; SHORT_BYTES]) -> u128 {
-    let mut view = (SHORT_BYTES as u128).to_le_bytes();
-    view[4..].copy_from_slice(&short);
-    u128::from_le_bytes(view)
+#[inline(always)]
+fn view_of(packed: u128) -> u128 {
+    packed << u32::BITS | SHORT_BYTES as u128
+}
+
+#[inline(always)]
+fn inline_view([low @ .., a, b, c, d]: [u8; SHORT_BYTES]) -> u128 {
+    view_of(u128::from(u32::from_le_bytes([a, b, c, d])) << u64::BITS | u128::from(u64::from_le_bytes(low)))
 }

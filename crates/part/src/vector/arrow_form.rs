@@ -113,9 +113,9 @@ impl Vector {
                 primitive::<Decimal128Type>(ty, rows.map(|row| decimals[row]).collect(), nulls)
             }
             (Values::Numerics(numerics), DataType::BinaryView) if numerics.exceptions.is_none() => {
-                let encode = |row, offset| numerics.encode(offset, numerics.shown_at(row));
+                let pack = |row, offset| numerics.pack(offset, numerics.shown_at(row));
                 Arc::new(with_codes!(&numerics.offsets, offsets => {
-                    crate::numeric::from_short(rows.map(|row| encode(row, offsets[row].wide())), nulls)
+                    crate::numeric::from_packed(rows.map(|row| pack(row, offsets[row].wide())), nulls)
                 }))
             }
             (Values::Numerics(_) | Values::EncodedNumerics(_), DataType::BinaryView) => {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, Int32Array, Int64Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
-use silt_core::numeric::{NumericBytes, POWERS_OF_TEN, SHORT_BYTES};
+use silt_core::numeric::{NumericBytes, POWERS_OF_TEN, SHORT_BYTES, encode_small};
 use silt_core::{Class, Numeric};
 
 use super::{Codes, Strings, Values, Vector};
@@ -47,7 +47,7 @@ impl Numerics {
     pub(super) fn get(&self, row: usize) -> NumericBytes<'_> {
         match self.exception(row) {
             Some(encoded) => encoded.into(),
-            None => self.encode(self.offsets.get(row), self.shown_at(row)).into(),
+            None => bytes_of(self.pack(self.offsets.get(row), self.shown_at(row))),
         }
     }
 
@@ -62,12 +62,12 @@ impl Numerics {
         self.shown.as_ref().map_or(self.scale, |shown| shown[row])
     }
 
-    /// A key does not depend on the scale, so no division is needed to show fewer places.
-    #[inline]
-    pub(super) fn encode(&self, offset: u64, shown: u8) -> [u8; SHORT_BYTES] {
-        let mut bytes = encode(self.min.wrapping_add_unsigned(offset), self.scale);
-        bytes[SHORT_BYTES - 1] = shown;
-        bytes
+    /// A number's bytes, [as an integer](encode_small). A key does not depend on the scale, so no division is needed to show fewer
+    /// places.
+    #[inline(always)]
+    pub(super) fn pack(&self, offset: u64, shown: u8) -> u128 {
+        let hidden = u128::from(self.scale - shown) << (8 * (SHORT_BYTES - 1));
+        pack(self.min.wrapping_add_unsigned(offset), self.scale) - hidden
     }
 
     /// The number in a row that is not null, unless it is an exception.
@@ -91,7 +91,7 @@ impl Numerics {
     pub(super) fn extremes(&self) -> impl Iterator<Item = NumericBytes<'_>> {
         let exceptions = self.exceptions.iter().flat_map(|exceptions| exceptions.encoded.iter());
         [self.min, self.max]
-            .map(|end| encode(end, self.scale).into())
+            .map(|end| bytes_of(pack(end, self.scale)))
             .into_iter()
             .chain(exceptions.map(NumericBytes::from))
     }
@@ -102,9 +102,14 @@ impl Numerics {
     }
 }
 
-#[inline]
-fn encode(coefficient: i64, scale: u8) -> [u8; SHORT_BYTES] {
-    Numeric::new(coefficient.into(), scale.into()).encode_short().expect("the scale of codes is low enough")
+#[inline(always)]
+fn pack(coefficient: i64, scale: u8) -> u128 {
+    encode_small((coefficient.into(), scale.into())).expect("the scale of codes is low enough")
+}
+
+#[inline(always)]
+fn bytes_of(packed: u128) -> NumericBytes<'static> {
+    NumericBytes::from(*packed.to_le_bytes().first_chunk::<SHORT_BYTES>().expect("it has more bytes"))
 }
 
 /// Numbers that are each still at their own scale.
@@ -220,7 +225,7 @@ impl Unaligned {
                 let start = (index as usize).checked_sub(1).map_or(0, |before| self.ends[before]);
                 self.others[start..self.ends[index as usize]].into()
             }
-            (coefficient, scale) => encode(coefficient, scale).into(),
+            (coefficient, scale) => bytes_of(pack(coefficient, scale)),
         }
     }
 

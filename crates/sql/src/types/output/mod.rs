@@ -21,6 +21,7 @@ use datafusion::arrow::util::display::ArrayFormatter;
 use silt_core::error::SqlState;
 use silt_core::numeric::NumericBytes;
 use silt_core::{ColumnType, Error, Result};
+use silt_part::numeric::{at, small_at};
 
 pub(super) use self::record::MAX_BATCH_BYTES;
 pub use self::record::{holds_rows, record_oid};
@@ -52,7 +53,8 @@ impl Printer {
         }
         let values = conform(&values, ty).map_err(|error| Error::invalid(SqlState::OUT_OF_RANGE, error))?;
         if let Some(numbers) = values.as_binary_view_opt() {
-            silt_part::numeric::iter(numbers).try_for_each(|number| number.map(drop))?;
+            let mut rare = (0..numbers.len()).filter(|&row| numbers.is_valid(row) && small_at(numbers, row).is_none());
+            rare.try_for_each(|row| at(numbers, row).map(drop))?;
         }
         let items = match ty.is_array {
             true => {
@@ -209,7 +211,10 @@ impl Printer {
     fn number(&self, row: usize) -> silt_core::Numeric {
         match self.values.as_primitive_opt::<Decimal128Type>() {
             Some(decimals) => silt_core::Numeric::new(decimals.value(row), decimals.scale() as u16),
-            None => silt_part::numeric::at(self.values.as_binary_view(), row).expect("each was checked"),
+            None if let Some((coefficient, scale)) = small_at(self.values.as_binary_view(), row) => {
+                silt_core::Numeric::new(coefficient, scale)
+            }
+            None => at(self.values.as_binary_view(), row).expect("each was checked"),
         }
     }
 
