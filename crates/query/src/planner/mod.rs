@@ -53,6 +53,7 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_exec::statement::StatementValues;
 use silt_sql::error::{from_datafusion, to_datafusion};
+use silt_sql::plan_walk::WalkPlan;
 use silt_sql::types::{Parameter, PgType, output};
 
 pub(crate) use self::checks::listed::ListedOperators;
@@ -208,7 +209,7 @@ fn analyse_in(
 ) -> Result<(LogicalPlan, Vec<ResultColumn>)> {
     allow::check(&plan)?;
     // A call that inherits the order of a sort must find all its keys, so this comes first.
-    let plan = plan.transform_up_with_subqueries(beside_sets::keep_order_of_sets).map_err(from_datafusion)?.data;
+    let plan = plan.transform_up_throughout(beside_sets::keep_order_of_sets).map_err(from_datafusion)?.data;
     let plan = inner_order::keep(plan).and_then(prepare_nodes).map_err(from_datafusion)?;
     if let Some(changes) = &relations.settings.changes {
         changes.note_zone_use(zone_use::of(&plan).map_err(from_datafusion)?);
@@ -283,7 +284,7 @@ fn coerce(plan: LogicalPlan, state: &SessionState, unnester: Unnester) -> datafu
 
 /// Runs the passes that look at one whole node at a time, in a single walk from the root down.
 fn prepare_nodes(plan: LogicalPlan) -> datafusion::common::Result<LogicalPlan> {
-    let prepared = plan.transform_down_with_subqueries(|node| {
+    let prepared = plan.transform_down_throughout(|node| {
         structure::check(&node)?;
         let node = common_tables::keep_order(node)?;
         let node = draws::draw_below(beside_sets::lift_volatile_items(quoted_cells::restore(node)?)?)?;

@@ -5,7 +5,7 @@
 use std::ops::ControlFlow;
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator};
 use datafusion::sql::sqlparser::ast;
@@ -13,6 +13,7 @@ use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_sql::error::from_datafusion;
+use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::types::Parameter;
 use silt_sql::walk::walk_expressions;
 
@@ -41,14 +42,14 @@ pub(super) fn check(plan: &LogicalPlan, joined_twice: &[(usize, &[u8])]) -> Resu
     }
     allow::check(plan)?;
     let mut places = Vec::new();
-    let walked = plan.apply_with_subqueries(|node| {
+    let walked = plan.apply_throughout(|node| {
         let schema = merge_schema(&node.inputs());
         let mut note = |value: &Expr, other: &Expr| {
             let Some(Some(text)) = value.as_literal().and_then(|it| it.try_as_str()) else { return };
             let found = joined_twice.iter().find(|(_, value)| *value == text.as_bytes());
             places.extend(found.map(|&(index, _)| (index, matches!(other.get_type(&schema), Ok(DataType::Binary)))));
         };
-        node.apply_expressions(|root| {
+        node.apply_exprs(|root| {
             root.apply(|expr| {
                 let (left, right) = match expr {
                     Expr::BinaryExpr(it) if it.op == Operator::StringConcat => (&*it.left, &*it.right),

@@ -7,11 +7,12 @@ use std::collections::HashMap;
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::Result;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator};
 use itertools::{Either, Itertools};
 use silt_sql::functions::overloads::Overloads;
+use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::types::PgType;
 
 use super::checks::listed::OF_ONE_TYPE;
@@ -26,7 +27,7 @@ pub(super) fn item_of(ty: PgType) -> DataType {
 /// The parameters whose places are all beside numbers or times, and either all beside integers or none.
 pub(super) fn agreed_types(plan: &LogicalPlan) -> Result<Vec<(usize, PgType)>> {
     let (mut counts, mut found) = (HashMap::<usize, usize>::new(), Vec::new());
-    plan.apply_with_subqueries(|node| {
+    plan.apply_throughout(|node| {
         let inputs = node.inputs();
         let schema = merge_schema(&inputs);
         let mut note = |parameters: Vec<&Expr>, types: Vec<Option<DataType>>| {
@@ -51,7 +52,7 @@ pub(super) fn agreed_types(plan: &LogicalPlan) -> Result<Vec<(usize, PgType)>> {
                 }
             }
         }
-        node.apply_expressions(|root| {
+        node.apply_exprs(|root| {
             root.apply(|expr| {
                 let compared = match expr {
                     Expr::Placeholder(placeholder) => {
@@ -86,7 +87,7 @@ pub(super) fn agreed_types(plan: &LogicalPlan) -> Result<Vec<(usize, PgType)>> {
 /// The parameters that calls take as integers.
 pub(super) fn integer_arguments(plan: &LogicalPlan) -> Result<Vec<(usize, PgType)>> {
     let mut found = Vec::new();
-    plan.apply_with_subqueries(|node| {
+    plan.apply_throughout(|node| {
         let mut note = |expr: &Expr| {
             if let Expr::ScalarFunction(call) = expr
                 && call.args.iter().any(|it| matches!(it, Expr::Placeholder(_)))
@@ -102,7 +103,7 @@ pub(super) fn integer_arguments(plan: &LogicalPlan) -> Result<Vec<(usize, PgType
             }
             Ok(TreeNodeRecursion::Continue)
         };
-        node.apply_expressions(|root| root.apply(&mut note))
+        node.apply_exprs(|root| root.apply(&mut note))
     })?;
     Ok(found)
 }

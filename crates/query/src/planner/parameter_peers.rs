@@ -3,7 +3,7 @@
 //! DataFusion infers one only from the other side of its own operators. These rules are for the parameters that it has left open.
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::Alias;
 use datafusion::logical_expr::type_coercion::binary::type_union_resolution;
@@ -12,6 +12,7 @@ use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, lit};
 use silt_core::ColumnType;
 use silt_sql::functions::casts::{TO_JSON, TO_JSONB};
 use silt_sql::functions::overloads::Overloads;
+use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::types::{NUMERIC, PgType};
 
 use super::checks::listed::OF_ONE_TYPE;
@@ -24,10 +25,10 @@ pub(super) fn infer(plan: LogicalPlan, relations: &Relations<'_>, mut note: impl
     // This casts each parameter that meets JSON.
     let (plan, _) = text_types::resolve(plan, &|name| relations.catalog_function(name))?;
     let mut note = |(value, ty): (&Expr, PgType)| parameter_in(value).into_iter().for_each(|name| note(name, ty));
-    plan.apply_with_subqueries(|node| {
+    plan.apply_throughout(|node| {
         let schema = merge_schema(&node.inputs());
         column_types(node, &schema).into_iter().for_each(&mut note);
-        node.apply_expressions(|root| {
+        node.apply_exprs(|root| {
             root.apply(|expr| {
                 operand_types(expr, &schema).into_iter().for_each(&mut note);
                 Ok(TreeNodeRecursion::Continue)

@@ -5,13 +5,14 @@ use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 
 use datafusion::arrow::datatypes::DataType as ArrowType;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::{self as logical, LogicalPlan};
 use datafusion::sql::planner::{PlannerContext, SqlToRel};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr, Value};
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result};
 use silt_sql::error::from_datafusion;
+use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::types::{BaseType, Parameter, PgType, TimeZone};
 use silt_sql::walk::{walk_expressions, walk_expressions_mut};
 
@@ -377,8 +378,8 @@ fn infer(mut query: Box<ast::Query>, types: &mut Vec<Option<PgType>>, relations:
         let inferred = inferred.map(|ty| PgType { is_array: ty.is_array || arrays.contains(&index), ..ty });
         types[index] = types[index].or(inferred);
     };
-    plan.apply_with_subqueries(|node| {
-        node.apply_expressions(|root| {
+    plan.apply_throughout(|node| {
+        node.apply_exprs(|root| {
             root.apply(|expr| {
                 note(node, expr);
                 Ok(TreeNodeRecursion::Continue)

@@ -6,7 +6,7 @@ use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatc
 use datafusion::arrow::buffer::BooleanBuffer;
 use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::common::Result;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::utils::collect_columns;
 use itertools::Itertools;
@@ -14,6 +14,7 @@ use silt_core::ColumnType;
 use silt_part::vector::{Code, Codes, Numerics, Values};
 use silt_part::{Vector, arrow_type, prefetch_ahead};
 use silt_sql::error::to_datafusion;
+use silt_sql::plan_walk::Walk;
 
 use super::Expr;
 

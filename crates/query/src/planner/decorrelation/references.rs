@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::FieldRef;
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result, Spans};
 use datafusion::logical_expr::expr::{InSubquery, SetComparison};
 use datafusion::logical_expr::planner::{PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning};
@@ -17,6 +17,7 @@ use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Join, LogicalPla
 use datafusion::sql::sqlparser::ast::TableFactor;
 use silt_sql::functions::arithmetic::{FLOAT_DIV, FLOAT_REM, NUMERIC_REM};
 use silt_sql::functions::numeric::{NUMERIC_DIV, NUMERIC_MOD};
+use silt_sql::plan_walk::{Walk, WalkPlan};
 
 use crate::planner::rewrite::each_expr;
 use crate::planner::workarounds::draws::has_volatile_expression;
@@ -59,7 +60,7 @@ pub(crate) fn is_correlated(plan: &LogicalPlan) -> bool {
 
 /// Whether a subquery has a volatile expression that is computed again for each outer row.
 pub(super) fn draws_for_each_row(subquery: &LogicalPlan) -> bool {
-    let found = subquery.apply_with_subqueries(|node| {
+    let found = subquery.apply_throughout(|node| {
         let draws = has_volatile_expression(node) && is_correlated(node);
         Ok(if draws { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
     });
@@ -69,7 +70,7 @@ pub(super) fn draws_for_each_row(subquery: &LogicalPlan) -> bool {
 /// Whether an expression is a subquery that computes something for each outer row which queries are wont to keep some rows from.
 pub(super) fn is_risky(expr: &Expr, outer: &DFSchema) -> bool {
     let Some(query) = subquery_in(expr).map(|query| &query.subquery) else { return false };
-    let found = query.apply_with_subqueries(|node| {
+    let found = query.apply_throughout(|node| {
         let schema = merge_schema(&node.inputs());
         let is_found = node.expressions().iter().any(|root| divides_or_parses(root, &schema)) && is_correlated(node);
         Ok(if is_found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
@@ -90,7 +91,7 @@ pub(super) fn has_fallible_subquery(root: &Expr, outer: &DFSchema) -> bool {
 
 /// Whether one of the chosen nodes of a plan, or of its subqueries, could fail for some row.
 pub(super) fn may_fail_in(plan: &LogicalPlan, is_chosen: impl Fn(&LogicalPlan) -> bool) -> bool {
-    let found = plan.apply_with_subqueries(|node| {
+    let found = plan.apply_throughout(|node| {
         let schema = merge_schema(&node.inputs());
         let is_found = node.expressions().iter().any(|root| may_fail(root, &schema)) && is_chosen(node);
         Ok(if is_found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
@@ -190,7 +191,7 @@ pub(super) fn rename(plan: LogicalPlan, names: &BTreeMap<Column, Expr>) -> Resul
 
 /// The expression as a subquery would write it, to which the columns of `outer` are outer references.
 pub(super) fn as_outer(expr: Expr, outer: &DFSchema) -> Result<Expr> {
-    let converted = expr.transform(|expr| match &expr {
+    let converted = expr.transform_up(|expr| match &expr {
         Expr::Column(column) if let Ok((_, field)) = outer.qualified_field_from_column(column) => {
             Ok(Transformed::yes(Expr::OuterReferenceColumn(Arc::clone(field), column.clone())))
         }
@@ -244,7 +245,7 @@ pub(super) fn each_subexpression(node: &LogicalPlan, mut look: impl FnMut(&Expr)
         look(expr);
         Ok(TreeNodeRecursion::Continue)
     };
-    node.apply_expressions(|root| root.apply(&mut visit)).expect("the walk cannot fail");
+    node.apply_exprs(|root| root.apply(&mut visit)).expect("the walk cannot fail");
 }
 
 /// DataFusion marks a `LATERAL` subquery as such only if it finds an outer reference in it, and it does not look in

@@ -13,7 +13,6 @@
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::expr::AggregateFunction;
@@ -21,6 +20,7 @@ use datafusion::logical_expr::registry::FunctionRegistry;
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, LogicalPlanBuilder, Union, ident, lit};
 use itertools::Itertools;
 use silt_scan::leaf::SiltTable;
+use silt_sql::plan_walk::Walk;
 use silt_sql::types::NUMERIC;
 
 use super::results::{as_count, in_place_of, simple_calls};

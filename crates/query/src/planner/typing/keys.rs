@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue, not_impl_err};
 use datafusion::functions_aggregate::expr_fn::{first_value, min};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
@@ -19,6 +19,7 @@ use silt_sql::functions::intervals::{INTERVAL_KEY, has_interval};
 use silt_sql::functions::json::marked::MARK_JSONB;
 use silt_sql::functions::json::order::JSONB_KEY;
 use silt_sql::functions::numeric::NUMERIC_KEY;
+use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::types::NUMERIC;
 
 use super::jsonb_rows;
@@ -285,7 +286,7 @@ pub(crate) fn has_outer_key(plan: &LogicalPlan) -> Result<bool> {
         Ok(is_key && expr.contains_outer())
     };
     let stop_at = |found: bool| if found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue };
-    let walked = plan.apply_with_subqueries(|node| node.apply_expressions(|root| root.exists(is_one).map(stop_at)))?;
+    let walked = plan.apply_throughout(|node| node.apply_exprs(|root| root.exists(is_one).map(stop_at)))?;
     Ok(walked == TreeNodeRecursion::Stop)
 }
 

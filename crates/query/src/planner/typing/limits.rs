@@ -1,7 +1,6 @@
 //! Computes and checks the counts of `LIMIT` and `OFFSET` as PostgreSQL does.
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, cast};
@@ -9,6 +8,7 @@ use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use silt_core::Error;
 use silt_core::error::SqlState;
 use silt_sql::error::to_datafusion;
+use silt_sql::plan_walk::Walk;
 use silt_sql::types::TimeZone;
 
 /// Casts the counts of `LIMIT` and `OFFSET` to `BIGINT`, and computes those that are constant. A parameter without a

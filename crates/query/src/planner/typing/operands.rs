@@ -27,6 +27,7 @@ use silt_part::arrow_type;
 use silt_sql::error::to_datafusion;
 use silt_sql::functions::casts::{NAMED_CAST, TYPED_CASE};
 use silt_sql::functions::numeric::NUMERIC_NEG;
+use silt_sql::plan_walk::WalkPlan;
 use silt_sql::types::{BaseType, NUMERIC, PgType, declared};
 
 use super::targets::{Use, quoted, target, with_quoted_numbers};
@@ -234,7 +235,7 @@ fn cast_to(expr: &mut Expr, ty: DataType) {
 pub(crate) fn align_all(plan: LogicalPlan, unnester: Unnester) -> Result<LogicalPlan> {
     // Once one node's columns have changed, so may those of any above it.
     let mut is_stale = false;
-    let aligned = plan.transform_up_with_subqueries(|mut node| {
+    let aligned = plan.transform_up_throughout(|mut node| {
         if let LogicalPlan::Union(union) = node {
             return sides::align_union(union, &mut is_stale).map(Transformed::yes);
         }
@@ -287,7 +288,7 @@ pub(crate) fn align_all(plan: LogicalPlan, unnester: Unnester) -> Result<Logical
         }
         let minded = aligned
             .data
-            .map_expressions(|condition| correlated::mind_nulls(condition, &schema, true).map(Transformed::yes))?;
+            .map_exprs(|condition| correlated::mind_nulls(condition, &schema, true).map(Transformed::yes))?;
         if let LogicalPlan::Filter(filter) = &minded.data
             && let Some(wider) = correlated::tell_apart(filter)?
         {

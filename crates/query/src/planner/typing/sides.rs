@@ -6,12 +6,13 @@
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, Field};
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, NullEquality, Result, TableReference, not_impl_err};
 use datafusion::logical_expr::type_coercion::binary::binary_numeric_coercion;
 use datafusion::logical_expr::{
     Distinct, Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, RecursiveQuery, Union, cast, lit,
 };
+use silt_sql::plan_walk::Walk;
 use silt_sql::types::NUMERIC;
 
 use super::cells;

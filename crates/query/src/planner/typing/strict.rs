@@ -4,7 +4,7 @@
 //! No expression changes its type here, so the plan's schemas stay true.
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err};
 use datafusion::functions::expr_fn::{abs, octet_length, random};
 use datafusion::logical_expr::expr::ScalarFunction;
@@ -21,6 +21,7 @@ use silt_sql::functions::arithmetic::{
 };
 use silt_sql::functions::casts::{NAMED_CAST, PG_CAST, TYPED_CASE};
 use silt_sql::functions::limits::{JOIN_TEXTS, WITHIN_MEMORY};
+use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::types::{NUMERIC, TimeZone, convert};
 
 use super::thresholds;
@@ -29,9 +30,9 @@ use crate::planner::workarounds::filters::may_fail;
 use crate::planner::workarounds::{copies, ordering, short_circuits};
 
 pub(crate) fn apply(plan: LogicalPlan, zone: &TimeZone) -> Result<LogicalPlan> {
-    let strict = plan.transform_up_with_subqueries(|node| {
+    let strict = plan.transform_up_throughout(|node| {
         let schema = merge_schema(&node.inputs());
-        node.apply_expressions(|root| root.apply(check_quoted_number))?;
+        node.apply_exprs(|root| root.apply(check_quoted_number))?;
         let mut strict = rewrite::each_expr(thresholds::as_decimals(node, &schema)?, |expr| {
             let expr = replace(ordering::compare_by_keys(expr, &schema)?, &schema, zone)?;
             Ok(copies::hide_from_simplifier(short_circuits::keep_guards_first(expr, &schema), &schema))

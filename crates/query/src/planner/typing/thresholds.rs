@@ -4,10 +4,11 @@
 //! so the one halfway between them is used: `price > 0.10000000000000000555…` is `price > 0.105`.
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, cast, lit};
 use silt_sql::functions::decimal_keys::THRESHOLD;
+use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::types::NUMERIC;
 
 use crate::planner::numbers::MaxDigits;
@@ -17,7 +18,7 @@ use crate::planner::rewrite;
 pub(super) fn as_decimals(node: LogicalPlan, schema: &DFSchema) -> Result<LogicalPlan> {
     let is_widened = |expr: &Expr| Ok(matches!(expr, Expr::Cast(it) if *it.field.data_type() == NUMERIC));
     let stop_at = |found: bool| if found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue };
-    if node.apply_expressions(|root| root.exists(is_widened).map(stop_at))? != TreeNodeRecursion::Stop {
+    if node.apply_exprs(|root| root.exists(is_widened).map(stop_at))? != TreeNodeRecursion::Stop {
         return Ok(node);
     }
     let changed = rewrite::each_expr(node, |mut expr| {

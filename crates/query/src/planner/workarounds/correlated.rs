@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, TimeUnit};
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue, not_impl_err, plan_err};
 use datafusion::functions_aggregate::expr_fn::{count, first_value, max};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
@@ -32,6 +32,7 @@ use silt_sql::functions::array_order::{ARRAY_KEY, WITH_ONE_ZERO, is_row_with_key
 use silt_sql::functions::intervals::INTERVAL_KEY;
 use silt_sql::functions::limits::ONLY_ROW;
 use silt_sql::functions::numeric::NUMERIC_KEY;
+use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::types::NUMERIC;
 
 const ITEM: &str = "__item";
@@ -249,7 +250,7 @@ pub(crate) fn tell_apart(filter: &Filter) -> Result<Option<LogicalPlan>> {
     let name = |column: &Column| format!("__matched {}", column.flat_name());
     let renamed = columns.iter().map(|&column| Expr::Column(column.clone()).alias(name(column)));
     let all = schema.columns().into_iter().map(Expr::Column).chain(renamed);
-    let predicate = filter.predicate.clone().transform(|expr| match &expr {
+    let predicate = filter.predicate.clone().transform_up(|expr| match &expr {
         Expr::Column(column) if columns.contains(column) => {
             Ok(Transformed::yes(Column::new_unqualified(name(column)).into()))
         }
@@ -274,8 +275,8 @@ pub(crate) fn check_outer_types(plan: &LogicalPlan) -> Result<()> {
         }
         Ok(TreeNodeRecursion::Continue)
     };
-    let checked = plan
-        .apply_with_subqueries(|node| node.apply_subqueries(|subquery| check(subquery, &merge_schema(&node.inputs()))));
+    let checked =
+        plan.apply_throughout(|node| node.apply_subqueries(|subquery| check(subquery, &merge_schema(&node.inputs()))));
     checked.map(drop)
 }
 
@@ -288,7 +289,7 @@ fn renamed(query: &Subquery) -> Result<LogicalPlanBuilder> {
 
 /// The subquery, its one column, and what is looked for as the subquery would refer to it.
 fn sides(within: &InSubquery, schema: &DFSchema) -> Result<(LogicalPlanBuilder, Expr, Expr)> {
-    let needle = (*within.expr).clone().transform(|expr| match &expr {
+    let needle = (*within.expr).clone().transform_up(|expr| match &expr {
         Expr::Column(column) => {
             Ok(Transformed::yes(Expr::OuterReferenceColumn(expr.to_field(schema)?.1, column.clone())))
         }

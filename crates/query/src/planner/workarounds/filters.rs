@@ -16,7 +16,7 @@
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::utils::{conjunction, merge_schema, split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
@@ -30,6 +30,7 @@ use silt_sql::types::NUMERIC;
 
 use crate::planner::numbers::is_exact;
 use silt_sql::functions::extremes::SIGNED_KEY;
+use silt_sql::plan_walk::Walk;
 
 use crate::planner::checks::growth;
 

@@ -19,6 +19,7 @@ use silt_core::error::SqlState;
 use silt_core::{Error, Numeric};
 use silt_sql::error::to_datafusion;
 use silt_sql::functions::decimal_keys::{RANGE_KEY, RANGE_KEY_SCALE};
+use silt_sql::plan_walk::WalkPlan;
 use silt_sql::types::{BaseType, NUMERIC, PgType, TimeZone, convert};
 use silt_sql::walk::walk_mut;
 
@@ -106,7 +107,7 @@ impl VisitorMut for Offsets {
 /// Settles the `RANGE` frames of a plan. Its quotients and unions must have their final types by now, or widening a
 /// key could round it.
 pub(crate) fn resolve_offsets(plan: LogicalPlan, zone: &TimeZone) -> Result<LogicalPlan> {
-    Ok(plan.transform_up_with_subqueries(|node| settle_node(node, zone).map(Transformed::yes))?.data)
+    Ok(plan.transform_up_throughout(|node| settle_node(node, zone).map(Transformed::yes))?.data)
 }
 
 fn settle_node(node: LogicalPlan, zone: &TimeZone) -> Result<LogicalPlan> {

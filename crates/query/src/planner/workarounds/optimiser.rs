@@ -18,7 +18,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{NullEquality, Result, ScalarValue};
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
@@ -27,6 +27,7 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 use itertools::Itertools;
 use silt_sql::functions::casts::NAMED_CAST;
+use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::types::NUMERIC;
 
 use super::correlated_casts::ComputeCorrelatedCasts;
@@ -176,7 +177,7 @@ fn reorder_joins(rule: &Rule, plan: LogicalPlan, config: &dyn OptimizerConfig) -
         let columns = key.column_refs();
         columns.len() != 1 && !matches!(columns.iter().map(|column| &column.relation).all_equal_value(), Ok(Some(_)))
     };
-    let found = plan.apply_with_subqueries(|node| {
+    let found = plan.apply_throughout(|node| {
         Ok(match node {
             LogicalPlan::Join(join) if join.on.iter().any(|(a, b)| spans_tables(a) || spans_tables(b)) => {
                 TreeNodeRecursion::Stop
@@ -258,13 +259,13 @@ fn share_expressions(rule: &Rule, plan: LogicalPlan, config: &dyn OptimizerConfi
         }
         Ok(TreeNodeRecursion::Continue)
     };
-    plan.apply_with_subqueries(|node| node.apply_expressions(|root| root.apply(&mut note)))?;
+    plan.apply_throughout(|node| node.apply_exprs(|root| root.apply(&mut note)))?;
     let types_by_value = timestamps.into_iter().into_group_map_by(ScalarValue::clone);
     let are_told_apart = types_by_value.values().all(|equal| equal.iter().map(ScalarValue::data_type).all_equal());
     // It would move a window function that is there twice to a projection, which cannot compute one. It takes windows that lie
     // directly on one another together.
     let mut calls = HashSet::new();
-    let repeats_window = plan.apply_with_subqueries(|node| {
+    let repeats_window = plan.apply_throughout(|node| {
         let LogicalPlan::Window(window) = node else {
             calls.clear();
             return Ok(TreeNodeRecursion::Continue);
@@ -277,7 +278,7 @@ fn share_expressions(rule: &Rule, plan: LogicalPlan, config: &dyn OptimizerConfi
 
 fn simplify(rule: &Rule, node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     let mut is_at_risk = false;
-    node.apply_expressions(|root| {
+    node.apply_exprs(|root| {
         is_at_risk |= equates_a_subject_twice(root)?;
         Ok(TreeNodeRecursion::Continue)
     })?;

@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, DFSchema, Result, ScalarValue, not_impl_err};
 use datafusion::functions_aggregate::first_last::first_value_udaf;
 use datafusion::logical_expr::expr::ScalarFunction;
@@ -24,6 +24,7 @@ use silt_sql::functions::array_order::{
 use silt_sql::functions::extremes::{FLOAT_MAX, FLOAT_MIN};
 use silt_sql::functions::intervals::{INTERVAL_KEY, has_interval};
 use silt_sql::functions::numeric::NUMERIC_KEY;
+use silt_sql::plan_walk::Walk;
 use silt_sql::types::NUMERIC;
 
 use crate::planner::rewrite::each_expr;

@@ -2,7 +2,7 @@
 //! test of each, which shows when it can go.
 
 use datafusion::arrow::datatypes::{DataType, FieldRef};
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DFSchema, NullEquality, Result, TableReference, not_impl_err};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::type_coercion::binary::type_union_coercion;
@@ -14,6 +14,7 @@ use itertools::Itertools;
 use silt_sql::functions::arithmetic::exact_scale;
 use silt_sql::functions::records::{RECORD_IS_NOT_NULL, RECORD_IS_NULL};
 use silt_sql::functions::sliding::MOVING_BIT_XOR;
+use silt_sql::plan_walk::Walk;
 
 /// Refuses a node that DataFusion would answer wrongly.
 pub(crate) fn check(node: &LogicalPlan) -> Result<()> {

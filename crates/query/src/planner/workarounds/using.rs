@@ -26,6 +26,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use itertools::Itertools;
 use silt_core::{Error, Result};
+use silt_sql::plan_walk::WalkPlan;
 use silt_sql::walk::walk_mut;
 
 use crate::planner::tree::columns::{
@@ -93,7 +94,7 @@ pub(crate) fn width(ty: &DataType) -> u8 {
 
 /// Whether some join equates columns of one name, of which the one that `USING` would keep lacks their common type.
 pub(crate) fn joins_unlike_namesakes(plan: &LogicalPlan) -> bool {
-    let found = plan.apply_with_subqueries(|node| {
+    let found = plan.apply_throughout(|node| {
         let LogicalPlan::Join(join) = node else { return Ok(TreeNodeRecursion::Continue) };
         let (kept, other) =
             if join.join_type == JoinType::Right { (&join.right, &join.left) } else { (&join.left, &join.right) };
