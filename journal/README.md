@@ -49,6 +49,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [Lists of functions, and edge values](lists-of-functions.md)
 - [A scale for each value](plain-numeric.md): plain `NUMERIC`, in place of the tracing of digits
 - [How a plain `NUMERIC` is held](plain-numeric-storage.md): its bytes, its blocks of codes, and its three columns in Parquet
+- [Computing with plain `NUMERIC`](numeric-functions.md): its kernels, its sums of codes, and their times
 - [Text, patterns, arrays and JSON](text-patterns-and-json.md)
 - [Dates and times of our own](dates-and-times.md)
 - [Rows, frames and grouping sets](rows-frames-and-grouping-sets.md)
