@@ -48,3 +48,20 @@ It asks for types while it builds the plan, and has no common type for bytes and
 - A recursive term is cast to the first term's types at once. So decimals in both terms are made plain, which also lets `balance * 1.05` gain places in each round.
   That first broke an integer in the recursive term, which Arrow cannot cast to bytes. It is now shown to DataFusion as a null.
 - `RANGE` adds its offset in the key's Arrow type. A plain key is cast to a decimal of 20 places, and one that does not fit exactly is refused.
+- It finds the type of a call by naming all that is below it, so a chain of calls takes cubic time to plan. Its type for a sum of decimals also gains a digit with each term,
+  which made any sum of 30 terms plain. The digits are now counted from the terms, and a long plain sum is regrouped as a shallow tree.
+
+| a sum of 200 terms, planned and run on one row | at first | now | by which change |
+|---|---|---|---|
+| `INT` columns, for comparison | 0.36 s | 0.52 s | neither |
+| `NUMERIC(9,2)` columns | 4.7 s | 0.32 s | counting digits |
+| plain columns | 7.1 s | 1.2 s | regrouping |
+| quotients | 11.5 s | 2.8 s | regrouping |
+
+Those are single runs of an unoptimised build on a busy machine. With 800 quotients it still takes over 20 s there.
+
+## What it cost
+
+The plans of Lanternfall's 16 tiles were compared with those of `0ea95f3a`, on one node and spread over two. They have the same operators, and one more cast above a distinct count.
+A series of `INT`s is DataFusion's series of `BIGINT`s with a cast, so `ORDER BY` its value now sorts. A query that compares a parameter with `extract`,
+and also passes it to `make_date`, could at first not be described: the guess from the `WHERE` was no longer an integer.

@@ -4,8 +4,8 @@
 //! one, with a scale for each value. Both have PostgreSQL's digits, so the choice changes only how fast a query is.
 
 use datafusion::arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
-use datafusion::common::ScalarValue;
-use datafusion::logical_expr::{Expr, Operator};
+use datafusion::common::{DFSchema, ScalarValue};
+use datafusion::logical_expr::{Expr, ExprSchemable, Operator, ScalarUDF};
 use itertools::Itertools;
 use silt_core::{Numeric, Result};
 use silt_sql::functions::LazyUdf;
@@ -38,6 +38,25 @@ impl MaxDigits {
             Some(value) => Some(Self { whole: count_digits(value.into()), scale: 0 }),
             None => Self::of(ty),
         }
+    }
+
+    /// DataFusion's type of a sum gains a digit with each term, though only each tenfold of terms can add one.
+    fn of_sum(operand: &Expr, ty: &DataType, schema: &DFSchema) -> Option<Self> {
+        let (own, mut first, mut terms) = (Self::of_operand(operand, ty)?, operand, Vec::new());
+        while let Expr::BinaryExpr(sum) = first
+            && matches!(sum.op, Operator::Plus | Operator::Minus)
+        {
+            terms.push(&*sum.right);
+            first = &sum.left;
+        }
+        if terms.is_empty() || !ty.is_decimal() {
+            return Some(own);
+        }
+        let digits = |term: &Expr| Self::of_operand(term, &term.get_type(schema).ok()?);
+        let widest = terms.iter().copied().chain([first]).try_fold(0, |most, term| Some(digits(term)?.whole.max(most)));
+        Some(
+            widest.map_or(own, |whole| Self { whole: own.whole.min(whole + count_digits(terms.len() as i128)), ..own }),
+        )
     }
 
     fn fit(self) -> bool {
@@ -127,12 +146,16 @@ pub(crate) fn keeps_first_scale(first: MaxDigits, second: MaxDigits) -> bool {
 }
 
 /// The function for an operator, if its result is a plain `NUMERIC`.
-pub(crate) fn plain_operator(op: Operator, operands: [(&Expr, &DataType); 2]) -> Option<&'static LazyUdf> {
+pub(crate) fn plain_operator(
+    op: Operator,
+    operands: [(&Expr, &DataType); 2],
+    schema: &DFSchema,
+) -> Option<&'static LazyUdf> {
     let types = operands.map(|(_, ty)| ty);
     if !types.into_iter().any(is_numeric) || !types.into_iter().all(|ty| is_exact(ty) || ty.is_null()) {
         return None;
     }
-    let [left, right] = operands.map(|(operand, ty)| MaxDigits::of_operand(operand, ty));
+    let [left, right] = operands.map(|(operand, ty)| MaxDigits::of_sum(operand, ty, schema));
     // DataFusion gives a null the type of the other operand.
     let (left, right) = (left.or(right), right.or(left));
     let outgrows = |result: fn(MaxDigits, MaxDigits) -> MaxDigits| {
@@ -147,6 +170,38 @@ pub(crate) fn plain_operator(op: Operator, operands: [(&Expr, &DataType); 2]) ->
         Operator::Modulo if outgrows(MaxDigits::with) => Some(&NUMERIC_MOD),
         Operator::Divide => Some(&NUMERIC_DIV),
         _ => None,
+    }
+}
+
+/// The call of an operator's function. DataFusion takes cubic time over a chain of calls, so a long sum is made a shallow tree,
+/// which has the same value. A short one stays as it was written, since a part of it may be a key of `GROUP BY`.
+pub(crate) fn operate(function: &LazyUdf, left: Expr, right: Expr) -> Expr {
+    const MAX_CHAIN: usize = 8;
+    fn is_sum(function: &ScalarUDF) -> bool {
+        *function == **NUMERIC_ADD || *function == **NUMERIC_SUB
+    }
+    fn height(sum: &Expr) -> usize {
+        match sum {
+            Expr::ScalarFunction(call) if is_sum(&call.func) => 1 + call.args.iter().map(height).max().unwrap_or(0),
+            _ => 0,
+        }
+    }
+    // A parameter takes its type from the operand beside it.
+    let is_parameter = |term: &Expr| matches!(term, Expr::Placeholder(_));
+    match left {
+        Expr::ScalarFunction(mut sum)
+            if is_sum(function)
+                && is_sum(&sum.func)
+                && let [earlier, last] = &sum.args[..]
+                && height(earlier) >= MAX_CHAIN.max(height(last) + 1)
+                && !is_parameter(last)
+                && !is_parameter(&right) =>
+        {
+            let inner = if sum.func == **function { &NUMERIC_ADD } else { &NUMERIC_SUB };
+            sum.args[1] = operate(inner, std::mem::take(&mut sum.args[1]), right);
+            Expr::ScalarFunction(sum)
+        }
+        left => function.call(vec![left, right]),
     }
 }
 

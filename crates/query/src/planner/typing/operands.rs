@@ -174,8 +174,8 @@ fn with_any_scale(value: Expr, schema: &DFSchema) -> Expr {
 fn arithmetic(op: Operator, left: &mut Expr, right: &mut Expr, schema: &DFSchema) -> Result<Option<Expr>> {
     align(vec![left, right], schema, Use::Computed)?;
     let (Ok(a), Ok(b)) = (left.get_type(schema), right.get_type(schema)) else { return Ok(None) };
-    let function = numbers::plain_operator(op, [(left, &a), (right, &b)]);
-    Ok(function.map(|function| function.call(vec![std::mem::take(left), std::mem::take(right)])))
+    let function = numbers::plain_operator(op, [(left, &a), (right, &b)], schema);
+    Ok(function.map(|function| numbers::operate(function, std::mem::take(left), std::mem::take(right))))
 }
 
 /// Casts those of the operands for which DataFusion would choose badly, and leaves the rest to it.
