@@ -119,7 +119,7 @@ def a_sum_of_floats_that_overflows_is_an_error():
 
 @sql_case
 def a_small_quotient_keeps_its_digits_through_a_subquery():
-    """K-20. The subquery's column has 16 places."""
+    """K-20."""
     silt, postgres = both()
     query = "SELECT round(q * n, 3)::text FROM (SELECT n, 1::numeric / n AS q FROM (VALUES (3000000000000000)) v(n)) s"
     if not is_refusal(outcome(silt, query)):

@@ -115,7 +115,7 @@ async fn race(silt: &Client, stock: &SessionContext, sql: &str) -> Result<[f64; 
     Ok(times)
 }
 
-/// Exactly, except for quotients, which have 16 places here and are cut off after 6 or more in DataFusion.
+/// Exactly, except for quotients, which have 16 digits or more here and are cut off after 6 or more in DataFusion.
 fn is_same(ours: &str, theirs: &str) -> bool {
     let is_quotient = ours.split_once('.').is_some_and(|(_, places)| places.len() >= 16);
     match (ours.parse::<f64>(), theirs.parse::<f64>()) {
