@@ -133,7 +133,7 @@ def a_projection_larger_than_the_overflow_stays_within_memory():
 def one_call_larger_than_the_overflow_stays_within_memory():
     """O-136. The join repeats an array of 200 kB for each row of one batch. The setting stands for a disk with little room."""
     with Guarded("--set", "engine.spill_bytes=64MiB") as cluster:
-        array = "(SELECT array_agg(i ORDER BY i) AS a FROM generate_series(1, 25000) i) one"
+        array = "(SELECT array_agg(i ORDER BY i) AS a FROM generate_series(1, 25000::bigint) i) one"
         send(cluster.ann(), f"SELECT max(a[j]) FROM {array}, generate_series(1, 8000) j")
         cluster.assert_unharmed(10)
 
@@ -142,7 +142,7 @@ def one_call_larger_than_the_overflow_stays_within_memory():
 def a_constant_array_for_each_row_stays_within_memory_although_the_overflow_is_small():
     """O-136. The same with no join: `CASE` repeats the value of a subquery."""
     with Guarded("--set", "engine.spill_bytes=64MiB") as cluster:
-        array = "(SELECT array_agg(i) FROM generate_series(1, 25000) i)"
+        array = "(SELECT array_agg(i) FROM generate_series(1, 25000::bigint) i)"
         send(cluster.ann(), f"SELECT max(cardinality(CASE WHEN j > 1 THEN {array} END)) FROM generate_series(1, 8000) j")
         cluster.assert_unharmed(10)
 

@@ -90,10 +90,10 @@ async fn every_operator_stays_within_the_limit_or_fails() {
         window("sum(i) OVER ()", numbers),
         window("lag(t) OVER ()", texts),
         window("lead(t, 90000000) OVER ()", texts),
-        window("array_agg(i) OVER (ORDER BY i)", "generate_series(1, 100000) s(i)"),
-        window("array_agg(i) OVER ()", "generate_series(1, 20000) s(i)"),
-        window("string_agg(i::text, ',') OVER (ORDER BY i)", "generate_series(1, 100000) s(i)"),
-        "SELECT max(a[n]) FROM (SELECT a, unnest(a) n FROM (SELECT array_agg(i) a FROM generate_series(1, 20000) s(i)) p) q"
+        window("array_agg(i) OVER (ORDER BY i)", "generate_series(1, 100000::bigint) s(i)"),
+        window("array_agg(i) OVER ()", "generate_series(1, 20000::bigint) s(i)"),
+        window("string_agg(i::text, ',') OVER (ORDER BY i)", "generate_series(1, 100000::bigint) s(i)"),
+        "SELECT max(a[n]) FROM (SELECT a, unnest(a) n FROM (SELECT array_agg(i) a FROM generate_series(1, 20000::bigint) s(i)) p) q"
             .to_owned(),
         "SELECT max(md5(repeat(i::text, 10000000))) FROM generate_series(100000, 100001) s(i)".to_owned(),
         "WITH RECURSIVE r (t) AS (SELECT 'a text of over 12 bytes' UNION ALL SELECT t FROM r, dim) SELECT max(t) FROM r"

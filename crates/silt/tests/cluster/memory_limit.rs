@@ -151,7 +151,7 @@ async fn eight_hundred_writers_stay_within_the_limit() {
 async fn memory_that_nothing_reserves_fails_its_query_and_not_the_node() {
     let cluster = start(&["--query-nodes=1"]).await;
     let client = cluster.client(0).await;
-    let array = "(SELECT array_agg(i ORDER BY i) a, count(*) % 2 k FROM generate_series(1, 20000) s(i)) p";
+    let array = "(SELECT array_agg(i ORDER BY i) a, count(*) % 2 k FROM generate_series(1, 20000::bigint) s(i)) p";
     let numbers = "generate_series(1, 8000) t(j)";
     let too_large = [
         format!("SELECT max(a[j]) FROM {array}, {numbers}"),
