@@ -65,3 +65,6 @@ Those are single runs of an unoptimised build on a busy machine. With 800 quotie
 The plans of Lanternfall's 16 tiles were compared with those of `0ea95f3a`, on one node and spread over two. They have the same operators, and one more cast above a distinct count.
 A series of `INT`s is DataFusion's series of `BIGINT`s with a cast, so `ORDER BY` its value now sorts. A query that compares a parameter with `extract`,
 and also passes it to `make_date`, could at first not be described: the guess from the `WHERE` was no longer an integer.
+
+Of PostgreSQL 15.9's regression queries, 3,484 agree on `824be540`, against 3,374 on `0ea95f3a`, and none that agreed is refused. That run also found a wrong last digit
+in a variance of numbers with 16,383 places, whose squares had been rounded. Such a variance is now refused. All 99 queries of TPC-DS are right at scale 0.1.

@@ -101,6 +101,13 @@ impl Formula {
             Self::Average => sum.div(&number(*count))?,
             Self::Variance { of_sample: true, .. } if *count == 1 => return Ok(None),
             Self::Variance { .. } if !sum.is_finite() => Numeric::NAN,
+            // The squares have been rounded.
+            Self::Variance { .. } if sum.scale() > Numeric::MAX_SCALE / 2 => {
+                let places = Numeric::MAX_SCALE / 2;
+                return Err(silt_core::Error::unsupported(format!(
+                    "a variance takes numbers of at most {places} places"
+                )));
+            }
             Self::Variance { of_sample, takes_root } => {
                 let spread = number(*count).mul(squares)?.sub(&sum.mul(sum)?)?;
                 if spread.signum() <= 0 {
