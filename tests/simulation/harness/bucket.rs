@@ -42,8 +42,15 @@ const TIME_PER_MARKER: Duration = Duration::from_micros(23);
 #[derive(Debug, Default)]
 pub struct DeleteMarkers {
     pub names: BTreeSet<String>,
-    /// The folder of each listing, and how many markers it had to walk past.
-    pub walks: Vec<(String, usize)>,
+    pub walks: Vec<Walk>,
+}
+
+/// One listing, and how many markers it had to walk past.
+#[derive(Debug)]
+pub struct Walk {
+    pub machine: String,
+    pub folder: String,
+    pub markers: usize,
 }
 
 type Objects = Arc<ThrottledStore<Arc<InMemory>>>;
@@ -72,6 +79,8 @@ pub struct Bucket {
     /// While it is set, no request of this clone arrives.
     is_cut_off: Arc<AtomicBool>,
     endpoint: Endpoint,
+    /// Whose requests this clone sends.
+    machine: String,
 }
 
 impl Bucket {
@@ -94,6 +103,7 @@ impl Bucket {
             markers: Arc::default(),
             is_cut_off: Arc::default(),
             endpoint: Endpoint::default(),
+            machine: String::new(),
         }
     }
 
@@ -120,12 +130,12 @@ impl Bucket {
         let folder = format!("{folder}/");
         let count =
             names.range(start.to_string().max(folder.clone())..).take_while(|it| it.starts_with(&folder)).count();
-        walks.push((folder, count));
+        walks.push(Walk { machine: self.machine.clone(), folder, markers: count });
         TIME_PER_MARKER * count as u32
     }
 
-    pub fn behind_link(&self, is_cut_off: Arc<AtomicBool>, endpoint: Endpoint) -> Self {
-        Self { is_cut_off, endpoint, ..self.clone() }
+    pub fn behind_link(&self, machine: &str, is_cut_off: Arc<AtomicBool>, endpoint: Endpoint) -> Self {
+        Self { is_cut_off, endpoint, machine: machine.to_owned(), ..self.clone() }
     }
 
     fn reached(&self) -> Objects {

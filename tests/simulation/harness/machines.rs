@@ -181,7 +181,7 @@ impl Machines {
             0 => Duration::ZERO,
             longest => Duration::from_micros(random.next_u64() % longest),
         });
-        let objects = self.bucket.behind_link(is_cut_off, endpoint).with_read_delay(store_delay);
+        let objects = self.bucket.behind_link(name, is_cut_off, endpoint).with_read_delay(store_delay);
         Equipment {
             store: Store::new(objects, host.random.clone()).with_address(address),
             name: name.to_owned(),
