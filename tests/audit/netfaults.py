@@ -33,11 +33,11 @@ import cuts  # noqa: F401 (It puts tests/bugs on the path.)
 import network
 from cuts.clients import Workload
 from cuts.nemesis import Nemesis
-from cuts.recovery import check_at_rest, recover, sabotage
+from cuts.recovery import check_at_rest, eventually, recover, sabotage
 from cuts.storage import ON_DEVICES
 from cuts.watched import Cluster
 from harness import happens
-from network import MEMORY_MIB, PATIENCE_S, Failed
+from network import MEMORY_MIB, PATIENCE_S, Failed, ask
 
 HERE = Path(__file__).resolve().parent
 HURRIED = """fold.fold_interval=1s fold.min_fold_bytes=20000 fold.small_tablet_bytes=20000 fold.min_dead_bytes=5000 fold.min_bitmap_tombstones=20
@@ -84,11 +84,13 @@ def run(options):
         line += ["--seconds", options.seconds + 50 + 20 * bool(options.upgrade_from), "--pause", options.pause, "--snapshot-seconds", rng.choice([3, 3, 60])]
         recorder = subprocess.Popen(list(map(str, line)))
     threading.Thread(target=cluster.watch_names, args=(workload.over,), daemon=True).start()
-    time.sleep(8)
     if options.upgrade_from:
-        time.sleep(17)
+        time.sleep(25)
         nemesis.round(["upgrade"], 1, 1)
         workload.upgraded = now()
+        eventually(cluster, "P10", lambda: not ask(ips[0], "SELECT count(*) FROM own.wide"))
+    workload.start_newer_clients()
+    time.sleep(0 if options.upgrade_from else 8)
 
     names = options.faults or [name for name in Nemesis.USUAL if {"clock": cluster.skewed, "full_disk": cluster.in_memory}.get(name, True)]
     deadline, is_well = now() + options.seconds, True

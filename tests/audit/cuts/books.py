@@ -41,6 +41,8 @@ class Book:
     Either `k` or its text `s` is the key. `v` is the version, if `is_versioned`. A row is never changed in place, so copies share rows.
     """
 
+    promise, parse = None, staticmethod(numbers)
+
     def __init__(self, name, rng):
         self.name, self.rng, self.key, self.names = name, rng, "k", (f"c{i}" for i in itertools.count(3))
         self.is_versioned, self.rows, self.graves, self.time = rng.random() < 0.4, {}, {}, 0
@@ -100,9 +102,13 @@ class Book:
 
     # Writes.
 
+    def counted(self, sql, have_won):
+        """An upsert counts the changes that it sent, or with `RETURNING` those that won."""
+        return (sql + " RETURNING k", sum(have_won), "") if self.rng.random() < 0.5 else (sql, len(have_won), "")
+
     def upsert(self):
         rows, columns = self.proposal()
-        yield self.insert(rows, columns), len(list(map(self.put, rows))), ""
+        yield self.counted(self.insert(rows, columns), list(map(self.put, rows)))
 
     def feed(self):
         rows, columns = self.proposal()
@@ -113,8 +119,8 @@ class Book:
     def partial_update(self):
         rows, columns = self.proposal()
         named = ["v", *self.rng.sample(columns[3:], self.rng.randint(1, len(columns) - 3))]
-        count = len([self.put(self.rows[row["k"]] | {column: row[column] for column in named} if row["k"] in self.rows else row) for row in rows])
-        yield f"{self.insert(rows, columns)} ON CONFLICT ({self.key}) DO UPDATE SET {', '.join(f'{it} = EXCLUDED.{it}' for it in named)}", count, ""
+        have_won = [self.put(self.rows[row["k"]] | {column: row[column] for column in named} if row["k"] in self.rows else row) for row in rows]
+        yield self.counted(f"{self.insert(rows, columns)} ON CONFLICT ({self.key}) DO UPDATE SET {', '.join(f'{it} = EXCLUDED.{it}' for it in named)}", have_won)
 
     def insert_new(self):
         rows, columns = self.proposal()
@@ -217,20 +223,25 @@ class Book:
             yield from method(self)
 
 
+def count_promise(book, sql):
+    counts_what_it_sent = sql.startswith(("INSERT", "COPY")) and not sql.endswith(("DO NOTHING", "RETURNING k"))
+    return "P87" if book.is_versioned and counts_what_it_sent else "P24"
+
+
 def perform(client, session, step, promise):
     """Runs one statement, and keeps its answer beside the model's. With no promise, it is part of a resend, and has no answer to give."""
     sql, due, data = step
     rows = session.run(sql, copy_data=data.encode())
     if promise and isinstance(due, list):
-        client.op.answers.append([promise, sql, digest(due), digest(numbers(rows))])
+        client.op.answers.append([client.book.promise or promise, sql, digest(due), digest(client.book.parse(rows))])
     elif promise and due is not None:
-        client.op.answers.append(["P24", sql[:60] + " … " + sql[-150:], due, int(session.tags[0].split()[-1])])
+        client.op.answers.append([count_promise(client.book, sql), sql[:60] + " … " + sql[-150:], due, int(session.tags[0].split()[-1])])
 
 
-def keep_book(client):
+def keep_book(client, model=Book):
     rng, session = client.rng, client.session
     if not hasattr(client, "book"):
-        client.book = Book(f"book_{next(client.workload.ids)}", rng)
+        client.book = model(f"book_{next(client.workload.ids)}", rng)
         client.steps, client.number, client.may_be_resend, client.snapshot = list(client.book.create()), 1, False, None
     book = client.book
     with client.operation("book", table=book.name, number=client.number, answers=[]) as client.op:
@@ -274,8 +285,9 @@ def read_book(client):
 ACTORS = [(keep_book, "silt", 0.05)] * 3
 
 
-def check(ops):
+def check(ops, upgraded):
+    """An older build counted only the changes that won."""
     for op in ops["book"]:
         for promise, sql, due, found in op.answers:
-            if found != due:
+            if found != due and (promise != "P87" or op.start > upgraded):
                 yield promise, f"at transaction {op.number} of {op.table}, {op.ip} gave {found} and not {due} for {sql}"

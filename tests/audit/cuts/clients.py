@@ -13,7 +13,7 @@ from types import SimpleNamespace as Op
 import history
 from network import PATIENCE_S, Failed, Session, ask
 
-from . import books, migrations, rivals
+from . import books, folders, migrations, numerics, rivals, rules
 
 WIDE_ROWS, LOAD_ROWS, FLOOD_ROWS, FLOOD_PARTS = 60_000, 30_000, 50_000, 12
 TABLES = f"""
@@ -33,7 +33,7 @@ TABLES = f"""
     CREATE USER guest; GRANT USAGE ON SCHEMA own TO guest"""
 UNKNOWN = {"40003", "broken", "hung"}
 RETRYABLE = {"40001", "40003", "53000", "57P01", "broken"}
-ASKED_FOR = {("57014", "raced"), ("42501", "trespass"), ("53200", "stream"), ("53200", "sort")} | migrations.ASKED_FOR
+ASKED_FOR = {("57014", "raced"), ("42501", "trespass"), ("53200", "stream"), ("53200", "sort")} | migrations.ASKED_FOR | rules.ASKED_FOR | folders.ASKED_FOR
 
 
 class Client:
@@ -97,6 +97,7 @@ class Workload:
         ask(ips[0], TABLES)
         ask(ips[0], migrations.TABLES)
         ask(ips[0], rivals.TABLES)
+        ask(ips[0], numerics.OLDER_TABLE)
         for format, line in [("csv", '{0},"a,\n{0}"\n'), ("json", '{{"k": {0}, "pad": "a{0}"}}\n')]:
             for part in range(3):
                 body = "".join(line.format(k) for k in range(part, LOAD_ROWS, 3))
@@ -111,11 +112,20 @@ class Workload:
         actors += [(self.outrank, ips, "silt", 0.2), (self.report, ips, "guest", 1)]
         actors += [(actor, ips, user, pause_s) for actor, user, pause_s in migrations.REWRITERS] * rewriters
         actors += [(actor, ips, user, pause_s) for actor, user, pause_s in rivals.ACTORS + books.ACTORS] + [(rivals.hoard, ips[:1], "guest", 1)] * hoarders
-        # An older build has bugs of its own, so two checks apply only from the upgrade on.
-        self.ranked, self.upgraded = [], 0
-        self.threads = [threading.Thread(target=self.act, args=(i, *actor), daemon=True) for i, actor in enumerate(actors)]
-        for thread in self.threads:
-            thread.start()
+        # An older build has bugs and meanings of its own, so some checks apply only from the upgrade on.
+        self.ranked, self.upgraded, self.threads = [], 0, []
+        self.start(actors)
+
+    def start(self, actors):
+        for actor in actors:
+            self.threads.append(threading.Thread(target=self.act, args=(len(self.threads), *actor), daemon=True))
+            self.threads[-1].start()
+
+    def start_newer_clients(self):
+        """Those that need data version 16."""
+        ask(self.ips[0], f"{numerics.TABLES}; {rules.TABLES}")
+        folders.save(self.cluster.s3)
+        self.start((actor, self.ips, user, pause_s) for actor, user, pause_s in numerics.ACTORS + rules.ACTORS + folders.ACTORS)
 
     def act(self, name, actor, ips, user, pause_s):
         client = Client(self, name, ips, user)
@@ -325,9 +335,10 @@ class Workload:
         if session.is_open and len(self.ranked) > 20:
             first = self.ranked.pop(rng.randrange(len(self.ranked)))
             changes = [(first + i, rng.randint(3, 7)) for i in range(10)]
-            with client.operation("outrank", due=sum(version >= 5 for _, version in changes)) as op:
+            with client.operation("outrank", strays=[], due=sum(version >= 5 for _, version in changes)) as op:
                 if rng.random() < 0.5:
-                    session.run(f"INSERT INTO ranks VALUES {', '.join(map(str, changes))} RETURNING k")
+                    returned = session.run(f"INSERT INTO ranks VALUES {', '.join(map(str, changes))} RETURNING k")
+                    op.strays = sorted({int(k) for [k] in returned} ^ {k for k, version in changes if version >= 5})
                 else:
                     op.due = len(changes)
                     session.run("COPY ranks FROM STDIN", copy_data="".join(f"{k}\t{version}\n" for k, version in changes).encode())
@@ -368,12 +379,16 @@ class Workload:
                 continue
             elif op.code and op.code not in RETRYABLE and (op.code, "raced" if op.code == "57014" and op.raced else op.kind) not in ASKED_FOR:
                 yield "P47", f"{op.code} for a valid request: {op}"
-            elif op.code and "another transaction" in op.message and getattr(op, "how", None) not in ("block", "string", "pipeline") and op.kind not in migrations.BLOCKS:
+            elif op.code and "another transaction" in op.message and getattr(op, "how", None) not in ("block", "string", "pipeline") and op.kind not in migrations.BLOCKS | rules.BLOCKS:
                 yield "P25", f"a lone statement failed because of another: {op}"
         with contextlib.closing(Session(ip)) as session:
             yield from migrations.check(ops, session)
             yield from rivals.check(ops, session)
-            yield from books.check(ops)
+            yield from books.check(ops, self.upgraded)
+            for module in (numerics, rules, folders):
+                yield from module.check(ops, session)
+            if self.upgraded:
+                yield from numerics.check_older_table(session)
             left = self.traces(session)
             for op in ops["pour"]:
                 if op.at_stake:
@@ -386,8 +401,8 @@ class Workload:
         ops["stream"] += [Op(**vars(op) | {"end": op.taken}) for op in ops["keep"]] + ops["sort"]
         yield from (("P2", f"rows are out of order: {op}") for op in history.ok(ops["sort"]) if not op.is_sorted)
         yield from (("P17", f"a dropped table has changed: {op}") for op in history.ok(ops["report"]) if op.rows != [["5050"]])
-        miscounted = [op for op in history.ok(ops["outrank"]) if op.count != op.due and op.start > self.upgraded]
-        yield from (("P33", f"a wrong count: {op}") for op in miscounted)
+        miscounted = [op for op in history.ok(ops["outrank"]) if (op.count != op.due or op.strays) and op.start > self.upgraded]
+        yield from (("P87", f"a wrong count: {op}") for op in miscounted)
         if not any(op.code == "53000" and "budget" in op.message for op in self.ops):
             yield from (("P18", f"a snapshot was lost: {op}") for op in ops["keep"] + ops["report"] if op.taken and op.code == "40001" and op.start > self.upgraded)
 

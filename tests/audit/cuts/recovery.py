@@ -146,7 +146,16 @@ def sabotage(cluster, workload):
     ask(ip, "UPDATE own.refilled SET n = n + 1 WHERE k = 1")  # P24
     ask(ip, "INSERT INTO own.contested VALUES (0, 1e18, 0)")  # P33, and P39
     for table in {op.table for op in workload.ops if op.kind == "book" and op.number > 1}:
-        ask(ip, f"UPDATE own.{table} SET v = v + 1")  # P14
+        is_ledger = ask(ip, f"SELECT 1 FROM information_schema.columns WHERE table_name = '{table}' AND column_name = 'x'")
+        ask(ip, f"UPDATE own.{table} SET {'x = x * 1.0' if is_ledger else 'v = v + 1'}")  # P82, or P14
+    ask(ip, "UPDATE own.purses SET x = x + 1e-50 WHERE k = 1")  # P82
+    ask(ip, "ALTER TABLE own.spans DROP CONSTRAINT spans_check")  # P85
+    ask(ip, "DELETE FROM own.gated WHERE id % 5 = 1")  # P86
+    ask(ip, "GRANT UPDATE ON own.claims TO guest")  # P88
+    ask(ip, "DELETE FROM own.numbered WHERE k % 50 = 1")  # P91
+    ask(ip, "ALTER VIEW own.shown RESET (security_barrier)")  # P92
+    for op in [op for op in workload.ops if op.kind == "unpack" and op.end and not op.code][:1]:
+        ask(ip, f"UPDATE own.{op.table} SET x = x * 1.0 WHERE k = 2000.5")  # P93
     cluster.s3.put_object(Bucket="silt", Key="stray.parquet", Body=b"")  # P59
     cluster.of("query")[-1].signal(signal.SIGKILL)  # P66
     time.sleep(5)

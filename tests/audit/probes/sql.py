@@ -35,6 +35,11 @@ def keys_and_loads(cluster):
     follow_script(cluster, "keys_and_loads.txt")
 
 
+@probe()
+def numbers_and_rules(cluster):
+    follow_script(cluster, "numbers_and_rules.txt")
+
+
 def follow_script(cluster, name):
     a, b, wrong = cluster.connect(0), cluster.connect(1), []
     for line in Path(__file__).with_name(name).read_text().splitlines():
