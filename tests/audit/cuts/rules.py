@@ -20,7 +20,7 @@ TABLES = f"""
     CREATE TABLE numbered (k BIGSERIAL PRIMARY KEY, id BIGINT);
     CREATE TABLE notes (k INT PRIMARY KEY, is_public BOOLEAN, note TEXT) WITH (tablets = 2);
     INSERT INTO notes SELECT k, k % 2 = 0, CASE k % 2 WHEN 0 THEN '1' ELSE 'hidden' END FROM generate_series(1, {2 * SHOWN_ROWS}) k;
-    CREATE VIEW shown WITH (security_barrier) AS SELECT k, note FROM notes WHERE md5(is_public::text) = md5('true');
+    CREATE VIEW shown WITH (security_barrier) AS SELECT k, note FROM notes WHERE k IN (SELECT k FROM notes WHERE is_public);
     GRANT SELECT ON shown TO guest"""
 ASKED_FOR = {("23514", "narrow"), ("23514", "pass"), ("23514", "gate"), ("23505", "claim")}
 BLOCKS = {"gate", "reload", "lock", "stage"}

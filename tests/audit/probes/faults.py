@@ -212,7 +212,7 @@ def writers_go_on_when_a_holder_dies(cluster):
     print("        waits for a lost holder:", [f"{seconds:.1f} s" for struck, seconds in waits if struck])
     assert outcomes[:2] == [f"UPDATE {rows}"] * 2, outcomes
     expect(
-        answer(writer, "SELECT count(*), count(DISTINCT id), sum(n), max(moves) - min(moves), min(moves) >= 2 FROM t"),
+        answer(writer, "SELECT count(*), count(DISTINCT id), sum(n)::bigint, max(moves) - min(moves), min(moves) >= 2 FROM t"),
         repr([(rows, rows, len(waits), 0, True)]),
     )
 
