@@ -1,8 +1,10 @@
-"""A query node that reads another store than the rest of its cluster does (A)."""
+"""Nodes that have, or have had, another store than the rest of their cluster (A)."""
+
+import time
 
 import network
 from harness import case, happens, until
-from stores import attempt, running_copy_of_the_store
+from stores import StoreProxy, attempt, running_copy_of_the_store
 
 
 @case
@@ -25,3 +27,25 @@ def a_worker_on_a_fresh_copy_does_not_make_other_nodes_call_a_file_lost():
             return answers[-1] not in ([["500500"]], "40001")
 
         assert not happens(is_called_lost, 20), f"a node with the right store gave {answers[-1]}"
+
+
+@case
+def a_leader_that_has_been_on_a_copy_leaves_no_old_marks_in_the_original():
+    """A-201. It has deleted them in the copy."""
+    with network.Cluster(queries=1, settings=["fold.lease_interval=500ms"]) as cluster:
+        proxy = StoreProxy(cluster, *cluster.of("log"))
+        until(lambda: attempt(cluster, "CREATE TABLE IF NOT EXISTS t (id INT PRIMARY KEY)") == [])
+        until(lambda: attempt(cluster, "CHECKPOINT") == [])
+        for visit in range(3):
+            time.sleep(2)
+            for target in [running_copy_of_the_store(cluster, f"copy-{visit}").ip, cluster.store.ip]:
+                proxy.target = target
+                for _ in range(30):
+                    attempt(cluster, "INSERT INTO t VALUES (1)")
+                    time.sleep(0.1)
+        until(lambda: attempt(cluster, "CHECKPOINT") == [])
+
+        def line():
+            return [name for name in cluster.objects() if name.startswith("line/")]
+
+        assert happens(lambda: len(line()) <= 2, 20), f"the line still has {line()}"
