@@ -87,6 +87,7 @@ def contents(connection):
     """The rows of each relation that the project has made, and who may read it."""
     found = {}
     listed = "SELECT table_schema, table_name FROM information_schema.tables WHERE table_schema LIKE 'built%'"
+    listed += " UNION ALL SELECT schemaname, matviewname FROM pg_matviews WHERE schemaname LIKE 'built%'"
     for schema, name in connection.execute(listed).fetchall():
         rows = connection.execute(f"SELECT * FROM {schema}.{name}")
         names = [column.name for column in rows.description]

@@ -139,10 +139,12 @@ impl Node {
         let loader = self.loader(log.clone(), resources.load_cores);
         silt_statements::serve_loads(&transactions, loader, resources.external_stores, routes);
         let (me, workers) = (self.member.clone(), TaskWorkers::default());
+        let keeper = engine.clone();
         let running = async move {
             tokio::select! {
                 biased;
                 never = reader.sweep() => never,
+                never = keeper.keep_rollups() => never,
                 never = log.keep_running_tasks(&me, workers) => never,
             }
         };

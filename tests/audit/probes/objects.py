@@ -42,7 +42,10 @@ def small_tables_share_objects_and_new_query_nodes_move_nothing(cluster):
     expect(answer(cluster.connect(4), "SELECT count(*) FROM t299"), "[(2,)]")
     expect(answer(db, "SELECT * FROM (SELECT table_name, tablet, node FROM silt.tablets) t ORDER BY 1, 2, 3"), placement)
     expect(answer(db, "SELECT object FROM silt.files ORDER BY 1"), files)
-    expect(answer(db, "CREATE MATERIALIZED VIEW v AS SELECT k, count(*) FROM t1 GROUP BY k"), "!0A000")
+    expect(answer(db, "CREATE MATERIALIZED VIEW v AS SELECT k, random() FROM t1 GROUP BY k"), "!0A000")
+    db.execute("CREATE MATERIALIZED VIEW v AS SELECT k, count(*) FROM t1 GROUP BY k")
+    db.execute("DELETE FROM t1 WHERE k = 1")
+    expect(answer(db, "SELECT * FROM v"), "[(2, 1)]")
 
 
 @probe("--allow-location", "s3://audit", "--set", "load.export_object_bytes=1MiB")

@@ -26,6 +26,9 @@ pub struct View {
     /// The option `security_barrier`: a reader's expressions meet only the rows that the view shows.
     #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
     pub is_barrier: bool,
+    /// Whether query nodes keep a rollup for it. That changes what it costs to read, and never what it shows.
+    #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
+    pub is_materialized: bool,
 }
 
 impl View {
@@ -33,7 +36,7 @@ impl View {
         let mut depends_on = Vec::from_iter(bound_names.values().cloned());
         depends_on.sort();
         depends_on.dedup();
-        Self { query, depends_on, bound_names, id: Some(0), is_barrier: false }
+        Self { query, depends_on, bound_names, id: Some(0), is_barrier: false, is_materialized: false }
     }
 
     /// What each name of a user's table or view in the query means.
@@ -54,7 +57,8 @@ impl View {
     pub(super) fn following(&self, renamed: &BTreeMap<RelationName, RelationName>) -> Self {
         let follow = |(written, old)| (written, renamed.get(&old).cloned().unwrap_or(old));
         let bound_names = self.bindings().into_iter().map(follow).collect();
-        Self { id: self.id, is_barrier: self.is_barrier, ..Self::new(self.query.clone(), bound_names) }
+        let Self { id, is_barrier, is_materialized, .. } = *self;
+        Self { id, is_barrier, is_materialized, ..Self::new(self.query.clone(), bound_names) }
     }
 }
 

@@ -176,6 +176,7 @@ fn digest(view: &View) -> u64 {
         [written.schema.as_deref().unwrap_or_default(), &written.name, meant.schema(), meant.name()]
     });
     let texts = names.chain([&*view.query]).chain(view.is_barrier.then_some("security_barrier"));
+    let texts = texts.chain(view.is_materialized.then_some("materialized"));
     let hashes = texts.flat_map(|text| KeyHash::of(text.as_bytes()).0.to_le_bytes());
     KeyHash::of(&Vec::from_iter(hashes)).0
 }

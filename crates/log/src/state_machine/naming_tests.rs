@@ -73,6 +73,7 @@ fn a_view_from_before_schemas_follows_its_table() {
         bound_names: Default::default(),
         id: None,
         is_barrier: false,
+        is_materialized: false,
     };
     let create = Ddl::CreateView { name: "v".into(), view: old, or_replace: false };
     run(&mut script, [(create, "ok"), (rename("t", "u"), "ok"), (table("t"), "ok")]);

@@ -224,6 +224,7 @@ fn nothing_is_taken_from_under_a_view() {
             bound_names: Default::default(),
             id: None,
             is_barrier: false,
+            is_materialized: false,
         },
         or_replace: true,
     };

@@ -109,7 +109,7 @@ impl Statement {
         verb.make_ascii_lowercase();
         let statement = match &*verb {
             b"alter" if words.eat("system") => alter_system(&mut words)?,
-            b"grant" | b"revoke" | b"reassign" | b"comment" => return Ok(Self::Command(sql.into())),
+            b"grant" | b"revoke" | b"reassign" | b"comment" | b"refresh" => return Ok(Self::Command(sql.into())),
             b"create" | b"alter" | b"drop" if is_command(at_start.clone()) => return Ok(Self::Command(sql.into())),
             b"insert" | b"update" | b"delete" | b"merge" | b"create" | b"alter" | b"drop" | b"truncate" => {
                 return Ok(Self::Write(sql.into()));
@@ -164,8 +164,7 @@ impl Statement {
             b"unlisten" => return Ok(Self::Needless("UNLISTEN")),
             b"savepoint" => Self::Savepoint(words.text()?.into_owned()),
             b"release" => Self::Release(savepoint(&mut words)?),
-            b"listen" | b"notify" | b"call" | b"do" | b"refresh" | b"reindex" | b"cluster" | b"move" | b"load"
-            | b"import" => {
+            b"listen" | b"notify" | b"call" | b"do" | b"reindex" | b"cluster" | b"move" | b"load" | b"import" => {
                 return Err(Error::unsupported(format!("{} is not supported", first.to_uppercase())));
             }
             _ => return Err(at_start.unexpected()),
@@ -189,7 +188,7 @@ fn selects_into(words: &mut StatementWords<'_>) -> bool {
 
 /// Whether a statement that begins with `CREATE`, `ALTER` or `DROP` is a [`Statement::Command`].
 fn is_command(mut words: StatementWords<'_>) -> bool {
-    if words.eat_any(&["drop index", "alter view"]) {
+    if words.eat_any(&["drop index", "alter view", "alter materialized view"]) {
         return true;
     }
     words.next();

@@ -29,6 +29,7 @@ use silt_exec::runtime::{
 };
 use silt_exec::settings::{Distribute, QuerySettings};
 use silt_exec::{sorts, windows};
+use silt_scan::fused::Reuse;
 use silt_scan::leaf::Estimate;
 use silt_sql::error::from_datafusion;
 use tokio::sync::mpsc;
@@ -60,6 +61,8 @@ pub(super) struct Execution {
     /// A query gets an id only when it is first distributed.
     id: Arc<OnceLock<QueryId>>,
     subquery_values: Arc<subqueries::SubqueryValues>,
+    /// The materialized views that the query reads, by their ids.
+    views: Vec<u64>,
 }
 
 impl Execution {
@@ -67,7 +70,21 @@ impl Execution {
         let settings: Arc<QuerySettings> = state.config().get_extension().expect("a query's session has its settings");
         let context = sessions::context(state.config().clone(), engine.0.memory.for_query(settings.role));
         let cpu = CpuAccount::of(&context).expect("a query's session has its account");
-        Self { engine, settings, state, context, cpu, id: Arc::default(), subquery_values: Arc::default() }
+        Self {
+            engine,
+            settings,
+            state,
+            context,
+            cpu,
+            id: Arc::default(),
+            subquery_values: Arc::default(),
+            views: Vec::new(),
+        }
+    }
+
+    /// Lets the query use the rollups of these materialized views.
+    pub(super) fn reading(self, views: Vec<u64>) -> Self {
+        if self.settings.reuse_aggregates == Reuse::Off { self } else { Self { views, ..self } }
     }
 
     /// The same query, with shorter batches.
@@ -84,6 +101,7 @@ impl Execution {
             cpu: self.cpu.clone(),
             id: self.id.clone(),
             subquery_values: self.subquery_values.clone(),
+            views: self.views.clone(),
         }
     }
 
@@ -157,7 +175,10 @@ impl Execution {
     async fn optimise(&self, plan: LogicalPlan, timings: &mut Timings) -> Result<LogicalPlan> {
         let began = Instant::now();
         subqueries::materialize(&plan, self, &self.context).await?;
-        let plan = subqueries::evaluate(plan, self, &self.subquery_values).await?;
+        let mut plan = subqueries::evaluate(plan, self, &self.subquery_values).await?;
+        if !self.views.is_empty() {
+            plan = self.engine.0.rollups.answer(plan, &self.views, &self.settings.time_zone).await?;
+        }
         let evaluated = Instant::now();
         let plan = crate::planner::optimise(plan, &self.state).map_err(from_optimiser)?;
         let optimising = evaluated.elapsed();

@@ -11,6 +11,7 @@
 //! A query whose shape or whole text is in the plan cache starts at step 4.
 
 mod execution;
+mod rollups;
 mod row_stream;
 mod subqueries;
 
@@ -33,6 +34,7 @@ use silt_exec::settings::{EngineSettings, PlanCacheMode, QuerySettings};
 use silt_host::Host;
 use silt_host::rpc::Routes;
 use silt_log::LogClient;
+use silt_rollup::Rollups;
 use silt_scan::reader::TableReader;
 use silt_sql::types::{Parameter, PgType};
 use tokio::time::Instant;
@@ -56,6 +58,7 @@ struct EngineState {
     settings: EngineSettings,
     sessions: Sessions,
     plan_cache: PlanCache,
+    rollups: Rollups,
     memory: QueryMemory,
     parsing: ParseBudget,
     threads: Arc<Threads>,
@@ -84,6 +87,7 @@ impl Engine {
             log,
             delta,
             parsing: ParseBudget::new(settings.parse_bytes),
+            rollups: Rollups::new(settings.rollup_bytes),
             settings,
             sessions,
             plan_cache: PlanCache::new(),
@@ -177,7 +181,7 @@ impl Engine {
                 let (began, mut timings) = (Instant::now(), Timings::default());
                 let (syntax, mut wanted, scope) =
                     engine.parse_and_take_snapshot(query.sql, query.scope, &query.settings, &mut timings).await?;
-                let (plan, columns, optimised) = {
+                let (plan, columns, optimised, views) = {
                     let relations = Relations::new(engine.sources(), &state, &query.settings, scope.as_ref());
                     let (plan, columns) = planner::plan(syntax, &query.parameters, &relations)?;
                     if let Some(scope) = &scope {
@@ -187,11 +191,12 @@ impl Engine {
                                 !rights.sees_through_views(&relations.named().reads, &scope.catalog);
                         }
                     }
-                    let text = text.filter(|_| matches!(wanted, WantedResult::Rows));
+                    let views = relations.materialized_views();
+                    let text = text.filter(|_| matches!(wanted, WantedResult::Rows) && views.is_empty());
                     let optimised = text.and_then(|text| engine.optimise_and_keep(text, &plan, &columns, &relations));
-                    (plan, columns, optimised)
+                    (plan, columns, optimised, views)
                 };
-                let execution = Execution::new(engine.clone(), state);
+                let execution = Execution::new(engine.clone(), state).reading(views);
                 output.watch(execution.context());
                 match wanted {
                     _ if let Some(plan) = optimised => execution.send_optimised_rows(plan, output.begin(columns)).await,
@@ -370,6 +375,10 @@ impl Introspection for Engine {
 
     fn describe(&self, query: Query) -> BoxFuture<'_, Result<QueryDescription>> {
         Engine::describe(self, query)
+    }
+
+    fn rollups(&self) -> &Rollups {
+        &self.0.rollups
     }
 
     fn view_columns(&self) -> &ViewColumns {

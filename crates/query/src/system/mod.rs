@@ -32,6 +32,7 @@ use silt_delta::DeltaClient;
 use silt_exec::activity::RunningQuery;
 use silt_exec::settings::QuerySettings;
 use silt_log::LogClient;
+use silt_rollup::Rollups;
 
 pub(crate) use self::aliases::map_items;
 pub(crate) use self::catalogs::{SystemRelation, TABLE_OID_COLUMN, catalog};
@@ -64,6 +65,8 @@ pub(crate) trait Introspection: Send + Sync {
 
     /// Plans a query without running it, which is how the columns of a view are found.
     fn describe(&self, query: Query) -> BoxFuture<'_, Result<QueryDescription>>;
+
+    fn rollups(&self) -> &Rollups;
 
     fn view_columns(&self) -> &ViewColumns;
 

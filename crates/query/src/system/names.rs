@@ -120,6 +120,7 @@ impl ListedRelation {
         match self {
             Self::Key(_) => "key",
             Self::Sequence(..) => "sequence",
+            Self::View(_, view) if view.is_materialized => "materialized view",
             Self::View(..) | Self::System(SystemRelation { is_view: true, .. }) => "view",
             Self::Table(_) | Self::System(_) => "table",
         }

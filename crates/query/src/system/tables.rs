@@ -1,5 +1,6 @@
 //! The tables of schema `silt`. Each has its columns in `catalogs.txt`, and a function that makes its rows when it is scanned.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{
@@ -14,10 +15,11 @@ use datafusion::physical_plan::ExecutionPlan;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use itertools::Itertools;
-use silt_core::Result;
-use silt_core::access::{denied, role_and_source_name};
+use silt_core::access::{Access, Privileges, denied, role_and_source_name};
 use silt_core::catalog::{Duty, Tablet};
+use silt_core::{RelationName, Result};
 use silt_exec::settings::QuerySettings;
+use silt_rollup::RollupStatus;
 use silt_sql::error::to_datafusion;
 use silt_sql::functions::KEYWORDS;
 use silt_sql::functions::lists::{Kind, LISTS, Standing};
@@ -43,6 +45,7 @@ fn fill_of(table: &str) -> Fill {
         "sources" => |source| source.sources().boxed(),
         "jobs" => |source| source.jobs().boxed(),
         "loads" => |source| source.loads().boxed(),
+        "rollups" => |source| source.rollups().boxed(),
         "queries" => |source| source.queries().boxed(),
         "settings" => |source| source.settings().boxed(),
         "node_settings" => |source| source.node_settings().boxed(),
@@ -81,7 +84,7 @@ pub(crate) fn table(
 /// Whether it is one of the system tables that ask other nodes, so that two scans of it in one query may differ. The others are
 /// made from the query's snapshot.
 pub(crate) fn shows_the_present(table: &dyn TableProvider) -> bool {
-    const ASKING: [&str; 6] = ["loads", "node_settings", "nodes", "queries", "sources", "tables"];
+    const ASKING: [&str; 7] = ["loads", "node_settings", "nodes", "queries", "rollups", "sources", "tables"];
     table.downcast_ref::<SystemTable>().is_some_and(|table| ASKING.contains(&table.name))
 }
 
@@ -395,6 +398,29 @@ impl RowSource {
                 load.begun_at.0 as i64 * 1000,
                 schema
             ]
+        });
+        Ok(rows.collect())
+    }
+
+    /// This node's rollups. A reason can quote a row, so a role must be able to read every table under the view.
+    async fn rollups(&self) -> Result<Vec<SystemRow>> {
+        let catalog = self.stored();
+        let rows = catalog.views().filter(|(_, view)| view.is_materialized).filter_map(|(name, view)| {
+            let (mut tables, mut seen, mut names) = (Vec::new(), BTreeSet::new(), Vec::from_iter(&view.depends_on));
+            while let Some(used) = names.pop() {
+                if seen.insert(used) {
+                    tables.extend(catalog.table_named(used));
+                    names.extend(catalog.view_named(used).into_iter().flat_map(|view| &view.depends_on));
+                }
+            }
+            let RollupStatus { table, state, bytes, uses, reason } = self.node.rollups().status_of(view.id?);
+            let mut catalogs = self.scope.present.iter().chain([&self.scope.catalog]);
+            let may_read = |access: &Access, table: &RelationName| {
+                access.has(self.settings.role, access.relation(table), Privileges::SELECT)
+            };
+            let is_shown = catalogs.all(|catalog| tables.iter().all(|table| may_read(&catalog.access, &table.name)));
+            let (table_schema, table) = self.parts_of(table.or(tables.first().map(|table| table.id))?);
+            is_shown.then(|| row![name.name(), table, state, bytes, uses, reason, name.schema(), table_schema])
         });
         Ok(rows.collect())
     }

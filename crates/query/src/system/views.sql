@@ -9,9 +9,9 @@ CREATE VIEW pg_catalog.pg_class AS
 SELECT oid, name AS relname, schema_oid AS relnamespace, owner_oid AS relowner,
        CASE kind WHEN 'key' THEN 405 ELSE 0 END AS relam, coalesce(estimated_rows, -1) AS reltuples,
        kind = 'table' AND key IS NOT NULL AS relhasindex, CASE WHEN temporary THEN 't' ELSE 'p' END AS relpersistence,
-       CASE kind WHEN 'table' THEN 'r' WHEN 'key' THEN 'i' WHEN 'sequence' THEN 'S' ELSE 'v' END AS relkind,
-       "columns" AS relnatts, checks AS relchecks, kind = 'view' AS relhasrules, true AS relispopulated,
-       CASE kind WHEN 'table' THEN 'd' ELSE 'n' END AS relreplident, acl::text[] AS relacl, options::text[] AS reloptions
+       CASE kind WHEN 'table' THEN 'r' WHEN 'key' THEN 'i' WHEN 'sequence' THEN 'S' WHEN 'view' THEN 'v' ELSE 'm' END AS relkind,
+       "columns" AS relnatts, checks AS relchecks, kind IN ('view', 'materialized view') AS relhasrules, true AS relispopulated,
+       CASE WHEN kind IN ('table', 'materialized view') THEN 'd' ELSE 'n' END AS relreplident, acl::text[] AS relacl, options::text[] AS reloptions
 FROM silt.relations;
 
 CREATE VIEW pg_catalog.pg_attribute AS
@@ -51,7 +51,7 @@ FROM silt.sequences;
 CREATE VIEW pg_catalog.pg_rewrite AS
 SELECT oid, '_RETURN' AS rulename, oid AS ev_class, '1' AS ev_type, 'O' AS ev_enabled, true AS is_instead, '<>' AS ev_qual,
        definition AS ev_action
-FROM silt.relations WHERE kind = 'view' AND schema NOT IN ('pg_catalog', 'information_schema');
+FROM silt.relations WHERE kind IN ('view', 'materialized view') AND schema NOT IN ('pg_catalog', 'information_schema');
 
 CREATE VIEW pg_catalog.pg_depend AS
 SELECT class_oid AS classid, oid AS objid, on_class_oid AS refclassid, on_oid AS refobjid, on_position AS refobjsubid,
@@ -138,6 +138,11 @@ CREATE VIEW pg_catalog.pg_tables AS
 SELECT schema AS schemaname, name AS tablename, pg_get_userbyid(owner_oid) AS tableowner, key IS NOT NULL AS hasindexes,
        false AS hasrules, false AS hastriggers, false AS rowsecurity
 FROM silt.relations WHERE kind = 'table';
+
+CREATE VIEW pg_catalog.pg_matviews AS
+SELECT schema AS schemaname, name AS matviewname, pg_get_userbyid(owner_oid) AS matviewowner, false AS hasindexes,
+       true AS ispopulated, definition
+FROM silt.relations WHERE kind = 'materialized view';
 
 CREATE VIEW pg_catalog.pg_views AS
 SELECT schema AS schemaname, name AS viewname, pg_get_userbyid(owner_oid) AS viewowner, definition

@@ -148,6 +148,17 @@ impl ScanExec {
         self.block_reader()(planned)
     }
 
+    /// As [`Self::read`], but it decodes the rows.
+    pub fn read_batches(
+        &self,
+        planned: Vec<PlannedBlock>,
+        batch_rows: usize,
+    ) -> BoxStream<'static, Result<RecordBatch>> {
+        let (spec, schema) = (self.spec.clone(), self.schema());
+        let decode = move |block| stream::iter(batches(block, spec.clone(), schema.clone(), batch_rows));
+        self.read(planned).map_ok(decode).try_flatten().boxed()
+    }
+
     fn block_reader(&self) -> impl FnOnce(Vec<PlannedBlock>) -> BoxStream<'static, Result<ScanBlock>> + use<> {
         let SharedScan { context, counters, .. } = self.shared.get_or_init(|| self.start()).clone();
         let spec = self.spec.clone();

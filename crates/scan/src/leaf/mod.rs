@@ -26,7 +26,8 @@ mod read_ahead;
 mod spec;
 mod table;
 
-pub(crate) use self::blocks::{BlocksByPartition, PlannedBlock, ScanBlock, rows_of};
+pub use self::blocks::PlannedBlock;
+pub(crate) use self::blocks::{BlocksByPartition, ScanBlock, rows_of};
 pub(crate) use self::condition::Condition;
 pub use self::estimate::{ARRAY_GROUPS, Estimate};
 pub use self::exec::ScanExec;

@@ -153,6 +153,14 @@ impl SiltTable {
         (provider as Arc<dyn Any + Send + Sync>).downcast().ok()
     }
 
+    pub fn reader(&self) -> &TableReader {
+        &self.reader
+    }
+
+    pub fn snapshot(&self) -> &ReadSnapshot {
+        &self.snapshot
+    }
+
     pub fn id(&self) -> TableId {
         self.table.id
     }

@@ -54,6 +54,7 @@ mod races;
 mod repeatable_writes;
 mod reuse;
 mod revoked_logins;
+mod rollups;
 mod rosters;
 mod scans;
 mod schemas;

@@ -28,7 +28,6 @@ use silt_core::catalog::Catalog;
 use silt_core::names::{WrittenName, no_such_relation};
 use silt_core::{RelationName, Result};
 use silt_log::Ddl;
-use silt_log::ddl::wrong_kind;
 use silt_txn::values::literal::Bindings;
 use silt_txn::values::syntax;
 use silt_txn::workspace::Workspace;
@@ -113,7 +112,7 @@ pub(crate) async fn define(workspace: &mut Workspace, statement: &Statement, bin
             ("TRUNCATE TABLE", names.into_iter().map(|name| Ddl::Truncate { name }).chain(restarts).collect())
         }
         Statement::Drop {
-            object_type: kind @ (ObjectType::Table | ObjectType::View),
+            object_type: kind @ (ObjectType::Table | ObjectType::View | ObjectType::MaterializedView),
             if_exists,
             names,
             cascade,
@@ -121,15 +120,20 @@ pub(crate) async fn define(workspace: &mut Workspace, statement: &Statement, bin
             ..
         } => {
             let names = find(workspace, &Vec::from_iter(names), *if_exists)?;
-            let verb = if *kind == ObjectType::Table { "DROP TABLE" } else { "DROP VIEW" };
-            (verb, drops(&catalog, *kind, names, *if_exists, *cascade))
-        }
-        // Silt has none, so each name is either absent or of another kind.
-        Statement::Drop { object_type: ObjectType::MaterializedView, if_exists, names, .. } => {
-            if let Some(name) = find(workspace, &Vec::from_iter(names), *if_exists)?.first() {
-                return Err(wrong_kind(name, "materialized view"));
+            let verb = match kind {
+                ObjectType::Table => "DROP TABLE",
+                ObjectType::View => "DROP VIEW",
+                _ => "DROP MATERIALIZED VIEW",
+            };
+            // The log tells a table from a view, but not one kind of view from the other.
+            let is_view = |name: &&RelationName| catalog.view_named(name).is_some();
+            for name in names
+                .iter()
+                .filter(|name| *kind == ObjectType::MaterializedView || (*kind == ObjectType::View && is_view(name)))
+            {
+                view::check_kind(&catalog, name, *kind)?;
             }
-            ("DROP MATERIALIZED VIEW", Vec::new())
+            (verb, drops(&catalog, *kind, names, *if_exists, *cascade))
         }
         _ => {
             let text = statement.to_string().replacen(" OR REPLACE", "", 1);

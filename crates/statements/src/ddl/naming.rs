@@ -1,7 +1,8 @@
-//! The statements about schemas, names and comments, and `LOCK` and `DROP INDEX`.
+//! The statements about schemas, names and comments, and `LOCK`, `DROP INDEX` and `REFRESH`.
 //!
 //! The general SQL parser lacks several of them, and none has an expression, so they are read from their tokens.
 
+use datafusion::sql::sqlparser::ast::ObjectType;
 use silt_core::access::{Object, Privileges, denied};
 use silt_core::catalog::Catalog;
 use silt_core::catalog::View;
@@ -40,9 +41,9 @@ pub(super) enum NamingRequest {
         name: String,
         owner: RoleName,
     },
-    /// `ALTER TABLE` or `ALTER VIEW`, with `RENAME TO`, `SET SCHEMA`, `OWNER TO` or a view's option.
+    /// `ALTER TABLE` or `ALTER [MATERIALIZED] VIEW`, with `RENAME TO`, `SET SCHEMA`, `OWNER TO` or a view's option.
     AlterRelation {
-        is_view: bool,
+        kind: ObjectType,
         if_exists: bool,
         name: WrittenName,
         change: RelationChange,
@@ -52,6 +53,7 @@ pub(super) enum NamingRequest {
         comment: Option<String>,
     },
     Lock(Vec<WrittenName>),
+    Refresh(WrittenName),
     DropIndexes(Vec<WrittenName>),
 }
 
@@ -68,7 +70,7 @@ pub(super) enum RelationChange {
 pub(super) enum Subject {
     Schema(String),
     Table(WrittenName),
-    View(WrittenName),
+    View(WrittenName, ObjectType),
     Column(WrittenName, String),
 }
 
@@ -98,9 +100,17 @@ pub(super) fn parse(tokens: &mut Tokens) -> Result<Option<NamingRequest>> {
             NamingRequest::RenameSchema { name, to: tokens.name()? }
         }
     } else if tokens.eat("alter table") {
-        parse_alteration(tokens, false)?
+        parse_alteration(tokens, ObjectType::Table)?
     } else if tokens.eat("alter view") {
-        parse_alteration(tokens, true)?
+        parse_alteration(tokens, ObjectType::View)?
+    } else if tokens.eat("alter materialized view") {
+        parse_alteration(tokens, ObjectType::MaterializedView)?
+    } else if tokens.eat("refresh materialized view") {
+        tokens.eat("concurrently");
+        let name = tokens.relation()?;
+        syntax::refuse(tokens.eat("with no data"), "WITH NO DATA, for a view that is always exact,")?;
+        tokens.eat("with data");
+        NamingRequest::Refresh(name)
     } else if tokens.eat("comment on") {
         let subject = parse_subject(tokens)?;
         tokens.expect("is")?;
@@ -129,7 +139,8 @@ pub(super) fn parse(tokens: &mut Tokens) -> Result<Option<NamingRequest>> {
     if tokens.is_at_end() { Ok(Some(request)) } else { Err(tokens.expected("the end of the statement")) }
 }
 
-fn parse_alteration(tokens: &mut Tokens, is_view: bool) -> Result<NamingRequest> {
+fn parse_alteration(tokens: &mut Tokens, kind: ObjectType) -> Result<NamingRequest> {
+    let is_view = kind != ObjectType::Table;
     let if_exists = tokens.eat("if exists");
     tokens.eat("only");
     let name = tokens.relation()?;
@@ -149,7 +160,7 @@ fn parse_alteration(tokens: &mut Tokens, is_view: bool) -> Result<NamingRequest>
     } else {
         return Err(syntax::unsupported("altering anything of a view but its name, schema, owner or security_barrier"));
     };
-    Ok(NamingRequest::AlterRelation { is_view, if_exists, name, change })
+    Ok(NamingRequest::AlterRelation { kind, if_exists, name, change })
 }
 
 fn parse_subject(tokens: &mut Tokens) -> Result<Subject> {
@@ -158,7 +169,9 @@ fn parse_subject(tokens: &mut Tokens) -> Result<Subject> {
     } else if tokens.eat("table") {
         Subject::Table(tokens.relation()?)
     } else if tokens.eat("view") {
-        Subject::View(tokens.relation()?)
+        Subject::View(tokens.relation()?, ObjectType::View)
+    } else if tokens.eat("materialized view") {
+        Subject::View(tokens.relation()?, ObjectType::MaterializedView)
     } else if tokens.eat("column") {
         let (relation, column) = tokens.column()?;
         Subject::Column(relation, column)
@@ -208,10 +221,14 @@ pub(super) async fn perform(workspace: &mut Workspace, request: NamingRequest, b
                 .await?;
             "ALTER SCHEMA"
         }
-        NamingRequest::AlterRelation { is_view, if_exists, name: written, change } => {
-            let verb = if is_view { "ALTER VIEW" } else { "ALTER TABLE" };
+        NamingRequest::AlterRelation { kind, if_exists, name: written, change } => {
+            let (verb, is_view) = match kind {
+                ObjectType::Table => ("ALTER TABLE", false),
+                ObjectType::View => ("ALTER VIEW", true),
+                _ => ("ALTER MATERIALIZED VIEW", true),
+            };
             let name = match bindings.find(&catalog, &written)? {
-                Some(name) if is_view && catalog.view_named(&name).is_none() => return Err(wrong_kind(&name, "view")),
+                Some(name) if is_view => view::check_kind(&catalog, &name, kind).map(|()| name)?,
                 Some(name) => name,
                 // This is how `pg_dump` gives a sequence its owner.
                 None if let (false, RelationChange::Owner(owner)) = (is_view, &change)
@@ -253,6 +270,13 @@ pub(super) async fn perform(workspace: &mut Workspace, request: NamingRequest, b
             workspace.push_ddl(Ddl::Naming(ddl)).await?;
             "COMMENT"
         }
+        // A materialized view is always exact, so there is nothing to do.
+        NamingRequest::Refresh(written) => {
+            let name = bindings.existing(&catalog, &written)?;
+            view::check_kind(&catalog, &name, ObjectType::MaterializedView)?;
+            catalog.access.check_owner(actor, &Object::Relation(name))?;
+            "REFRESH MATERIALIZED VIEW"
+        }
         NamingRequest::Lock(names) => {
             for written in names {
                 lock(workspace, &catalog, &bindings.existing(&catalog, &written)?).await?;
@@ -292,12 +316,14 @@ async fn comment_on(
 ) -> Result<NamingDdl> {
     let (name, column) = match &subject {
         Subject::Schema(name) => return Ok(NamingDdl::CommentOnSchema { name: permanent(name.clone())?, comment }),
-        Subject::Table(written) | Subject::View(written) => {
+        Subject::Table(written) => {
             let name = bindings.existing(catalog, written)?;
-            let wants_view = matches!(subject, Subject::View(_));
-            if catalog.view_named(&name).is_some() != wants_view {
-                return Err(wrong_kind(&name, if wants_view { "view" } else { "table" }));
-            }
+            catalog.table_named(&name).ok_or_else(|| wrong_kind(&name, "table"))?;
+            (name, None)
+        }
+        Subject::View(written, kind) => {
+            let name = bindings.existing(catalog, written)?;
+            view::check_kind(catalog, &name, *kind)?;
             (name, None)
         }
         Subject::Column(written, column) => {

@@ -17,13 +17,13 @@ use std::cmp::Reverse;
 use std::ops::ControlFlow;
 use std::slice;
 
-use datafusion::sql::sqlparser::ast::{self, CreateTableOptions, Expr, TableAlias};
+use datafusion::sql::sqlparser::ast::{self, CreateTableOptions, Expr, ObjectType, TableAlias};
 use itertools::Itertools;
 use silt_core::access::{Object, Privileges, RoleId};
 use silt_core::catalog::{Catalog, Table, View};
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Datum, Error, ErrorKind, RelationName, Result};
-use silt_log::ddl::views_over;
+use silt_log::ddl::{views_over, wrong_kind};
 use silt_log::{Ddl, Premise};
 use silt_query::{Naming, QueryDescription, ResultColumn, narrow_aggregated, pin_names, visit_regclass_names};
 use silt_sql::stored_dates::check_stored_dates;
@@ -36,7 +36,7 @@ use silt_txn::values::syntax::{self, derived, quoted, refuse};
 use silt_txn::workspace::Workspace;
 
 use super::reshaping::{Effect, Reshaping};
-use super::{Defined, instants, temporary};
+use super::{Defined, already_exists, instants, temporary};
 
 const OTHER_OPTIONS: &str = "an option of a view other than security_barrier";
 
@@ -45,8 +45,10 @@ pub(super) async fn create_view(
     create: &ast::CreateView,
     bindings: &Bindings,
 ) -> Result<Defined> {
-    refuse(create.materialized, "a materialized view")?;
-    refuse(create.if_not_exists, "this CREATE VIEW")?;
+    let is_materialized = create.materialized;
+    let verb = if is_materialized { "CREATE MATERIALIZED VIEW" } else { "CREATE VIEW" };
+    refuse(create.if_not_exists && !is_materialized, "this CREATE VIEW")?;
+    refuse(create.or_replace && is_materialized, "CREATE OR REPLACE MATERIALIZED VIEW")?;
     let is_barrier = match &create.options {
         CreateTableOptions::None => false,
         CreateTableOptions::With(options) if let [ast::SqlOption::KeyValue { key, value }] = &options[..] => {
@@ -68,6 +70,17 @@ pub(super) async fn create_view(
     }
     let reads_temporary = described.relations.values().any(RelationName::is_temporary);
     let name = temporary::place(workspace, &create.name, create.temporary || reads_temporary, bindings).await?;
+    if catalog.names.contains_key(&name) && create.if_not_exists {
+        workspace.rely_on([Premise::identity(&catalog, &name)]);
+        return Ok(Defined::noting(verb, Some(already_exists(&name))));
+    }
+    if is_materialized {
+        refuse(name.is_temporary(), "a materialized view that is temporary, or reads what is temporary,")?;
+        let scope = workspace.scope_to_describe(&query, bindings).await?;
+        workspace.resources().engine.check_materialized(bindings.query(query.clone(), &scope)).await?;
+    } else if create.or_replace && catalog.view_named(&name).is_some() {
+        check_kind(&catalog, &name, ObjectType::View)?;
+    }
     // In a stored text, `(SELECT * FROM t)` has no name. So a view that has one lists the names of its columns.
     let written = query.clone();
     pin_names(&mut query, Naming::Stored);
@@ -113,7 +126,7 @@ pub(super) async fn create_view(
         })?;
         bound_names.entry(written).or_insert(found);
     }
-    let view = View { is_barrier, ..stored::view(query, bound_names)? };
+    let view = View { is_barrier, is_materialized, ..stored::view(query, bound_names)? };
     if catalog.view_named(&name).is_some() {
         // The old columns were planned as well as the new ones.
         workspace.rely_on(definitions(&catalog, [&view.depends_on[..], slice::from_ref(&name)].concat(), None));
@@ -135,7 +148,16 @@ pub(super) async fn create_view(
     if kept.is_some() && column_names(workspace, &name, bindings).await? != Some(expected) {
         check_blind_change(workspace, &name, &name).await?;
     }
-    Ok(Defined::noting("CREATE VIEW", notice))
+    Ok(Defined::noting(verb, notice))
+}
+
+/// Fails unless the relation is of this kind, which is a view or a materialized view.
+pub(super) fn check_kind(catalog: &Catalog, name: &RelationName, kind: ObjectType) -> Result<()> {
+    let is_materialized = kind == ObjectType::MaterializedView;
+    match catalog.view_named(name) {
+        Some(view) if view.is_materialized == is_materialized => Ok(()),
+        _ => Err(wrong_kind(name, if is_materialized { "materialized view" } else { "view" })),
+    }
 }
 
 /// Whether this option makes a view a security barrier.
@@ -306,7 +328,8 @@ async fn reshape_under_views(
         {
             return Err(in_the_way(&name, relation));
         }
-        let view = View { is_barrier: view.is_barrier, ..stored::view(reshaping.rewritten(view)?, bound_names)? };
+        let View { is_barrier, is_materialized, .. } = **view;
+        let view = View { is_barrier, is_materialized, ..stored::view(reshaping.rewritten(view)?, bound_names)? };
         workspace.push_ddl(Ddl::RewriteView { name: name.clone(), view, owner }).await?;
         if columns.is_some() && column_names(workspace, &name, bindings).await? != columns {
             return Err(in_the_way(&name, relation));

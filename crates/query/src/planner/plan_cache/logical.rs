@@ -58,7 +58,8 @@ impl GenericPlan {
         let (plan, columns) = stoppable(|| analyse(relations.plan(query)?, &relations)).ok()?;
         let state = relations.state;
         let types = types_of_placeholders(&plan, &shape.key.spellings)?;
-        if relations.depends_on_session() || !is_reusable(&plan).ok()? {
+        // A rollup takes the place of its aggregate before the plan is optimised.
+        if relations.depends_on_session() || !is_reusable(&plan).ok()? || !relations.materialized_views().is_empty() {
             return None;
         }
         let plan = optimise(plan, state).ok()?;

@@ -2,7 +2,7 @@
 //!
 //! | written | parsed as |
 //! |---|---|
-//! | `UNLOGGED`, `WITH DATA` | nothing |
+//! | `UNLOGGED`, `WITH DATA`, a materialized view's `WITH NO DATA` | nothing |
 //! | `AS query WITH NO DATA` | `AS (query) LIMIT 0`, which [`has_no_data`] knows from one that was written |
 //! | `AS TABLE t` | `AS SELECT * FROM t` |
 //! | `(a, b) AS query` | columns of the type [`TYPE_FROM_QUERY`] |
@@ -28,6 +28,20 @@ pub(super) fn respell(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     let head = || tokens.iter().filter(|token| is_solid(token)).take(4);
     if !head().next().is_some_and(|first| is(first, "create")) {
         return tokens;
+    }
+    if head().nth(1).is_some_and(|second| is(second, "materialized")) {
+        tokens.retain(is_solid);
+        tokens.pop_if(|last| last.token == Token::SemiColon);
+        // Such a view always has its rows. `pg_dump` says `WITH NO DATA`, and refreshes it later.
+        if let [.., with, no, data] = &tokens[..]
+            && is(with, "with")
+            && is(no, "no")
+            && is(data, "data")
+        {
+            tokens.truncate(tokens.len() - 3);
+        }
+        respell_query(&mut tokens);
+        return with_barrier_value(tokens);
     }
     let Some(table_at) = head().position(|token| is(token, "table")) else { return with_barrier_value(tokens) };
     tokens.retain(is_solid);

@@ -1,0 +1,109 @@
+//! Plans the materialized views for [`silt_rollup`], and runs their upkeep on the engine's threads.
+
+use std::convert::Infallible;
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use datafusion::datasource::empty::EmptyTable;
+use futures::future::BoxFuture;
+use silt_core::access::RoleId;
+use silt_core::catalog::Catalog;
+use silt_core::names::quoted_in_full;
+use silt_core::{RelationName, Result};
+use silt_exec::explain::Timings;
+use silt_exec::settings::QuerySettings;
+use silt_rollup::{Rollup, RollupDefinition, cannot_keep};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::Engine;
+use crate::planner::{self, Relations};
+use crate::request::{Query, QueryScope};
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Engine {
+    /// Fails with `0A000` and the reason, unless a materialized view can have this query. It reads no rows.
+    pub fn check_materialized(&self, mut query: Query) -> BoxFuture<'_, Result<()>> {
+        // What a transaction has written is no part of the definition.
+        for (_, table) in query.scope.iter_mut().flat_map(|scope| &mut scope.substitutes) {
+            *table = Arc::new(EmptyTable::new(table.schema()));
+        }
+        let (engine, role, account) = (self.clone(), query.settings.role, self.0.memory.new_account());
+        let check = Box::pin(async move {
+            let (syntax, _, scope) = engine
+                .parse_and_take_snapshot(query.sql, query.scope, &query.settings, &mut Timings::default())
+                .await?;
+            let state = engine.0.sessions.for_query(&query.settings);
+            let relations = Relations::new(engine.sources(), &state, &query.settings, scope.as_ref());
+            let (plan, _) = planner::plan(syntax, &[], &relations)?;
+            if relations.depends_on_session() || relations.named().all.is_empty() {
+                return Err(cannot_keep("it must depend on stored tables alone"));
+            }
+            RollupDefinition::check(&plan)
+        });
+        Box::pin(self.0.threads.spawn_small(role, async move { account.run(check).await }))
+    }
+
+    /// Keeps a rollup for each materialized view, until the future is dropped. While there is none, it only waits for a new view.
+    pub fn keep_rollups(&self) -> BoxFuture<'_, Infallible> {
+        Box::pin(async move {
+            let mut catalogs = self.0.reader.watch_catalog();
+            let mut following: Vec<(Arc<Rollup>, AbortOnDropHandle<Result<()>>)> = Vec::new();
+            let mut had_views = false;
+            loop {
+                let seen = Arc::clone(&catalogs.borrow_and_update());
+                let has_views = seen.views().any(|(_, view)| view.is_materialized);
+                if has_views || had_views {
+                    let engine = self.clone();
+                    let declare = async move { engine.0.memory.new_account().run(engine.declare_rollups()).await };
+                    let Ok(rollups) = self.0.threads.spawn_small(RoleId::ADMIN, declare).await else {
+                        tokio::time::sleep(RETRY_INTERVAL).await;
+                        continue;
+                    };
+                    following.retain(|(old, _)| rollups.iter().any(|rollup| Arc::ptr_eq(rollup, old)));
+                    for rollup in rollups {
+                        if !following.iter().any(|(old, _)| Arc::ptr_eq(&rollup, old)) {
+                            following.push((Arc::clone(&rollup), self.start_following(rollup)));
+                        }
+                    }
+                }
+                had_views = has_views;
+                let matters =
+                    |new: &Arc<Catalog>| new.next.view != seen.next.view || (has_views && is_altered(&seen, new));
+                if catalogs.wait_for(matters).await.is_err() {
+                    pending().await
+                }
+            }
+        })
+    }
+
+    fn start_following(&self, rollup: Arc<Rollup>) -> AbortOnDropHandle<Result<()>> {
+        let (reader, memory) = (self.0.reader.clone(), self.0.memory.clone());
+        let follow = async move { match rollup.follow(&reader, move || memory.new_account()).await {} };
+        AbortOnDropHandle::new(tokio::spawn(self.0.threads.spawn_small(RoleId::ADMIN, follow)))
+    }
+
+    async fn declare_rollups(&self) -> Result<Vec<Arc<Rollup>>> {
+        let scope = QueryScope::at(self.0.reader.snapshot().await?);
+        let views = scope.catalog.views().filter(|(_, view)| view.is_materialized);
+        let views = views.filter_map(|(name, view)| Some((view.id?, self.rollup_definition(name, &scope))));
+        Ok(self.0.rollups.declare(views.collect()))
+    }
+
+    fn rollup_definition(&self, view: &RelationName, scope: &QueryScope) -> Result<RollupDefinition> {
+        let settings = Arc::new(QuerySettings::default());
+        let state = self.0.sessions.for_query(&settings);
+        let relations = Relations::new(self.sources(), &state, &settings, Some(scope));
+        #[expect(clippy::disallowed_methods, reason = "the text has only a quoted name")]
+        let (syntax, _) = planner::query_of(planner::parse(&format!("SELECT * FROM {}", quoted_in_full(view)))?)?;
+        let (plan, _) = planner::plan(syntax, &[], &relations)?;
+        RollupDefinition::new(&plan, &|plan| planner::optimise(plan, &state), state.execution_props())
+    }
+}
+
+/// Whether some name, view or column is not as it was.
+fn is_altered(old: &Catalog, new: &Catalog) -> bool {
+    let has_same_schemas = || old.tables.values().map(|it| &it.schema).eq(new.tables.values().map(|it| &it.schema));
+    !old.names.ptr_eq(&new.names) || !(old.tables.ptr_eq(&new.tables) || has_same_schemas())
+}
