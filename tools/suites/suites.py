@@ -70,8 +70,8 @@ def program(name: str, executable: str, folder: Path) -> Suite:
     """One test program of Cargo's, run as Cargo would run it."""
     suite = Suite(name, [executable], cores=4, gigabytes=2, folder=folder, variables={"CARGO_MANIFEST_DIR": str(folder)})
     if name == "silt.cluster":
-        # Its harness has at most six clusters at a time, which holds only because it is one process.
-        suite.cores, suite.gigabytes = 8, 18
+        # Its harness has at most ten clusters at a time, which holds only because it is one process.
+        suite.cores, suite.gigabytes = 8, 26
     elif name == "simulation.simulation":
         # It would keep every core busy, and starve the suites that run in real time.
         cores = sorted(os.sched_getaffinity(0))[-10:]

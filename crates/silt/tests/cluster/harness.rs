@@ -36,7 +36,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const LOG_LINES_SHOWN: usize = 25;
 
 static TURNS: LazyLock<Semaphore> =
-    LazyLock::new(|| Semaphore::new((std::thread::available_parallelism().map_or(1, usize::from) / 4).clamp(1, 6)));
+    LazyLock::new(|| Semaphore::new((std::thread::available_parallelism().map_or(1, usize::from) / 3).clamp(1, 10)));
 
 #[derive(Clone, Debug, Deserialize)]
 pub struct Status {
