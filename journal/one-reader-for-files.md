@@ -72,6 +72,14 @@ number of significant places, and gives `TEXT` if a second appears. That takes c
 
 The variants showed one bad message: a title above the header got the advice to list the columns.
 
+Some 70 files that pandas, Polars, DuckDB and PyArrow wrote, or that were typed as spreadsheets and Spark save them, then showed three faults.
+
+| file | what happened | now |
+|---|---|---|
+| pandas, after `set_index("id")` of consecutive ids | The ids are only a range in the footer, so they were null, or a `SERIAL` gave others. `0ea95f3a` had no code for it either. | The range is read as a column. A refusal was the other way, but the values are known. A range of another length than the file is that of a whole partitioned table, and is ignored. |
+| Silt's export of a plain `NUMERIC` or an average | `--create` made `TEXT`, in which 9 is above 10. | A note in the footer names those columns. Guessing from the digits would also have changed true texts. |
+| DuckDB's `INTERVAL` | `--create` made `BYTEA`, and the load then failed. | The guess asks the reader for a column's type. |
+
 ## What it cost
 
 1.5 million rows of 12 columns, 247 MB as CSV and 97 MB as Parquet, went into an empty keyed table with `silt load`, on one query node. Both builds were at `opt-level` 2 and took turns, and sums checked every load.
@@ -98,4 +106,6 @@ The loads from a bucket looked slower, so they were run nine more times by thems
 ## Left as it was
 
 `COPY` from a bucket without `DETECT` still matches CSV by position, follows `DateStyle`, and ignores a partition for which the table has no column. Pipelines depend on all three, and PostgreSQL defines the first two.
+The third drops only a value for which the table has no place, and folders such as `day=1` are the usual way to order a feed's upserts.
+A row of totals is loaded as it stands, since nothing marks it as other than a row.
 Text in zstd is refused, now by name.

@@ -3,11 +3,13 @@
 import contextlib
 import gzip
 import itertools
+import json
 import subprocess
-from datetime import date, datetime
+from datetime import date, datetime, timedelta
 from decimal import Decimal
 from pathlib import Path
 
+import duckdb
 import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -157,6 +159,49 @@ def an_export_that_lacks_a_part_is_not_loaded():
         for lost in (0, 1, len(parts) - 1):
             rest = {name: part for number, (name, part) in enumerate(sorted(parts.items())) if number != lost}
             it.expect(Refusal(f"lacks part {lost}"), rest, "(g BIGINT)")
+
+
+@case
+def an_exported_numeric_is_loaded_as_a_number():
+    with loader() as it:
+        numbers = "VALUES (1.50::numeric, '{1.0,NULL}'::numeric[], '9'), (10, '{}', '10'), (1e40, NULL, NULL), (NULL, NULL, NULL)"
+        queries = {"plain": f'SELECT * FROM ({numbers}) v (n, "A b", t)', "mean": "SELECT avg(g) AS n FROM generate_series(1, 2) g"}
+        for name, query in queries.items():
+            it.sql.execute(f"COPY ({query}) TO 's3://data/{name}/'")
+            parts = {key.split("/")[1]: it.bucket.s3.get_object(Bucket="data", Key=key)["Body"].read() for key in it.bucket.keys(f"{name}/")}
+            it.expect(sorted(outcome(it.sql, query), key=repr), parts, None)
+        it.expect([(2,)], parts, "(n INT)")
+        it.expect([("1.5000000000000000",)], parts, "(n TEXT)")
+        it.expect(Refusal("--round-keys"), parts, "(n INT PRIMARY KEY)")
+
+
+def with_range_index(values, name, start, stop, step):
+    """As pandas writes a table whose index is evenly spaced."""
+    index = {"kind": "range", "name": name, "start": start, "stop": stop, "step": step}
+    sink = pa.BufferOutputStream()
+    pq.write_table(pa.table({"v": values}, metadata={"pandas": json.dumps({"index_columns": [index]})}), sink, row_group_size=2000)
+    return sink.getvalue().to_pybytes()
+
+
+@case
+def an_index_that_pandas_keeps_in_the_footer_is_a_column():
+    files = {"r=eu/a.parquet": with_range_index([5, 6], "id", 7, 9, 1), "r=us/a.parquet": with_range_index([8, 9], "id", 3, 0, -2)}
+    with loader("--set", "load.task_input_bytes=4KiB") as it:
+        it.expect([(5, 7, "eu"), (6, 8, "eu"), (8, 3, "us"), (9, 1, "us")], files, None, "--key", "id")
+        it.expect(Refusal('no column "id"', "--columns"), files, "(v INT, r TEXT)")
+        it.expect([(5,), (6,), (8,), (9,)], files, "(v INT)", "--columns", "v")
+        many = range(10, 30010, 3)
+        it.expect(sorted(((n, n) for n in many), key=repr), {"a.parquet": with_range_index(many, "id", 10, 30010, 3)}, "(id SERIAL PRIMARY KEY, v INT)")
+        for index in ((None, 0, 2, 1), ("id", 0, 9, 1), ("v", 5, 7, 1)):
+            it.expect([(5,), (6,)], {"a.parquet": with_range_index([5, 6], *index)}, None)
+
+
+@case
+def an_interval_of_parquet_makes_a_column_of_intervals():
+    with loader() as it:
+        path = Path(it.cluster.dir, "duck.parquet")
+        duckdb.execute(f"COPY (SELECT 1 AS id, INTERVAL '2 days 3 hours' AS took) TO '{path}'")
+        it.expect([(1, timedelta(days=2, hours=3))], {"a.parquet": path.read_bytes()}, None)
 
 
 # Dialects of CSV

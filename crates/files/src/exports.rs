@@ -13,6 +13,9 @@ use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
+/// The key of a note in a part's footer: a JSON array with the names of the columns whose texts are plain `NUMERIC`s.
+pub const NUMERIC_COLUMNS: &str = "silt:numeric_columns";
+
 const MORE: &str = "-more";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -31,9 +31,11 @@ pub struct TargetColumn {
 pub struct MatchedColumns {
     /// The file's columns that are read, in its own order.
     pub read: Vec<usize>,
+    /// Whether a column that pandas has kept in the footer of Parquet follows those.
+    pub has_range_index: bool,
     /// The values that its path gives to every row.
     pub in_path: Vec<Option<String>>,
-    /// The table's names for the first, and then for the second.
+    /// The table's names for all these, in that order.
     pub names: Vec<String>,
 }
 
@@ -106,7 +108,8 @@ impl Target {
         names.retain(|name| in_path.iter().all(|(given, _)| given != name));
         let read = (0..names.len()).collect();
         names.extend(in_path.iter().map(|(name, _)| name.clone()));
-        Ok(MatchedColumns { read, names, in_path: in_path.into_iter().map(|(_, value)| value).collect() })
+        let in_path = in_path.into_iter().map(|(_, value)| value).collect();
+        Ok(MatchedColumns { read, has_range_index: false, in_path, names })
     }
 
     /// Fails if the files differ in a value of their paths for which the table has no column.

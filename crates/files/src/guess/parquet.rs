@@ -2,6 +2,8 @@
 //!
 //! A column's type often differs among the files: pandas writes integers for one day's prices, and floats for the next.
 
+use std::collections::HashSet;
+
 use arrow::array::AsArray;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type, TimeUnit};
@@ -11,7 +13,7 @@ use silt_sql::types::{DateOrder, PgType, TimeZone};
 
 use super::text::TextGuess;
 use super::{GuessedColumn, position};
-use crate::parquet::{ParquetFile, ParquetFooter, TypedValues};
+use crate::parquet::{ParquetFile, ParquetFooter, TypedValues, meant_type};
 use crate::{InputFile, Target, TargetColumn};
 
 const FOOTERS_AT_ONCE: usize = 16;
@@ -38,18 +40,21 @@ pub async fn guess_parquet(
     });
     let mut footers = stream::iter(reads).buffered(FOOTERS_AT_ONCE);
     let mut columns = Vec::<(String, Vec<FileColumn<'_>>)>::new();
+    let mut ranges = HashSet::new();
     let mut in_paths = TextGuess::new(key, date_order);
     for (number, file) in files.iter().enumerate() {
         let footer = footers.try_next().await?.expect("each file has a footer");
         if number == 0 {
             columns.extend(footer.fields().iter().map(|field| (field.name().clone(), Vec::new())));
+            columns.extend(footer.range_index().map(|index| (index.name, Vec::new())));
         }
         for (field, is_null) in footer.fields().iter().zip(footer.null_columns()) {
             if let Some(column) = position(columns.iter().map(|(name, _)| &**name), field.name()) {
-                let (name, ty) = (field.name().clone(), field.data_type().clone());
+                let (name, ty) = (field.name().clone(), meant_type(field));
                 columns[column].1.push(FileColumn { file, name, ty, is_null, max_memory_bytes });
             }
         }
+        ranges.extend(footer.range_index().map(|index| index.name));
         in_paths.add_path(&file.name())?;
     }
     let mut guessed = Vec::new();
@@ -60,7 +65,11 @@ pub async fn guess_parquet(
         {
             column.all(true, |_| Ok(true)).await?;
         }
-        guessed.push(GuessedColumn { name, ty: type_for_all(&in_files).await?, note: None });
+        let ty = match type_for_all(&in_files).await? {
+            Some(ty) if ranges.contains(&name) => common_type(ty, ColumnType::BigInt),
+            ty => ty.unwrap_or(ColumnType::BigInt),
+        };
+        guessed.push(GuessedColumn { name, ty, note: None });
     }
     let mut in_paths = in_paths.finish();
     in_paths.retain(|it| guessed.iter().all(|stored| !stored.name.eq_ignore_ascii_case(&it.name)));
@@ -73,7 +82,8 @@ fn may_have_nanoseconds(ty: &DataType) -> bool {
     matches!(ty, DataType::Timestamp(Nanosecond | Microsecond, _) | DataType::Time64(Nanosecond))
 }
 
-async fn type_for_all(in_files: &[FileColumn<'_>]) -> Result<ColumnType> {
+/// `None` if no file has the column in its pages.
+async fn type_for_all(in_files: &[FileColumn<'_>]) -> Result<Option<ColumnType>> {
     // A column that has only nulls fits any type, whichever its writer has given it.
     let is_typed = |column: &&FileColumn<'_>| match &column.ty {
         _ if column.is_null => false,
@@ -82,11 +92,10 @@ async fn type_for_all(in_files: &[FileColumn<'_>]) -> Result<ColumnType> {
     };
     let types = in_files.iter().filter(is_typed).map(|column| column_type(&column.ty));
     let ty = types.reduce(common_type).or(in_files.first().map(|column| column_type(&column.ty)));
-    let ty = ty.unwrap_or(ColumnType::Text);
-    if ty.item() == ColumnType::Double {
+    if ty.is_some_and(|ty| ty.item() == ColumnType::Double) {
         for column in in_files.iter().filter(|column| column_type(&column.ty).item() == ColumnType::BigInt) {
             if !column.all(false, fit_doubles).await? {
-                return Ok(ColumnType::Text);
+                return Ok(Some(ColumnType::Text));
             }
         }
     }
@@ -128,6 +137,7 @@ fn common_type(a: ColumnType, b: ColumnType) -> ColumnType {
         _ if a.widens_to(b) => b,
         _ if b.widens_to(a) => a,
         (SmallInt | Int | BigInt | Real | Double, SmallInt | Int | BigInt | Real | Double) => Double,
+        (AnyNumeric, Real | Double) | (Real | Double, AnyNumeric) => AnyNumeric,
         (Date | Timestamp, Date | Timestamp) => Timestamp,
         (Date | Timestamp | TimestampTz, Date | Timestamp | TimestampTz) => TimestampTz,
         (Uuid | Bytea, Uuid | Bytea) => Bytea,

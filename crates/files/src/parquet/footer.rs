@@ -13,9 +13,10 @@ use silt_core::{Error, Result};
 
 use super::decoding;
 use super::pages::too_large;
+use super::range_index::RangeIndex;
 use super::thrift::check_footer;
-use super::values::exact_footer;
-use crate::{InputFile, MatchedColumns, Target};
+use super::values::{exact_footer, note};
+use crate::{InputFile, MatchedColumns, Target, malformed};
 
 /// Most footers are within this much of their file's end, and then take one request.
 const TAIL_BYTES: u64 = 128 << 10;
@@ -67,7 +68,19 @@ impl ParquetFooter {
 
     /// Its columns are matched with the table's by name.
     pub fn columns(&self, path: &str, target: &Target) -> Result<MatchedColumns> {
-        target.match_names(path, &Vec::from_iter(self.fields().iter().map(|field| field.name().clone())), &[])
+        let stored = self.fields().iter().map(|field| field.name().clone());
+        let names = Vec::from_iter(stored.chain(self.range_index().map(|index| index.name)));
+        let mut columns = target.match_names(path, &names, &[])?;
+        columns.has_range_index = columns.read.pop_if(|last| *last == self.fields().len()).is_some();
+        if columns.read.is_empty() {
+            return Err(malformed("it has none of the columns but its index"));
+        }
+        Ok(columns)
+    }
+
+    pub(crate) fn range_index(&self) -> Option<RangeIndex> {
+        let index = RangeIndex::in_note(note(self.0.metadata().file_metadata(), "pandas")?, self.rows())?;
+        self.fields().find(&index.name).is_none().then_some(index)
     }
 
     /// Says of each column whether the statistics show that it has only nulls.

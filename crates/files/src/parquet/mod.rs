@@ -10,6 +10,7 @@
 mod footer;
 mod groups;
 mod pages;
+mod range_index;
 mod reader;
 mod thrift;
 mod values;
@@ -21,6 +22,7 @@ pub use self::footer::{ParquetFooter, RowGroups};
 pub use self::groups::{CheckedGroups, DECODING_MEMORY_BYTES};
 pub use self::reader::{ParquetFile, ParquetReader};
 pub use self::values::TypedValues;
+pub(crate) use self::values::meant_type;
 
 /// Runs the library on bytes from outside. Whatever goes wrong is the fault of those bytes.
 fn decoding<T>(decode: impl FnOnce() -> Result<T>) -> Result<T> {

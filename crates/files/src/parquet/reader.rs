@@ -18,6 +18,7 @@ use silt_sql::types::TimeZone;
 use super::decoding;
 use super::footer::{ParquetFooter, RowGroups};
 use super::groups::CheckedGroups;
+use super::range_index::RangeIndex;
 use super::values::{TypedValues, has_nanoseconds, values_for};
 use crate::{InputFile, MatchedColumns, Target, TargetColumn};
 
@@ -29,6 +30,7 @@ pub struct ParquetReader {
     decoder: ParquetPushDecoder,
     account: MemoryAccount,
     columns: Vec<TargetColumn>,
+    range_index: Option<RangeIndex>,
     in_path: Vec<Option<String>>,
     zone: TimeZone,
     /// By the footer.
@@ -43,6 +45,10 @@ impl ParquetReader {
         let columns = columns.collect::<Result<Vec<_>>>()?;
         let rows_left = checked.footer.groups(&checked.run).iter().map(|group| group.num_rows()).sum();
         let in_path = checked.columns.in_path.clone();
+        let mut range_index = checked.columns.has_range_index.then(|| checked.footer.range_index()).flatten();
+        if let Some(index) = &mut range_index {
+            index.skip(checked.run.rows_before);
+        }
         let decoder = decoding_on(&account, || {
             for (&root, column) in checked.columns.read.iter().zip(&columns).filter(|(_, column)| column.is_exact) {
                 if checked.has_int96_nanoseconds(root).map_err(Error::corrupt)? {
@@ -59,7 +65,7 @@ impl ParquetReader {
             decoder.push_range(run.bytes, bytes).map_err(Error::corrupt)?;
             Ok(decoder)
         })?;
-        Ok(Self { decoder, account, columns, in_path, zone: zone.clone(), rows_left })
+        Ok(Self { decoder, account, columns, range_index, in_path, zone: zone.clone(), rows_left })
     }
 
     /// Gives the next batch to `take`, which also runs on the reader's account. It has a column for each of [`MatchedColumns::names`].
@@ -86,7 +92,8 @@ impl ParquetReader {
                 };
                 Ok(TypedValues { ty: ColumnType::Text, values })
             });
-            take(stored.chain(in_path).collect::<Result<_>>()?).map(Some)
+            let index = self.range_index.as_mut().map(|index| Ok(index.take(rows)));
+            take(stored.chain(index).chain(in_path).collect::<Result<_>>()?).map(Some)
         })
     }
 }

@@ -9,16 +9,18 @@
 //! | an infinity or a far date inside a struct | null, or the text of an error | a string, or an error |
 //! | a UUID, bytes or JSON inside a struct, list or map | bare digits, or a string | as `to_json` gives them |
 //! | a dictionary of other things than strings | often an error | its values |
+//! | a plain `NUMERIC` of an export | text | numbers |
 //! | `VARIANT` | a struct of its encoded bytes | an error |
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::array::{
     Array, ArrayData, ArrayRef, AsArray, IntervalMonthDayNanoArray, StringBuilder, make_array, new_null_array,
 };
 use arrow::datatypes::{
-    DataType, Field, FieldRef, IntervalMonthDayNano, Schema as ArrowSchema, Time64NanosecondType, TimeUnit,
-    TimestampNanosecondType,
+    DataType, Field, FieldRef, IntervalMonthDayNano, IntervalUnit, Schema as ArrowSchema, Time64NanosecondType,
+    TimeUnit, TimestampNanosecondType,
 };
 use arrow::error::ArrowError;
 use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
@@ -35,12 +37,15 @@ use silt_sql::types::convert::plain;
 use silt_sql::types::{self, PgType, TimeZone};
 
 use crate::TargetColumn;
+use crate::exports::NUMERIC_COLUMNS;
 
 /// The key in a field's metadata which says that its bytes are an interval.
 const INTERVAL_MARK: &str = "silt:interval";
 const INTERVAL_BYTES: i32 = 12;
 /// The key which says that a column is a `VARIANT`, or has one inside.
 const VARIANT_MARK: &str = "silt:variant";
+/// The key which says that a column's texts are numbers.
+const NUMERIC_MARK: &str = "silt:numeric";
 
 /// The keys which say that a field inside a column is a UUID, or JSON.
 const UUID_MARK: &str = "silt:uuid";
@@ -58,10 +63,16 @@ pub(super) fn exact_footer(metadata: ParquetMetaData) -> Result<ArrowReaderMetad
     let stored = ArrowReaderMetadata::try_new(metadata.clone(), ArrowReaderOptions::new()).map_err(Error::corrupt)?;
     let leaves = stored.parquet_schema().columns();
     let mut leaves_left = leaves.iter();
+    let numeric_columns = note(metadata.file_metadata(), NUMERIC_COLUMNS);
+    let numeric_columns: HashSet<String> =
+        numeric_columns.and_then(|names| serde_json::from_str(names).ok()).unwrap_or_default();
     let exact = |(field, root): (&FieldRef, &TypePtr)| {
         let mut field = exact_field(field, &mut leaves_left);
         if has_variant(root) {
             field.metadata_mut().insert(VARIANT_MARK.into(), String::new());
+        }
+        if numeric_columns.contains(field.name()) && PgType::of(field.data_type()).stored().item() == ColumnType::Text {
+            field.metadata_mut().insert(NUMERIC_MARK.into(), String::new());
         }
         // A long string may be stored once for thousands of rows. Views share it, where plain strings would copy it.
         let is_string = matches!(field.data_type(), DataType::Utf8 | DataType::LargeUtf8);
@@ -77,6 +88,21 @@ pub(super) fn exact_footer(metadata: ParquetMetaData) -> Result<ArrowReaderMetad
         metadata = Arc::new(ParquetMetaData::new(file, metadata.row_groups().to_vec()));
     }
     ArrowReaderMetadata::try_new(metadata, ArrowReaderOptions::new().with_schema(schema)).map_err(Error::corrupt)
+}
+
+/// What the file's writer has noted under this key.
+pub(super) fn note<'a>(file: &'a FileMetaData, key: &str) -> Option<&'a str> {
+    file.key_value_metadata()?.iter().find(|note| note.key == key)?.value.as_deref()
+}
+
+/// The type that a column of an [`exact_footer`] stands for.
+pub(crate) fn meant_type(field: &Field) -> DataType {
+    match field.data_type() {
+        _ if is_interval(field) => DataType::Interval(IntervalUnit::MonthDayNano),
+        DataType::Utf8View if field.metadata().contains_key(NUMERIC_MARK) => types::NUMERIC,
+        DataType::List(_) if field.metadata().contains_key(NUMERIC_MARK) => DataType::new_list(types::NUMERIC, true),
+        ty => ty.clone(),
+    }
 }
 
 /// `leaves` are the file's columns from this field's first on.
@@ -165,6 +191,8 @@ fn as_meant(field: &Field, values: &ArrayRef, column: &TargetColumn) -> Result<A
     let lacks_spelling = lacks_spelling(values.data_type());
     if is_interval(field) {
         return intervals(values);
+    } else if field.metadata().contains_key(NUMERIC_MARK) && !is_json {
+        return types::convert::cast(values, &meant_type(field), &TimeZone::utc());
     } else if leaves_of(field).into_iter().any(is_interval) {
         return Err(Error::unsupported("an interval inside a Parquet list, struct or map is not supported"));
     } else if field.metadata().contains_key(VARIANT_MARK) {

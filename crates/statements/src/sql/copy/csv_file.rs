@@ -34,7 +34,7 @@ impl CsvFileDecoder {
     /// Also makes the row for the columns that the file has.
     pub fn new(load: &FileLoad, path: &str, layout: &CsvLayout) -> Result<(Self, CopyRow)> {
         let options = &load.statement.options;
-        let MatchedColumns { read, in_path, names } = layout.columns(path, &options.file.csv, &load.target)?;
+        let MatchedColumns { read, in_path, names, .. } = layout.columns(path, &options.file.csv, &load.target)?;
         let row = load.row(&names)?;
         let forced = options.forced(&names)?;
         let rule = |(field, &index): (usize, &usize)| {

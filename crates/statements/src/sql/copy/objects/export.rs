@@ -12,10 +12,12 @@ use futures::TryStreamExt;
 use itertools::Itertools;
 use parquet::arrow::ArrowWriter;
 use parquet::basic::{Compression, ZstdLevel};
+use parquet::file::metadata::KeyValue;
 use parquet::file::properties::WriterProperties;
 use silt_core::access::RoleId;
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result};
+use silt_files::exports::NUMERIC_COLUMNS;
 use silt_fold::load::TableLoader;
 use silt_query::{ResultColumn, RowStream};
 use silt_sql::functions::padded;
@@ -110,6 +112,8 @@ impl Export {
 struct ObjectShape {
     types: Vec<PgType>,
     schema: SchemaRef,
+    /// What a load needs to get the types back.
+    notes: Option<Vec<KeyValue>>,
     zone: TimeZone,
 }
 
@@ -130,7 +134,11 @@ impl ObjectShape {
         };
         let types = columns.iter().map(|column| stored(column.ty)).collect_vec();
         let fields = columns.iter().zip(&types).map(|(column, ty)| Field::new(&column.name, ty.arrow(), true));
-        Ok(Self { schema: Arc::new(ArrowSchema::new(fields.collect_vec())), types, zone: zone.clone() })
+        let numeric = columns.iter().filter(|column| column.ty.base == BaseType::Column(ColumnType::AnyNumeric));
+        let numeric = numeric.map(|column| &*column.name).collect_vec();
+        let note = KeyValue::new(NUMERIC_COLUMNS.into(), serde_json::json!(numeric).to_string());
+        let notes = (!numeric.is_empty()).then(|| vec![note]);
+        Ok(Self { schema: Arc::new(ArrowSchema::new(fields.collect_vec())), types, notes, zone: zone.clone() })
     }
 
     fn exported(&self, values: &ArrayRef, ty: &PgType) -> Result<ArrayRef> {
@@ -145,6 +153,7 @@ impl ObjectShape {
 
     fn encode(&self, batches: Vec<RecordBatch>) -> Result<Bytes> {
         let properties = WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default()));
+        let properties = properties.set_key_value_metadata(self.notes.clone());
         let properties = properties.set_max_row_group_row_count(Some(ROW_GROUP_ROWS)).build();
         // The embedded Arrow schema would tell readers to use string views, which older ones do not know.
         let options = parquet::arrow::arrow_writer::ArrowWriterOptions::new().with_properties(properties);
