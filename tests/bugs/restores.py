@@ -371,3 +371,11 @@ def an_old_view_that_is_not_bound_to_a_regclass_is_refused_until_it_is_made_agai
         refuses(db, "55000", "SELECT * FROM sized")
         db.execute("CREATE OR REPLACE VIEW sized AS SELECT pg_relation_size('t') >= 0 AS has_size; ALTER TABLE t RENAME TO u")
         assert outcome(db, "SELECT * FROM sized") == [(True,)]
+
+
+@sql_case
+def views_of_years_and_of_sums_of_bigints_are_restored_through_a_key():
+    """Their items have PostgreSQL's types, so L-196 and L-200 do not touch them."""
+    years = "CREATE VIEW years AS SELECT id, extract(year FROM t.day) AS y FROM t GROUP BY id, extract(year FROM day)"
+    sums = "CREATE VIEW sums AS SELECT c.name, sum(n::bigint) AS total FROM c JOIN o ON o.c = c.id GROUP BY c.id"
+    check_restores(f"{DAYS}{CUSTOMERS}{years}; {sums}", "SELECT * FROM years", "SELECT * FROM sums")

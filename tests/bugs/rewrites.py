@@ -168,6 +168,8 @@ def secrets_after(condition, *statements, setup=""):
 
 @case
 def a_new_column_takes_over_no_name_in_a_view_that_cannot_be_planned():
+    _, client = owner_under_a_view("false")
+    assert outcome(client, BREAK_W) == "CREATE VIEW" and outcome(client, "SELECT * FROM w") == "0A000"
     uses_both = "EXISTS (SELECT 1 FROM t, w WHERE ok)"
     add, replace = "ALTER TABLE t ADD ok BOOLEAN DEFAULT true", "CREATE OR REPLACE VIEW w AS SELECT 1.5 AS x, true AS ok"
     found = [

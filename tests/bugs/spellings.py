@@ -242,7 +242,7 @@ def a_clock_that_is_read_once_does_not_go_back():
     silt, postgres = both(TIMES, "CREATE VIEW v AS SELECT k, clock_timestamp() AS at FROM t")
     statements = ("UPDATE t SET at = clock_timestamp() WHERE k = 1 RETURNING {}", "SELECT count(*) FROM v WHERE {}")
     refuses(silt, "0A000", *(statement.format("(at, k) <= (clock_timestamp(), k)") for statement in statements))
-    agree(silt, postgres, statements[0].format("(k, at) <= (k, clock_timestamp())"))
+    agree(silt, postgres, *(statement.format("(k, at) <= (k, clock_timestamp())") for statement in statements))
 
 
 @case
