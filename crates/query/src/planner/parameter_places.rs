@@ -98,13 +98,17 @@ impl TypedPlaces<'_> {
         }
     }
 
-    /// One integer among its arguments makes it a series of integers.
+    /// One number among its arguments makes it a series of that kind of number.
     fn type_series(&self, mut values: Vec<&mut Expr>) {
         let integer = |value: &&mut Expr| match literal(value)? {
             Value::Number(digits, _) => digits.parse::<i64>().ok(),
             _ => None,
         };
-        if let Some(largest) = values.iter().filter_map(integer).max() {
+        let is_numeric =
+            |value: &&mut Expr| matches!(literal(value), Some(Value::Number(..))) && integer(value).is_none();
+        if values.iter().any(is_numeric) {
+            values.iter_mut().for_each(|value| self.require(value, DataType::Numeric(ast::ExactNumberInfo::None)));
+        } else if let Some(largest) = values.iter().filter_map(integer).max() {
             // An argument that is computed may be a `BIGINT`.
             let is_small = i32::try_from(largest).is_ok() && values.iter().all(|value| literal(value).is_some());
             let ty = if is_small { DataType::Int(None) } else { DataType::BigInt(None) };

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, StructArray};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int32Array, StructArray};
 use datafusion::arrow::buffer::BooleanBuffer;
 use datafusion::arrow::datatypes::{DataType, Field, Fields};
 use datafusion::logical_expr::ScalarUDF;
@@ -29,6 +29,18 @@ pub static RECORD_IS_NULL: LazyUdf = LazyUdf::new(|| {
 /// A row `IS NOT NULL` only if none of its fields is null. So a row can fail both tests.
 pub static RECORD_IS_NOT_NULL: LazyUdf =
     LazyUdf::new(|| null_test("record_is_not_null", |row, fields| fields.iter().fold(row, |all, field| &all & field)));
+
+/// `num_nonnulls`, or with `false`, `num_nulls`.
+pub(super) fn count_values(call: &Call, is_valid: bool) -> Result<ArrayRef> {
+    let mut counts = vec![0; call.rows()];
+    for index in 0..call.argument_count() {
+        let nulls = call.array(index)?.logical_nulls();
+        for (row, count) in counts.iter_mut().enumerate() {
+            *count += i32::from(nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) == is_valid);
+        }
+    }
+    Ok(Arc::new(Int32Array::from(counts)))
+}
 
 pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
     [&RECORD, &RECORD_IS_NULL, &RECORD_IS_NOT_NULL].map(|function| Arc::clone(function)).into()

@@ -46,6 +46,8 @@ pub enum Type {
     Element,
     /// An array of text, and of nothing else.
     TextArray,
+    /// An `INT`, to which any number is rounded.
+    Subscript,
     /// Any value, which keeps its type.
     Any,
     /// As the last parameter: any number of further arguments like the one before it.
@@ -117,6 +119,7 @@ impl Type {
     pub fn concrete(self) -> Option<PgType> {
         match self {
             Self::TextArray => Some(PgType { is_array: true, ..PgType::TEXT }),
+            Self::Subscript => Self::Int4.concrete(),
             Self::Interval => Some(BaseType::Interval.into()),
             Self::Time => Some(BaseType::Time.into()),
             _ => PgType::bases().find(|ty| ty.as_column().map(Self::of_column) == Some(self)),
@@ -145,7 +148,7 @@ impl Type {
     }
 
     fn is_exactly(self, other: Self) -> bool {
-        self == other || (self, other) == (Self::Array, Self::TextArray)
+        self == other || matches!((self, other), (Self::Array, Self::TextArray) | (Self::Int4, Self::Subscript))
     }
 
     /// The list of implicit casts.
@@ -155,6 +158,7 @@ impl Type {
             (Self::Time, Self::Interval) | (Self::Array, Self::TextArray) | (Self::Text, Self::Json | Self::Jsonb) => {
                 true
             }
+            (_, Self::Subscript) => self.category() == Category::Number,
             _ => self.category() == to.category() && self <= to,
         }
     }

@@ -16,6 +16,7 @@ use datafusion::sql::sqlparser::ast::{
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_sql::functions::lists::{Kind, LISTS};
+use silt_sql::functions::signature::Type;
 use silt_sql::functions::time::fields::is_whole_field;
 use silt_sql::types::TimeZone;
 use silt_sql::types::declared::second_digits;
@@ -250,7 +251,7 @@ pub(crate) trait SeriesPlanner {
     fn integers(&self, start_stop_step: [i64; 3]) -> DataFusionResult<Arc<dyn TableProvider>>;
 }
 
-/// `generate_series` as a table, if its arguments are times.
+/// `generate_series` as a table, if its arguments are times or `NUMERIC`s.
 ///
 /// Where every step has the same length, the times are a series of integers, which is streamed and may have any
 /// length. Steps of months, or of days where the clocks change, depend on each other, so those are made all at once.
@@ -259,12 +260,16 @@ pub(crate) fn series(
     planner: &impl SeriesPlanner,
 ) -> DataFusionResult<Option<Arc<dyn TableProvider>>> {
     let nothing = DFSchema::empty();
-    let [start, stop, step] = arguments else { return Ok(None) };
-    if !arguments.iter().any(|argument| argument.get_type(&nothing).is_ok_and(|ty| ty.is_temporal())) {
-        return Ok(None);
-    }
+    let types = Vec::from_iter(arguments.iter().filter_map(|argument| argument.get_type(&nothing).ok()));
     let function = |name| LISTS.overloaded(Kind::Function, name).expect("it is on the list of times");
     let array = function("generate_series").call(arguments.to_vec());
+    if types.iter().any(|ty| matches!(Type::of(ty), Type::Numeric | Type::Float4 | Type::Float8)) {
+        return Ok(Some(Arc::new(ViewTable::new(all_at_once(array)?.build()?, None))));
+    }
+    let [start, stop, step] = arguments else { return Ok(None) };
+    if !types.iter().any(ArrowType::is_temporal) {
+        return Ok(None);
+    }
     let ArrowType::List(item) = array.get_type(&nothing)? else { return Ok(None) };
     let constant = |expr: &logical::Expr, ty: &ArrowType| planner.constant(logical::cast(expr.clone(), ty.clone()));
     let start = constant(start, item.data_type())?;
@@ -278,11 +283,15 @@ pub(crate) fn series(
             None,
         )?
         .project([function("from_micros").call(vec![col("value"), start]).alias("value")])?,
-        None => LogicalPlanBuilder::empty(true)
-            .project([array.alias("value")])?
-            .unnest_column_with_options("value", UnnestOptions::new().with_preserve_nulls(false))?,
+        None => all_at_once(array)?,
     };
     Ok(Some(Arc::new(ViewTable::new(plan.build()?, None))))
+}
+
+fn all_at_once(array: logical::Expr) -> DataFusionResult<LogicalPlanBuilder> {
+    LogicalPlanBuilder::empty(true)
+        .project([array.alias("value")])?
+        .unnest_column_with_options("value", UnnestOptions::new().with_preserve_nulls(false))
 }
 
 /// The start, the stop and the step in microseconds, if each step is as long as the last.

@@ -53,13 +53,13 @@ fn operators(list: &mut List) {
 
     // `planner/dialect/containers.rs` respells syntax as these.
     list.internal("array_subscript")
-        .kernel(&[Array, Int4, More], Returns::computed(Element, innermost), arrays::element)
+        .kernel(&[Array, Subscript, More], Returns::computed(Element, innermost), arrays::element)
         .kernel(&[Jsonb, Any, More], Jsonb, json::subscript);
     list.internal("or_empty_array").kernel(&[Array], Array, arrays::or_empty);
     list.internal("cut_elements").kernel(&[TextArray, Int4, Bool], TEXT_ARRAY, arrays::cut_elements);
     list.internal("round_elements").kernel(&[Array, Int4], Array, arrays::round_elements);
     list.internal("ordinals").scalars([Arc::clone(&arrays::ORDINALS)]);
-    list.internal("array_part").kernel(&[Array, Int4, Int4], Array, arrays::slice);
+    list.internal("array_part").kernel(&[Array, Subscript, Subscript], Array, arrays::slice);
     let flat = Returns::computed(Array, |arguments| DataType::new_list(innermost(arguments), true));
     list.internal("array_flatten").kernel(&[Array], flat, arrays::flatten);
     list.internal("compare_with_any").kernel(&[Element, Array, Text], Bool, |call| {

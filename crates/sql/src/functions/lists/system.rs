@@ -2,7 +2,7 @@
 
 use super::List;
 use crate::functions::signature::Type::*;
-use crate::functions::{casts, limits};
+use crate::functions::{casts, limits, records};
 
 pub(super) fn list(list: &mut List) {
     list.type_names(&["oid", "regclass", "regtype", "regproc", "regprocedure", "regnamespace", "regrole"]);
@@ -12,6 +12,8 @@ pub(super) fn list(list: &mut List) {
     list.operator("= <> < <= > >=").native(&[Record], &[Record]);
 
     list.postgres("coalesce nullif greatest least row pg_typeof version");
+    list.postgres("num_nonnulls").kernel(&[Any, More], Int4, |call| records::count_values(call, true));
+    list.postgres("num_nulls").kernel(&[Any, More], Int4, |call| records::count_values(call, false));
     list.postgres("current_user session_user user current_role current_database current_catalog current_schema")
         .planned();
     list.postgres("current_setting pg_backend_pid pg_is_in_recovery pg_encoding_to_char pg_size_pretty format_type")

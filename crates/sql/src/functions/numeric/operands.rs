@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, AsArray, BinaryViewArray, Decimal128Array, new_null_array};
-use datafusion::arrow::buffer::ScalarBuffer;
+use datafusion::arrow::buffer::{NullBuffer, ScalarBuffer};
 use datafusion::arrow::datatypes::{DataType, Decimal128Type, Int64Type};
 use datafusion::logical_expr::ColumnarValue;
 use itertools::Itertools;
@@ -14,6 +14,7 @@ use silt_part::numeric::{self, NumericBuilder};
 use crate::error::from_datafusion;
 use crate::functions::Call;
 use crate::functions::limits::check_size;
+use crate::functions::rowwise::typed::TypedInput;
 use crate::functions::rowwise::{Output, any_null};
 use crate::types::convert::{cast, plain};
 use crate::types::{NUMERIC, TimeZone};
@@ -147,6 +148,13 @@ impl Output for Numeric {
             results.push(result.as_ref());
         }
         Ok(Arc::new(results.finish()))
+    }
+}
+
+impl TypedInput for Numeric {
+    fn read(array: &ArrayRef, _: Option<&NullBuffer>) -> Result<Vec<Self>> {
+        let numbers = Numbers::of(array)?;
+        (0..array.len()).map(|row| if array.is_null(row) { Ok(Self::ZERO) } else { numbers.get(row) }).collect()
     }
 }
 

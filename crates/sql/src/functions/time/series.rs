@@ -8,7 +8,7 @@ use datafusion::arrow::array::{ArrayRef, ListArray};
 use datafusion::arrow::buffer::{NullBuffer, OffsetBuffer};
 use datafusion::arrow::datatypes::{DataType, Field};
 use silt_core::error::SqlState;
-use silt_core::{Error, Result};
+use silt_core::{Error, Numeric, Result};
 
 use super::values::{Instant, Timestamp, arrow_type};
 use crate::functions::overloads::Returns;
@@ -18,6 +18,7 @@ use crate::types::interval::Interval;
 
 /// The most that one batch's series may have together. Memory pools do not see them.
 const MAX_BATCH_ITEMS: usize = 16 << 20;
+const MAX_BATCH_BYTES: usize = 128 << 20;
 
 pub fn generate_series() -> Kernels {
     Kernels::default()
@@ -25,6 +26,8 @@ pub fn generate_series() -> Kernels {
         .of3(|_, start, stop, step| ints(start, stop, step))
         .of2(|_, start, stop| integers(start, stop, 1))
         .of3(|_, start, stop, step| integers(start, stop, step))
+        .of2(|_, start, stop| numbers(start, stop, Numeric::new(1, 0)))
+        .of3(|_, start, stop, step| numbers(start, stop, step))
         .of3(|zone, Instant(start), Instant(stop), step: Interval| {
             let zone = zone.clone();
             let next = move |last| Instant(last).plus(step, &zone).map(|next| Some(next.0));
@@ -52,6 +55,25 @@ fn integers(start: i64, stop: i64, step: i64) -> Result<Series<i64>> {
     Series::new(start, stop, step.into(), move |last| Ok(last.checked_add(step)), i64::from)
 }
 
+fn numbers(start: Numeric, stop: Numeric, step: Numeric) -> Result<Series<Numeric>> {
+    if ![&start, &stop, &step].into_iter().all(Numeric::is_finite) {
+        return Err(Error::invalid(SqlState::INVALID_PARAMETER, "a series cannot have NaN or an infinity"));
+    } else if step.is_zero() {
+        return Err(zero_step());
+    }
+    let beyond = step.cmp(&Numeric::ZERO);
+    let values =
+        std::iter::successors(Some(Ok(start)), move |last: &Result<Numeric>| Some(last.as_ref().ok()?.add(&step)));
+    let within = values.take_while(move |value| value.as_ref().ok().is_none_or(|value| value.cmp(&stop) != beyond));
+    // A longer number would take memory that the limit on a batch does not count.
+    let too_long = || Error::unsupported("a series cannot have numbers of more than 38 digits");
+    Ok(Series(Box::new(within.map(move |value| value?.small().map(Numeric::from).ok_or_else(too_long)))))
+}
+
+fn zero_step() -> Error {
+    Error::invalid(SqlState::INVALID_PARAMETER, "step size cannot equal zero")
+}
+
 /// Its items are made only when the batch is written, where they can be counted.
 struct Series<T>(Box<dyn Iterator<Item = Result<T>>>);
 
@@ -64,7 +86,7 @@ impl<T: 'static> Series<T> {
         item: fn(i64) -> T,
     ) -> Result<Self> {
         if step_length == 0 {
-            return Err(Error::invalid(SqlState::INVALID_PARAMETER, "step size cannot equal zero"));
+            return Err(zero_step());
         }
         let is_within = move |value: &i64| if step_length > 0 { *value <= stop } else { *value >= stop };
         let values = std::iter::successors(Some(Ok(start)), move |last| next(*last.as_ref().ok()?).transpose());
@@ -93,7 +115,7 @@ impl<T: TypedOutput> TypedOutput for Series<T> {
         let mut offsets = vec![0];
         for Series(series) in rows {
             for item in series {
-                if items.len() == MAX_BATCH_ITEMS {
+                if items.len() == MAX_BATCH_ITEMS.min(MAX_BATCH_BYTES / size_of::<T>()) {
                     return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "the series is too long"));
                 }
                 items.push(item?);
