@@ -664,6 +664,9 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 **Background work**
 - [Tasks that run on one query node](cluster-tasks.md)
 
+**History and backups**
+- [A cluster from its bucket alone](restore-in-place.md)
+
 **Real stores**
 - [What Silt assumes of a store](real-stores.md), and how it finds out
 

@@ -2,6 +2,8 @@
 //!
 //! ```text
 //! cluster                                    the epoch and first voters, put once
+//! restores/{n}.origin                        the state that the nth restored cluster starts from, put once
+//! restores/{n}.cluster                       that cluster's `cluster`
 //! line/{epoch}/{number}-{renewal}            the latest marks of the log that owns the bucket
 //! {epoch}/jobs/{job}/{attempt}-{n}.parquet       a base file
 //! {epoch}/jobs/{job}/{attempt}-{n}.index         its key index
@@ -39,6 +41,16 @@ pub enum Publisher {
 impl ObjectName {
     pub fn cluster() -> Self {
         Self::from("cluster")
+    }
+
+    /// The record of the cluster that has so many ancestors.
+    pub fn cluster_after(restores: u32) -> Self {
+        if restores == 0 { Self::cluster() } else { Self(format!("restores/{restores:08}.cluster").into()) }
+    }
+
+    /// What that cluster starts from.
+    pub fn origin(restores: u32) -> Self {
+        Self(format!("restores/{restores:08}.origin").into())
     }
 
     /// The folder of the marks of this epoch's log.
@@ -90,6 +102,11 @@ impl ObjectName {
             Publisher::Checkpoint { lsn } => ("checkpoints", lsn.0),
         };
         Self(format!("{}/{folder}/{number:016}/{attempt:016x}-{serial}.{extension}", Self::epoch_prefix(epoch)).into())
+    }
+
+    /// The epoch of the job or checkpoint that wrote it.
+    pub fn epoch(&self) -> Option<Epoch> {
+        u64::from_str_radix(self.0.split_once('/')?.0, 16).ok().map(Epoch)
     }
 
     pub fn publisher(&self) -> Option<Publisher> {

@@ -45,6 +45,12 @@ impl Sequence {
         self.max.abs_diff(self.min) / self.increment.unsigned_abs()
     }
 
+    /// How many values it has after the first `ordinal`.
+    pub fn values_after(&self, ordinal: u64) -> u64 {
+        let last = if self.increment > 0 { self.max } else { self.min };
+        self.value(ordinal).map_or(0, |next| (last.abs_diff(next) / self.increment.unsigned_abs()).saturating_add(1))
+    }
+
     /// The least and the greatest value of a type, if it can have a sequence.
     pub fn limits_of(ty: ColumnType) -> Option<(i64, i64)> {
         match ty {

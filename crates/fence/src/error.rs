@@ -59,6 +59,10 @@ pub enum Mismatch {
          bucket"
     )]
     LiveRival,
+    #[error(
+        "`silt restore` has given it to a new cluster, so this one must stay stopped. Nothing was deleted. See docs/recovery.md"
+    )]
+    Superseded,
     /// It refuses this node, lacks a feature, or was written by a later build.
     #[error("{0}")]
     Unusable(String),

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use silt_core::{Error, Lsn, ObjectName};
 use silt_host::watch;
+use silt_log::Maintenance;
 use silt_store::WritePermit;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -18,7 +19,7 @@ use crate::listing::LinePlace;
 use crate::rules::{RENEWALS_OF_A_RIVAL, Sightings, judge};
 
 /// For how many intervals the line must stand still.
-const QUIET_INTERVALS: u32 = 4;
+pub(crate) const QUIET_INTERVALS: u32 = 4;
 /// A store may lack the log's last mark, so it takes two to leave behind every store but the new leader's.
 const MARKS_OF_A_NEW_LEADER: u64 = 2;
 /// How far back a new leader looks for records that earlier ones had no time to delete.
@@ -57,15 +58,16 @@ impl BucketLease {
     ) -> Mismatch {
         let fence = &self.fence;
         let mut untidy = (fence.log.latest().catalog.line.number.saturating_sub(MARKS_LEFT_BEHIND), 0);
+        let mut noted = None;
         loop {
             let next_at = Instant::now() + fence.settings.lease_interval;
             let round = async {
                 if permit.was_granted() {
-                    return renew(fence, Lsn::ZERO, &mut untidy).await;
+                    return renew(fence, Lsn::ZERO, &mut untidy, &mut noted).await;
                 }
                 let lsn = acquire(fence, self.mark_at_start).await?;
                 permit.grant();
-                renew(fence, lsn, &mut untidy).await
+                renew(fence, lsn, &mut untidy, &mut noted).await
             };
             match round.await {
                 Err(FenceError::WrongStore(mismatch)) => return mismatch,
@@ -116,11 +118,24 @@ async fn check_unmarked(fence: &Fence) -> FenceResult<()> {
 }
 
 /// Marks the log if it has changed, or if `at_least` is later than its mark. An idle log seldom gets an entry.
-async fn renew(fence: &Fence, at_least: Lsn, untidy: &mut LinePlace) -> FenceResult<()> {
-    let (line, head) = Line::cover(fence, fence.log.reports().await?.last_change.max(at_least)).await?;
+///
+/// It also sees that a mark names each new checkpoint, and then tells the log. `noted` is the last that it has told of.
+async fn renew(fence: &Fence, at_least: Lsn, untidy: &mut LinePlace, noted: &mut Option<Lsn>) -> FenceResult<()> {
+    let before = fence.log.latest();
+    let (mut line, mut head) = Line::cover(fence, fence.log.reports().await?.last_change.max(at_least)).await?;
+    let named = |line: &Line| line.checkpoint().map(|checkpoint| checkpoint.lsn);
+    if named(&line) < before.catalog.checkpoint.as_ref().map(|checkpoint| checkpoint.lsn) && head.lsn < before.lsn {
+        (line, head) = Line::cover(fence, before.lsn).await?;
+    }
     // A deposed leader would look like a rival to its successor.
     if fence.log.leader().as_ref() != Some(&fence.name) {
         return Ok(());
     }
-    Ok(line.renew(fence, head, untidy).await?)
+    let named = named(&line);
+    line.renew(fence, head, untidy).await?;
+    if let Some(checkpoint) = named.filter(|_| named > *noted) {
+        fence.log.propose(Maintenance::NoteMarked(checkpoint)).await?;
+        *noted = named;
+    }
+    Ok(())
 }

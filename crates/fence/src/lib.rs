@@ -11,7 +11,8 @@
 //! | *cover*: [`Fence::cover`] | an LSN | what is garbage at that LSN is deleted |
 //!
 //! Read `rules` first. Its one pure function decides, and the other modules only gather what it is given: `line` and `listing`
-//! from the store, and `witness` and `probe` from the other nodes. `docs/architecture/fence.md` is the tour.
+//! from the store, and `witness` and `probe` from the other nodes. `takeover` shuts a lost log out, for a restore.
+//! `docs/architecture/fence.md` is the tour.
 
 mod confirmation;
 mod error;
@@ -24,6 +25,7 @@ mod probe;
 mod publishing;
 mod rules;
 mod store_check;
+mod takeover;
 mod witness;
 
 use std::time::Duration;
@@ -39,6 +41,7 @@ pub use self::lease::BucketLease;
 pub use self::probe::PutProbe;
 pub use self::publishing::{JobFiles, LoadFiles};
 pub use self::store_check::StoreCheck;
+pub use self::takeover::AbandonedLine;
 
 /// All that the fence can reach. Cheap to clone.
 #[derive(Clone)]

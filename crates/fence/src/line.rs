@@ -17,13 +17,16 @@
 //! The leader also *renews* the head, by putting it again under a further name. That is a lease, which only decides who
 //! wins: a copy that starts beside a live cluster sees the renewals, and stops before it has written anything.
 //!
+//! Each mark names the last finished checkpoint. Garbage is deleted only behind a mark, so the head's checkpoint is always whole,
+//! and a [restore](crate::takeover) starts from it.
+//!
 //! A store that lacks the last two marks is an old copy. But marks go on while some [witness] cannot look, and the leader may
 //! then be putting them in a copy. So those are not held against any store, until all have vouched for them, or a checkpoint has.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use silt_core::catalog::{Catalog, LineMark, Role};
+use silt_core::catalog::{Catalog, Checkpoint, LineMark, Role};
 use silt_core::envelope::Format;
 use silt_core::{Epoch, Error, Lsn, ObjectName, Result};
 use silt_log::{LogClient, Maintenance};
@@ -55,15 +58,25 @@ pub(crate) struct MarkInBucket {
     /// The [address](Store::address) at which it was put, if that is known. A copy of the store still has the original's.
     #[serde(deserialize_with = "silt_core::version::since::<14, _, _>")]
     address: String,
+    /// The last checkpoint to have finished when the mark was first put.
+    #[serde(deserialize_with = "silt_core::version::since::<16, _, _>")]
+    pub checkpoint: Option<Checkpoint>,
 }
 
 impl MarkInBucket {
-    async fn put(store: &Store, name: ObjectName, LineMark { number, lsn, token }: LineMark) -> Result<()> {
-        let stored = Self { number, lsn, token, address: store.address().into() };
+    pub async fn put(store: &Store, name: ObjectName, mark: LineMark, checkpoint: Option<Checkpoint>) -> Result<()> {
+        let LineMark { number, lsn, token } = mark;
+        let stored = Self { number, lsn, token, address: store.address().into(), checkpoint };
         store.put_if_absent(&name, MARK.encode(&stored).into()).await.map(drop)
     }
 
-    fn mark(&self) -> LineMark {
+    /// Nothing if it is damaged.
+    pub async fn get(store: &Store, epoch: Epoch, place: LinePlace) -> Result<Option<Self>> {
+        let bytes = store.get_if_present(&ObjectName::in_line(epoch, place)).await?;
+        MARK.decode_unless_damaged(&bytes.ok_or_else(|| Error::retry("the line has moved on"))?)
+    }
+
+    pub fn mark(&self) -> LineMark {
         LineMark { number: self.number, lsn: self.lsn, token: self.token }
     }
 }
@@ -77,28 +90,32 @@ pub(crate) struct Line {
 }
 
 impl Line {
-    async fn read(store: &Store, epoch: Epoch, listing: Listing) -> Result<Self> {
+    async fn read(store: &Store, catalog: &Catalog, listing: Listing) -> FenceResult<Self> {
+        // To delete the line is to consent to another history, but not to the deletion of a restored cluster's objects.
+        let successor = [ObjectName::origin(catalog.restores() + 1)];
+        let has_successor = listing.records.is_empty() && store.first_missing(&successor).await?.is_none();
+        judge(Sightings::Succession { head: listing.head(), has_successor })?;
+        let epoch = catalog.epoch;
         let Some(&place) = listing.records.last() else { return Ok(Self { epoch, listing, head: None }) };
-        let bytes = store.get_if_present(&ObjectName::in_line(epoch, place)).await?;
-        let bytes = bytes.ok_or_else(|| Error::retry("the line has moved on"))?;
-        Ok(Self { epoch, listing, head: MARK.decode_unless_damaged(&bytes)? })
+        Ok(Self { epoch, listing, head: MarkInBucket::get(store, epoch, place).await? })
     }
 
     /// Reads the line, if this is the store of the cluster whose catalog is given. That catalog may be stale.
     pub async fn find(store: &Store, listings: &Listings, catalog: &Catalog) -> FenceResult<Self> {
-        let read = async { Self::read(store, catalog.epoch, best_listing(listings, catalog).await?).await };
-        let (founded, line) = futures::try_join!(silt_log::epoch_of(store), read)?;
-        let identity = Sightings::Identity { founded, ours: catalog.epoch, records: line.listing.records.len() };
+        let (founded, listing) =
+            futures::try_join!(silt_log::epoch_of(store, catalog.restores()), best_listing(listings, catalog))?;
+        let identity = Sightings::Identity { founded, ours: catalog.epoch, records: listing.records.len() };
         if judge(identity)? == Grounds::IfNotNew {
             Self::check_not_new(store, catalog).await?;
         }
+        let line = Self::read(store, catalog, listing).await?;
         judge(age(&line.listing, catalog)).map(|_| line)
     }
 
     /// Any number of puts may have been under way when the store restarted without its disk.
     async fn check_not_new(store: &Store, catalog: &Catalog) -> FenceResult<()> {
         let manifest = catalog.checkpoint.as_ref().map(|checkpoint| checkpoint.manifest.clone());
-        for name in manifest.into_iter().chain([ObjectName::cluster()]) {
+        for name in manifest.into_iter().chain([ObjectName::cluster_after(catalog.restores())]) {
             if store.first_missing(&[name]).await?.is_none() {
                 return Ok(());
             }
@@ -113,7 +130,7 @@ impl Line {
         let listing = best_listing(&memory.listings, &catalog).await?;
         let records = listing.records.len();
         if !is_established(records) {
-            let founded = silt_log::epoch_of(store).await?;
+            let founded = silt_log::epoch_of(store, catalog.restores()).await?;
             judge(Sightings::Identity { founded, ours: catalog.epoch, records }).map_err(|_| Doubt::Emptied)?;
         }
         match judge(age(&listing, &catalog)) {
@@ -138,7 +155,7 @@ impl Line {
     /// Reads the line and checks it. Also returns the log's last mark.
     pub async fn compare(Fence { log, store, memory, .. }: &Fence) -> FenceResult<(Self, LineMark)> {
         let catalog = log.latest().catalog;
-        let line = Self::read(store, catalog.epoch, memory.listings.fresh(&catalog).await?).await?;
+        let line = Self::read(store, &catalog, memory.listings.fresh(&catalog).await?).await?;
         let ours = log.snapshot().await?.catalog.line;
         line.check_against(ours).map(|()| (line, ours))
     }
@@ -154,6 +171,11 @@ impl Line {
     /// Whether the head is known to have been put at this store's address.
     pub fn was_put_here(&self, store: &Store) -> bool {
         self.head.as_ref().is_some_and(|head| !head.address.is_empty() && head.address == store.address())
+    }
+
+    /// The checkpoint that a restore would start from, unless the head is damaged.
+    pub fn checkpoint(&self) -> Option<&Checkpoint> {
+        self.head.as_ref()?.checkpoint.as_ref()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -194,8 +216,10 @@ impl Line {
                 }
                 ours = log.snapshot().await?.catalog.line;
             }
+            // The catalog must be no older than the mark, or its checkpoint might be garbage behind that mark.
+            let checkpoint = log.snapshot().await?.catalog.checkpoint.clone();
             // Winning proves nothing, since the name may be free because it has been collected. The next round decides.
-            MarkInBucket::put(store, ObjectName::in_line(line.epoch, (ours.number, 0)), ours).await?;
+            MarkInBucket::put(store, ObjectName::in_line(line.epoch, (ours.number, 0)), ours, checkpoint).await?;
         }
         Err(Error::retry("the bucket does not list the log's last mark").into())
     }
@@ -204,7 +228,11 @@ impl Line {
     /// that a lost one is harmless.
     pub async fn renew(self, fence: &Fence, head: LineMark, untidy: &mut LinePlace) -> Result<()> {
         let (Fence { store, memory, .. }, epoch, place) = (fence, self.epoch, self.place());
-        MarkInBucket::put(store, ObjectName::in_line(epoch, (head.number, place.1 + 1)), head).await?;
+        let checkpoint = match self.head {
+            Some(head) => head.checkpoint,
+            None => fence.log.snapshot().await?.catalog.checkpoint.clone(),
+        };
+        MarkInBucket::put(store, ObjectName::in_line(epoch, (head.number, place.1 + 1)), head, checkpoint).await?;
         let mut records = self.listing.records;
         // A record that is left behind does no harm, so a listing that fails is not tried again.
         if *untidy < self.listing.start

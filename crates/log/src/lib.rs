@@ -36,13 +36,13 @@ pub use self::ddl::{Alteration, Ddl, NamingDdl, Premise, SequenceDdl};
 pub use self::maintenance::{
     Accepted, FoldEverything, JobPlan, LoadCommand, Maintenance, RenewLease, TaskCommand, WarmOutput,
 };
-pub use self::node::{LogNode, check_store_features, epoch_of};
+pub use self::node::{LogNode, check_store_features, count_restores, epoch_of, put_origin, read_origin};
 pub use self::record::{Feed, Record, Step};
 pub use self::report::{CacheReport, DeltaReport, DeltaUse, LoadPhase, LoadProgress, Progress, Report, Reports};
 pub use self::settings::LogSettings;
 pub use self::snapshot::Snapshot;
 pub use self::state_machine::{CheckpointState, Limits, StateMachine, check_unchanged, create_task, open_load};
 pub use self::transaction::{
-    CommitRequest, Conflict, Growth, LockId, Op, Outcome, ReadSet, ReadSetKind, SourcePosition, StagingId,
-    sequence_gone, too_busy,
+    CommitRequest, Conflict, Growth, LockId, Op, Outcome, ReadSet, ReadSetKind, SourcePosition, SourceProgress,
+    StagingId, sequence_gone, too_busy,
 };

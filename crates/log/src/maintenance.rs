@@ -105,6 +105,8 @@ pub enum Maintenance {
     Task(TaskCommand),
     /// `ALTER SYSTEM SET silt.foreign_keys`.
     SetForeignKeys(ForeignKeys),
+    /// The head of the bucket's line has named the checkpoint at this LSN, so a restore would have all that it has.
+    NoteMarked(Lsn),
 }
 
 /// A step of a [cluster task](silt_core::catalog::ClusterTask).
@@ -166,7 +168,7 @@ impl Maintenance {
         ) || matches!(
             self,
             Pin { .. } | SavePin { .. } | Unpin(_) | AddHeat(_) | ExtendLine { .. } | SaveDeltaUse { .. }
-        ) || matches!(self, ExtendLineUnwitnessed { .. } | WitnessMark(_) | SetObjectors(_))
+        ) || matches!(self, ExtendLineUnwitnessed { .. } | WitnessMark(_) | SetObjectors(_) | NoteMarked(_))
             || matches!(self, Task(TaskCommand::Assign(_) | TaskCommand::Claim { .. }))
     }
 }

@@ -43,7 +43,7 @@ requests! {
     RenewStagings: "log.tend" on Quick -> ();
     Report: "log.heartbeat" on Quick -> ();
     GetReports: "log.reports" on Quick -> Reports;
-    GetSources: "log.sources" on Bulk -> Vec<(String, u64)>;
+    GetSources: "log.sources" on Bulk -> Vec<crate::SourceProgress>;
     IsResend: "log.is_resend" on Quick -> bool;
     GetCheckpointState: "log.cut" on Bulk -> CheckpointState;
     GetCatalog: "log.catalog" on Bulk -> Arc<Catalog>;

@@ -114,6 +114,16 @@ pub struct SourcePosition {
     pub previous: Option<u64>,
 }
 
+/// How far one source has got.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceProgress {
+    pub name: String,
+    /// The last that has committed.
+    pub sequence: u64,
+    /// The bucket alone has its writes up to this one, or further. It is 0 at first.
+    pub checkpointed_sequence: u64,
+}
+
 /// The keys of one table that a transaction read at the snapshot `since`. The commit is refused if they have been
 /// written since, which makes the read and the write atomic. A fold never invalidates a read set whose kind is
 /// `Unchanged`.

@@ -47,6 +47,8 @@ enum Subcommands {
     Start(local::Start),
     /// Stop a cluster, and keep its data
     Down(local::Down),
+    /// Make a cluster from its bucket alone, after its log's disks are lost
+    Restore(local::RestoreCommand),
     /// Run one node in the foreground, for a cluster on many machines
     Node(node::NodeOptions),
     /// Make the certificates with which nodes trust each other, and clients trust them
@@ -73,6 +75,7 @@ impl Subcommands {
             Self::Scale(scale) => process::run(scale.run()),
             Self::Start(start) => process::run(start.run()),
             Self::Down(down) => process::run(down.run()),
+            Self::Restore(restore) => process::run(restore.run()),
             Self::Node(options) => process::run_on(node::thread_counts(&options), node::run(options)),
             Self::Certs(certs) => certs.run(),
             Self::Autoscaler(autoscaler) => process::run(autoscaler.run()),

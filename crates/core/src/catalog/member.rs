@@ -34,6 +34,17 @@ pub struct Member {
     pub sql: Option<String>,
 }
 
+impl Member {
+    /// Every connection to this address is refused.
+    pub const NOWHERE: &str = "0.0.0.0:0";
+
+    /// The same member, down and with no address, until it registers again.
+    pub fn without_address(&self) -> Self {
+        let (rpc, http) = (Self::NOWHERE.to_owned(), Self::NOWHERE.to_owned());
+        Self { state: MemberState::Down, rpc, http, sql: None, ..self.clone() }
+    }
+}
+
 impl Role {
     pub fn as_str(self) -> &'static str {
         match self {

@@ -110,6 +110,9 @@ pub struct Catalog {
     /// For the sessions and roles that have not chosen.
     #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
     pub foreign_keys: ForeignKeys,
+    /// The clusters that had this store before, each restored from the last. Their objects are now this one's, to keep or delete.
+    #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
+    pub ancestors: Vec<Epoch>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -233,10 +236,16 @@ impl Catalog {
             folding: true,
             foreign_keys: ForeignKeys::default(),
             borrowers: Arc::default(),
+            ancestors: Vec::new(),
             heat: HeatMap::default(),
             tasks: ClusterTasks::default(),
             next: NextIds { table: TableId(1), tablet: TabletId(1), job: JobId(1), view: 0 },
         }
+    }
+
+    /// How many restores have led to this cluster, which is the number of its [record](ObjectName::cluster_after).
+    pub fn restores(&self) -> u32 {
+        self.ancestors.len() as u32
     }
 
     pub fn table_named(&self, name: impl Into<RelationName>) -> Option<&Arc<Table>> {

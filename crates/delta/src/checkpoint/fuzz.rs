@@ -42,8 +42,13 @@ fn fuzz_manifest() {
         DeltaTablet::new(CHUNK.tablet, catalog.tablets[&CHUNK.tablet].hashes, Lsn(1), schema, Rules::default());
     tablet.capture_image(checkpoint_lsn);
     let stored = StoredTablet { header: tablet.header(checkpoint_lsn).unwrap().clone(), spans: vec![vec![span()]] };
-    let state =
-        CheckpointState { lsn: checkpoint_lsn, catalog: Arc::new(catalog), sources: vec![("source".into(), 7)] };
+    let state = CheckpointState {
+        lsn: checkpoint_lsn,
+        catalog: Arc::new(catalog),
+        sources: vec![("source".into(), 7)],
+        at: None,
+        steady_time: None,
+    };
     let checkpoint = Checkpoint { lsn: checkpoint_lsn, manifest: "manifest".into() };
     fuzz(&[Manifest { state, tablets: [(CHUNK.tablet, stored)].into() }.encode()], |input| {
         Manifest::decode(&reseal(input), &checkpoint).map(|manifest| manifest.objects()).ok();

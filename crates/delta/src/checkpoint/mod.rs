@@ -58,7 +58,7 @@ pub async fn write_pin(
         delta,
         store,
         latest,
-        CheckpointState { lsn: at, catalog, sources: Vec::new() },
+        CheckpointState { lsn: at, catalog, sources: Vec::new(), at: None, steady_time: None },
         Pack { open_checkpoint, others },
     )
     .await
@@ -133,7 +133,7 @@ impl Manifest {
     }
 
     /// Compressed, because thousands of tables repeat the same few pack names and columns.
-    fn encode(&self) -> Vec<u8> {
+    pub fn encode(&self) -> Vec<u8> {
         let plain = postcard::to_stdvec(self).expect("writing to memory cannot fail");
         let mut out = Vec::new();
         FORMAT.wrap(&mut out, |out| out.extend(lz4_flex::compress_prepend_size(&plain)));

@@ -37,6 +37,9 @@ use crate::listing::LinePlace;
 /// Fewer renewals than this could be late puts of this log's own earlier leaders.
 pub(crate) const RENEWALS_OF_A_RIVAL: u64 = 3;
 
+/// The number of the mark with which a restore [ends a line](crate::takeover). It is the last that a name can have.
+pub(crate) const SEAL: u64 = 10u64.pow(16) - 1;
+
 /// What a witness has seen in its own store.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Sighting {
@@ -79,6 +82,8 @@ impl Witness {
 pub(crate) enum Sightings<'a> {
     /// Whose store is it? `founded` is the epoch in its object `cluster`, and `records` counts those of our line.
     Identity { founded: Option<Epoch>, ours: Epoch, records: usize },
+    /// Has a restore taken it over? `has_successor` need only be known if there is no line.
+    Succession { head: Option<u64>, has_successor: bool },
     /// Is it an old copy? The log's numbers must be from before the `head` was read.
     Age { head: Option<u64>, last_mark: u64, unwitnessed_marks: u64 },
     /// Has another log used it? `ours` must be from after the head was read. A head that is damaged has no `mark`.
@@ -115,6 +120,10 @@ pub(crate) fn judge(sightings: Sightings) -> FenceResult<Grounds> {
         // Marks stand in for an object `cluster` that is lost or damaged.
         Sightings::Identity { founded: None, records, .. } if is_established(records) => Ok(Grounds::IfNotNew),
         Sightings::Identity { founded: None, .. } => Err(Mismatch::NoCluster.into()),
+
+        Sightings::Succession { head, has_successor } => {
+            unless(head == Some(SEAL) || has_successor, Mismatch::Superseded)
+        }
 
         // With no line, it is new, or its operator has consented to it.
         Sightings::Age { head: None, .. } => Ok(Grounds::Settled),

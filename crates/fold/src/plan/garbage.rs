@@ -43,6 +43,8 @@ pub fn orphans(
     let mut needed = referred_to_after(catalog, Lsn::ZERO);
     needed.extend(checkpoint.iter().chain(catalog.checkpoints().map(|checkpoint| &checkpoint.manifest)));
     let can_never_be_published = |name: &ObjectName| match name.publisher() {
+        // An ancestor may have used ids and LSNs that this cluster has yet to reach.
+        Some(_) if name.epoch().is_some_and(|epoch| catalog.ancestors.contains(&epoch)) => true,
         Some(Publisher::Job(job)) => {
             job < catalog.next.job && !catalog.jobs.contains_key(&job) && !catalog.loads.contains_key(&job)
         }

@@ -36,15 +36,23 @@ async fn keep_collecting(context: &Context, housekeeping: &Housekeeping) {
     }
 }
 
-/// Only this finds what a failed job has left, and an upload that has landed after its checkpoint was swept.
+/// Only this finds what a failed job has left, and an upload that has landed after its checkpoint was swept. So it is
+/// with what an ancestor wrote after the checkpoint that was restored.
 async fn keep_sweeping(context: &Context) {
     let FoldSettings { gc_interval, sweep_interval, .. } = *context.settings;
     let mut pause = gc_interval;
     loop {
         sleep(pause).await;
-        let everything = ObjectName::epoch_prefix(context.log.latest().catalog.epoch);
+        let catalog = context.log.latest().catalog;
         let began = Instant::now();
-        let swept = async { sweep(context, &everything, context.log.reports().await?.needs_after).await };
+        let swept = async {
+            let mut is_done = true;
+            for &epoch in [&catalog.epoch].into_iter().chain(&catalog.ancestors) {
+                let needs_after = context.log.reports().await?.needs_after;
+                is_done &= sweep(context, &ObjectName::epoch_prefix(epoch), needs_after).await?;
+            }
+            Ok(is_done)
+        };
         pause = match swept.await {
             Ok(true) => sweep_interval.max(gc_interval),
             Ok(false) => gc_interval,

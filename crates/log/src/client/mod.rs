@@ -193,6 +193,11 @@ impl LogClient {
 
     /// Each source's last committed sequence, by name.
     pub async fn sources(&self) -> Result<Vec<(String, u64)>> {
+        Ok(self.source_progress().await?.into_iter().map(|source| (source.name, source.sequence)).collect())
+    }
+
+    /// The same, and how far a restore from the bucket would have each.
+    pub async fn source_progress(&self) -> Result<Vec<crate::SourceProgress>> {
         self.link().ask(&GetSources).await
     }
 

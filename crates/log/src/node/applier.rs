@@ -20,16 +20,19 @@ use silt_core::envelope::Format;
 use silt_core::error::SqlState;
 use silt_core::{Error, Lsn, Result};
 use silt_host::{Host, watch};
+use silt_store::Store;
 
+use super::checkpointed::CheckpointedSequences;
 use super::cluster::Cluster;
 use super::damage::aside_name;
 use super::history::{History, Totals};
-use super::raft::{LogId, RaftEntry, Types, genesis, snapshot_meta};
+use super::origin::read_origin;
+use super::raft::{LogId, RaftEntry, Types, genesis, log_id, snapshot_meta};
 use super::wal::Wal;
 use crate::messages::{Decided, FeedPage, SeenEntry};
 use crate::proposal::{Command, Reply};
 use crate::snapshot::{CatalogUpdate, LastWrites, SnapshotUpdate};
-use crate::{LogSettings, StateMachine};
+use crate::{LogSettings, Maintenance, StateMachine};
 
 pub(super) const IMAGE: Format = Format { name: "the state machine's snapshot", magic: *b"SLDG" };
 pub(super) const IMAGE_FILE: &str = "snapshot";
@@ -41,6 +44,9 @@ const MAX_TERMS: usize = 1024;
 pub(super) struct StateImage {
     pub last: LogId,
     pub state: StateMachine,
+    /// For each of its sources in order, the sequence that a restore would have. Only a snapshot has them.
+    #[serde(deserialize_with = "silt_core::version::since::<16, _, _>")]
+    checkpointed_sequences: Vec<u64>,
 }
 
 /// Cheap to clone.
@@ -70,6 +76,7 @@ pub(super) struct Applied {
     origin: (Lsn, Arc<Catalog>),
     /// The latest terms, by the first entry of each that was applied.
     terms: BTreeMap<Lsn, u64>,
+    pub sequences: CheckpointedSequences,
 }
 
 impl StateImage {
@@ -88,10 +95,28 @@ impl StateImage {
         }
     }
 
-    /// Saves an empty state, in place of a snapshot that is missing or damaged.
-    pub async fn create(host: &Host, cluster: &Cluster) -> Result<Self> {
-        let disk = host.disk.clone();
-        let image = Self { last: genesis(), state: StateMachine::with_limits(cluster.epoch, cluster.limits) };
+    pub fn empty(cluster: &Cluster) -> Self {
+        let state = StateMachine::with_limits(cluster.epoch, cluster.limits);
+        Self { last: genesis(), state, checkpointed_sequences: Vec::new() }
+    }
+
+    /// The state before the cluster's first entry. That of a restored cluster is in the store.
+    pub async fn first(store: &Store, cluster: &Cluster) -> Result<Self> {
+        if cluster.restores == 0 {
+            return Ok(Self::empty(cluster));
+        }
+        let origin = read_origin(store, cluster.restores).await?;
+        if origin.catalog.epoch != cluster.epoch {
+            return Err(Error::internal("the store belongs to another cluster than the log does. Check --store"));
+        }
+        let state = StateMachine::restored(origin, cluster.limits);
+        let checkpointed_sequences = state.sequences().values().copied().collect();
+        Ok(Self { last: log_id(0, state.lsn().0), state, checkpointed_sequences })
+    }
+
+    /// Saves it in place of a snapshot that is missing or damaged.
+    pub async fn create(self, host: &Host) -> Result<Self> {
+        let (disk, image) = (host.disk.clone(), self);
         let create = move || {
             if disk.open(IMAGE_FILE)?.is_some() {
                 disk.rename(IMAGE_FILE, &aside_name(&*disk, IMAGE_FILE)?)?;
@@ -104,10 +129,11 @@ impl StateImage {
 }
 
 impl Applied {
-    fn at(image: StateImage) -> Self {
+    fn at(mut image: StateImage) -> Self {
+        let sequences = CheckpointedSequences::load(&image.state, std::mem::take(&mut image.checkpointed_sequences));
         let origin = (image.state.lsn(), image.state.catalog().clone());
         let (history, terms) = (History::after(origin.0), BTreeMap::from([(origin.0, image.last.leader_id.term)]));
-        Self { history, at_checkpoint: image.clone(), now: image, checkpointed: None, origin, terms }
+        Self { history, at_checkpoint: image.clone(), now: image, checkpointed: None, origin, terms, sequences }
     }
 
     pub fn position(&self) -> SeenEntry {
@@ -177,6 +203,9 @@ impl Applied {
         let mut totals = Totals::of(&header.command, stamped.proposal.size_bytes());
         let writes = Vec::from_iter(header.command.batch_headers().map(|it| (it.table, it.hashes.len() as u64)));
         let is_routine = matches!(&header.command, Command::Maintain(command) if command.is_routine());
+        if let Command::Maintain(Maintenance::NoteMarked(checkpoint)) = header.command {
+            self.sequences.note_marked(checkpoint);
+        }
         state.set_steady_clock(stamped.tenure);
         state.set_clock(stamped.at);
         let (reply, decisions) = state.decide(header);
@@ -190,7 +219,10 @@ impl Applied {
         match state.catalog().open_checkpoint {
             same if same == open_checkpoint => {}
             // This entry began a checkpoint.
-            Some(_) => self.at_checkpoint = self.now.clone(),
+            Some(_) => {
+                let checkpointed_sequences = self.sequences.save(state);
+                self.at_checkpoint = StateImage { checkpointed_sequences, ..self.now.clone() };
+            }
             // This entry finished the open checkpoint.
             None => {
                 assert_eq!(
@@ -199,6 +231,7 @@ impl Applied {
                     "the state was kept when the checkpoint began"
                 );
                 self.origin = (self.at_checkpoint.state.lsn(), self.at_checkpoint.state.catalog().clone());
+                self.sequences.note_finished(&self.at_checkpoint.state);
                 self.checkpointed = Some(self.at_checkpoint.clone());
             }
         }

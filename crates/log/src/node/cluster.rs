@@ -4,6 +4,7 @@
 //! cluster, each tries to put a record with those ids in the bucket, and takes the winner's. A record that names other
 //! disks belongs to an earlier cluster, whose log is lost: starting afresh would silently drop its data, so they
 //! refuse. After that a node reads the record from its own disk or from a peer, and never needs the bucket.
+//! A restore leaves an [origin](super::origin) in the bucket, and the blank nodes then found the cluster that it describes.
 //!
 //! **A voter is known by name,** and not by address. A node that starts at a new address claims its voter id with a
 //! higher generation. The others store the claim before they answer it, and from then on ignore the old address, in
@@ -25,6 +26,7 @@ use silt_core::{Epoch, Error, NodeName, ObjectName, Result};
 use silt_host::Host;
 use silt_store::{PutOutcome, Store};
 
+use super::origin::{count_restores, read_origin};
 use super::raft::VoterId;
 use crate::Limits;
 
@@ -38,6 +40,9 @@ pub(super) struct Cluster {
     pub limits: Limits,
     /// Indexed by [`VoterId`].
     pub voters: Vec<Voter>,
+    /// How many restores have led to it.
+    #[serde(deserialize_with = "since::<16, _, _>")]
+    pub restores: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,8 +108,13 @@ impl Cluster {
         if let Some(twins) = voters.windows(2).find(|pair| pair[0].name == pair[1].name) {
             return Err(Error::internal(format!("two log nodes are called {}", twins[0].name)));
         }
-        let ours = Self { epoch: Epoch(host.random.next_u64()), limits, voters };
-        let (name, our_bytes) = (ObjectName::cluster(), Bytes::from(CLUSTER.encode(&ours)));
+        let restores = count_restores(store).await?;
+        let epoch = match restores {
+            0 => Epoch(host.random.next_u64()),
+            _ => read_origin(store, restores).await?.catalog.epoch,
+        };
+        let ours = Self { epoch, limits, voters, restores };
+        let (name, our_bytes) = (ObjectName::cluster_after(restores), Bytes::from(CLUSTER.encode(&ours)));
         // It is read first, because a store that ignores conditions would let the put replace another cluster's record.
         let bytes = match store.get_if_present(&name).await? {
             Some(bytes) => bytes,
@@ -118,7 +128,7 @@ impl Cluster {
         if 2 * theirs.voters.iter().filter(present).count() <= theirs.voters.len() {
             return Err(Error::internal(
                 "the bucket already holds a cluster, but the log nodes' disks are empty: refusing to start. \
-                 Bring back their disks, or use an empty bucket",
+                 Bring back their disks, or use an empty bucket. If they are lost, see docs/recovery.md",
             ));
         }
         store.check_conditional_puts(&name, bytes).await?;
@@ -239,9 +249,9 @@ impl IdentityFile {
     }
 }
 
-/// The epoch of the cluster that was founded in this store, unless its record is absent or damaged.
-pub async fn epoch_of(store: &Store) -> Result<Option<Epoch>> {
-    let bytes = store.get_if_present(&ObjectName::cluster()).await?.unwrap_or_default();
+/// The epoch of the cluster that was founded in this store after so many restores, unless its record is absent or damaged.
+pub async fn epoch_of(store: &Store, restores: u32) -> Result<Option<Epoch>> {
+    let bytes = store.get_if_present(&ObjectName::cluster_after(restores)).await?.unwrap_or_default();
     Ok(CLUSTER.decode_unless_damaged::<Cluster>(&bytes)?.map(|cluster| cluster.epoch))
 }
 

@@ -2,7 +2,7 @@
 
 use silt_formats::Record;
 
-use super::{applier, cluster, peers, raft, recovery, wal, witnesses};
+use super::{applier, cluster, origin, peers, raft, recovery, wal, witnesses};
 use crate::{FoldEverything, RenewLease, WarmOutput, messages, proposal};
 
 #[test]
@@ -24,6 +24,11 @@ fn raft_state() {
         .constant("files", [wal::VOTE_FILE, applier::IMAGE_FILE, cluster::IDENTITY_FILE].join("+"))
         .constant("watermark", wal::WATERMARK_FILE)
         .check();
+}
+
+#[test]
+fn origin() {
+    Record::stored("origin").envelope::<crate::CheckpointState>(origin::ORIGIN).check();
 }
 
 #[test]

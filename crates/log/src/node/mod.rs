@@ -5,6 +5,7 @@
 //! from any node, and the rest from the [`leader`].
 
 mod applier;
+mod checkpointed;
 mod cluster;
 mod damage;
 mod downloads;
@@ -14,6 +15,7 @@ mod handover;
 mod history;
 mod leader;
 mod new_chunks;
+mod origin;
 mod peers;
 mod raft;
 mod recovery;
@@ -39,12 +41,13 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use self::applier::{Applier, StateImage};
-use self::cluster::IdentityFile;
+use self::cluster::{Cluster, IdentityFile};
 pub use self::cluster::{check_store_features, epoch_of};
 use self::downloads::Downloads;
 use self::leader::Leadership;
+pub use self::origin::{count_restores, put_origin, read_origin};
 use self::peers::Peer;
-use self::raft::{Append, Types, VoterId, genesis};
+use self::raft::{Append, Types, VoterId};
 use self::recovery::Floor;
 use self::runtime::seeded;
 use self::stall::Stall;
@@ -211,13 +214,15 @@ impl LogNodeState {
 
         let image = StateImage::load(host, &cluster).await?;
         // Entries do not name their cluster. Only the snapshot does, or the mark of a disk that founded it.
-        let snapshot = image.as_ref().map(|it| it.last).or(identity_file.identity().is_founder().then(genesis));
+        let is_first = image.is_none() && identity_file.identity().is_founder();
+        let first = if is_first { Some(self.first_image(store, &cluster).await?) } else { None };
+        let snapshot = image.as_ref().or(first.as_ref()).map(|it| it.last);
         let wal = Wal::open(host, settings, snapshot).await?;
         self.wal.get_or_init(|| wal.clone());
         let floor = self.recover(voter_id, cluster.voters.len(), &wal).await?;
         let image = match image {
             Some(image) => image,
-            None => StateImage::create(host, &cluster).await?,
+            None => first.unwrap_or_else(|| StateImage::empty(&cluster)).create(host).await?,
         };
 
         let applier = Applier::new(host, settings, wal.clone(), cluster.voters.len(), image);
@@ -254,6 +259,16 @@ impl LogNodeState {
             heard_stranded: RwLock::default(),
         };
         Ok((Arc::new(voting), wal))
+    }
+
+    async fn first_image(&self, store: &Store, cluster: &Cluster) -> Result<StateImage> {
+        loop {
+            match StateImage::first(store, cluster).await {
+                Err(error) if error.is_retry() => tracing::warn!(%error, "cannot read the cluster's origin yet"),
+                outcome => return outcome,
+            }
+            sleep(recovery::ASK_TIMEOUT).await;
+        }
     }
 
     async fn catch_up(self: Arc<Self>, voting: Arc<Voting>, wal: Wal) -> Result<()> {

@@ -88,7 +88,7 @@ impl StateMachine {
         let catalog = &*self.catalog;
         Ok(match command {
             Maintenance::BeginJobs(_) | Maintenance::AbortStaging(_) | Maintenance::DropTemporarySchemas(_) => None,
-            Maintenance::SaveDeltaUse { .. } | Maintenance::Task(_) => None,
+            Maintenance::SaveDeltaUse { .. } | Maintenance::Task(_) | Maintenance::NoteMarked(_) => None,
             Maintenance::AnnounceOutput { job, output } => match &open_job(catalog, job)?.output {
                 Some(announced) => {
                     require(*announced == output, "the job has announced other output")?;

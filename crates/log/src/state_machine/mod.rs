@@ -99,6 +99,12 @@ pub struct CheckpointState {
     pub lsn: Lsn,
     pub catalog: Arc<Catalog>,
     pub sources: Vec<(String, u64)>,
+    /// The log's clock at that entry. A pin's manifest has none.
+    #[serde(deserialize_with = "silt_core::version::since::<16, _, _>")]
+    pub at: Option<UnixMillis>,
+    /// The same moment by the clock that markers age by.
+    #[serde(deserialize_with = "silt_core::version::since::<16, _, _>")]
+    pub steady_time: Option<UnixMillis>,
 }
 
 impl StateMachine {
@@ -123,6 +129,15 @@ impl StateMachine {
         }
     }
 
+    /// The state with which a restored cluster begins.
+    pub(crate) fn restored(origin: CheckpointState, limits: Limits) -> Self {
+        let CheckpointState { lsn, catalog, sources, at, steady_time } = origin;
+        let mut state = Self::with_limits(catalog.epoch, limits);
+        catalog.tables.keys().for_each(|&table| state.recent.note_every_key(lsn, table));
+        let (now, steady) = (at.unwrap_or(UnixMillis::ZERO), steady_time.map(SteadyClock::starting_at));
+        Self { lsn, now, steady, catalog, sources: sources.into_iter().collect(), ..state }
+    }
+
     /// The last entry that it has decided.
     pub fn lsn(&self) -> Lsn {
         self.lsn
@@ -142,7 +157,12 @@ impl StateMachine {
 
     /// The state to save in a checkpoint. The last entry must be the one that began the checkpoint.
     pub fn checkpoint_state(&self) -> CheckpointState {
-        CheckpointState { lsn: self.lsn, catalog: self.catalog.clone(), sources: self.sources() }
+        let (at, steady_time) = (Some(self.now), self.steady.map(|clock| clock.now()));
+        CheckpointState { lsn: self.lsn, catalog: self.catalog.clone(), sources: self.sources(), at, steady_time }
+    }
+
+    pub(crate) fn sequences(&self) -> &OrdMap<String, u64> {
+        &self.sources
     }
 
     /// Advances the clock to the time that the leader stamped on the next entry. The clock never goes back.

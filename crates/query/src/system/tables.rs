@@ -359,10 +359,11 @@ impl RowSource {
     }
 
     async fn sources(&self) -> Result<Vec<SystemRow>> {
-        let sources = self.node.log().sources().await?;
-        let rows = sources.iter().filter_map(|(stored, sequence)| {
-            let (role, name) = role_and_source_name(stored);
-            self.sees_work_of(role).then(|| row![name, *sequence, self.access().name_of(role)])
+        let sources = self.node.log().source_progress().await?;
+        let rows = sources.iter().filter_map(|source| {
+            let (role, name) = role_and_source_name(&source.name);
+            let row = || row![name, source.sequence, self.access().name_of(role), source.checkpointed_sequence];
+            self.sees_work_of(role).then(row)
         });
         Ok(rows.collect())
     }

@@ -1,4 +1,4 @@
-//! A cluster on one machine: `silt up`, `status`, `settings`, `scale`, `start` and `down`.
+//! A cluster on one machine: `silt up`, `status`, `settings`, `scale`, `start`, `down` and `restore`.
 //!
 //! ```text
 //! D/cluster.json     what should run, and how          see `plan`
@@ -14,6 +14,7 @@ pub mod autoscale;
 mod daemon;
 mod plan;
 mod readiness;
+mod restore;
 mod scale;
 mod show_settings;
 mod status;
@@ -26,6 +27,7 @@ use anyhow::{Context, Result, ensure};
 use silt_core::catalog::Role;
 
 use self::plan::ClusterSpec;
+pub use self::restore::RestoreCommand;
 pub use self::scale::ScaleCommand;
 pub use self::show_settings::ShowSettings;
 pub use self::status::Status;

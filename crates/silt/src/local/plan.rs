@@ -44,7 +44,7 @@ pub struct ClusterSpec {
     /// What the autoscaler keeps `query_nodes` within, if there is one.
     #[serde(default)]
     pub autoscale: Option<AutoscaleRange>,
-    /// `local`, `emulator` or an `s3://` URL.
+    /// `local`, `emulator`, an `s3://` URL, or the folder of a store that was restored in place.
     pub store: String,
     /// Where that URL points: the endpoint and region. Secrets are not kept.
     pub store_variables: BTreeMap<String, String>,
@@ -233,7 +233,7 @@ impl ClusterSpec {
     }
 
     /// A variable without a value is one that the node must not inherit.
-    fn store_and_variables(&self) -> (String, Vec<(String, Option<String>)>) {
+    pub fn store_and_variables(&self) -> (String, Vec<(String, Option<String>)>) {
         match self.store.as_str() {
             "local" => (self.dir.join("store").display().to_string(), vec![]),
             "emulator" => {

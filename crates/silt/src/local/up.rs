@@ -97,7 +97,14 @@ fn parse_autoscale(text: &str) -> Result<Autoscale, String> {
 
 fn parse_store(text: &str) -> Result<String, &'static str> {
     let known = matches!(text, "local" | "emulator") || text.strip_prefix("s3://").is_some_and(|rest| !rest.is_empty());
-    if known { Ok(text.trim_end_matches('/').into()) } else { Err("expected local, emulator or s3://bucket/prefix") }
+    if known {
+        return Ok(text.trim_end_matches('/').into());
+    }
+    // The store of another cluster's folder, which `silt restore` takes over.
+    let holds_cluster = |folder: &PathBuf| folder.join(ObjectName::cluster().as_str()).is_file();
+    let folder = std::fs::canonicalize(text).ok().filter(holds_cluster);
+    let expected = "expected local, emulator or s3://bucket/prefix, or to restore, the folder of a store";
+    folder.map(|folder| folder.display().to_string()).ok_or(expected)
 }
 
 fn parse_location(text: &str) -> silt_core::Result<String> {
@@ -142,6 +149,17 @@ impl Up {
         println!("Silt is up: 3 log, {} delta and {} query nodes. To connect:\n", plan.delta_nodes, plan.query_nodes);
         println!("  psql -h 127.0.0.1 -p {} -U silt silt", plan.port);
         Ok(())
+    }
+
+    /// The cluster that it would make, if its folder has none yet. Nothing is written.
+    pub(super) async fn plan_new(&self) -> Result<ClusterSpec> {
+        let dir = &self.cluster.dir;
+        ensure!(
+            ClusterSpec::find(dir)?.is_none(),
+            "there is a cluster in {0} already. Give a new --dir, or start that one with `silt up --dir {0}`",
+            dir.display()
+        );
+        self.create(self.overrides.read()?.unwrap_or_default()).await
     }
 
     async fn create(&self, overrides: Vec<String>) -> Result<ClusterSpec> {

@@ -72,7 +72,7 @@ pub struct Cluster {
     /// Cleans up when its input closes, which the kernel sees to if this process dies.
     janitor: Child,
     _ports: TcpListener,
-    _turn: SemaphorePermit<'static>,
+    _turn: Option<SemaphorePermit<'static>>,
 }
 
 impl Cluster {
@@ -89,7 +89,17 @@ impl Cluster {
 
     /// A folder and ports, with nothing running yet.
     pub async fn prepare(options: &[&str]) -> Self {
-        let turn = TURNS.acquire().await.unwrap();
+        Self::prepare_in(Some(TURNS.acquire().await.unwrap()), options).await
+    }
+
+    /// The same for a test's further cluster, which shares this one's turn.
+    pub async fn prepare_another(&self, options: &[&str]) -> Self {
+        let mut another = Self::prepare_in(None, options).await;
+        another.variables.clone_from(&self.variables);
+        another
+    }
+
+    async fn prepare_in(turn: Option<SemaphorePermit<'static>>, options: &[&str]) -> Self {
         let (port, ports) = eventually("free ports", async || claim_ports()).await;
         let dir = tempfile::Builder::new().prefix("silt-test-").tempdir().unwrap().keep();
         let janitor = std::process::Command::new("sh")
@@ -127,6 +137,12 @@ impl Cluster {
     /// Starts whatever is stopped, and returns when every node is up.
     pub async fn up(&self) {
         self.silt(&Vec::from_iter(["up"].into_iter().chain(self.options.iter().map(String::as_str)))).await;
+    }
+
+    /// `silt restore --in-place`, with these arguments and the options of [`Self::up`].
+    pub async fn try_restore(&self, arguments: &[&str]) -> Output {
+        let options = Vec::from_iter(self.options.iter().map(String::as_str));
+        self.try_silt(&[&["restore", "--in-place"], arguments, &options].concat()).await
     }
 
     pub async fn down(&self) {

@@ -52,6 +52,7 @@ mod query_cost;
 mod quoting;
 mod races;
 mod repeatable_writes;
+mod restores;
 mod reuse;
 mod revoked_logins;
 mod rollups;

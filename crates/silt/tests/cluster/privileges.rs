@@ -274,7 +274,7 @@ async fn roles_neither_share_sources_nor_see_each_others_work() {
         rows(client, &numbered(key)).await;
     }
     assert_eq!(rows(&admin, "SELECT k FROM t ORDER BY k").await, ["1", "2", "3"]);
-    assert_eq!(rows(&ann, "SELECT * FROM silt.sources").await, ["s|1|ann"]);
+    assert_eq!(rows(&ann, "SELECT name, sequence, role FROM silt.sources").await, ["s|1|ann"]);
     assert_eq!(rows(&admin, "SELECT role FROM silt.sources ORDER BY 1").await, ["ann", "silt"]);
     let sizes = "SELECT name FROM silt.tables UNION SELECT table_name FROM silt.files UNION SELECT table_name FROM silt.tablets";
     assert_eq!(rows(&ann, sizes).await, ["t"]);

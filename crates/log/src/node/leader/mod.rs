@@ -121,8 +121,8 @@ pub(super) fn serve(node: &Arc<LogNodeState>, routes: &mut Routes) {
     });
     routes.on(node, |node, _: GetSources| async move {
         let LeaderContext { node: voting, leadership } = node.voting()?.lead()?;
-        let state = voting.read(leadership.term, &leadership.reads, |applied| applied.state().clone()).await?;
-        Ok(state.sources())
+        let reading = voting.read(leadership.term, &leadership.reads, |it| (it.state().clone(), it.sequences.clone()));
+        reading.await.map(|(state, sequences)| sequences.progress(&state))
     });
     routes.on(node, |node, IsResend(source)| async move {
         let LeaderContext { node: voting, leadership } = node.voting()?.lead()?;

@@ -6,14 +6,11 @@
 
 use std::sync::atomic::Ordering;
 
-use silt_core::catalog::{Member, MemberState, Role};
+use silt_core::catalog::{Member, Role};
 use silt_core::{Error, Result};
 
 use super::LeaderContext;
 use crate::Maintenance;
-
-/// Every connection to it is refused.
-const NOWHERE: &str = "0.0.0.0:0";
 
 impl LeaderContext {
     /// The commands that are needed next. The log nodes come last, because their old addresses are what shows the move.
@@ -22,8 +19,11 @@ impl LeaderContext {
             return Vec::new();
         }
         let catalog = self.node.applier.applied().state().catalog().clone();
-        let (log_nodes, others): (Vec<_>, Vec<_>) =
-            catalog.members.values().filter(|member| member.rpc != NOWHERE).partition(|it| it.role == Role::Log);
+        let (log_nodes, others): (Vec<_>, Vec<_>) = catalog
+            .members
+            .values()
+            .filter(|member| member.rpc != Member::NOWHERE)
+            .partition(|it| it.role == Role::Log);
         let voters = self.node.identity_file.cluster().map_or(Vec::new(), |cluster| cluster.voters);
         let has_stayed =
             |member: &Member| voters.iter().any(|it| it.name == member.name && it.claim.address == member.rpc);
@@ -31,10 +31,7 @@ impl LeaderContext {
             self.leadership.has_own_addresses.store(true, Ordering::Relaxed);
             return Vec::new();
         }
-        let forget = |member: &Member| {
-            let (rpc, http) = (NOWHERE.to_owned(), NOWHERE.to_owned());
-            Maintenance::PutMember(Member { state: MemberState::Down, rpc, http, sql: None, ..member.clone() })
-        };
+        let forget = |member: &Member| Maintenance::PutMember(member.without_address());
         Vec::from_iter(if others.is_empty() { log_nodes } else { others }.into_iter().map(|member| forget(member)))
     }
 
