@@ -35,6 +35,9 @@ scans with reuse off, and each pair was compared. The changes are an `UPDATE` of
 With no changes, a read does not follow the table's size. **On a small table that has just changed, the rollup loses to the fused scan.** The
 rollup's estimate of its memory was 244 KB at both sizes. Nothing has been measured optimised, under the benchmark's stream, or against a roofline.
 
+Two bugs were planted, one at a time: a part that had only gained tombstones was skipped, and a group that emptied was kept. The first test of
+`cluster/rollups.rs` caught each.
+
 ## Wrong guesses
 
 - At first any `TIMESTAMPTZ` in the plan tied a rollup to UTC. A view that a renaming has rewritten projects every column, so it stopped serving other
@@ -49,4 +52,4 @@ rollup's estimate of its memory was 244 KB at both sizes. Nothing has been measu
 2. **Runs in the store, and holders,** so that a rollup is built once, on many nodes, and outlives a restart. A change to a column that the view does not use should not rebuild it.
 3. **Use by queries of the table,** with coarser groups, windows and joins below the aggregate, and a line in `EXPLAIN`. `Rollups::answer` is the place. Its plans should then be cached.
 4. **A threshold for `min` and `max`,** which now keep every value; results made only for the groups that changed; and one advance shared by concurrent readers.
-5. Rollups in the simulation and under `silt chaos`, with planted bugs.
+5. Rollups in the simulation and under `silt chaos`, with more planted bugs.

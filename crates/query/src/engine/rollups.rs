@@ -37,8 +37,11 @@ impl Engine {
             let state = engine.0.sessions.for_query(&query.settings);
             let relations = Relations::new(engine.sources(), &state, &query.settings, scope.as_ref());
             let (plan, _) = planner::plan(syntax, &[], &relations)?;
-            if relations.depends_on_session() || relations.named().all.is_empty() {
-                return Err(cannot_keep("it must depend on stored tables alone"));
+            if relations.depends_on_session() {
+                return Err(cannot_keep("it depends on the time, on the connection or on a system table"));
+            }
+            if relations.named().all.is_empty() {
+                return Err(cannot_keep("it reads no table"));
             }
             RollupDefinition::check(&plan)
         });
