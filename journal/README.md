@@ -17,6 +17,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [Read-modify-write is validated by key](guards-by-key.md), and [what a statement does when its guard fails](when-to-hold.md)
 - [What a blind write may promise](what-blind-writes-promise.md): its count, old defaults, reloads, locks, the right to replace, and a staging table's keys
 - [Enforcing `CHECK`, and refusing foreign keys](check-constraints.md)
+- [Following PostgreSQL](following-postgresql.md): one commit for the copy, and what the stream does not tell
 - [Reading `COPY`](copy-and-buffers.md), and [a session that nothing can hurt](sessions.md)
 - The log: [recovery](log-recovery.md), [admission](log-admission.md) and [speed](log-speed.md)
 - [One reader for files](one-reader-for-files.md): dialects, ambiguity, and keys that must not be rounded

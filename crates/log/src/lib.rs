@@ -41,7 +41,7 @@ pub use self::record::{Feed, Record, Step};
 pub use self::report::{CacheReport, DeltaReport, DeltaUse, LoadPhase, LoadProgress, Progress, Report, Reports};
 pub use self::settings::LogSettings;
 pub use self::snapshot::Snapshot;
-pub use self::state_machine::{CheckpointState, Limits, StateMachine, check_unchanged, create_task, open_load};
+pub use self::state_machine::{CheckpointState, Limits, StateMachine, check_unchanged, open_load};
 pub use self::transaction::{
     CommitRequest, Conflict, Growth, LockId, Op, Outcome, ReadSet, ReadSetKind, SourcePosition, SourceProgress,
     StagingId, sequence_gone, too_busy,

@@ -138,7 +138,8 @@ impl Node {
         let transactions = TransactionManager::new(engine.clone(), self.host.clone(), txn);
         let loader = self.loader(log.clone(), resources.load_cores);
         silt_statements::serve_loads(&transactions, loader, resources.external_stores, routes);
-        let (me, workers) = (self.member.clone(), TaskWorkers::default());
+        let (me, mut workers) = (self.member.clone(), TaskWorkers::default());
+        silt_source::add_worker(&mut workers, transactions.clone());
         let keeper = engine.clone();
         let running = async move {
             tokio::select! {

@@ -25,6 +25,8 @@ pub(crate) struct Rights {
     /// The catalog as it is now, if the query reads an older snapshot. A `REVOKE` must take effect at once even then.
     present: Option<Arc<Catalog>>,
     unchecked_read: Option<RelationName>,
+    /// The catalog of the snapshot whose rows a transaction's query reads.
+    stored: Option<Arc<Catalog>>,
 }
 
 impl Rights {
@@ -39,7 +41,8 @@ impl Rights {
             query.settings.check_login(&present.as_deref().unwrap_or(scope.snapshot.catalog()).access)?;
         }
         let unchecked_read = query.scope.as_ref().and_then(|scope| scope.unchecked_read.clone());
-        Ok(Self { role, present, unchecked_read })
+        let stored = query.scope.as_ref().map(|scope| scope.snapshot.catalog().clone());
+        Ok(Self { role, present, unchecked_read, stored })
     }
 
     /// Whether the role could itself read whatever its query reads through views. If not, `EXPLAIN` must show no values.
@@ -52,6 +55,10 @@ impl Rights {
     pub fn check(&self, reads: &BTreeSet<RelationRead>, catalog: &Catalog) -> Result<()> {
         for read in reads {
             self.check_read(read, catalog)?;
+            if let Some(&Relation::Table(table)) = catalog.names.get(&read.name) {
+                catalog.check_copied(table)?;
+                self.stored.iter().try_for_each(|stored| stored.check_copied(table))?;
+            }
             if let Some(present) = self.present.as_ref().filter(|present| !present.access.is_superuser(self.role)) {
                 self.check_still_allowed(read, catalog, present)?;
             }

@@ -157,6 +157,9 @@ impl Workspace {
         self.writes.refuse_if_loaded(table)?;
         self.check_repeatable(table, false)?;
         if let Some(view) = &self.view {
+            if needed != Privileges::SELECT {
+                view.catalog().check_not_fed(table.id, self.claim.map(|claim| claim.task))?;
+            }
             self.writes.note_schema(table, view.snapshot());
         }
         if self.role == RoleId::ADMIN {

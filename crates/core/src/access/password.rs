@@ -26,17 +26,22 @@ pub struct Verifier {
 /// If SQL text may be setting a password, returns the part of it that is safe to show.
 ///
 /// The text may be malformed, or a role's statement may be buried in another, so this does not parse it. It looks for the
-/// word `PASSWORD` before a string, or anywhere after the word `ROLE` or `USER` in a `CREATE` or `ALTER`.
+/// word `PASSWORD` before a string, or anywhere after the word `ROLE` or `USER` in a `CREATE` or `ALTER`, and for the URL of a source.
 pub fn before_password(sql: &str) -> Option<&str> {
-    const WORD: &str = "password";
     let lower = sql.to_ascii_lowercase();
+    let url_ends = ["postgres://", "postgresql://"].map(|scheme| Some(lower.find(scheme)? + scheme.len()));
+    url_ends.into_iter().chain([end_of_keyword(&lower)]).flatten().min().map(|end| &sql[..end])
+}
+
+fn end_of_keyword(lower: &str) -> Option<usize> {
+    const WORD: &str = "password";
     let words = || lower.split(|next: char| !next.is_ascii_alphanumeric() && next != '_').filter(|it| !it.is_empty());
     let mut ends = lower.match_indices(WORD).map(|(at, _)| at + WORD.len()).peekable();
     ends.peek()?;
     let defines_a_role = words().zip(words().skip(1)).any(|pair| matches!(pair, ("create" | "alter", "role" | "user")));
     let is_before_string =
         |end: usize| ["'", "e'", "u&'", "$"].iter().any(|it| lower[end..].trim_start().starts_with(it));
-    ends.find(|&end| defines_a_role || is_before_string(end)).map(|end| &sql[..end])
+    ends.find(|&end| defines_a_role || is_before_string(end))
 }
 
 #[cfg(test)]
@@ -47,6 +52,7 @@ mod tests {
     fn text_is_cut_only_where_a_password_may_follow() {
         assert_eq!(before_password("CREAT USER a Password 'x'"), Some("CREAT USER a Password"));
         assert_eq!(before_password("é; alter role a password /* */ x"), Some("é; alter role a password"));
+        assert_eq!(before_password("CREAT SOURCE s 'postgres://a:b@c'"), Some("CREAT SOURCE s 'postgres://"));
         assert_eq!(before_password("SELECT password FROM users"), None);
     }
 }

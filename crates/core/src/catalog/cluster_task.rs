@@ -20,6 +20,10 @@ use serde::{Deserialize, Serialize};
 use crate::error::SqlState;
 use crate::{ClusterTaskId, Error, NodeName, Result};
 
+/// Every node holds them all in its catalog.
+const MAX_TASKS: usize = 16_384;
+const MAX_KIND_BYTES: usize = 64;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterTask {
     pub id: ClusterTaskId,
@@ -66,6 +70,14 @@ impl ClusterTasks {
     /// A task that is yet to be put in the catalog.
     pub fn draft(&self, kind: &str) -> ClusterTask {
         ClusterTask { id: self.next_id, kind: kind.to_owned(), node: None, generation: 0 }
+    }
+
+    /// The edit that makes a task, whose id is the next. DDL that needs a task makes it with its own edits.
+    pub fn create(&self, kind: &str) -> Result<ClusterTaskEdit> {
+        if self.by_id.len() >= MAX_TASKS || kind.len() > MAX_KIND_BYTES {
+            return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, format!("a cluster has at most {MAX_TASKS} tasks")));
+        }
+        Ok(ClusterTaskEdit::Put(Arc::new(self.draft(kind))))
     }
 
     /// The task, if this is its latest generation.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Annotations, Catalog, Checkpoint, ClusterTaskEdit, File, HeatMap, Job, JobOutput, Load, Member, Namespace, Pin,
-    Relation, Retired, Rosters, Split, Table, Tablet, UnusedSequence, View,
+    Relation, Retired, Rosters, SourceEdit, Split, Table, Tablet, UnusedSequence, View,
 };
 use crate::access::AccessEdit;
 use crate::{
@@ -164,6 +164,7 @@ pub enum Edit {
     SetObjectors(BTreeSet<NodeName>),
     Task(ClusterTaskEdit),
     SetForeignKeys(ForeignKeys),
+    Source(SourceEdit),
 }
 
 impl Catalog {
@@ -320,6 +321,7 @@ impl Catalog {
                 self.members.remove(name);
             }
             Edit::Task(edit) => self.tasks.apply(edit),
+            Edit::Source(edit) => self.sources.apply(edit),
             Edit::SetForeignKeys(choice) => self.foreign_keys = *choice,
             Edit::SetFolding(on) => self.folding = *on,
             Edit::SetRosters(rosters) => self.rosters = rosters.clone(),

@@ -19,6 +19,7 @@ mod roster;
 mod rules;
 mod search_path;
 mod shared_sequences;
+mod source;
 mod tablet;
 
 use std::collections::BTreeSet;
@@ -40,6 +41,10 @@ pub use self::relation::{Annotations, OnCommit, View};
 pub use self::roster::{Duty, NextRoster, ReplicaGroup, Roster, Rosters};
 pub use self::rules::Rules;
 pub use self::search_path::{SearchPath, TemporarySchema, refuse_system_schema};
+pub use self::source::{
+    DatabaseSource, DatabaseSources, FirstCopy, OriginColumn, OriginTable, SecretUrl, SourceEdit, SourceOrigin,
+    SourceState,
+};
 pub use self::tablet::{Job, JobOutput, Split, Tablet};
 use crate::access::Access;
 use crate::{
@@ -113,6 +118,8 @@ pub struct Catalog {
     /// The clusters that had this store before, each restored from the last. Their objects are now this one's, to keep or delete.
     #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
     pub ancestors: Vec<Epoch>,
+    #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
+    pub sources: DatabaseSources,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -239,6 +246,7 @@ impl Catalog {
             ancestors: Vec::new(),
             heat: HeatMap::default(),
             tasks: ClusterTasks::default(),
+            sources: DatabaseSources::default(),
             next: NextIds { table: TableId(1), tablet: TabletId(1), job: JobId(1), view: 0 },
         }
     }

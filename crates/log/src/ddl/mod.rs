@@ -8,6 +8,7 @@ mod dependents;
 mod naming;
 mod premise;
 mod sequence;
+mod source;
 
 use std::sync::Arc;
 
@@ -27,6 +28,7 @@ use self::naming::check_free;
 pub(crate) use self::naming::drop_schema;
 pub use self::premise::Premise;
 pub use self::sequence::SequenceDdl;
+pub use self::source::SourceDdl;
 use crate::AccessDdl;
 use crate::bounds::check_edit;
 
@@ -79,6 +81,7 @@ pub enum Ddl {
     },
     Naming(NamingDdl),
     Sequence(SequenceDdl),
+    Source(SourceDdl),
 }
 
 impl Ddl {
@@ -165,6 +168,7 @@ impl Ddl {
             Self::RewriteView { name, .. } => {
                 Err(Error::retry(format!("view \"{name}\" was changed meanwhile; nothing was written")))
             }
+            Self::Source(_) => SourceDdl::authorize(catalog, role),
             Self::Access(_) | Self::Naming(_) | Self::Sequence(_) => access.acting(role).map(drop),
         }
     }
@@ -234,6 +238,7 @@ impl Ddl {
             Self::Access(ddl) => Ok(ddl.edits(catalog, role)?.into_iter().map(Edit::Access).collect()),
             Self::Naming(ddl) => ddl.edits(catalog, role),
             Self::Sequence(ddl) => ddl.edits(catalog, role),
+            Self::Source(ddl) => ddl.edits(catalog),
         }
     }
 }

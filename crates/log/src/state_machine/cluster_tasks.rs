@@ -3,20 +3,15 @@
 use std::sync::Arc;
 
 use silt_core::catalog::{Catalog, ClusterTask, ClusterTaskEdit, Role};
-use silt_core::error::SqlState;
-use silt_core::{Error, NodeName, Result};
+use silt_core::{NodeName, Result};
 
 use super::checks::{distinct, require};
 use crate::TaskCommand;
 
-/// Every node holds them all in its catalog.
-const MAX_TASKS: usize = 16_384;
-const MAX_KIND_BYTES: usize = 64;
-
 pub(super) fn task_edits(catalog: &Catalog, command: TaskCommand) -> Result<Vec<ClusterTaskEdit>> {
     let tasks = &catalog.tasks;
     match command {
-        TaskCommand::Create { kind } => Ok(vec![create_task(catalog, &kind)?]),
+        TaskCommand::Create { kind } => Ok(vec![tasks.create(&kind)?]),
         TaskCommand::Assign(moves) => {
             require(distinct(moves.iter().map(|(from, _)| from.task)), "a task is assigned twice")?;
             let is_query_node = |name| catalog.members.get(name).is_some_and(|member| member.role == Role::Query);
@@ -34,14 +29,6 @@ pub(super) fn task_edits(catalog: &Catalog, command: TaskCommand) -> Result<Vec<
             Ok(Vec::from_iter(tasks.by_id.contains_key(&task).then_some(ClusterTaskEdit::Remove(task))))
         }
     }
-}
-
-/// The edit that makes a task, whose id is the catalog's next. DDL that needs a task makes it with its own edits.
-pub fn create_task(catalog: &Catalog, kind: &str) -> Result<ClusterTaskEdit> {
-    if catalog.tasks.by_id.len() >= MAX_TASKS || kind.len() > MAX_KIND_BYTES {
-        return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, format!("a cluster has at most {MAX_TASKS} tasks")));
-    }
-    Ok(ClusterTaskEdit::Put(Arc::new(catalog.tasks.draft(kind))))
 }
 
 fn next_generation(task: &ClusterTask, node: &NodeName) -> ClusterTaskEdit {

@@ -12,7 +12,7 @@ use silt_core::access::{AccessEdit, RoleId, role_and_source_name};
 use silt_core::catalog::{Catalog, Edit};
 use silt_core::change::KeyHashes;
 use silt_core::error::SqlState;
-use silt_core::{ColumnDefault, Error, Lsn, Result, SchemaVersion, SequenceId, TableId};
+use silt_core::{ClusterTaskId, ColumnDefault, Error, Lsn, Result, SchemaVersion, SequenceId, TableId};
 
 use super::StateMachine;
 use super::checks::require;
@@ -175,12 +175,15 @@ impl StateMachine {
         let mut plan = CommitPlan { catalog: self.catalog.clone(), decisions: Vec::new(), cost: CommitCost::default() };
         let mut aliases: Vec<(TableId, TableId)> = Vec::new();
         let mut actor = RoleId::ADMIN;
+        let task =
+            commit.ops.iter().find_map(|op| if let Op::CheckClaim(claim) = op { Some(claim.task) } else { None });
         for op in &commit.ops {
             let id_of =
                 |named: TableId| aliases.iter().rfind(|(alias, _)| *alias == named).map_or(named, |(_, id)| *id);
             let resolve = |named: TableId, schema| {
                 let id = id_of(named);
                 let current = plan.catalog.tables.get(&id).is_some_and(|table| table.schema.version == schema);
+                plan.catalog.check_not_fed(id, task)?;
                 if current { Ok(id) } else { Err(schema_changed(named)) }
             };
             match op {
@@ -202,6 +205,7 @@ impl StateMachine {
                         plan.cost.add(&plan.catalog, &edits)?;
                     }
                     for edit in edits {
+                        check_not_fed(&plan.catalog, &edit, task)?;
                         if let (Ddl::CreateTable { alias, .. }, Edit::CreateTable { table, .. }) = (&**ddl, &edit) {
                             aliases.push((*alias, *table));
                         }
@@ -243,6 +247,7 @@ impl StateMachine {
                     let is_first = plan.decisions.iter().all(|it| matches!(it, Decision::Edit(_)));
                     require(is_first, "a load comes before its transaction's writes")?;
                     for edit in self.load_commit(&plan.catalog, *load, actor)? {
+                        check_not_fed(&plan.catalog, &edit, task)?;
                         Arc::make_mut(&mut plan.catalog).apply(self.lsn, &edit);
                         plan.decisions.push(Decision::Edit(edit));
                     }
@@ -341,6 +346,17 @@ impl StateMachine {
         if self.stagings.remove(&id).is_some() {
             decisions.push(Decision::AbortStaged(id));
         }
+    }
+}
+
+/// Only a source's own task may change the rows or the columns of its tables.
+fn check_not_fed(catalog: &Catalog, edit: &Edit, task: Option<ClusterTaskId>) -> Result<()> {
+    match edit {
+        Edit::AlterTable { table, .. }
+        | Edit::TruncateTable { table }
+        | Edit::DropTable { table }
+        | Edit::CommitLoad { table, .. } => catalog.check_not_fed(*table, task),
+        _ => Ok(()),
     }
 }
 

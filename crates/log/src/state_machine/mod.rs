@@ -37,7 +37,6 @@ use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Catalog, Rules};
 use silt_core::{Epoch, Lsn, NodeName, TableId, UnixMillis};
 
-pub use self::cluster_tasks::create_task;
 pub(crate) use self::commit::Staging;
 pub use self::load::{check_unchanged, open_load};
 use self::recent::RecentWrites;

@@ -192,7 +192,7 @@ fn is_command(mut words: StatementWords<'_>) -> bool {
         return true;
     }
     words.next();
-    if words.eat_any(&["role", "user", "group", "owned", "default privileges", "schema", "sequence"]) {
+    if words.eat_any(&["role", "user", "group", "owned", "default privileges", "schema", "sequence", "source"]) {
         return true;
     }
     // A column may be called `owner`, as in `RENAME owner TO keeper`, so the words must come right after the name.

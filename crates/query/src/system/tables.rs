@@ -15,8 +15,8 @@ use datafusion::physical_plan::ExecutionPlan;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use itertools::Itertools;
-use silt_core::access::{Access, Privileges, denied, role_and_source_name};
-use silt_core::catalog::{Duty, Tablet};
+use silt_core::access::{Access, Privileges, RoleId, denied, role_and_source_name};
+use silt_core::catalog::{DatabaseSource, Duty, Tablet};
 use silt_core::{RelationName, Result};
 use silt_exec::settings::QuerySettings;
 use silt_rollup::RollupStatus;
@@ -362,10 +362,18 @@ impl RowSource {
         let sources = self.node.log().source_progress().await?;
         let rows = sources.iter().filter_map(|source| {
             let (role, name) = role_and_source_name(&source.name);
-            let row = || row![name, source.sequence, self.access().name_of(role), source.checkpointed_sequence];
-            self.sees_work_of(role).then(row)
+            let (role_name, none) = (self.access().name_of(role), None::<&str>);
+            let row = || row![name, source.sequence, role_name, source.checkpointed_sequence, "client", none, none];
+            (self.sees_work_of(role) && !name.starts_with(DatabaseSource::POSITION_PREFIX)).then(row)
         });
-        Ok(rows.collect())
+        let databases = self.stored().sources.by_task.values().filter(|_| self.sees_work_of(RoleId::ADMIN));
+        let databases = databases.map(|source| {
+            let (name, role) = (source.position_name(), self.access().name_of(RoleId::ADMIN));
+            let progress = sources.iter().find(|it| it.name == name);
+            let (position, saved) = progress.map(|it| (it.sequence, it.checkpointed_sequence)).unzip();
+            row![source.name.as_str(), position, role, saved, "postgres", source.shown_state(), source.error.as_deref()]
+        });
+        Ok(rows.chain(databases).collect())
     }
 
     async fn jobs(&self) -> Result<Vec<SystemRow>> {

@@ -15,6 +15,7 @@ mod not_null;
 mod rekey;
 mod reshaping;
 pub(crate) mod sequence;
+mod source;
 mod table;
 mod temporary;
 mod tokens;
@@ -163,6 +164,9 @@ pub(crate) fn define_from_text<'a>(
         if let Some(request) = sequence::parse(&mut tokens)? {
             return sequence::perform(workspace, request, bindings).await;
         }
+        if let Some(request) = source::parse(&mut tokens)? {
+            return source::perform(workspace, request, bindings).await;
+        }
         match naming::parse(&mut tokens)? {
             Some(request) => naming::perform(workspace, request, bindings).await,
             None => access::define(workspace, tokens, bindings).await,
@@ -173,7 +177,10 @@ pub(crate) fn define_from_text<'a>(
 /// Reads a statement as [`define_from_text`] does, but looks up none of its names.
 pub(crate) fn check_syntax(sql: &str) -> Result<()> {
     let mut tokens = Tokens::of(sql)?;
-    if sequence::parse(&mut tokens)?.is_none() && naming::parse(&mut tokens)?.is_none() {
+    if sequence::parse(&mut tokens)?.is_none()
+        && source::parse(&mut tokens)?.is_none()
+        && naming::parse(&mut tokens)?.is_none()
+    {
         access::parser::parse(tokens, None)?;
     }
     Ok(())

@@ -1,0 +1,269 @@
+//! A connection to PostgreSQL, for SQL and replication alike. Every value comes as text.
+//!
+//! No error quotes the URL, which may hold a password.
+
+use std::time::Duration;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use percent_encoding::percent_decode_str;
+use postgres_protocol::authentication::md5_hash;
+use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
+use postgres_protocol::message::frontend;
+use silt_core::catalog::SecretUrl;
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use url::Url;
+
+pub(crate) const APPLICATION_NAME: &str = "silt";
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+const READ_BYTES: usize = 256 << 10;
+const MAX_MESSAGE_BYTES: usize = 128 << 20;
+
+/// These make the copy and the log spell each value alike and in full, whatever the role's own settings are.
+const SESSION: [(&str, &str); 12] = [
+    ("application_name", APPLICATION_NAME),
+    ("client_encoding", "UTF8"),
+    ("DateStyle", "ISO"),
+    ("IntervalStyle", "postgres"),
+    ("TimeZone", "UTC"),
+    ("extra_float_digits", "3"),
+    ("bytea_output", "hex"),
+    ("search_path", "pg_catalog"),
+    ("row_security", "off"),
+    ("statement_timeout", "0"),
+    ("default_transaction_read_only", "off"),
+    ("idle_in_transaction_session_timeout", "0"),
+];
+
+/// What is left to read of one message.
+pub(crate) struct OriginMessage(pub Bytes);
+
+impl OriginMessage {
+    pub fn bytes(&mut self, count: usize) -> Result<Bytes> {
+        if count <= self.0.len() { Ok(self.0.split_to(count)) } else { Err(malformed()) }
+    }
+
+    pub fn u8(&mut self) -> Result<u8> {
+        self.0.try_get_u8().map_err(|_| malformed())
+    }
+
+    pub fn u16(&mut self) -> Result<u16> {
+        self.0.try_get_u16().map_err(|_| malformed())
+    }
+
+    pub fn u32(&mut self) -> Result<u32> {
+        self.0.try_get_u32().map_err(|_| malformed())
+    }
+
+    pub fn u64(&mut self) -> Result<u64> {
+        self.0.try_get_u64().map_err(|_| malformed())
+    }
+
+    pub fn text(&mut self) -> Result<String> {
+        let length = self.0.iter().position(|&byte| byte == 0).ok_or_else(malformed)?;
+        Ok(String::from_utf8_lossy(&self.0.split_to(length + 1)[..length]).into_owned())
+    }
+
+    /// The next value of a query's row.
+    pub fn value(&mut self) -> Result<Option<Bytes>> {
+        match self.u32()? {
+            u32::MAX => Ok(None),
+            length => self.bytes(length as usize).map(Some),
+        }
+    }
+}
+
+pub(crate) fn malformed() -> Error {
+    Error::invalid(SqlState::PROTOCOL_VIOLATION, "the server sent a message that is malformed, or not PostgreSQL's")
+}
+
+fn broken(why: impl std::fmt::Display) -> Error {
+    Error::retry(format!("the connection to PostgreSQL failed: {why}"))
+}
+
+fn bad_url(why: &str) -> Error {
+    Error::invalid(SqlState::INVALID_PARAMETER, format!("the source's URL {why}"))
+}
+
+pub(crate) struct OriginConnection {
+    socket: TcpStream,
+    received: BytesMut,
+}
+
+impl OriginConnection {
+    pub async fn for_sql(url: &SecretUrl) -> Result<Self> {
+        Self::open(url, "off").await
+    }
+
+    /// It runs SQL too, but takes one of the server's few `max_wal_senders`.
+    pub async fn for_replication(url: &SecretUrl) -> Result<Self> {
+        Self::open(url, "database").await
+    }
+
+    async fn open(url: &SecretUrl, replication: &str) -> Result<Self> {
+        let wrong_form = || bad_url("must have the form postgres://user:password@host:port/database");
+        let url = Url::parse(&url.0).ok().filter(|url| matches!(url.scheme(), "postgres" | "postgresql"));
+        let url = url.filter(|url| !url.username().is_empty() && url.fragment().is_none()).ok_or_else(wrong_form)?;
+        if url.query_pairs().any(|(name, value)| name != "sslmode" || value != "disable") {
+            return Err(bad_url("can have no option but sslmode=disable: sources do not support TLS"));
+        }
+        let decode = |text| percent_decode_str(text).decode_utf8().map_err(|_| wrong_form());
+        let (user, password) = (decode(url.username())?, decode(url.password().unwrap_or_default())?);
+        let database = decode(url.path().trim_start_matches('/'))?;
+        let host = url.host_str().ok_or_else(wrong_form)?.trim_matches(['[', ']']);
+        let connect = async {
+            let socket = TcpStream::connect((host, url.port().unwrap_or(5432))).await.map_err(broken)?;
+            socket.set_nodelay(true).map_err(broken)?;
+            let probes = TcpKeepalive::new().with_time(CONNECT_TIMEOUT).with_interval(CONNECT_TIMEOUT / 2);
+            SockRef::from(&socket).set_tcp_keepalive(&probes).map_err(broken)?;
+            let mut connection = Self { socket, received: BytesMut::new() };
+            let parameters =
+                [("user", &*user), ("database", &*database), ("replication", replication)].into_iter().chain(SESSION);
+            connection.send(|out| frontend::startup_message(parameters, out)).await?;
+            connection.log_in(&user, password.as_bytes()).await.map(|()| connection)
+        };
+        timeout(CONNECT_TIMEOUT, connect).await.map_err(|_| broken("there was no answer in 10 s"))?
+    }
+
+    async fn log_in(&mut self, user: &str, password: &[u8]) -> Result<()> {
+        let mut scram = ScramSha256::new(password, ChannelBinding::unsupported());
+        loop {
+            let (tag, mut body) = self.receive().await?;
+            match tag {
+                b'Z' => return Ok(()),
+                b'K' => continue,
+                b'R' => {}
+                _ => return Err(malformed()),
+            }
+            match body.u32()? {
+                0 => {}
+                5 => {
+                    let hash = md5_hash(user.as_bytes(), password, body.u32()?.to_be_bytes());
+                    self.send(|out| frontend::password_message(hash.as_bytes(), out)).await?;
+                }
+                10 => self.send(|out| frontend::sasl_initial_response(SCRAM_SHA_256, scram.message(), out)).await?,
+                11 => {
+                    scram.update(&body.0).map_err(broken)?;
+                    self.send(|out| frontend::sasl_response(scram.message(), out)).await?;
+                }
+                12 => scram.finish(&body.0).map_err(broken)?,
+                _ => return Err(broken("pg_hba.conf must let this user in by scram-sha-256, md5 or trust")),
+            }
+        }
+    }
+
+    async fn send(&mut self, write: impl FnOnce(&mut BytesMut) -> std::io::Result<()>) -> Result<()> {
+        let mut out = BytesMut::new();
+        write(&mut out).map_err(broken)?;
+        self.socket.write_all(&out).await.map_err(broken)
+    }
+
+    /// The size of the next message, if all of it has arrived.
+    fn whole_message(&self) -> Result<Option<usize>> {
+        let Some(mut length) = self.received.get(1..5) else { return Ok(None) };
+        match length.get_u32() as usize {
+            ..4 => Err(malformed()),
+            MAX_MESSAGE_BYTES.. => Err(Error::invalid(
+                SqlState::LIMIT_EXCEEDED,
+                "the server sent a row of over 128 MiB, or is not PostgreSQL",
+            )),
+            length => Ok(Some(1 + length).filter(|&size| size <= self.received.len())),
+        }
+    }
+
+    /// Whether another message can be had without waiting.
+    pub fn has_message(&mut self) -> Result<bool> {
+        if self.whole_message()?.is_none() {
+            self.received.reserve(READ_BYTES);
+            // The next `receive` meets the same end or error.
+            self.socket.try_read_buf(&mut self.received).ok();
+        }
+        Ok(self.whole_message()?.is_some())
+    }
+
+    /// The next message that is not a notice. Nothing is lost if this is cancelled.
+    pub async fn receive(&mut self) -> Result<(u8, OriginMessage)> {
+        loop {
+            let Some(size) = self.whole_message()? else {
+                self.received.reserve(READ_BYTES);
+                if self.socket.read_buf(&mut self.received).await.map_err(broken)? == 0 {
+                    return Err(broken("the server closed it"));
+                }
+                continue;
+            };
+            let message = self.received.split_to(size).freeze();
+            let mut body = OriginMessage(message.slice(5..));
+            match message[0] {
+                b'N' | b'S' => {}
+                b'E' => loop {
+                    if let (b'M', text) = (body.u8()?, body.text()?) {
+                        return Err(Error::retry(format!("PostgreSQL says: {text}")));
+                    }
+                },
+                tag => return Ok((tag, body)),
+            }
+        }
+    }
+
+    /// After an error in any statement, the connection must be dropped.
+    pub async fn start(&mut self, sql: &str) -> Result<()> {
+        self.send(|out| frontend::query(sql, out)).await
+    }
+
+    /// The values of the next row of the statement that was started.
+    pub async fn next_row(&mut self) -> Result<Option<OriginMessage>> {
+        loop {
+            match self.receive().await? {
+                (b'D', mut row) => return row.u16().map(|_| Some(row)),
+                (b'Z', _) => return Ok(None),
+                (b'T' | b'C', _) => {}
+                _ => return Err(malformed()),
+            }
+        }
+    }
+
+    /// The first columns of each row. A null comes as empty text.
+    pub async fn query<const COLUMNS: usize>(&mut self, sql: &str) -> Result<Vec<[String; COLUMNS]>> {
+        self.start(sql).await?;
+        let mut rows = Vec::new();
+        while let Some(mut row) = self.next_row().await? {
+            let mut texts = [const { String::new() }; COLUMNS];
+            for text in &mut texts {
+                *text = String::from_utf8_lossy(&row.value()?.unwrap_or_default()).into_owned();
+            }
+            rows.push(texts);
+        }
+        Ok(rows)
+    }
+
+    pub async fn query_one<const COLUMNS: usize>(&mut self, sql: &str) -> Result<[String; COLUMNS]> {
+        self.query(sql).await?.pop().ok_or_else(malformed)
+    }
+
+    pub async fn execute(&mut self, sql: &str) -> Result<()> {
+        self.query::<0>(sql).await.map(drop)
+    }
+
+    /// Tells a streaming server how far its log has been received, and how far it may forget it. Zero says nothing of that.
+    pub async fn send_status(&mut self, received: u64, saved: u64, wants_reply: bool) -> Result<()> {
+        let mut status = vec![b'r'];
+        [received, saved, 0, 0].into_iter().for_each(|field| status.put_u64(field));
+        status.push(wants_reply.into());
+        self.send(|out| frontend::CopyData::new(&status[..]).map(|data| data.write(out))).await
+    }
+}
+
+/// A position in PostgreSQL's log, as PostgreSQL writes it.
+pub(crate) fn position_text(position: u64) -> String {
+    format!("{:X}/{:X}", position >> 32, position as u32)
+}
+
+pub(crate) fn parse_position(text: &str) -> Result<u64> {
+    let half = |text| u32::from_str_radix(text, 16).map(u64::from).map_err(|_| malformed());
+    let (high, low) = text.split_once('/').ok_or_else(malformed)?;
+    Ok(half(high)? << 32 | half(low)?)
+}
