@@ -2,6 +2,51 @@
 
 What each round ran and found, the latest first. Every auditor was a model. [The verdicts](../docs/promises.md) are kept apart, and are current.
 
+## The thirteenth round
+
+This round audited data version 16: plain `NUMERIC`, checks, the new rules of writes, the file reader and the rewritten fence. Its auditor wrote none of them. It had five cores of a machine whose load was 30 to 200.
+The *first* build is `824be540`, and the *second* is `b5ca466f`. Each seed was run once. It added P82 to P96, two probes, and the clients of [`numerics.py`](../tests/audit/cuts/numerics.py),
+[`rules.py`](../tests/audit/cuts/rules.py) and [`folders.py`](../tests/audit/cuts/folders.py), which were in every run of `netfaults.py` but the first.
+
+| build | seed | faults | how many | operations | result |
+|---|---|---|---|---|---|
+| first | 34000 | Usual. | 7 | 35,649 | passed |
+| first | 34001 | Cuts and kills. | 4 | 6,591 | passed |
+| first | 34002 | Usual, with long snapshots and rewrites. | 20 | 54,108 | passed |
+| first | 34003 | Stopped after 45 s, with no verdict: it dealt `most_endpoints_move` beside kills, and that fault must be dealt alone. | | | |
+| first | 34004 | Begun on `0ea95f3a`, killed and upgraded under load; then usual. | 19 | 58,839 | passed |
+| first | 34005 | Cuts and kills, and then `--sabotage`. | | | The checks noticed every kind of harm but the loss of a barrier. |
+| first | 34006 | Copies of the store, mistyped stores, endpoints that move, and kills. | 15 | 24,884 | **[A-200](bugs/a-200-a-worker-on-a-copy.md)**. The rest passed. |
+| first | 34007 | Most endpoints move. | 3 | 21,434 | **[A-201](bugs/a-201-old-marks-stay.md)**. The rest passed. |
+| first | 34008 | Old and wiped disks, a power cut, cuts and kills, with sorts and rewrites. | 16 | 68,565 | passed |
+| first | 34010 | `silt chaos`. | 52 | 21,926 | Failed after 150 s: a node ended with SIGHUP. |
+| first | 34011 | `silt chaos`, for 200 s. | 70 | 44,316 | passed |
+| second | 34012 | Usual, with long snapshots. | 18 | 68,853 | passed |
+| second | 34013 | Begun on `0ea95f3a`, as above. | 12 | 23,015 | passed |
+| second | 34014 | `silt chaos`, for 150 s. | 54 | 30,530 | passed |
+| second | 34015 | Cuts, and then `--sabotage`. | | | The checks noticed the loss of a barrier too. It was stopped before the check of the stray object. |
+| second | 34016 | Copies of the store, endpoints that move, twins and kills. | 10 | 25,483 | passed |
+
+**In no run was an acknowledged write lost, a row wrong or a hidden row shown,** but by that sabotage. Seeds 34000, 34002, 34004, 34008 and 34012 had the recorder's clients too.
+In 34010 the shell that had started the run ended while that node was paused. The kernel sends SIGHUP to a process group that is orphaned so, which is very likely the cause. Later runs had sessions of their own.
+
+Of the 53 probes, 31 were run on the first build, and six of those again on the second. Two failed for meanings that had changed, and now expect the new ones: `n + n` and a sum of 39 digits are exact, and `sum(bigint)` is a `NUMERIC`.
+
+It also read each change to the fault tests since `0ea95f3a`.
+
+| change | as strict? |
+|---|---|
+| `5e8e35ae` allowed twelve long listings in the test of an idle day. | No: the leader could have made them. Listings now have their machine. The leader has its first bound again, and each witness gets one long listing for each mark. |
+| `book` and `outrank` expect an upsert to count what it sent. | Stricter where they had excused K-23. But `book` no longer saw which changes won, and would have failed a run that begins on `0ea95f3a`. Half of its upserts now have `RETURNING`, and `outrank` compares the keys. |
+| The probe of privileges inserts new keys, and `tiles` multiplies `BIGINT`s. | Yes. `numbers_and_rules` now has the keys that exist. |
+| The simulation runs the binary's own wiring, with real witnesses. | Stricter: a node that refuses its store fails the test. No seed, limit or fault changed, but seeds replay differently. |
+
+What failed in the audit itself: the first view of `pry` hid its rows even with no barrier, which only the sabotage showed. It now hides them by a subquery, and three of its four queries leak without the barrier.
+Runs before 34008 had the first view.
+
+**Not audited:** whatever came after `b5ca466f`, which includes restores and sources, and materialized views under faults. Nor did this round deal full, failed or hung disks or damaged objects under load,
+or run the probe of the bucket alone, the timed cuts, the hour's snapshot, the simulation's random faults or the differential tests.
+
 ## The twelfth round
 
 This short round repeated the audit on the release candidate `e330a9df`, built with assertions. Its auditor wrote none of Silt, and added no client or fault. It had 12 cores of a machine whose load was 60 to 185.
@@ -576,3 +621,6 @@ generated key has a remembered delete of a higher version is acknowledged, and a
 Apart from the audit, [one chaos run hung](chaos-and-fuzzing.md), with no wrong row. A bug that fits is fixed, though the cause
 is not confirmed. Neither the fourth nor the fifth round, nor their 26 chaos runs, saw that hang again. Small query nodes once
 [ran out of memory](two-hundred-nodes.md#elastic) when a large fleet shrank. None did in [a later run](morning-rush.md#elastic), with a memory limit and larger nodes.
+
+To show that the checker can fail, a whole cluster's disks and store were once put back by two seconds under the recorder. It reported 165 lost or stale reads. When rows
+were duplicated, deleted and changed behind the clients' backs, it reported nine kinds of violation.
