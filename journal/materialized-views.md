@@ -45,6 +45,9 @@ Two bugs were planted, one at a time: a part that had only gained tombstones was
 - `WITH NO DATA` was refused, until a dump showed that `pg_dump` writes it for every materialized view.
 - The planner groups padded strings and `JSONB` by a key, with `first_value` for what is shown, so such views were refused for an aggregate that nobody wrote.
 - The upkeep first ran outside any memory account, where one `repeat` could have filled the node.
+- `silt.rollups` checked rights on the tables that the reader's snapshot had under the view, but showed the present rollup's reason, which can quote a row.
+  A role could point its own view at another's table, and read a cell from an older snapshot (V-1). Rights are now checked by id, on the rollup's own table too, and with its schema.
+- A filter that no row can pass left no scan in the optimised plan, and suspended the rollup as an internal fault (V-3).
 
 ## What comes next
 

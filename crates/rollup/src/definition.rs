@@ -21,7 +21,7 @@ use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
     Aggregate, Expr, ExprSchemable, LogicalPlan, LogicalTableSource, Projection, Volatility, lit,
 };
-use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
+use datafusion::physical_expr::{PhysicalExpr, create_physical_expr, expressions};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use futures::StreamExt;
 use futures::stream::BoxStream;
@@ -275,6 +275,11 @@ fn compile(
                 .projection
                 .as_ref()
                 .map_or(all.to_vec(), |it| it.iter().map(|&at| all[at].clone()).collect()));
+        }
+        // The optimiser has found that no row can pass.
+        LogicalPlan::EmptyRelation(empty) if !empty.produce_one_row => {
+            steps.push(RowStep::Filter(expressions::lit(false)));
+            return Ok(Vec::new());
         }
         LogicalPlan::Filter(_) | LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) => node.inputs()[0],
         _ => return internal_err!("the optimiser has left more than filters and projections"),

@@ -15,9 +15,9 @@ use datafusion::physical_plan::ExecutionPlan;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use itertools::Itertools;
-use silt_core::access::{Access, Privileges, RoleId, denied, role_and_source_name};
-use silt_core::catalog::{DatabaseSource, Duty, Tablet};
-use silt_core::{RelationName, Result};
+use silt_core::access::{Privileges, RoleId, denied, role_and_source_name};
+use silt_core::catalog::{Catalog, DatabaseSource, Duty, Tablet};
+use silt_core::{Result, TableId};
 use silt_exec::settings::QuerySettings;
 use silt_rollup::RollupStatus;
 use silt_sql::error::to_datafusion;
@@ -423,15 +423,22 @@ impl RowSource {
                 }
             }
             let RollupStatus { table, state, bytes, uses, reason } = self.node.rollups().status_of(view.id?);
-            let mut catalogs = self.scope.present.iter().chain([&self.scope.catalog]);
-            let may_read = |access: &Access, table: &RelationName| {
-                access.has(self.settings.role, access.relation(table), Privileges::SELECT)
+            // The rollup is the present one. An older snapshot may have had other tables under the view, or other names for them.
+            let may_read_all = |catalog: &Arc<Catalog>| {
+                tables.iter().map(|table| table.id).chain(table).all(|table| self.may_read(catalog, table))
             };
-            let is_shown = catalogs.all(|catalog| tables.iter().all(|table| may_read(&catalog.access, &table.name)));
+            let is_shown = self.scope.present.iter().chain([&self.scope.catalog]).all(may_read_all);
             let (table_schema, table) = self.parts_of(table.or(tables.first().map(|table| table.id))?);
             is_shown.then(|| row![name.name(), table, state, bytes, uses, reason, name.schema(), table_schema])
         });
         Ok(rows.collect())
+    }
+
+    fn may_read(&self, Catalog { tables, access, .. }: &Catalog, table: TableId) -> bool {
+        tables.get(&table).is_some_and(|table| {
+            access.check_schema(self.settings.role, table.name.schema(), Privileges::USAGE).is_ok()
+                && access.has(self.settings.role, access.relation(&table.name), Privileges::SELECT)
+        })
     }
 
     async fn queries(&self) -> Result<Vec<SystemRow>> {
