@@ -400,3 +400,17 @@ def a_lost_slot_another_timeline_and_too_much_for_one_commit_stop_a_source():
         origin.ask("ALTER SYSTEM SET restore_command = 'false'")
         origin.restart("fast")
         expect_stop("promoted", "timeline 2")
+
+
+@case
+def a_database_in_latin1_is_mirrored():
+    with Origin() as origin, Cluster() as cluster:
+        origin.ask("CREATE DATABASE old OWNER feeder ENCODING LATIN1 LOCALE 'C' TEMPLATE template0")
+        url, client = origin.url.removesuffix("postgres") + "old", cluster.connect()
+        owner = psycopg.connect(url, autocommit=True, client_encoding="UTF8")
+        owner.execute("CREATE TABLE café (clé TEXT PRIMARY KEY, word TEXT); INSERT INTO café VALUES ('é', 'ü')")
+        why = refusal(client, f"CREATE SOURCE s FROM POSTGRES '{url}' FOR TABLES (café)")
+        assert not why, f"it was refused: {why}"
+        expect_mirror(client, owner, "café")
+        owner.execute("INSERT INTO café VALUES ('ß', 'ñ'); DELETE FROM café WHERE clé = 'é'")
+        expect_mirror(client, owner, "café")

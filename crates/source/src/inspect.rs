@@ -88,7 +88,7 @@ pub(crate) async fn describe(origin: &mut OriginConnection, oids: &[u32]) -> Res
         "SELECT c.oid, n.nspname, c.relname, c.relfilenode, CASE
             WHEN c.relkind = 'p' THEN 'is partitioned, which is not supported: list its partitions instead'
             WHEN c.relkind <> 'r' THEN 'is not an ordinary table: leave it out'
-            WHEN c.relpersistence <> 'p' THEN 'is not logged: run ALTER TABLE … SET LOGGED, or leave it out'
+            WHEN c.relpersistence <> 'p' THEN 'is not logged: run ALTER TABLE with SET LOGGED, or leave it out'
             WHEN EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid) THEN 'has tables that inherit from it: leave it out'
             WHEN k.indrelid IS NULL THEN 'has no usable key: give it a primary key that is not deferrable and REPLICA IDENTITY DEFAULT, or REPLICA IDENTITY USING INDEX'
             END,

@@ -35,7 +35,11 @@ async fn work(manager: TransactionManager, claim: TaskClaim) -> Result<()> {
             Err(error) => Error::retry(error.context("its slot is not dropped yet")),
         },
         SourceState::Running if is_restored => {
-            cannot_follow("this cluster was restored, and the slot is the original's")
+            let name = &source.origin.publication;
+            cannot_follow(format!(
+                "this cluster was restored, and DROP SOURCE will leave the original's slot, which holds PostgreSQL's log. Unless \
+                 the original still runs, drop publication {name} there, and the slot whose name begins with that"
+            ))
         }
         SourceState::Running => {
             let Err(error) = mirror(&mut run).await;
