@@ -5,7 +5,7 @@ What each round ran and found, the latest first. Every auditor was a model. [The
 ## The thirteenth round
 
 This round audited data version 16: plain `NUMERIC`, checks, the new rules of writes, the file reader and the rewritten fence. Its auditor wrote none of them. It had five cores of a machine whose load was 30 to 200.
-The *first* build is `824be540`, and the *second* is `b5ca466f`. Each seed was run once. It added P82 to P96, two probes, and the clients of [`numerics.py`](../tests/audit/cuts/numerics.py),
+The *first* build is `824be540`, the *second* `b5ca466f`, and the *third* `d1ce6ecd`. Each seed was run once. It added P82 to P96, two probes, and the clients of [`numerics.py`](../tests/audit/cuts/numerics.py),
 [`rules.py`](../tests/audit/cuts/rules.py) and [`folders.py`](../tests/audit/cuts/folders.py), which were in every run of `netfaults.py` but the first.
 
 | build | seed | faults | how many | operations | result |
@@ -26,8 +26,10 @@ The *first* build is `824be540`, and the *second* is `b5ca466f`. Each seed was r
 | second | 34014 | `silt chaos`, for 150 s. | 54 | 30,530 | passed |
 | second | 34015 | Cuts, and then `--sabotage`. | | | The checks noticed the loss of a barrier too. It was stopped before the check of the stray object. |
 | second | 34016 | Copies of the store, endpoints that move, twins and kills. | 10 | 25,483 | passed |
+| third | 34017 | Usual. | 10 | 38,461 | passed |
+| third | 34018 | `silt chaos`, for 120 s. | 42 | 13,430 | passed |
 
-**In no run was an acknowledged write lost, a row wrong or a hidden row shown,** but by that sabotage. Seeds 34000, 34002, 34004, 34008 and 34012 had the recorder's clients too.
+**In no run was an acknowledged write lost, a row wrong or a hidden row shown,** but by that sabotage. Seeds 34000, 34002, 34004, 34008, 34012 and 34017 had the recorder's clients too.
 In 34010 the shell that had started the run ended while that node was paused. The kernel sends SIGHUP to a process group that is orphaned so, which is very likely the cause. Later runs had sessions of their own.
 
 Of the 53 probes, 31 were run on the first build, and six of those again on the second. Two failed for meanings that had changed, and now expect the new ones: `n + n` and a sum of 39 digits are exact, and `sum(bigint)` is a `NUMERIC`.
@@ -44,7 +46,7 @@ It also read each change to the fault tests since `0ea95f3a`.
 What failed in the audit itself: the first view of `pry` hid its rows even with no barrier, which only the sabotage showed. It now hides them by a subquery, and three of its four queries leak without the barrier.
 Runs before 34008 had the first view.
 
-**Not audited:** whatever came after `b5ca466f`, which includes restores and sources, and materialized views under faults. Nor did this round deal full, failed or hung disks or damaged objects under load,
+**Not audited:** whatever came after `d1ce6ecd`; restores and sources, which that build has and no client used; and materialized views under faults. Nor did this round deal full, failed or hung disks or damaged objects under load,
 or run the probe of the bucket alone, the timed cuts, the hour's snapshot, the simulation's random faults or the differential tests.
 
 ## The twelfth round
