@@ -59,3 +59,9 @@ A node that restarts has only the checkpoint of its snapshot to go by, so it pas
 - The line's folder could stand in for a lost `cluster`, as it does for a running cluster.
 - An origin keeps its files' bounds for good. Erasure will have to shrink it to its epoch once the cluster has a checkpoint of its own.
 - The simulation takes no restores yet. `crates/silt/tests/cluster/restores.rs` does, on real processes.
+
+## A read that came after another
+
+To judge whose store it is before looking for a successor, the first version read the head of the line only after it had read `cluster`. A witness does both for each
+confirmation. In the simulation's `a_rebuild_may_take_longer_than_the_log_can_be_kept`, where one node's reads take four seconds, the load was then slowed. It passes
+with the reads side by side again, and the judgments still in that order.

@@ -102,13 +102,17 @@ impl Line {
 
     /// Reads the line, if this is the store of the cluster whose catalog is given. That catalog may be stale.
     pub async fn find(store: &Store, listings: &Listings, catalog: &Catalog) -> FenceResult<Self> {
-        let (founded, listing) =
-            futures::try_join!(silt_log::epoch_of(store, catalog.restores()), best_listing(listings, catalog))?;
-        let identity = Sightings::Identity { founded, ours: catalog.epoch, records: listing.records.len() };
+        // Checkpoints wait for a witness that does this, so its reads go side by side. Whose store it is is judged first.
+        let read = async {
+            let listing = best_listing(listings, catalog).await?;
+            Ok((listing.records.len(), Self::read(store, catalog, listing).await))
+        };
+        let (founded, (records, line)) = futures::try_join!(silt_log::epoch_of(store, catalog.restores()), read)?;
+        let identity = Sightings::Identity { founded, ours: catalog.epoch, records };
         if judge(identity)? == Grounds::IfNotNew {
             Self::check_not_new(store, catalog).await?;
         }
-        let line = Self::read(store, catalog, listing).await?;
+        let line = line?;
         judge(age(&line.listing, catalog)).map(|_| line)
     }
 
