@@ -5,7 +5,7 @@ A directed review of `d69194e` found about 130 bugs, and later reviews found mor
 ## Speed
 
 These are from [three alternating runs each](earlier-benchmarks.md#before-and-after-the-fixes) of `silt bench --size quick --warm-up 20 --measure 50`, in the order in which they were made.
-That page also has an earlier comparison, with `0696dfe`, whose worst run had a dashboard p99 of 457 ms. The fixes since `ca3d962` have not been measured so.
+That page also has an earlier comparison, with `0696dfe`, whose worst run had a dashboard p99 of 457 ms. The fixes from `ca3d962` to `0ea95f3a` have not been measured so, and [those since](#the-changes-since-0ea95f3a) have.
 
 | | `d69194e` | `ca3d962` |
 |---|---|---|
@@ -154,3 +154,35 @@ In `SET instant = $1 WHERE at <= $1`, the parameter [is now a `TIMESTAMP`](bugs/
 
 The data and protocol versions are both 15, so old and new nodes cannot run together, and there is no way back to `d69194e` after an upgrade.
 [`version.rs`](../crates/core/src/version.rs) lists the new fields. The store has a new prefix, `line/`, and a new kind of object, [a bitmap's repair](bugs/a-38-restore-needs-a-replaced-bitmap.md), and an export's objects have new names.
+
+## The changes since `0ea95f3a`
+
+[The changelog](../CHANGELOG.md) lists them. Those up to `d4cf1995` were measured together, in [three alternating runs each](../docs/performance.md#dashboards-under-the-stream).
+They include [a scale for each `NUMERIC`](plain-numeric.md), [new rules for writes](what-blind-writes-promise.md), [one fence](one-fence.md) and [a cheaper build](build-time.md).
+The tiles add up `BIGINT`s, and such a sum is now a `NUMERIC`, so that is where a cost was most likely. **None shows in a dashboard's wait or its CPU.**
+
+A difference counts only if the new median is outside the old range.
+
+| | `0ea95f3a`: median (range) | `d4cf1995`: median (range) | counts |
+|---|---|---|---|
+| dashboard p50, ms | 89 (85 to 95) | 86 (85 to 87) | no |
+| dashboard p99, ms | 220 (205 to 288) | 223 (196 to 242) | no |
+| acknowledgment p50, ms | 44 (42 to 47) | 45 (42 to 47) | no |
+| acknowledgment p99, ms | 100 (94 to 110) | 104 (93 to 106) | no |
+| query nodes' CPU for a dashboard, ms | 1,153 (1,107 to 1,238) | 1,198 (1,142 to 1,241) | no |
+| the log's leader, cores | 1.45 (1.42 to 1.50) | 1.44 (1.40 to 1.48) | no |
+| memory of all nodes, GiB | 28.6 (27.6 to 28.6) | 27.8 (27.6 to 28.4) | no |
+| load, thousand rows a second | 1,079 (921 to 1,110) | 1,007 (817 to 1,030) | no, but slower in each pair: by 11%, 7% and 7% |
+| the checkpoint after that load, s | 13.1 (12.6 to 14.3) | 13.3 (12.9 to 14.9) | no |
+| p99 of an hour's tiles, ms | 176 (138 to 189) | 221 (185 to 228) | **25% worse** |
+| p99 of the whole table's tiles, ms | 288 (186 to 300) | 302 (300 to 330) | **5% worse** |
+| requests to the store, dollars an hour | 0.501 (0.495 to 0.503) | 0.516 (0.500 to 0.565) | **3% worse** |
+| p50 of an hour's tiles, ms | 46.4 (45.0 to 48.2) | 44.7 (44.2 to 45.9) | 4% better |
+| query nodes' memory, GiB | 18.6 (18.3 to 19.4) | 18.2 (17.9 to 18.7) | 2% better |
+| query nodes' cores | 5.85 (5.77 to 5.92) | 5.72 (5.41 to 6.15) | 2% fewer, but fewer dashboards arrived in two of the runs |
+
+The other waits of tiles, and the cores of the delta and the log, are inside the old range. With three runs each, two equal builds would differ by that rule in two figures of five,
+so the small differences may be chance. No cause was looked for, and no change was measured alone. The load and the tail of the hour's tiles are the ones to measure again.
+
+The benchmark has no `NUMERIC` column, no `CHECK`, no `version_column` and no load of files, so it says nothing of their cost. [Computing with plain `NUMERIC`](numeric-functions.md) and
+[its storage](plain-numeric-storage.md) have their own times. Materialized views, restores and sources came after `d4cf1995`, and have not been measured so.

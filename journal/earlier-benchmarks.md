@@ -6,6 +6,7 @@
 
 These are alternating runs of `silt bench --size quick --warm-up 20 --measure 50`, with new seeds, on an idle machine with 32 AMD EPYC cores. Old is `d69194e`, and new is
 `ca3d962`. Every run counted, and every answer was right. The machine's host had other tenants. Waits are in milliseconds.
+The three new rows were the manual's figures until `d4cf1995` was measured.
 
 | in order | dashboard p50 / p99 | acknowledgment p50 / p99 | query CPU for a dashboard, ms | cores: query, delta, log | GiB | load, rows a second | checkpoint after it, s |
 |---|---|---|---|---|---|---|---|
