@@ -199,12 +199,12 @@ def live_a_life_on_minio(is_versioned):
 
 
 @case
-def a_cluster_runs_on_minio():
+def a_cluster_works_on_minio():
     said = live_a_life_on_minio(is_versioned=False)
     assert "keeps versions" not in said, f"a plain bucket drew this warning: {said}"
 
 
 @case
-def a_cluster_runs_on_a_versioned_bucket_of_minio_and_warns_of_it():
+def a_cluster_works_on_a_versioned_bucket_of_minio_and_warns_of_it():
     """B-6."""
     assert "keeps versions" in live_a_life_on_minio(is_versioned=True), "no node has warned of the versions"
