@@ -32,6 +32,9 @@ The *first* build is `824be540`, the *second* `b5ca466f`, and the *third* `d1ce6
 **In no run was an acknowledged write lost, a row wrong or a hidden row shown,** but by that sabotage. Seeds 34000, 34002, 34004, 34008, 34012 and 34017 had the recorder's clients too.
 In 34010 the shell that had started the run ended while that node was paused. The kernel sends SIGHUP to a process group that is orphaned so, which is very likely the cause. Later runs had sessions of their own.
 
+After the last change to the engine, the same scripts were run on `6ba8e09c`, side by side, by a model that had written some of it. All three passed: `netfaults.py` with seed 34101 (22 faults, 57,417
+recorded operations) and 34102 (19 faults, 52,858), and `silt chaos` with 34103 (47 faults). None of them has a source, a restore or a materialized view.
+
 Of the 53 probes, 31 were run on the first build, and six of those again on the second. Two failed for meanings that had changed, and now expect the new ones: `n + n` and a sum of 39 digits are exact, and `sum(bigint)` is a `NUMERIC`.
 
 It also read each change to the fault tests since `0ea95f3a`.

@@ -111,7 +111,8 @@ One trial on the idle machine, at `c35f7da7`, was stopped after 602 s. Only the 
 | Each of the others, but for the doctests, which waited for Clippy's lock | under 75 |
 
 The cores were all busy for the first three minutes, yet no bug case was skipped or needed a second try. The cluster tests are now the longest path, and
-most cores are idle at their end, so a higher cap is the next thing to try.
+most cores are idle at their end, so the cap was raised to ten. They then took 369 s, and the bug cases became the longest path, at 464 s and 107 s more for the two lone ones.
+The whole of `make test`, already built and on the idle machine, took **9 min 32 s** at `6ba8e09c`, in one run. It took 22 minutes at `0ea95f3a`, on another day and with fewer tests.
 
 The SQL cases of fixed bugs share servers, twelve to a pair. For 36 of them, three at a time, with an unoptimised binary on a very busy machine, alternating
 runs took 39, 41 and 46 s with servers of their own, and 17, 18 and 16 s sharing.
