@@ -10,7 +10,7 @@ use datafusion::common::Result;
 use imbl::OrdMap;
 use itertools::Itertools;
 
-use crate::changes::RowChange;
+use crate::changes::RowEvent;
 use crate::definition::RollupDefinition;
 use crate::measure::{ENTRY_BYTES, RollupMeasure, Tally, counted};
 
@@ -24,15 +24,15 @@ struct RollupGroup {
 
 /// The groups that have rows, by their encoded keys.
 #[derive(Clone, Default)]
-pub(crate) struct RollupCells {
+pub(crate) struct GroupsByKey {
     groups: OrdMap<Arc<[u8]>, Arc<RollupGroup>>,
     /// An estimate of its memory.
     pub bytes: i64,
 }
 
-impl RollupCells {
+impl GroupsByKey {
     /// Adds a batch of the definition's inputs, or takes it back. After an error the cells must be dropped.
-    pub fn apply(&mut self, definition: &RollupDefinition, change: RowChange, batch: RecordBatch) -> Result<()> {
+    pub fn apply(&mut self, definition: &RollupDefinition, change: RowEvent, batch: RecordBatch) -> Result<()> {
         if batch.num_rows() == 0 {
             return Ok(());
         }

@@ -20,7 +20,7 @@ use silt_core::numeric::Small;
 use silt_sql::error::to_datafusion;
 use silt_sql::types::NUMERIC;
 
-use crate::changes::RowChange;
+use crate::changes::RowEvent;
 
 /// About what an entry of a map takes beside its key, when the map's nodes are half full.
 pub(crate) const ENTRY_BYTES: i64 = 96;
@@ -87,16 +87,16 @@ struct ScaleTotal {
     sum: i128,
 }
 
-pub(crate) fn counted(count: u64, change: RowChange, rows: usize) -> Result<u64> {
+pub(crate) fn counted(count: u64, change: RowEvent, rows: usize) -> Result<u64> {
     match change {
-        RowChange::Born => Ok(count + rows as u64),
-        RowChange::Died => count.checked_sub(rows as u64).ok_or_else(|| internal_datafusion_err!("a row died twice")),
+        RowEvent::Born => Ok(count + rows as u64),
+        RowEvent::Died => count.checked_sub(rows as u64).ok_or_else(|| internal_datafusion_err!("a row died twice")),
     }
 }
 
 impl Tally {
     /// Returns how many bytes it has grown by.
-    pub fn apply(&mut self, change: RowChange, input: &MeasureInput, rows: &[usize]) -> Result<i64> {
+    pub fn apply(&mut self, change: RowEvent, input: &MeasureInput, rows: &[usize]) -> Result<i64> {
         let mut grown = 0;
         for &row in rows.iter().filter(|&&row| input.is_counted[row]) {
             self.count = counted(self.count, change, 1)?;
@@ -109,7 +109,7 @@ impl Tally {
         Ok(grown)
     }
 
-    fn apply_number(&mut self, change: RowChange, (value, scale): Small) -> Result<()> {
+    fn apply_number(&mut self, change: RowEvent, (value, scale): Small) -> Result<()> {
         let at = self.totals.iter().position(|total| total.scale == scale).unwrap_or_else(|| {
             self.totals.reserve_exact(1);
             self.totals.push(ScaleTotal { scale, count: 0, sum: 0 });
@@ -117,7 +117,7 @@ impl Tally {
         });
         let total = &mut self.totals[at];
         total.count = counted(total.count, change, 1)?;
-        let sum = if change == RowChange::Born { total.sum.checked_add(value) } else { total.sum.checked_sub(value) };
+        let sum = if change == RowEvent::Born { total.sum.checked_add(value) } else { total.sum.checked_sub(value) };
         total.sum = sum.ok_or_else(|| exec_datafusion_err!("a sum does not fit in 128 bits"))?;
         if total.count == 0 {
             self.totals.swap_remove(at);
@@ -125,7 +125,7 @@ impl Tally {
         Ok(())
     }
 
-    fn apply_value(&mut self, change: RowChange, value: &[u8]) -> Result<i64> {
+    fn apply_value(&mut self, change: RowEvent, value: &[u8]) -> Result<i64> {
         let bytes = value.len() as i64 + ENTRY_BYTES;
         let Some(count) = self.values.get_mut(value) else {
             self.values.insert(value.into(), counted(0, change, 1)?);

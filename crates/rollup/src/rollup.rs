@@ -19,7 +19,7 @@ use silt_scan::reader::TableReader;
 use silt_sql::error::from_datafusion;
 use tokio::time::{Instant, sleep};
 
-use crate::cells::RollupCells;
+use crate::cells::GroupsByKey;
 use crate::changes::{SignedChanges, TableParts};
 use crate::definition::RollupDefinition;
 
@@ -34,7 +34,7 @@ const ROWS_SCANNED_PER_CHANGE: u64 = 16;
 /// The rollup at one snapshot.
 struct RollupVersion {
     parts: TableParts,
-    cells: RollupCells,
+    cells: GroupsByKey,
     /// The first reader makes them. Versions with no change between them share them.
     results: Arc<OnceLock<Vec<RecordBatch>>>,
 }
@@ -161,7 +161,7 @@ impl Rollup {
         Ok(version.results.get().cloned())
     }
 
-    fn check_size(&self, cells: &RollupCells) -> Result<()> {
+    fn check_size(&self, cells: &GroupsByKey) -> Result<()> {
         let max_bytes = self.max_bytes.load(Relaxed);
         let too_big = || Error::unsupported(format!("it needs more than its {max_bytes} bytes of memory"));
         if cells.bytes as u64 > max_bytes { Err(too_big()) } else { Ok(()) }

@@ -1,0 +1,206 @@
+//! Finds the cells of a block that meet a request's conditions.
+//!
+//! A condition is first put to the block's domain, which gives ranges of codes, or rules the block out. Then comes a skip scan.
+//! Wherever the earlier keys are constant a key is sorted, so its ranges are found by searching:
+//!
+//! ```text
+//! game   1  1  1  1  2  2  2  2
+//! hour  07 08 09 10 07 08 09 10       hour >= 09 is two searches, one in each game
+//! ```
+//!
+//! Once such stretches are too short to be worth a search, the remaining conditions test each cell.
+
+use std::ops::{Bound, Range};
+
+use itertools::Itertools;
+use silt_core::{Result, Value};
+use silt_part::vector::{Code, Codes};
+use silt_part::with_codes;
+
+use crate::block::{CellBlock, CellPicks};
+use crate::key_column::{KeyDomain, partition_point};
+use crate::key_type::KeyCut;
+use crate::layout::CellLayout;
+use crate::request::{SliceRequest, ValueSet};
+use crate::sums::those_passing;
+
+/// Finding a stretch and searching it costs about as much as testing this many cells.
+const CELLS_PER_SEARCH: usize = 96;
+
+/// Codes, in ranges that are sorted and apart.
+type CodeRanges = Vec<Range<u32>>;
+
+struct KeyCondition {
+    column: usize,
+    has_null: bool,
+    /// `None` is no bound.
+    ranges: Vec<(Option<KeyCut>, Option<KeyCut>)>,
+}
+
+impl KeyCondition {
+    fn ranges_in(&self, domain: &KeyDomain) -> impl Iterator<Item = Range<u32>> {
+        let null = domain.len();
+        let ranges = self.ranges.iter().map(move |(low, high)| {
+            low.as_ref().map_or(0, |low| codes_before(low, domain))
+                ..high.as_ref().map_or(null, |it| codes_before(it, domain))
+        });
+        ranges.chain(self.has_null.then_some(null..null + 1)).filter(|codes| !codes.is_empty())
+    }
+
+    fn codes_in(&self, domain: &KeyDomain) -> CodeRanges {
+        let joined = |low: Range<u32>, high: Range<u32>| {
+            if high.start <= low.end { Ok(low.start..low.end.max(high.end)) } else { Err((low, high)) }
+        };
+        self.ranges_in(domain).sorted_by_key(|codes| codes.start).coalesce(joined).collect()
+    }
+}
+
+fn codes_before(cut: &KeyCut, domain: &KeyDomain) -> u32 {
+    match (domain, cut) {
+        (&KeyDomain::Span { first, len }, KeyCut::Integer(cut)) => {
+            cut.saturating_sub(first.into()).clamp(0, len.into()) as u32
+        }
+        (KeyDomain::Integers(all), &KeyCut::Integer(cut)) => all.partition_point(|&it| i128::from(it) < cut) as u32,
+        (KeyDomain::Words(all), KeyCut::Word(cut)) => partition_point(0..all.len(), |at| all.get(at) < &cut[..]) as u32,
+        _ => unreachable!("a key is of words in every block, or in none"),
+    }
+}
+
+/// A request's conditions, in the order of the keys.
+pub(crate) struct CellSearch(Vec<KeyCondition>);
+
+/// The cells that searching has left of one block, and the tests that they have yet to pass.
+pub(crate) struct FoundCells<'a> {
+    pub block: &'a CellBlock,
+    ranges: Vec<Range<usize>>,
+    tests: Vec<(usize, CodeRanges)>,
+}
+
+impl CellSearch {
+    pub fn new(layout: &CellLayout, request: &SliceRequest) -> Result<Self> {
+        layout.check(request)?;
+        let condition = |&(key, ref set): &(usize, ValueSet)| {
+            let cut = |bound: &Bound<Value>, is_high: bool| match bound {
+                Bound::Included(value) => layout.key_type(key).cut(value, is_high).map(Some),
+                Bound::Excluded(value) => layout.key_type(key).cut(value, !is_high).map(Some),
+                Bound::Unbounded => Ok(None),
+            };
+            let ranges = set.ranges.iter().map(|(low, high)| Ok((cut(low, false)?, cut(high, true)?)));
+            let ranges = ranges.collect::<Result<_>>()?;
+            Ok(KeyCondition { column: layout.column_of(key), has_null: set.has_null, ranges })
+        };
+        request.conditions.iter().sorted_by_key(|(key, _)| key).map(condition).collect::<Result<_>>().map(Self)
+    }
+
+    /// Whether the block's domains have values that meet each condition.
+    pub fn may_match(&self, block: &CellBlock) -> bool {
+        self.0.iter().all(|condition| condition.ranges_in(&block.keys[condition.column].domain).next().is_some())
+    }
+
+    pub fn search<'a>(&self, block: &'a CellBlock) -> FoundCells<'a> {
+        let mut found = FoundCells { block, ranges: Vec::from_iter(Some(0..block.cells)), tests: Vec::new() };
+        // In each range, the keys before this one are constant.
+        let mut sorted_column = 0;
+        for condition in &self.0 {
+            let key = &block.keys[condition.column];
+            let wanted = condition.codes_in(&key.domain);
+            if !key.has_nulls && wanted.first().is_some_and(|all| all.start == 0 && all.end >= key.domain.len()) {
+                continue;
+            }
+            while found.tests.is_empty() && sorted_column < condition.column && found.split_by(sorted_column) {
+                sorted_column += 1;
+            }
+            if sorted_column == condition.column {
+                found.ranges = with_codes!(&key.codes, codes => narrowed(codes, &found.ranges, &wanted));
+            } else {
+                found.tests.push((condition.column, wanted));
+            }
+        }
+        found
+    }
+}
+
+impl FoundCells<'_> {
+    pub fn cells(&self) -> usize {
+        self.ranges.iter().map(Range::len).sum()
+    }
+
+    /// Divides the ranges wherever this key changes, unless that makes too many.
+    fn split_by(&mut self, column: usize) -> bool {
+        let most = self.ranges.len().max(self.cells() / CELLS_PER_SEARCH);
+        let split = with_codes!(&self.block.keys[column].codes, codes => stretches(codes, &self.ranges, most));
+        split.map(|split| self.ranges = split).is_some()
+    }
+
+    /// Exactly the cells that meet the conditions.
+    pub fn into_picks(self) -> CellPicks {
+        let test = |picks, (column, wanted): &(usize, CodeRanges)| {
+            let key = &self.block.keys[*column];
+            CellPicks::Listed(match &wanted[..] {
+                &[Range { start, end }] => passing(&key.codes, &picks, |code| code.wrapping_sub(start) < end - start),
+                _ if (key.domain.len() as usize) < 64 * picks.len() => {
+                    let mut is_wanted = vec![false; key.domain.len() as usize + 1];
+                    wanted.iter().for_each(|codes| is_wanted[codes.start as usize..codes.end as usize].fill(true));
+                    passing(&key.codes, &picks, |code| is_wanted[code as usize])
+                }
+                _ => passing(&key.codes, &picks, |code| reaching(wanted, code).is_some_and(|it| it.start <= code)),
+            })
+        };
+        self.tests.iter().fold(CellPicks::Ranges(self.ranges), test)
+    }
+}
+
+/// The first of the ranges that has this code or a higher one.
+fn reaching(wanted: &[Range<u32>], code: u32) -> Option<&Range<u32>> {
+    wanted.get(wanted.partition_point(|codes| codes.end <= code))
+}
+
+/// The first cell whose code is at least `code`. It looks nearby first, so a short stretch costs little.
+fn seek<C: Code>(codes: &[C], within: Range<usize>, code: u32) -> usize {
+    let (sorted, code) = (&codes[within.clone()], u64::from(code));
+    let mut reach = 32;
+    while sorted.get(reach).is_some_and(|it| it.wide() < code) {
+        reach *= 8;
+    }
+    within.start + sorted[..reach.min(sorted.len())].partition_point(|it| it.wide() < code)
+}
+
+fn stretches<C: Code>(codes: &[C], ranges: &[Range<usize>], most: usize) -> Option<Vec<Range<usize>>> {
+    let mut stretches = Vec::new();
+    for mut rest in ranges.iter().cloned() {
+        while !rest.is_empty() {
+            if stretches.len() == most {
+                return None;
+            }
+            let end = seek(codes, rest.clone(), codes[rest.start].wide() as u32 + 1);
+            stretches.push(rest.start..end);
+            rest.start = end;
+        }
+    }
+    Some(stretches)
+}
+
+/// The codes must be sorted within each range.
+fn narrowed<C: Code>(codes: &[C], ranges: &[Range<usize>], wanted: &[Range<u32>]) -> Vec<Range<usize>> {
+    let mut narrowed = Vec::new();
+    for mut rest in ranges.iter().cloned() {
+        while !rest.is_empty()
+            && let Some(next) = reaching(wanted, codes[rest.start].wide() as u32)
+        {
+            let start = seek(codes, rest.clone(), next.start);
+            rest.start = seek(codes, start..rest.end, next.end);
+            narrowed.extend((start < rest.start).then_some(start..rest.start));
+        }
+    }
+    narrowed
+}
+
+fn passing(codes: &Codes, picks: &CellPicks, passes: impl Fn(u32) -> bool) -> Vec<u32> {
+    with_codes!(codes, codes => {
+        let tested = |cell: usize| (cell as u32, passes(codes[cell].wide() as u32));
+        match picks {
+            CellPicks::Ranges(ranges) => those_passing(picks.len(), ranges.iter().cloned().flatten().map(tested)),
+            CellPicks::Listed(cells) => those_passing(cells.len(), cells.iter().map(|&cell| tested(cell as usize))),
+        }
+    })
+}

@@ -1,0 +1,143 @@
+//! Answers a request: finds its cells in every run, and adds them up by the keys that it asks for.
+//!
+//! The runs are never merged for this. A row that was born in one and died in another cancels in the sum.
+
+use arrow::array::RecordBatch;
+use itertools::Itertools;
+use silt_core::Result;
+use silt_host::ByteBudget;
+use tokio::task::yield_now;
+
+use crate::adding::CellArray;
+use crate::block::{BLOCK_CELLS, CellBlock};
+use crate::cells::RollupCells;
+use crate::key_column::KeyDomain;
+use crate::request::SliceRequest;
+use crate::run::CellRun;
+use crate::search::{CellSearch, FoundCells};
+
+/// An estimate searches about this many blocks of a run.
+const SAMPLED_BLOCKS: usize = 4;
+/// Reading this many cells takes about a millisecond.
+const CELLS_PER_YIELD: usize = 1 << 18;
+/// Making a cell of the answer costs about as much as reading this many.
+const READS_PER_CELL_MADE: usize = 4;
+/// The domains of all the blocks are joined only if they list no more values than this, and one for so many cells.
+const FREE_LISTED_VALUES: usize = 1024;
+const CELLS_PER_LISTED_VALUE: usize = 4;
+const MAX_LISTED_VALUES: usize = 1 << 18;
+
+/// Gives other tasks a turn after so much work.
+#[derive(Default)]
+struct Turns {
+    cells: usize,
+}
+
+impl Turns {
+    async fn spend(&mut self, cells: usize) {
+        self.cells += cells;
+        if self.cells >= CELLS_PER_YIELD {
+            self.cells = 0;
+            yield_now().await;
+        }
+    }
+}
+
+impl RollupCells {
+    /// About how many cells [`Self::slice`] would read.
+    pub fn cells_visited(&self, request: &SliceRequest) -> u64 {
+        let Ok(search) = CellSearch::new(self.layout(), request) else { return self.cells() };
+        let in_run = |run: &CellRun| {
+            let blocks = run.blocks.iter().filter(|block| search.may_match(block)).collect_vec();
+            let of_stretch =
+                |blocks: &[&std::sync::Arc<CellBlock>]| blocks.len() * search.search(blocks[blocks.len() / 2]).cells();
+            blocks.chunks(blocks.len().div_ceil(SAMPLED_BLOCKS).max(1)).map(of_stretch).sum::<usize>() as u64
+        };
+        self.runs().map(in_run).sum()
+    }
+
+    /// One row for each group that has rows, in the order of its keys, with the columns of [`schema_of`](crate::CellLayout::schema_of).
+    /// It fails if more rows of some group have died than were born.
+    pub async fn slice(&self, request: &SliceRequest) -> Result<Vec<RecordBatch>> {
+        let run = self.slice_run(request).await?;
+        let schema = self.layout().schema_of(request);
+        let (mut batches, mut turns) = (Vec::new(), Turns::default());
+        for block in &*run.blocks {
+            batches.push(self.layout().batch_of(block, request, schema.clone())?);
+            turns.spend(block.cells).await;
+        }
+        Ok(batches)
+    }
+
+    /// The same as a run, with the layout [of the request](crate::CellLayout::of_slice). Its memory is the reader's to count.
+    pub async fn slice_run(&self, request: &SliceRequest) -> Result<CellRun> {
+        let search = CellSearch::new(self.layout(), request)?;
+        let (mut found, mut turns) = (Vec::new(), Turns::default());
+        for block in self.blocks_for(&search) {
+            found.extend(Some(search.search(block)).filter(|found| found.cells() > 0));
+            turns.spend(block.cells / 16).await;
+        }
+        let Some(mut array) = self.array_for(&found, request) else { return self.sort(found, request).await };
+        for (source, found) in found.into_iter().enumerate() {
+            turns.spend(found.cells()).await;
+            self.picked(found, request).map_or(Ok(()), |block| array.add(source, &block))?;
+        }
+        let (mut blocks, unbounded) = (Vec::new(), ByteBudget::default());
+        for block in array.into_blocks() {
+            turns.spend(READS_PER_CELL_MADE * block.cells).await;
+            blocks.push(block.kept_in(&unbounded)?);
+        }
+        Ok(CellRun::of(blocks))
+    }
+
+    fn blocks_for(&self, search: &CellSearch) -> Vec<&CellBlock> {
+        self.runs().flat_map(|run| &*run.blocks).map(|block| &**block).filter(|block| search.may_match(block)).collect()
+    }
+
+    fn picked(&self, found: FoundCells, request: &SliceRequest) -> Option<CellBlock> {
+        let block = found.block;
+        let picks = found.into_picks();
+        let keys = request.keys.iter().map(|&key| self.layout().column_of(key));
+        (picks.len() > 0).then(|| block.picked(&picks, keys, request.summed_measures()))
+    }
+
+    /// One array for all the groups, if they are dense enough.
+    fn array_for(&self, found: &[FoundCells], request: &SliceRequest) -> Option<CellArray> {
+        let cells = found.iter().map(FoundCells::cells).sum::<usize>();
+        let shared = |&key: &usize| {
+            let domains =
+                found.iter().map(|found| &found.block.keys[self.layout().column_of(key)].domain).collect_vec();
+            let listed: usize = domains.iter().map(|domain| domain.listed_values()).sum();
+            let is_cheap = listed <= MAX_LISTED_VALUES.min(FREE_LISTED_VALUES + cells / CELLS_PER_LISTED_VALUE);
+            (is_cheap && KeyDomain::check_bytes(domains.iter().map(|it| it.size_bytes())).is_ok())
+                .then(|| KeyDomain::union(&domains))?
+        };
+        let keys = request.keys.iter().map(shared).collect::<Option<_>>()?;
+        let measures = request.summed_measures();
+        let bound = |found: &FoundCells| measures.clone().map(|measure| found.block.measures[measure].bound()).max();
+        let bound = found.iter().filter_map(bound).fold(0, u64::saturating_add);
+        CellArray::new(keys, measures.count(), cells, bound).ok()
+    }
+
+    /// Makes the answer as a rollup of its own.
+    async fn sort(&self, found: Vec<FoundCells<'_>>, request: &SliceRequest) -> Result<CellRun> {
+        let unbounded = ByteBudget::default();
+        let mut groups = Self::new(self.layout().of_slice(request), unbounded.clone());
+        let (mut blocks, mut cells, mut turns) = (Vec::new(), 0, Turns::default());
+        for found in found {
+            turns.spend(found.cells()).await;
+            let Some(block) = self.picked(found, request) else { continue };
+            cells += block.cells;
+            blocks.push(block);
+            if cells >= BLOCK_CELLS {
+                groups.push(CellRun::adding_up(std::mem::take(&mut blocks), &unbounded)?);
+                cells = 0;
+                while groups.merge_step()? {
+                    yield_now().await;
+                }
+            }
+        }
+        groups.push(CellRun::adding_up(blocks, &unbounded)?);
+        groups.settled().await
+    }
+}
