@@ -28,6 +28,7 @@ fn delta_messages() {
         .request::<Ask<GetMarkers>>()
         .request::<Ask<GetDeadRows>>()
         .request::<Ask<Stats>>()
+        .request::<Ask<GetChanges>>()
         .request::<Ask<pack::Pack>>()
         .request::<AwaitIndexes>()
         .request::<AwaitLoad>()

@@ -13,7 +13,10 @@ mod node;
 mod settings;
 mod tablet;
 
-pub use self::client::{DeltaClient, DeltaClientSettings};
-pub use self::messages::{ChunkView, Fetched, JobInput, Location, Marker, TabletStats, TabletView, Want};
+pub use self::client::{DeltaClient, DeltaClientSettings, TableChanges, TabletOrigin};
+pub use self::messages::{
+    ChangeStamp, ChunkView, DeadRows, DeadRowsPart, Fetched, JobInput, Location, Marker, TabletChanges, TabletStats,
+    TabletView, Want,
+};
 pub use self::node::{DeltaNode, FOREGROUND_THREADS, LogFeed};
 pub use self::settings::DeltaSettings;

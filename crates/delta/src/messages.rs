@@ -11,7 +11,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::ColumnStats;
 use silt_core::{
-    ChunkId, ColumnId, ColumnType, FileId, HashRange, JobId, Lsn, PartId, Position, Result, TabletId, UnixMillis,
+    ChunkId, ColumnId, ColumnType, Extent, FileId, HashRange, JobId, Lsn, PartId, Position, Result, TabletId,
+    UnixMillis,
 };
 use silt_host::rpc::{Lane, Request};
 
@@ -88,6 +89,54 @@ pub enum Fetched {
     Gone,
     /// An encoded `PageDirectory`, or `None` if the file is too old to have any.
     PageDirectory(Option<Bytes>),
+}
+
+/// When a row was born or died, and which of the two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangeStamp(u64);
+
+impl ChangeStamp {
+    pub fn birth(lsn: Lsn) -> Self {
+        Self(lsn.0 << 1 | 1)
+    }
+
+    pub fn death(lsn: Lsn) -> Self {
+        Self(lsn.0 << 1)
+    }
+
+    #[inline]
+    pub fn lsn(self) -> Lsn {
+        Lsn(self.0 >> 1)
+    }
+
+    #[inline]
+    pub fn is_birth(self) -> bool {
+        self.0 & 1 == 1
+    }
+}
+
+/// The rows of one tablet that were born and that died between two LSNs, in no particular order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TabletChanges {
+    /// One for each row whose values follow.
+    pub stamps: Vec<ChangeStamp>,
+    /// An encoded `Vector` for each column, in the type that was asked for. There are none if there are no stamps.
+    pub columns: Vec<Bytes>,
+    /// The other deaths, whose values the asker must read for itself.
+    pub elsewhere: Vec<DeadRows>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeadRows {
+    pub part: DeadRowsPart,
+    pub deaths: Vec<(Position, Lsn)>,
+}
+
+/// Enough to read a part that may have come and gone between the asker's snapshots.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum DeadRowsPart {
+    File { id: FileId, rows: u32, footer: Extent, checksum: u32 },
+    Chunk(ChunkView),
 }
 
 /// Where a row is.
@@ -180,6 +229,15 @@ pub(crate) struct GetDeadRows(pub FileId, pub Range<u32>);
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Stats;
 
+/// The changes after `after` and up to `at`. The answer is `None` if they are more than `max_rows`, or very large.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct GetChanges {
+    pub after: Lsn,
+    pub columns: Arc<[(ColumnId, ColumnType)]>,
+    pub max_rows: u32,
+}
+
+question!(GetChanges, "delta.changes", Bulk, Option<TabletChanges>);
 question!(HasApplied, "delta.reached", Quick, ());
 question!(Describe, "delta.describe", Quick, TabletView);
 question!(Want, "delta.fetch", Bulk, Fetched);

@@ -3,6 +3,7 @@
 //! Any replica that answers for an LSN gives the same answer (I3), so the catalog only steers: a stale one costs time,
 //! never correctness. [`replicas`] chooses whom to ask.
 
+mod changes;
 mod replicas;
 
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ use silt_core::catalog::{Catalog, File, Job, JobOutput, Load, Member, MemberStat
 use silt_core::{ColumnId, Error, KeyHash, Lsn, Position, Result, TableId, TabletId};
 use silt_host::Host;
 
+pub use self::changes::{TableChanges, TabletOrigin};
 use self::replicas::Replicas;
 use crate::messages::{
     Ask, AwaitIndexes, AwaitLoad, DeletedVersions, Describe, GetDeadRows, GetJobInput, GetMarkers, HasApplied, Locate,

@@ -14,8 +14,8 @@ use crate::Want;
 use crate::checkpoint::StoredTablet;
 use crate::checkpoint::pack::Pack;
 use crate::messages::{
-    Ask, AwaitIndexes, AwaitLoad, DeletedVersions, Describe, GetDeadRows, GetJobInput, GetMarkers, HasApplied, Locate,
-    Stats, TabletRequest,
+    Ask, AwaitIndexes, AwaitLoad, DeletedVersions, Describe, GetChanges, GetDeadRows, GetJobInput, GetMarkers,
+    HasApplied, Locate, Stats, TabletRequest,
 };
 use crate::tablet::Copies;
 
@@ -28,6 +28,7 @@ pub fn add_routes(node: &Arc<DeltaState>, routes: &mut Routes) {
     routes.on(node, answer::<GetMarkers>);
     routes.on(node, answer::<GetDeadRows>);
     routes.on(node, answer::<Stats>);
+    routes.on(node, answer::<GetChanges>);
     routes.on(node, reached);
     routes.on(node, await_indexes);
     routes.on(node, await_load);
@@ -157,6 +158,15 @@ impl ReadRequest for Want {
 
     fn read(&self, mailbox: &Mailbox, at: Lsn) -> Result<Self::Answer> {
         mailbox.check_disk(mailbox.read(|tablet| tablet.fetch(at, self))?.load())
+    }
+}
+
+impl ReadRequest for GetChanges {
+    const HAS_ROWS: bool = true;
+
+    fn read(&self, mailbox: &Mailbox, at: Lsn) -> Result<Self::Answer> {
+        let found = mailbox.read(|tablet| tablet.changes(at, self))?;
+        found.map(|found| mailbox.check_disk(found.load())).transpose()
     }
 }
 

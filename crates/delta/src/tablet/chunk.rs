@@ -35,6 +35,8 @@ pub struct Chunk {
     pub tombstones: Tombstones,
     /// The open job that has taken it.
     pub job: Option<JobId>,
+    /// Whether it retired because its live rows were appended to another chunk, and not by a swap.
+    pub is_compacted: bool,
     /// Each row's key and version stay in memory while the chunk is alive, so that a write never reads a spilled one.
     pub keys: KeyList,
     /// Its earlier rows, or all of them once it is sealed.
@@ -123,6 +125,7 @@ impl Chunk {
             rows: VersionedCount::new(0),
             tombstones: Tombstones::none(),
             job: None,
+            is_compacted: false,
             keys: KeyList::default(),
             runs: Vec::new(),
             bounds: Arc::default(),
@@ -291,6 +294,22 @@ impl Chunk {
 
     pub fn spill(&mut self, run: usize, spilled: Arc<dyn SpilledColumns>) {
         self.runs[run].columns = Columns::Spilled(spilled);
+    }
+
+    pub fn has_spilled(&self) -> bool {
+        self.runs.iter().any(|run| matches!(run.columns, Columns::Spilled(_)))
+    }
+
+    /// One value of a chunk that has not spilled.
+    #[inline]
+    pub fn value_in_memory(&self, column: usize, position: Position) -> Datum<'_> {
+        match self.runs.get(self.runs.partition_point(|run| run.rows.end <= position.0)) {
+            None => self.builders[column].get((position.0 - self.rows_in_runs()) as usize),
+            Some(RowRun { columns: Columns::InMemory(vectors), rows, .. }) => {
+                vectors[column].get((position.0 - rows.start) as usize)
+            }
+            Some(_) => unreachable!("chunk {} has spilled", self.id),
+        }
     }
 
     pub fn index_of(&self, id: ColumnId) -> Option<usize> {

@@ -14,6 +14,7 @@
 //! Read [`write`] first, then [`rewrite`], [`read`] and [`image`]. An error from a call that changes the tablet leaves
 //! it half changed: the caller must drop it, and rebuild.
 
+mod changes;
 mod chunk;
 mod copies;
 mod dead;

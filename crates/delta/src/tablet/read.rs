@@ -194,7 +194,7 @@ impl DeltaTablet {
     }
 }
 
-fn view(chunk: &Chunk, rows: u32, dead: u32, bounded: &[ColumnId]) -> ChunkView {
+pub(super) fn view(chunk: &Chunk, rows: u32, dead: u32, bounded: &[ColumnId]) -> ChunkView {
     ChunkView {
         id: chunk.id,
         hashes: chunk.hashes,

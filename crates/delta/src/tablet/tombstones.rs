@@ -79,6 +79,13 @@ impl Tombstones {
         &self.positions[(self.count_at(lsn) - self.first) as usize..]
     }
 
+    /// The rows that died after `after`, which must not be below the horizon, and up to `until`, with when each died.
+    pub fn between(&self, after: Lsn, until: Lsn) -> impl Iterator<Item = (Position, Lsn)> {
+        self.count.between(after, until).flat_map(|(lsn, numbers)| {
+            self.get(numbers).expect("those since the horizon are held").iter().map(move |&position| (position, lsn))
+        })
+    }
+
     /// Tells whether a row was dead at `lsn`.
     pub fn dead_at(&self, lsn: Lsn) -> impl Fn(Position) -> bool {
         let later = OnceCell::new();

@@ -1,6 +1,7 @@
 //! The two building blocks of a tablet's multi-versioning: a count with its history, and a lifetime in LSNs.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use silt_core::Lsn;
 
@@ -29,6 +30,13 @@ impl VersionedCount {
                 after => self.steps[after - 1].1,
             },
         }
+    }
+
+    /// Each LSN after `after` and up to `until` at which it rose, with what it rose from and to.
+    pub fn between(&self, after: Lsn, until: Lsn) -> impl Iterator<Item = (Lsn, Range<u32>)> {
+        let steps = self.steps.range(self.steps.partition_point(|&(step, _)| step <= after)..);
+        let steps = steps.take_while(move |&&(step, _)| step <= until);
+        steps.scan(self.at(after), |before, &(lsn, count)| Some((lsn, std::mem::replace(before, count)..count)))
     }
 
     #[inline]

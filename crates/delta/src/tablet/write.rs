@@ -314,6 +314,7 @@ impl DeltaTablet {
             }
         }
         let keys = self.chunk_mut(serial).retire(writing.lsn);
+        self.chunk_mut(serial).is_compacted = true;
         for position in (0..self.chunks[&serial].rows.now()).map(Position) {
             let chunk = &self.chunks[&serial];
             if !chunk.tombstones.contains(position) {

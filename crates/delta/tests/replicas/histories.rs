@@ -1,5 +1,5 @@
 //! Random histories. Whichever replica answers for a snapshot, however it came by its state, must give the rows of a
-//! plain map, at the same ids and positions as every other.
+//! plain map, at the same ids and positions as every other. The signed changes must lead from each snapshot to the next.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,14 +11,26 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use silt_core::catalog::{Catalog, Job, Rules};
 use silt_core::{Column, ColumnId, ColumnType, Lsn, NodeName, Result, TabletId, Value};
-use silt_delta::{DeltaSettings, Location};
+use silt_delta::{ChangeStamp, DeadRows, DeadRowsPart, DeltaSettings, Location, TabletOrigin};
 use silt_host::Disk;
 use silt_log::{Alteration, CheckpointState, CommitRequest, Ddl, JobPlan, Maintenance, Op, StagingId};
+use silt_part::Vector;
 
 use crate::cluster::Cluster;
-use crate::table::{Rows, Table, Write, key};
+use crate::table::{Rows, Table, Write, chunk_rows, key};
 
 const NODES: [&str; 3] = ["delta-1", "delta-2", "delta-3"];
+
+/// The first columns, which are never dropped.
+const LASTING_COLUMNS: usize = 3;
+
+fn shown(values: impl Iterator<Item = Value>) -> Vec<String> {
+    values.take(LASTING_COLUMNS).map(|value| format!("{value:?}")).collect()
+}
+
+fn counted(rows: &Rows) -> BTreeMap<Vec<String>, i32> {
+    rows.values().map(|row| (shown(row.values().cloned()), 1)).collect()
+}
 
 struct Snapshot {
     at: Lsn,
@@ -36,6 +48,7 @@ struct History {
     snapshots: Vec<Snapshot>,
     jobs: Vec<(Arc<Catalog>, Arc<Job>)>,
     begun_checkpoint: Option<CheckpointState>,
+    intervals_checked: u64,
 }
 
 #[test]
@@ -50,6 +63,7 @@ fn replicas_agree_with_a_map_and_with_each_other() {
                 history.step().await;
             }
             history.check_latest().await;
+            assert!(history.intervals_checked > 0);
         });
     }
 }
@@ -76,7 +90,16 @@ impl History {
         let (tablets, keys) = (either(1, 2) as u32, either(12, 80) as u32);
         let cluster = Cluster::start(seed, &NODES, settings, rules);
         let table = Table::create(&cluster, "t", tablets, random.random());
-        Self { random, cluster, table, keys, snapshots: Vec::new(), jobs: Vec::new(), begun_checkpoint: None }
+        Self {
+            random,
+            cluster,
+            table,
+            keys,
+            snapshots: Vec::new(),
+            jobs: Vec::new(),
+            begun_checkpoint: None,
+            intervals_checked: 0,
+        }
     }
 
     async fn step(&mut self) {
@@ -212,6 +235,48 @@ impl History {
         self.remember();
         let refusals = self.check(self.snapshots.len() - 1).await;
         assert!(refusals.is_empty(), "{refusals:?}");
+        for earlier in self.snapshots.iter().rev().skip(1).take(3) {
+            match self.advanced(earlier).await {
+                Ok(Some(counts)) => {
+                    assert_eq!(counts, counted(&self.table.rows), "the changes since {}", earlier.at);
+                    self.intervals_checked += 1;
+                }
+                Ok(None) => {}
+                Err(refusal) => assert!(refusal.is_retry(), "{refusal}"),
+            }
+        }
+    }
+
+    /// An earlier snapshot's rows with the signed changes since, unless those have a gap.
+    async fn advanced(&self, earlier: &Snapshot) -> Result<Option<BTreeMap<Vec<String>, i32>>> {
+        let Snapshot { at, catalog, .. } = self.snapshots.last().unwrap();
+        let tablets = Vec::from_iter(catalog.tablets.values().map(|tablet| TabletOrigin::of(tablet)));
+        let columns = catalog.tables[&self.table.id].schema.columns.iter().take(LASTING_COLUMNS);
+        let columns = columns.map(|column| (column.id, column.ty)).collect();
+        let changes = self.cluster.client.changes(catalog, &tablets, columns, earlier.at, *at).await?;
+        let Some(tablets) = changes.tablets else { return Ok(None) };
+        let mut counts = counted(&earlier.rows);
+        let mut add = |row: Vec<String>, stamp: ChangeStamp| {
+            assert!(earlier.at < stamp.lsn() && stamp.lsn() <= *at);
+            *counts.entry(row).or_default() += if stamp.is_birth() { 1 } else { -1 };
+        };
+        for (tablet, changes) in tablets {
+            let vectors = Vec::from_iter(changes.columns.iter().map(|bytes| Vector::decode(bytes).unwrap()));
+            for (row, stamp) in changes.stamps.into_iter().enumerate() {
+                add(shown(vectors.iter().map(|vector| vector.get(row).to_value())), stamp);
+            }
+            for DeadRows { part, deaths } in changes.elsewhere {
+                let rows = match part {
+                    DeadRowsPart::File { id, .. } => self.table.files[&id].clone(),
+                    DeadRowsPart::Chunk(chunk) => chunk_rows(&self.cluster, (catalog, *at), tablet, &chunk).await?,
+                };
+                for (position, lsn) in deaths {
+                    add(shown(rows[position.0 as usize].values().cloned()), ChangeStamp::death(lsn));
+                }
+            }
+        }
+        counts.retain(|_, count| *count != 0);
+        Ok(Some(counts))
     }
 
     async fn check(&mut self, index: usize) -> Vec<silt_core::Error> {

@@ -12,7 +12,7 @@ use silt_core::{
     ColumnId, ColumnType, Epoch, Extent, FileId, KeyHash, Lsn, ObjectName, PartId, Position, Result, Schema, TableId,
     TabletId, Value, key, object::Publisher, row,
 };
-use silt_delta::{Fetched, Location, TabletView, Want};
+use silt_delta::{ChunkView, Fetched, Location, TabletView, Want};
 use silt_log::{CommitRequest, Ddl};
 use silt_part::index::{Entry, IndexReader, IndexWriter};
 use silt_part::{DeleteBitmap, Vector};
@@ -37,7 +37,7 @@ pub struct Table {
     pub id: TableId,
     pub rows: Rows,
     pub last_versions: BTreeMap<Bytes, i64>,
-    files: BTreeMap<FileId, Vec<Row>>,
+    pub files: BTreeMap<FileId, Vec<Row>>,
     next_value: i64,
 }
 
@@ -126,16 +126,10 @@ impl Table {
     ) -> Result<BTreeMap<Bytes, (Location, Row)>> {
         let mut parts = Vec::new();
         for chunk in &view.chunks {
-            let columns = Vec::from_iter(chunk.columns.iter().map(|&(id, _)| id));
-            let want = Want::Rows { chunk: chunk.id, columns: columns.clone(), rows: 0..chunk.rows };
-            let Fetched::Rows(encoded) = fetch(cluster, (catalog, at), view.tablet, want).await? else { panic!() };
-            let vectors = Vec::from_iter(encoded.iter().map(|bytes| Vector::decode(bytes).unwrap()));
-            let values = |row| columns.iter().zip(&vectors).map(move |(&id, vector)| (id, vector.get(row).to_value()));
-            let rows = (0..chunk.rows as usize).map(|row| values(row).filter(|(_, it)| *it != Value::Null).collect());
             let part = PartId::Chunk(chunk.id);
             parts.push((
                 part,
-                rows.collect(),
+                chunk_rows(cluster, (catalog, at), view.tablet, chunk).await?,
                 dead(cluster, (catalog, at), view.tablet, part, None, chunk.dead).await?,
             ));
         }
@@ -252,4 +246,19 @@ async fn dead(
     }
     assert_eq!(dead.len(), count as usize);
     Ok(dead)
+}
+
+pub async fn chunk_rows(
+    cluster: &Cluster,
+    (catalog, at): (&Catalog, Lsn),
+    tablet: TabletId,
+    chunk: &ChunkView,
+) -> Result<Vec<Row>> {
+    let columns = Vec::from_iter(chunk.columns.iter().map(|&(id, _)| id));
+    let want = Want::Rows { chunk: chunk.id, columns: columns.clone(), rows: 0..chunk.rows };
+    let Fetched::Rows(encoded) = fetch(cluster, (catalog, at), tablet, want).await? else { panic!() };
+    let vectors = Vec::from_iter(encoded.iter().map(|bytes| Vector::decode(bytes).unwrap()));
+    let values = |row| columns.iter().zip(&vectors).map(move |(&id, vector)| (id, vector.get(row).to_value()));
+    let rows = (0..chunk.rows as usize).map(|row| values(row).filter(|(_, it)| *it != Value::Null).collect());
+    Ok(rows.collect())
 }
