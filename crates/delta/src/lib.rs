@@ -15,7 +15,7 @@ mod tablet;
 
 pub use self::client::{DeltaClient, DeltaClientSettings, TableChanges, TabletOrigin};
 pub use self::messages::{
-    ChangeStamp, ChunkView, DeadRows, DeadRowsPart, Fetched, JobInput, Location, Marker, TabletChanges, TabletStats,
+    ChangeStamp, ChunkView, DeadRowsPart, Fetched, JobInput, Location, Marker, PartDeaths, TabletChanges, TabletStats,
     TabletView, Want,
 };
 pub use self::node::{DeltaNode, FOREGROUND_THREADS, LogFeed};

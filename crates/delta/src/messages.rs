@@ -123,11 +123,11 @@ pub struct TabletChanges {
     /// An encoded `Vector` for each column, in the type that was asked for. There are none if there are no stamps.
     pub columns: Vec<Bytes>,
     /// The other deaths, whose values the asker must read for itself.
-    pub elsewhere: Vec<DeadRows>,
+    pub elsewhere: Vec<PartDeaths>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct DeadRows {
+pub struct PartDeaths {
     pub part: DeadRowsPart,
     pub deaths: Vec<(Position, Lsn)>,
 }

@@ -25,7 +25,7 @@ use silt_fold::load::TableLoader;
 use silt_host::Host;
 use silt_host::rpc::Routes;
 use silt_log::{LogClient, LogNode, TaskWorkers};
-use silt_query::Engine;
+use silt_query::{Engine, Fleet};
 use silt_scan::reader::TableReader;
 use silt_store::{ExternalStores, Store};
 use silt_txn::TransactionManager;
@@ -61,6 +61,7 @@ pub struct DeltaRole {
 
 pub struct QueryRole {
     pub engine: Engine,
+    pub fleet: Fleet,
     pub transactions: TransactionManager,
     pub running: BoxFuture<'static, Infallible>,
 }
@@ -135,6 +136,7 @@ impl Node {
     ) -> Result<QueryRole> {
         let Settings { engine, txn, .. } = self.settings.clone();
         let engine = Engine::new(reader.clone(), log.clone(), self.delta_client(), engine, resources.spill_folder)?;
+        let fleet = Fleet::new(self.host.rpc.clone(), self.member.clone(), reader.clone(), routes);
         let transactions = TransactionManager::new(engine.clone(), self.host.clone(), txn);
         let loader = self.loader(log.clone(), resources.load_cores);
         silt_statements::serve_loads(&transactions, loader, resources.external_stores, routes);
@@ -149,7 +151,7 @@ impl Node {
                 never = log.keep_running_tasks(&me, workers) => never,
             }
         };
-        Ok(QueryRole { engine, transactions, running: running.boxed() })
+        Ok(QueryRole { engine, fleet, transactions, running: running.boxed() })
     }
 
     pub fn loader(&self, log: LogClient, cores: usize) -> TableLoader {

@@ -117,10 +117,10 @@ impl RunningNode {
             load_cores: self.memory.cores(),
         };
         let mut routes = self.node.host.rpc.routes();
-        let QueryRole { engine, transactions, running } =
+        let QueryRole { engine, fleet, transactions, running } =
             self.node.start_query(log.clone(), reader.clone(), resources, &mut routes)?;
         engine.fetch_settings_with(report::fetcher()?);
-        let distribution = engine.distribute(&self.node.host, self.node.member.clone(), &mut routes);
+        let distribution = engine.distribute(&self.node.host, fleet, &mut routes);
 
         let member = {
             let (me, stop, distribution) = (self.node.member.clone(), self.stop.clone(), distribution.clone());

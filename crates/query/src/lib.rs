@@ -27,6 +27,7 @@ pub use self::planner::{
 pub use self::request::{Query, QueryDescription, QueryScope, ResultColumn, Sql, arrow_schema};
 pub use self::system::{FetchSettings, visit_regclass_names};
 pub use silt_exec::distributed::Distribution;
+pub use silt_exec::distributed::Fleet;
 pub use silt_exec::runtime::ParsePermit;
 pub use silt_exec::settings::{
     Distribute, EngineSettings, PlanCacheMode, QuerySettings, SettingChange, SettingChanges, ZoneUse,

@@ -77,7 +77,8 @@ pub async fn start(
     reader.lend_to_peers(routes, u64::MAX);
     let external_stores = Arc::new(ExternalStores::new(Vec::new(), "", node.settings.store.clone()).unwrap());
     let resources = QueryResources { spill_folder: None, external_stores, load_cores: 1 };
-    let QueryRole { engine, transactions, running } = node.start_query(log, reader.clone(), resources, routes).unwrap();
+    let QueryRole { engine, transactions, running, .. } =
+        node.start_query(log, reader.clone(), resources, routes).unwrap();
     for index in CLIENTS {
         let client = Client {
             name: client_name(node.member.name.as_str(), index),

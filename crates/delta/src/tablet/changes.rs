@@ -15,7 +15,7 @@ use silt_part::{Vector, VectorBuilder};
 use super::DeltaTablet;
 use super::chunk::{Chunk, Slice};
 use super::read::view;
-use crate::messages::{ChangeStamp, DeadRows, DeadRowsPart, GetChanges, TabletChanges};
+use crate::messages::{ChangeStamp, DeadRowsPart, GetChanges, PartDeaths, TabletChanges};
 
 /// About the most that the rows of one answer may take, with all their columns.
 const MAX_BYTES: u64 = 32 << 20;
@@ -25,7 +25,7 @@ pub struct FoundChanges {
     born: Vec<ChangeStamp>,
     died: Vec<ChangeStamp>,
     columns: Vec<FoundColumn>,
-    elsewhere: Vec<DeadRows>,
+    elsewhere: Vec<PartDeaths>,
 }
 
 struct FoundColumn {
@@ -65,7 +65,7 @@ impl DeltaTablet {
                 let footer =
                     file.footer.clone().ok_or_else(|| Error::internal("a file without rows has tombstones"))?;
                 let part = DeadRowsPart::File { id: file.id, rows: file.rows, footer, checksum: file.footer_checksum };
-                found.elsewhere.push(DeadRows { part, deaths });
+                found.elsewhere.push(PartDeaths { part, deaths });
             }
         }
         Ok(Some(found))
@@ -125,7 +125,7 @@ impl FoundChanges {
         // It would be read back whole for each few rows. A query node fetches it once, and caches it.
         if chunk.has_spilled() {
             let part = DeadRowsPart::Chunk(view(chunk, chunk.rows.at(until), 0, &[]));
-            return self.elsewhere.push(DeadRows { part, deaths });
+            return self.elsewhere.push(PartDeaths { part, deaths });
         }
         self.died.extend(deaths.iter().map(|&(_, lsn)| ChangeStamp::death(lsn)));
         for FoundColumn { column, died, .. } in &mut self.columns {

@@ -11,7 +11,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use silt_core::catalog::{Catalog, Job, Rules};
 use silt_core::{Column, ColumnId, ColumnType, Lsn, NodeName, Result, TabletId, Value};
-use silt_delta::{ChangeStamp, DeadRows, DeadRowsPart, DeltaSettings, Location, TabletOrigin};
+use silt_delta::{ChangeStamp, DeadRowsPart, DeltaSettings, Location, PartDeaths, TabletOrigin};
 use silt_host::Disk;
 use silt_log::{Alteration, CheckpointState, CommitRequest, Ddl, JobPlan, Maintenance, Op, StagingId};
 use silt_part::Vector;
@@ -265,7 +265,7 @@ impl History {
             for (row, stamp) in changes.stamps.into_iter().enumerate() {
                 add(shown(vectors.iter().map(|vector| vector.get(row).to_value())), stamp);
             }
-            for DeadRows { part, deaths } in changes.elsewhere {
+            for PartDeaths { part, deaths } in changes.elsewhere {
                 let rows = match part {
                     DeadRowsPart::File { id, .. } => self.table.files[&id].clone(),
                     DeadRowsPart::Chunk(chunk) => chunk_rows(&self.cluster, (catalog, *at), tablet, &chunk).await?,

@@ -4,7 +4,8 @@
 //! own no data, so every choice made here affects only the cost: each attempt at a query, on any nodes, reads the same
 //! parts at the same snapshot, and gives the same answer. That is why a query that loses a worker can simply be run again.
 //!
-//! - [`routing`] says which of some nodes reads which rows. [`placement`] applies that to the catalog's rosters.
+//! - [`routing`] says which of some nodes reads which rows. [`placement`] applies that to the catalog's rosters, and
+//!   [`fleet`] leaves out the nodes that do not answer.
 //! - [`balancing`] chooses the replica group for one attempt, and [`worker_set`] chooses the nodes within it.
 //! - [`gather`] runs the common kind of plan, with one request to each worker for its [`assignment`].
 //!   [`top_groups`] spares it most of the groups of an aggregate that is sorted and limited.
@@ -22,6 +23,7 @@ mod attempt;
 mod balancing;
 mod codec;
 mod depth;
+mod fleet;
 #[cfg(test)]
 mod formats;
 mod gather;
@@ -70,11 +72,12 @@ use self::attempt::AttemptState;
 pub use self::attempt::{Attempt, AttemptOutcome, FailedAttempt, ResultRace};
 use self::balancing::{Balancer, GroupLoad};
 use self::codec::{Codec, DividedScan};
+pub use self::fleet::{CallPatience, Fleet};
 use self::gather::{GatherExec, PendingPages};
 use self::hedging::{FailureDetector, HedgeBudget, WorkerCondition};
 use self::lease::{AttemptId, LeaseUpdate, Leases};
 use self::placement::{Placement, Standby};
-use self::routing::Router;
+pub use self::routing::Router;
 use self::stages::channels::Channels;
 use self::stages::worker::{TaskHeader, TaskSessions};
 use self::stages::{StagePlanner, url_of};
@@ -107,8 +110,7 @@ struct DistributionState {
     detector: FailureDetector,
     assignment_hedges: Mutex<HedgeBudget>,
     attempt_hedges: Mutex<HedgeBudget>,
-    /// The last placement that was made, and the catalog that it was made from.
-    placement: Mutex<Option<(Arc<Catalog>, Arc<Placement>)>>,
+    fleet: Fleet,
     balancer: Balancer,
     /// The latest version of the rosters under which this node has loaded its share.
     loaded_version: AtomicU64,
@@ -119,7 +121,7 @@ impl Distribution {
     /// Call it on the runtime that serves the network.
     pub fn new(
         host: Host,
-        me: Member,
+        fleet: Fleet,
         reader: TableReader,
         sessions: Sessions,
         threads: TaskThreads,
@@ -127,6 +129,7 @@ impl Distribution {
         routes: &mut Routes,
     ) -> Self {
         let network = Handle::current();
+        let me = fleet.me().clone();
         let leases = Arc::new(Leases::default());
         let channels = Channels::new(network.clone());
         routes.on(&(leases.clone(), sessions.clone()), |(leases, sessions), update: LeaseUpdate| async move {
@@ -141,10 +144,10 @@ impl Distribution {
             leases: leases.clone(),
             channels: channels.clone(),
         };
-        let detector = FailureDetector::new(host.rpc.clone(), network.clone(), routes);
+        let detector = fleet.detector().clone();
         let this = Self(Arc::new(DistributionState {
             host,
-            me: Arc::new(me),
+            me,
             reader,
             network,
             threads,
@@ -157,7 +160,7 @@ impl Distribution {
             detector,
             assignment_hedges: Mutex::new(HedgeBudget::of_rows(Instant::now())),
             attempt_hedges: Mutex::new(HedgeBudget::of_attempts(Instant::now())),
-            placement: Mutex::default(),
+            fleet,
             balancer: Balancer::default(),
             loaded_version: AtomicU64::default(),
             warming: Warming::new(loader),
@@ -228,31 +231,8 @@ impl Distribution {
         (router, Some(load))
     }
 
-    /// Where blocks are cached now. The workers that this node has lost are absent from it, and so are those that it knows
-    /// to be [elsewhere](stages::is_misplaced) than the catalog says.
     fn placement(&self) -> Arc<Placement> {
-        let catalog = self.0.reader.latest_catalog();
-        let mut placement = match &mut *self.0.placement.lock() {
-            Some((old, placement))
-                if old.members.ptr_eq(&catalog.members) && old.rosters.version == catalog.rosters.version =>
-            {
-                placement.clone()
-            }
-            last => {
-                let misplaced = catalog.members_with(Role::Query).filter(|it| stages::is_misplaced(it, &self.0.me));
-                let placement = misplaced.fold(Placement::new(&catalog), |rest, member| rest.without(&member.name));
-                last.insert((catalog.clone(), Arc::new(placement))).1.clone()
-            }
-        };
-        let lost = self.0.detector.health().workers(|condition| condition == WorkerCondition::Lost, Instant::now());
-        for worker in lost {
-            // If the log has not lost it too, it may soon answer again.
-            if let Some(member) = catalog.members.get(&worker).filter(|member| member.state != MemberState::Down) {
-                self.0.detector.probe(member, Duration::ZERO);
-            }
-            placement = Arc::new(placement.without(&worker));
-        }
-        placement
+        self.0.fleet.placement()
     }
 
     /// The nodes that can do a worker's part of a query. None of them is silent.

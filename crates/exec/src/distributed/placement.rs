@@ -104,6 +104,11 @@ impl Placement {
         &self.groups
     }
 
+    /// A node's own group, or else the newest.
+    pub fn group_of(&self, node: &NodeName) -> Option<&ServingGroup> {
+        self.groups.iter().find(|group| group.owners.has(node)).or(self.groups.last())
+    }
+
     /// Routes a query that runs in one of [`Self::groups`].
     pub fn router(&self, group: &ServingGroup) -> Router {
         if group.has_every_block() {
@@ -136,7 +141,7 @@ impl Placement {
 
     /// The node that `asker` should read one block from. That is its owner in the asker's own group, if it has one.
     pub fn holder(&self, part: &Part, block: u32, asker: &NodeName) -> Option<Arc<Member>> {
-        let group = self.groups.iter().find(|group| group.owners.has(asker)).or(self.groups.last())?;
+        let group = self.group_of(asker)?;
         if group.has_every_block() {
             return group.present.owner_of(part, block).cloned();
         }
@@ -173,6 +178,10 @@ impl ServingGroup {
     /// How many of its nodes are present.
     pub fn size(&self) -> usize {
         self.present.members().len()
+    }
+
+    pub fn members(&self) -> &[Arc<Member>] {
+        self.present.members()
     }
 
     fn absent(&self) -> usize {

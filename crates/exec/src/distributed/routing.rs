@@ -51,6 +51,11 @@ fn score(stripe_hash: u64, seed: u64) -> u64 {
     product as u64 ^ (product >> 64) as u64
 }
 
+/// How high something other than a stripe hashes for a node. The key must be a hash itself.
+pub fn rank(key: u64, node: &NodeName) -> u64 {
+    score(key, seed_of(node))
+}
+
 /// The index of the seed for which a stripe hashes highest.
 fn highest(stripe_hash: u64, seeds: &[u64]) -> Option<usize> {
     seeds.iter().map(|&seed| score(stripe_hash, seed)).position_max()
@@ -181,7 +186,12 @@ impl Router {
 
     /// The member that reads this block, unless there are no members.
     pub fn owner_of(&self, part: &Part, block: u32) -> Option<&Arc<Member>> {
-        (!self.members.is_empty()).then(|| &self.members[self.owner(part.id, stripe_of(part, block))])
+        (!self.members.is_empty()).then(|| &self.members[self.index_of_owner(part, block)])
+    }
+
+    /// The same as an index among the members, of which there must be one.
+    pub fn index_of_owner(&self, part: &Part, block: u32) -> usize {
+        self.owner(part.id, stripe_of(part, block))
     }
 
     /// The slice's rows in each stripe, with the index of the stripe's owner. A look-up by position has no stripes.

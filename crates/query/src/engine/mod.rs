@@ -23,11 +23,11 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast;
 use futures::future::BoxFuture;
 use silt_core::access::RoleId;
-use silt_core::catalog::{Catalog, Member, View};
+use silt_core::catalog::{Catalog, View};
 use silt_core::{NodeName, RelationName, Result};
 use silt_delta::DeltaClient;
 use silt_exec::activity::{Activity, ListQueries, RunningQuery};
-use silt_exec::distributed::Distribution;
+use silt_exec::distributed::{Distribution, Fleet};
 use silt_exec::explain::Timings;
 use silt_exec::runtime::{ParseBudget, ParsePermit, QueryMemory, Sessions, Threads};
 use silt_exec::settings::{EngineSettings, PlanCacheMode, QuerySettings};
@@ -102,14 +102,14 @@ impl Engine {
 
     /// From now on, spreads big queries over the query nodes, and runs tasks of their queries. Call it on the runtime
     /// that serves the network.
-    pub fn distribute(&self, host: &Host, me: Member, routes: &mut Routes) -> &Distribution {
+    pub fn distribute(&self, host: &Host, fleet: Fleet, routes: &mut Routes) -> &Distribution {
         let EngineState { reader, sessions, threads, distribution, .. } = &*self.0;
         let sessions = sessions.clone();
         routes.on(self, |engine, ListQueries| async move { Ok(engine.0.activity.running()) });
         distribution.get_or_init(|| {
             Distribution::new(
                 host.clone(),
-                me,
+                fleet,
                 reader.clone(),
                 sessions,
                 threads.for_tasks(),

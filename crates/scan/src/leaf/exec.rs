@@ -194,7 +194,7 @@ impl ScanExec {
     }
 }
 
-pub(super) fn arrow_schema_of(columns: &[Column]) -> SchemaRef {
+pub fn arrow_schema_of(columns: &[Column]) -> SchemaRef {
     let field = |column: &Column| Field::new(&column.name, arrow_type(column.ty), column.nullable);
     Arc::new(Schema::new(columns.iter().map(field).collect_vec()))
 }

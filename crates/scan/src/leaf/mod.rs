@@ -30,7 +30,7 @@ pub use self::blocks::PlannedBlock;
 pub(crate) use self::blocks::{BlocksByPartition, ScanBlock, rows_of};
 pub(crate) use self::condition::Condition;
 pub use self::estimate::{ARRAY_GROUPS, Estimate};
-pub use self::exec::ScanExec;
+pub use self::exec::{ScanExec, arrow_schema_of};
 pub use self::key_filter::KeyFilter;
 pub use self::spec::{PartSlice, SMALL_TABLE_ROWS, ScanSpec, SliceRows};
 pub use self::table::SiltTable;

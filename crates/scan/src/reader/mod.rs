@@ -15,7 +15,7 @@
 //!    those fetches, and [`tombstones`] turns the tombstones into masks of live rows.
 //!
 //! A look-up reads only its own rows ([`picking`]): from the cache, from the node that holds their block ([`holders`]),
-//! or from single [`pages`] in the store.
+//! or from single [`pages`] in the store. Rollups read the rows that have died by [`gathering`] them.
 //!
 //! Three more steer the cache: [`cached_parts`] evicts retired parts, [`probation`] evicts blocks that only one look-up
 //! has read, and [`usage`] records which columns this node has just scanned. For cache warming, [`recorder`] adds to the
@@ -26,6 +26,7 @@ mod context;
 mod entry;
 #[cfg(test)]
 mod formats;
+mod gathering;
 mod holders;
 mod in_flight;
 mod keys;

@@ -20,7 +20,7 @@ mod race;
 use std::time::Duration;
 
 pub(super) use self::budget::HedgeBudget;
-pub(super) use self::health::WorkerCondition;
+pub(super) use self::health::{QUIET, WorkerCondition};
 pub(super) use self::lateness::{Pace, Timeliness};
 pub(super) use self::probes::FailureDetector;
 pub(super) use self::race::{AfterFailure, Race, Racer};
