@@ -124,7 +124,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-124: A `REPEATABLE READ` query of a table that is newer than its snapshot gets `42P01` (open)](bugs/a-124-a-table-newer-than-the-snapshot.md)
 - [A-125: A benchmark that refuses a running cluster has already resized it](bugs/a-125-a-refused-benchmark-resizes.md)
 - [A-200: A worker on a copy of the store makes other nodes call a file lost (open)](bugs/a-200-a-worker-on-a-copy.md)
-- [A-201: Old marks stay after the leader has been on a copy (open)](bugs/a-201-old-marks-stay.md)
+- [A-201: Old marks stay after the leader has been on a copy](bugs/a-201-old-marks-stay.md)
 - [D-1, W-10: One write kills both replicas, again at every restart](bugs/d-1-a-write-outgrows-the-delta.md)
 - [D-2, F-13, L-12: Long keys or a large default kill nodes, or keep a tablet from folding](bugs/d-2-long-keys-and-defaults-kill-the-log.md)
 - [D-4, F-7, D-13, A-9: A failed export damages the next, or stays](bugs/d-4-exports-share-names.md)
@@ -673,3 +673,4 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 
 **Past runs**
 - [The rounds of the audit](audit-rounds.md), [earlier runs of the benchmark](earlier-benchmarks.md), and [other projects' tests](other-projects-tests.md)
+- [Measuring what rollups gain](measuring-rollups.md)

@@ -25,11 +25,16 @@ pub struct Args {
     /// Also write the report here
     #[arg(long, value_name = "FILE")]
     pub json: Option<PathBuf>,
-    /// Whether queries may use cached partial results; both makes two runs
+    /// Whether queries may use rollups and cached partial results; both makes two runs
     #[arg(long, value_enum, default_value = "on")]
     pub reuse: Reuse,
+    // Off by default, because the benchmark's definition declares none. Turn it on to measure rollups apart from the
+    // engine's own choice of them: journal/measuring-rollups.md has what they gain.
+    /// Declare materialized views for the tiles; in the viewers run, only for theirs
+    #[arg(long, conflicts_with_all = ["feed", "record", "load_only"])]
+    pub views: bool,
     /// Then repeat the run until the highest rate that passes is found
-    #[arg(long, value_enum, conflicts_with_all = ["run", "connect", "dir"])]
+    #[arg(long, value_enum, conflicts_with_all = ["connect", "dir"])]
     pub search: Option<Rate>,
     /// Replay only one answer in so many
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
@@ -74,6 +79,13 @@ pub struct Args {
     pub warm_up: Option<u32>,
     #[arg(long, value_name = "SECONDS", help_heading = ALTER, value_parser = clap::value_parser!(u32).range(1..))]
     pub measure: Option<u32>,
+    /// In the viewers run, how many there are
+    #[arg(long, value_name = "N", help_heading = ALTER, requires = "run")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+    pub viewers: Option<u32>,
+    /// In slope, ask dashboards for this long before measuring them [default: the size's warm-up]
+    #[arg(long, value_name = "SECONDS", help_heading = ALTER, requires = "run")]
+    pub learn: Option<u32>,
     /// The sizes of the fleet in elastic, rescale or capacity. In elastic, N@RATE also sets the dashboards a second
     #[arg(long, value_name = "N,…", help_heading = ALTER, value_delimiter = ',', requires = "run")]
     pub fleets: Vec<Phase>,
@@ -155,6 +167,7 @@ pub enum Reuse {
 pub enum Rate {
     Dashboards,
     Stream,
+    Viewers,
 }
 
 impl Args {
@@ -167,11 +180,21 @@ impl Args {
         let is_fresh_each_time = self.connect.is_empty() && self.cluster.dir.is_none();
         ensure!(self.reuse != Reuse::Both || is_fresh_each_time, "--reuse both needs two fresh clusters of its own");
         let needs_own_cluster =
-            matches!(self.run, Some(Side::Cold | Side::Calm | Side::Failure | Side::Rescale | Side::SlowNode));
+            matches!(self.run, Some(Side::Cold | Side::Slope | Side::Failure | Side::Rescale | Side::SlowNode));
         ensure!(!needs_own_cluster || self.connect.is_empty(), "this side run must start its own cluster");
+        ensure!(self.run != Some(Side::Slope) || is_fresh_each_time, "slope needs two fresh clusters of its own");
+        let has_viewers = self.run == Some(Side::Viewers);
+        ensure!(has_viewers || self.viewers.is_none(), "--viewers needs --run viewers");
+        match self.search {
+            Some(Rate::Viewers) => ensure!(has_viewers, "--search viewers needs --run viewers"),
+            Some(_) => ensure!(self.run.is_none(), "this search cannot be part of a side run"),
+            None => {}
+        }
 
         // A seed of 32 bits is easy to copy, and survives any reader of JSON.
         let mut plan = Plan::new(self.size, self.seed.unwrap_or_else(|| rand::random::<u32>().into()));
+        plan.scale_for(self.run);
+        plan.views = self.views;
         plan.reuse_aggregates = self.reuse != Reuse::Off;
         plan.check_one_in = self.check_one_in.unwrap_or(plan.check_one_in);
         plan.compare_one_in = self.compare_one_in.unwrap_or(plan.compare_one_in);
@@ -199,6 +222,8 @@ impl Args {
             plan.measured = plan.measured / plan.fleets.len() as u64 * self.fleets.len() as u64;
             plan.fleets = self.fleets.clone();
         }
+        plan.viewers = self.viewers.unwrap_or(plan.viewers);
+        plan.learning = self.learn.map_or(plan.learning, |seconds| u64::from(seconds) * SECOND);
         plan.quiet = u64::from(self.quiet) * SECOND;
         plan.kill_halfway = self.kill_halfway;
         plan.session_settings = self.session_setting.clone();

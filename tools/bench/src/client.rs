@@ -3,11 +3,13 @@
 //! Requests are queued, sent in one write, and their replies read together. That is how a source's transaction,
 //! with its several `COPY`s, takes one round trip; the usual drivers stop and wait at each `COPY`.
 
+use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 use std::{fmt, io};
 
 use bytes::BytesMut;
+use postgres_protocol::IsNull;
 use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
 use postgres_protocol::message::backend::{DataRowBody, ErrorResponseBody, Message};
 use postgres_protocol::message::frontend;
@@ -107,6 +109,8 @@ pub struct Connection {
     input: BytesMut,
     output: BytesMut,
     unanswered: usize,
+    /// The name of each statement that has been prepared, by its text.
+    prepared: HashMap<String, String>,
     /// Whether the session is outside any transaction, with nothing in flight.
     idle: bool,
 }
@@ -117,7 +121,8 @@ impl Connection {
         let open = async {
             let socket = connect(address).await?;
             let (input, output) = (BytesMut::new(), BytesMut::new());
-            let mut connection = Connection { socket, input, output, unanswered: 1, idle: false };
+            let mut connection =
+                Connection { socket, input, output, unanswered: 1, prepared: HashMap::new(), idle: false };
             connection.log_in().await?;
             connection.replies(|_, _| {}).await?;
             Ok(connection)
@@ -160,6 +165,28 @@ impl Connection {
     /// Queues one or more statements.
     pub fn queue(&mut self, sql: &str) {
         frontend::query(sql, &mut self.output).expect("the workload's SQL has no zero bytes");
+        self.unanswered += 1;
+        self.idle = false;
+    }
+
+    /// Queues one statement with its parameters' values as text, and prepares it if this connection has not. After a
+    /// failure the connection must not be used again, since the statement may not exist.
+    pub fn queue_prepared(&mut self, sql: String, values: &[String]) {
+        const FITS: &str = "the workload's statements are short, and have no zero bytes";
+        let (output, number) = (&mut self.output, self.prepared.len());
+        let name = self.prepared.entry(sql).or_insert_with_key(|sql| {
+            let name = format!("s{number}");
+            frontend::parse(&name, sql, [], output).expect(FITS);
+            name
+        });
+        let write = |value: &String, buffer: &mut BytesMut| {
+            buffer.extend_from_slice(value.as_bytes());
+            Ok(IsNull::No)
+        };
+        assert!(frontend::bind("", name, [], values, write, [], output).is_ok(), "{FITS}");
+        frontend::describe(b'P', "", output).expect(FITS);
+        frontend::execute("", 0, output).expect(FITS);
+        frontend::sync(output);
         self.unanswered += 1;
         self.idle = false;
     }

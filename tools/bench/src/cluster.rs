@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 
 use crate::cores::{self, Cores};
-use crate::status::{Counters, Status, by_role};
+use crate::status::{Counters, NodeStatus, Status, by_role};
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "The cluster that it starts")]
@@ -118,6 +118,12 @@ impl Cluster {
         self.run("start", vec![name.to_owned()]).await.map(drop)
     }
 
+    /// Starts a node on the `turn`th of the cluster's cores alone, if it has cores of its own.
+    pub async fn start_on_one_core(&self, name: &str, turn: usize) -> anyhow::Result<()> {
+        let core = self.cores.cluster.iter().copied().cycle().nth(turn);
+        self.run_on(core.as_slice(), "start", vec![name.to_owned()]).await.map(drop)
+    }
+
     pub async fn status(&self) -> anyhow::Result<Status> {
         let status: Status = serde_json::from_slice(&self.run("status", vec!["--json".to_owned()]).await?)?;
         *self.last_status.lock() = status.clone();
@@ -130,13 +136,21 @@ impl Cluster {
     }
 
     pub async fn wait_until_all_are_up(&self) -> anyhow::Result<()> {
+        self.wait_until_each(|node| node.state == "up").await.context("a node did not come back")
+    }
+
+    pub async fn wait_until_gone(&self, name: &str) -> anyhow::Result<()> {
+        self.wait_until_each(|node| node.name != name || node.pid.is_none()).await.context("a node did not end")
+    }
+
+    async fn wait_until_each(&self, is_ready: impl Fn(&NodeStatus) -> bool) -> anyhow::Result<()> {
         let wait = async {
-            while self.status().await?.nodes.iter().any(|node| node.state != "up") {
+            while !self.status().await?.nodes.iter().all(&is_ready) {
                 tokio::time::sleep(Duration::from_millis(500)).await;
             }
             Ok(())
         };
-        tokio::time::timeout(Duration::from_secs(300), wait).await.context("a node did not come back")?
+        tokio::time::timeout(Duration::from_secs(300), wait).await?
     }
 
     /// Each role's metrics, summed over those of its nodes that answer.
@@ -150,11 +164,15 @@ impl Cluster {
         command
     }
 
-    /// Runs a command on the cluster's cores, which the nodes that it starts inherit.
     async fn run(&self, verb: &str, options: Vec<String>) -> anyhow::Result<Vec<u8>> {
+        self.run_on(&self.cores.cluster, verb, options).await
+    }
+
+    /// Runs a command on some cores, which the nodes that it starts inherit.
+    async fn run_on(&self, cores: &[usize], verb: &str, options: Vec<String>) -> anyhow::Result<Vec<u8>> {
         let mut command = tokio::process::Command::from(self.command(verb));
         command.args(options).stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true);
-        let child = cores::while_pinned(&self.cores.cluster, || command.spawn());
+        let child = cores::while_pinned(cores, || command.spawn());
         let output = child.with_context(|| format!("cannot run {}", self.silt.display()))?.wait_with_output().await?;
         ensure!(output.status.success(), "`silt {verb}` failed: {}", String::from_utf8_lossy(&output.stderr).trim());
         Ok(output.stdout)

@@ -20,7 +20,9 @@ pub struct History {
     /// For each source, every transaction that fell due. Sequence `n` is at index `n - 1`.
     pub writes: Vec<Vec<Write>>,
     pub answers: Vec<Answer>,
+    /// The analysts' dashboards.
     pub waits: Vec<Wait>,
+    pub viewers_waits: Vec<Wait>,
     /// The tables after the stream had stopped.
     pub ending: Option<FinalState>,
     /// Failed attempts by what they were and their SQLSTATE, such as `write 53000`.
@@ -45,6 +47,8 @@ pub struct Write {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Answer {
     pub tile: Tile,
+    #[serde(default)]
+    pub audience: Audience,
     pub node: String,
     pub due: Micros,
     pub sent: Micros,
@@ -52,6 +56,14 @@ pub struct Answer {
     /// `progress`, by source. Empty if that table did not have exactly one row for each.
     pub claims: Vec<Sequence>,
     pub rows: String,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Audience {
+    #[default]
+    Analysts,
+    Viewers,
 }
 
 /// A dashboard, from when it was due to its last row.
@@ -95,6 +107,7 @@ impl History {
         }
         self.answers.extend(other.answers);
         self.waits.extend(other.waits);
+        self.viewers_waits.extend(other.viewers_waits);
         self.ending = self.ending.take().or(other.ending);
         for (what, errors) in other.errors {
             self.errors.entry(what).and_modify(|known| known.count += errors.count).or_insert(errors);

@@ -41,7 +41,7 @@ pub use args::Args;
 use args::{Rate, Reuse, WorkloadName};
 use cores::Cores;
 pub use demo::{DemoArgs, demo};
-use plan::Plan;
+use plan::{Plan, Side};
 use report::Report;
 use search::Search;
 
@@ -74,7 +74,13 @@ async fn carry_out(args: &Args, plan: Plan, cores: &Cores) -> anyhow::Result<()>
     if let Some(file) = &args.record {
         return trial::record(args, plan, cores, file).await;
     }
-    let run = async |plan: Plan| trial::run(args, plan, cores).await.inspect(|report| println!("{report}"));
+    let run = async |plan: Plan| {
+        let report = match plan.side {
+            Some(Side::Slope) => side::slope::at_two_sizes(plan, |plan| trial::run(args, plan, cores)).await,
+            _ => trial::run(args, plan, cores).await,
+        };
+        report.inspect(|report| println!("{report}"))
+    };
     let mut report = match args.judge.is_empty() {
         true => run(plan.clone()).await?,
         false => trial::judge(args, &args.judge).await.inspect(|report| println!("{report}"))?,
@@ -85,9 +91,10 @@ async fn carry_out(args: &Args, plan: Plan, cores: &Cores) -> anyhow::Result<()>
         save(args, &report)?;
     }
     ensure!(report.answers_are_right(), "rule 1 did not hold, with seed {}", report.plan.shape.seed);
-    ensure!(report.plan.side.is_none() || report.passes(), "the side run failed, with seed {}", report.plan.shape.seed);
     if let Some(rate) = args.search {
         search_for(rate, &mut report, run).await?;
+    } else if report.plan.side.is_some() {
+        ensure!(report.passes(), "the side run failed, with seed {}", report.plan.shape.seed);
     }
     save(args, &report)
 }
@@ -98,8 +105,9 @@ async fn search_for(
     run: impl AsyncFn(Plan) -> anyhow::Result<Report>,
 ) -> anyhow::Result<()> {
     let (mut tried, unit) = match rate {
-        Rate::Dashboards => (first.plan.dashboards_per_second, "dashboards"),
-        Rate::Stream => (first.plan.shape.changes_per_second, "changes"),
+        Rate::Dashboards => (first.plan.dashboards_per_second, "dashboards a second"),
+        Rate::Stream => (first.plan.shape.changes_per_second, "changes a second"),
+        Rate::Viewers => (f64::from(first.plan.viewers), "viewers"),
     };
     let (mut search, mut passed) = (Search::default(), first.sustains_its_rates());
     while let Some(next) = search.next(tried, passed) {
@@ -107,18 +115,20 @@ async fn search_for(
         match rate {
             Rate::Dashboards => plan.dashboards_per_second = (next * 100.0).round() / 100.0,
             Rate::Stream => plan.resize(plan.shape.orders, next.round()),
+            Rate::Viewers => plan.viewers = next.ceil() as u32,
         }
         let report = run(plan).await?;
-        ensure!(report.answers_are_right(), "rule 1 did not hold at {next:.1} {unit} a second");
+        ensure!(report.answers_are_right(), "rule 1 did not hold at {next:.1} {unit}");
         (tried, passed) = (next, report.sustains_its_rates());
     }
     match search.highest_pass {
-        Some(highest) => println!("The highest rate that passes is {highest:.1} {unit} a second."),
-        None => println!("No rate passed, down to {tried:.2} {unit} a second."),
+        Some(highest) => println!("The highest rate that passes is {highest:.1} {unit}."),
+        None => println!("No rate passed, down to {tried:.2} {unit}."),
     }
     match rate {
         Rate::Dashboards => first.highest_dashboards_per_second = search.highest_pass,
         Rate::Stream => first.highest_changes_per_second = search.highest_pass,
+        Rate::Viewers => first.most_viewers = search.highest_pass.map(f64::ceil),
     }
     Ok(())
 }

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::workload::small::MOST_PLAYERS;
 use crate::workload::{Micros, SECOND, Shape};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, clap::ValueEnum)]
@@ -38,8 +39,12 @@ pub enum Side {
     BigDelta,
     /// Counts the objects that 2,000 busy tables make
     ManyTables,
-    /// Few changes, at the real pace of business
-    Calm,
+    /// What a dashboard's CPU gains for each row stored, from the size's orders to four times as many
+    Slope,
+    /// The real system at a fiftieth, on eight query nodes of one core, which are killed and replaced
+    Model,
+    /// Ten thousand viewers watch their own game's dashboard, beside the analysts
+    Viewers,
     /// Adds statements that delete and update by predicate
     Purge,
     /// Nodes are killed and paused, and the store goes away
@@ -70,6 +75,14 @@ pub struct Plan {
     pub kill_halfway: bool,
     /// For `elastic` on many machines: the nodes to which faults are dealt.
     pub harmed: Vec<String>,
+    /// Each loads a dashboard every ten seconds.
+    pub viewers: u32,
+    /// One of their tiles in this many reads `progress`, and can be replayed.
+    pub viewers_claim_one_in: u32,
+    /// Whether materialized views are declared for the tiles.
+    pub views: bool,
+    /// For `slope`: how long dashboards are asked before they are measured.
+    pub learning: Micros,
     pub bursts: bool,
     pub reuse_aggregates: bool,
     /// More settings for the analysts' sessions, as `NAME = VALUE`.
@@ -88,9 +101,11 @@ impl Size {
             seed,
             orders: 100_000_000,
             changes_per_second: 400_000.0,
-            orders_share: 0.9,
             sources: 800,
             tables: 2000,
+            items: 20_000,
+            players: MOST_PLAYERS,
+            narrow: false,
             speed: 1000.0,
             purges: false,
             random_keys: false,
@@ -126,6 +141,10 @@ impl Plan {
             quiet: 0,
             kill_halfway: false,
             harmed: Vec::new(),
+            viewers: 0,
+            viewers_claim_one_in: if size == Size::Smoke { 10 } else { 200 },
+            views: false,
+            learning: warm_up * SECOND,
             session_settings: Vec::new(),
             compare_one_in: if size == Size::Large { 100 } else { 1 },
             bursts: size != Size::Smoke,
@@ -141,6 +160,22 @@ impl Plan {
         let shape = &mut self.shape;
         shape.speed *= (changes_per_second / shape.changes_per_second) * (shape.orders as f64 / orders as f64);
         (shape.orders, shape.changes_per_second) = (orders, changes_per_second);
+    }
+
+    /// Gives `slope` and `model` the real system's ratio of change to size, and of rows to groups.
+    pub fn scale_for(&mut self, side: Option<Side>) {
+        let (orders, changes_per_second, shrinking, check_one_in) = match side {
+            Some(Side::Slope) => (100_000_000, 1600.0, 250, 10),
+            Some(Side::Model) => (2_000_000_000, 8000.0, 50, 100),
+            _ => return,
+        };
+        self.shape.items /= shrinking;
+        self.shape.players /= shrinking;
+        self.shape.narrow = true;
+        if self.size != Size::Smoke {
+            self.resize(orders, changes_per_second);
+            (self.check_one_in, self.compare_one_in) = (check_one_in, 100);
+        }
     }
 
     pub fn turn_into(&mut self, side: Side) {
@@ -167,10 +202,9 @@ impl Plan {
                 (self.bursts, self.reuse_aggregates) = (false, false);
             }
             Side::BigDelta => self.delta_versions = std::mem::take(&mut shape.orders),
-            Side::Calm => {
-                (shape.changes_per_second, shape.speed) = (shape.changes_per_second / 1000.0, shape.speed / 1000.0);
-                (shape.orders_share, shape.sources) = (1.0, 8);
-            }
+            Side::Slope => (self.warm_up, self.bursts) = (self.warm_up.min(10 * SECOND), false),
+            Side::Model => self.bursts = false,
+            Side::Viewers => self.viewers = if self.size == Size::Smoke { 50 } else { 10_000 },
             Side::Alone => (self.dashboards_per_second, self.bursts, self.reuse_aggregates) = (0.0, false, false),
             Side::Purge => {
                 shape.purges = true;

@@ -3,6 +3,7 @@
 //! `silt status` lists a cluster of our own, and `silt.nodes` one that runs elsewhere.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -29,6 +30,7 @@ pub struct NodeStatus {
     pub name: String,
     pub role: String,
     pub pid: Option<i32>,
+    pub dir: Option<PathBuf>,
     pub state: String,
     pub leader: Option<bool>,
     pub http: String,
@@ -49,7 +51,7 @@ impl Status {
         let node = |row: Vec<String>| {
             let [name, role, state, leader, http, sql] = row.try_into().ok().context("six columns were asked for")?;
             let sql = (role == "query").then_some(sql);
-            anyhow::Ok(NodeStatus { name, role, pid: None, state, leader: Some(leader == "t"), http, sql })
+            anyhow::Ok(NodeStatus { name, role, pid: None, dir: None, state, leader: Some(leader == "t"), http, sql })
         };
         let rows = fleet.query("SELECT name, role, state, leader, http, sql FROM silt.nodes").await?;
         let emulator = emulator_url.map(|url| Emulator { pid: None, url: url.trim_end_matches('/').to_owned() });

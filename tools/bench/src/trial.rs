@@ -12,7 +12,7 @@ use crate::args::Args;
 use crate::cluster::Cluster;
 use crate::cores::Cores;
 use crate::drive::preload::{self, Loaded};
-use crate::drive::{DriverState, ending};
+use crate::drive::{DriverState, ending, views};
 use crate::fleet::Fleet;
 use crate::history::{History, NEVER, Write};
 use crate::plan::{Driver, Plan, Side};
@@ -51,6 +51,7 @@ impl Target {
                 Some(first) => first.nodes,
                 _ if plan.side == Some(Side::SlowNode) => QUERY_NODES + 1,
                 _ if plan.size == crate::plan::Size::Smoke => 2,
+                _ if plan.side == Some(Side::Model) => 8,
                 _ => QUERY_NODES,
             };
             let cluster = cluster.insert(Cluster::new(&args.cluster, query_nodes, cores.clone())?);
@@ -157,6 +158,10 @@ pub async fn run(args: &Args, mut plan: Plan, cores: &Cores) -> anyhow::Result<R
     let target = Target::open(args, &plan, cores, !args.skip_load).await?;
     let loaded = if args.skip_load { None } else { Some(target.load(args).await?) };
     let mut earlier = target.resume(&mut plan, Driver::ONLY).await?;
+    // `slope` first measures the stream without them.
+    if plan.side != Some(Side::Slope) {
+        views::declare(&plan, &target.fleet).await?;
+    }
     earlier.answers = side::prepare(&plan, &target.workload, &target.fleet, target.cluster.as_ref()).await?;
 
     let run = target.begin(args, &plan, earlier)?;

@@ -77,6 +77,21 @@ async fn every_answer_of_a_shuffle_is_right_while_a_node_stalls_crawls_and_dies(
 }
 
 #[tokio::test]
+async fn every_answer_that_viewers_get_from_declared_views_is_right() {
+    let verdicts = tiny_side_run("--run=viewers --views --measure=8").await;
+    assert_eq!(
+        Vec::from_iter(verdicts.iter().map(|it| &it.0)),
+        ["Viewers' p99 under 500 ms", "Analysts' p99 under 1 s"]
+    );
+}
+
+#[tokio::test]
+async fn every_answer_from_declared_views_is_right_while_all_query_nodes_are_replaced() {
+    let verdicts = tiny_side_run("--run=model --views --measure=12 --dashboards=1").await;
+    assert_eq!(verdicts.iter().filter(|(name, _)| name.starts_with("Dashboard p99")).count(), 3);
+}
+
+#[tokio::test]
 async fn every_answer_of_the_second_workload_is_right() {
     let cluster = Cluster::prepare(&[]).await;
     let file = cluster.dir.join("report.json");

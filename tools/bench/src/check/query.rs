@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use super::replay::{Details, Facets, SmallTables, SourceOrders};
 use crate::workload::orders::{COUNTRIES, PLATFORMS, Status};
-use crate::workload::small::{GAMES, GAMES_TABLE, ITEMS_TABLE, PLAYERS, PLAYERS_TABLE};
+use crate::workload::small::{GAMES, GAMES_TABLE, ITEMS_TABLE, MOST_PLAYERS, PLAYERS_TABLE};
 use crate::workload::text::{self, NULL, Row};
 use crate::workload::tiles::{Filter, Kind, Tile};
 use crate::workload::{DAY, HOUR, Workload};
@@ -291,14 +291,14 @@ impl Query {
                 top(waiting, 20).for_each(|(source, count)| row.number(source).number(count).end());
             }
             Kind::TopPlayers => {
-                let mut spent = vec![0; PLAYERS as usize];
+                let mut spent = vec![0; MOST_PLAYERS as usize];
                 total.players.iter().flatten().for_each(|&(player, cents)| spent[player as usize] += i64::from(cents));
                 // No order is free, so those who spent nothing had none.
                 let spenders = spent.into_iter().enumerate().filter(|&(_, cents)| cents > 0);
                 top(spenders, 20).for_each(|(player, cents)| row.number(player).number(cents).end());
             }
             Kind::Buyers => {
-                let mut used = vec![0u8; PLAYERS as usize];
+                let mut used = vec![0u8; MOST_PLAYERS as usize];
                 total.players.iter().flatten().for_each(|&(player, platform)| used[player as usize] |= 1 << platform);
                 for (platform, name) in text::PLATFORMS.into_iter().enumerate() {
                     let buyers = used.iter().filter(|&&platforms| platforms >> platform & 1 == 1).count();

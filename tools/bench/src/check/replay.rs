@@ -7,7 +7,7 @@ use hashbrown::HashMap;
 use rayon::prelude::*;
 
 use crate::workload::orders::{Facts, OrderChange, Purge, Status, Version};
-use crate::workload::small::{JOINED_KEYS, Stamp, TableNumber};
+use crate::workload::small::{FIRST_NUMBERED, Stamp, TableNumber};
 use crate::workload::{BusinessTime, Sequence, Workload};
 
 /// The columns that filters and the widest tiles read. They are kept apart so that a scan reads a quarter as much.
@@ -103,7 +103,7 @@ pub struct SmallTables<'a> {
     sequences: Vec<Sequence>,
     pub rows: Vec<HashMap<u32, Stamp>>,
     /// The joined column of each joined table, by key: cheap to copy for a tile.
-    labels: [Vec<u8>; JOINED_KEYS.len()],
+    labels: [Vec<u8>; FIRST_NUMBERED as usize],
 }
 
 impl SmallTables<'_> {
@@ -111,7 +111,7 @@ impl SmallTables<'_> {
         let tables = (0..workload.shape.tables).into_par_iter();
         let rows: Vec<HashMap<u32, Stamp>> = tables.map(|table| workload.preloaded_rows(table).collect()).collect();
         let labels = std::array::from_fn(|table| {
-            (0..JOINED_KEYS[table]).map(|key| rows[table][&key].label(table as TableNumber)).collect()
+            (0..rows[table].len() as u32).map(|key| rows[table][&key].label(table as TableNumber)).collect()
         });
         SmallTables { workload, sequences: vec![0; workload.shape.sources as usize], rows, labels }
     }

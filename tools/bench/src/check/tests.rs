@@ -91,7 +91,16 @@ impl Toy {
         let (amounts, tags) = (self.column("orders", 11), self.column("orders", 18));
         let rows = format!("{}\t{}\t{}\n", amounts.len(), amounts.iter().sum::<u64>(), tags.iter().sum::<u64>());
         let tile = Tile { kind: Kind::Totals, window: Window::All, filter: Filter::Everything, now: 0, subject: 0 };
-        Answer { tile, node: "toy".to_owned(), due: at, sent: at, received: at + 1, claims: self.claims(), rows }
+        Answer {
+            tile,
+            audience: <_>::default(),
+            node: "toy".to_owned(),
+            due: at,
+            sent: at,
+            received: at + 1,
+            claims: self.claims(),
+            rows,
+        }
     }
 }
 
@@ -225,6 +234,7 @@ fn claim_faults(answers: &[(u64, u64, [Sequence; 2])]) -> Vec<Fault> {
     let workload = Workload::new(crate::workload::Shape { sources: 2, ..workload().shape });
     let writes = vec![vec![Write { changes: 1, sent: Some(0), acknowledged: None }]; 2];
     let answer = |&(sent, received, claims): &(u64, u64, [Sequence; 2])| Answer {
+        audience: <_>::default(),
         sent,
         received,
         claims: claims.to_vec(),

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use anyhow::Context;
 
-use super::analysts::{PROGRESS, parse_claims};
 use super::preload::in_parallel;
+use super::tiles::{PROGRESS, parse_claims};
 use crate::check::tables;
 use crate::client::Connection;
 use crate::fleet::Fleet;

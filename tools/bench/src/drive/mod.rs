@@ -1,4 +1,4 @@
-//! The load: sources and analysts, each on a schedule of its own.
+//! The load: sources, analysts and viewers, each on a schedule of its own.
 //!
 //! It is open-loop. What is due does not depend on how the database is doing, and everything is timed from when it
 //! was due, so a stall is charged to all the work that it delayed.
@@ -7,6 +7,9 @@ mod analysts;
 pub mod ending;
 pub mod preload;
 mod stream;
+mod tiles;
+mod viewers;
+pub mod views;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -51,7 +54,7 @@ impl Demand {
 
     pub fn at_first(plan: &Plan) -> Demand {
         match plan.fleets.first() {
-            _ if plan.side == Some(Side::Capacity) => Demand::NONE,
+            _ if matches!(plan.side, Some(Side::Capacity | Side::Slope)) => Demand::NONE,
             Some(first) => Demand::during(plan, first),
             None => Demand::of(plan),
         }
@@ -71,6 +74,7 @@ pub struct DriverState {
     demand: Mutex<Demand>,
     recent: Mutex<Recent>,
     tile_connections: Semaphore,
+    viewer_connections: Semaphore,
     began: Instant,
     /// Nothing falls due from here on.
     end: AtomicU64,
@@ -83,6 +87,7 @@ struct Recent {
     changes: u64,
     acknowledgments: Vec<Micros>,
     dashboards: Vec<Micros>,
+    viewers: Vec<Micros>,
     errors: u64,
 }
 
@@ -107,6 +112,7 @@ impl DriverState {
             changes_acknowledged: AtomicU64::new(0),
             last_late_write: AtomicU64::new(0),
             tile_connections: Semaphore::new(TILE_CONNECTIONS.max(largest_fleet * TILE_CONNECTIONS_A_NODE)),
+            viewer_connections: Semaphore::new(viewers::CONNECTIONS),
             began,
             end: AtomicU64::new(end),
         })
@@ -119,6 +125,9 @@ impl DriverState {
             clients.spawn(stream::run_source(self.clone(), source));
         }
         clients.spawn(analysts::run(self.clone(), driver));
+        if self.plan.viewers > 0 {
+            clients.spawn(viewers::run(self.clone(), driver));
+        }
         clients.join_all().await;
     }
 
@@ -149,9 +158,13 @@ impl DriverState {
         let recent = std::mem::replace(&mut *self.recent.lock(), Recent { since: now, ..Recent::default() });
         let seconds = now.saturating_sub(recent.since).max(1) as f64 / 1e6;
         let (acks, waits) = (Latency::of(recent.acknowledgments), Latency::of(recent.dashboards));
+        let viewers = match Latency::of(recent.viewers) {
+            Latency { count: 0, .. } => String::new(),
+            waits => format!(" | {:4.0} of viewers, p99 {:4.0} ms", waits.count as f64 / seconds, waits.p99_ms),
+        };
         format!(
             "{:5.0} s {:7.0} changes/s, acknowledged p50 {:4.0} p99 {:4.0} ms | \
-             {:4.1} dashboards/s, p50 {:4.0} worst {:4.0} ms{}",
+             {:4.1} dashboards/s, p50 {:4.0} worst {:4.0} ms{viewers}{}",
             now.saturating_sub(self.plan.resumed_at) as f64 / 1e6,
             recent.changes as f64 / seconds,
             acks.p50_ms,

@@ -12,17 +12,17 @@ use serde::Serialize;
 
 use crate::check::{Findings, Violation};
 use crate::drive::preload::Loaded;
-use crate::history::{Errors, History, NEVER};
+use crate::history::{Audience, Errors, History, NEVER};
 use crate::latency::Latency;
 use crate::plan::{Plan, Size};
 use crate::status::Counters;
 use crate::watch::Observations;
 use crate::workload::tiles::{Kind, Window};
 use crate::workload::{Micros, Workload};
-pub use rules::{DASHBOARD_TARGET_MS, Verdict};
+pub use rules::{DASHBOARD_TARGET_MS, VIEWERS_TARGET_MS, Verdict};
 pub use stretches::Stretch;
 
-const ROLES: [&str; 3] = ["log", "delta", "query"];
+pub const ROLES: [&str; 3] = ["log", "delta", "query"];
 /// A driver that is later than this at the 99th percentile has bent the measurement.
 const LATENESS_LIMIT_MS: f64 = 50.0;
 /// S3 Standard's dollars for a thousand requests. Deletes are free.
@@ -60,6 +60,8 @@ pub struct Report {
     pub query_cpu_ms_a_dashboard: Option<f64>,
     pub tiles_by_window: BTreeMap<Window, Latency>,
     pub tiles_by_kind: BTreeMap<Kind, BTreeMap<Window, Latency>>,
+    /// Their dashboards, which no other figure counts.
+    pub viewers: Latency,
     pub acknowledgments: Latency,
     pub driver_kept_up: bool,
     pub driver_lateness: Latency,
@@ -79,6 +81,10 @@ pub struct Report {
     /// What `--search` found.
     pub highest_dashboards_per_second: Option<f64>,
     pub highest_changes_per_second: Option<f64>,
+    pub most_viewers: Option<f64>,
+    /// The first of the two runs of `slope`, and what a dashboard's CPU gained from it to this one.
+    pub smaller: Option<Box<Report>>,
+    pub slope_ns_a_row: Option<f64>,
     /// The second run of `--reuse both`.
     pub without_reuse: Option<Box<Report>>,
 }
@@ -104,6 +110,11 @@ impl Evidence<'_> {
         Latency::of(self.history.waits.iter().filter(|wait| due.contains(&wait.due)).map(|wait| wait.length()))
     }
 
+    pub fn viewers(&self) -> Latency {
+        let waits = self.history.viewers_waits.iter().filter(|wait| self.plan.measured_period().contains(&wait.due));
+        Latency::of(waits.map(|wait| wait.length()))
+    }
+
     /// The rate at which dashboards were completed in a period.
     pub fn dashboards_per_second(&self, period: &Range<Micros>) -> f64 {
         let ended = self.history.waits.iter().filter(|wait| wait.finished.is_some_and(|at| period.contains(&at)));
@@ -119,7 +130,8 @@ impl Evidence<'_> {
 
     fn tiles<Key: Ord>(&self, key: impl Fn(Kind, Window) -> Key) -> BTreeMap<Key, Latency> {
         let mut waits: BTreeMap<Key, Vec<Micros>> = BTreeMap::new();
-        for answer in self.history.answers.iter().filter(|answer| self.plan.measured_period().contains(&answer.due)) {
+        let of_analysts = self.history.answers.iter().filter(|answer| answer.audience == Audience::Analysts);
+        for answer in of_analysts.filter(|answer| self.plan.measured_period().contains(&answer.due)) {
             waits.entry(key(answer.tile.kind, answer.tile.window)).or_default().push(answer.received - answer.due);
         }
         waits.into_iter().map(|(key, waits)| (key, Latency::of(waits))).collect()
@@ -195,9 +207,11 @@ impl Report {
             },
             dashboards,
             dashboards_per_second: evidence.dashboards_per_second(&period),
-            query_cpu_ms_a_dashboard: (tiles > 0 && query_cpu > 0.0).then(|| 8e3 * query_cpu / tiles as f64),
+            query_cpu_ms_a_dashboard: (tiles > 0 && query_cpu > 0.0 && plan.viewers == 0)
+                .then(|| 8e3 * query_cpu / tiles as f64),
             tiles_by_window: evidence.tiles(|_, window| window),
             tiles_by_kind,
+            viewers: evidence.viewers(),
             acknowledgments,
             driver_kept_up: driver_lateness.p99_ms < LATENESS_LIMIT_MS,
             driver_lateness,
@@ -213,24 +227,32 @@ impl Report {
             timeline: timeline::of(evidence),
             highest_dashboards_per_second: None,
             highest_changes_per_second: None,
+            most_viewers: None,
+            smaller: None,
+            slope_ns_a_row: None,
             without_reuse: None,
         }
     }
 
+    fn other_runs(&self) -> impl Iterator<Item = &Report> {
+        [&self.smaller, &self.without_reuse].into_iter().filter_map(Option::as_deref)
+    }
+
     /// Rule 1, in every run that the report covers.
     pub fn answers_are_right(&self) -> bool {
-        self.rules[0].passed && self.without_reuse.as_ref().is_none_or(|other| other.answers_are_right())
+        self.rules[0].passed && self.other_runs().all(Report::answers_are_right)
     }
 
     /// Whether every rule held and every target was met.
     pub fn passes(&self) -> bool {
-        self.rules.iter().chain(&self.targets).all(|verdict| verdict.passed)
-            && self.without_reuse.as_ref().is_none_or(|other| other.passes())
+        self.rules.iter().chain(&self.targets).all(|verdict| verdict.passed) && self.other_runs().all(Report::passes)
     }
 
-    /// What a search asks of each rate: rules 1 and 2, and the headline's wait.
+    /// What a search asks of each rate: rules 1 and 2, and the waits of analysts and viewers.
     pub fn sustains_its_rates(&self) -> bool {
-        self.rules[..2].iter().all(|rule| rule.passed) && self.dashboard_p99_ms < DASHBOARD_TARGET_MS
+        self.rules[..2].iter().all(|rule| rule.passed)
+            && self.dashboard_p99_ms < DASHBOARD_TARGET_MS
+            && self.viewers.p99_ms < VIEWERS_TARGET_MS
     }
 }
 

@@ -28,9 +28,11 @@ impl Display for Plan {
             0 => format!("{} dashboards a second", Demand::at_first(self).dashboards_per_second),
             at_once => format!("{at_once} dashboards at once"),
         };
+        let viewers = if self.viewers > 0 { format!("; {} viewers", self.viewers) } else { String::new() };
+        let views = if self.views { "; views declared" } else { "" };
         write!(
             f,
-            "{} orders; {} changes a second from {} sources; {analysts}; {} s + {} s; reuse {}",
+            "{} orders; {} changes a second from {} sources; {analysts}{viewers}; {} s + {} s; reuse {}{views}",
             self.shape.orders,
             self.shape.changes_per_second,
             self.shape.sources,
@@ -61,6 +63,9 @@ impl Display for Report {
         writeln!(f, "{:18}{}", "dashboards", self.dashboards)?;
         for (window, latency) in &self.tiles_by_window {
             writeln!(f, "{:18}{latency}", format!("  tiles: {window:?}").to_lowercase())?;
+        }
+        if self.viewers.count > 0 {
+            writeln!(f, "{:18}{}", "viewers", self.viewers)?;
         }
         writeln!(f, "{:18}{}", "acknowledgments", self.acknowledgments)?;
         writeln!(f, "{:18}{}\n", "driver's lateness", self.driver_lateness)?;

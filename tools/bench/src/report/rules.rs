@@ -14,6 +14,7 @@ use crate::watch::{DataSample, total};
 use crate::workload::{Micros, SECOND};
 
 pub const DASHBOARD_TARGET_MS: f64 = 1000.0;
+pub const VIEWERS_TARGET_MS: f64 = 500.0;
 const MEMORY_TARGET_BYTES: u64 = 48 << 30;
 const STREAM_WINDOW: Micros = 10 * SECOND;
 const STEADY_WINDOW: Micros = 300 * SECOND;
@@ -28,6 +29,10 @@ pub struct Verdict {
 impl Verdict {
     pub fn new(name: impl Into<String>, passed: bool, detail: String) -> Verdict {
         Verdict { name: name.into(), passed, detail }
+    }
+
+    pub fn p99_under(name: &str, waits: Latency, limit_ms: f64) -> Verdict {
+        Verdict::new(name, waits.count > 0 && waits.p99_ms < limit_ms, format!("{:.0} ms", waits.p99_ms))
     }
 }
 
@@ -122,10 +127,9 @@ pub fn is_steady(evidence: &Evidence) -> Verdict {
 }
 
 pub fn headline(plan: &Plan, dashboards: Latency, peak_memory_bytes: u64) -> Vec<Verdict> {
-    let fast = dashboards.count > 0 && dashboards.p99_ms < DASHBOARD_TARGET_MS;
     let mut targets = Vec::new();
     if plan.dashboards_per_second > 0.0 {
-        targets.push(Verdict::new("Dashboard p99 under 1 s", fast, format!("{:.0} ms", dashboards.p99_ms)));
+        targets.push(Verdict::p99_under("Dashboard p99 under 1 s", dashboards, DASHBOARD_TARGET_MS));
     }
     if peak_memory_bytes > 0 && plan.size != Size::Large {
         let detail = super::print::bytes(peak_memory_bytes as f64);

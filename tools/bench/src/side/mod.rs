@@ -2,14 +2,15 @@
 
 mod alone;
 mod big_delta;
-mod calm;
 mod capacity;
 mod elastic;
 mod failure;
 mod hogs;
+mod model;
 mod purge;
 mod rescale;
 mod resizing;
+pub mod slope;
 mod slow_node;
 
 use std::ops::Range;
@@ -24,7 +25,7 @@ use crate::fleet::Fleet;
 use crate::history::Answer;
 use crate::latency::Latency;
 use crate::plan::{Plan, Side};
-use crate::report::{Evidence, Stretch, Verdict};
+use crate::report::{DASHBOARD_TARGET_MS, Evidence, Stretch, VIEWERS_TARGET_MS, Verdict};
 use crate::status::NodeStatus;
 use crate::watch::Tables;
 use crate::workload::{Micros, Workload};
@@ -63,7 +64,10 @@ pub fn cluster_options(plan: &Plan) -> Vec<String> {
 
 /// Whether the script, not the clock, decides when the run is over.
 pub fn ends_by_itself(plan: &Plan) -> bool {
-    matches!(plan.side, Some(Side::BigDelta | Side::Failure | Side::Rescale | Side::Capacity))
+    matches!(
+        plan.side,
+        Some(Side::BigDelta | Side::Failure | Side::Rescale | Side::Capacity | Side::Slope | Side::Model)
+    )
 }
 
 /// What a side run does between the preload and the stream. Returns any answers that it got.
@@ -77,6 +81,7 @@ pub async fn prepare(
         (Some(Side::Alone), _) => return alone::at_rest(plan, workload, fleet).await,
         (Some(Side::BigDelta), _) => set_folding(fleet, "off").await?,
         (Some(Side::SlowNode), Some(cluster)) => slow_node::spare_the_victim(fleet, cluster)?,
+        (Some(Side::Model), Some(cluster)) => model::give_each_node_one_core(cluster).await?,
         (Some(Side::Cold), Some(cluster)) => {
             let query_nodes = cluster.last_status().sql_addresses().len() as u64;
             let cache_bytes = Tables::read(fleet).await?.orders_base_bytes / 4 / query_nodes;
@@ -95,7 +100,9 @@ pub async fn perform(run: &Arc<DriverState>, cluster: Option<&Cluster>) -> anyho
         None => Ok(Script::default()),
         Some(Side::Cold) => Ok(Script::judged_by(judge_cold)),
         Some(Side::ManyTables) => Ok(Script::judged_by(judge_many_tables)),
-        Some(Side::Calm) => Ok(calm::perform(run).await),
+        Some(Side::Viewers) => Ok(Script::judged_by(judge_viewers)),
+        Some(Side::Slope) => slope::perform(run).await,
+        Some(Side::Model) => model::perform(run, cluster.ok()).await,
         Some(Side::Alone) => Ok(alone::perform(run).await),
         Some(Side::Hogs) => hogs::perform(run).await,
         Some(Side::Purge) => purge::perform(run).await,
@@ -109,8 +116,16 @@ pub async fn perform(run: &Arc<DriverState>, cluster: Option<&Cluster>) -> anyho
 }
 
 fn judge_cold(evidence: &Evidence) -> Vec<Verdict> {
-    let p99 = evidence.dashboards(evidence.plan.measured_period()).p99_ms;
-    vec![Verdict::new("Dashboard p99 under 3 s", p99 < RELAXED_TARGET_MS, format!("{p99:.0} ms"))]
+    let waits = evidence.dashboards(evidence.plan.measured_period());
+    vec![Verdict::p99_under("Dashboard p99 under 3 s", waits, RELAXED_TARGET_MS)]
+}
+
+fn judge_viewers(evidence: &Evidence) -> Vec<Verdict> {
+    let analysts = evidence.dashboards(evidence.plan.measured_period());
+    vec![
+        Verdict::p99_under("Viewers' p99 under 500 ms", evidence.viewers(), VIEWERS_TARGET_MS),
+        Verdict::p99_under("Analysts' p99 under 1 s", analysts, DASHBOARD_TARGET_MS),
+    ]
 }
 
 fn judge_many_tables(evidence: &Evidence) -> Vec<Verdict> {

@@ -19,6 +19,7 @@ pub mod random;
 pub mod small;
 pub mod text;
 pub mod tiles;
+pub mod viewers;
 
 use std::ops::Range;
 
@@ -44,6 +45,8 @@ pub const DAY: BusinessTime = 24 * HOUR;
 /// When order 0 was created: 2026-12-01.
 const ORIGIN: BusinessTime = 20_788 * DAY;
 const HOT_ORDERS: u64 = 1000;
+/// The share of changes that go to `orders`.
+const ORDERS_SHARE: f64 = 0.9;
 
 /// Everything that the rows depend on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -52,11 +55,14 @@ pub struct Shape {
     /// About this many orders are alive when the stream begins.
     pub orders: u64,
     pub changes_per_second: f64,
-    /// The share of changes that go to `orders`.
-    pub orders_share: f64,
     pub sources: u32,
     /// Tables other than `orders` and `progress`.
     pub tables: u32,
+    /// The keys of `items`, and of `players`.
+    pub items: u32,
+    pub players: u32,
+    /// Whether `ship_address` and `receipt`, which only a look-up reads, are left empty.
+    pub narrow: bool,
     /// Business seconds in a real one.
     pub speed: f64,
     /// Whether a source sends a `DELETE … WHERE` or `UPDATE … WHERE` every second.
@@ -120,7 +126,7 @@ impl Transaction {
 impl Workload {
     pub fn new(shape: Shape) -> Workload {
         let mut random = SplitMix::new(shape.seed, Purpose::Layout, 0, 0);
-        let orders_per_second = shape.changes_per_second * shape.orders_share / CHANGES_PER_ORDER;
+        let orders_per_second = shape.changes_per_second * ORDERS_SHARE / CHANGES_PER_ORDER;
         let step = ((shape.speed * 1e6 / orders_per_second).round() as BusinessTime).max(1);
         let start = (shape.orders as f64 / LIVE_SHARE) as u64;
 

@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use super::random::scatter;
-use super::small::{GAMES, ITEMS, PLAYERS};
+use super::small::GAMES;
 use super::{BusinessTime, DAY, HOT_ORDERS, HOUR, ORIGIN, Purpose, SECOND, Sequence, Slot, SplitMix, TICK, Workload};
 
 pub const STAGES: usize = 5;
@@ -103,10 +103,10 @@ pub(super) fn delays(random: &mut SplitMix, step: BusinessTime) -> [u64; STAGES]
     [0, between(HOUR / 60, HOUR), between(HOUR, 20 * HOUR), between(DAY, 4 * DAY), between(4 * DAY, 7 * DAY)]
 }
 
-pub fn any_player(random: &mut SplitMix) -> u32 {
+pub fn any_player(random: &mut SplitMix, players: u32) -> u32 {
     match random.one_in(2) {
-        true => scatter(random.zipf(PLAYERS), PLAYERS),
-        false => random.below(PLAYERS.into()) as u32,
+        true => scatter(random.zipf(players), players),
+        false => random.below(players.into()) as u32,
     }
 }
 
@@ -120,9 +120,9 @@ impl Workload {
         let coupon = random.one_in(5).then(|| random.below(COUPONS.into()) as u16);
         let percent_off = |code: u16| 5 + 5 * u32::from(code % 6);
         Facts {
-            player: any_player(random),
+            player: any_player(random, self.shape.players),
             discount_cents: coupon.map_or(0, |code| self.price(id, 0) * percent_off(code) / 100),
-            item: scatter(random.zipf(ITEMS), ITEMS) as u16,
+            item: scatter(random.zipf(self.shape.items), self.shape.items) as u16,
             coupon,
             game: any_game(random),
             country: random.zipf(COUNTRIES) as u8,

@@ -30,6 +30,7 @@ pub enum Purpose {
     Visit,
     VisitVersion,
     Report,
+    Viewers,
 }
 
 /// A SplitMix64 sequence.

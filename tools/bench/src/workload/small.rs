@@ -4,18 +4,16 @@
 //! whole row, the joined column included.
 
 use super::random::{harmonic, scatter};
-use super::{BusinessTime, Purpose, Sequence, Shape, SplitMix, Workload};
+use super::{BusinessTime, ORDERS_SHARE, Purpose, Sequence, Shape, SplitMix, Workload};
 
 pub const GAMES: u32 = 200;
-pub const ITEMS: u32 = 20_000;
-pub const PLAYERS: u32 = 1_000_000;
+pub const MOST_PLAYERS: u32 = 1_000_000;
 
 /// A table's number, which is also its rank by rate of change.
 pub type TableNumber = u32;
 pub const GAMES_TABLE: TableNumber = 0;
 pub const ITEMS_TABLE: TableNumber = 1;
 pub const PLAYERS_TABLE: TableNumber = 2;
-pub const JOINED_KEYS: [u32; 3] = [GAMES, ITEMS, PLAYERS];
 pub const FIRST_NUMBERED: TableNumber = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -58,14 +56,14 @@ pub(super) struct Feed {
 }
 
 pub(super) fn tables(shape: &Shape) -> Vec<Table> {
-    let total = shape.changes_per_second * (1.0 - shape.orders_share);
+    let total = shape.changes_per_second * (1.0 - ORDERS_SHARE);
     // Every table changes every second; what is left is shared by Zipf.
     let floor = (total / f64::from(shape.tables)).min(1.0);
     let first = (total - floor * f64::from(shape.tables)) / harmonic(shape.tables);
     let table = |number: TableNumber| {
         let drawn = 100.0 * 1000f64.powf(SplitMix::new(shape.seed, Purpose::Table, number.into(), 0).unit());
         Table {
-            keys: JOINED_KEYS.get(number as usize).copied().unwrap_or(drawn as u32),
+            keys: [GAMES, shape.items, shape.players].get(number as usize).copied().unwrap_or(drawn as u32),
             changes_per_second: floor + first / f64::from(number + 1),
         }
     };

@@ -116,9 +116,13 @@ fn trim_fraction(text: &mut Vec<u8>) {
 }
 
 pub fn timestamp_literal(time: BusinessTime) -> String {
+    format!("TIMESTAMP '{}'", timestamp(time))
+}
+
+pub fn timestamp(time: BusinessTime) -> String {
     let mut field = Vec::new();
     Row(&mut field).time(time);
-    format!("TIMESTAMP '{}'", String::from_utf8_lossy(&field).trim_end())
+    String::from_utf8_lossy(&field).trim_end().to_owned()
 }
 
 pub fn country(country: u8) -> &'static str {
@@ -184,17 +188,22 @@ impl Rows {
     }
 }
 
+/// The statements of one of the workload's own files, none of whose strings has `--` or `;`.
+pub fn statements_of(file: &str) -> Vec<String> {
+    let bare = Vec::from_iter(file.lines().map(|line| line.split("--").next().unwrap_or(line))).join("\n");
+    bare.split(';').map(str::trim).filter(|statement| !statement.is_empty()).map(str::to_owned).collect()
+}
+
 impl Workload {
     /// A `CREATE TABLE` for each table.
     pub fn schema(&self) -> Vec<String> {
-        let bare: Vec<&str> = SCHEMA.lines().map(|line| line.split("--").next().unwrap_or(line)).collect();
         let mut statements = Vec::new();
-        for statement in bare.join("\n").split(';').map(str::trim).filter(|statement| !statement.is_empty()) {
+        for statement in statements_of(SCHEMA) {
             if statement.contains("t0003") {
                 let numbered = FIRST_NUMBERED..self.shape.tables;
                 statements.extend(numbered.map(|table| statement.replace("t0003", &table_name(table))));
             } else {
-                statements.push(self.altered(statement.to_owned()));
+                statements.push(self.altered(statement));
             }
         }
         statements
@@ -236,13 +245,21 @@ impl Workload {
             Some(code) => row.text(&coupon(code)),
             None => row.text(NULL),
         };
+        if self.shape.narrow {
+            row.text("").text("");
+        } else {
+            self.write_address_and_receipt(row, id, facts);
+        }
+        row.time(self.created_at(id)).time(version.updated_at).number(version.tag);
+    }
+
+    fn write_address_and_receipt(&self, row: &mut Row, id: u64, facts: &Facts) {
         let home = &mut self.random(Purpose::Address, facts.player.into(), 0);
         row.part("Apartment ").digits::<3>(home.tag()).part(", ").digits::<4>(home.tag()).part(" ").place(home);
         row.part(home.pick(&[" Road, ", " Street, ", " Lane, ", " Avenue, "])).place(home);
         row.part(" ").digits::<6>(home.tag()).text("");
         let receipt = &mut self.random(Purpose::Receipt, id, 0);
         row.hex(receipt.next_u64()).hex(receipt.next_u64()).text("");
-        row.time(self.created_at(id)).time(version.updated_at).number(version.tag);
     }
 
     pub fn write_small(&self, row: &mut Row, table: TableNumber, key: u32, stamp: Stamp) {

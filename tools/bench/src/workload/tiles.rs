@@ -135,24 +135,27 @@ impl Tile {
         }
     }
 
-    /// Whether it covers a week or more, and only counts and sums.
-    pub fn sums_a_long_window(&self) -> bool {
-        self.window >= Window::Week
-            && matches!(self.kind, Kind::Totals | Kind::ByStatus | Kind::Timeline | Kind::ByMarket)
-    }
-
     pub fn sql(&self) -> String {
         let window = match self.since() {
             Some(since) => format!("created_at >= {} AND {}", timestamp_literal(since), self.filter.sql()),
             None => self.filter.sql(),
         };
+        self.sql_where(&window)
+    }
+
+    pub(super) fn sql_where(&self, window: &str) -> String {
         CATALOGUE.templates[&self.kind]
-            .replace("{window}", &window)
+            .replace("{window}", window)
             .replace("{a_day_ago}", &timestamp_literal(self.now - DAY))
             .replace("{any_player}", &self.subject.to_string())
             .replace("{any_order}", &self.subject.to_string())
             .replace("{any_small_table}", &table_name(self.subject as u32))
     }
+}
+
+/// The time until the next of some arrivals that come at random.
+pub(super) fn poisson_gap(random: &mut SplitMix, per_second: f64) -> Micros {
+    (-(1.0 - random.unit()).ln() / per_second * 1e6) as Micros
 }
 
 /// The analysts, and the filter that each last used.
@@ -171,9 +174,7 @@ impl<'a> Analysts<'a> {
 
     /// Dashboards as a Poisson process, and a burst in the middle of each minute.
     pub fn arrivals(mut self, per_second: f64, bursts: bool) -> impl Iterator<Item = Load> + use<'a> {
-        let gap = move |random: &mut SplitMix| {
-            (per_second > 0.0).then(|| (-(1.0 - random.unit()).ln() / per_second * 1e6) as Micros)
-        };
+        let gap = move |random: &mut SplitMix| (per_second > 0.0).then(|| poisson_gap(random, per_second));
         let (mut dashboard, mut burst) = (gap(&mut self.random), bursts.then_some(30 * SECOND));
         std::iter::from_fn(move || match (dashboard, burst) {
             (Some(due), _) if burst.is_none_or(|burst| due < burst) => {
@@ -195,6 +196,18 @@ impl<'a> Analysts<'a> {
         Load { due, is_dashboard: true, tiles }
     }
 
+    /// One of a round in which each dashboard comes once under each kind of filter.
+    pub fn dashboard_in_turn(&mut self, turn: u64, due: Micros) -> Load {
+        let filter = Filter::of_kind(turn % FILTER_KINDS, &mut self.random);
+        let layout = &CATALOGUE.dashboards[(turn / FILTER_KINDS) as usize % CATALOGUE.dashboards.len()];
+        let tiles = layout.iter().map(|&(kind, window)| self.tile(kind, window, filter, due)).collect();
+        Load { due, is_dashboard: true, tiles }
+    }
+
+    pub fn turns_in_a_round() -> u64 {
+        FILTER_KINDS * CATALOGUE.dashboards.len() as u64
+    }
+
     /// Fifty tiles at once, from any dashboards, each with a filter of its own.
     fn burst(&mut self, due: Micros) -> Load {
         let all = CATALOGUE.dashboards.concat();
@@ -214,7 +227,7 @@ impl<'a> Analysts<'a> {
 
     pub fn tile(&mut self, kind: Kind, window: Window, filter: Filter, due: Micros) -> Tile {
         let subject = match kind {
-            Kind::OnePlayer => any_player(&mut self.random).into(),
+            Kind::OnePlayer => any_player(&mut self.random, self.workload.shape.players).into(),
             Kind::OneOrder => self.random.below(self.workload.moment(due)),
             Kind::SmallTable => {
                 u64::from(FIRST_NUMBERED) + self.random.below((self.workload.shape.tables - FIRST_NUMBERED).into())
