@@ -14,8 +14,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::Fence;
 use crate::error::{FenceError, FenceResult, Mismatch};
-use crate::line::Line;
-use crate::listing::LinePlace;
+use crate::line::{Line, Tidied};
 use crate::rules::{RENEWALS_OF_A_RIVAL, Sightings, judge};
 
 /// For how many intervals the line must stand still.
@@ -57,17 +56,18 @@ impl BucketLease {
         note_failure: fn(&Error),
     ) -> Mismatch {
         let fence = &self.fence;
-        let mut untidy = (fence.log.latest().catalog.line.number.saturating_sub(MARKS_LEFT_BEHIND), 0);
+        let up_to = (fence.log.latest().catalog.line.number.saturating_sub(MARKS_LEFT_BEHIND), 0);
+        let mut tidied = Tidied { up_to, renewal: None };
         let mut noted = None;
         loop {
             let next_at = Instant::now() + fence.settings.lease_interval;
             let round = async {
                 if permit.was_granted() {
-                    return renew(fence, Lsn::ZERO, &mut untidy, &mut noted).await;
+                    return renew(fence, Lsn::ZERO, &mut tidied, &mut noted).await;
                 }
                 let lsn = acquire(fence, self.mark_at_start).await?;
                 permit.grant();
-                renew(fence, lsn, &mut untidy, &mut noted).await
+                renew(fence, lsn, &mut tidied, &mut noted).await
             };
             match round.await {
                 Err(FenceError::WrongStore(mismatch)) => return mismatch,
@@ -120,7 +120,7 @@ async fn check_unmarked(fence: &Fence) -> FenceResult<()> {
 /// Marks the log if it has changed, or if `at_least` is later than its mark. An idle log seldom gets an entry.
 ///
 /// It also sees that a mark names each new checkpoint, and then tells the log. `noted` is the last that it has told of.
-async fn renew(fence: &Fence, at_least: Lsn, untidy: &mut LinePlace, noted: &mut Option<Lsn>) -> FenceResult<()> {
+async fn renew(fence: &Fence, at_least: Lsn, tidied: &mut Tidied, noted: &mut Option<Lsn>) -> FenceResult<()> {
     let before = fence.log.latest();
     let (mut line, mut head) = Line::cover(fence, fence.log.reports().await?.last_change.max(at_least)).await?;
     let named = |line: &Line| line.checkpoint().map(|checkpoint| checkpoint.lsn);
@@ -132,7 +132,7 @@ async fn renew(fence: &Fence, at_least: Lsn, untidy: &mut LinePlace, noted: &mut
         return Ok(());
     }
     let named = named(&line);
-    line.renew(fence, head, untidy).await?;
+    line.renew(fence, head, tidied).await?;
     if let Some(checkpoint) = named.filter(|_| named > *noted) {
         fence.log.propose(Maintenance::NoteMarked(checkpoint)).await?;
         *noted = named;

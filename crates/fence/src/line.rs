@@ -228,27 +228,41 @@ impl Line {
         Err(Error::retry("the bucket does not list the log's last mark").into())
     }
 
-    /// Puts the head again, and deletes the records before it from `untidy` on. That leaves one more record than is needed, so
-    /// that a lost one is harmless.
-    pub async fn renew(self, fence: &Fence, head: LineMark, untidy: &mut LinePlace) -> Result<()> {
+    /// Puts the head again, and deletes the records before it. That leaves one more record than is needed, so that a lost one is
+    /// harmless.
+    pub async fn renew(self, fence: &Fence, head: LineMark, tidied: &mut Tidied) -> Result<()> {
         let (Fence { store, memory, .. }, epoch, place) = (fence, self.epoch, self.place());
         let checkpoint = match self.head {
             Some(head) => head.checkpoint,
             None => fence.log.snapshot().await?.catalog.checkpoint.clone(),
         };
-        MarkInBucket::put(store, ObjectName::in_line(epoch, (head.number, place.1 + 1)), head, checkpoint).await?;
+        let renewal = (head.number, place.1 + 1);
+        MarkInBucket::put(store, ObjectName::in_line(epoch, renewal), head, checkpoint).await?;
         let mut records = self.listing.records;
         // A record that is left behind does no harm, so a listing that fails is not tried again.
-        if *untidy < self.listing.start
-            && let Ok(more) = memory.listings.records_from(epoch, *untidy).await
+        if tidied.up_to < self.listing.start
+            && let Ok(more) = memory.listings.records_from(epoch, tidied.up_to).await
         {
             records = more;
         }
+        // A store without the last renewal is not the one that was tidied: the endpoint has led to a copy.
+        if tidied.renewal.is_some_and(|last| !records.contains(&last))
+            && let Ok(all) = memory.listings.records_from(epoch, (0, 0)).await
+        {
+            records = all;
+        }
         let old = records.into_iter().filter(|&record| record < place);
         store.delete(&Vec::from_iter(old.map(|record| ObjectName::in_line(epoch, record)))).await?;
-        *untidy = place;
+        *tidied = Tidied { up_to: place, renewal: Some(renewal) };
         Ok(())
     }
+}
+
+/// How far a leader takes the line's old records to have been deleted.
+pub(crate) struct Tidied {
+    pub up_to: LinePlace,
+    /// The record that it put when it deleted them, unless an earlier leader did.
+    pub renewal: Option<LinePlace>,
 }
 
 impl Fence {
