@@ -15,3 +15,4 @@ writes that have always been converted.
 **Tests.** `ddl_races::a_write_sees_an_alter_that_was_acknowledged_before_it_began`, and `tests/races`.
 
 **Cost.** One round trip to the log's leader for each `INSERT … VALUES`, `COPY` or typed write after a transaction's first.
+Writes that arrive together [now share one](../pipelined-writes.md).

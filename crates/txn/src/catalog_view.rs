@@ -2,24 +2,27 @@
 //!
 //! Each statement takes a new snapshot, as under PostgreSQL's `READ COMMITTED`. Even one that only writes must, or it could
 //! miss DDL that was acknowledged before it began. The view is *fresh* if its snapshot was taken during the present
-//! statement.
+//! statement, or may be [shared](crate::pipeline) with it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use silt_core::Result;
 use silt_core::access::RoleId;
 use silt_core::catalog::Catalog;
 use silt_log::{Ddl, Snapshot};
+use tokio::time::Instant;
 
 pub(crate) struct CatalogView {
     snapshot: Snapshot,
     catalog: Arc<Catalog>,
     is_fresh: bool,
+    taken: Instant,
 }
 
 impl CatalogView {
     pub fn fresh(snapshot: Snapshot, catalog: Arc<Catalog>) -> Self {
-        Self { snapshot, catalog, is_fresh: true }
+        Self { snapshot, catalog, is_fresh: true, taken: Instant::now() }
     }
 
     pub fn snapshot(&self) -> &Snapshot {
@@ -32,6 +35,10 @@ impl CatalogView {
 
     pub fn is_fresh(&self) -> bool {
         self.is_fresh
+    }
+
+    pub fn age(&self) -> Duration {
+        self.taken.elapsed()
     }
 
     pub fn begin_statement(&mut self) {

@@ -24,6 +24,7 @@ pub mod generated_keys;
 pub mod jsonb_keys;
 pub mod overlay;
 pub mod partial_update;
+mod pipeline;
 pub mod resources;
 pub mod sequences;
 pub mod table_write;
@@ -43,6 +44,7 @@ use silt_log::{CommitDelay, Maintenance, SourcePosition};
 use silt_query::Engine;
 
 use self::buffer::Budgets;
+pub use self::pipeline::Arrival;
 use self::resources::Resources;
 pub use self::sequences::CurrentValues;
 use self::sequences::NodeSequences;

@@ -14,6 +14,7 @@ use silt_log::{CommitDelay, SourcePosition};
 use silt_scan::reader::ReadSnapshot;
 
 use crate::commit::{CommitEnding, OptimisticCommit};
+use crate::pipeline::Arrival;
 use crate::resources::Resources;
 use crate::sequences::CurrentValues;
 use crate::table_writer::{TableWriter, WriteMode};
@@ -72,6 +73,11 @@ impl Transaction {
     /// Leaves the choice of that snapshot to the next statement. No rows may have been read from it.
     pub fn forget_repeated_snapshot(&mut self) {
         self.workspace.forget_repeated_snapshot();
+    }
+
+    /// Tells where the next statement lies in its client's input, so that it may need no snapshot of its own.
+    pub fn note_arrival(&mut self, arrival: Arrival) {
+        self.workspace.arrival = Some(arrival);
     }
 
     /// The role whose rights it has.

@@ -27,6 +27,7 @@ use crate::catalog_view::CatalogView;
 use crate::displaced::displaced_by;
 use crate::jsonb_keys;
 use crate::overlay::{self, Overlay};
+use crate::pipeline::{Arrival, MAX_SHARED_AGE};
 use crate::resources::Resources;
 use crate::sequences::{BorrowedValues, CurrentValues, PrivateSequences};
 use crate::table_write::{KeySelection, TableWrite, keys_of};
@@ -55,6 +56,10 @@ pub struct Workspace {
     writes: WriteSet,
     /// Absent until the first statement, and after a rollback.
     view: Option<CatalogView>,
+    /// That of the next statement, if its protocol has told.
+    pub(crate) arrival: Option<Arrival>,
+    /// The view's snapshot was asked for after this much of the client's input had arrived.
+    shared_through: u64,
     /// Whether all its statements read the rows of one snapshot. Names and privileges are still those of each statement's.
     repeats_reads: bool,
     /// Whether it began so. Unlike `repeats_reads`, this outlasts a commit that makes a lone statement start over.
@@ -103,6 +108,8 @@ impl Workspace {
             settings: None,
             new_temporary_schema: None,
             view: None,
+            arrival: None,
+            shared_through: 0,
             repeats_reads: false,
             is_repeatable: false,
             repeated: None,
@@ -289,7 +296,23 @@ impl Workspace {
 
     /// The statement's queries run as the transaction's role, whichever role `settings` names.
     pub fn begin_statement(&mut self, parameters: &[Parameter], settings: &Arc<QuerySettings>) -> Bindings {
-        self.begin_query(settings);
+        self.expire_snapshot();
+        self.bind(parameters, settings)
+    }
+
+    /// The same for a statement that may [share a snapshot](crate::pipeline) with those that arrived with it.
+    pub fn begin_pipelined_statement(&mut self, parameters: &[Parameter], settings: &Arc<QuerySettings>) -> Bindings {
+        let arrival = self.arrival.take();
+        let is_recent = self.view.as_ref().is_some_and(|view| view.age() < MAX_SHARED_AGE);
+        if !is_recent || arrival.is_none_or(|it| it.statement_end > self.shared_through) {
+            self.expire_snapshot();
+            self.shared_through = arrival.map_or(0, |it| it.arrived);
+        }
+        self.bind(parameters, settings)
+    }
+
+    fn bind(&mut self, parameters: &[Parameter], settings: &Arc<QuerySettings>) -> Bindings {
+        self.search_path = settings.search_path.clone();
         self.settings = Some(settings.with_role(self.role));
         Bindings { parameters: parameters.to_vec(), ..self.statement_bindings() }
     }
@@ -308,6 +331,7 @@ impl Workspace {
 
     /// Makes the next read take a new snapshot.
     pub fn expire_snapshot(&mut self) {
+        self.shared_through = 0;
         if let Some(view) = &mut self.view {
             view.begin_statement();
         }

@@ -242,7 +242,9 @@ impl Session {
             return Err(Error::unsupported("a transaction cannot write as more than one role"));
         }
         self.block.has_only_locked = false;
-        Ok(self.block.writes.take().unwrap_or_else(|| self.begin_writes()))
+        let mut writes = self.block.writes.take().unwrap_or_else(|| self.begin_writes());
+        writes.note_arrival(self.client.arrival());
+        Ok(writes)
     }
 
     /// Chooses whether the commit may wait for others to join its group. That delay would slow down a client that writes
@@ -270,6 +272,8 @@ impl Session {
     /// What a query in this block reads, or `None` for a fresh snapshot.
     pub(super) async fn scope(&mut self, sql: &Sql) -> Result<Option<QueryScope>> {
         self.block.has_queried = true;
+        // A later write must not go back to a snapshot from before this query's.
+        self.block.writes.iter_mut().for_each(|writes| writes.workspace().expire_snapshot());
         self.block.is_pinned_to_describe = false;
         let is_repeatable = self.isolation() != Isolation::ReadCommitted;
         // Writes that have come to nothing have still chosen the block's snapshot.

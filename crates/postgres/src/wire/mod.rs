@@ -6,6 +6,7 @@
 
 mod budgets;
 mod encryption;
+mod intake;
 mod reply;
 mod request;
 
@@ -15,7 +16,8 @@ use bytes::{Buf, Bytes, BytesMut};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_host::stall::{note_progress, waiting_for};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use silt_txn::Arrival;
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -23,6 +25,7 @@ use tokio::time::Instant;
 pub(crate) use self::budgets::{FREE_BYTES, HeldMemory, ProtocolStep, SessionBudgets};
 pub use self::encryption::ClientTls;
 use self::encryption::Socket;
+use self::intake::Intake;
 pub(crate) use self::reply::{CHANGED_RESULT, ReplyBuffer, Severity};
 pub(crate) use self::request::{Bind, ClientMessage, Formats, Greeting, NamedObject, SaslStart, violation};
 use crate::PostgresSettings;
@@ -46,6 +49,7 @@ pub(crate) struct Client {
     socket: Socket,
     is_on_loopback: bool,
     input: BytesMut,
+    intake: Intake,
     /// What has yet to arrive of a large `CopyData`, which is passed on in pieces.
     copy_bytes_left: usize,
     /// What has yet to be skipped of a long message for which there was no room.
@@ -82,6 +86,7 @@ impl Client {
         Ok(Self {
             socket,
             is_on_loopback,
+            intake: Intake::after(&input),
             input,
             copy_bytes_left: 0,
             refused_bytes_left: 0,
@@ -211,6 +216,11 @@ impl Client {
         filled.unwrap_or_else(|_| Err(self.fatal(violation("a long message took too long to arrive"))))
     }
 
+    /// That of the message which was read last.
+    pub fn arrival(&self) -> Arrival {
+        Arrival { statement_end: self.intake.read_bytes - self.input.len() as u64, arrived: self.intake.arrived_bytes }
+    }
+
     pub fn has_sent_more(&self) -> bool {
         !self.input.is_empty()
     }
@@ -244,7 +254,8 @@ impl Client {
     async fn fill(&mut self, bytes: usize) -> Result<()> {
         while self.input.len() < bytes {
             self.flush().await?;
-            if !waiting_for(|| "the client to send".to_owned(), read_more(&mut self.socket, &mut self.input)).await {
+            let read = self.intake.read_more(&mut self.socket, &mut self.input);
+            if !waiting_for(|| "the client to send".to_owned(), read).await {
                 return Err(self.fatal(gone()));
             }
             note_progress();
@@ -303,11 +314,11 @@ impl Client {
             return work.await;
         }
         self.check()?;
-        let Self { socket, input, cancel, deadline, .. } = self;
+        let Self { socket, input, intake, cancel, deadline, .. } = self;
         // Reading ahead is how a closed socket shows.
         let disconnected = async {
             while input.len() < BUFFER_BYTES {
-                if !read_more(socket, input).await {
+                if !intake.read_more(socket, input).await {
                     return;
                 }
             }
@@ -343,14 +354,6 @@ impl Client {
             _ => Ok(()),
         }
     }
-}
-
-/// Says whether the client is still there.
-async fn read_more(socket: &mut Socket, input: &mut BytesMut) -> bool {
-    if input.capacity() - input.len() < BUFFER_BYTES / 4 {
-        input.reserve(BUFFER_BYTES);
-    }
-    matches!(socket.read_buf(input).await, Ok(1..))
 }
 
 async fn interrupted(cancel: &mut watch::Receiver<()>, deadline: Option<Instant>) -> Error {

@@ -45,6 +45,7 @@ mod old_snapshots;
 mod outages;
 mod overload;
 mod parameters;
+mod pipelines;
 mod plans;
 mod privileges;
 mod protocol;

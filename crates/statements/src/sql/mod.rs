@@ -91,7 +91,10 @@ impl SqlWriter {
     ) -> Result<Done> {
         let workspace = transaction.workspace();
         let (statement, _permit) = self.parse(workspace, sql, parameters).await?;
-        let bindings = workspace.begin_statement(parameters, settings);
+        let bindings = match may_share_snapshot(&statement) {
+            true => workspace.begin_pipelined_statement(parameters, settings),
+            false => workspace.begin_statement(parameters, settings),
+        };
         perform(workspace, &statement, &bindings).await
     }
 
@@ -277,6 +280,13 @@ impl SqlWriter {
         let resources = workspace.resources();
         let permit = resources.engine.admit_with(workspace.role(), sql, parameters).await?;
         Ok((self.cache.statement(sql, &resources.host.cores).await?, permit))
+    }
+}
+
+fn may_share_snapshot(statement: &Statement) -> bool {
+    match statement {
+        Statement::Insert(insert) => insert.source.as_ref().is_none_or(|it| matches!(*it.body, SetExpr::Values(_))),
+        other => matches!(other, Statement::Update(_) | Statement::Delete(_)),
     }
 }
 

@@ -66,7 +66,7 @@ impl CopyIn {
         settings: &Arc<QuerySettings>,
     ) -> Result<Self> {
         let workspace = transaction.workspace();
-        let bindings = workspace.begin_statement(&[], settings);
+        let bindings = workspace.begin_pipelined_statement(&[], settings);
         let catalog = workspace.fresh_catalog().await?;
         let table = syntax::table(&catalog, &bindings.existing(&catalog, &statement.table)?)?;
         let loader = CopyDecoder::new(statement, &table, bindings.zone(), &workspace.resources().settings)?;
