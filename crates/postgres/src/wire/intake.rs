@@ -9,14 +9,14 @@ use tokio::io::AsyncReadExt;
 use super::BUFFER_BYTES;
 use super::encryption::Socket;
 
-pub(super) struct Intake {
+pub(super) struct InputCounts {
     /// How much has been put in the buffer.
     pub read_bytes: u64,
     /// That, and what is known to wait in the kernel.
     pub arrived_bytes: u64,
 }
 
-impl Intake {
+impl InputCounts {
     pub fn after(input: &[u8]) -> Self {
         Self { read_bytes: input.len() as u64, arrived_bytes: input.len() as u64 }
     }

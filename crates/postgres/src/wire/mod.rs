@@ -25,7 +25,7 @@ use tokio::time::Instant;
 pub(crate) use self::budgets::{FREE_BYTES, HeldMemory, ProtocolStep, SessionBudgets};
 pub use self::encryption::ClientTls;
 use self::encryption::Socket;
-use self::intake::Intake;
+use self::intake::InputCounts;
 pub(crate) use self::reply::{CHANGED_RESULT, ReplyBuffer, Severity};
 pub(crate) use self::request::{Bind, ClientMessage, Formats, Greeting, NamedObject, SaslStart, violation};
 use crate::PostgresSettings;
@@ -49,7 +49,7 @@ pub(crate) struct Client {
     socket: Socket,
     is_on_loopback: bool,
     input: BytesMut,
-    intake: Intake,
+    intake: InputCounts,
     /// What has yet to arrive of a large `CopyData`, which is passed on in pieces.
     copy_bytes_left: usize,
     /// What has yet to be skipped of a long message for which there was no room.
@@ -86,7 +86,7 @@ impl Client {
         Ok(Self {
             socket,
             is_on_loopback,
-            intake: Intake::after(&input),
+            intake: InputCounts::after(&input),
             input,
             copy_bytes_left: 0,
             refused_bytes_left: 0,
