@@ -44,6 +44,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [Rosters and replica groups](rosters-and-replica-groups.md)
 - [Filters, joins and groups inside the scan](inside-the-scan.md), and [sums straight from the codes](sums-on-codes.md)
 - [Materialized views](materialized-views.md), from the plain difference of two snapshots
+- [Queries of the table use its rollups](view-matching.md)
 - [Reusing aggregates](reusing-aggregates.md), and why it gains little on the benchmark
 - [The slowest dashboards](the-tail.md), and [not waiting for a slow node](hedging.md)
 - [Who gives way when queries want more than the cores](who-gives-way.md)

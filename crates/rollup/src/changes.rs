@@ -12,16 +12,11 @@ use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::buffer::BooleanBuffer;
 use futures::future::try_join;
 use futures::stream::BoxStream;
+use silt_cells::RowChange;
 use silt_core::{Column, PartId, Result, TabletId};
 use silt_scan::leaf::{PartSlice, PlannedBlock, ScanExec, ScanSpec, SiltTable};
 
 const BATCH_ROWS: usize = 4096;
-
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum RowEvent {
-    Died,
-    Born,
-}
 
 /// The parts of a table at one snapshot, which stays pinned.
 pub(crate) struct TableParts {
@@ -49,7 +44,7 @@ impl TableParts {
 }
 
 /// The changes between two snapshots, located but not yet read.
-pub(crate) struct SignedChanges(Vec<(RowEvent, ScanExec, Vec<PlannedBlock>)>);
+pub(crate) struct SignedChanges(Vec<(RowChange, ScanExec, Vec<PlannedBlock>)>);
 
 impl SignedChanges {
     /// With no `from`, every row is born. The columns must be the same in both snapshots.
@@ -57,12 +52,12 @@ impl SignedChanges {
         let after = to.scan_unlike(from, columns);
         let Some(from) = from else {
             let blocks = after.plan_blocks().await?.concat();
-            return Ok(Self(vec![(RowEvent::Born, after, blocks)]));
+            return Ok(Self(vec![(RowChange::Born, after, blocks)]));
         };
         let before = from.scan_unlike(Some(to), columns);
         let (old, new) = try_join(before.plan_blocks(), after.plan_blocks()).await?;
         let (old, new) = (old.concat(), new.concat());
-        Ok(Self(vec![(RowEvent::Died, before, only_in(&old, &new)), (RowEvent::Born, after, only_in(&new, &old))]))
+        Ok(Self(vec![(RowChange::Died, before, only_in(&old, &new)), (RowChange::Born, after, only_in(&new, &old))]))
     }
 
     pub fn rows(&self) -> u64 {
@@ -70,7 +65,7 @@ impl SignedChanges {
     }
 
     /// The deaths come first, so no count is ever below zero.
-    pub fn read(self) -> Vec<(RowEvent, BoxStream<'static, Result<RecordBatch>>)> {
+    pub fn read(self) -> Vec<(RowChange, BoxStream<'static, Result<RecordBatch>>)> {
         let sides = self.0.into_iter().filter(|(.., blocks)| !blocks.is_empty());
         sides.map(|(change, scan, blocks)| (change, scan.read_batches(blocks, BATCH_ROWS))).collect()
     }

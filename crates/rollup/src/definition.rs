@@ -1,109 +1,153 @@
-//! What a view's rollup holds, or why it cannot have one.
+//! What a rollup holds: for each combination of its keys, sums of integers.
 //!
-//! It stands for the innermost aggregate of the view's plan. Below that there may be only filters and projections of one
-//! table. Whatever is above it, such as `HAVING`, a sort or a join, is computed by each reader.
+//! Measure 0 counts the rows. A count is a sum of ones and zeros. A sum is that of its values' digits, beside a count that says
+//! whether it is null. The scale of a plain `NUMERIC` is one more key, so a sum never shows the scale of a row that has died.
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
-use datafusion::arrow::compute::filter_record_batch;
-use datafusion::arrow::datatypes::{DataType, Schema, SchemaRef};
-use datafusion::arrow::row::{RowConverter, SortField};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Int32Array, Int64Array, RecordBatch};
+use datafusion::arrow::compute::{cast, filter_record_batch, is_not_null};
+use datafusion::arrow::datatypes::{DataType, Decimal128Type, Field, Int64Type, Schema, SchemaRef};
+use datafusion::arrow::temporal_conversions::MICROSECONDS_IN_DAY;
 use datafusion::common::cast::as_boolean_array;
-use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
-use datafusion::common::{DFSchema, Result as DataFusionResult, internal_err};
-use datafusion::datasource::source_as_provider;
+use datafusion::common::{DFSchema, Result as DataFusionResult, exec_datafusion_err, internal_err};
 use datafusion::execution::SendableRecordBatchStream;
 use datafusion::execution::memory_pool::{GreedyMemoryPool, MemoryPool};
 use datafusion::logical_expr::execution_props::ExecutionProps;
-use datafusion::logical_expr::expr::AggregateFunction;
-use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{
-    Aggregate, Expr, ExprSchemable, LogicalPlan, LogicalTableSource, Projection, Volatility, lit,
-};
-use datafusion::physical_expr::{PhysicalExpr, create_physical_expr, expressions};
+use datafusion::logical_expr::{Expr, ExprSchemable};
+use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use silt_core::{Column, Error, Result, TableId};
+use itertools::Itertools;
+use silt_cells::CellLayout;
+use silt_core::catalog::Table;
+use silt_core::{Column, Result, TableId};
+use silt_part::arrow_type;
 use silt_scan::leaf::SiltTable;
 use silt_sql::batch_rows::BatchRowLimit;
-use silt_sql::error::{from_datafusion, to_datafusion};
-use silt_sql::plan_walk::{Walk, WalkPlan};
+use silt_sql::error::to_datafusion;
 use silt_sql::scratch;
-
-use crate::measure::{MeasureKind, RollupMeasure, is_plain};
+use silt_sql::types::NUMERIC;
+use xxhash_rust::xxh3::xxh3_128;
 
 /// What a function may build for one batch. One that needs more suspends the rollup.
 const MAX_SCRATCH_BYTES: usize = 64 << 20;
+const DIGITS: DataType = DataType::Decimal128(38, 0);
 
-pub fn cannot_keep(reason: impl std::fmt::Display) -> Error {
-    Error::unsupported(format!("this materialized view cannot be kept exact: {reason}"))
-        .with_hint("CREATE VIEW takes any query, and computes it each time that it is read.")
+/// Whether values of this type are equal only if their bytes are.
+pub fn is_plain(ty: &DataType) -> bool {
+    !ty.is_floating() && !ty.is_nested() && !matches!(ty, DataType::Interval(_) | DataType::Duration(_))
 }
 
-/// One operator between the table and the aggregate.
-enum RowStep {
-    Filter(Arc<dyn PhysicalExpr>),
-    Project(Vec<Arc<dyn PhysicalExpr>>, SchemaRef),
+/// The type that holds an exact sum of such values, if there is one.
+pub fn sum_type(ty: &DataType) -> Option<DataType> {
+    match *ty {
+        DataType::Int16 | DataType::Int32 | DataType::Int64 => Some(DIGITS),
+        DataType::Decimal128(_, scale) => Some(DataType::Decimal128(38, scale)),
+        NUMERIC => Some(NUMERIC),
+        _ => None,
+    }
+}
+
+/// What a rollup means, in optimised expressions of its table's unqualified columns.
+#[derive(Clone, Default, PartialEq)]
+pub struct RollupShape {
+    /// They are tested in turn.
+    pub conditions: Vec<Expr>,
+    pub keys: Vec<Expr>,
+    pub counts: Vec<Expr>,
+    pub sums: Vec<Expr>,
+    /// The key that is a bucket of time, and how many microseconds of it are stored together.
+    pub period: Option<(usize, i64)>,
+}
+
+/// Where the parts of one of the shape's sums are.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct SumPlace {
+    /// These two are measures.
+    pub digits: usize,
+    pub count: usize,
+    /// The key that has the scale of a plain `NUMERIC`.
+    pub scale: Option<usize>,
 }
 
 pub struct RollupDefinition {
-    /// The aggregate, as the planner gives it before optimising. Its scan has no table, so it pins no snapshot.
-    shape: LogicalPlan,
     pub(crate) table: TableId,
     /// All of the table's columns, and those that are read.
     table_columns: Vec<Column>,
     pub(crate) columns: Vec<Column>,
-    /// It is kept in UTC, so it may answer a reader in another zone only if this is false.
-    pub(crate) uses_zone: bool,
-    steps: Vec<RowStep>,
-    pub(crate) key_count: usize,
-    pub(crate) keys: RowConverter,
-    pub(crate) measures: Vec<RollupMeasure>,
+    shape: RollupShape,
+    sum_places: Vec<SumPlace>,
+    /// The shape's conditions, keys, counts and sums.
+    compiled: [Vec<Arc<dyn PhysicalExpr>>; 4],
+    schema: SchemaRef,
+    layout: CellLayout,
+    fingerprint: u128,
 }
 
 impl RollupDefinition {
-    /// Fails with `0A000` and the reason, unless a view with this plan can have a rollup.
-    pub fn check(view: &LogicalPlan) -> Result<()> {
-        measures_of(aggregate_of(view)?).map(drop)
+    pub fn new(table: &Table, mut shape: RollupShape, properties: &ExecutionProps) -> DataFusionResult<Self> {
+        let table_columns = table.schema.visible_columns().to_vec();
+        let read = shape.lists().into_iter().flatten().flat_map(Expr::column_refs).map(|it| &it.name).collect_vec();
+        let columns = table_columns.iter().filter(|column| read.contains(&&column.name)).cloned().collect_vec();
+        let fields = columns.iter().map(|column| Field::new(&column.name, arrow_type(column.ty), column.nullable));
+        let rows = DFSchema::try_from(Schema::new(fields.collect_vec()))?;
+
+        let mut keys: Vec<DataType> = shape.keys.iter().map(|key| key.get_type(&rows)).try_collect()?;
+        for sum in &shape.sums {
+            if sum.nullable(&rows)? && !shape.counts.contains(sum) {
+                shape.counts.push(sum.clone());
+            }
+        }
+        let mut measures = vec![DataType::Int64; 1 + shape.counts.len()];
+        let mut sum_places = Vec::new();
+        for sum in &shape.sums {
+            let ty = sum.get_type(&rows)?;
+            let scale = (ty == NUMERIC).then_some(keys.len());
+            sum_places.push(SumPlace { digits: measures.len(), count: shape.count_of(sum).unwrap_or(0), scale });
+            keys.extend(scale.map(|_| DataType::Int32));
+            measures.push(if ty.is_integer() { DataType::Int64 } else { DIGITS });
+        }
+        let mut layout = CellLayout::new(&keys, measures.len()).map_err(to_datafusion)?;
+        if let Some((key @ 1.., micros)) = shape.period {
+            let is_date = keys[key] == DataType::Date32;
+            layout = layout.with_periods(key, if is_date { micros / MICROSECONDS_IN_DAY } else { micros });
+        }
+        let keys = keys.into_iter().enumerate().map(|(at, ty)| Field::new(format!("key {at}"), ty, true));
+        let measures = measures.into_iter().enumerate().map(|(at, ty)| Field::new(format!("measure {at}"), ty, false));
+        let schema = Arc::new(Schema::new(keys.chain(measures).collect_vec()));
+
+        let compile = |expr| create_physical_expr(expr, &rows, properties, &Default::default());
+        let [conditions, keys, counts, sums] = shape.lists().map(|list| list.iter().map(compile).try_collect());
+        let compiled = [conditions?, keys?, counts?, sums?];
+        let read = columns.iter().map(|column| (column.id, column.ty)).collect_vec();
+        let lists = shape.lists().map(|list| list.iter().map(spelled_out).collect_vec());
+        let fingerprint = xxh3_128(format!("{:?}", (table.id, read, lists, shape.period, &sum_places)).as_bytes());
+        Ok(Self { table: table.id, table_columns, columns, shape, sum_places, compiled, schema, layout, fingerprint })
     }
 
-    /// `optimise` must give a plan that can be run, with the settings that `properties` has.
-    pub fn new(
-        view: &LogicalPlan,
-        optimise: &dyn Fn(LogicalPlan) -> DataFusionResult<LogicalPlan>,
-        properties: &ExecutionProps,
-    ) -> Result<Self> {
-        let aggregate = aggregate_of(view)?;
-        let table = table_under(&aggregate.input).ok_or_else(|| cannot_keep("it does not aggregate a stored table"))?;
-        let measures = measures_of(aggregate)?;
-        let define = || {
-            let mut inputs = aggregate.group_expr.clone();
-            for call in aggregate.aggr_expr.iter().filter_map(call_in) {
-                inputs
-                    .extend([call.params.args[0].clone(), call.params.filter.as_deref().cloned().unwrap_or(lit(true))]);
-            }
-            let inputs = inputs.into_iter().enumerate().map(|(at, it)| it.unalias().alias(format!("input {at}")));
-            let rows = LogicalPlan::Projection(Projection::try_new(inputs.collect(), Arc::clone(&aggregate.input))?);
-            let mut steps = Vec::new();
-            let columns = compile(&optimise(rows)?, &table, properties, &mut steps)?;
-            let key_count = aggregate.group_expr.len();
-            let keys = aggregate.schema.fields()[..key_count].iter().map(|it| SortField::new(it.data_type().clone()));
-            let shape = LogicalPlan::Aggregate(aggregate.clone());
-            Ok(Self {
-                uses_zone: find_expr(&shape, &may_use_zone),
-                shape: without_table(shape)?,
-                table: table.id(),
-                table_columns: table.columns().to_vec(),
-                columns,
-                steps,
-                key_count,
-                keys: RowConverter::new(keys.collect())?,
-                measures,
-            })
-        };
-        define().map_err(from_datafusion)
+    /// Its counts include those that its sums need.
+    pub fn shape(&self) -> &RollupShape {
+        &self.shape
+    }
+
+    pub fn sum_places(&self) -> &[SumPlace] {
+        &self.sum_places
+    }
+
+    /// The keys, and then the measures.
+    pub fn schema(&self) -> &SchemaRef {
+        &self.schema
+    }
+
+    pub fn layout(&self) -> &CellLayout {
+        &self.layout
+    }
+
+    /// Two nodes have the same one only if their cells mean the same.
+    pub fn fingerprint(&self) -> u128 {
+        self.fingerprint
     }
 
     pub(crate) fn is_same_as(&self, other: &Self) -> bool {
@@ -111,188 +155,95 @@ impl RollupDefinition {
     }
 
     /// Whether the names in the definition mean the same in this snapshot of a table.
-    pub(crate) fn fits(&self, table: &SiltTable) -> bool {
+    pub fn fits(&self, table: &SiltTable) -> bool {
         self.table == table.id() && self.table_columns == table.columns()
     }
 
-    /// The table that this node of a query aggregates, if it does so exactly as the definition does.
-    pub(crate) fn table_of(&self, node: &LogicalPlan) -> Option<Arc<SiltTable>> {
-        let LogicalPlan::Aggregate(aggregate) = node else { return None };
-        table_under(&aggregate.input).filter(|table| self.fits(table) && self.shape == *node)
-    }
-
-    pub(crate) fn schema(&self) -> SchemaRef {
-        Arc::clone(self.shape.schema().inner())
-    }
-
-    /// For the rows that pass the filters: the keys, and then each measure's argument and filter.
+    /// The rows that pass the conditions, as batches of [`Self::schema`].
     pub(crate) fn inputs(
         self: &Arc<Self>,
         rows: BoxStream<'static, Result<RecordBatch>>,
     ) -> DataFusionResult<SendableRecordBatchStream> {
         let definition = Arc::clone(self);
         let inputs = rows.map(move |batch| definition.inputs_of(batch.map_err(to_datafusion)?));
-        // Nothing asks the stream for its schema.
-        let inputs = RecordBatchStreamAdapter::new(Arc::new(Schema::empty()), inputs);
+        let inputs = RecordBatchStreamAdapter::new(Arc::clone(&self.schema), inputs);
         let pool: Arc<dyn MemoryPool> = Arc::new(GreedyMemoryPool::new(MAX_SCRATCH_BYTES));
         scratch::counted_in(&pool, Arc::new(BatchRowLimit::new(MAX_SCRATCH_BYTES, 1)), || Ok(Box::pin(inputs)))
     }
 
     fn inputs_of(&self, mut batch: RecordBatch) -> DataFusionResult<RecordBatch> {
-        for step in &self.steps {
-            let evaluate = |expr: &Arc<dyn PhysicalExpr>| expr.evaluate(&batch)?.into_array(batch.num_rows());
-            batch = match step {
-                RowStep::Filter(predicate) => filter_record_batch(&batch, as_boolean_array(&evaluate(predicate)?)?)?,
-                RowStep::Project(exprs, schema) => {
-                    let columns = exprs.iter().map(evaluate).collect::<DataFusionResult<Vec<ArrayRef>>>()?;
-                    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-                    RecordBatch::try_new_with_options(Arc::clone(schema), columns, &options)?
-                }
-            };
-            // A constant that fails must do so only if some row needs it.
-            if batch.num_rows() == 0 {
-                break;
+        let [conditions, keys, counts, sums] = &self.compiled;
+        // A constant that fails must do so only if some row needs it.
+        for condition in conditions {
+            if batch.num_rows() > 0 {
+                let passes = condition.evaluate(&batch)?.into_array(batch.num_rows())?;
+                batch = filter_record_batch(&batch, as_boolean_array(&passes)?)?;
             }
         }
-        Ok(batch)
-    }
-}
-
-fn aggregate_of(view: &LogicalPlan) -> Result<&Aggregate> {
-    let may_change = |expr: &Expr, _: &DFSchema| match expr {
-        Expr::ScalarFunction(call) => call.func.signature().volatility != Volatility::Immutable,
-        _ => false,
-    };
-    if find_expr(view, &may_change) {
-        return Err(cannot_keep("it depends on the time, on the connection or on chance"));
-    }
-    let mut found = Vec::new();
-    collect_innermost(view, &mut found);
-    let [aggregate] = found[..] else {
-        let reason = if found.is_empty() { "it has no GROUP BY or aggregate" } else { "it aggregates several inputs" };
-        return Err(cannot_keep(reason));
-    };
-    let mut node = &*aggregate.input;
-    while !matches!(node, LogicalPlan::TableScan(_)) {
-        node = match node {
-            LogicalPlan::Filter(_) | LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) => node.inputs()[0],
-            LogicalPlan::Join(_) => return Err(cannot_keep("it aggregates a join, so join its groups instead")),
-            _ => return Err(cannot_keep("only filters and expressions of one table may come before its GROUP BY")),
-        };
-    }
-    let is_subquery = |expr: &Expr, _: &DFSchema| {
-        matches!(expr, Expr::ScalarSubquery(_) | Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_))
-    };
-    if find_expr(&LogicalPlan::Aggregate(aggregate.clone()), &is_subquery) {
-        return Err(cannot_keep("it has a subquery in a filter, a key or an aggregate"));
-    }
-    if aggregate.group_expr.iter().any(|key| matches!(key.clone().unalias(), Expr::GroupingSet(_))) {
-        return Err(cannot_keep("it has ROLLUP, CUBE or GROUPING SETS"));
-    }
-    if !aggregate.schema.fields()[..aggregate.group_expr.len()].iter().all(|key| is_plain(key.data_type())) {
-        return Err(cannot_keep("it groups by a float, an interval, an array or a row"));
-    }
-    Ok(aggregate)
-}
-
-fn collect_innermost<'a>(node: &'a LogicalPlan, found: &mut Vec<&'a Aggregate>) {
-    let before = found.len();
-    node.inputs().into_iter().for_each(|input| collect_innermost(input, found));
-    if let LogicalPlan::Aggregate(aggregate) = node
-        && found.len() == before
-    {
-        found.push(aggregate);
-    }
-}
-
-fn measures_of(aggregate: &Aggregate) -> Result<Vec<RollupMeasure>> {
-    let measure = |expr: &Expr| {
-        let call = call_in(expr).ok_or_else(|| cannot_keep("one of its aggregates is not a plain call"))?;
-        let ty = call.params.args.first().map(|it| it.get_type(aggregate.input.schema()));
-        let ty = ty.transpose().map_err(from_datafusion)?.unwrap_or(DataType::Null);
-        RollupMeasure::new(MeasureKind::of(call, &ty).map_err(cannot_keep)?, call, ty).map_err(from_datafusion)
-    };
-    aggregate.aggr_expr.iter().map(measure).collect()
-}
-
-fn call_in(expr: &Expr) -> Option<&AggregateFunction> {
-    match expr {
-        Expr::Alias(alias) => call_in(&alias.expr),
-        Expr::AggregateFunction(call) => Some(call),
-        _ => None,
-    }
-}
-
-fn table_under(node: &LogicalPlan) -> Option<Arc<SiltTable>> {
-    match node {
-        LogicalPlan::TableScan(scan) => SiltTable::from_provider(source_as_provider(&scan.source).ok()?),
-        _ => table_under(node.inputs().first()?),
-    }
-}
-
-/// Plans are compared without their tables, so the result is still equal to the original.
-fn without_table(plan: LogicalPlan) -> DataFusionResult<LogicalPlan> {
-    let emptied = plan.transform_up(|mut node| {
-        if let LogicalPlan::TableScan(scan) = &mut node {
-            scan.source = Arc::new(LogicalTableSource::new(scan.source.schema()));
+        if batch.num_rows() == 0 {
+            return Ok(RecordBatch::new_empty(Arc::clone(&self.schema)));
         }
-        Ok(Transformed::yes(node))
-    });
-    Ok(emptied?.data)
-}
-
-/// Whether any part of any expression is wanted. The test is also given the schema of the expression's input.
-fn find_expr(plan: &LogicalPlan, is_wanted: &dyn Fn(&Expr, &DFSchema) -> bool) -> bool {
-    let stop_at = |found| if found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue };
-    let walked = plan.apply_throughout(|node| {
-        let schema = merge_schema(&node.inputs());
-        node.apply_exprs(|root| root.exists(|expr| Ok(is_wanted(expr, &schema))).map(stop_at))
-    });
-    !matches!(walked, Ok(TreeNodeRecursion::Continue))
-}
-
-/// Whether it computes with a `TIMESTAMPTZ`. To pass one on, to group by it or to aggregate it needs no zone.
-fn may_use_zone(expr: &Expr, schema: &DFSchema) -> bool {
-    let is_zoned = |part: &Expr| {
-        Ok(part.get_type(schema).map_or(true, |ty| ty.is_nested() || matches!(ty, DataType::Timestamp(_, Some(_)))))
-    };
-    !matches!(expr, Expr::Column(_) | Expr::Alias(_) | Expr::AggregateFunction(_))
-        && expr.exists(is_zoned).unwrap_or(true)
-}
-
-/// Adds the steps of an optimised plan, from its scan upwards, and returns the columns that it scans.
-fn compile(
-    node: &LogicalPlan,
-    table: &SiltTable,
-    properties: &ExecutionProps,
-    steps: &mut Vec<RowStep>,
-) -> DataFusionResult<Vec<Column>> {
-    let input = match node {
-        // The scan's filters are inexact, so a filter above it has them too.
-        LogicalPlan::TableScan(scan) => {
-            let all = table.columns();
-            return Ok(scan
-                .projection
-                .as_ref()
-                .map_or(all.to_vec(), |it| it.iter().map(|&at| all[at].clone()).collect()));
+        let evaluate = |expr: &Arc<dyn PhysicalExpr>| expr.evaluate(&batch)?.into_array(batch.num_rows());
+        let mut keys: Vec<ArrayRef> = keys.iter().map(evaluate).try_collect()?;
+        let mut measures: Vec<ArrayRef> = vec![Arc::new(Int64Array::from_value(1, batch.num_rows()))];
+        for counted in counts {
+            measures.push(cast(&is_not_null(&evaluate(counted)?)?, &DataType::Int64)?);
         }
-        // The optimiser has found that no row can pass.
-        LogicalPlan::EmptyRelation(empty) if !empty.produce_one_row => {
-            steps.push(RowStep::Filter(expressions::lit(false)));
-            return Ok(Vec::new());
+        for (summed, place) in sums.iter().zip(&self.sum_places) {
+            let values = evaluate(summed)?;
+            if place.count == 0 && values.null_count() > 0 {
+                return internal_err!("a value that was planned not to be null is null");
+            }
+            let (digits, scales) = digits_and_scales(&values)?;
+            measures.push(digits);
+            keys.extend(scales);
         }
-        LogicalPlan::Filter(_) | LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) => node.inputs()[0],
-        _ => return internal_err!("the optimiser has left more than filters and projections"),
-    };
-    let columns = compile(input, table, properties, steps)?;
-    let physical = |expr| create_physical_expr(expr, input.schema(), properties, &Default::default());
-    match node {
-        LogicalPlan::Filter(filter) => steps.push(RowStep::Filter(physical(&filter.predicate)?)),
-        LogicalPlan::Projection(Projection { expr, schema, .. }) => {
-            let exprs = expr.iter().map(physical).collect::<DataFusionResult<_>>()?;
-            steps.push(RowStep::Project(exprs, Arc::clone(schema.inner())));
-        }
-        _ => {}
+        Ok(RecordBatch::try_new(Arc::clone(&self.schema), [keys, measures].concat())?)
     }
-    Ok(columns)
+}
+
+impl RollupShape {
+    fn lists(&self) -> [&[Expr]; 4] {
+        [&self.conditions, &self.keys, &self.counts, &self.sums]
+    }
+
+    /// The measure that counts this expression.
+    pub fn count_of(&self, expr: &Expr) -> Option<usize> {
+        self.counts.iter().position(|counted| counted == expr).map(|at| at + 1)
+    }
+}
+
+/// Every part is printed by itself too, because a printed expression may lack parentheses.
+fn spelled_out(expr: &Expr) -> Vec<String> {
+    let mut parts = Vec::new();
+    let note = |part: &Expr| {
+        parts.push(part.to_string());
+        Ok(false)
+    };
+    silt_sql::plan_walk::Walk::exists(expr, note).expect("the walk cannot fail");
+    parts
+}
+
+/// A null has the digits 0. Only plain `NUMERIC`s have scales.
+fn digits_and_scales(values: &ArrayRef) -> DataFusionResult<(ArrayRef, Option<ArrayRef>)> {
+    let decimals = |digits: Vec<i128>| Arc::new(Decimal128Array::from(digits).with_data_type(DIGITS));
+    Ok(match *values.data_type() {
+        DataType::Decimal128(..) => {
+            (decimals(values.as_primitive::<Decimal128Type>().iter().map(Option::unwrap_or_default).collect()), None)
+        }
+        NUMERIC => {
+            let numbers = values.as_binary_view();
+            let at = |row| if numbers.is_null(row) { Some((0, 0)) } else { silt_part::numeric::small_at(numbers, row) };
+            let split: Option<(Vec<i128>, Vec<u16>)> = (0..numbers.len()).map(at).collect();
+            let (digits, scales) =
+                split.ok_or_else(|| exec_datafusion_err!("a NUMERIC is not finite, or does not fit in 128 bits"))?;
+            (decimals(digits), Some(Arc::new(Int32Array::from_iter_values(scales.into_iter().map(i32::from)))))
+        }
+        _ if values.null_count() == 0 => (cast(values, &DataType::Int64)?, None),
+        _ => {
+            let integers = cast(values, &DataType::Int64)?;
+            let integers = integers.as_primitive::<Int64Type>().iter().map(Option::unwrap_or_default);
+            (Arc::new(Int64Array::from_iter_values(integers)), None)
+        }
+    })
 }

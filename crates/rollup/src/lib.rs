@@ -8,21 +8,17 @@
 //! | module | what it holds |
 //! |---|---|
 //! | `changes` | The rows that died and were born between two snapshots. |
-//! | `measure` | One aggregate of one group, in a form from which rows can be taken back. |
-//! | `definition` | What a view's rollup holds, or why it cannot have one. |
-//! | `cells` | The groups of a rollup, and the rows that they give. |
+//! | `definition` | What a rollup holds. |
 //! | `rollup` | One rollup on one node, and how it follows its table. |
-//! | `registry` | A node's rollups, and their use in a query's plan. |
+//! | `registry` | A node's rollups. |
 //!
 //! `docs/architecture/rollups.md` has the design.
 
-mod cells;
 mod changes;
 mod definition;
-mod measure;
 mod registry;
 mod rollup;
 
-pub use self::definition::{RollupDefinition, cannot_keep};
+pub use self::definition::{RollupDefinition, RollupShape, SumPlace, is_plain, sum_type};
 pub use self::registry::Rollups;
 pub use self::rollup::{Rollup, RollupStatus};

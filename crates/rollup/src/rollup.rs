@@ -4,22 +4,23 @@
 //! that on every second, so it holds back little. One that fails lets go of its snapshot, and is built again later.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use datafusion::arrow::array::RecordBatch;
 use futures::TryStreamExt;
 use metrics::counter;
 use parking_lot::Mutex;
+use silt_cells::{CellRun, RollupCells, SliceRequest};
 use silt_core::{Error, ErrorKind, Lsn, Result, TableId};
+use silt_host::ByteBudget;
 use silt_host::memory::MemoryAccount;
 use silt_scan::leaf::SiltTable;
 use silt_scan::reader::TableReader;
 use silt_sql::error::from_datafusion;
 use tokio::time::{Instant, sleep};
 
-use crate::cells::GroupsByKey;
 use crate::changes::{SignedChanges, TableParts};
 use crate::definition::RollupDefinition;
 
@@ -34,9 +35,7 @@ const ROWS_SCANNED_PER_CHANGE: u64 = 16;
 /// The rollup at one snapshot.
 struct RollupVersion {
     parts: TableParts,
-    cells: GroupsByKey,
-    /// The first reader makes them. Versions with no change between them share them.
-    results: Arc<OnceLock<Vec<RecordBatch>>>,
+    cells: RollupCells,
 }
 
 impl RollupVersion {
@@ -89,7 +88,7 @@ impl Rollup {
         let status = match self.state.lock().clone() {
             RollupState::Building => RollupStatus::BUILDING,
             RollupState::Ready(it) => {
-                RollupStatus { state: "ready", bytes: it.cells.bytes as u64, ..RollupStatus::BUILDING }
+                RollupStatus { state: "ready", bytes: it.cells.size_bytes(), ..RollupStatus::BUILDING }
             }
             RollupState::Suspended(reason) => RollupStatus::suspended(reason),
         };
@@ -140,8 +139,8 @@ impl Rollup {
         Ok(())
     }
 
-    /// The aggregate's rows at the snapshot of `table`, which may be older or newer than the rollup. `None` says to scan.
-    pub(crate) async fn rows_at(&self, table: Arc<SiltTable>) -> Result<Option<Vec<RecordBatch>>> {
+    /// A slice at the snapshot of `table`, which may be older or newer than the rollup. `None` says to scan.
+    pub async fn slice(&self, table: Arc<SiltTable>, request: &SliceRequest) -> Result<Option<Vec<RecordBatch>>> {
         let Some(base) = self.newest() else { return Ok(None) };
         let parts = TableParts::of(table).await?;
         let changes = self.changes(Some(&base), &parts).await?;
@@ -154,17 +153,24 @@ impl Rollup {
         {
             *newest = Arc::clone(&version);
         }
-        if version.results.get().is_none() {
-            version.results.set(version.cells.results(&self.definition).map_err(from_datafusion)?).ok();
-        }
+        let slice = version.cells.slice(request).await?;
         self.uses.fetch_add(1, Relaxed);
-        Ok(version.results.get().cloned())
+        Ok(Some(slice))
     }
 
-    fn check_size(&self, cells: &GroupsByKey) -> Result<()> {
+    pub fn definition(&self) -> &Arc<RollupDefinition> {
+        &self.definition
+    }
+
+    /// About how many cells a slice must visit. `None` if the rollup cannot be used now.
+    pub fn cells_visited(&self, request: &SliceRequest) -> Option<u64> {
+        Some(self.newest()?.cells.cells_visited(request))
+    }
+
+    fn check_size(&self, cells: &RollupCells) -> Result<()> {
         let max_bytes = self.max_bytes.load(Relaxed);
         let too_big = || Error::unsupported(format!("it needs more than its {max_bytes} bytes of memory"));
-        if cells.bytes as u64 > max_bytes { Err(too_big()) } else { Ok(()) }
+        if cells.size_bytes() > max_bytes { Err(too_big()) } else { Ok(()) }
     }
 
     async fn changes(&self, base: Option<&RollupVersion>, parts: &TableParts) -> Result<SignedChanges> {
@@ -177,19 +183,20 @@ impl Rollup {
         changes: SignedChanges,
         parts: TableParts,
     ) -> Result<RollupVersion> {
-        let results = base.filter(|_| changes.rows() == 0).map(|base| Arc::clone(&base.results)).unwrap_or_default();
-        let mut cells = base.map(|base| base.cells.clone()).unwrap_or_default();
+        let empty = || RollupCells::new(self.definition.layout().clone(), ByteBudget::new(u64::MAX));
+        let mut cells = base.map_or_else(empty, |base| base.cells.clone());
         counter!("silt_rollup_changed_rows_total").increment(changes.rows());
         for (change, rows) in changes.read() {
             let mut batches = self.definition.inputs(rows).map_err(from_datafusion)?;
             while let Some(batch) = batches.try_next().await.map_err(from_datafusion)? {
-                cells.apply(&self.definition, change, batch).map_err(from_datafusion)?;
+                cells.push(CellRun::sum(self.definition.layout(), &[(change, batch)], &ByteBudget::new(u64::MAX))?);
+                while cells.merge_step()? {}
                 self.check_size(&cells)?;
                 tokio::task::yield_now().await;
             }
         }
         // Its share may have shrunk since it last changed.
         self.check_size(&cells)?;
-        Ok(RollupVersion { parts, cells, results })
+        Ok(RollupVersion { parts, cells })
     }
 }

@@ -5,12 +5,15 @@ use serde_json::{Map, Value, json};
 use super::{ShownOperator, Timings, milliseconds};
 
 /// A query has timings only if it was run. All times are in milliseconds.
-pub fn json(roots: &[ShownOperator], timings: Option<&Timings>) -> String {
+pub fn json(roots: &[ShownOperator], timings: Option<&Timings>, rollups: Vec<String>) -> String {
     let plan = match roots {
         [root] => operator(root),
         _ => json!({ "Node Type": "Result", "Plans": Vec::from_iter(roots.iter().map(operator)) }),
     };
     let mut whole = json!({ "Plan": plan });
+    if !rollups.is_empty() {
+        whole["Rollups"] = rollups.into();
+    }
     if let Some(timings) = timings {
         whole["Snapshot Time"] = milliseconds(timings.snapshot).into();
         whole["Planning Time"] = milliseconds(timings.planning).into();

@@ -19,7 +19,7 @@ use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::statistics::{StatisticsArgs, StatisticsContext};
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use futures::TryStreamExt;
-use futures::future::{Either, select};
+use futures::future::{BoxFuture, Either, select};
 use silt_core::{Error, Result};
 use silt_exec::distributed::{self, Attempt, AttemptOutcome, Distribution, FailedAttempt, ResultRace};
 use silt_exec::explain::{self, Timings};
@@ -35,9 +35,11 @@ use silt_sql::error::from_datafusion;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
+use super::subtotals::{Answering, EdgeRunner, RolledUpTables, RollupUse};
 use super::{Engine, subqueries};
-use crate::planner::ExplainOptions;
 use crate::planner::plan_cache::BoundPlan;
+use crate::planner::{ExplainOptions, WantedResult};
+use crate::request::QueryScope;
 
 /// A query is attempted at most this many times, each without the workers that the earlier attempts lost.
 const MAX_ATTEMPTS: usize = 6;
@@ -61,8 +63,7 @@ pub(super) struct Execution {
     /// A query gets an id only when it is first distributed.
     id: Arc<OnceLock<QueryId>>,
     subquery_values: Arc<subqueries::SubqueryValues>,
-    /// The materialized views that the query reads, by their ids.
-    views: Vec<u64>,
+    rollup_use: RollupUse,
 }
 
 impl Execution {
@@ -78,13 +79,13 @@ impl Execution {
             cpu,
             id: Arc::default(),
             subquery_values: Arc::default(),
-            views: Vec::new(),
+            rollup_use: RollupUse::default(),
         }
     }
 
-    /// Lets the query use the rollups of these materialized views.
-    pub(super) fn reading(self, views: Vec<u64>) -> Self {
-        if self.settings.reuse_aggregates == Reuse::Off { self } else { Self { views, ..self } }
+    /// For a query that is not from the plan cache, and so may be explained, or be in a transaction that has written.
+    pub(super) fn within(self, scope: Option<&QueryScope>, wanted: WantedResult) -> Self {
+        Self { rollup_use: RollupUse::new(scope, wanted), ..self }
     }
 
     /// The same query, with shorter batches.
@@ -101,7 +102,7 @@ impl Execution {
             cpu: self.cpu.clone(),
             id: self.id.clone(),
             subquery_values: self.subquery_values.clone(),
-            views: self.views.clone(),
+            rollup_use: self.rollup_use.clone(),
         }
     }
 
@@ -118,6 +119,7 @@ impl Execution {
     /// As [`Self::send_rows`], for a plan from the plan cache, which is already optimised.
     pub(super) async fn send_bound_rows(&self, bound: BoundPlan, batches: mpsc::Sender<RecordBatch>) -> Result<()> {
         metrics::counter!("silt_query_generic_plans_total").increment(1);
+        let bound = self.with_rollups(&bound.plan, Some(&bound)).await.and_then(|(_, bound)| bound).unwrap_or(bound);
         let changed = self.with_limited_inputs_run(&bound.plan).await?;
         // The cached operators are those of the plan as it was.
         let unchanged = changed.is_none().then_some(&bound);
@@ -157,17 +159,22 @@ impl Execution {
             }
         };
         timings.execution = began.elapsed();
+        let mut notes = self.rollup_use.notes();
         let lines = if options.is_json || options.hides_details || (options.analyze && !options.verbose) {
             let mut operators = distributed::operators(&physical, options.analyze).await?;
             if options.hides_details {
                 operators.iter_mut().for_each(explain::ShownOperator::hide_details);
             }
             let timings = options.analyze.then_some(&timings);
-            if options.is_json { vec![explain::json(&operators, timings)] } else { explain::text(&operators, timings) }
+            if options.is_json {
+                vec![explain::json(&operators, timings, std::mem::take(&mut notes))]
+            } else {
+                explain::text(&operators, timings)
+            }
         } else {
             distributed::explain(&physical, options.analyze).await?.lines().map(str::to_owned).collect()
         };
-        let lines: ArrayRef = Arc::new(StringViewArray::from_iter_values(lines));
+        let lines: ArrayRef = Arc::new(StringViewArray::from_iter_values(lines.into_iter().chain(notes)));
         to.send(RecordBatch::try_from_iter([("plan", lines)]).map_err(Error::internal)?).await.ok();
         Ok(())
     }
@@ -175,10 +182,7 @@ impl Execution {
     async fn optimise(&self, plan: LogicalPlan, timings: &mut Timings) -> Result<LogicalPlan> {
         let began = Instant::now();
         subqueries::materialize(&plan, self, &self.context).await?;
-        let mut plan = subqueries::evaluate(plan, self, &self.subquery_values).await?;
-        if !self.views.is_empty() {
-            plan = self.engine.0.rollups.answer(plan, &self.views, &self.settings.time_zone).await?;
-        }
+        let plan = subqueries::evaluate(plan, self, &self.subquery_values).await?;
         let evaluated = Instant::now();
         let plan = crate::planner::optimise(plan, &self.state).map_err(from_optimiser)?;
         let optimising = evaluated.elapsed();
@@ -188,8 +192,23 @@ impl Execution {
         Ok(plan)
     }
 
-    /// Narrows the big sides of an optimised plan's joins.
+    /// The plan to run instead, if rollups answer some of its aggregates.
+    async fn with_rollups(
+        &self,
+        plan: &LogicalPlan,
+        bound: Option<&BoundPlan>,
+    ) -> Option<(LogicalPlan, Option<BoundPlan>)> {
+        if self.settings.reuse_aggregates == Reuse::Off {
+            return None;
+        }
+        let (allowed, zone) = (&self.rollup_use, &self.settings.time_zone);
+        let tables = RolledUpTables::of(plan, &self.engine.0.rollups, allowed)?;
+        Box::pin(Answering { plan, bound, tables, allowed, zone, context: &self.context, runner: self }.answer()).await
+    }
+
+    /// Puts rollups in place of an optimised plan's scans, and narrows the big sides of its joins.
     async fn narrow(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let plan = self.with_rollups(&plan, None).await.map_or(plan, |(answered, _)| answered);
         let changed = self.with_limited_inputs_run(&plan).await?;
         self.with_key_filters(changed.unwrap_or(plan)).await
     }
@@ -444,6 +463,21 @@ impl Execution {
 impl subqueries::SubqueryRunner for Execution {
     async fn run_subquery(&self, plan: LogicalPlan, batches: mpsc::Sender<RecordBatch>) -> Result<()> {
         self.send_rows(plan, batches).await
+    }
+}
+
+impl EdgeRunner for Execution {
+    fn run_edge<'a>(
+        &'a self,
+        plan: &'a LogicalPlan,
+        bound: Option<&'a BoundPlan>,
+        batches: mpsc::Sender<RecordBatch>,
+    ) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move { self.stream(plan, bound, batches, false).await.map(drop) })
+    }
+
+    fn state(&self) -> &datafusion::execution::SessionState {
+        &self.state
     }
 }
 

@@ -6,7 +6,8 @@
 //! 1. The [planner](crate::planner) makes a logical plan with PostgreSQL's meaning, and the role's [rights](crate::rights) are checked.
 //! 2. [`subqueries`] runs the plan's scalar subqueries, and puts their values in their place.
 //! 3. DataFusion optimises the plan.
-//! 4. [`execution`] finds the key filters of its joins, chooses the nodes, and runs it.
+//! 4. [`subtotals`] answers its aggregates from rollups, where it can.
+//! 5. [`execution`] finds the key filters of its joins, chooses the nodes, and runs it.
 //!
 //! A query whose shape or whole text is in the plan cache starts at step 4.
 
@@ -14,6 +15,7 @@ mod execution;
 mod rollups;
 mod row_stream;
 mod subqueries;
+mod subtotals;
 
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
@@ -181,7 +183,7 @@ impl Engine {
                 let (began, mut timings) = (Instant::now(), Timings::default());
                 let (syntax, mut wanted, scope) =
                     engine.parse_and_take_snapshot(query.sql, query.scope, &query.settings, &mut timings).await?;
-                let (plan, columns, optimised, views) = {
+                let (plan, columns, optimised) = {
                     let relations = Relations::new(engine.sources(), &state, &query.settings, scope.as_ref());
                     let (plan, columns) = planner::plan(syntax, &query.parameters, &relations)?;
                     if let Some(scope) = &scope {
@@ -191,12 +193,11 @@ impl Engine {
                                 !rights.sees_through_views(&relations.named().reads, &scope.catalog);
                         }
                     }
-                    let views = relations.materialized_views();
-                    let text = text.filter(|_| matches!(wanted, WantedResult::Rows) && views.is_empty());
+                    let text = text.filter(|_| matches!(wanted, WantedResult::Rows));
                     let optimised = text.and_then(|text| engine.optimise_and_keep(text, &plan, &columns, &relations));
-                    (plan, columns, optimised, views)
+                    (plan, columns, optimised)
                 };
-                let execution = Execution::new(engine.clone(), state).reading(views);
+                let execution = Execution::new(engine.clone(), state).within(scope.as_ref(), wanted);
                 output.watch(execution.context());
                 match wanted {
                     _ if let Some(plan) = optimised => execution.send_optimised_rows(plan, output.begin(columns)).await,

@@ -6,6 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use datafusion::datasource::empty::EmptyTable;
+use datafusion::datasource::source_as_provider;
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::{LogicalPlan, TableScan};
 use futures::future::BoxFuture;
 use silt_core::access::RoleId;
 use silt_core::catalog::Catalog;
@@ -13,12 +16,15 @@ use silt_core::names::quoted_in_full;
 use silt_core::{RelationName, Result};
 use silt_exec::explain::Timings;
 use silt_exec::settings::QuerySettings;
-use silt_rollup::{Rollup, RollupDefinition, cannot_keep};
+use silt_matching::{cannot_keep, rollups_of_view};
+use silt_rollup::{Rollup, RollupDefinition};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Engine;
+use crate::planner::plan_cache::table_of_scan;
 use crate::planner::{self, Relations};
 use crate::request::{Query, QueryScope};
+use crate::rights::Rights;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -31,6 +37,7 @@ impl Engine {
         }
         let (engine, role, account) = (self.clone(), query.settings.role, self.0.memory.new_account());
         let check = Box::pin(async move {
+            let rights = Rights::of(&mut query, &engine.0.log).await?;
             let (syntax, _, scope) = engine
                 .parse_and_take_snapshot(query.sql, query.scope, &query.settings, &mut Timings::default())
                 .await?;
@@ -40,10 +47,11 @@ impl Engine {
             if relations.depends_on_session() {
                 return Err(cannot_keep("it depends on the time, on the connection or on a system table"));
             }
-            if relations.named().all.is_empty() {
-                return Err(cannot_keep("it reads no table"));
-            }
-            RollupDefinition::check(&plan)
+            let scope = scope.as_ref().filter(|_| !relations.named().all.is_empty());
+            let scope = scope.ok_or_else(|| cannot_keep("it reads no table"))?;
+            // Its rollups take memory and time, whether or not anyone reads it.
+            rights.check(&relations.named().reads, &scope.catalog)?;
+            definitions_of(&plan, scope, &state).map(drop)
         });
         Box::pin(self.0.threads.spawn_small(role, async move { account.run(check).await }))
     }
@@ -90,19 +98,32 @@ impl Engine {
     async fn declare_rollups(&self) -> Result<Vec<Arc<Rollup>>> {
         let scope = QueryScope::at(self.0.reader.snapshot().await?);
         let views = scope.catalog.views().filter(|(_, view)| view.is_materialized);
-        let views = views.filter_map(|(name, view)| Some((view.id?, self.rollup_definition(name, &scope))));
+        let views = views.filter_map(|(name, view)| {
+            Some((view.id?, name.to_string().into(), self.rollup_definitions(name, &scope)))
+        });
         Ok(self.0.rollups.declare(views.collect()))
     }
 
-    fn rollup_definition(&self, view: &RelationName, scope: &QueryScope) -> Result<RollupDefinition> {
+    fn rollup_definitions(&self, view: &RelationName, scope: &QueryScope) -> Result<Vec<RollupDefinition>> {
         let settings = Arc::new(QuerySettings::default());
         let state = self.0.sessions.for_query(&settings);
         let relations = Relations::new(self.sources(), &state, &settings, Some(scope));
         #[expect(clippy::disallowed_methods, reason = "the text has only a quoted name")]
         let (syntax, _) = planner::query_of(planner::parse(&format!("SELECT * FROM {}", quoted_in_full(view)))?)?;
         let (plan, _) = planner::plan(syntax, &[], &relations)?;
-        RollupDefinition::new(&plan, &|plan| planner::optimise(plan, &state), state.execution_props())
+        definitions_of(&plan, scope, &state)
     }
+}
+
+fn definitions_of(view: &LogicalPlan, scope: &QueryScope, state: &SessionState) -> Result<Vec<RollupDefinition>> {
+    let table_of = |scan: &TableScan| {
+        let read = source_as_provider(&scan.source).ok()?;
+        match scope.substitutes.iter().find(|(_, substitute)| Arc::ptr_eq(substitute, &read)) {
+            Some((name, _)) => scope.catalog.table_named(name).cloned(),
+            None => scope.catalog.tables.get(&table_of_scan(scan)?).cloned(),
+        }
+    };
+    rollups_of_view(view, &table_of, &|plan| planner::optimise(plan, state), state.execution_props())
 }
 
 /// Whether some name, view or column is not as it was.

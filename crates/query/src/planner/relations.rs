@@ -160,12 +160,6 @@ impl<'a> Relations<'a> {
         self.named.borrow().all.iter().any(is_view)
     }
 
-    /// The ids of the materialized views that it reads.
-    pub(crate) fn materialized_views(&self) -> Vec<u64> {
-        let id = |name| self.catalog()?.view_named(name).filter(|view| view.is_materialized)?.id;
-        self.named.borrow().all.iter().filter_map(id).collect()
-    }
-
     /// Whether what was planned depends on more than the user's tables and views.
     pub(crate) fn depends_on_session(&self) -> bool {
         self.session.was_asked.get()

@@ -266,7 +266,8 @@ fn column_of<'a>(expr: &Expr, schema: &'a Schema) -> Option<&'a Column> {
     schema.column_named(&expr.try_as_col()?.name)
 }
 
-fn value_of(literal: &ScalarValue) -> Option<Value> {
+/// A literal as it is stored. `None` for a null, and for a value that SQL does not compare as the store does.
+pub fn value_of(literal: &ScalarValue) -> Option<Value> {
     use ScalarValue::*;
     // SQL and the total order of the bounds disagree about zeros and NaNs.
     let float = |float: f64| (float != 0.0 && !float.is_nan()).then_some(Value::Float(float));

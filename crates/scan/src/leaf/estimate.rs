@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::datasource::source_as_provider;
-use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan};
+use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, TableScan};
 use datafusion::prelude::SessionConfig;
 use futures::future::try_join_all;
 use silt_core::Result;
@@ -75,7 +75,7 @@ impl Estimate {
                 LogicalPlan::TableScan(scan) => {
                     match source_as_provider(&scan.source).ok().and_then(SiltTable::from_provider) {
                         Some(table) => scans.push((table, scan)),
-                        None => is_complete = false,
+                        None => is_complete &= has_few_rows(scan),
                     }
                 }
                 LogicalPlan::Aggregate(aggregate) => aggregates.push(aggregate),
@@ -167,6 +167,12 @@ impl Estimate {
             config.set_extension(Arc::new(WillBeDivided));
         }
     }
+}
+
+/// Whether a table that is not stored says that it has too few rows to be worth a partition.
+fn has_few_rows(scan: &TableScan) -> bool {
+    let rows = || source_as_provider(&scan.source).ok()?.statistics()?.num_rows.get_value().copied();
+    rows().is_some_and(|rows| rows as u64 <= MIN_PARTITION_ROWS)
 }
 
 /// How many nodes an operator's expressions have, other than plain columns. A scan's filters are also those of the operator

@@ -27,6 +27,9 @@ const VIEWS: [&str; 8] = [
     "SELECT word::char(4) AS padded, to_jsonb(flag) AS flag, count(*) AS n FROM facts GROUP BY 1, 2",
 ];
 
+/// A view has one for its counts and sums, and one for each column whose values it must count.
+const ROLLUPS: f64 = 13.0;
+
 /// Few rows have a `rare`, so groups, maximums and scales often lose their last row.
 fn made_up(ids: &str, salt: u32) -> String {
     format!(
@@ -68,16 +71,25 @@ async fn await_state(client: &Client, view: &str, state: &str) {
         .await;
 }
 
-/// Compares a view with its own query, which names no view and so scans. Returns whether the view's rollup was used.
+async fn scanned(client: &Client, sql: &str) -> Vec<String> {
+    let reuse = rows(client, "SHOW silt.reuse_aggregates; SET silt.reuse_aggregates = off").await.remove(0);
+    let found = sorted(client, sql).await;
+    rows(client, &format!("SET silt.reuse_aggregates = {reuse}")).await;
+    found
+}
+
+/// Compares a view with a scan for its query. Returns whether a rollup was used.
 async fn compare(client: &Client, at: usize, after: &str) -> bool {
     let view = format!("v{at}");
-    let before: u64 = shown(client, "uses", &view).await.parse().unwrap();
+    // Another view may have a rollup that answers this one more cheaply.
+    let uses = async || rows_with_retry(client, "SELECT sum(uses) FROM silt.rollups").await[0].parse::<u64>().unwrap();
+    let before = uses().await;
     assert_eq!(
         sorted(client, &format!("SELECT * FROM {view}")).await,
-        sorted(client, VIEWS[at]).await,
+        scanned(client, VIEWS[at]).await,
         "{view} after {after}"
     );
-    shown(client, "uses", &view).await.parse::<u64>().unwrap() > before
+    uses().await > before
 }
 
 async fn assert_all_used(client: &Client, after: &str) {
@@ -93,6 +105,8 @@ async fn assert_all_used(client: &Client, after: &str) {
 /// Every answer on the way must be right too.
 async fn await_all_used(client: &Client, after: &str) {
     for at in 0..VIEWS.len() {
+        compare(client, at, after).await;
+        await_state(client, &format!("v{at}"), "ready").await;
         eventually(&format!("v{at} to be used after {after}"), async || compare(client, at, after).await.then_some(()))
             .await;
     }
@@ -129,7 +143,7 @@ async fn a_rollup_is_advanced_by_changes_and_equals_the_scan() {
         rows_with_retry(&writer, change).await;
         assert_all_used(&reader, change).await;
     }
-    assert_eq!(cluster.metric("query-2", "silt_rollup_builds_total").await, VIEWS.len() as f64, "each was built once");
+    assert_eq!(cluster.metric("query-2", "silt_rollup_builds_total").await, ROLLUPS, "each was built once");
     assert!(cluster.metric("query-2", "silt_rollup_changed_rows_total").await > 4000.0 * VIEWS.len() as f64);
 
     for change in [
@@ -148,8 +162,8 @@ async fn a_rollup_is_advanced_by_changes_and_equals_the_scan() {
     for mode in ["always", "shuffle", "auto"] {
         rows(&reader, &format!("SET silt.distribute = {mode}")).await;
         assert_all_used(&reader, mode).await;
-        let [kept, scanned] = ["SELECT * FROM v0", VIEWS[0]].map(|query| joined.replace('#', query));
-        assert_eq!(sorted(&reader, &kept).await, sorted(&reader, &scanned).await, "{mode}");
+        let [kept, plain] = ["SELECT * FROM v0", VIEWS[0]].map(|query| joined.replace('#', query));
+        assert_eq!(sorted(&reader, &kept).await, scanned(&reader, &plain).await, "{mode}");
     }
 
     // A rollup has neither a transaction's own writes nor another zone's days.
@@ -216,8 +230,8 @@ async fn a_rollup_that_fails_is_suspended_and_its_view_scans() {
     await_state(&client, "each", "ready").await;
     await_state(&client, "shares", "ready").await;
 
-    rows(&client, "INSERT INTO t SELECT g, 0 FROM generate_series(2, 5000) g").await;
-    assert_eq!(rows(&client, "SELECT count(*), sum(c) FROM each").await, ["5000|5000"]);
+    rows(&client, "INSERT INTO t SELECT g, 0 FROM generate_series(2, 100000) g").await;
+    assert_eq!(rows(&client, "SELECT count(*), sum(c) FROM each").await, ["100000|100000"]);
     assert_eq!(error_code(&client, "SELECT * FROM shares").await, "22012");
     for (view, reason) in [("each", "memory"), ("shares", "zero")] {
         await_state(&client, view, "suspended").await;

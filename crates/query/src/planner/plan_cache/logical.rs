@@ -9,17 +9,21 @@ use datafusion::catalog::TableProvider;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
 use datafusion::datasource::{provider_as_source, source_as_provider};
-use datafusion::logical_expr::{Between, BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, Volatility, lit};
+use datafusion::logical_expr::{
+    Between, BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, TableScan, Volatility, lit,
+};
 use silt_core::catalog::{Catalog, Relation};
 use silt_core::names::WrittenName;
 use silt_core::{RelationName, Schema, TableId};
 use silt_exec::materialized::Materialized;
 use silt_exec::settings::QuerySettings;
+use silt_matching::SubtotalsTable;
 use silt_scan::leaf::SiltTable;
 use silt_scan::reader::{ReadSnapshot, TableReader};
 use silt_sql::plan_walk::{Walk, WalkPlan};
 use silt_sql::types::TimeZone;
 
+use super::derived::{DerivedKind, DerivedPlans};
 use super::shape::{QueryShape, ValueSpelling};
 use super::stand_ins::{Layouts, StandIn};
 use crate::planner::parameter_places::index_in;
@@ -29,7 +33,7 @@ use crate::request::ResultColumn;
 use crate::rights::RelationRead;
 
 pub(crate) struct GenericPlan {
-    pub(super) plan: LogicalPlan,
+    pub plan: LogicalPlan,
     pub columns: Vec<ResultColumn>,
     /// All roles share the plan, so each query checks its own rights to these.
     pub reads: BTreeSet<RelationRead>,
@@ -42,12 +46,14 @@ pub(crate) struct GenericPlan {
     /// The columns that each of those tables had.
     schemas: Vec<(TableId, Arc<Schema>)>,
     pub(super) layouts: Layouts,
+    pub derived: DerivedPlans<Self>,
 }
 
 /// A generic plan, with one query's values and tables.
 pub(crate) struct BoundPlan {
     pub generic: Arc<GenericPlan>,
-    pub(super) values: Vec<ScalarValue>,
+    pub values: Vec<ScalarValue>,
+    pub(super) subtotals: Vec<SubtotalsTable>,
     pub plan: LogicalPlan,
 }
 
@@ -58,8 +64,7 @@ impl GenericPlan {
         let (plan, columns) = stoppable(|| analyse(relations.plan(query)?, &relations)).ok()?;
         let state = relations.state;
         let types = types_of_placeholders(&plan, &shape.key.spellings)?;
-        // A rollup takes the place of its aggregate before the plan is optimised.
-        if relations.depends_on_session() || !is_reusable(&plan).ok()? || !relations.materialized_views().is_empty() {
+        if relations.depends_on_session() || !is_reusable(&plan).ok()? {
             return None;
         }
         let plan = optimise(plan, state).ok()?;
@@ -105,6 +110,31 @@ impl GenericPlan {
             names,
             schemas,
             layouts: Layouts::default(),
+            derived: DerivedPlans::new(),
+        })
+    }
+
+    /// A plan that is run in place of this one, with more placeholders for values such as `more`. It is valid while this one is.
+    pub fn derive(
+        &self,
+        kind: DerivedKind,
+        more: &[ScalarValue],
+        plan: impl FnOnce() -> Option<LogicalPlan>,
+    ) -> Option<Arc<Self>> {
+        self.derived.get_or_make(kind, || {
+            let types = self.types.iter().cloned().chain(more.iter().map(ScalarValue::data_type)).collect();
+            let (columns, reads, written, names, schemas, layouts) = Default::default();
+            Some(Self {
+                plan: plan()?,
+                columns,
+                reads,
+                types,
+                written,
+                names,
+                schemas,
+                layouts,
+                derived: DerivedPlans::new(),
+            })
         })
     }
 
@@ -136,12 +166,37 @@ impl GenericPlan {
         reader: &TableReader,
         snapshot: &ReadSnapshot,
     ) -> Option<BoundPlan> {
+        self.bind_with(values, Vec::new(), reader, snapshot)
+    }
+
+    /// The same, for a plan that reads these subtotals.
+    pub fn bind_with(
+        self: Arc<Self>,
+        values: Vec<ScalarValue>,
+        subtotals: Vec<SubtotalsTable>,
+        reader: &TableReader,
+        snapshot: &ReadSnapshot,
+    ) -> Option<BoundPlan> {
         let table = |stand_in: Arc<dyn TableProvider>| {
+            if let Some(filled) = SubtotalsTable::in_place_of(&*stand_in, &subtotals) {
+                return Some(Arc::new(filled.clone()) as _);
+            }
             SiltTable::provider(reader, snapshot, (&*stand_in as &dyn Any).downcast_ref::<StandIn>()?.table).ok()
         };
         let plan = rewrite(self.plan.clone(), table, |index| Some(lit(values[index].clone()))).ok()?;
-        Some(BoundPlan { generic: self, values, plan })
+        Some(BoundPlan { generic: self, values, subtotals, plan })
     }
+}
+
+/// The stored table that a scan reads, in a plan of either kind.
+pub(crate) fn table_of_scan(scan: &TableScan) -> Option<TableId> {
+    let table = source_as_provider(&scan.source).ok()?;
+    let stand_in = (&*table as &dyn Any).downcast_ref::<StandIn>().map(|it| it.table);
+    stand_in.or_else(|| Some(SiltTable::from_provider(table)?.id()))
+}
+
+pub(crate) fn with_values(plan: LogicalPlan, values: &[ScalarValue]) -> Result<LogicalPlan> {
+    rewrite(plan, Some, |index| values.get(index).cloned().map(lit))
 }
 
 /// The same plan over other tables, and with other expressions for its placeholders. No column changes its type or name.

@@ -16,6 +16,7 @@
 //! is kept only for the very same text, which a report that is refreshed sends again. `SET plan_cache_mode` to
 //! `force_custom_plan` gives the plans that these are tested against.
 
+mod derived;
 mod logical;
 mod physical;
 mod shape;
@@ -29,7 +30,8 @@ use quick_cache::sync::Cache;
 use silt_exec::settings::PlanCacheMode;
 use tokio::time::Instant;
 
-pub(crate) use self::logical::{BoundPlan, GenericPlan};
+pub(crate) use self::derived::DerivedKind;
+pub(crate) use self::logical::{BoundPlan, GenericPlan, table_of_scan, with_values};
 use self::shape::ShapeKey;
 pub(crate) use self::shape::{QueryShape, QueryText};
 

@@ -29,11 +29,12 @@ use datafusion::physical_plan::sorts::sort_preserving_merge::SortPreservingMerge
 use datafusion::physical_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
 use itertools::Itertools;
 use silt_core::TableId;
+use silt_matching::{SubtotalsExec, SubtotalsTable};
 use silt_scan::known_order::KnownOrderExec;
 use silt_scan::leaf::ScanExec;
 use silt_sql::plan_walk::Walk;
 
-use super::logical::{BoundPlan, rewrite};
+use super::logical::{BoundPlan, rewrite, table_of_scan};
 use super::stand_ins::{Sizes, StandIn};
 use crate::Plan;
 
@@ -46,19 +47,18 @@ impl BoundPlan {
     /// `plan` is `self.plan`, except that its scans may have been given key filters since.
     pub async fn operators(&self, plan: &LogicalPlan, state: &SessionState) -> Result<Option<Plan>> {
         let Some(scans) = scans_of(plan, state).await? else { return Ok(None) };
+        let has_join = scans.len() + self.subtotals.len() > 1;
         let size = |scan: &Plan| {
             let spec = as_scan(scan).spec();
-            (
-                spec.partitions,
-                spec.expected_rows.unwrap_or(spec.rows_visited()).checked_ilog(4).filter(|_| scans.len() > 1),
-            )
+            (spec.partitions, spec.expected_rows.unwrap_or(spec.rows_visited()).checked_ilog(4).filter(|_| has_join))
         };
+        let subtotals = self.subtotals.iter().map(|it| (1, it.row_count().checked_ilog(4).filter(|_| has_join)));
         let (options, layouts) = (state.config_options(), &self.generic.layouts.0);
         let sizes = Sizes {
             partitions: options.execution.target_partitions,
             repartitions_groups: options.optimizer.repartition_aggregations,
             repartitions_rows: options.optimizer.enable_round_robin_repartition,
-            scans: scans.iter().map(size).collect(),
+            scans: scans.iter().map(size).chain(subtotals).collect(),
         };
         let known = layouts.lock().iter().find(|(known, _)| *known == sizes).map(|(_, layout)| layout.clone());
         let layout = match known {
@@ -72,11 +72,14 @@ impl BoundPlan {
                 layout
             }
         };
-        layout.map(|layout| copy(&layout, &scans, Some(&self.values))).transpose()
+        layout.map(|layout| copy(&layout, &scans, Some(self))).transpose()
     }
 
     async fn lay_out(&self, scans: &[Plan], state: &SessionState) -> Result<Plan> {
         let table = |stand_in: Arc<dyn TableProvider>| {
+            if let Some(filled) = SubtotalsTable::in_place_of(&*stand_in, &self.subtotals) {
+                return Some(Arc::new(filled.clone()) as _);
+            }
             let StandIn { table, schema, .. } = (&*stand_in as &dyn Any).downcast_ref::<StandIn>()?;
             let scan = Some(as_scan(scan_of(scans, *table)?).without_exact_count());
             Some(Arc::new(StandIn { table: *table, schema: schema.clone(), scan }) as _)
@@ -99,6 +102,7 @@ async fn scans_of(plan: &LogicalPlan, state: &SessionState) -> Result<Option<Vec
         wanted.extend(if let LogicalPlan::TableScan(scan) = node { Some(scan) } else { None });
         Ok(TreeNodeRecursion::Continue)
     })?;
+    wanted.retain(|scan| table_of_scan(scan).is_some());
     if wanted.len() > MOST_SCANS || wanted.iter().any(|scan| scan.projected_schema.fields().is_empty()) {
         return Ok(None);
     }
@@ -117,14 +121,19 @@ fn scan_of(scans: &[Plan], table: TableId) -> Option<&Plan> {
     scans.iter().find(|scan| as_scan(scan).spec().table == table)
 }
 
-/// Copies the operators of `plan` onto these scans, so that the copy shares no state with the original, and puts `values` into
-/// its filters. Without `values` it makes the template for later copies, and fails if an operator is not known to be safe to copy.
-fn copy(plan: &Plan, scans: &[Plan], values: Option<&[ScalarValue]>) -> Result<Plan> {
+/// Copies the operators of `plan` onto these scans, so that the copy shares no state with the original, and puts in the values
+/// and subtotals of `bound`. Without that it makes the template for later copies, and fails if an operator is not known to be safe to copy.
+fn copy(plan: &Plan, scans: &[Plan], bound: Option<&BoundPlan>) -> Result<Plan> {
+    if let Some(SubtotalsExec { table, .. }) = plan.downcast_ref() {
+        let Some(bound) = bound else { return Ok(table.without_rows().operator()) };
+        let filled = SubtotalsTable::in_place_of(table, &bound.subtotals);
+        return filled.map(SubtotalsTable::operator).ok_or_else(|| internal_datafusion_err!("strange subtotals"));
+    }
     if let Some(scan) = plan.downcast_ref::<ScanExec>() {
         return scan_of(scans, scan.spec().table).cloned().ok_or_else(|| internal_datafusion_err!("a strange scan"));
     }
-    let mut inputs: Vec<_> = plan.children().into_iter().map(|input| copy(input, scans, values)).try_collect()?;
-    match (plan.downcast_ref::<FilterExec>(), values) {
+    let mut inputs: Vec<_> = plan.children().into_iter().map(|input| copy(input, scans, bound)).try_collect()?;
+    match (plan.downcast_ref::<FilterExec>(), bound.map(|bound| &bound.values)) {
         (Some(filter), Some(values)) => {
             let predicate = with_values(filter.predicate().clone(), values, &inputs[0].schema())?;
             let filter = FilterExecBuilder::from(filter).with_predicate(predicate).with_input(inputs.remove(0));

@@ -1,0 +1,229 @@
+//! How one rollup gives one branch of an aggregate's subtotals, or why it cannot.
+//!
+//! The query's conditions must imply the rollup's. Each of them then becomes the window, a slice of a key, or a test of the
+//! slice's rows. A fit is right for any values of the query's placeholders.
+
+use std::ops::Bound::Included;
+use std::sync::Arc;
+
+use datafusion::arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use datafusion::arrow::compute::filter_record_batch;
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::cast::as_boolean_array;
+use datafusion::common::{DFSchema, Result, ScalarValue, internal_datafusion_err};
+use datafusion::logical_expr::Expr;
+use datafusion::logical_expr::execution_props::ExecutionProps;
+use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
+use itertools::Itertools;
+use silt_cells::{SliceRequest, ValueSet};
+use silt_core::Value;
+use silt_rollup::RollupDefinition;
+use silt_sql::TimeZone;
+
+use crate::buckets::{Grid, TimeSpan};
+use crate::cell_columns::{CellColumns, CellReader};
+use crate::conditions::{Comparison, TimeWindow, with_values};
+use crate::guards::Guard;
+use crate::split::{Branch, SplitAggregate};
+use crate::subtotals::{Additive, Grouped, Subtotal, SubtotalKind};
+
+/// The settings that a plan's expressions are computed with.
+pub(crate) struct PlanSettings {
+    pub zone: TimeZone,
+    pub properties: ExecutionProps,
+}
+
+/// The key by which a rollup answers a window.
+pub(crate) struct WindowKey {
+    /// Its place among the aggregate's windows.
+    pub window: usize,
+    key: usize,
+    ty: DataType,
+    pub grid: Grid,
+    /// The times whose rows the rollup has.
+    pub covers: TimeSpan,
+}
+
+pub(crate) struct Fit {
+    /// For each of the rollup's conditions, the ways in which the query may imply it.
+    guards: Vec<Vec<Guard>>,
+    pub window: Option<WindowKey>,
+    comparisons: Vec<(usize, Comparison)>,
+    request: SliceRequest,
+    columns: CellColumns,
+    schema: DFSchema,
+    /// Those that have no placeholders are compiled.
+    tests: Vec<(Expr, Option<Arc<dyn PhysicalExpr>>)>,
+    outputs: Vec<Arc<dyn PhysicalExpr>>,
+    settings: Arc<PlanSettings>,
+}
+
+impl Fit {
+    /// The error lists what the rollup lacks.
+    pub fn new(
+        split: &SplitAggregate,
+        windows: &[TimeWindow],
+        branch: &Branch,
+        definition: &RollupDefinition,
+        settings: &Arc<PlanSettings>,
+    ) -> Result<Self, Vec<String>> {
+        let (schema, PlanSettings { zone, properties }) = (&split.rows.schema, &**settings);
+        let mut reader = CellReader { definition, schema, zone, columns: CellColumns::default() };
+        let mut lacks = Vec::new();
+
+        // These are the conditions that are yet to be dealt with.
+        let mut asked = split.rows.conditions.iter().map(Some).collect_vec();
+        let mut kept = definition.shape().conditions.iter().map(Some).collect_vec();
+        let mut window = window_key(&split.rows.conditions, windows, &reader);
+        if let Some(key) = &mut window {
+            let window = &windows[key.window];
+            window.conditions.iter().for_each(|&at| asked[at] = None);
+            let bounded = TimeWindow::all_in(&definition.shape().conditions, schema, &TimeZone::utc());
+            if let Some(bounded) = bounded.iter().find(|it| it.column == window.column)
+                && let Some(covers) = bounded.span(&[])
+            {
+                key.covers = covers;
+                bounded.conditions.iter().for_each(|&at| kept[at] = None);
+            }
+        }
+        let mut guards = Vec::new();
+        for kept in kept.into_iter().flatten() {
+            let ways = ways_to_imply(kept, &split.rows.conditions, &mut asked, &reader, properties);
+            if ways.is_empty() {
+                lacks.push(format!("its condition on {} leaves out rows that the query needs", names_in(kept)));
+            }
+            guards.push(ways);
+        }
+
+        let (mut comparisons, mut tests, mut outputs) = (Vec::new(), Vec::new(), Vec::new());
+        for condition in asked.into_iter().flatten() {
+            let comparison = Comparison::of(condition, schema);
+            if let Some(sliced) = comparison.and_then(|it| Some((reader.key(&it.subject)?, it))) {
+                comparisons.push(sliced);
+            } else if let Some(test) = reader.shared(condition) {
+                tests.push(test);
+            } else {
+                lacks.push(missing_keys(condition, &reader));
+            }
+        }
+        for Subtotal { kind, expr } in branch.iter().map(|&at| &split.subtotals[at]) {
+            let output = match kind {
+                SubtotalKind::Additive(additive) => reader.total(additive, expr).ok_or_else(|| {
+                    let function = if *additive == Additive::Count { "count" } else { "sum" };
+                    let whole = if expr.try_as_col().is_some() { "" } else { "that expression of " };
+                    format!("it has no {function} of {whole}{}", names_in(expr))
+                }),
+                _ => reader.shared(expr).ok_or_else(|| missing_keys(expr, &reader)),
+            };
+            match output {
+                Ok(output) => outputs.push(output),
+                Err(lack) => lacks.push(lack),
+            }
+        }
+        if !lacks.is_empty() {
+            return Err(lacks.into_iter().unique().collect());
+        }
+
+        let columns = reader.columns;
+        let compiled = || {
+            let schema = columns.schema()?;
+            let compile = |expr: &Expr| create_physical_expr(expr, &schema, properties, &Default::default());
+            let outputs = outputs.iter().map(compile).try_collect()?;
+            let with_compiled =
+                |test: Expr| Ok((test.clone(), with_values(&test, &[]).as_ref().map(compile).transpose()?));
+            let tests = tests.into_iter().map(with_compiled).collect::<Result<_>>()?;
+            let (request, settings) = (columns.request(), Arc::clone(settings));
+            Result::Ok(Self { guards, window, comparisons, request, columns, schema, tests, outputs, settings })
+        };
+        compiled().map_err(|error: datafusion::common::DataFusionError| vec![error.to_string()])
+    }
+
+    /// Whether the rollup has the rows that the query wants, within what it covers of the window.
+    pub fn has_rows(&self, values: &[ScalarValue]) -> bool {
+        self.guards.iter().all(|ways| ways.iter().any(|guard| guard.holds(values)))
+    }
+
+    /// The slice for these whole buckets of its window, if it has one.
+    pub fn request(&self, values: &[ScalarValue], buckets: TimeSpan) -> Option<SliceRequest> {
+        let mut request = self.request.clone();
+        for (key, comparison) in &self.comparisons {
+            request.conditions.push((*key, comparison.value_set(values)?));
+        }
+        if let Some(WindowKey { key, ty, .. }) = &self.window {
+            let ends = buckets.stored_ends(ty).map(|end| Included(Value::Int(end)));
+            request.conditions.push((*key, ValueSet { has_null: false, ranges: vec![ends.into()] }));
+        }
+        Some(request)
+    }
+
+    /// The branch's columns for a batch of such a slice, unless none of its rows passes.
+    pub fn subtotals(&self, slice: &RecordBatch, values: &[ScalarValue]) -> Result<Option<Vec<ArrayRef>>> {
+        let columns = self.columns.read(&self.request, slice, &self.settings.zone)?;
+        let options = RecordBatchOptions::new().with_row_count(Some(slice.num_rows()));
+        let mut cells = RecordBatch::try_new_with_options(Arc::clone(self.schema.inner()), columns, &options)?;
+        // A constant that fails must do so only if some row needs it.
+        for (test, compiled) in &self.tests {
+            if cells.num_rows() > 0 {
+                let compile = || {
+                    let test =
+                        with_values(test, values).ok_or_else(|| internal_datafusion_err!("a value is missing"))?;
+                    create_physical_expr(&test, &self.schema, &self.settings.properties, &Default::default())
+                };
+                let passes = compiled.clone().map_or_else(compile, Ok)?.evaluate(&cells)?;
+                cells = filter_record_batch(&cells, as_boolean_array(&passes.into_array(cells.num_rows())?)?)?;
+            }
+        }
+        let outputs = self.outputs.iter().map(|output| output.evaluate(&cells)?.into_array(cells.num_rows()));
+        (cells.num_rows() > 0).then(|| outputs.collect()).transpose()
+    }
+}
+
+/// Of the windows whose columns the rollup has in buckets, the one that could not be answered otherwise, or else the first.
+fn window_key(conditions: &[Expr], windows: &[TimeWindow], reader: &CellReader<'_>) -> Option<WindowKey> {
+    let keys = windows.iter().enumerate().filter_map(|(window, TimeWindow { column, .. })| {
+        let (key, grid) =
+            reader.buckets_of(column).reduce(|best, next| if next.1.divides(best.1) { next } else { best })?;
+        let ty = reader.definition.schema().field(key).data_type().clone();
+        Some(WindowKey { window, key, ty, grid, covers: TimeSpan::default() })
+    });
+    keys.min_by_key(|key| {
+        windows[key.window].conditions.iter().all(|&at| reader.clone().shared(&conditions[at]).is_some())
+    })
+}
+
+/// The ways in which the query's conditions may imply `kept`. One that need not or cannot be tested again is taken out of `left`.
+fn ways_to_imply(
+    kept: &Expr,
+    conditions: &[Expr],
+    left: &mut [Option<&Expr>],
+    reader: &CellReader<'_>,
+    properties: &ExecutionProps,
+) -> Vec<Guard> {
+    if !reader.means_the_same(kept) {
+        return Vec::new();
+    }
+    for place in left {
+        if let Some(asked) = *place
+            && let Some(guard) = Guard::same(asked, kept)
+            && (asked == kept || reader.clone().shared(asked).is_none())
+        {
+            *place = None;
+            return vec![guard];
+        }
+    }
+    let ways = |asked| [Guard::same(asked, kept), Guard::narrower(asked, kept, reader.schema, properties)];
+    conditions.iter().flat_map(ways).flatten().collect()
+}
+
+fn names_in(expr: &Expr) -> String {
+    expr.column_refs().into_iter().map(|column| &column.name).sorted().join(", ")
+}
+
+fn missing_keys(expr: &Expr, reader: &CellReader<'_>) -> String {
+    let missing = expr.column_refs().into_iter().filter(|&column| reader.key(&Expr::Column(column.clone())).is_none());
+    let reason = |column: &datafusion::common::Column| match reader.buckets_of(column).next() {
+        Some(_) => format!("its buckets of {} do not fit the query's", column.name),
+        None => format!("it does not group by {}", column.name),
+    };
+    missing.sorted().map(reason).join("; ")
+}

@@ -1,0 +1,274 @@
+//! The aggregates of a whole plan that rollups might answer, and what has been found out about each rollup.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Weak};
+
+use datafusion::common::tree_node::{Transformed, TransformedResult};
+use datafusion::common::{Result as DataFusionResult, ScalarValue, internal_err};
+use datafusion::execution::SendableRecordBatchStream;
+use datafusion::logical_expr::execution_props::ExecutionProps;
+use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, TableScan};
+use futures::future::BoxFuture;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use silt_core::{Result, TableId};
+use silt_rollup::RollupDefinition;
+use silt_scan::leaf::SiltTable;
+use silt_sql::TimeZone;
+use silt_sql::functions::bitmaps::BITMAP_COUNT;
+use silt_sql::plan_walk::Walk;
+
+use crate::choice::{ChosenPieces, Edge, NamedRollup, Piece, PieceChooser, RollupSlice};
+use crate::conditions::TimeWindow;
+use crate::fit::{Fit, PlanSettings};
+use crate::leaf::SubtotalsTable;
+use crate::rows::{TableRows, expanded, scans_under};
+use crate::split::{Branch, SplitAggregate, call_in};
+use crate::subtotals::every_row;
+
+/// `EXPLAIN` gives reasons for this many views, those that lack least.
+const MAX_REASONS: usize = 3;
+
+/// It holds no snapshot if the plan holds none, and it is right for any values of the plan's placeholders.
+pub struct Matches {
+    /// One that is inside another comes after it.
+    pub aggregates: Vec<MatchedAggregate>,
+}
+
+/// An aggregate, split at one of its tables.
+pub struct MatchedAggregate {
+    /// Its place in the list.
+    pub index: usize,
+    /// Which input to take at each node, from the plan's root.
+    path: Vec<usize>,
+    pub table: TableId,
+    joined: Vec<TableId>,
+    split: Arc<SplitAggregate>,
+    windows: Vec<TimeWindow>,
+    /// The first has all the subtotals. Any others have them between them.
+    branches: Vec<Branch>,
+    settings: Arc<PlanSettings>,
+    fits: Mutex<Vec<(Weak<RollupDefinition>, FitOfEachBranch)>>,
+}
+
+type FitOfEachBranch = Arc<[Result<Arc<Fit>, Vec<String>>]>;
+
+impl Matches {
+    /// `table_of` gives the stored table that a scan reads. The plan must be optimised.
+    pub fn find(
+        plan: &LogicalPlan,
+        table_of: &dyn Fn(&TableScan) -> Option<TableId>,
+        zone: &TimeZone,
+        properties: &ExecutionProps,
+    ) -> Self {
+        let settings = Arc::new(PlanSettings { zone: zone.clone(), properties: properties.clone() });
+        let mut aggregates = Vec::new();
+        let mut nodes = vec![(plan, Vec::new(), None)];
+        while let Some((node, path, above)) = nodes.pop() {
+            let above_inputs = match node {
+                LogicalPlan::Aggregate(aggregate) => Some(aggregate),
+                LogicalPlan::Projection(it) if it.expr.iter().all(|column| column.try_as_col().is_some()) => above,
+                // Its inputs are run again for each round.
+                LogicalPlan::RecursiveQuery(_) => continue,
+                _ => None,
+            };
+            let inputs = node.inputs().into_iter().enumerate();
+            nodes.extend(inputs.map(|(at, input)| (input, [&path[..], &[at]].concat(), above_inputs)));
+            let LogicalPlan::Aggregate(aggregate) = node else { continue };
+            let scans = scans_under(&aggregate.input);
+            for (at, &scan) in scans.iter().enumerate() {
+                let Some((table, split)) = table_of(scan).and_then(|it| Some((it, split(aggregate, scan, above)?)))
+                else {
+                    continue;
+                };
+                let joined = scans.iter().enumerate().filter(|(other, _)| *other != at);
+                let narrow = Some(split.narrow_branches()).filter(|narrow| narrow.len() > 1);
+                aggregates.push(MatchedAggregate {
+                    index: aggregates.len(),
+                    path: path.clone(),
+                    table,
+                    joined: joined.filter_map(|(_, scan)| table_of(scan)).collect(),
+                    windows: TimeWindow::all_in(&split.rows.conditions, &split.rows.schema, zone),
+                    branches: [split.whole_branch()].into_iter().chain(narrow.into_iter().flatten()).collect(),
+                    split: Arc::new(split),
+                    settings: Arc::clone(&settings),
+                    fits: Mutex::default(),
+                });
+            }
+        }
+        Self { aggregates }
+    }
+
+    /// The plan that they were found in, with each of these subtotals added up in place of its aggregate.
+    pub fn answered(&self, plan: &LogicalPlan, subtotals: &[SubtotalsTable]) -> DataFusionResult<LogicalPlan> {
+        subtotals.iter().try_fold(plan.clone(), |plan, subtotals| {
+            let aggregate = &self.aggregates[subtotals.aggregate];
+            replaced(plan, &aggregate.path, aggregate.split.totals_plan(subtotals.clone())?)
+        })
+    }
+}
+
+fn split(aggregate: &Aggregate, scan: &TableScan, above: Option<&Aggregate>) -> Option<SplitAggregate> {
+    let (rows, columns) = TableRows::of(&aggregate.input, scan)?;
+    let exprs = aggregate.group_expr.iter().chain(&aggregate.aggr_expr);
+    let exprs: Vec<_> = exprs.map(|expr| expanded(expr, aggregate.input.schema(), &columns)).collect::<Option<_>>()?;
+    if exprs.len() != aggregate.schema.fields().len() {
+        return None;
+    }
+    SplitAggregate::new(aggregate, rows, &exprs, above.and_then(|outer| distinct_key(aggregate, outer))).ok()
+}
+
+/// The optimiser takes a distinct count in two steps, and takes the calls beside it along. This finds the key that the first step
+/// has for that. The other calls come to the same if their rows have a null for it, so their rollups need not have that key.
+fn distinct_key(inner: &Aggregate, outer: &Aggregate) -> Option<usize> {
+    let place = |expr: &Expr| inner.schema.maybe_index_of_column(expr.clone().unalias().try_as_col()?);
+    let grouped: BTreeSet<usize> = outer.group_expr.iter().map(place).collect::<Option<_>>()?;
+    let keys = inner.group_expr.len();
+    let key = (0..keys).filter(|key| !grouped.contains(key)).exactly_one().ok()?;
+    let is_second_step = |call: &Expr| {
+        let call = call_in(call).filter(|it| it.params.filter.is_none() && !it.params.distinct)?;
+        let at = match &call.params.args[..] {
+            [Expr::ScalarFunction(bits)] if bits.func == *BITMAP_COUNT => return Some(true),
+            [argument] => place(argument)?,
+            _ => return None,
+        };
+        let Some(first) = at.checked_sub(keys) else { return Some(at == key && call.func.name() == "count") };
+        let first = call_in(&inner.aggr_expr[first]).filter(|it| !it.params.distinct)?;
+        Some(matches!(
+            (first.func.name(), call.func.name()),
+            ("count" | "sum", "sum") | ("min", "min") | ("max", "max")
+        ))
+    };
+    (grouped.len() + 1 == keys && outer.aggr_expr.iter().all(|call| is_second_step(call) == Some(true))).then_some(key)
+}
+
+fn replaced(node: LogicalPlan, path: &[usize], new: LogicalPlan) -> DataFusionResult<LogicalPlan> {
+    let Some((&wanted, rest)) = path.split_first() else {
+        let types = |plan: &LogicalPlan| plan.schema().fields().iter().map(|it| it.data_type().clone()).collect_vec();
+        return if types(&node) == types(&new) { Ok(new) } else { internal_err!("the totals have other types") };
+    };
+    let (mut inputs, mut new) = (0.., Some(new));
+    let node = node.map_children(|input| match new.take_if(|_| inputs.next() == Some(wanted)) {
+        Some(new) => replaced(input, rest, new).map(Transformed::yes),
+        None => Ok(Transformed::no(input)),
+    });
+    // The key of a distinct count may now be null.
+    match node.data()? {
+        node @ LogicalPlan::Projection(_) if rest.is_empty() => node.recompute_schema(),
+        node => Ok(node),
+    }
+}
+
+impl MatchedAggregate {
+    /// Whether to answer `other` does away with this one.
+    pub fn is_within(&self, other: &Self) -> bool {
+        self.path.starts_with(&other.path)
+    }
+
+    fn fits_of(&self, definition: &Arc<RollupDefinition>) -> FitOfEachBranch {
+        let mut fits = self.fits.lock();
+        if let Some((_, known)) = fits.iter().find(|(known, _)| known.as_ptr() == Arc::as_ptr(definition)) {
+            return Arc::clone(known);
+        }
+        let fit = |branch| Fit::new(&self.split, &self.windows, branch, definition, &self.settings).map(Arc::new);
+        let found: FitOfEachBranch = self.branches.iter().map(fit).collect();
+        fits.retain(|(known, _)| known.strong_count() > 0);
+        fits.push((Arc::downgrade(definition), Arc::clone(&found)));
+        found
+    }
+
+    fn cheapest(
+        &self,
+        chooser: &PieceChooser<'_>,
+        rollups: &[NamedRollup],
+        values: &[ScalarValue],
+    ) -> Option<ChosenPieces> {
+        let fits = rollups.iter().map(|rollup| (rollup, self.fits_of(rollup.1.definition()))).collect_vec();
+        let for_branch = |branch: usize| {
+            let fits =
+                fits.iter().filter_map(|(rollup, fits)| Some((*rollup, Arc::clone(fits[branch].as_ref().ok()?))));
+            chooser.for_branch(branch, &fits.filter(|(_, fit)| fit.has_rows(values)).collect_vec())
+        };
+        let apart = (1..self.branches.len()).map(for_branch).reduce(|a, b| Some(a?.and(b?))).flatten();
+        for_branch(0).into_iter().chain(apart).min_by_key(|choice| choice.cost)
+    }
+
+    /// Where a query with these values should have the subtotals from. `None` says to scan. The rollups must fit the table.
+    pub fn choose(&self, table: &SiltTable, rollups: &[NamedRollup], values: &[ScalarValue]) -> Option<ChosenPieces> {
+        let chooser = PieceChooser::new(table, &self.windows, values);
+        let counts_all =
+            self.split.rows.conditions.is_empty() && self.split.subtotals.iter().all(|it| it.expr == every_row());
+        self.cheapest(&chooser, rollups, values)
+            .filter(|choice| !chooser.prefers_scan(choice, counts_all) && !chooser.is_outweighed_by(&self.joined))
+    }
+
+    /// The subtotals of one slice, at the table's snapshot.
+    pub fn read<'a>(
+        &self,
+        slice: &'a RollupSlice,
+        table: Arc<SiltTable>,
+        values: &'a [ScalarValue],
+    ) -> BoxFuture<'a, Result<SendableRecordBatchStream>> {
+        slice.read((Arc::clone(&self.split), self.branches[slice.branch].clone()), table, values)
+    }
+
+    /// The plan for edges of this kind, in a query that has so many placeholders. Its rows are for [`Self::subtotals_of`].
+    pub fn edge_plan(
+        &self,
+        &Edge { kind: (branch, window), .. }: &Edge,
+        placeholders: usize,
+    ) -> DataFusionResult<LogicalPlan> {
+        self.split.edge_plan(&self.branches[branch], &self.windows[window], placeholders)
+    }
+
+    pub fn subtotals_of(
+        &self,
+        edge: &Edge,
+        rows: &datafusion::arrow::array::RecordBatch,
+    ) -> DataFusionResult<datafusion::arrow::array::RecordBatch> {
+        self.split.padded(&self.branches[edge.kind.0], rows.columns())
+    }
+
+    pub fn no_subtotals(&self) -> SubtotalsTable {
+        SubtotalsTable::empty(self.index, Arc::clone(&self.split.schema))
+    }
+
+    /// The lines of `EXPLAIN` for a choice.
+    pub fn describe(&self, choice: &ChosenPieces) -> Vec<String> {
+        let line = |piece: &Piece| match piece {
+            Piece::Slice(RollupSlice { rollup: (view, _), buckets, cells, .. }) => {
+                format!("Rollup {view} is used{buckets}: about {cells} cells")
+            }
+            Piece::Edge(edge) => format!("Edge of {} is scanned{}", self.split.rows.scan.table_name, edge.span),
+        };
+        choice.pieces.iter().map(line).collect()
+    }
+
+    /// The lines of `EXPLAIN` if there was no choice.
+    pub fn reasons(&self, table: &SiltTable, rollups: &[NamedRollup], values: &[ScalarValue]) -> Vec<String> {
+        let chooser = PieceChooser::new(table, &self.windows, values);
+        let lacks_in_branch = |branch: usize, rollup: &NamedRollup| match &self.fits_of(rollup.1.definition())[branch] {
+            Err(lacks) => lacks.clone(),
+            Ok(fit) if !fit.has_rows(values) => vec!["its conditions leave out rows that the query needs".to_owned()],
+            Ok(fit) => match fit.request(values, Default::default()).and_then(|all| rollup.1.cells_visited(&all)) {
+                None => vec!["it is being built, or is suspended".to_owned()],
+                Some(_) if chooser.for_branch(branch, &[(rollup, Arc::clone(fit))]).is_none() => {
+                    vec!["the window holds none of its buckets whole".to_owned()]
+                }
+                Some(_) => Vec::new(),
+            },
+        };
+        let lacks_of = |view: &Arc<str>| {
+            let own = || rollups.iter().filter(|rollup| rollup.0 == *view);
+            let narrowest = usize::from(self.branches.len() > 1)..self.branches.len();
+            let lacks = narrowest.filter_map(|branch| own().map(|it| lacks_in_branch(branch, it)).min_by_key(Vec::len));
+            lacks.flatten().unique().collect_vec()
+        };
+        let views = rollups.iter().map(|(view, _)| view).unique().map(|view| (view, lacks_of(view)));
+        let line = |(view, lacks): (_, Vec<String>)| {
+            let reason = if lacks.is_empty() { "a scan is cheaper".to_owned() } else { lacks.join("; ") };
+            format!("Rollup {view} is not used: {reason}")
+        };
+        views.sorted_by_key(|(_, lacks)| lacks.len()).take(MAX_REASONS).map(line).collect()
+    }
+}

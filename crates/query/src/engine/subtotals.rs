@@ -1,0 +1,225 @@
+//! Answers a plan's aggregates from rollups, where [`silt_matching`] finds that they can.
+//!
+//! The slices and the edges are read first, all at once, and at the plan's snapshot. An edge is a query in its own right, so it
+//! is spread over the nodes as any scan is. If any of that fails, the aggregate stays as it was. A fault that lies in the rows
+//! is then found again by its scan, and reported as it would be with no rollup.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::RecordBatch;
+use datafusion::common::ScalarValue;
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::datasource::source_as_provider;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::execution::{SessionState, TaskContext};
+use datafusion::logical_expr::LogicalPlan;
+use futures::TryStreamExt;
+use futures::future::{BoxFuture, try_join_all};
+use itertools::Itertools;
+use parking_lot::Mutex;
+use silt_core::{Error, Result, TableId};
+use silt_exec::runtime::execute_counted;
+use silt_matching::{ChosenPieces, MatchedAggregate, Matches, NamedRollup, Piece, SubtotalsTable};
+use silt_rollup::Rollups;
+use silt_scan::leaf::SiltTable;
+use silt_sql::TimeZone;
+use silt_sql::error::from_datafusion;
+use silt_sql::plan_walk::Walk;
+use tokio::sync::mpsc;
+
+use crate::planner::WantedResult;
+use crate::planner::plan_cache::{BoundPlan, DerivedKind, table_of_scan, with_values};
+use crate::request::QueryScope;
+
+/// How one query may use rollups.
+#[derive(Clone, Default)]
+pub(super) struct RollupUse {
+    /// The tables that its transaction has written.
+    written: Vec<TableId>,
+    /// It is only being explained, so nothing is to be read.
+    is_dry_run: bool,
+    /// The lines for `EXPLAIN`, if it may show any.
+    notes: Option<Arc<Mutex<Vec<String>>>>,
+}
+
+impl RollupUse {
+    pub fn new(scope: Option<&QueryScope>, wanted: WantedResult) -> Self {
+        let written =
+            scope.iter().flat_map(|it| it.substitutes.iter().filter_map(|(name, _)| it.catalog.table_named(name)));
+        let explained = if let WantedResult::Plan(options) = wanted { Some(options) } else { None };
+        Self {
+            written: written.map(|table| table.id).collect(),
+            is_dry_run: explained.is_some_and(|it| !it.analyze),
+            notes: explained.filter(|it| !it.hides_details).map(|_| Arc::default()),
+        }
+    }
+
+    pub fn notes(&self) -> Vec<String> {
+        self.notes.iter().flat_map(|notes| notes.lock().clone()).unique().collect()
+    }
+}
+
+/// Runs an edge with the settings and the memory of its query.
+pub(super) trait EdgeRunner: Sync {
+    fn run_edge<'a>(
+        &'a self,
+        plan: &'a LogicalPlan,
+        bound: Option<&'a BoundPlan>,
+        batches: mpsc::Sender<RecordBatch>,
+    ) -> BoxFuture<'a, Result<()>>;
+
+    fn state(&self) -> &SessionState;
+}
+
+/// The tables of a plan that have rollups.
+pub(super) struct RolledUpTables(Vec<(Arc<SiltTable>, Vec<NamedRollup>)>);
+
+impl RolledUpTables {
+    /// This is all that a query pays if there are none.
+    pub fn of(plan: &LogicalPlan, rollups: &Rollups, allowed: &RollupUse) -> Option<Self> {
+        let (mut tables, mut has_aggregate) = (Vec::new(), false);
+        let visited = plan.apply(|node| {
+            has_aggregate |= matches!(node, LogicalPlan::Aggregate(_));
+            if let (true, LogicalPlan::TableScan(scan)) = (has_aggregate, node)
+                && let Some(table) = SiltTable::from_provider(source_as_provider(&scan.source)?)
+                && !allowed.written.contains(&table.id())
+            {
+                let mut rollups = rollups.of_table(table.id());
+                rollups.retain(|(_, rollup)| rollup.definition().fits(&table));
+                tables.extend((!rollups.is_empty()).then_some((table, rollups)));
+            }
+            Ok(TreeNodeRecursion::Continue)
+        });
+        (visited.is_ok() && !tables.is_empty()).then_some(Self(tables))
+    }
+}
+
+pub(super) struct Answering<'a> {
+    pub plan: &'a LogicalPlan,
+    /// The same plan, if it is from the cache.
+    pub bound: Option<&'a BoundPlan>,
+    pub tables: RolledUpTables,
+    pub allowed: &'a RollupUse,
+    pub zone: &'a TimeZone,
+    pub context: &'a TaskContext,
+    pub runner: &'a dyn EdgeRunner,
+}
+
+impl Answering<'_> {
+    /// The plan to run instead, if any. It is from the cache if the first was.
+    pub async fn answer(self) -> Option<(LogicalPlan, Option<BoundPlan>)> {
+        let find = |plan| Matches::find(plan, &table_of_scan, self.zone, self.runner.state().execution_props());
+        let own;
+        let matches = match self.bound {
+            Some(bound) => bound.generic.derived.matches.get_or_init(|| find(&bound.generic.plan)),
+            None => {
+                own = find(self.plan);
+                &own
+            }
+        };
+        let mut answered: Vec<SubtotalsTable> = Vec::new();
+        for aggregate in &matches.aggregates {
+            if let Some((table, rollups)) = self.tables.0.iter().find(|(table, _)| table.id() == aggregate.table)
+                && !answered.iter().any(|earlier| aggregate.is_within(&matches.aggregates[earlier.aggregate]))
+            {
+                match aggregate.choose(table, rollups, self.values()) {
+                    Some(choice) => answered.extend(self.subtotals(aggregate, table, &choice).await),
+                    None => self.note(|| aggregate.reasons(table, rollups, self.values())),
+                }
+            }
+        }
+        if answered.is_empty() {
+            return None;
+        }
+        let planned = |plan, subtotals: &[_]| {
+            matches
+                .answered(plan, subtotals)
+                .inspect_err(|error| tracing::warn!(%error, "subtotals cannot be added up"))
+        };
+        let Some(bound) = self.bound else { return Some((planned(self.plan, &answered).ok()?, None)) };
+        let kind = DerivedKind::Totals(answered.iter().map(|it| it.aggregate).collect());
+        let empty = || Vec::from_iter(answered.iter().map(SubtotalsTable::without_rows));
+        let generic = bound.generic.derive(kind, &[], || planned(&bound.generic.plan, &empty()).ok())?;
+        let table = &self.tables.0[0].0;
+        let bound = generic.bind_with(bound.values.clone(), answered, table.reader(), table.snapshot())?;
+        Some((bound.plan.clone(), Some(bound)))
+    }
+
+    fn values(&self) -> &[ScalarValue] {
+        self.bound.map_or(&[], |bound| &bound.values)
+    }
+
+    fn note(&self, lines: impl FnOnce() -> Vec<String>) {
+        if let Some(notes) = &self.allowed.notes {
+            notes.lock().extend(lines());
+        }
+    }
+
+    async fn subtotals(
+        &self,
+        aggregate: &MatchedAggregate,
+        table: &Arc<SiltTable>,
+        choice: &ChosenPieces,
+    ) -> Option<SubtotalsTable> {
+        let memory = MemoryConsumer::new("the subtotals from rollups").register(self.context.memory_pool());
+        let pieces = if self.allowed.is_dry_run { &[] } else { &choice.pieces[..] };
+        let pieces = Vec::from_iter(pieces.iter().map(|piece| self.read(aggregate, table, piece, &memory)));
+        match try_join_all(pieces).await {
+            Ok(rows) => {
+                self.note(|| aggregate.describe(choice));
+                Some(aggregate.no_subtotals().with_rows(rows.concat(), memory))
+            }
+            Err(error) => {
+                tracing::debug!(%error, "a query scans, though it has a rollup");
+                metrics::counter!("silt_rollup_fallbacks_total").increment(1);
+                self.note(|| vec![format!("Rollups were tried, and given up: {}", error.message)]);
+                None
+            }
+        }
+    }
+
+    async fn read(
+        &self,
+        aggregate: &MatchedAggregate,
+        table: &Arc<SiltTable>,
+        piece: &Piece,
+        memory: &MemoryReservation,
+    ) -> Result<Vec<RecordBatch>> {
+        let counted = |rows: RecordBatch| memory.try_grow(rows.get_array_memory_size()).map(|()| rows);
+        let edge = match piece {
+            Piece::Edge(edge) => edge,
+            Piece::Slice(slice) => {
+                let rows = aggregate.read(slice, Arc::clone(table), self.values()).await?;
+                let rows = execute_counted(self.context, || Ok(rows)).map_err(from_datafusion)?;
+                return rows
+                    .and_then(|rows| std::future::ready(counted(rows)))
+                    .try_collect()
+                    .await
+                    .map_err(from_datafusion);
+            }
+        };
+        metrics::counter!("silt_rollup_edges_total").increment(1);
+        let (values, planned) =
+            ([self.values(), &edge.ends].concat(), || aggregate.edge_plan(edge, self.values().len()));
+        let (sender, mut batches) = mpsc::channel(1);
+        let scan = async {
+            let Some(bound) = self.bound else {
+                let plan = planned().and_then(|plan| with_values(plan, &values)).map_err(from_datafusion)?;
+                return self.runner.run_edge(&plan, None, sender).await;
+            };
+            let generic =
+                bound.generic.derive(DerivedKind::Edge(aggregate.index, edge.kind), &edge.ends, || planned().ok());
+            let bound = generic.and_then(|generic| generic.bind_values(values, table.reader(), table.snapshot()));
+            let bound = bound.ok_or_else(|| Error::internal("an edge cannot be planned"))?;
+            self.runner.run_edge(&bound.plan, Some(&bound), sender).await
+        };
+        let collect = async {
+            let mut subtotals = Vec::new();
+            while let Some(rows) = batches.recv().await {
+                subtotals.push(aggregate.subtotals_of(edge, &rows).and_then(counted).map_err(from_datafusion)?);
+            }
+            Ok(subtotals)
+        };
+        Ok(tokio::try_join!(biased; Box::pin(scan), collect)?.1)
+    }
+}
