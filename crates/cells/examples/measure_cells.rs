@@ -14,6 +14,9 @@ use silt_cells::{CellLayout, CellRun, RollupCells, RowChange, SliceRequest, Valu
 use silt_core::{Result, Value};
 use silt_host::ByteBudget;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const HOUR: i64 = 3_600_000_000;
 const HOURS: i64 = 17 * 24;
 const BUILD_ROWS: usize = 1 << 16;

@@ -11,6 +11,7 @@ use silt_part::vector::Codes;
 use silt_part::with_codes;
 
 use crate::key_column::{CodedKey, KeyValue};
+use crate::loops::gathered;
 use crate::sums::CellSums;
 
 /// The most cells in a block of a run. All that is needed to make one stays in the processor's second-level cache.
@@ -45,7 +46,7 @@ impl CellPicks {
                 ranges.iter().for_each(|range| picked.extend_from_slice(&values[range.clone()]));
                 picked.into()
             }
-            Self::Listed(cells) => cells.iter().map(|&cell| values[cell as usize]).collect(),
+            Self::Listed(cells) => gathered(values, cells).into(),
         }
     }
 
@@ -126,9 +127,9 @@ impl CellBlock {
     pub fn slice(&self, cells: Range<usize>) -> Self {
         self.picked(&CellPicks::range(cells), 0..self.keys.len(), 0..self.measures.len())
     }
+}
 
-    /// No total of one measure over some of its cells is further from zero than this.
-    pub fn bound(&self) -> u64 {
-        self.measures.iter().map(CellSums::bound).max().unwrap_or(0)
-    }
+/// No total of this measure over some cells of these blocks is further from zero than this.
+pub(crate) fn bound_of<'a>(blocks: impl Iterator<Item = &'a CellBlock>, measure: usize) -> u64 {
+    blocks.map(|block| block.measures[measure].bound()).fold(0, u64::saturating_add)
 }

@@ -11,7 +11,7 @@ use silt_host::ByteBudget;
 use crate::layout::CellLayout;
 use crate::run::{CellRun, RunMerge};
 
-const RUNS_MERGED: usize = 4;
+const RUNS_MERGED: usize = 8;
 /// Below this many cells, a merge costs the same whatever its size.
 const FEW_CELLS: u64 = 64;
 /// A step may take a block of each input.

@@ -13,11 +13,16 @@ use std::hash::Hash;
 use std::ops::Range;
 use std::sync::Arc;
 
+use arrow::array::{Array, Int64Array};
+use arrow::buffer::NullBuffer;
+use arrow::compute::{max, min};
 use hashbrown::HashMap;
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use silt_core::{Error, Result};
 use silt_part::vector::{Code, Codes, Strings};
 use silt_part::with_codes;
+
+use crate::loops::{coded, ends_of, folded, mapped, update_each};
 
 /// Integers that lie further apart than this are listed. Buckets of time are, and so get codes of one or two bytes.
 pub(crate) const MAX_SPAN: u64 = 1 << 25;
@@ -25,6 +30,10 @@ pub(crate) const MAX_SPAN: u64 = 1 << 25;
 const MAX_LISTED_SPAN: u32 = 256;
 /// The most bytes of words that are sorted at once, which is some kilobytes for each of a block's.
 const MAX_WORDS_BYTES: usize = 64 << 20;
+const RECENT_VALUES: usize = 1024;
+const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
+/// After this many codes, a short domain has often been seen whole.
+const FEW_CODES: usize = 512;
 
 #[derive(Clone, Debug)]
 pub(crate) enum KeyDomain {
@@ -58,6 +67,10 @@ impl KeyDomain {
 
     pub fn listed_values(&self) -> usize {
         if let Self::Span { .. } = self { 0 } else { self.len() as usize }
+    }
+
+    fn could_be_span(&self) -> bool {
+        matches!(self, Self::Integers(all) if all.is_empty() || span(all[0], all[all.len() - 1]).is_some())
     }
 
     pub fn get(&self, code: u32) -> KeyValue<'_> {
@@ -107,8 +120,7 @@ impl KeyDomain {
         let (all, ranks) =
             if let Self::Words(_) = domains[0] { Self::of_words(words) } else { Self::of_integers(integers) };
         let mut ranks = ranks.into_iter();
-        let table =
-            |own: &&Self| KeyRecoding::Table(ranks.by_ref().take(own.len() as usize).chain([all.len()]).collect());
+        let table = |own: &&Self| KeyRecoding::of(ranks.by_ref().take(own.len() as usize).chain([all.len()]).collect());
         let recodings = domains.iter().map(table).collect();
         Some((all, recodings))
     }
@@ -144,16 +156,37 @@ fn span(min: i64, max: i64) -> Option<(i64, u32)> {
 }
 
 /// The distinct values as they first come, and for each given value its position among them, from 1. That of a null is 0.
-pub(crate) fn numbered<T: Hash + Eq + Copy>(values: impl ExactSizeIterator<Item = Option<T>>) -> (Vec<T>, Vec<u32>) {
-    let (mut known, mut distinct) = (HashMap::with_capacity(values.len().min(256)), Vec::new());
-    let mut number_of = |value| {
-        *known.entry(value).or_insert_with(|| {
-            distinct.push(value);
-            distinct.len() as u32
-        })
+pub(crate) fn numbered<T>(values: &[T], nulls: Option<&NullBuffer>) -> (Vec<T>, Vec<u32>)
+where
+    T: Hash + Eq + Copy + Default + Into<i128>,
+{
+    let (mut known, mut distinct) = (HashMap::with_capacity(values.len().min(200)), Vec::new());
+    // Most columns have few values. A table with no probing finds those in a third of the map's time.
+    let bits = (2 * values.len()).clamp(2, RECENT_VALUES).ilog2();
+    let mut recent = vec![(T::default(), 0); 1 << bits];
+    let mut number_of = |value: T| {
+        let wide: i128 = value.into();
+        let hash = ((wide >> 64) as u64).wrapping_mul(GOLDEN_RATIO) ^ wide as u64;
+        let entry = &mut recent[((hash ^ hash >> 32).wrapping_mul(GOLDEN_RATIO) >> (u64::BITS - bits)) as usize];
+        if entry.0 != value || entry.1 == 0 {
+            *entry = (value, number_in(&mut known, &mut distinct, value));
+        }
+        entry.1
     };
-    let numbers = values.map(|value| value.map_or(0, &mut number_of)).collect();
+    let mut numbers = vec![0; values.len()];
+    let valid = nulls.map_or(Either::Left([(0, values.len())].into_iter()), |it| Either::Right(it.valid_slices()));
+    for (start, end) in valid {
+        numbers[start..end].iter_mut().zip(&values[start..end]).for_each(|(number, &value)| *number = number_of(value));
+    }
     (distinct, numbers)
+}
+
+#[inline(never)]
+fn number_in<T: Hash + Eq + Copy>(known: &mut HashMap<T, u32>, distinct: &mut Vec<T>, value: T) -> u32 {
+    *known.entry(value).or_insert_with(|| {
+        distinct.push(value);
+        distinct.len() as u32
+    })
 }
 
 /// The distinct values in order, and the position of each given value among them.
@@ -175,15 +208,24 @@ impl KeyRecoding {
     /// Calls `put` with each target, and the new code of the cell at its position.
     #[inline]
     pub fn apply<T>(&self, codes: &Codes, targets: &mut [T], put: impl Fn(&mut T, u32)) {
-        with_codes!(codes, codes => {
-            let pairs = targets.iter_mut().zip(codes.iter().map(|code| code.wide() as u32));
-            match *self {
-                Self::Shift { by, null, new_null } => {
-                    pairs.for_each(|(target, code)| put(target, if code == null { new_null } else { code.wrapping_add(by) }));
-                }
-                Self::Table(ref table) => pairs.for_each(|(target, code)| put(target, table[code as usize])),
+        with_codes!(codes, codes => match *self {
+            Self::Shift { by, null, new_null } => update_each(targets, codes, move |target, code| {
+                let code = code.wide() as u32;
+                put(target, if code == null { new_null } else { code.wrapping_add(by) });
+            }),
+            Self::Table(ref table) => {
+                let table = &table[..];
+                update_each(targets, codes, move |target, code| put(target, table[code.wide() as usize]));
             }
         });
+    }
+
+    /// From the new code of each old one, null's last. A shift is several times quicker than a table.
+    fn of(table: Vec<u32>) -> Self {
+        let (&new_null, codes) = table.split_last().expect("it has the code of null");
+        let by = codes.first().copied().unwrap_or(0);
+        let null = codes.len() as u32;
+        if codes.iter().copied().eq(by..by + null) { Self::Shift { by, null, new_null } } else { Self::Table(table) }
     }
 }
 
@@ -196,22 +238,28 @@ pub(crate) struct CodedKey {
 }
 
 impl CodedKey {
-    pub fn new(domain: KeyDomain, codes: impl Iterator<Item = u32>) -> Self {
+    pub fn new<A: Copy>(domain: KeyDomain, values: &[A], code: impl Fn(A) -> u32) -> Self {
         let null = u64::from(domain.len());
-        let codes = Codes::narrowest(null, codes.map(u64::from));
-        Self { has_nulls: with_codes!(&codes, codes => codes.contains(&Code::narrow(null))), domain, codes }
+        let codes = coded(values, null, move |value| code(value).into());
+        Self { has_nulls: with_codes!(&codes, codes => folded(codes, 0, Ord::max).wide() == null), domain, codes }
     }
 
-    pub fn of_integers(values: impl ExactSizeIterator<Item = Option<i64>> + Clone) -> Self {
-        let ends = |(min, max): (i64, i64), value: i64| (min.min(value), max.max(value));
-        let (min, max) = values.clone().flatten().fold((i64::MAX, i64::MIN), ends);
-        let Some((first, len)) = span(min, max) else { return Self::listing_integers(values) };
-        let codes = values.map(|value| value.map_or(len, |value| value.wrapping_sub(first) as u32));
-        Self::new(KeyDomain::Span { first, len }, codes)
+    pub fn of_integers(integers: &Int64Array) -> Self {
+        let values = integers.values();
+        let ends = match integers.nulls() {
+            None => ends_of(values),
+            Some(_) => min(integers).zip(max(integers)).unwrap_or((1, 0)),
+        };
+        let Some((first, len)) = span(ends.0, ends.1) else { return Self::listing(integers) };
+        let (domain, code) = (KeyDomain::Span { first, len }, move |value: i64| value.wrapping_sub(first) as u32);
+        let Some(nulls) = integers.nulls() else { return Self::new(domain, values, code) };
+        let mut codes = mapped(values, code);
+        (!nulls.inner()).set_indices().for_each(|row| codes[row] = len);
+        Self::new(domain, &codes, |code| code)
     }
 
-    fn listing_integers(values: impl ExactSizeIterator<Item = Option<i64>>) -> Self {
-        let (distinct, numbers) = numbered(values);
+    fn listing(integers: &Int64Array) -> Self {
+        let (distinct, numbers) = numbered(integers.values(), integers.nulls());
         Self::of_numbered(KeyDomain::of_integers(distinct), &numbers)
     }
 
@@ -224,22 +272,27 @@ impl CodedKey {
     fn of_numbered((domain, mut ranks): (KeyDomain, Vec<u32>), numbers: &[u32]) -> Self {
         ranks.insert(0, domain.len());
         let ranks = &ranks[..];
-        Self::new(domain, numbers.iter().map(|&number| ranks[number as usize]))
+        Self::new(domain, numbers, move |number| ranks[number as usize])
     }
 
     /// A column of these codes, whose own domain has no value that they do not need.
-    pub fn pruned<C: Code>(domain: &KeyDomain, codes: &[C]) -> Self {
+    pub fn pruned(domain: &KeyDomain, codes: &[u32]) -> Self {
         let null = domain.len();
-        let codes = codes.iter().map(|code| code.wide() as u32);
         if let KeyDomain::Span { first, .. } = *domain {
-            let ends = |(low, end): (u32, u32), code| (low.min(code), end.max(if code == null { 0 } else { code + 1 }));
-            let (low, end) = codes.clone().fold((null, 0), ends);
+            let (low, end) = folded(codes, (null, 0), move |(low, end), code| {
+                (code.min(low), if code == null { 0 } else { code.wrapping_add(1) }.max(end))
+            });
             let len = end.saturating_sub(low);
             let first = if len == 0 { 0 } else { first + i64::from(low) };
-            return Self::new(KeyDomain::Span { first, len }, codes.map(|code| code.wrapping_sub(low).min(len)));
+            return Self::new(KeyDomain::Span { first, len }, codes, move |code| code.wrapping_sub(low).min(len));
         }
         let mut table = vec![0_u32; null as usize + 1];
-        codes.clone().for_each(|code| table[code as usize] = 1);
+        for some in codes.chunks(FEW_CODES.max(4 * table.len())) {
+            some.iter().for_each(|&code| table[code as usize] = 1);
+            if !table[..null as usize].contains(&0) && !domain.could_be_span() {
+                return Self::new(domain.clone(), codes, |code| code);
+            }
+        }
         let used = table[..null as usize].iter().positions(|&is_used| is_used == 1).collect_vec();
         used.iter().zip(0..).for_each(|(&old, new)| table[old] = new);
         let domain = match domain {
@@ -258,21 +311,24 @@ impl CodedKey {
         };
         table[null as usize] = domain.len();
         let table = &table[..];
-        Self::new(domain, codes.map(|code| table[code as usize]))
+        Self::new(domain, codes, move |code| table[code as usize])
     }
 
     /// The same values, with a domain that is not much longer than the column.
     pub fn tightened(&self) -> Option<Self> {
         let is_loose = self.domain.listed_values() > 2 * self.codes.len();
-        is_loose.then(|| with_codes!(&self.codes, codes => Self::pruned(&self.domain, codes)))
+        is_loose.then(|| Self::pruned(&self.domain, &self.wide_codes()))
     }
 
     /// The same values, with a domain that is no span.
     pub fn listed(&self) -> Self {
         let KeyDomain::Span { first, len } = self.domain else { return self.clone() };
-        let value = |code: u64| (code < len.into()).then(|| first + code as i64);
-        let values = with_codes!(&self.codes, codes => codes.iter().map(|code| value(code.wide())).collect_vec());
-        Self::listing_integers(values.into_iter())
+        let value = |code: u32| (code < len).then(|| first + i64::from(code));
+        Self::listing(&self.wide_codes().into_iter().map(value).collect())
+    }
+
+    pub fn wide_codes(&self) -> Vec<u32> {
+        with_codes!(&self.codes, codes => mapped(codes, |code| code.wide() as u32))
     }
 
     pub fn get(&self, cell: usize) -> KeyValue<'_> {

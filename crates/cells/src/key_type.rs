@@ -12,8 +12,6 @@ use arrow::compute::{CastOptions, cast_with_options, take};
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type};
 use silt_core::numeric::key_of;
 use silt_core::{Error, Result, Value};
-use silt_part::vector::Code;
-use silt_part::with_codes;
 
 use crate::key_column::{CodedKey, KeyDomain, numbered};
 
@@ -73,20 +71,18 @@ impl KeyType {
                 array.as_primitive::<Decimal128Type>().try_unary(i64::try_from).map_err(Error::internal)?
             }
             KeyForm::WideDecimal => {
-                let (decimals, numbers) = numbered(array.as_primitive::<Decimal128Type>().iter());
+                let (decimals, numbers) = numbered(array.as_primitive::<Decimal128Type>().values(), array.nulls());
                 let words = Vec::from_iter(decimals.into_iter().map(word_of_decimal));
                 return CodedKey::of_words(words.iter().map(|word| &word[..]).collect(), &numbers);
             }
             KeyForm::Bytes => return encode_views(cast(array, &DataType::BinaryView)?.as_binary_view()),
         };
-        Ok(match integers.null_count() {
-            0 => CodedKey::of_integers(integers.values().iter().copied().map(Some)),
-            _ => CodedKey::of_integers(integers.iter()),
-        })
+        Ok(CodedKey::of_integers(&integers))
     }
 
-    pub fn decode(&self, CodedKey { domain, codes, has_nulls }: &CodedKey) -> Result<ArrayRef> {
-        let codes: Vec<u32> = with_codes!(codes, codes => codes.iter().map(|code| code.wide() as u32).collect());
+    pub fn decode(&self, key: &CodedKey) -> Result<ArrayRef> {
+        let CodedKey { domain, has_nulls, .. } = key;
+        let codes = key.wide_codes();
         let values = match domain {
             _ if domain.len() == 0 => return Ok(new_null_array(&self.arrow, codes.len())),
             KeyDomain::Span { first, .. } => codes.iter().map(|&code| first.wrapping_add(code.into())).collect(),
@@ -135,11 +131,8 @@ impl KeyType {
 
 /// Rows are told apart by their views, so only one word is read for each that differs.
 fn encode_views(array: &BinaryViewArray) -> Result<CodedKey> {
-    let views = array.views().iter().copied();
-    let (views, numbers) = match array.nulls() {
-        None => numbered(views.map(Some)),
-        Some(nulls) => numbered(views.zip(nulls).map(|(view, is_valid)| is_valid.then_some(view))),
-    };
+    let (views, numbers) = numbered::<i128>(bytemuck::cast_slice(array.views()), array.nulls());
+    let views: Vec<u128> = bytemuck::cast_vec(views);
     let words = BinaryViewArray::try_new(views.into(), array.data_buffers().to_vec(), None).map_err(Error::internal)?;
     CodedKey::of_words(words.iter().flatten().collect(), &numbers)
 }

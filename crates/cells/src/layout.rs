@@ -122,12 +122,12 @@ impl Periods {
             _ => None,
         };
         if key.domain.len() as usize > key.codes.len() {
-            return CodedKey::of_integers((0..key.codes.len()).map(|cell| period(key.get(cell))));
+            return CodedKey::of_integers(&(0..key.codes.len()).map(|cell| period(key.get(cell))).collect());
         }
-        let of_values = CodedKey::of_integers((0..key.domain.len() + 1).map(|code| period(key.domain.get(code))));
-        let table = (0..of_values.codes.len()).map(|code| of_values.codes.get(code) as u32).collect();
+        let of_values =
+            CodedKey::of_integers(&(0..=key.domain.len()).map(|code| period(key.domain.get(code))).collect());
         let mut codes = vec![0; key.codes.len()];
-        KeyRecoding::Table(table).apply(&key.codes, &mut codes, |target, code| *target = code);
-        CodedKey::new(of_values.domain, codes.into_iter())
+        KeyRecoding::Table(of_values.wide_codes()).apply(&key.codes, &mut codes, |target, code| *target = code);
+        CodedKey::new(of_values.domain, &codes, |code| code)
     }
 }

@@ -15,6 +15,8 @@
 //!
 //! | module | what it holds |
 //! |---|---|
+//! | `loops` | Loops over a column, in wide instructions. |
+//! | `ranks` | A radix sort. |
 //! | `key_column` | One key of a block, as narrow codes that sort as their values do. |
 //! | `key_type` | Keys to and from Arrow. |
 //! | `sums` | One measure of a block, and totals that are being added up. |
@@ -38,6 +40,8 @@ mod formats;
 mod key_column;
 mod key_type;
 mod layout;
+mod loops;
+mod ranks;
 mod request;
 mod run;
 mod search;

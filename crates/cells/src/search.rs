@@ -21,8 +21,8 @@ use crate::block::{CellBlock, CellPicks};
 use crate::key_column::{KeyDomain, partition_point};
 use crate::key_type::KeyCut;
 use crate::layout::CellLayout;
+use crate::loops::those_passing;
 use crate::request::{SliceRequest, ValueSet};
-use crate::sums::those_passing;
 
 /// Finding a stretch and searching it costs about as much as testing this many cells.
 const CELLS_PER_SEARCH: usize = 96;

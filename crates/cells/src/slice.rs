@@ -8,10 +8,9 @@ use silt_core::Result;
 use silt_host::ByteBudget;
 use tokio::task::yield_now;
 
-use crate::adding::CellArray;
-use crate::block::{BLOCK_CELLS, CellBlock};
+use crate::adding::{CellArray, SharedKey};
+use crate::block::{BLOCK_CELLS, CellBlock, bound_of};
 use crate::cells::RollupCells;
-use crate::key_column::KeyDomain;
 use crate::request::SliceRequest;
 use crate::run::CellRun;
 use crate::search::{CellSearch, FoundCells};
@@ -104,19 +103,16 @@ impl RollupCells {
     /// One array for all the groups, if they are dense enough.
     fn array_for(&self, found: &[FoundCells], request: &SliceRequest) -> Option<CellArray> {
         let cells = found.iter().map(FoundCells::cells).sum::<usize>();
+        let blocks = found.iter().map(|found| found.block);
         let shared = |&key: &usize| {
-            let domains =
-                found.iter().map(|found| &found.block.keys[self.layout().column_of(key)].domain).collect_vec();
-            let listed: usize = domains.iter().map(|domain| domain.listed_values()).sum();
+            let keys = blocks.clone().map(|block| &block.keys[self.layout().column_of(key)]).collect_vec();
+            let listed: usize = keys.iter().map(|key| key.domain.listed_values()).sum();
             let is_cheap = listed <= MAX_LISTED_VALUES.min(FREE_LISTED_VALUES + cells / CELLS_PER_LISTED_VALUE);
-            (is_cheap && KeyDomain::check_bytes(domains.iter().map(|it| it.size_bytes())).is_ok())
-                .then(|| KeyDomain::union(&domains))?
+            is_cheap.then(|| SharedKey::of(&keys).ok())??
         };
         let keys = request.keys.iter().map(shared).collect::<Option<_>>()?;
-        let measures = request.summed_measures();
-        let bound = |found: &FoundCells| measures.clone().map(|measure| found.block.measures[measure].bound()).max();
-        let bound = found.iter().filter_map(bound).fold(0, u64::saturating_add);
-        CellArray::new(keys, measures.count(), cells, bound).ok()
+        let bounds = request.summed_measures().map(|measure| bound_of(blocks.clone(), measure)).collect_vec();
+        CellArray::new(keys, &bounds, cells).ok()
     }
 
     /// Makes the answer as a rollup of its own.

@@ -7,13 +7,17 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Int64Array};
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{DataType, Decimal128Type, Int64Type};
-use itertools::Itertools;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use silt_part::vector::{Code, Codes};
-use silt_part::with_codes;
+use silt_part::{prefetch_at, with_codes};
+
+use crate::loops::{at_ascending, coded, ends_of, folded, gathered, mapped, those_passing, update_each};
 
 pub(crate) const SUM_TYPE: DataType = DataType::Decimal128(38, 0);
+/// More totals than this miss the processor's cache, so they are fetched some cells ahead.
+const CACHED_TOTALS: usize = 1 << 16;
+const PREFETCHED_CELLS: usize = 32;
 
 #[derive(Clone, Debug)]
 pub(crate) enum CellSums {
@@ -31,21 +35,20 @@ fn overflow() -> Error {
 }
 
 impl CellSums {
-    fn narrow(sums: impl Iterator<Item = i64> + Clone) -> Self {
-        let (min, max) = sums.clone().fold((i64::MAX, i64::MIN), |(min, max), sum| (min.min(sum), max.max(sum)));
-        let offsets = Codes::narrowest(max.abs_diff(min), sums.map(|sum| sum.wrapping_sub(min) as u64));
-        Self::Narrow { min, max, offsets }
+    fn narrow(sums: &[i64]) -> Self {
+        let (min, max) = ends_of(sums);
+        Self::Narrow { min, max, offsets: coded(sums, max.abs_diff(min), move |sum| sum.wrapping_sub(min) as u64) }
     }
 
     fn narrowest(sums: ScalarBuffer<i128>) -> Self {
-        let is_narrow = sums.iter().all(|&sum| i64::try_from(sum).is_ok());
-        if is_narrow { Self::narrow(sums.iter().map(|&sum| sum as i64)) } else { Self::Wide(sums) }
+        let is_narrow = folded(&sums, true, |all, sum| all & i64::try_from(sum).is_ok());
+        if is_narrow { Self::narrow(&mapped(&sums, |sum| sum as i64)) } else { Self::Wide(sums) }
     }
 
     pub fn from_arrow(array: &ArrayRef) -> Result<Self> {
         match array.data_type() {
             _ if array.null_count() > 0 => Err(Error::internal("a rollup's measure is null")),
-            DataType::Int64 => Ok(Self::narrow(array.as_primitive::<Int64Type>().values().iter().copied())),
+            DataType::Int64 => Ok(Self::narrow(array.as_primitive::<Int64Type>().values())),
             DataType::Decimal128(..) => Ok(Self::narrowest(array.as_primitive::<Decimal128Type>().values().clone())),
             other => Err(Error::internal(format!("a rollup's measure has the type {other}"))),
         }
@@ -56,8 +59,7 @@ impl CellSums {
             && *min > i64::MIN
         {
             let span = max.abs_diff(*min);
-            let offsets =
-                with_codes!(offsets, all => Codes::narrowest(span, all.iter().map(|it| span.wrapping_sub(it.wide()))));
+            let offsets = with_codes!(offsets, all => coded(all, span, move |it| span.wrapping_sub(it.wide())));
             return Ok(Self::Narrow { min: -max, max: -min, offsets });
         }
         let negated = self.widened().iter().map(|sum| sum.checked_neg()).collect::<Option<Vec<_>>>();
@@ -97,48 +99,39 @@ impl CellSums {
     }
 }
 
-/// A total of each measure in each of some *slots*. Those of one slot lie together, so that a large array misses the cache once.
+/// A total of each measure in each of some *slots*.
 pub(crate) struct SlotTotals {
-    measures: usize,
-    totals: TotalsOfWidth,
+    slots: usize,
+    measures: Vec<MeasureTotals>,
 }
 
-enum TotalsOfWidth {
+enum MeasureTotals {
     Narrow(Vec<i64>),
     Wide(Vec<i128>),
 }
 
 impl SlotTotals {
-    /// No total will be further from zero than `bound`, unless that is `u64::MAX`.
-    pub fn new(slots: usize, measures: usize, bound: u64) -> Self {
-        let totals = match i64::try_from(bound) {
-            Ok(_) => TotalsOfWidth::Narrow(vec![0; slots * measures]),
-            Err(_) => TotalsOfWidth::Wide(vec![0; slots * measures]),
+    /// No total of a measure will be further from zero than its bound, unless that is `u64::MAX`.
+    pub fn new(slots: usize, bounds: &[u64]) -> Self {
+        let totals = |&bound: &u64| match i64::try_from(bound) {
+            Ok(_) => MeasureTotals::Narrow(vec![0; slots]),
+            Err(_) => MeasureTotals::Wide(vec![0; slots]),
         };
-        Self { measures, totals }
+        Self { slots, measures: bounds.iter().map(totals).collect() }
     }
 
-    /// Adds the sums of cell `i` to `slots[i]`.
+    /// Adds the sums of cell `i` to `slots[i]`. If there is only one slot, `slots` is not read.
     pub fn add(&mut self, slots: &[u32], measures: &[CellSums]) -> Result<()> {
-        for (measure, sums) in measures.iter().enumerate() {
-            let stride = self.measures;
-            let places = slots.iter().map(|&slot| (slot as usize).wrapping_mul(stride).wrapping_add(measure));
-            match (&mut self.totals, sums) {
-                (TotalsOfWidth::Narrow(totals), &CellSums::Narrow { min, ref offsets, .. }) => {
-                    let totals = &mut totals[..];
-                    with_codes!(offsets, offsets => {
-                        let sums = offsets.iter().map(|offset| min.wrapping_add_unsigned(offset.wide()));
-                        if totals.len() == stride {
-                            totals[measure] += sums.fold(0, i64::wrapping_add);
-                        } else {
-                            places.zip(sums).for_each(|(place, sum)| totals[place] = totals[place].wrapping_add(sum));
-                        }
-                    });
+        for pair in self.measures.iter_mut().zip(measures) {
+            match pair {
+                (MeasureTotals::Narrow(totals), CellSums::Narrow { min, offsets, .. }) => {
+                    with_codes!(offsets, offsets => add_narrow(totals, slots, *min, offsets));
                 }
-                (TotalsOfWidth::Narrow(_), CellSums::Wide(_)) => unreachable!("wide sums have no bound"),
-                (TotalsOfWidth::Wide(totals), sums) => {
-                    for (place, &sum) in places.zip(&sums.widened()) {
-                        totals[place] = totals[place].checked_add(sum).ok_or_else(overflow)?;
+                (MeasureTotals::Narrow(_), CellSums::Wide(_)) => unreachable!("wide sums have no bound"),
+                (MeasureTotals::Wide(totals), sums) => {
+                    for (cell, &sum) in sums.widened().iter().enumerate() {
+                        let total = &mut totals[if self.slots == 1 { 0 } else { slots[cell] as usize }];
+                        *total = total.checked_add(sum).ok_or_else(overflow)?;
                     }
                 }
             }
@@ -148,38 +141,41 @@ impl SlotTotals {
 
     /// The slots in which some total is not zero.
     pub fn filled(&self) -> Vec<u32> {
-        fn filled<T: Copy + Default + PartialEq>(totals: &[T], measures: usize) -> Vec<u32> {
-            let slots = totals.chunks_exact(measures).zip(0..);
-            let is_filled = |totals: &[T]| totals.iter().fold(false, |any, &total| any | (total != T::default()));
-            those_passing(totals.len() / measures, slots.map(|(totals, slot)| (slot, is_filled(totals))))
+        let mut is_filled = vec![false; self.slots];
+        for totals in &self.measures {
+            match totals {
+                MeasureTotals::Narrow(all) => update_each(&mut is_filled, all, |any, total| *any |= total != 0),
+                MeasureTotals::Wide(all) => update_each(&mut is_filled, all, |any, total| *any |= total != 0),
+            }
         }
-        match &self.totals {
-            TotalsOfWidth::Narrow(totals) => filled(totals, self.measures),
-            TotalsOfWidth::Wide(totals) => filled(totals, self.measures),
+        match folded(&is_filled, 0, |count: u32, is_filled| count.wrapping_add(is_filled.into())) {
+            all if all as usize == self.slots => (0..all).collect(),
+            count => those_passing(count as usize + 1, (0..self.slots as u32).zip(is_filled)),
         }
     }
 
+    /// The slots must ascend.
     pub fn at(&self, slots: &[u32]) -> Vec<CellSums> {
-        let sums = |measure: usize| {
-            let places = slots.iter().map(|&slot| slot as usize * self.measures + measure);
-            match &self.totals {
-                TotalsOfWidth::Narrow(all) => CellSums::narrow(places.map(|at| all[at]).collect_vec().iter().copied()),
-                TotalsOfWidth::Wide(all) => CellSums::narrowest(places.map(|at| all[at]).collect()),
-            }
+        let sums = |totals: &MeasureTotals| match totals {
+            MeasureTotals::Narrow(all) => CellSums::narrow(&at_ascending(all, slots)),
+            MeasureTotals::Wide(all) => CellSums::narrowest(gathered(all, slots).into()),
         };
-        (0..self.measures).map(sums).collect()
+        self.measures.iter().map(sums).collect()
     }
 }
 
-/// The numbers that pass, of at most `most` candidates. No branch depends on which those are.
-#[inline]
-pub(crate) fn those_passing(most: usize, candidates: impl Iterator<Item = (u32, bool)>) -> Vec<u32> {
-    let mut passing = vec![0; most];
-    let places = &mut passing[..];
-    let count = candidates.fold(0, |count: usize, (number, passes)| {
-        places[count] = number;
-        count.wrapping_add(passes.into())
-    });
-    passing.truncate(count);
-    passing
+fn add_narrow<C: Code>(totals: &mut [i64], slots: &[u32], min: i64, offsets: &[C]) {
+    let sum = move |offset: C| min.wrapping_add_unsigned(offset.wide());
+    if let [only] = totals {
+        *only = folded(offsets, *only, |total, offset| total.wrapping_add(sum(offset)));
+        return;
+    }
+    let later = slots.get(PREFETCHED_CELLS..offsets.len()).filter(|_| totals.len() > CACHED_TOTALS).unwrap_or_default();
+    for ((&slot, &offset), &later) in slots.iter().zip(offsets).zip(later) {
+        prefetch_at(totals, later as usize);
+        totals[slot as usize] = totals[slot as usize].wrapping_add(sum(offset));
+    }
+    for (&slot, &offset) in slots[later.len()..].iter().zip(&offsets[later.len()..]) {
+        totals[slot as usize] = totals[slot as usize].wrapping_add(sum(offset));
+    }
 }

@@ -14,6 +14,7 @@ pub mod index;
 pub mod numeric;
 mod prefetch;
 pub mod vector;
+mod widest;
 
 pub use bitmap::DeleteBitmap;
 pub use file::{
@@ -21,6 +22,7 @@ pub use file::{
 };
 pub use prefetch::{prefetch, prefetch_ahead, prefetch_at};
 pub use vector::{Bounds, Vector, VectorBuilder, arrow_type};
+pub use widest::widest;
 
 /// A row's place in its block fits 16 bits, and so does a dictionary code.
 pub const BLOCK_ROWS: u32 = 1 << 16;
