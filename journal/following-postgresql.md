@@ -2,6 +2,7 @@
 
 Silt is meant to be fed from other databases, and could be fed only by clients that write SQL. This is the first slice of
 [sources](../docs/sources.md). Its rule is that whatever it cannot follow is refused, or stops the source with a reason.
+[Copies that mend](copies-that-mend.md) has since replaced its copy and most of its stops.
 
 ## Choices
 
@@ -50,12 +51,3 @@ commit until a polling query has seen the row.
 
 The count and a weighted sum agreed with PostgreSQL's after each run. The first delays looked like a wait in the source, but Silt's own write and
 read took as long.
-
-## Next
-
-1. Columns that are added, dropped or widened, and a new copy in place of most stops. `ALTER SOURCE` needs the same.
-2. TLS, with the connector that the nodes already have.
-3. A parallel copy into files, for tables that no transaction can hold.
-4. Partitioned tables, `shard_column`, infinite dates, lag in `silt.sources`, and new labels of enums.
-5. Decoding while the last commit is in flight. Now they take turns, and the rate has not been compared with `pg_recvlogical`.
-6. A run that is paused just before it makes its slot, and wakes after `DROP SOURCE`, can leave that slot behind. A temporary slot, copied after the commit, would not.

@@ -1,15 +1,16 @@
 """A restore in place, beside a source and a materialized view of its table."""
 
 import contextlib
+import pathlib
 
 from harness import Cluster, case, happens, outcome, until
-from sources import Origin, leftovers, state
+from sources import Origin, copied, expect_mirror, leftovers, state
 
 OPTIONS = ("--query-nodes", 1, "--set", "fold.checkpoint_interval=1s")
 
 
 @contextlib.contextmanager
-def restored():
+def restored(has_key=True):
     """Gives PostgreSQL, and a client of a cluster that was restored while it followed that."""
     with Origin() as origin, Cluster(*OPTIONS) as lost, contextlib.ExitStack() as stack:
         owner, client = origin.owner(), lost.connect()
@@ -21,7 +22,12 @@ def restored():
         until(lambda: outcome(client, "SELECT * FROM total") == [(31,)])
         [(position,)] = outcome(client, "SELECT sequence FROM silt.sources")
         until(lambda: outcome(client, f"SELECT checkpointed_sequence >= {position} FROM silt.sources") == [(True,)])
+        owner.execute("UPDATE t SET n = n + 1000 WHERE id = 1")
+        until(lambda: outcome(client, "SELECT * FROM total") == [(1031,)])
         lost.silt("down", "--now")
+        owner.execute("INSERT INTO t VALUES (3, 100)")
+        if not has_key:
+            pathlib.Path(lost.dir, "source.key").unlink()
         new = Cluster(*OPTIONS)
         stack.push(new)
         new.silt("restore", "--in-place", "--store", f"{lost.dir}/store", "--accept-loss", *new.options)
@@ -29,13 +35,20 @@ def restored():
 
 
 @case
-def a_restored_source_keeps_its_rows_and_names_its_slot():
+def a_restored_source_goes_on_from_its_checkpoint():
     with restored() as (origin, client):
-        until(lambda: outcome(client, "SELECT state FROM silt.rollups") == [("ready",)])
-        assert (total := outcome(client, "SELECT * FROM total")) == [(31,)], f"the view has {total}"
-        until(lambda: state(client)[0] == "failed")
-        [(publication,)] = origin.ask("SELECT pubname FROM pg_publication")
-        assert publication in state(client)[1], f"it does not say what is left in PostgreSQL: {state(client)}"
+        expect_mirror(client, origin.owner(), "t")
+        assert (total := outcome(client, "SELECT * FROM total")) == [(1131,)], f"the view has {total}"
+        assert copied(client) == 2, "it was copied again"
+
+
+@case
+def a_source_that_is_restored_without_its_key_asks_for_the_password():
+    with restored(has_key=False) as (origin, client):
+        assert happens(lambda: "CONNECTION" in str(state(client)), 60), f"it is {state(client)}"
+        client.execute(f"ALTER SOURCE s CONNECTION '{origin.url}'")
+        expect_mirror(client, origin.owner(), "t")
+        assert copied(client) == 2, "it was copied again"
 
 
 @case

@@ -3,7 +3,9 @@
 import contextlib
 import pathlib
 import random
+import shutil
 import signal
+import subprocess
 import threading
 import time
 
@@ -37,6 +39,9 @@ class Origin(Postgres):
     def restart(self, mode):
         self._run("pg_ctl", "-w", "-t", "30", "-l", f"{self.dir}/log", "-m", mode, "restart")
 
+    def stop(self):
+        self._run("pg_ctl", "-w", "-m", "fast", "stop")
+
     def owner(self):
         return self.connect("feeder", password=PASSWORD)
 
@@ -69,6 +74,10 @@ def refusal(client, statement):
     except psycopg.Error as error:
         return str(error)
     return ""
+
+
+def copied(client, name="s"):
+    return outcome(client, f"SELECT rows_copied FROM silt.sources WHERE name = '{name}'")[0][0]
 
 
 def leftovers(origin):
@@ -167,7 +176,8 @@ def what_could_harm_the_server_is_refused_with_every_remedy():
     with Origin("synchronous_commit = local", "synchronous_standby_names = '*'") as origin, Cluster() as cluster:
         owner, client = origin.owner(), cluster.connect()
         owner.execute("""
-            CREATE TABLE keyless (a int); CREATE TABLE parted (a int PRIMARY KEY) PARTITION BY HASH (a);
+            CREATE TABLE keyless (a int); CREATE TABLE parted (a int PRIMARY KEY) PARTITION BY LIST (a);
+            CREATE UNLOGGED TABLE parted_rest PARTITION OF parted DEFAULT;
             CREATE TABLE deferred (a int PRIMARY KEY DEFERRABLE);
             CREATE TABLE made (a int PRIMARY KEY, b int GENERATED ALWAYS AS (a) STORED)""")
         create = f"CREATE SOURCE s FROM POSTGRES '{origin.url}' FOR ALL TABLES"
@@ -185,7 +195,7 @@ def what_could_harm_the_server_is_refused_with_every_remedy():
 
 @case
 def only_its_source_writes_a_table_until_it_is_dropped():
-    with Origin() as origin, Cluster() as cluster:
+    with Origin() as origin, Cluster("--set", "fold.checkpoint_interval=1s") as cluster:
         owner, client = origin.owner(), cluster.connect()
         owner.execute("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)")
         create = f"CREATE SOURCE s FROM POSTGRES '{origin.url}' FOR TABLES (t)"
@@ -203,6 +213,7 @@ def only_its_source_writes_a_table_until_it_is_dropped():
         for write in "INSERT INTO t VALUES (3, 3)", "UPDATE t SET n = 0", "DELETE FROM t", "TRUNCATE t", "DROP TABLE t CASCADE", "ALTER TABLE t ADD x int":
             assert outcome(client, write) == "55000", f"{write} was not refused"
         assert outcome(client, create) == "42710", "two sources have one name"
+        until(lambda: outcome(client, "SELECT checkpointed_sequence > 0 FROM silt.sources") == [(True,)])
         shown = outcome(client, "SELECT * FROM silt.sources")
         assert len(shown) == 1 and "hunter" not in str(shown), f"silt.sources has {shown}"
         client.execute("DROP SOURCE s")
@@ -213,21 +224,21 @@ def only_its_source_writes_a_table_until_it_is_dropped():
         expect_mirror(client, owner, "t")
         client.execute("DROP SOURCE s FORCE")
         assert outcome(client, "SELECT * FROM silt.sources") == [], "a dropped source is still shown"
-        logs = list(pathlib.Path(cluster.dir).rglob("*.log"))
-        assert logs
-        assert not any(b"hunter" in log.read_bytes() for log in logs), "a log has the password"
+        files = [path for path in pathlib.Path(cluster.dir).rglob("*") if "cache" not in path.parts]
+        assert any(path.suffix == ".log" for path in files)
+        cluster.silt("down", "--now")
+        leaks = [path for path in files if path.is_file() and b"hunter" in path.read_bytes()]
+        assert not leaks, f"these have the password: {leaks}"
 
 
 @case
 def what_cannot_be_followed_stops_that_source_alone():
     changes = {
-        "added": ("ALTER TABLE added ADD x int DEFAULT 7", "other columns"),
-        "rewritten": ("ALTER TABLE rewritten ALTER n TYPE int USING n + 1", "been rewritten"),
-        "dropped": ("DROP TABLE dropped", "has been dropped"),
+        "dropped": ("DROP TABLE dropped", "does not exist"),
+        "keyless": ("ALTER TABLE keyless DROP CONSTRAINT keyless_pkey", "no usable key"),
         "nested": ("INSERT INTO nested (id, list) VALUES (2, '{{1},{2}}')", "list"),
         "shifted": ("INSERT INTO shifted (id, list) VALUES (2, '[0:0]={1}')", "list"),
-        "unpublished": ("ALTER PUBLICATION {} SET (publish = 'insert')", "publication"),
-        "relabelled": ("ALTER TYPE relabelled_mood RENAME VALUE 'glad' TO 'sad'", "enum"),
+        "viewed": ("ALTER TABLE viewed DROP n", "over_viewed"),
         "kept": ("TRUNCATE kept; INSERT INTO kept VALUES (5, 5)", None),
     }
     with Origin() as origin, Cluster() as cluster:
@@ -237,15 +248,21 @@ def what_cannot_be_followed_stops_that_source_alone():
                 CREATE TABLE {name} (id int PRIMARY KEY, n int, list int[], mood {name}_mood); INSERT INTO {name} VALUES (1, 1)""")
             client.execute(f"CREATE SOURCE {name} FROM POSTGRES '{origin.url}' FOR TABLES ({name})")
             until(lambda name=name: state(client, name)[0] == "following")
-            [(publication,)] = origin.ask(f"SELECT pubname FROM pg_publication_tables WHERE tablename = '{name}'")
-            owner.execute(change.replace("{}", publication))
+            client.execute(f"CREATE VIEW over_{name} AS SELECT n FROM {name}")
+            owner.execute(change)
         for name, (_, word) in changes.items():
             if word:
                 assert happens(lambda name=name: state(client, name)[0] == "failed", 30), f"{name} is {state(client, name)}"
                 error = state(client, name)[1]
-                assert word in error and "position" in error and "DROP SOURCE" in error, f"{name} says: {error}"
+                assert word in error and "position" in error and "ALTER SOURCE" in error, f"{name} says: {error}"
                 assert rows(client, name) == [[b"1", b"1", None, None]], f"{name} has {rows(client, name)}"
         expect_mirror(client, owner, "kept")
+
+        owner.execute("UPDATE nested SET list = '{3}'; CREATE TABLE dropped (word text PRIMARY KEY, n int); INSERT INTO dropped VALUES ('a', 2)")
+        client.execute("ALTER SOURCE nested RECOPY TABLE nested; ALTER SOURCE dropped RESUME")
+        client.execute("DROP VIEW over_viewed; ALTER SOURCE viewed RESUME; ALTER SOURCE keyless DROP TABLE keyless")
+        expect_mirror(client, owner, "nested", "dropped", "viewed")
+        assert happens(lambda: outcome(owner, "UPDATE keyless SET n = 2") == "UPDATE 1", 30), "a table with no key is still published"
 
 
 @case
@@ -279,7 +296,7 @@ def a_slot_follows_the_checkpoints_and_a_gap_is_noticed():
         origin.ask("SELECT pg_replication_slot_advance(slot_name, pg_current_wal_lsn()) FROM pg_replication_slots")
         cluster.up()
         client = cluster.connect()
-        assert happens(lambda: "gap" in str(state(client)), 60), f"the source is {state(client)}"
+        expect_mirror(client, origin.owner(), "t")
 
 
 def number_of(position):
@@ -318,10 +335,8 @@ def transfers_stay_whole_while_both_sides_fail():
             assert happens(lambda: seen and seen[-1][3] > written, 120), f"after {after}, it is {state(client)}"
 
         def running_node():
-            [(port,)] = origin.ask("SELECT client_port FROM pg_stat_replication WHERE state <> 'startup'")
-            lines = [line.split() for line in pathlib.Path("/proc/net/tcp").read_text().splitlines()]
-            sockets = {f"socket:[{line[9]}]" for line in lines if line[1].endswith(f":{port:04X}")}
-            return next(node for node in cluster.nodes("query") if node["state"] != "down" and sockets & files_of(node))
+            [(name,)] = outcome(client, "SELECT node FROM silt.sources")
+            return next(node for node in cluster.nodes("query") if node["name"] == name)
 
         threads = [threading.Thread(target=transfer, args=[seed]) for seed in range(3)]
         try:
@@ -333,6 +348,9 @@ def transfers_stay_whole_while_both_sides_fail():
                 threads.append(threading.Thread(target=watch, args=[cluster.connect(at)]))
                 threads[-1].start()
             expect_progress("the copy")
+            for table in "accounts", "branches":
+                client.execute(f"ALTER SOURCE s RECOPY TABLE {table}")
+                expect_progress("another copy")
             paused = running_node()
             cluster.signal(paused, signal.SIGSTOP)
             expect_progress("a pause")
@@ -355,51 +373,56 @@ def transfers_stay_whole_while_both_sides_fail():
         print(len(seen), "snapshots of", max(found[3] for found in seen), "transfers")
 
 
-def files_of(node):
-    found = set()
-    for link in pathlib.Path(f"/proc/{node['pid']}/fd").iterdir():
-        with contextlib.suppress(OSError):
-            found.add(str(link.readlink()))
-    return found
-
-
 @case
-def a_lost_slot_another_timeline_and_too_much_for_one_commit_stop_a_source():
+def a_lost_slot_another_timeline_and_too_much_for_one_commit_are_mended():
     with Origin() as origin, Cluster("--set", "txn.max_transaction_bytes=4MiB") as cluster:
         owner, client = origin.owner(), cluster.connect()
         fill = "INSERT INTO @ SELECT i, repeat('x', 1000) FROM generate_series(1, 8000) i"
-
-        def create(name):
-            client.execute(f"CREATE SOURCE {name} FROM POSTGRES '{origin.url}' FOR TABLES ({name})")
-
-        def expect_stop(name, *words):
-            assert happens(lambda: state(client, name)[0] == "failed", 60), f"{name} is {state(client, name)}"
-            assert all(word in state(client, name)[1] for word in words), f"{name} says {state(client, name)}"
-
-        for name in "large", "grown", "slotless", "promoted":
+        for name in "large", "grown", "beside", "slotless":
             owner.execute(f"CREATE TABLE {name} (id int PRIMARY KEY, body text)")
         owner.execute(fill.replace("@", "large"))
-        create("large")
-        expect_stop("large", "first copy", "large")
-        assert outcome(client, "SELECT * FROM large") == "55000", "a part of the copy can be read"
-        for name in "grown", "slotless", "promoted":
-            create(name)
-            until(lambda name=name: state(client, name)[0] == "following")
-        owner.execute(fill.replace("@", "grown"))
-        expect_stop("grown", "position", 'table "grown"')
-        assert rows(client, "grown") == [], "a part of the transaction can be read"
+        client.execute(f"CREATE SOURCE s FROM POSTGRES '{origin.url}' FOR TABLES (large, grown, beside)")
+        client.execute(f"CREATE SOURCE slotless FROM POSTGRES '{origin.url}' FOR TABLES (slotless)")
+        seen = set()
+
+        def has_become(query, last):
+            seen.add(found := str(outcome(client, query)))
+            return found == last
+
+        until(lambda: has_become("SELECT count(*) FROM large", "[(8000,)]"))
+        owner.execute(fill.replace("@", "grown") + "; INSERT INTO beside VALUES (1)")
+        both = "SELECT (SELECT count(*) FROM grown), (SELECT count(*) FROM beside)"
+        assert happens(lambda: has_become(both, "[(8000, 1)]"), 90), f"it is {state(client)}"
+        assert seen <= {"55000", "[(8000,)]", "[(0, 0)]", "[(8000, 1)]"}, f"a part could be read: {seen}"
+        expect_mirror(client, owner, "large", "grown", "slotless")
+        assert happens(lambda: copied(client) == 16000, 10), f"it has copied {copied(client)} rows"
 
         cluster.silt("down")
         until(lambda: origin.ask("SELECT 1 FROM pg_replication_slots WHERE active") == [])
         origin.ask("""SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots, pg_publication_tables
             WHERE tablename = 'slotless' AND starts_with(slot_name, pubname)""")
+        owner.execute("INSERT INTO slotless VALUES (1)")
         cluster.up()
         client = cluster.connect()
-        expect_stop("slotless", "is gone")
-        pathlib.Path(origin.dir, "recovery.signal").touch()
-        origin.ask("ALTER SYSTEM SET restore_command = 'false'")
+        expect_mirror(client, owner, "slotless")
+
+        # The server goes back to a backup, and so to lower positions than the source has.
+        origin.stop()
+        subprocess.run(["cp", "-a", origin.dir, f"{cluster.dir}/backup"], check=True)
         origin.restart("fast")
-        expect_stop("promoted", "timeline 2")
+        origin.ask("DELETE FROM large WHERE id > 10; SELECT pg_switch_wal()")
+        expect_mirror(client, origin.owner(), "large")
+        origin.stop()
+        shutil.rmtree(origin.dir)
+        shutil.move(f"{cluster.dir}/backup", origin.dir)
+        pathlib.Path(origin.dir, "recovery.signal").touch()
+        with open(f"{origin.dir}/postgresql.conf", "a") as settings:
+            settings.write("restore_command = 'false'\n")
+        origin.restart("fast")
+        expect_mirror(client, origin.owner(), "large")
+        origin.ask("INSERT INTO beside VALUES (2)")
+        expect_mirror(client, origin.owner(), "beside", "slotless")
+        assert happens(lambda: len(leftovers(origin)) == 4, 30), f"PostgreSQL has {leftovers(origin)}"
 
 
 @case

@@ -61,6 +61,7 @@ impl LostCluster {
         if self.line.checkpoint().is_some_and(|last| last != self.point.checkpoint()) {
             return Err(refusal("the log made one more mark before it was shut out. Run the restore again"));
         }
+        self.point.hands_over_slots = true;
         self.point.bequeath(&self.store, self.epochs, random).await
     }
 }

@@ -18,6 +18,8 @@ pub struct RestorePoint {
     checkpoint: Checkpoint,
     manifest: Manifest,
     at: UnixMillis,
+    /// Whether the cluster that made it can never run again, so that its successor may follow its sources' slots.
+    pub(crate) hands_over_slots: bool,
 }
 
 impl RestorePoint {
@@ -43,7 +45,7 @@ impl RestorePoint {
         }
         // Before data version 16, a manifest did not say when its checkpoint began.
         let at = manifest.state.at.unwrap_or(present[&checkpoint.manifest]);
-        Ok(Self { checkpoint: checkpoint.clone(), manifest, at })
+        Ok(Self { checkpoint: checkpoint.clone(), manifest, at, hands_over_slots: false })
     }
 
     pub fn checkpoint(&self) -> &Checkpoint {
@@ -62,11 +64,15 @@ impl RestorePoint {
     /// Makes it the origin of a cluster with a new epoch, which takes over all the objects of `ancestors`. No log of theirs may be
     /// able to delete anything in this store. The last put decides, so a call that is cut short has no effect.
     pub async fn bequeath(self, store: &Store, ancestors: Vec<Epoch>, random: &Random) -> Result<()> {
-        let Self { checkpoint: Checkpoint { lsn, .. }, mut manifest, at } = self;
+        let Self { checkpoint: Checkpoint { lsn, .. }, mut manifest, at, hands_over_slots } = self;
         // Under an epoch that every successor sweeps, in case this one never comes to be.
         let folder = *ancestors.last().expect("some cluster made the checkpoint");
         let name = ObjectName::new(folder, Publisher::Checkpoint { lsn }, random.next_u64(), 0, "manifest");
         let (epoch, checkpoint) = (Epoch(random.next_u64()), Checkpoint { lsn, manifest: name.clone() });
+        if hands_over_slots {
+            let catalog = Arc::make_mut(&mut manifest.state.catalog);
+            catalog.sources.inherit(catalog.epoch, epoch);
+        }
         successor::begin(Arc::make_mut(&mut manifest.state.catalog), epoch, ancestors, checkpoint);
         manifest.state.at = Some(at);
         store.put(&name, manifest.encode().into()).await?;

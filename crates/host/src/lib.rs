@@ -15,6 +15,7 @@ pub mod memory;
 mod priority;
 mod random;
 pub mod rpc;
+pub mod sealing;
 pub mod simulated;
 pub mod stall;
 pub mod tls;

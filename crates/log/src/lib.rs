@@ -38,7 +38,9 @@ pub use self::maintenance::{
 };
 pub use self::node::{LogNode, check_store_features, count_restores, epoch_of, put_origin, read_origin};
 pub use self::record::{Feed, Record, Step};
-pub use self::report::{CacheReport, DeltaReport, DeltaUse, LoadPhase, LoadProgress, Progress, Report, Reports};
+pub use self::report::{
+    CacheReport, DeltaReport, DeltaUse, LoadPhase, LoadProgress, MirrorProgress, Progress, Report, Reports,
+};
 pub use self::settings::LogSettings;
 pub use self::snapshot::Snapshot;
 pub use self::state_machine::{CheckpointState, Limits, StateMachine, check_unchanged, open_load};

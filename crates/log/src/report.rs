@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::Member;
-use silt_core::{JobId, Lsn, NodeName, TableId};
+use silt_core::{ClusterTaskId, JobId, Lsn, NodeName, TableId, UnixMillis};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
@@ -23,6 +23,8 @@ pub struct Report {
     pub loads: Vec<(JobId, LoadProgress)>,
     /// Those of its loads in the catalog that it has given up, or that it began before a restart.
     pub ended_loads: Vec<JobId>,
+    /// The sources that it runs.
+    pub mirrors: Vec<(ClusterTaskId, MirrorProgress)>,
     /// From a delta node, once it has drawn level with the log after its start or its last full rebuild.
     pub delta: Option<DeltaReport>,
     /// From a delta node, always.
@@ -44,6 +46,7 @@ impl Report {
             incoming: Vec::new(),
             loads: Vec::new(),
             ended_loads: Vec::new(),
+            mirrors: Vec::new(),
             delta: None,
             progress: None,
             lacks_store: false,
@@ -101,6 +104,21 @@ impl DeltaUse {
         saved.is_none_or(|saved| {
             budgets(saved) != budgets(self) || (saved.applied < checkpoint_lsn && checkpoint_lsn <= self.applied)
         })
+    }
+}
+
+/// How far a source has got.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MirrorProgress {
+    /// Silt has all that the source's database committed before this time.
+    pub current_at: Option<UnixMillis>,
+    /// By the copy that is under way.
+    pub rows_copied: u64,
+}
+
+impl MirrorProgress {
+    pub fn lag_seconds(&self, now_micros: i64) -> Option<f64> {
+        self.current_at.map(|at| (now_micros / 1000 - at.0 as i64).max(0) as f64 / 1000.0)
     }
 }
 

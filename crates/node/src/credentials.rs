@@ -1,22 +1,25 @@
 //! What a query node lets clients in with, and the first password of the role `silt`.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use silt_core::access::{ADMIN_NAME, RoleId, Verifier};
 use silt_core::error::SqlState;
 use silt_core::{Error, ErrorKind};
+use silt_host::sealing::SealingKeys;
 use silt_log::{AccessDdl, CommitDelay, Ddl, RoleOption};
 use silt_postgres::ClientSecurity;
 use silt_txn::TransactionManager;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
-/// What a query node needs to let clients in.
+/// What a query node needs to let clients in, and to log in to sources.
 pub struct Credentials {
     pub clients: ClientSecurity,
     pub first_password: Option<FirstPassword>,
+    pub source_keys: Arc<SealingKeys>,
 }
 
 pub enum FirstPassword {

@@ -24,6 +24,7 @@ use silt_fold::Scheduler;
 use silt_fold::load::TableLoader;
 use silt_host::Host;
 use silt_host::rpc::Routes;
+use silt_host::sealing::SealingKeys;
 use silt_log::{LogClient, LogNode, TaskWorkers};
 use silt_query::{Engine, Fleet};
 use silt_scan::reader::TableReader;
@@ -72,6 +73,7 @@ pub struct QueryResources {
     pub external_stores: Arc<ExternalStores>,
     /// How many cores its loads may use, at a lower priority than queries.
     pub load_cores: usize,
+    pub source_keys: Arc<SealingKeys>,
 }
 
 impl Node {
@@ -141,13 +143,16 @@ impl Node {
         let loader = self.loader(log.clone(), resources.load_cores);
         silt_statements::serve_loads(&transactions, loader, resources.external_stores, routes);
         let (me, mut workers) = (self.member.clone(), TaskWorkers::default());
-        silt_source::add_worker(&mut workers, transactions.clone());
+        let alter_table: silt_source::AlterTable =
+            |transaction, ddl| silt_statements::apply_ddl(transaction, ddl).boxed();
+        let sources = silt_source::serve(&mut workers, transactions.clone(), resources.source_keys, alter_table);
         let keeper = engine.clone();
         let running = async move {
             tokio::select! {
                 biased;
                 never = reader.sweep() => never,
                 never = keeper.keep_rollups() => never,
+                never = sources => never,
                 never = log.keep_running_tasks(&me, workers) => never,
             }
         };

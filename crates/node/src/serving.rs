@@ -115,6 +115,7 @@ impl RunningNode {
             spill_folder: Some(self.folder.join("spill")),
             external_stores: self.external_stores.clone(),
             load_cores: self.memory.cores(),
+            source_keys: self.credentials.source_keys.clone(),
         };
         let mut routes = self.node.host.rpc.routes();
         let QueryRole { engine, fleet, transactions, running } =

@@ -3,7 +3,8 @@
 //! ```text
 //! D/ca.key     signs certificates; no node needs it
 //! D/ca.crt     what clients verify a node with
-//! D/NAME/      what a node is given as --certs: ca.crt, node.crt and node.key
+//! D/source.key encrypts the passwords of sources
+//! D/NAME/      what a node is given as --certs: ca.crt, node.crt, node.key and source.key
 //! ```
 
 use std::fs::{self, OpenOptions};
@@ -16,6 +17,7 @@ use chrono::{Datelike, TimeDelta, Utc};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
 };
+use silt_host::sealing::{SOURCE_KEY_FILE, SealingKeys};
 use silt_host::tls::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, NODE_NAME};
 
 const AUTHORITY_KEY_FILE: &str = "ca.key";
@@ -53,7 +55,12 @@ impl Certs {
         let key = KeyPair::generate()?;
         fs::write(folder.join(CERTIFICATE_FILE), params.signed_by(&key, &authority)?.pem())?;
         fs::copy(self.dir.join(AUTHORITY_FILE), folder.join(AUTHORITY_FILE))?;
-        write_key(&folder.join(KEY_FILE), &key)?;
+        write_key(&folder.join(KEY_FILE), &key.serialize_pem())?;
+        let source_key = self.dir.join(SOURCE_KEY_FILE);
+        if !source_key.exists() {
+            write_key(&source_key, &SealingKeys::generate()?)?;
+        }
+        fs::copy(source_key, folder.join(SOURCE_KEY_FILE))?;
 
         println!("Give nodes   --certs {}", folder.display());
         println!("Give clients sslmode=verify-full sslrootcert={}", self.dir.join(AUTHORITY_FILE).display());
@@ -73,7 +80,7 @@ impl Certs {
             return Ok(Issuer::new(params, key));
         }
         let key = KeyPair::generate()?;
-        write_key(&key_path, &key)?;
+        write_key(&key_path, &key.serialize_pem())?;
         fs::write(certificate_path, params.self_signed(&key)?.pem())?;
         Ok(Issuer::new(params, key))
     }
@@ -93,7 +100,7 @@ fn params(common_name: &str, hosts: Vec<String>, days: u16) -> Result<Certificat
 }
 
 /// Only its owner can read the file, and a key that exists is never replaced.
-fn write_key(path: &Path, key: &KeyPair) -> Result<()> {
+fn write_key(path: &Path, key: &str) -> Result<()> {
     let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
-    file.and_then(|mut file| file.write_all(key.serialize_pem().as_bytes())).with_context(|| path.display().to_string())
+    file.and_then(|mut file| file.write_all(key.as_bytes())).with_context(|| path.display().to_string())
 }

@@ -1,72 +1,92 @@
 //! Turns PostgreSQL's rows into steps of a transaction.
 //!
-//! Changes are gathered by key, so that many small transactions become one step for each table. An update leaves out the large
-//! values that it did not change. They come from the row that it replaced, which may have had another key.
+//! Most changes are encoded as they come. But an update leaves out the large values that it did not change, and those must be read from
+//! the row that it replaced, which may have had another key. From the first such update on, a table's changes are gathered by key, so that
+//! all those rows can be looked up together.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use silt_core::catalog::Table;
-use silt_core::error::SqlState;
-use silt_core::{ColumnType, Error, Result, row};
+use silt_core::catalog::{OriginTable, Table};
+use silt_core::change::Batch;
+use silt_core::{ColumnType, Datum, Error, Result, row};
 use silt_sql::types::TimeZone;
 use silt_txn::checks;
 use silt_txn::overlay::RowsByKey;
 use silt_txn::table_write::{TableWrite, keys_of};
 use silt_txn::values::rows::RowWriter;
+use silt_txn::values::syntax;
 use silt_txn::workspace::Workspace;
 
-use crate::connection::malformed;
-use crate::pgoutput::{SentRow, SentValue};
+use crate::postgres::connection::malformed;
+use crate::postgres::pgoutput::{SentRow, SentValue};
+use crate::run::{SourceRun, cannot_follow, table_in};
 
-/// One step of a transaction, made of rows of text.
-pub(crate) struct MirrorWrite {
+/// Encodes rows of text. Their columns are numbered as PostgreSQL sends them.
+pub(crate) struct MirrorRows {
     rows: RowWriter,
-    write: TableWrite,
+    /// The mirror's column for each.
+    targets: Vec<usize>,
+    /// The value of the mirror's first column, if that is a `shard_column`.
+    shard: Option<String>,
 }
 
-impl MirrorWrite {
-    pub fn new(workspace: &Workspace, table: &Arc<Table>) -> Self {
-        let columns = Vec::from_iter(0..table.schema.columns.len());
-        let rows = RowWriter::new(table, &columns, &TimeZone::utc(), &workspace.resources().settings);
-        Self { rows, write: TableWrite::new(table, None) }
+impl MirrorRows {
+    pub fn new(run: &SourceRun, mirror: &Arc<Table>, origin: &OriginTable) -> Result<Self> {
+        let shard = run.source.options.shard_column.as_ref().map(|_| run.source.name.clone());
+        let targets = match shard {
+            Some(_) => {
+                syntax::columns(mirror, origin.columns.iter().map(|column| &column.name)).map_err(Error::retry)?
+            }
+            None => Vec::from_iter(0..origin.columns.len()),
+        };
+        let given = Vec::from_iter(shard.iter().map(|_| 0).chain(targets.iter().copied()));
+        let rows = RowWriter::new(mirror, &given, &TimeZone::utc(), &run.node.manager.resources().settings);
+        Ok(Self { rows, targets, shard })
+    }
+
+    pub fn width(&self) -> usize {
+        self.targets.len()
     }
 
     pub fn set(&mut self, column: usize, text: Option<&[u8]>) -> Result<()> {
+        let column = self.targets[column];
         match text {
-            Some([b'[', ..]) if matches!(self.write.table.schema.columns[column].ty, ColumnType::Array(_)) => {
+            Some([b'[', ..]) if matches!(self.rows.table.schema.columns[column].ty, ColumnType::Array(_)) => {
                 Err(self.rows.at(Some(column), Error::unsupported("an array must begin at 1")))
             }
             Some(text) => self.rows.set_text(column, text),
             None => {
-                self.rows.set(column, silt_core::Datum::Null);
+                self.rows.set(column, Datum::Null);
                 Ok(())
             }
         }
     }
 
+    fn set_shard(&mut self) {
+        if let Some(shard) = &self.shard {
+            self.rows.set(0, Datum::Bytes(shard.as_bytes()));
+        }
+    }
+
     fn delete(&mut self, columns: &[usize], key: &[Bytes]) -> Result<()> {
         columns.iter().zip(key).try_for_each(|(&column, text)| self.set(column, Some(text)))?;
+        self.set_shard();
         self.rows.delete()
     }
 
-    pub async fn upsert(&mut self, workspace: &mut Workspace) -> Result<()> {
-        self.rows.upsert()?;
-        self.make_room(workspace).await
+    pub fn upsert(&mut self) -> Result<()> {
+        self.set_shard();
+        self.rows.upsert()
     }
 
-    async fn make_room(&mut self, workspace: &mut Workspace) -> Result<()> {
-        if self.rows.is_full() {
-            workspace.keep(&mut self.write, self.rows.take_batch()).await?;
-            tokio::task::yield_now().await;
-        }
-        Ok(())
+    pub fn is_full(&self) -> bool {
+        self.rows.is_full()
     }
 
-    pub async fn finish(mut self, workspace: &mut Workspace) -> Result<()> {
-        workspace.keep(&mut self.write, self.rows.take_batch()).await?;
-        checks::push(workspace, self.write).await.map(drop)
+    pub fn take_batch(&mut self) -> Batch {
+        self.rows.take_batch()
     }
 }
 
@@ -80,38 +100,69 @@ struct GatheredRow {
 }
 
 /// The changes to one table that the workspace does not have yet.
-pub(crate) struct GatheredChanges {
-    pub table: Arc<Table>,
+pub(crate) struct MirrorChanges {
+    origin: Arc<OriginTable>,
     key_columns: Vec<usize>,
-    /// `None` is a delete.
-    rows: HashMap<SentKey, Option<GatheredRow>>,
+    encoded: MirrorRows,
+    write: TableWrite,
+    /// They come after those that are encoded. `None` is a delete.
+    gathered: HashMap<SentKey, Option<GatheredRow>>,
 }
 
-impl GatheredChanges {
-    pub fn new(table: &Arc<Table>) -> Self {
-        let key_columns = table.schema.key.iter().filter_map(|&id| table.schema.index_of(id)).collect();
-        Self { table: table.clone(), key_columns, rows: HashMap::new() }
+impl MirrorChanges {
+    pub fn new(run: &SourceRun, mirror: &Arc<Table>, origin: &Arc<OriginTable>) -> Result<Self> {
+        Ok(Self {
+            origin: origin.clone(),
+            key_columns: (0..origin.columns.len()).filter(|&at| origin.columns[at].key_place.is_some()).collect(),
+            encoded: MirrorRows::new(run, mirror, origin)?,
+            write: TableWrite::new(mirror, None),
+            gathered: HashMap::new(),
+        })
     }
 
     fn key_of(&self, row: &SentRow) -> Result<SentKey> {
         let text = |&column: &usize| match &row[column] {
             SentValue::Text(text) => Ok(text.clone()),
-            _ => Err(Error::unsupported(format!("a change to table \"{}\" came without its key", self.table.name))),
+            _ => Err(cannot_follow(format!("a change to table \"{}\" came without its key", self.origin.name))),
         };
         self.key_columns.iter().map(text).collect()
     }
 
     fn row_is_missing(&self) -> Error {
-        let message = format!("table \"{}\" lacks a row that PostgreSQL has updated", self.table.name);
-        Error::invalid(SqlState::DATA_EXCEPTION, message)
+        cannot_follow(format!("table \"{}\" lacks a row that PostgreSQL has updated", self.origin.name))
     }
 
     pub fn add(&mut self, old: Option<SentRow>, new: Option<SentRow>) -> Result<()> {
-        if old.iter().chain(&new).any(|row| row.len() != self.table.schema.columns.len()) {
+        if old.iter().chain(&new).any(|row| row.len() != self.encoded.width()) {
             return Err(malformed());
         }
+        if self.reads_rows() || new.as_ref().is_some_and(|new| new.contains(&SentValue::Unchanged)) {
+            return self.gather(old, new);
+        }
+        if let Some(old) = old {
+            let key = self.key_of(&old)?;
+            if new.as_ref().map(|new| self.key_of(new)).transpose()?.is_none_or(|new_key| new_key != key) {
+                self.encoded.delete(&self.key_columns, &key)?;
+            }
+        }
+        new.map_or(Ok(()), |new| self.upsert(&new, &[]))
+    }
+
+    fn upsert(&mut self, values: &SentRow, stored: &[Datum<'_>]) -> Result<()> {
+        let out = &mut self.encoded;
+        for (column, value) in values.iter().enumerate() {
+            match value {
+                SentValue::Null => out.set(column, None)?,
+                SentValue::Text(text) => out.set(column, Some(text))?,
+                SentValue::Unchanged => out.rows.set(out.targets[column], stored[out.targets[column]]),
+            }
+        }
+        out.upsert()
+    }
+
+    fn gather(&mut self, old: Option<SentRow>, new: Option<SentRow>) -> Result<()> {
         let old_key = self.key_of(old.as_ref().or(new.as_ref()).ok_or_else(malformed)?)?;
-        let replaced = self.rows.insert(old_key.clone(), None);
+        let replaced = self.gathered.insert(old_key.clone(), None);
         let Some(mut values) = new else { return Ok(()) };
         for (&column, text) in self.key_columns.iter().zip(&old_key) {
             if values[column] == SentValue::Unchanged {
@@ -128,42 +179,68 @@ impl GatheredChanges {
                 replaced.stored_as
             }
         };
-        self.rows.insert(self.key_of(&values)?, Some(GatheredRow { values, stored_as }));
+        self.gathered.insert(self.key_of(&values)?, Some(GatheredRow { values, stored_as }));
         Ok(())
     }
 
-    /// Moves the changes to the workspace. No read set is needed, since nobody else may write to the table.
-    pub async fn write(self, workspace: &mut Workspace) -> Result<()> {
-        let (mut out, mut wanted) =
-            (MirrorWrite::new(workspace, &self.table), MirrorWrite::new(workspace, &self.table));
+    /// If so, every earlier commit must have finished before [`Self::write`].
+    pub fn reads_rows(&self) -> bool {
+        !self.gathered.is_empty()
+    }
+
+    /// Moves the changes to the workspace. No read set is needed, since nobody else may write these rows.
+    pub async fn write(mut self, run: &SourceRun, workspace: &mut Workspace) -> Result<()> {
+        let (gathered, origin, id) = (std::mem::take(&mut self.gathered), self.origin.clone(), self.write.table.id);
+        self.push(workspace).await?;
+        if gathered.is_empty() {
+            return Ok(());
+        }
+        // The next snapshot has the earlier commits. Another shard may have altered the table by then.
+        workspace.forget_view();
+        let mirror = table_in(workspace, id).await?;
+        let wanted = MirrorRows::new(run, &mirror, &origin)?;
+        Box::pin(Self::new(run, &mirror, &origin)?.write_gathered(workspace, gathered, wanted)).await
+    }
+
+    async fn write_gathered(
+        mut self,
+        workspace: &mut Workspace,
+        gathered: HashMap<SentKey, Option<GatheredRow>>,
+        mut wanted: MirrorRows,
+    ) -> Result<()> {
         // Deletes come first, because two texts can be one key, as 1.0 and 1.00 are.
-        for (key, row) in &self.rows {
+        for (key, row) in &gathered {
             match row {
-                None => out.delete(&self.key_columns, key)?,
+                None => self.encoded.delete(&self.key_columns, key)?,
                 Some(GatheredRow { stored_as: Some(key), .. }) => wanted.delete(&self.key_columns, key)?,
                 Some(_) => {}
             }
-            out.make_room(workspace).await?;
         }
-        let keys = keys_of(&wanted.rows.take_batch())?;
+        let (keys, mirror) = (keys_of(&wanted.take_batch())?, self.write.table.clone());
         let snapshot = workspace.snapshot().await?;
-        let mut stored_rows = RowsByKey::new(workspace.writes().len(), &self.table, &snapshot, &keys);
-        for GatheredRow { values, stored_as } in self.rows.values().flatten() {
+        let mut stored_rows = RowsByKey::new(workspace.writes().len(), &mirror, &snapshot, &keys);
+        for GatheredRow { values, stored_as } in gathered.values().flatten() {
             let (stored_row, mut stored);
             stored = Vec::new();
             if stored_as.is_some() {
                 stored_row = stored_rows.next(workspace.overlay()).await?.row.ok_or_else(|| self.row_is_missing())?;
-                row::decode(&self.table.schema, &stored_row, &mut stored)?;
+                row::decode(&mirror.schema, &stored_row, &mut stored)?;
             }
-            for (column, value) in values.iter().enumerate() {
-                match value {
-                    SentValue::Null => out.set(column, None)?,
-                    SentValue::Text(text) => out.set(column, Some(text))?,
-                    SentValue::Unchanged => out.rows.set(column, stored[column]),
-                }
-            }
-            out.upsert(workspace).await?;
+            self.upsert(values, &stored)?;
+            self.make_room(workspace).await?;
         }
-        out.finish(workspace).await
+        self.push(workspace).await
+    }
+
+    pub async fn make_room(&mut self, workspace: &mut Workspace) -> Result<()> {
+        if self.encoded.is_full() {
+            Box::pin(workspace.keep(&mut self.write, self.encoded.take_batch())).await?;
+        }
+        Ok(())
+    }
+
+    async fn push(mut self, workspace: &mut Workspace) -> Result<()> {
+        workspace.keep(&mut self.write, self.encoded.take_batch()).await?;
+        checks::push(workspace, self.write).await.map(drop)
     }
 }

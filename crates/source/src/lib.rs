@@ -1,22 +1,29 @@
-//! Mirrors the tables of a PostgreSQL database: one copy from a slot's snapshot, and then that slot's changes.
+//! Mirrors the tables of a PostgreSQL database: a copy from a slot's snapshot, and then the slot's changes.
 //!
 //! ```text
-//! CREATE SOURCE ─▶ inspect ─▶ one commit: the tables, the source and its task. PostgreSQL is only read.
-//! the task      ─▶ copy    ─▶ one commit: every row, and the slot's first position
-//!               ─▶ follow  ─▶ a commit for each group of whole transactions, with the position of the last
+//! CREATE SOURCE ─▶ manage ─▶ one commit: the tables, the source and its task. PostgreSQL is only read.
+//! the task ─┬────▶ copy   ─▶ many commits to hidden tables, and one that puts those in place, with the snapshot's position
+//!           │      follow ─▶ a commit for each group of whole transactions, with the position of the last
+//!           └──────── a table has changed in a way that its log does not tell, so it is copied again
 //! ```
 //!
-//! An error of the kind `Invalid` stops a source for good. After any other, it starts again from its committed position.
+//! An error of the kind `Invalid` stops a source until it is altered. After any other, it starts again from its committed position.
 
+mod apply;
 mod changes;
-mod connection;
+mod columns;
 mod copy;
-mod create;
+mod copy_rows;
 mod follow;
-mod inspect;
-mod pgoutput;
+mod look;
+mod manage;
+mod node;
+mod postgres;
 mod run;
+mod shards;
 mod task;
+mod verdict;
 
-pub use self::create::{NewSource, create_source};
-pub use self::task::add_worker;
+pub use self::manage::{NewSource, OriginName, add_table, create_source, reconnect};
+pub use self::node::AlterTable;
+pub use self::task::serve;

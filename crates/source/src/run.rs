@@ -1,102 +1,200 @@
-//! One run of a source's task: its claim, its position, and the checks that copying and following share.
+//! One run of a source's task: its claim, its position, and how it commits.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use silt_core::access::RoleId;
-use silt_core::catalog::{DatabaseSource, TaskClaim};
-use silt_core::error::SqlState;
-use silt_core::{Error, Result};
-use silt_log::ddl::SourceDdl;
-use silt_log::{CommitDelay, Ddl, LogClient, SourcePosition};
-use silt_txn::{Transaction, TransactionManager};
+use silt_core::catalog::{DatabaseSource, OriginTable, SourceState, Table, TaskClaim};
+use silt_core::error::{ErrorKind, SqlState};
+use silt_core::{Error, Result, TableId, UnixMillis};
+use silt_log::ddl::{SourceDdl, SourceEvent};
+use silt_log::{Alteration, CommitDelay, Ddl, MirrorProgress, SourcePosition};
+use silt_txn::Transaction;
+use silt_txn::workspace::Workspace;
 
-use crate::connection::OriginConnection;
-use crate::inspect;
+use crate::node::SourceNode;
+use crate::postgres::address::OriginAddress;
+use crate::postgres::connection::OriginConnection;
+use crate::postgres::inspect;
+use crate::postgres::slot::RunSlots;
+use crate::shards;
 
+const RESEND_PAUSE: Duration = Duration::from_millis(500);
+const MAX_RESENDS: u32 = 1200;
+
+#[derive(Clone)]
 pub(crate) struct SourceRun {
-    pub manager: TransactionManager,
+    pub node: Arc<SourceNode>,
     pub claim: TaskClaim,
-    /// As the catalog has it. Only this run can change it, other than by ending the run.
-    pub source: DatabaseSource,
+    /// As the catalog has it, or will after the open transaction. Only this run can change it, other than by ending the run.
+    pub source: Arc<DatabaseSource>,
     /// Silt has every transaction that PostgreSQL committed before this.
     pub position: u64,
 }
 
-/// An error that stops the source for good.
+/// Tables that need a new copy, by their places among the source's.
+pub(crate) struct StaleTables {
+    pub places: Vec<usize>,
+    pub why: String,
+}
+
+/// Why a source cannot simply go on.
+pub(crate) enum SourceSetback {
+    Stale(StaleTables),
+    Error(Error),
+}
+
+impl From<Error> for SourceSetback {
+    fn from(error: Error) -> Self {
+        Self::Error(error)
+    }
+}
+
+/// An error that stops the source until it is altered.
 pub(crate) fn cannot_follow(why: impl ToString) -> Error {
     Error::invalid(SqlState::DATA_EXCEPTION, why)
 }
 
+pub(crate) async fn table_in(workspace: &mut Workspace, id: TableId) -> Result<Arc<Table>> {
+    workspace.catalog().await?.tables.get(&id).cloned().ok_or_else(|| Error::retry("the source has been altered"))
+}
+
 impl SourceRun {
-    pub fn log(&self) -> &LogClient {
-        self.manager.resources().engine.log()
+    /// Its catalog is the one that the node knows, which saves a round trip. The log refuses rows of a schema that is out of date.
+    pub async fn begin(&self) -> Result<Transaction> {
+        let mut transaction = self.node.manager.begin(RoleId::ADMIN, CommitDelay::Off).with_claim(self.claim);
+        let workspace = transaction.workspace();
+        workspace.move_to(self.node.log().latest()).await?;
+        workspace.begin_statement(&[], &Arc::default());
+        Ok(transaction)
     }
 
-    pub fn begin(&self) -> Transaction {
-        let mut transaction = self.manager.begin(RoleId::ADMIN, CommitDelay::Off).with_claim(self.claim);
-        transaction.workspace().begin_statement(&[], &Arc::default());
-        transaction
+    pub fn set_position(&self, transaction: &mut Transaction, position: u64) {
+        if position > self.position {
+            let name = self.source.position_name();
+            transaction.set_source(SourcePosition { name, sequence: position, previous: Some(self.position) });
+        }
     }
 
-    pub async fn commit(&mut self, mut transaction: Transaction, position: u64) -> Result<()> {
-        let name = self.source.position_name();
-        transaction.set_source(SourcePosition { name, sequence: position, previous: Some(self.position) });
+    pub async fn add_event(&self, transaction: &mut Transaction, event: SourceEvent) -> Result<()> {
+        transaction.workspace().push_ddl(Ddl::Source(SourceDdl::Note(self.claim.task, event))).await.map(drop)
+    }
+
+    pub async fn alter(
+        &self,
+        transaction: &mut Transaction,
+        table: TableId,
+        alterations: Vec<Alteration>,
+    ) -> Result<()> {
+        if alterations.is_empty() {
+            return Ok(());
+        }
+        let name = table_in(transaction.workspace(), table).await?.name.clone();
+        let place = format!("following a change to the columns of {name}");
+        let altered =
+            (self.node.alter_table)(transaction, Ddl::AlterTable { name, if_exists: false, alterations }).await;
+        altered.map(drop).map_err(|error| error.context(place))
+    }
+
+    /// Gives a table that other shards feed the columns that this one needs.
+    pub async fn alter_shared(
+        &self,
+        transaction: &mut Transaction,
+        table: TableId,
+        origin: &OriginTable,
+        shard_column: &str,
+    ) -> Result<()> {
+        transaction.catalog().await?;
+        let additions = shards::additions(&*table_in(transaction.workspace(), table).await?, origin, shard_column)?;
+        // Another shard may have made the same change just now.
+        let has_lost_race = |error: &Error| error.sql_state() == SqlState::DUPLICATE_COLUMN;
+        self.alter(transaction, table, additions)
+            .await
+            .map_err(|it| if has_lost_race(&it) { Error::retry(it) } else { it })
+    }
+
+    /// Commits a transaction that has DDL, and waits until this node's catalog shows it.
+    pub async fn commit_ddl(&mut self, mut transaction: Transaction, position: u64) -> Result<()> {
+        self.set_position(&mut transaction, position);
         transaction.commit().await?;
         self.position = position;
+        let catalog = self.node.log().snapshot().await?.catalog;
+        catalog.tasks.check(self.claim)?;
+        self.source = catalog.sources.by_task[&self.claim.task].clone();
         Ok(())
     }
 
-    pub async fn define(&self, ddl: SourceDdl) -> Result<()> {
-        let mut transaction = self.begin();
-        transaction.workspace().push_ddl(Ddl::Source(ddl)).await?;
-        transaction.commit().await
+    pub async fn note(&mut self, event: SourceEvent) -> Result<()> {
+        let mut transaction = self.begin().await?;
+        self.add_event(&mut transaction, event).await?;
+        self.commit_ddl(transaction, self.position).await
     }
 
-    /// Shows this in `silt.sources`.
-    pub async fn report(&mut self, error: Option<String>, has_failed: bool) -> Result<()> {
-        if self.source.error != error || has_failed {
-            self.define(SourceDdl::Report { task: self.claim.task, error: error.clone(), has_failed }).await?;
-            self.source.error = error;
+    /// Shows this in `silt.sources`. It may be called while another transaction is open.
+    pub async fn report(&mut self, state: SourceState, error: Option<String>) -> Result<()> {
+        let is_held_up = error.is_some() || state != SourceState::Running;
+        let current_at = self.progress(|progress| progress.current_at).filter(|_| is_held_up);
+        if self.source.state == state
+            && self.source.error == error
+            && self.source.current_at.is_some() == current_at.is_some()
+        {
+            return Ok(());
         }
+        let mut transaction = self.begin().await?;
+        self.add_event(&mut transaction, SourceEvent::Report { state, error: error.clone(), current_at }).await?;
+        transaction.commit().await?;
+        let source = Arc::make_mut(&mut self.source);
+        source.state = state;
+        source.error = error;
+        source.current_at = current_at;
         Ok(())
     }
 
-    /// Connects to a server that is still the one of `CREATE SOURCE`, and that Silt can still do no harm.
-    pub async fn connect(&self) -> Result<OriginConnection> {
-        let known = &self.source.origin;
-        let mut origin = OriginConnection::for_replication(&known.url).await?;
-        let history = inspect::history(&mut origin).await?;
-        if history != known.history {
-            return Err(cannot_follow(format!("the server was {}, and is now {history}", known.history)));
-        }
-        self.check_harmless(&mut origin).await.map(|()| origin)
+    pub fn progress<T>(&self, change: impl FnOnce(&mut MirrorProgress) -> T) -> T {
+        self.node.log().mirrors().with(self.claim.task, change)
+    }
+
+    pub fn note_current(&self, at: Option<UnixMillis>) {
+        self.progress(|progress| progress.current_at = progress.current_at.max(at));
+    }
+
+    pub fn now(&self) -> UnixMillis {
+        UnixMillis(self.node.manager.now_micros() as u64 / 1000)
+    }
+
+    pub fn address(&self) -> Result<OriginAddress> {
+        OriginAddress::unseal(&self.source.server, &self.node.keys)
+    }
+
+    pub fn slots(&self) -> RunSlots {
+        let restores = self.node.log().latest().catalog.restores();
+        RunSlots { publication: self.source.publication.clone(), restores, generation: self.claim.generation }
+    }
+
+    /// The schema and name in PostgreSQL of each table.
+    pub fn names(&self) -> Vec<[String; 2]> {
+        self.source.tables.iter().map(|table| [table.origin.schema.clone(), table.origin.name.clone()]).collect()
     }
 
     /// The source waits, unconnected, until the server's settings are put right.
     pub async fn check_harmless(&self, origin: &mut OriginConnection) -> Result<()> {
-        let dangers = inspect::dangers(origin, self.source.origin.allows_unlimited_wal).await?;
+        let dangers = inspect::dangers(origin, self.source.options.allows_unlimited_wal).await?;
         if dangers.is_empty() { Ok(()) } else { Err(Error::retry(dangers.join("; "))) }
     }
+}
 
-    pub async fn check_tables(&self, origin: &mut OriginConnection) -> Result<()> {
-        let tables = &self.source.origin.tables;
-        let found = inspect::describe(origin, &Vec::from_iter(tables.iter().map(|table| table.oid))).await?;
-        let change = tables.iter().find_map(|table| inspect::change_in(table, found.get(&table.oid)));
-        change.map_or(Ok(()), |change| Err(cannot_follow(change)))
+/// Commits rows that may safely be sent twice. It waits out backpressure and elections, since starting over would cost far more.
+pub(crate) async fn commit_patiently(transaction: Transaction) -> Result<()> {
+    let (mut workspace, mut commit) = transaction.begin_commit();
+    let may_pass =
+        |error: &Error| matches!(error.kind, ErrorKind::OverBudget | ErrorKind::Retry | ErrorKind::OutcomeUnknown);
+    for _ in 0..MAX_RESENDS {
+        match commit.attempt(&mut workspace).await {
+            Err(error) if may_pass(&error) => metrics::counter!("silt_source_resends_total").increment(1),
+            outcome => return outcome.map(drop),
+        }
+        workspace.writes_mut().table_writes_mut().for_each(|write| write.staged = None);
+        tokio::time::sleep(RESEND_PAUSE).await;
     }
-
-    /// Each run that copies makes a slot of its own, so that a run which was paused cannot remove a later one's.
-    pub fn own_slot(&self) -> String {
-        format!("{}_{}", self.source.origin.publication, self.claim.generation)
-    }
-
-    /// Ends the connections of earlier runs, and drops their slots, except the one to `keep`.
-    pub async fn clear_earlier_runs(&self, origin: &mut OriginConnection, keep: &str) -> Result<()> {
-        let earlier = format!(
-            "FROM pg_replication_slots WHERE substring(slot_name FROM '^{}_([0-9]+)$')::numeric < {}",
-            self.source.origin.publication, self.claim.generation
-        );
-        origin.execute(&format!("SELECT pg_terminate_backend(active_pid, 5000) {earlier} AND active")).await?;
-        origin.execute(&format!("SELECT pg_drop_replication_slot(slot_name) {earlier} AND slot_name <> '{keep}'")).await
-    }
+    commit.attempt(&mut workspace).await.map(drop)
 }

@@ -1,63 +1,70 @@
 //! The cluster task of a source, from its first copy until it has been dropped.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 
-use silt_core::catalog::{DatabaseSource, SourceState, TaskClaim};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use silt_core::catalog::{SourceState, TaskClaim};
 use silt_core::error::{ErrorKind, SqlState};
 use silt_core::{Error, Result};
-use silt_log::TaskWorkers;
-use silt_log::ddl::SourceDdl;
+use silt_host::sealing::SealingKeys;
+use silt_log::ddl::{SourceDdl, SourceEvent};
+use silt_log::{Ddl, TaskWorkers};
 use silt_txn::TransactionManager;
 
-use crate::connection::{OriginConnection, position_text};
 use crate::copy::copy;
 use crate::follow::follow;
-use crate::run::{SourceRun, cannot_follow};
+use crate::node::{AlterTable, SourceNode};
+use crate::postgres::connection::{OriginConnection, position_text};
+use crate::postgres::inspect::{ServerIdentity, identify};
+use crate::postgres::slot;
+use crate::run::{SourceRun, SourceSetback, StaleTables, cannot_follow};
 
-pub fn add_worker(workers: &mut TaskWorkers, manager: TransactionManager) {
-    workers.add(SourceDdl::TASK_KIND, move |claim| work(manager.clone(), claim));
+/// Lets this query node run sources. It must keep polling what this returns.
+pub fn serve(
+    workers: &mut TaskWorkers,
+    manager: TransactionManager,
+    keys: Arc<SealingKeys>,
+    alter_table: AlterTable,
+) -> BoxFuture<'static, Infallible> {
+    let keys = manager.resources().source_keys.get_or_init(|| keys).clone();
+    let node = Arc::new(SourceNode::new(manager, keys, alter_table));
+    let surveying = node.clone().keep_surveying();
+    workers.add(SourceDdl::TASK_KIND, move |claim| work(node.clone(), claim));
+    surveying.boxed()
 }
 
-async fn work(manager: TransactionManager, claim: TaskClaim) -> Result<()> {
-    let log = manager.resources().engine.log().clone();
-    let catalog = log.snapshot().await?.catalog;
-    let Some(source) = catalog.sources.by_task.get(&claim.task) else { return Ok(()) };
+async fn work(node: Arc<SourceNode>, claim: TaskClaim) -> Result<()> {
+    let catalog = node.log().snapshot().await?.catalog;
+    let Some(source) = catalog.sources.by_task.get(&claim.task).cloned() else { return Ok(()) };
+    let owns_slot = catalog.epoch == source.epoch;
+    drop(catalog);
     let name = source.position_name();
-    let position = log.sources().await?.iter().find(|(it, _)| *it == name).map_or(0, |(_, position)| *position);
-    let mut run = SourceRun { manager, claim, source: DatabaseSource::clone(source), position };
-    let is_restored = catalog.epoch != source.origin.epoch;
-    let error = match source.state {
-        // DROP SOURCE ends this run.
-        SourceState::Failed => return std::future::pending().await,
-        SourceState::Dropping if is_restored => return run.define(SourceDdl::Forget { task: claim.task }).await,
-        SourceState::Dropping => match clean_up(&run).await {
-            Ok(()) => return Ok(()),
-            Err(error) => Error::retry(error.context("its slot is not dropped yet")),
-        },
-        SourceState::Running if is_restored => {
-            let name = &source.origin.publication;
-            cannot_follow(format!(
-                "this cluster was restored, and DROP SOURCE will leave the original's slot, which holds PostgreSQL's log. Unless \
-                 the original still runs, drop publication {name} there, and the slot whose name begins with that"
-            ))
+    let position = node.log().sources().await?.iter().find(|(it, _)| *it == name).map_or(0, |(_, position)| *position);
+    let mut run = SourceRun { node, claim, source, position };
+    run.progress(|progress| progress.rows_copied = 0);
+    run.note_current(run.source.current_at);
+    match run.source.state {
+        SourceState::Dropping => return clean_up(&mut run, owns_slot).await,
+        SourceState::Failed => {}
+        _ if !owns_slot => {
+            let why = "this cluster is a copy of another, which may still use the slot. ALTER SOURCE … RESUME makes a new slot, \
+                       and copies the tables again";
+            run.report(SourceState::Paused, Some(why.into())).await?;
         }
+        SourceState::Paused => run.report(SourceState::Paused, None).await?,
         SourceState::Running => {
-            let Err(error) = mirror(&mut run).await;
-            error
+            let Err(error) = mirror(&mut run).boxed().await;
+            run.progress(|progress| progress.rows_copied = 0);
+            if !is_lasting(&error) {
+                run.report(SourceState::Running, Some(error.message.clone())).await?;
+                return Err(error);
+            }
+            stop(&mut run, &error).await?;
         }
-    };
-    if !is_lasting(&error) {
-        run.report(Some(error.message.clone()), false).await?;
-        return Err(error);
     }
-    let place = match run.position {
-        0 => "before its first copy was in".to_owned(),
-        position => format!("at position {}", position_text(position)),
-    };
-    let remedy = "Put that right, then run DROP SOURCE, drop its tables, and create it again.";
-    let message = format!("stopped {place}: {error}. {remedy}");
-    tracing::error!(source = source.name, "a source has {message}");
-    run.report(Some(message), true).await?;
+    // ALTER SOURCE or DROP SOURCE ends this run.
     std::future::pending().await
 }
 
@@ -67,17 +74,84 @@ fn is_lasting(error: &Error) -> bool {
     matches!(error.kind, ErrorKind::Invalid(code) if !passing(code))
 }
 
-async fn mirror(run: &mut SourceRun) -> Result<Infallible> {
-    let first = match run.source.copy.clone() {
-        Some(first) => first,
-        None => copy(run).await?,
+async fn stop(run: &mut SourceRun, error: &Error) -> Result<()> {
+    let place = match run.position {
+        0 => "before its copy was in".to_owned(),
+        position => format!("at position {}", position_text(position)),
     };
-    follow(run, &first).await
+    let remedy = "Put that right, and run ALTER SOURCE with RESUME, or with RECOPY TABLE to skip a table's changes so far. \
+                  With DROP TABLE, the source goes on without that table.";
+    let message = format!("stopped {place}: {error}. {remedy}");
+    tracing::error!(source = run.source.name, "a source has {message}");
+    run.report(SourceState::Failed, Some(message)).await
 }
 
-async fn clean_up(run: &SourceRun) -> Result<()> {
-    let origin = &mut OriginConnection::for_sql(&run.source.origin.url).await?;
-    run.clear_earlier_runs(origin, "").await?;
-    origin.execute(&format!("DROP PUBLICATION IF EXISTS {}", run.source.origin.publication)).await?;
-    run.define(SourceDdl::Forget { task: run.claim.task }).await
+async fn mirror(run: &mut SourceRun) -> Result<Infallible> {
+    loop {
+        let (stream, timeline) = connect(run).await?;
+        let outcome = match run.source.needs_copy() {
+            true => copy(run, stream, timeline).boxed().await,
+            false => follow(run, stream).boxed().await.map(|never| match never {}),
+        };
+        match outcome {
+            Ok(()) => {}
+            Err(SourceSetback::Error(error)) => return Err(error),
+            Err(SourceSetback::Stale(StaleTables { places, why })) => {
+                start_over(run, SourceEvent::Stale(places), &why).await?
+            }
+        }
+    }
+}
+
+async fn start_over(run: &mut SourceRun, event: SourceEvent, why: &str) -> Result<()> {
+    let message = format!("copying again after position {}, because {why}", position_text(run.position));
+    tracing::warn!(source = run.source.name, "a source is {message}");
+    metrics::counter!("silt_source_recopies_total").increment(1);
+    run.note(event).await?;
+    run.report(SourceState::Running, Some(message)).await
+}
+
+/// Connects to the source's own database, and gives up a slot that cannot be followed. Also returns the server's timeline.
+async fn connect(run: &mut SourceRun) -> Result<(OriginConnection, String)> {
+    let mut origin = OriginConnection::for_replication(&run.address()?).await?;
+    let ServerIdentity { identity, timeline } = identify(&mut origin).await?;
+    if identity != run.source.server.identity {
+        let known = &run.source.server.identity;
+        return Err(cannot_follow(format!(
+            "its URL led to {known}, and now leads to {identity}: if that is meant, give it again by ALTER SOURCE … CONNECTION"
+        )));
+    }
+    run.check_harmless(&mut origin).await?;
+    if let Some(known) = run.source.slot.clone() {
+        let flaw = match known.timeline == timeline {
+            true => slot::flaw_of(&mut origin, &known.name, run.position).await?,
+            false => Some(format!("the server has moved to timeline {timeline}")),
+        };
+        if let Some(flaw) = flaw {
+            // It did not outlast its own copy, and another would fare no better.
+            if known.name == run.slots().own() {
+                return Err(cannot_follow(flaw));
+            }
+            start_over(run, SourceEvent::SlotAbandoned, &flaw).await?;
+            run.position = 0;
+        }
+    }
+    run.slots().clear(&mut origin, run.source.slot.as_ref().map_or("", |slot| &slot.name)).await?;
+    Ok((origin, timeline))
+}
+
+async fn clean_up(run: &mut SourceRun, owns_slot: bool) -> Result<()> {
+    let remove = async {
+        let origin = &mut OriginConnection::for_sql(&run.address()?).await?;
+        run.slots().clear(origin, "").await?;
+        origin.execute(&format!("DROP PUBLICATION IF EXISTS {}", run.source.publication)).await
+    };
+    if owns_slot && let Err(error) = remove.await {
+        let error = error.context("its slot is not dropped yet");
+        run.report(SourceState::Dropping, Some(error.message.clone())).await?;
+        return Err(error);
+    }
+    let mut transaction = run.begin().await?;
+    transaction.workspace().push_ddl(Ddl::Source(SourceDdl::Forget(run.claim.task))).await?;
+    transaction.commit().await
 }

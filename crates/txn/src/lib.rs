@@ -90,6 +90,7 @@ impl TransactionManager {
             budgets: Budgets::new(&settings),
             settings,
             objects: Default::default(),
+            source_keys: Default::default(),
         }))
     }
 

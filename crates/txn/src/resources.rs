@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use silt_core::access::RoleId;
 use silt_fold::load::TableLoader;
 use silt_host::Host;
+use silt_host::sealing::SealingKeys;
 use silt_query::Engine;
 use silt_store::ExternalStores;
 
@@ -21,6 +22,8 @@ pub struct Resources {
     pub(crate) sequences: Arc<NodeSequences>,
     /// Without it, `COPY` can use no object storage.
     pub objects: Arc<OnceLock<ObjectAccess>>,
+    /// Without them, a source can have no password.
+    pub source_keys: OnceLock<Arc<SealingKeys>>,
 }
 
 impl Resources {

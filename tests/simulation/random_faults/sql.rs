@@ -76,7 +76,8 @@ pub async fn start(
     let reader = node.open_reader(log.clone(), Path::new("")).await;
     reader.lend_to_peers(routes, u64::MAX);
     let external_stores = Arc::new(ExternalStores::new(Vec::new(), "", node.settings.store.clone()).unwrap());
-    let resources = QueryResources { spill_folder: None, external_stores, load_cores: 1 };
+    let resources =
+        QueryResources { spill_folder: None, external_stores, load_cores: 1, source_keys: Default::default() };
     let QueryRole { engine, transactions, running, .. } =
         node.start_query(log, reader.clone(), resources, routes).unwrap();
     for index in CLIENTS {

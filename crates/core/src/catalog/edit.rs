@@ -165,6 +165,8 @@ pub enum Edit {
     Task(ClusterTaskEdit),
     SetForeignKeys(ForeignKeys),
     Source(SourceEdit),
+    /// Gives each of two tables the other's name. Views, privileges and comments stay with the names.
+    ExchangeNames(TableId, TableId),
 }
 
 impl Catalog {
@@ -245,6 +247,12 @@ impl Catalog {
                     Arc::make_mut(&mut self.access).last_revocation = Some(lsn);
                 }
                 self.rename(renamed)
+            }
+            &Edit::ExchangeNames(one, other) => {
+                for (id, name) in [(one, self.tables[&other].name.clone()), (other, self.tables[&one].name.clone())] {
+                    self.names.insert(name.clone(), Relation::Table(id));
+                    Arc::make_mut(&mut self.tables[&id]).name = name;
+                }
             }
             Edit::Annotate { name, annotations } => {
                 self.annotations.insert(name.clone(), annotations.clone());

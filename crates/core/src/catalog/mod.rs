@@ -40,10 +40,10 @@ pub use self::namespace::{Namespace, Namespaces, UnusedSequence};
 pub use self::relation::{Annotations, OnCommit, View};
 pub use self::roster::{Duty, NextRoster, ReplicaGroup, Roster, Rosters};
 pub use self::rules::Rules;
-pub use self::search_path::{SearchPath, TemporarySchema, refuse_system_schema};
+pub use self::search_path::{COPIES_SCHEMA, SearchPath, TemporarySchema, refuse_system_schema};
 pub use self::source::{
-    DatabaseSource, DatabaseSources, FirstCopy, OriginColumn, OriginTable, SecretUrl, SourceEdit, SourceOrigin,
-    SourceState,
+    DatabaseSource, DatabaseSources, MirrorState, MirroredTable, OriginColumn, OriginPartition, OriginTable,
+    SourceEdit, SourceOptions, SourceServer, SourceSlot, SourceState,
 };
 pub use self::tablet::{Job, JobOutput, Split, Tablet};
 use crate::access::Access;

@@ -75,9 +75,9 @@ impl SearchPath {
         self.temporary.as_ref().map(|temporary| &*temporary.name)
     }
 
-    /// Whether the schema holds the temporary tables of another session.
+    /// Whether the schema holds the temporary tables of another session, or the unfinished copies of sources.
     pub fn hides(&self, schema: &str) -> bool {
-        is_temporary_schema(schema) && self.own_temporary() != Some(schema)
+        schema == COPIES_SCHEMA || (is_temporary_schema(schema) && self.own_temporary() != Some(schema))
     }
 
     /// The listed schemas that exist and that the role may use, in order.
@@ -160,6 +160,9 @@ impl SearchPath {
         self.own_temporary().ok_or_else(|| Error::unsupported("only a session can have temporary tables"))
     }
 }
+
+/// The schema of the tables that sources are filling. It is no namespace, so no statement can name them.
+pub const COPIES_SCHEMA: &str = "pg_source_copies";
 
 pub fn refuse_system_schema(schema: &str) -> Result<()> {
     if SYSTEM_SCHEMAS.contains(&schema) {

@@ -9,48 +9,97 @@ use serde::{Deserialize, Serialize};
 
 use super::Catalog;
 use crate::error::SqlState;
-use crate::{ClusterTaskId, Epoch, Error, Result, TableId};
+use crate::{ClusterTaskId, Epoch, Error, Result, TableId, UnixMillis};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DatabaseSource {
     pub task: ClusterTaskId,
     pub name: String,
-    pub origin: Arc<SourceOrigin>,
-    /// The table that mirrors each of the origin's. There are none once the source is dropped.
-    pub tables: Vec<TableId>,
-    /// Absent until the first copy is in.
-    pub copy: Option<FirstCopy>,
+    pub server: SourceServer,
+    pub options: SourceOptions,
+    /// The publication's name, which begins the name of each slot too.
+    pub publication: String,
+    /// The cluster that owns the publication and the slot. Any other is a copy of it, and must leave them alone.
+    pub epoch: Epoch,
+    /// Absent until a copy of all the tables is in.
+    pub slot: Option<SourceSlot>,
+    /// How many slots it has given up. Positions start afresh with each, since a new server's may be lower.
+    pub abandoned_slots: u32,
+    /// There are none once the source is dropped.
+    pub tables: Vec<MirroredTable>,
     pub state: SourceState,
     /// Why it has failed, or what holds it up for now.
     pub error: Option<String>,
+    /// By the copies that have finished.
+    pub rows_copied: u64,
+    /// If it is held up or has stopped, the time up to which it has the origin's commits.
+    pub current_at: Option<UnixMillis>,
 }
 
-/// What `CREATE SOURCE` found in PostgreSQL. It never changes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SourceOrigin {
-    pub url: SecretUrl,
-    /// The server's system id and timeline. A position means something only in one history.
-    pub history: String,
-    /// The publication's name, which begins the name of each slot too.
-    pub publication: String,
-    /// A cluster of another epoch is a restored copy, and the slot is not its own.
-    pub epoch: Epoch,
+pub struct SourceServer {
+    /// It has no password.
+    pub url: String,
+    /// Encrypted with a key that is in neither the log nor the store.
+    pub sealed_password: Option<Vec<u8>>,
+    /// The system id and the database that the URL led to when it was given.
+    pub identity: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SourceOptions {
+    /// Where its tables are made.
+    pub schema: String,
+    /// The column that has the source's name, in tables that it shares with other sources.
+    pub shard_column: Option<String>,
     pub is_all_tables: bool,
     pub allows_unlimited_wal: bool,
-    pub tables: Vec<OriginTable>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SourceSlot {
+    pub name: String,
+    /// A position means something only on one of the server's timelines.
+    pub timeline: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MirroredTable {
+    pub origin: Arc<OriginTable>,
+    pub mirror: TableId,
+    pub state: MirrorState,
+    /// The hidden table that a copy is filling, and which is to take the mirror's place.
+    pub copy: Option<TableId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MirrorState {
+    Uncopied,
+    Following,
+    /// It has the rows of the source's position, but can be brought further only by a new copy.
+    Stale,
+}
+
+/// A table of PostgreSQL, with all by which DDL can be told afterwards.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct OriginTable {
-    pub oid: u32,
     pub schema: String,
     pub name: String,
+    /// Zero if the source has since been given another server.
+    pub oid: u32,
     pub columns: Vec<OriginColumn>,
-    /// The file that holds its rows, and the transactions that last defined its columns.
-    pub file: String,
+    /// The file that holds its rows, or zero if it is partitioned.
+    pub file: u32,
+    /// It changes whenever a column is given a type.
     pub column_versions: String,
+    /// How many columns it has ever had.
+    pub last_column: i16,
     /// The ids and labels of the enums in its columns.
     pub labels: Vec<String>,
+    /// At every depth.
+    pub partitions: Vec<OriginPartition>,
+    /// It changes when the publication is altered, and when the table leaves it, even to come back. Empty if it is not published.
+    pub publication_version: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -59,16 +108,18 @@ pub struct OriginColumn {
     pub name: String,
     pub type_oid: u32,
     pub type_modifier: i32,
+    /// The type that holds its values in Silt.
+    pub held_as: crate::ColumnType,
     /// Its place in the key, if it has one.
     pub key_place: Option<u16>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct FirstCopy {
-    /// The slot whose snapshot was copied.
-    pub slot: String,
-    /// It changes if anyone alters the publication.
-    pub publication_version: String,
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct OriginPartition {
+    pub oid: u32,
+    pub file: u32,
+    /// The transaction that made it a partition.
+    pub attached_by: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,16 +128,7 @@ pub enum SourceState {
     Failed,
     /// Its name and its tables are free, but its task has yet to remove the slot.
     Dropping,
-}
-
-/// It may hold a password, so it cannot be printed.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct SecretUrl(pub String);
-
-impl std::fmt::Debug for SecretUrl {
-    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        out.write_str("SecretUrl")
-    }
+    Paused,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -94,7 +136,14 @@ pub struct DatabaseSources {
     #[serde(deserialize_with = "crate::envelope::bounded_map")]
     pub by_task: OrdMap<ClusterTaskId, Arc<DatabaseSource>>,
     #[serde(deserialize_with = "crate::envelope::bounded_map")]
-    by_table: OrdMap<TableId, ClusterTaskId>,
+    by_table: OrdMap<TableId, FedTable>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct FedTable {
+    feeders: Vec<ClusterTaskId>,
+    /// Whether any copy has come in, even that of a source which has since been dropped.
+    is_copied: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -109,22 +158,56 @@ impl DatabaseSource {
 
     /// A task's id is never used again, so a new source never has its changes taken for resends.
     pub fn position_name(&self) -> String {
-        format!("{}{}", Self::POSITION_PREFIX, self.task.0)
+        format!("{}{} {}", Self::POSITION_PREFIX, self.task.0, self.abandoned_slots)
+    }
+
+    pub fn needs_copy(&self) -> bool {
+        self.slot.is_none() || self.tables.iter().any(|table| table.state != MirrorState::Following)
     }
 
     pub fn shown_state(&self) -> &'static str {
         match self.state {
-            SourceState::Running if self.copy.is_none() => "copying",
+            SourceState::Running if self.needs_copy() => "copying",
             SourceState::Running => "following",
             SourceState::Failed => "failed",
             SourceState::Dropping => "dropping",
+            SourceState::Paused => "paused",
+        }
+    }
+
+    /// Every table must then be copied again.
+    pub fn abandon_slot(&mut self) {
+        self.abandoned_slots += u32::from(self.slot.take().is_some());
+        self.tables.iter_mut().for_each(MirroredTable::make_stale);
+    }
+
+    fn fed_tables(&self) -> impl Iterator<Item = TableId> {
+        self.tables.iter().flat_map(|table| [table.mirror].into_iter().chain(table.copy))
+    }
+}
+
+impl MirroredTable {
+    pub fn make_stale(&mut self) {
+        if self.state == MirrorState::Following {
+            self.state = MirrorState::Stale;
         }
     }
 }
 
 impl DatabaseSources {
+    pub fn feeders(&self, table: TableId) -> impl Iterator<Item = &DatabaseSource> {
+        self.by_table.get(&table).into_iter().flat_map(|fed| &fed.feeders).map(|task| &*self.by_task[task])
+    }
+
     pub fn feeding(&self, table: TableId) -> Option<&DatabaseSource> {
-        self.by_table.get(&table).map(|task| &*self.by_task[task])
+        self.feeders(table).next()
+    }
+
+    /// Gives the slots of a cluster that can never run again to its successor.
+    pub fn inherit(&mut self, lost: Epoch, successor: Epoch) {
+        for source in self.by_task.clone().values().filter(|source| source.epoch == lost) {
+            Arc::make_mut(&mut self.by_task[&source.task]).epoch = successor;
+        }
     }
 
     pub(super) fn apply(&mut self, edit: &SourceEdit) {
@@ -132,38 +215,47 @@ impl DatabaseSources {
             SourceEdit::Put(source) => (source.task, Some(source)),
             SourceEdit::Remove(task) => (*task, None),
         };
-        for table in self.by_task.remove(&task).iter().flat_map(|old| &old.tables) {
-            self.by_table.remove(table);
+        let old_tables = Vec::from_iter(self.by_task.remove(&task).iter().flat_map(|old| old.fed_tables()));
+        for table in &old_tables {
+            self.by_table[table].feeders.retain(|&feeder| feeder != task);
         }
         if let Some(source) = new {
-            self.by_table.extend(source.tables.iter().map(|&table| (table, task)));
+            source.fed_tables().for_each(|table| self.by_table.entry(table).or_default().feeders.push(task));
+            for table in source.tables.iter().filter(|table| table.state != MirrorState::Uncopied) {
+                self.by_table[&table.mirror].is_copied = true;
+            }
             self.by_task.insert(task, source.clone());
+        }
+        for table in &old_tables {
+            if self.by_table[table].feeders.is_empty() {
+                self.by_table.remove(table);
+            }
         }
     }
 }
 
 impl Catalog {
-    /// Refuses a change to a source's table, unless `writer` is that source's task.
+    /// Refuses a change to a source's table, unless `writer` is the task of one of its sources.
     pub fn check_not_fed(&self, table: TableId, writer: Option<ClusterTaskId>) -> Result<()> {
-        match self.sources.feeding(table).filter(|source| Some(source.task) != writer) {
-            Some(source) => Err(self.refusal(table, source, "which alone may change it until DROP SOURCE")),
-            None => Ok(()),
+        match self.sources.by_table.get(&table) {
+            Some(fed) if writer.is_none_or(|writer| !fed.feeders.contains(&writer)) => {
+                Err(self.refusal(table, "which alone may change it until DROP SOURCE"))
+            }
+            _ => Ok(()),
         }
     }
 
     /// Refuses a read of a source's table before its first copy is in.
     pub fn check_copied(&self, table: TableId) -> Result<()> {
-        match self.sources.feeding(table).filter(|source| source.copy.is_none()) {
-            Some(source) => Err(self.refusal(table, source, "whose first copy is not in: see silt.sources")),
-            None => Ok(()),
+        match self.sources.by_table.get(&table) {
+            Some(fed) if !fed.is_copied => Err(self.refusal(table, "whose first copy is not in: see silt.sources")),
+            _ => Ok(()),
         }
     }
 
-    fn refusal(&self, table: TableId, source: &DatabaseSource, why: &str) -> Error {
+    fn refusal(&self, table: TableId, why: &str) -> Error {
+        let source = self.sources.feeding(table).map_or("", |source| &source.name);
         let table = self.tables.get(&table).map(|table| table.name.to_string()).unwrap_or_default();
-        Error::invalid(
-            SqlState::OUT_OF_SEQUENCE,
-            format!("table \"{table}\" is fed by source \"{}\", {why}", source.name),
-        )
+        Error::invalid(SqlState::OUT_OF_SEQUENCE, format!("table \"{table}\" is fed by source \"{source}\", {why}"))
     }
 }

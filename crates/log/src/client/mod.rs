@@ -21,6 +21,7 @@ mod incoming;
 mod leader_clock;
 mod link;
 mod loads;
+mod mirrors;
 mod routing;
 mod search;
 mod stager;
@@ -50,6 +51,7 @@ use self::incoming::IncomingTotals;
 use self::link::LeaderLink;
 use self::loads::HeldLoads;
 pub use self::loads::OpenLoad;
+use self::mirrors::HeldMirrors;
 pub use self::stager::Stager;
 use self::stager::Stagings;
 pub use self::table_locks::TableLock;
@@ -82,6 +84,7 @@ struct ClientState {
     durable_pins: Arc<HeldPins>,
     feed: Arc<FeedReader>,
     loads: Arc<HeldLoads>,
+    mirrors: HeldMirrors,
     read_ahead: Mutex<Option<ReadAhead>>,
     _tasks: JoinSet<()>,
 }
@@ -113,6 +116,7 @@ impl LogClient {
             incoming: Arc::default(),
             durable_pins: Arc::default(),
             loads: Arc::default(),
+            mirrors: HeldMirrors::default(),
             read_ahead: Mutex::default(),
             _tasks: tasks,
         }))
@@ -226,6 +230,11 @@ impl LogClient {
         Incoming::new(self.0.incoming.clone())
     }
 
+    /// Where this node's sources note their progress.
+    pub fn mirrors(&self) -> &HeldMirrors {
+        &self.0.mirrors
+    }
+
     /// Sends heartbeats until it is dropped. It fills in what they say of incoming changes, pins and loads.
     pub async fn keep_reporting(&self, mut report: impl FnMut() -> Report + Send) -> Infallible {
         let settings = &self.link().settings;
@@ -243,6 +252,8 @@ impl LogClient {
             had_twin = twin.is_some();
             report.ended_pins = self.0.durable_pins.ended(&report.member.name, &catalog);
             self.link().routing.lock().rank = rank_among_peers(&catalog, &report.member);
+            self.0.mirrors.forget_moved(&report.member.name, &catalog);
+            report.mirrors = self.0.mirrors.all();
             report.loads = self.0.loads.running();
             report.ended_loads = self.0.loads.ended(&report.member.name, &catalog);
             // A heartbeat is neither retried nor awaited for long, because the next one is fresher.

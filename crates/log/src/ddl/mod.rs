@@ -28,7 +28,7 @@ use self::naming::check_free;
 pub(crate) use self::naming::drop_schema;
 pub use self::premise::Premise;
 pub use self::sequence::SequenceDdl;
-pub use self::source::SourceDdl;
+pub use self::source::{SourceAlteration, SourceDdl, SourceEvent};
 use crate::AccessDdl;
 use crate::bounds::check_edit;
 

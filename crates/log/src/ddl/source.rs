@@ -1,22 +1,30 @@
 //! The life of a [source](DatabaseSource): what a superuser says of it, and what its task reports.
+//!
+//! Whatever a superuser says raises the task's generation, and so ends its present run. A run can therefore name the source's
+//! tables by their places in its list.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use silt_core::access::{RoleId, denied};
 use silt_core::catalog::{
-    Catalog, ClusterTask, ClusterTaskEdit, DatabaseSource, Edit, FirstCopy, SourceEdit, SourceOrigin, SourceState,
+    COPIES_SCHEMA, Catalog, ClusterTask, ClusterTaskEdit, DatabaseSource, Edit, MirrorState, MirroredTable,
+    OriginTable, SourceEdit, SourceOptions, SourceServer, SourceSlot, SourceState,
 };
 use silt_core::error::SqlState;
-use silt_core::{ClusterTaskId, Error, RelationName, Result};
+use silt_core::{ClusterTaskId, Error, Lsn, RelationName, Result, Schema, UnixMillis};
+
+use super::alteration::check_schema;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum SourceDdl {
-    /// The same transaction has created the tables, one for each of the origin's.
+    /// The same transaction goes on to add its tables.
     Create {
         name: String,
-        origin: Arc<SourceOrigin>,
-        tables: Vec<RelationName>,
+        server: SourceServer,
+        options: SourceOptions,
+        publication: String,
     },
     /// With `force`, nothing is removed from the origin, and a source that is still being dropped is forgotten too.
     Drop {
@@ -24,18 +32,41 @@ pub enum SourceDdl {
         if_exists: bool,
         force: bool,
     },
-    Copied {
-        task: ClusterTaskId,
-        copy: FirstCopy,
-    },
-    Report {
-        task: ClusterTaskId,
-        error: Option<String>,
-        has_failed: bool,
-    },
+    Alter(String, SourceAlteration),
+    /// From the source's own task.
+    Note(ClusterTaskId, SourceEvent),
     /// The task of a dropped source has cleaned up.
-    Forget {
-        task: ClusterTaskId,
+    Forget(ClusterTaskId),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SourceAlteration {
+    Pause,
+    Resume,
+    /// Each with its mirror, which exists.
+    AddTables(Vec<(Arc<OriginTable>, RelationName)>),
+    DropTable(RelationName),
+    Recopy(RelationName),
+    Connect(SourceServer),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SourceEvent {
+    Report {
+        state: SourceState,
+        error: Option<String>,
+        current_at: Option<UnixMillis>,
+    },
+    SlotAbandoned,
+    Stale(Vec<usize>),
+    /// These tables have been changed in PostgreSQL, and their mirrors have followed.
+    Described(Vec<(usize, Arc<OriginTable>)>),
+    /// Makes a hidden table, with a schema and so many tablets, for each of these. Those of any earlier copy are dropped.
+    CopyBegun(Vec<(usize, Arc<Schema>, u32)>),
+    /// Every table is now followed. Hidden tables take the places of their mirrors.
+    Copied {
+        slot: SourceSlot,
+        rows: u64,
     },
 }
 
@@ -62,56 +93,224 @@ impl SourceDdl {
         sources.filter(move |source| source.name == name && (even_dropping || source.state != SourceState::Dropping))
     }
 
+    /// The latest of that name.
+    pub fn find<'a>(catalog: &'a Catalog, name: &'a str, even_dropping: bool) -> Result<&'a DatabaseSource> {
+        Self::named(catalog, name, even_dropping).last().ok_or_else(|| Self::no_such_source(name))
+    }
+
+    fn no_such_source(name: &str) -> Error {
+        Error::invalid(SqlState::UNDEFINED_OBJECT, format!("source \"{name}\" does not exist"))
+    }
+
     pub(super) fn edits(&self, catalog: &Catalog) -> Result<Vec<Edit>> {
-        let put = |source| Edit::Source(SourceEdit::Put(Arc::new(source)));
-        let of = |task| {
-            let source = catalog.sources.by_task.get(task).map(|source| DatabaseSource::clone(source));
-            source.ok_or_else(|| Error::retry("the source has been dropped"))
+        let draft_of = |task| {
+            let source =
+                catalog.sources.by_task.get(task).ok_or_else(|| Error::retry("the source has been dropped"))?;
+            Ok::<_, Error>(SourceDraft { catalog, source: DatabaseSource::clone(source), edits: Vec::new() })
         };
         Ok(match self {
-            Self::Create { name, origin, tables } => {
+            Self::Create { name, server, options, publication } => {
                 Self::check_free(catalog, name)?;
-                let tables = tables.iter().map(|name| Ok(super::table(catalog, name)?.id));
                 let source = DatabaseSource {
                     task: catalog.tasks.next_id,
                     name: name.clone(),
-                    origin: origin.clone(),
-                    tables: tables.collect::<Result<_>>()?,
-                    copy: None,
+                    server: server.clone(),
+                    options: options.clone(),
+                    publication: publication.clone(),
+                    epoch: catalog.epoch,
+                    slot: None,
+                    abandoned_slots: 0,
+                    tables: Vec::new(),
                     state: SourceState::Running,
                     error: None,
+                    rows_copied: 0,
+                    current_at: None,
                 };
-                vec![Edit::Task(catalog.tasks.create(Self::TASK_KIND)?), put(source)]
+                SourceDraft { catalog, source, edits: vec![Edit::Task(catalog.tasks.create(Self::TASK_KIND)?)] }.put()
             }
             Self::Drop { name, if_exists, force } => {
                 let mut edits = Vec::new();
                 for source in Self::named(catalog, name, *force) {
-                    let state = SourceState::Dropping;
-                    let dropping = DatabaseSource { tables: Vec::new(), state, error: None, ..source.clone() };
-                    edits.push(if *force { Edit::Source(SourceEdit::Remove(source.task)) } else { put(dropping) });
-                    // A new generation shuts out the present run. The next one finds what is left to do.
-                    edits.extend(catalog.tasks.by_id.get(&source.task).map(|task| {
-                        let next = ClusterTask { generation: task.generation + 1, ..ClusterTask::clone(task) };
-                        Edit::Task(ClusterTaskEdit::Put(Arc::new(next)))
-                    }));
+                    let mut draft = draft_of(&source.task)?;
+                    draft.end_run();
+                    draft.source.tables.clear();
+                    draft.source.state = SourceState::Dropping;
+                    edits.extend(draft.put());
+                    edits.extend(force.then_some(Edit::Source(SourceEdit::Remove(source.task))));
                 }
                 if edits.is_empty() && !if_exists {
-                    return Err(Error::invalid(
-                        SqlState::UNDEFINED_OBJECT,
-                        format!("source \"{name}\" does not exist"),
-                    ));
+                    return Err(Self::no_such_source(name));
                 }
                 edits
             }
-            Self::Copied { task, copy } => {
-                vec![put(DatabaseSource { copy: Some(copy.clone()), error: None, ..of(task)? })]
+            Self::Alter(name, alteration) => {
+                let source = Self::find(catalog, name, matches!(alteration, SourceAlteration::Connect(_)))?;
+                draft_of(&source.task)?.alter(alteration)?
             }
-            Self::Report { task, error, has_failed } => {
-                let source = of(task)?;
-                let state = if *has_failed { SourceState::Failed } else { source.state };
-                vec![put(DatabaseSource { error: error.clone(), state, ..source })]
-            }
-            Self::Forget { task } => vec![Edit::Source(SourceEdit::Remove(of(task)?.task))],
+            Self::Note(task, event) => draft_of(task)?.note(event)?,
+            Self::Forget(task) => vec![Edit::Source(SourceEdit::Remove(draft_of(task)?.source.task))],
         })
+    }
+}
+
+/// A source as it is to be, and the other edits that go with that.
+struct SourceDraft<'a> {
+    catalog: &'a Catalog,
+    source: DatabaseSource,
+    edits: Vec<Edit>,
+}
+
+impl SourceDraft<'_> {
+    /// The source comes first, so that the tables which it lets go of may be dropped.
+    fn put(mut self) -> Vec<Edit> {
+        self.edits.insert(0, Edit::Source(SourceEdit::Put(Arc::new(self.source))));
+        self.edits
+    }
+
+    /// A new generation shuts out the present run. The next one finds what is left to do.
+    fn end_run(&mut self) {
+        self.drop_copies();
+        self.source.error = None;
+        self.edits.extend(self.catalog.tasks.by_id.get(&self.source.task).map(|task| {
+            let next = ClusterTask { generation: task.generation + 1, ..ClusterTask::clone(task) };
+            Edit::Task(ClusterTaskEdit::Put(Arc::new(next)))
+        }));
+    }
+
+    fn drop_copies(&mut self) {
+        let copies = self.source.tables.iter_mut().filter_map(|table| table.copy.take());
+        self.edits.extend(copies.map(|table| Edit::DropTable { table }));
+    }
+
+    fn table_at(&mut self, place: usize) -> Result<&mut MirroredTable> {
+        self.source.tables.get_mut(place).ok_or_else(|| Error::retry("the source has been altered"))
+    }
+
+    fn place_of(&self, mirror: &RelationName) -> Result<usize> {
+        let id = super::table(self.catalog, mirror)?.id;
+        let place = self.source.tables.iter().position(|table| table.mirror == id);
+        place.ok_or_else(|| Error::retry("the source has been altered"))
+    }
+
+    fn alter(mut self, alteration: &SourceAlteration) -> Result<Vec<Edit>> {
+        if self.source.state == SourceState::Failed {
+            self.source.state = SourceState::Running;
+        }
+        self.end_run();
+        match alteration {
+            SourceAlteration::Pause => self.source.state = SourceState::Paused,
+            SourceAlteration::Resume => {
+                let source = &mut self.source;
+                source.state = SourceState::Running;
+                if source.epoch != self.catalog.epoch {
+                    source.epoch = self.catalog.epoch;
+                    source.publication = format!("silt_{:016x}_{}", source.epoch.0, source.task.0);
+                    source.abandon_slot();
+                }
+            }
+            SourceAlteration::AddTables(tables) => {
+                let mut mirrors = BTreeSet::from_iter(self.source.tables.iter().map(|table| table.mirror));
+                for (origin, name) in tables {
+                    let mirror = super::table(self.catalog, name)?.id;
+                    if !mirrors.insert(mirror) {
+                        return Err(super::naming::already_exists(name));
+                    }
+                    let state = MirrorState::Uncopied;
+                    self.source.tables.push(MirroredTable { origin: origin.clone(), mirror, state, copy: None });
+                }
+            }
+            SourceAlteration::DropTable(mirror) => {
+                self.source.tables.remove(self.place_of(mirror)?);
+                self.source.options.is_all_tables = false;
+            }
+            SourceAlteration::Recopy(mirror) => self.table_at(self.place_of(mirror)?)?.make_stale(),
+            SourceAlteration::Connect(server) => {
+                if server.identity != self.source.server.identity {
+                    self.source.abandon_slot();
+                    self.source.tables.iter_mut().for_each(|table| Arc::make_mut(&mut table.origin).oid = 0);
+                }
+                self.source.server = server.clone();
+            }
+        }
+        Ok(self.put())
+    }
+
+    fn note(mut self, event: &SourceEvent) -> Result<Vec<Edit>> {
+        match event {
+            SourceEvent::Report { state, error, current_at } => {
+                self.source.state = *state;
+                self.source.error.clone_from(error);
+                self.source.current_at = *current_at;
+                if *state != SourceState::Running {
+                    self.drop_copies();
+                }
+            }
+            SourceEvent::SlotAbandoned => self.source.abandon_slot(),
+            SourceEvent::Stale(places) => {
+                places.iter().try_for_each(|&place| self.table_at(place).map(MirroredTable::make_stale))?;
+            }
+            SourceEvent::Described(tables) => {
+                for (place, origin) in tables {
+                    self.table_at(*place)?.origin = origin.clone();
+                    self.check_shared_columns(*place)?;
+                }
+            }
+            SourceEvent::CopyBegun(tables) => self.begin_copy(tables)?,
+            SourceEvent::Copied { slot, rows } => {
+                self.source.slot = Some(slot.clone());
+                self.source.rows_copied = self.source.rows_copied.saturating_add(*rows);
+                self.source.error = None;
+                self.source.current_at = None;
+                self.finish_copy();
+            }
+        }
+        Ok(self.put())
+    }
+
+    /// One shard may drop a column that none has, just as another begins to use it.
+    fn check_shared_columns(&self, place: usize) -> Result<()> {
+        let mirror = &self.catalog.tables[&self.source.tables[place].mirror];
+        let names = BTreeSet::from_iter(mirror.schema.columns.iter().map(|column| &column.name));
+        let others = self.catalog.sources.feeders(mirror.id).filter(|other| other.task != self.source.task);
+        let theirs = others.flat_map(|other| &other.tables);
+        let theirs = theirs.filter(|table| table.mirror == mirror.id && table.state != MirrorState::Uncopied);
+        let mut used = theirs.chain([&self.source.tables[place]]).flat_map(|table| &table.origin.columns);
+        if self.source.options.shard_column.is_some() && used.any(|column| !names.contains(&column.name)) {
+            return Err(Error::retry(format!("another source has altered {} meanwhile", mirror.name)));
+        }
+        Ok(())
+    }
+
+    fn begin_copy(&mut self, tables: &[(usize, Arc<Schema>, u32)]) -> Result<()> {
+        self.drop_copies();
+        let mut catalog = self.catalog.clone();
+        for (place, schema, tablets) in tables {
+            let table = catalog.next.table;
+            let name = RelationName::new(COPIES_SCHEMA, format!("copy_{}", table.0));
+            check_schema(&name, schema)?;
+            self.table_at(*place)?.copy = Some(table);
+            let replicas = super::place(&catalog, *tablets)?;
+            let create = Edit::CreateTable { table, name, schema: schema.clone(), replicas };
+            catalog.apply(Lsn::ZERO, &create);
+            self.edits.push(create);
+        }
+        Ok(())
+    }
+
+    fn finish_copy(&mut self) {
+        for table in &mut self.source.tables {
+            table.state = MirrorState::Following;
+            let Some(copy) = table.copy.take() else { continue };
+            let old = std::mem::replace(&mut table.mirror, copy);
+            // A piece of the copy whose commit was in doubt may still be on its way. The new version refuses it.
+            let mut schema = Schema::clone(&self.catalog.tables[&copy].schema);
+            schema.version = schema.version.next();
+            let name = self.catalog.tables[&old].name.clone();
+            self.edits.extend([
+                Edit::ExchangeNames(old, copy),
+                Edit::DropTable { table: old },
+                Edit::AlterTable { table: copy, name, schema: Arc::new(schema) },
+            ]);
+        }
     }
 }

@@ -363,15 +363,49 @@ impl RowSource {
         let rows = sources.iter().filter_map(|source| {
             let (role, name) = role_and_source_name(&source.name);
             let (role_name, none) = (self.access().name_of(role), None::<&str>);
-            let row = || row![name, source.sequence, role_name, source.checkpointed_sequence, "client", none, none];
+            let row = || {
+                row![
+                    name,
+                    source.sequence,
+                    role_name,
+                    source.checkpointed_sequence,
+                    "client",
+                    none,
+                    none,
+                    none,
+                    none,
+                    none
+                ]
+            };
             (self.sees_work_of(role) && !name.starts_with(DatabaseSource::POSITION_PREFIX)).then(row)
         });
         let databases = self.stored().sources.by_task.values().filter(|_| self.sees_work_of(RoleId::ADMIN));
+        let reports = if self.stored().sources.by_task.is_empty() {
+            Vec::new()
+        } else {
+            self.node.log().reports().await?.members
+        };
+        let now_micros = self.settings.now_micros.unwrap_or_else(|| chrono::Utc::now().timestamp_micros());
         let databases = databases.map(|source| {
+            let node = self.stored().tasks.by_id.get(&source.task).and_then(|task| task.node.as_ref());
+            let mut told = reports.iter().filter(|it| Some(&it.member.name) == node).flat_map(|it| &it.mirrors);
+            let mut told = told.find(|(task, _)| *task == source.task).map(|(_, told)| *told).unwrap_or_default();
+            told.current_at = told.current_at.max(source.current_at);
             let (name, role) = (source.position_name(), self.access().name_of(RoleId::ADMIN));
             let progress = sources.iter().find(|it| it.name == name);
             let (position, saved) = progress.map(|it| (it.sequence, it.checkpointed_sequence)).unzip();
-            row![source.name.as_str(), position, role, saved, "postgres", source.shown_state(), source.error.as_deref()]
+            row![
+                source.name.as_str(),
+                position,
+                role,
+                saved,
+                "postgres",
+                source.shown_state(),
+                source.error.as_deref(),
+                told.lag_seconds(now_micros),
+                source.rows_copied + told.rows_copied,
+                node.map(|node| node.as_str())
+            ]
         });
         Ok(rows.chain(databases).collect())
     }

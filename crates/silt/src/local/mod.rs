@@ -17,6 +17,7 @@ mod readiness;
 mod restore;
 mod scale;
 mod show_settings;
+mod source_key;
 mod status;
 mod up;
 

@@ -18,6 +18,7 @@ use silt_core::version::{self, DATA_VERSION};
 use silt_emulator::{BUCKET, KEY};
 use silt_host::Disk;
 use silt_host::disk::Folder;
+use silt_host::sealing::SOURCE_KEY_FILE;
 use silt_node::memory::{self, MemoryLimit};
 
 use super::daemon::{Daemon, EMULATOR};
@@ -175,6 +176,7 @@ impl ClusterSpec {
         daemon.sql = (role == Role::Query).then(|| self.address(number - 1));
         let join = Vec::from_iter((1..=LOG_NODES).map(|port_pair| self.inner_addresses(port_pair).0));
         let (store, variables) = self.store_and_variables();
+        let source_key = Some(self.dir.join(SOURCE_KEY_FILE)).filter(|path| role == Role::Query && path.exists());
         let flags = [
             ("role", Some(role.as_str().to_owned())),
             ("name", Some(daemon.name.clone())),
@@ -190,6 +192,7 @@ impl ClusterSpec {
             ("memory", Some(self.memory_of(role, memory::machine_bytes()).bytes().to_string())),
             ("certs", self.certs.as_ref().map(|path| path.display().to_string())),
             ("admin-password-file", daemon.password_file.as_ref().map(|path| path.display().to_string())),
+            ("source-key-file", source_key.map(|path| path.display().to_string())),
             ("allow-location", (!self.allowed_locations.is_empty()).then(|| self.allowed_locations.join(","))),
             ("set", (!self.overrides.is_empty()).then(|| self.overrides.join(","))),
         ];

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 use super::daemon::{self, Daemon};
 use super::plan::{AutoscaleRange, ClusterSpec, MOST_DELTA_NODES, MOST_QUERY_NODES};
 use super::readiness::wait_until_up;
+use super::source_key;
 use super::{ClusterDir, DOWN_GRACE, scale};
 use crate::process::{self, POLL_INTERVAL, PREDECESSOR_WAIT};
 
@@ -71,6 +72,9 @@ pub struct Up {
     /// A file with the password to give the role silt, if that has none yet
     #[arg(long, env = "SILT_ADMIN_PASSWORD_FILE", value_name = "FILE", value_parser = existing_path)]
     admin_password_file: Option<PathBuf>,
+    /// The key that encrypts the passwords of sources, such as the source.key of a cluster to restore [default: a new one]
+    #[arg(long, env = "SILT_SOURCE_KEY_FILE", value_name = "FILE", value_parser = source_key::checked_path)]
+    source_key_file: Option<PathBuf>,
     // Off by default. The flag of the same name in `node/options.rs` says what it gains, why it is off and when to turn
     // it on.
     /// A prefix that COPY may read and write; may be repeated, or be empty to allow none again [default: none]
@@ -129,6 +133,7 @@ impl Up {
         };
         check_ports(&plan).await?;
         check_store(&plan).await?;
+        source_key::provide(&plan, self.source_key_file.as_deref())?;
         if old.as_ref() != Some(&plan) {
             plan.save()?;
         }

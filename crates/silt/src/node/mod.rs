@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::http::serve as serve_http;
 pub use self::options::NodeOptions;
-pub use self::security::read_password;
+pub use self::security::{read_password, read_source_keys};
 use crate::process::{self, ThreadCounts};
 use crate::{allocator, pid_file};
 

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use silt_host::grpc;
+use silt_host::sealing::{SOURCE_KEY_FILE, SealingKeys};
 use silt_host::tls::Certificates;
 use silt_node::{Credentials, FirstPassword};
 use silt_postgres::{ClientSecurity, ClientTls};
@@ -30,6 +31,9 @@ pub struct SecurityOptions {
     /// Listen beyond loopback even without --certs, and trust every client as if it were on this machine
     #[arg(long, env = "SILT_INSECURE", value_parser = clap::builder::BoolishValueParser::new())]
     insecure: bool,
+    /// A file with the key that encrypts the passwords of sources, the same on every query node [default: source.key in --certs]
+    #[arg(long, env = "SILT_SOURCE_KEY_FILE", value_name = "FILE")]
+    source_key_file: Option<PathBuf>,
 }
 
 impl SecurityOptions {
@@ -57,8 +61,33 @@ impl SecurityOptions {
             Some(path) if matches!(path.try_exists(), Ok(false)) => Some(FirstPassword::Absent(path.clone())),
             Some(path) => silt_statements::verifier_of(&read_password(path)?)?.map(FirstPassword::Given),
         };
-        Ok(Credentials { clients, first_password })
+        Ok(Credentials { clients, first_password, source_keys: self.source_keys()?.into() })
     }
+
+    fn source_keys(&self) -> Result<SealingKeys> {
+        let mut keys = SealingKeys::default();
+        let with_certificates = self.certs.as_ref().map(|folder| folder.join(SOURCE_KEY_FILE));
+        for path in self.source_key_file.iter().chain(with_certificates.iter().filter(|path| path.exists())) {
+            read_source_keys(path)?.iter().for_each(|key| keys.add(key));
+        }
+        // Nodes with neither file still share one secret that the bucket lacks. That of a session would not last.
+        let variable = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
+        if let (Some(secret), None) = (variable("AWS_SECRET_ACCESS_KEY"), variable("AWS_SESSION_TOKEN")) {
+            keys.add(&secret);
+        }
+        Ok(keys)
+    }
+}
+
+pub fn read_source_keys(path: &Path) -> Result<Vec<String>> {
+    let text = std::fs::read_to_string(path).with_context(|| path.display().to_string())?;
+    let keys = Vec::from_iter(text.trim_start_matches('\u{feff}').split_whitespace().map(str::to_owned));
+    ensure!(
+        !keys.is_empty() && keys.iter().all(|key| key.len() >= 32),
+        "{} must have a key of at least 32 characters on each line, such as `openssl rand -hex 32` prints",
+        path.display()
+    );
+    Ok(keys)
 }
 
 /// The password is the file's first line.

@@ -1,11 +1,12 @@
-//! `CREATE SOURCE` and `DROP SOURCE`.
+//! `CREATE SOURCE`, `ALTER SOURCE` and `DROP SOURCE`.
 
-use silt_core::Result;
-use silt_core::catalog::SecretUrl;
+use silt_core::catalog::{Catalog, DatabaseSource, MirrorState, SourceOptions};
+use silt_core::error::SqlState;
 use silt_core::names::WrittenName;
+use silt_core::{Error, RelationName, Result};
 use silt_log::Ddl;
-use silt_log::ddl::SourceDdl;
-use silt_source::{NewSource, create_source};
+use silt_log::ddl::{SourceAlteration, SourceDdl};
+use silt_source::{NewSource, OriginName, add_table, create_source, reconnect};
 use silt_txn::values::literal::Bindings;
 use silt_txn::values::syntax::refuse;
 use silt_txn::workspace::Workspace;
@@ -15,13 +16,25 @@ use super::tokens::Tokens;
 
 pub(super) enum SourceRequest {
     Create { new: NewSource, schema: Option<String> },
+    Alter { name: String, action: SourceAction },
     Drop { name: String, if_exists: bool, force: bool },
 }
 
+/// Tables have the names that they have in PostgreSQL.
+pub(super) enum SourceAction {
+    Pause,
+    Resume,
+    AddTable(WrittenName),
+    DropTable(WrittenName),
+    Recopy(WrittenName),
+    Connect(String),
+}
+
 pub(super) fn parse(tokens: &mut Tokens) -> Result<Option<SourceRequest>> {
-    tokens.refuse(&["alter source"])?;
     let request = if tokens.eat("create source") {
         parse_create(tokens)?
+    } else if tokens.eat("alter source") {
+        SourceRequest::Alter { name: tokens.name()?, action: parse_action(tokens)? }
     } else if tokens.eat("drop source") {
         SourceRequest::Drop { if_exists: tokens.eat("if exists"), name: tokens.name()?, force: tokens.eat("force") }
     } else {
@@ -30,29 +43,33 @@ pub(super) fn parse(tokens: &mut Tokens) -> Result<Option<SourceRequest>> {
     if tokens.is_at_end() { Ok(Some(request)) } else { Err(tokens.expected("the end of the statement")) }
 }
 
+fn origin_name(written: WrittenName) -> OriginName {
+    [written.schema.unwrap_or_else(|| "public".to_owned()), written.name]
+}
+
 fn parse_create(tokens: &mut Tokens) -> Result<SourceRequest> {
     let name = tokens.name()?;
     tokens.refuse(&["from mysql", "from kafka"])?;
     tokens.expect("from postgres")?;
-    let mut new = NewSource { name, url: SecretUrl(tokens.string()?), tables: None, allows_unlimited_wal: false };
-    if !tokens.eat("for all tables") {
+    let mut new = NewSource { name, url: tokens.string()?, tables: Vec::new(), options: SourceOptions::default() };
+    new.options.is_all_tables = tokens.eat("for all tables");
+    if !new.options.is_all_tables {
         tokens.expect("for tables (")?;
-        new.tables = Some(tokens.list(|tokens| {
-            let first = tokens.name()?;
-            Ok(if tokens.eat(".") { (first, tokens.name()?) } else { ("public".to_owned(), first) })
-        })?);
+        new.tables = tokens.list(|tokens| tokens.relation().map(origin_name))?;
         tokens.expect(")")?;
     }
     let mut schema = None;
     if tokens.eat("with (") {
         tokens.list(|tokens| {
-            tokens.refuse(&["shard_column"])?;
             if tokens.eat("schema =") {
                 schema = Some(tokens.string()?);
+            } else if tokens.eat("shard_column =") {
+                new.options.shard_column = Some(tokens.string()?);
+                refuse(new.options.shard_column.as_deref() == Some(""), "a shard_column with no name")?;
             } else if tokens.eat("unlimited_wal = true") {
-                new.allows_unlimited_wal = true;
+                new.options.allows_unlimited_wal = true;
             } else if !tokens.eat("unlimited_wal = false") {
-                return Err(tokens.expected("schema = '…' or unlimited_wal = true"));
+                return Err(tokens.expected("schema = '…', shard_column = '…' or unlimited_wal = true"));
             }
             Ok(())
         })?;
@@ -61,31 +78,97 @@ fn parse_create(tokens: &mut Tokens) -> Result<SourceRequest> {
     Ok(SourceRequest::Create { new, schema })
 }
 
+fn parse_action(tokens: &mut Tokens) -> Result<SourceAction> {
+    Ok(if tokens.eat("pause") {
+        SourceAction::Pause
+    } else if tokens.eat("resume") {
+        SourceAction::Resume
+    } else if tokens.eat("add table") {
+        SourceAction::AddTable(tokens.relation()?)
+    } else if tokens.eat("drop table") {
+        SourceAction::DropTable(tokens.relation()?)
+    } else if tokens.eat("recopy table") {
+        SourceAction::Recopy(tokens.relation()?)
+    } else if tokens.eat("connection") {
+        SourceAction::Connect(tokens.string()?)
+    } else {
+        return Err(tokens.expected("PAUSE, RESUME, ADD TABLE, DROP TABLE, RECOPY TABLE or CONNECTION"));
+    })
+}
+
 pub(super) async fn perform(workspace: &mut Workspace, request: SourceRequest, bindings: &Bindings) -> Result<Defined> {
     let (catalog, role) = (workspace.fresh_catalog().await?, workspace.role());
+    SourceDdl::authorize(&catalog, role)?;
     match request {
-        SourceRequest::Create { new, schema } => {
-            let place = |name: &str| {
-                let written = WrittenName { schema: schema.clone(), name: name.to_owned() };
-                let name = bindings.settings.search_path.place(&catalog, role, &written)?;
-                refuse(name.is_temporary(), "a source of temporary tables").map(|()| name)
-            };
-            Box::pin(create_source(workspace, new, place)).await?;
+        SourceRequest::Create { mut new, schema } => {
+            let written = WrittenName { schema, name: new.name.clone() };
+            let place = bindings.settings.search_path.place(&catalog, role, &written)?;
+            refuse(place.is_temporary(), "a source of temporary tables")?;
+            new.options.schema = place.schema().to_owned();
+            Box::pin(create_source(workspace, new)).await?;
             Ok(Defined::noting("CREATE SOURCE", None))
+        }
+        SourceRequest::Alter { name, action } => {
+            // One that is being dropped may need its password again.
+            let source = SourceDdl::find(&catalog, &name, matches!(action, SourceAction::Connect(_)))?;
+            Ok(Defined::noting("ALTER SOURCE", Box::pin(alter(workspace, &catalog, source, action)).await?))
         }
         SourceRequest::Drop { name, if_exists, force } => {
             let notice = match SourceDdl::named(&catalog, &name, force).last() {
                 None => Some(format!("source \"{name}\" does not exist, skipping")),
-                Some(source) if force || source.origin.epoch != catalog.epoch => Some(format!(
-                    "PostgreSQL still has the publication {} and any slot whose name begins so",
-                    source.origin.publication
-                )),
+                Some(source) if force || source.epoch != catalog.epoch => Some(left_behind(source)),
                 Some(source) => {
-                    source.copy.is_none().then(|| "its first copy was not in, so its tables are empty".into())
+                    let lacks_rows = source.tables.iter().any(|table| table.state == MirrorState::Uncopied);
+                    lacks_rows.then(|| "the tables whose first copy was not in have none of its rows".into())
                 }
             };
             workspace.push_ddl(Ddl::Source(SourceDdl::Drop { name, if_exists, force })).await?;
             Ok(Defined::noting("DROP SOURCE", notice))
         }
     }
+}
+
+fn left_behind(source: &DatabaseSource) -> String {
+    format!("PostgreSQL still has the publication {} and any slot whose name begins so", source.publication)
+}
+
+/// Returns a notice.
+async fn alter(
+    workspace: &mut Workspace,
+    catalog: &Catalog,
+    source: &DatabaseSource,
+    action: SourceAction,
+) -> Result<Option<String>> {
+    let alteration = match action {
+        SourceAction::AddTable(table) => return add_table(workspace, source, origin_name(table)).await.map(|()| None),
+        SourceAction::Pause => SourceAlteration::Pause,
+        SourceAction::Resume => SourceAlteration::Resume,
+        SourceAction::DropTable(table) => SourceAlteration::DropTable(mirror_of(catalog, source, &table)?),
+        SourceAction::Recopy(table) => SourceAlteration::Recopy(mirror_of(catalog, source, &table)?),
+        SourceAction::Connect(url) => SourceAlteration::Connect(reconnect(workspace, &url).await?),
+    };
+    let notice = match &alteration {
+        SourceAlteration::Resume if source.epoch != catalog.epoch => Some(left_behind(source)),
+        SourceAlteration::Connect(server) if server.identity != source.server.identity => Some(format!(
+            "that is another database, so every table will be copied again. In the old one, {}",
+            left_behind(source)
+        )),
+        _ => None,
+    };
+    workspace.push_ddl(Ddl::Source(SourceDdl::Alter(source.name.clone(), alteration))).await?;
+    Ok(notice)
+}
+
+/// No two tables of a source have one name, so the schema may be left out.
+fn mirror_of(catalog: &Catalog, source: &DatabaseSource, written: &WrittenName) -> Result<RelationName> {
+    let found = source.tables.iter().find(|table| {
+        table.origin.name == written.name && written.schema.as_ref().is_none_or(|schema| *schema == table.origin.schema)
+    });
+    let absent = || {
+        Error::invalid(
+            SqlState::UNDEFINED_TABLE,
+            format!("source \"{}\" has no table \"{}\"", source.name, written.name),
+        )
+    };
+    found.map(|table| catalog.tables[&table.mirror].name.clone()).ok_or_else(absent)
 }

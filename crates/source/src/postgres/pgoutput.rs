@@ -1,9 +1,11 @@
 //! The messages of a replication stream, in version 1 of `pgoutput`. That sends only whole, committed transactions.
 
 use bytes::Bytes;
-use silt_core::{Error, Result};
+use silt_core::{Error, Result, UnixMillis};
 
-use crate::connection::{OriginMessage, malformed};
+use super::connection::{OriginMessage, malformed};
+
+const YEAR_2000_MILLIS: u64 = 946_684_800_000;
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum SentValue {
@@ -14,6 +16,8 @@ pub(crate) enum SentValue {
 }
 
 pub(crate) type SentRow = Vec<SentValue>;
+/// The name, type and modifier of each.
+pub(crate) type SentColumns = Vec<(String, u32, i32)>;
 
 #[derive(Debug, PartialEq)]
 pub(crate) enum StreamEvent {
@@ -22,14 +26,20 @@ pub(crate) enum StreamEvent {
         position: u64,
         wants_reply: bool,
     },
-    Begin,
-    Commit {
+    Begin {
+        /// Where the record of its commit begins.
         position: u64,
+        transaction: u32,
     },
-    /// The name, type and modifier of each column of the rows that follow.
+    Commit {
+        /// Where that record ends.
+        position: u64,
+        at: UnixMillis,
+    },
+    /// Describes the rows that follow.
     Relation {
         oid: u32,
-        columns: Vec<(String, u32, i32)>,
+        columns: SentColumns,
         /// The indexes of the columns by which a row is named, unless it is named by all its values.
         key: Option<Vec<usize>>,
     },
@@ -55,10 +65,13 @@ impl StreamEvent {
             _ => return Err(malformed()),
         }
         Ok(match body.u8()? {
-            b'B' => Self::Begin,
+            b'B' => {
+                let (position, _time) = (body.u64()?, body.u64()?);
+                Self::Begin { position, transaction: body.u32()? }
+            }
             b'C' => {
                 let (_flags, _start) = (body.u8()?, body.u64()?);
-                Self::Commit { position: body.u64()? }
+                Self::Commit { position: body.u64()?, at: UnixMillis(body.u64()? / 1000 + YEAR_2000_MILLIS) }
             }
             b'R' => {
                 let (oid, _schema, _name, identity) = (body.u32()?, body.text()?, body.text()?, body.u8()?);

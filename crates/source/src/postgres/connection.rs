@@ -1,30 +1,34 @@
 //! A connection to PostgreSQL, for SQL and replication alike. Every value comes as text.
-//!
-//! No error quotes the URL, which may hold a password.
 
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use percent_encoding::percent_decode_str;
 use postgres_protocol::authentication::md5_hash;
 use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
 use postgres_protocol::message::frontend;
-use silt_core::catalog::SecretUrl;
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
-use url::Url;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+use tokio_util::either::Either;
+
+use super::address::OriginAddress;
+use super::tls::TlsMode;
 
 pub(crate) const APPLICATION_NAME: &str = "silt";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-const READ_BYTES: usize = 256 << 10;
+pub(crate) const LONGEST_SILENCE: Duration = Duration::from_secs(60);
+/// A node has hundreds of quiet connections, so only a busy one gets a large buffer.
+const MIN_READ_BYTES: usize = 8 << 10;
+const MAX_READ_BYTES: usize = 256 << 10;
 const MAX_MESSAGE_BYTES: usize = 128 << 20;
 
 /// These make the copy and the log spell each value alike and in full, whatever the role's own settings are.
-const SESSION: [(&str, &str); 12] = [
+const SESSION: [(&str, &str); 16] = [
     ("application_name", APPLICATION_NAME),
     ("client_encoding", "UTF8"),
     ("DateStyle", "ISO"),
@@ -37,6 +41,10 @@ const SESSION: [(&str, &str); 12] = [
     ("statement_timeout", "0"),
     ("default_transaction_read_only", "off"),
     ("idle_in_transaction_session_timeout", "0"),
+    ("standard_conforming_strings", "on"),
+    ("lock_timeout", "30s"),
+    ("jit", "off"),
+    ("max_parallel_workers_per_gather", "0"),
 ];
 
 /// What is left to read of one message.
@@ -85,48 +93,76 @@ fn broken(why: impl std::fmt::Display) -> Error {
     Error::retry(format!("the connection to PostgreSQL failed: {why}"))
 }
 
-fn bad_url(why: &str) -> Error {
-    Error::invalid(SqlState::INVALID_PARAMETER, format!("the source's URL {why}"))
-}
-
 pub(crate) struct OriginConnection {
-    socket: TcpStream,
+    socket: Either<TcpStream, Box<TlsStream<TcpStream>>>,
     received: BytesMut,
+    read_bytes: usize,
+    /// How long it waits for the server to say anything.
+    pub patience: Duration,
 }
 
 impl OriginConnection {
-    pub async fn for_sql(url: &SecretUrl) -> Result<Self> {
-        Self::open(url, "off").await
+    pub async fn for_sql(address: &OriginAddress) -> Result<Self> {
+        Box::pin(Self::open(address, "off")).await
     }
 
     /// It runs SQL too, but takes one of the server's few `max_wal_senders`.
-    pub async fn for_replication(url: &SecretUrl) -> Result<Self> {
-        Self::open(url, "database").await
+    pub async fn for_replication(address: &OriginAddress) -> Result<Self> {
+        Box::pin(Self::open(address, "database")).await
     }
 
-    async fn open(url: &SecretUrl, replication: &str) -> Result<Self> {
-        let wrong_form = || bad_url("must have the form postgres://user:password@host:port/database");
-        let url = Url::parse(&url.0).ok().filter(|url| matches!(url.scheme(), "postgres" | "postgresql"));
-        let url = url.filter(|url| !url.username().is_empty() && url.fragment().is_none()).ok_or_else(wrong_form)?;
-        if url.query_pairs().any(|(name, value)| name != "sslmode" || value != "disable") {
-            return Err(bad_url("can have no option but sslmode=disable: sources do not support TLS"));
-        }
-        let decode = |text| percent_decode_str(text).decode_utf8().map_err(|_| wrong_form());
-        let (user, password) = (decode(url.username())?, decode(url.password().unwrap_or_default())?);
-        let database = decode(url.path().trim_start_matches('/'))?;
-        let host = url.host_str().ok_or_else(wrong_form)?.trim_matches(['[', ']']);
+    async fn open(address: &OriginAddress, replication: &str) -> Result<Self> {
+        let mode = address.tls.mode();
         let connect = async {
-            let socket = TcpStream::connect((host, url.port().unwrap_or(5432))).await.map_err(broken)?;
-            socket.set_nodelay(true).map_err(broken)?;
-            let probes = TcpKeepalive::new().with_time(CONNECT_TIMEOUT).with_interval(CONNECT_TIMEOUT / 2);
-            SockRef::from(&socket).set_tcp_keepalive(&probes).map_err(broken)?;
-            let mut connection = Self { socket, received: BytesMut::new() };
-            let parameters =
-                [("user", &*user), ("database", &*database), ("replication", replication)].into_iter().chain(SESSION);
-            connection.send(|out| frontend::startup_message(parameters, out)).await?;
-            connection.log_in(&user, password.as_bytes()).await.map(|()| connection)
+            let (socket, has_tls) = Self::dial(address, mode >= TlsMode::Prefer).await?;
+            if mode >= TlsMode::Require && !has_tls {
+                return Err(broken("the server has no TLS, which this sslmode needs"));
+            }
+            let error = match Self::greet(address, socket, has_tls, replication).await {
+                Err(error) if mode == TlsMode::Allow || (mode == TlsMode::Prefer && has_tls) => error,
+                outcome => return outcome,
+            };
+            // These two modes try the other way before they give up.
+            let (socket, has_tls) = Self::dial(address, !has_tls).await?;
+            let second = Self::greet(address, socket, has_tls, replication).await;
+            second.map_err(|second| if second == error { error } else { second.context(format!("{error}; and then")) })
         };
         timeout(CONNECT_TIMEOUT, connect).await.map_err(|_| broken("there was no answer in 10 s"))?
+    }
+
+    /// Also says whether the server has agreed to TLS.
+    async fn dial(address: &OriginAddress, asks_for_tls: bool) -> Result<(TcpStream, bool)> {
+        let mut socket = TcpStream::connect((&*address.host, address.port)).await.map_err(broken)?;
+        socket.set_nodelay(true).map_err(broken)?;
+        let probes = TcpKeepalive::new().with_time(CONNECT_TIMEOUT).with_interval(CONNECT_TIMEOUT / 2);
+        SockRef::from(&socket).set_tcp_keepalive(&probes).map_err(broken)?;
+        if !asks_for_tls {
+            return Ok((socket, false));
+        }
+        let mut request = BytesMut::new();
+        frontend::ssl_request(&mut request);
+        socket.write_all(&request).await.map_err(broken)?;
+        // Only one byte is read, so nothing that came before the handshake can pass for encrypted.
+        match socket.read_u8().await.map_err(broken)? {
+            answer @ (b'S' | b'N') => Ok((socket, answer == b'S')),
+            _ => Err(broken("the server is not PostgreSQL, or cannot take a connection")),
+        }
+    }
+
+    async fn greet(address: &OriginAddress, socket: TcpStream, has_tls: bool, replication: &str) -> Result<Self> {
+        let OriginAddress { host, user, password, database, tls, .. } = address;
+        let socket = if has_tls {
+            let (tls, name) = (tls.clone(), host.clone().try_into().map_err(broken)?);
+            let config = tokio::task::spawn_blocking(move || tls.config()).await.map_err(Error::internal)??;
+            Either::Right(Box::new(TlsConnector::from(config).connect(name, socket).await.map_err(broken)?))
+        } else {
+            Either::Left(socket)
+        };
+        let mut connection =
+            Self { socket, received: BytesMut::new(), read_bytes: MIN_READ_BYTES, patience: LONGEST_SILENCE };
+        let parameters = [("user", &**user), ("database", &**database), ("replication", replication)];
+        connection.send(|out| frontend::startup_message(parameters.into_iter().chain(SESSION), out)).await?;
+        connection.log_in(user, password.as_bytes()).await.map(|()| connection)
     }
 
     async fn log_in(&mut self, user: &str, password: &[u8]) -> Result<()> {
@@ -141,6 +177,9 @@ impl OriginConnection {
             }
             match body.u32()? {
                 0 => {}
+                3 if matches!(self.socket, Either::Right(_)) => {
+                    self.send(|out| frontend::password_message(password, out)).await?;
+                }
                 5 => {
                     let hash = md5_hash(user.as_bytes(), password, body.u32()?.to_be_bytes());
                     self.send(|out| frontend::password_message(hash.as_bytes(), out)).await?;
@@ -151,7 +190,11 @@ impl OriginConnection {
                     self.send(|out| frontend::sasl_response(scram.message(), out)).await?;
                 }
                 12 => scram.finish(&body.0).map_err(broken)?,
-                _ => return Err(broken("pg_hba.conf must let this user in by scram-sha-256, md5 or trust")),
+                _ => {
+                    return Err(broken(
+                        "pg_hba.conf must let this user in by scram-sha-256, md5, cert or trust, or by a plain password over TLS",
+                    ));
+                }
             }
         }
     }
@@ -159,7 +202,8 @@ impl OriginConnection {
     async fn send(&mut self, write: impl FnOnce(&mut BytesMut) -> std::io::Result<()>) -> Result<()> {
         let mut out = BytesMut::new();
         write(&mut out).map_err(broken)?;
-        self.socket.write_all(&out).await.map_err(broken)
+        self.socket.write_all(&out).await.map_err(broken)?;
+        self.socket.flush().await.map_err(broken)
     }
 
     /// The size of the next message, if all of it has arrived.
@@ -175,26 +219,35 @@ impl OriginConnection {
         }
     }
 
-    /// Whether another message can be had without waiting.
-    pub fn has_message(&mut self) -> Result<bool> {
-        if self.whole_message()?.is_none() {
-            self.received.reserve(READ_BYTES);
-            // The next `receive` meets the same end or error.
-            self.socket.try_read_buf(&mut self.received).ok();
+    /// Waits until more has arrived. Nothing is lost if this is cancelled.
+    pub async fn fill(&mut self) -> Result<()> {
+        if self.read_bytes == MAX_READ_BYTES {
+            // The socket may never run dry, and this thread has other work.
+            tokio::task::yield_now().await;
         }
-        Ok(self.whole_message()?.is_some())
+        self.received.reserve(self.read_bytes);
+        let reading = timeout(self.patience, self.socket.read_buf(&mut self.received)).await;
+        match reading.map_err(|_| broken("the server has sent nothing for 60 s"))?.map_err(broken)? {
+            0 => return Err(broken("the server closed it")),
+            count => self.read_bytes = (2 * count).clamp(MIN_READ_BYTES, MAX_READ_BYTES),
+        }
+        Ok(())
     }
 
-    /// The next message that is not a notice. Nothing is lost if this is cancelled.
+    /// The next message that is not a notice.
     pub async fn receive(&mut self) -> Result<(u8, OriginMessage)> {
         loop {
-            let Some(size) = self.whole_message()? else {
-                self.received.reserve(READ_BYTES);
-                if self.socket.read_buf(&mut self.received).await.map_err(broken)? == 0 {
-                    return Err(broken("the server closed it"));
-                }
-                continue;
-            };
+            match self.take_arrived()? {
+                Some(message) => return Ok(message),
+                None => self.fill().await?,
+            }
+        }
+    }
+
+    /// The same, if it has arrived.
+    pub fn take_arrived(&mut self) -> Result<Option<(u8, OriginMessage)>> {
+        loop {
+            let Some(size) = self.whole_message()? else { return Ok(None) };
             let message = self.received.split_to(size).freeze();
             let mut body = OriginMessage(message.slice(5..));
             match message[0] {
@@ -204,7 +257,7 @@ impl OriginConnection {
                         return Err(Error::retry(format!("PostgreSQL says: {text}")));
                     }
                 },
-                tag => return Ok((tag, body)),
+                tag => return Ok(Some((tag, body))),
             }
         }
     }
@@ -255,6 +308,10 @@ impl OriginConnection {
         status.push(wants_reply.into());
         self.send(|out| frontend::CopyData::new(&status[..]).map(|data| data.write(out))).await
     }
+}
+
+pub(crate) fn number<T: std::str::FromStr>(text: &str) -> Result<T> {
+    text.parse().map_err(|_| malformed())
 }
 
 /// A position in PostgreSQL's log, as PostgreSQL writes it.

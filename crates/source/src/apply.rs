@@ -1,0 +1,219 @@
+//! The transactions of a source that follows. One is being built while the one before it is being committed.
+//!
+//! Only blind writes overlap so. Whatever reads the mirror or changes the catalog first waits for the commit in flight.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use silt_core::error::SqlState;
+use silt_core::{Error, Result, UnixMillis};
+use silt_log::Ddl;
+use silt_log::ddl::SourceEvent;
+use silt_txn::Transaction;
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::changes::MirrorChanges;
+use crate::postgres::describe::FoundTable;
+use crate::postgres::pgoutput::SentRow;
+use crate::run::{SourceRun, SourceSetback, StaleTables, commit_patiently, table_in};
+use crate::{columns, shards};
+
+/// By the place of each table, how much of the stream a transaction has for it.
+type StreamBytes = BTreeMap<usize, usize>;
+
+pub(crate) struct ChangeApplier<'a> {
+    pub run: &'a mut SourceRun,
+    open: Option<Transaction>,
+    open_bytes: StreamBytes,
+    open_changes: u64,
+    /// What has yet to be moved to the open transaction.
+    changes: BTreeMap<usize, MirrorChanges>,
+    gathered_bytes: usize,
+    /// Whether the open transaction is large enough to be committed at the first chance.
+    pub is_full: bool,
+    in_flight: Option<CommitInFlight>,
+    pub last_commit: Instant,
+}
+
+struct CommitInFlight {
+    outcome: AbortOnDropHandle<Result<()>>,
+    position: u64,
+    current_at: Option<UnixMillis>,
+    bytes: StreamBytes,
+    changes: u64,
+}
+
+impl<'a> ChangeApplier<'a> {
+    pub fn new(run: &'a mut SourceRun) -> Self {
+        Self {
+            run,
+            open: None,
+            open_bytes: BTreeMap::new(),
+            open_changes: 0,
+            changes: BTreeMap::new(),
+            gathered_bytes: 0,
+            is_full: false,
+            in_flight: None,
+            last_commit: Instant::now(),
+        }
+    }
+
+    pub fn has_open(&self) -> bool {
+        self.open.is_some()
+    }
+
+    pub fn is_committing(&self) -> bool {
+        self.in_flight.is_some()
+    }
+
+    async fn begin(&mut self) -> Result<()> {
+        if self.open.is_none() {
+            self.open = Some(Box::pin(self.run.begin()).await?);
+        }
+        Ok(())
+    }
+
+    pub async fn change(
+        &mut self,
+        place: usize,
+        old: Option<SentRow>,
+        new: Option<SentRow>,
+        bytes: usize,
+    ) -> Result<()> {
+        self.begin().await?;
+        let workspace = self.open.as_mut().expect("it has just been begun").workspace();
+        let changes = match self.changes.entry(place) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(absent) => {
+                let table = &self.run.source.tables[place];
+                absent.insert(MirrorChanges::new(self.run, &table_in(workspace, table.mirror).await?, &table.origin)?)
+            }
+        };
+        *self.open_bytes.entry(place).or_default() += bytes;
+        self.open_changes += 1;
+        self.gathered_bytes += bytes;
+        changes.add(old, new)?;
+        changes.make_room(workspace).await?;
+        if self.gathered_bytes > self.run.node.gathered_bytes() {
+            self.is_full = true;
+            Box::pin(self.write_changes()).await?;
+        }
+        Ok(())
+    }
+
+    async fn write_changes(&mut self) -> Result<()> {
+        if self.changes.values().any(MirrorChanges::reads_rows) {
+            self.settle().await?;
+        }
+        while let Some((place, changes)) = self.changes.pop_first() {
+            let workspace = self.open.as_mut().expect("changes belong to a transaction").workspace();
+            let name = &self.run.source.tables[place].origin.name;
+            changes
+                .write(self.run, workspace)
+                .boxed()
+                .await
+                .map_err(|error| error.context(format!("writing table \"{name}\"")))?;
+        }
+        self.gathered_bytes = 0;
+        Ok(())
+    }
+
+    /// Takes the open transaction, with every change so far, once its next snapshot will have every earlier commit.
+    pub async fn take_settled(&mut self) -> Result<Transaction> {
+        self.write_changes().await?;
+        self.settle().await?;
+        self.begin().await?;
+        let mut transaction = self.open.take().expect("it has just been begun");
+        transaction.workspace().expire_snapshot();
+        Ok(transaction)
+    }
+
+    pub async fn truncate(&mut self, place: usize) -> Result<()> {
+        self.changes.remove(&place);
+        let mut transaction = self.take_settled().await?;
+        let workspace = transaction.workspace();
+        let mirror = table_in(workspace, self.run.source.tables[place].mirror).await?;
+        if self.run.source.options.shard_column.is_some() {
+            shards::delete_own_rows(workspace, &mirror, &self.run.source).boxed().await?;
+        } else {
+            workspace.push_ddl(Ddl::Truncate { name: mirror.name.clone() }).await?;
+        }
+        self.open = Some(transaction);
+        Ok(())
+    }
+
+    /// Follows DDL that has left the tables' rows as the log tells them.
+    pub async fn describe(&mut self, tables: Vec<(usize, FoundTable)>) -> Result<()> {
+        let mut transaction = self.take_settled().await?;
+        let mut described = Vec::new();
+        for (place, found) in tables {
+            let known = &self.run.source.tables[place];
+            match &self.run.source.options.shard_column {
+                Some(shard_column) => {
+                    self.run.alter_shared(&mut transaction, known.mirror, &found.table, shard_column).await?
+                }
+                None => {
+                    self.run
+                        .alter(&mut transaction, known.mirror, columns::alterations(&known.origin, &found, true)?)
+                        .await?
+                }
+            }
+            let origin = Arc::new(found.table);
+            Arc::make_mut(&mut self.run.source).tables[place].origin = origin.clone();
+            described.push((place, origin));
+        }
+        self.run.add_event(&mut transaction, SourceEvent::Described(described)).await?;
+        self.open = Some(transaction);
+        Ok(())
+    }
+
+    /// Starts to commit. With no changes it commits the position alone.
+    pub async fn commit(&mut self, position: u64, current_at: Option<UnixMillis>) -> Result<()> {
+        let mut transaction = self.take_settled().await?;
+        self.is_full = false;
+        self.last_commit = Instant::now();
+        let outcome = if transaction.workspace().writes().has_ddl() {
+            tokio::spawn(std::future::ready(self.run.commit_ddl(transaction, position).await))
+        } else {
+            self.run.set_position(&mut transaction, position);
+            tokio::spawn(commit_patiently(transaction))
+        };
+        let (bytes, changes) = (std::mem::take(&mut self.open_bytes), std::mem::take(&mut self.open_changes));
+        self.in_flight =
+            Some(CommitInFlight { outcome: AbortOnDropHandle::new(outcome), position, current_at, bytes, changes });
+        Ok(())
+    }
+
+    /// Waits for the commit in flight. Nothing is lost if this is cancelled.
+    pub async fn settle(&mut self) -> Result<()> {
+        let Some(commit) = &mut self.in_flight else { return Ok(()) };
+        if let Err(error) = (&mut commit.outcome).await.map_err(Error::internal).flatten() {
+            self.open_bytes = std::mem::take(&mut commit.bytes);
+            self.in_flight = None;
+            return Err(error);
+        }
+        self.run.position = commit.position;
+        self.run.note_current(commit.current_at);
+        metrics::counter!("silt_source_changes_total").increment(commit.changes);
+        metrics::counter!("silt_source_commits_total").increment(1);
+        self.in_flight = None;
+        Ok(())
+    }
+
+    /// A transaction that no commit can hold is made up for by a copy of the tables that it changed most.
+    pub fn explain(&self, setback: SourceSetback) -> SourceSetback {
+        match (setback, self.open_bytes.values().max()) {
+            (SourceSetback::Error(error), Some(&most)) if error.sql_state() == SqlState::LIMIT_EXCEEDED => {
+                let places = self.open_bytes.iter().filter(|(_, bytes)| **bytes >= most / 16).map(|(place, _)| *place);
+                SourceSetback::Stale(StaleTables {
+                    places: places.collect(),
+                    why: format!("no commit can hold what follows ({error})"),
+                })
+            }
+            (setback, _) => setback,
+        }
+    }
+}

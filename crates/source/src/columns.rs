@@ -1,0 +1,77 @@
+//! The columns of a mirror. They have no defaults or constraints, which PostgreSQL has already applied.
+
+use silt_core::catalog::{OriginColumn, OriginTable};
+use silt_core::{Column, ColumnId, ColumnType, Result, Schema, Value};
+use silt_log::Alteration;
+use silt_sql::types::{TimeZone, input};
+
+use crate::postgres::describe::{FoundTable, quoted_name};
+
+/// A `shard_column` comes first, and leads the key.
+pub(crate) fn schema_of(table: &OriginTable, shard_column: Option<&str>) -> Schema {
+    let own = table.columns.iter().map(|column| (&*column.name, column.held_as));
+    let typed = Vec::from_iter(shard_column.map(|name| (name, ColumnType::Text)).into_iter().chain(own));
+    let shard_columns = usize::from(shard_column.is_some());
+    let mut schema = Schema::new(&typed, shard_columns);
+    add_key(&mut schema, table, shard_columns);
+    schema
+}
+
+/// The same for a new copy. Its columns have the ids that they have in the `altered` mirror, since comments go by those.
+pub(crate) fn schema_like(table: &OriginTable, altered: &Schema) -> Schema {
+    let mut schema = Schema::new(&[], 0);
+    schema.next_column = altered.next_column;
+    schema.version = altered.version;
+    for column in &table.columns {
+        let id = altered.column_named(&column.name).expect("an altered mirror has its origin's columns").id;
+        schema.columns.push(Column::new(id, &column.name, column.held_as));
+    }
+    add_key(&mut schema, table, 0);
+    schema
+}
+
+fn add_key(schema: &mut Schema, table: &OriginTable, first_own: usize) {
+    let mut key =
+        Vec::from_iter(table.columns.iter().zip(first_own..).filter_map(|(it, at)| Some((it.key_place?, at))));
+    key.sort_unstable();
+    for (_, at) in key {
+        schema.columns[at].nullable = false;
+        schema.key.push(schema.columns[at].id);
+    }
+    schema.order_by = schema.key.clone();
+}
+
+pub(crate) fn addition(column: &OriginColumn, backfill: Value) -> Alteration {
+    let column = Column { backfill, ..Column::new(ColumnId(0), &column.name, column.held_as) };
+    Alteration::AddColumn { column, if_not_exists: false }
+}
+
+/// What gives the mirror of `known` the columns of `found`. A column that cannot be kept is dropped and added again.
+pub(crate) fn alterations(known: &OriginTable, found: &FoundTable, keeps_rows: bool) -> Result<Vec<Alteration>> {
+    let (mut kept, mut changes) = (Vec::new(), Vec::new());
+    for (new, backfill) in found.table.columns.iter().zip(&found.backfills) {
+        let namesake = known.columns.iter().find(|old| old.name == new.name);
+        let old = match known.oid == found.table.oid {
+            true => known.columns.iter().find(|old| old.number == new.number && namesake.is_none_or(|it| it == *old)),
+            false => namesake.filter(|old| kept.last() < Some(&old.number)),
+        };
+        let Some(old) = old.filter(|old| old.held_as.widens_to(new.held_as)) else {
+            let read = |text: &String| {
+                let value = input::text(new.held_as, text.as_bytes(), &TimeZone::utc(), &mut Vec::new())
+                    .map(|it| it.to_value());
+                value.map_err(|error| error.context(format!("the default of {}.{}", quoted_name(known), new.name)))
+            };
+            changes.push(addition(new, backfill.as_ref().filter(|_| keeps_rows).map_or(Ok(Value::Null), read)?));
+            continue;
+        };
+        kept.push(old.number);
+        if old.name != new.name {
+            changes.push(Alteration::RenameColumn { name: old.name.clone(), to: new.name.clone() });
+        }
+        if old.held_as != new.held_as {
+            changes.push(Alteration::WidenColumn { name: new.name.clone(), to: new.held_as });
+        }
+    }
+    let dropped = known.columns.iter().filter(|old| !kept.contains(&old.number));
+    Ok(dropped.map(|old| Alteration::DropColumn { name: old.name.clone(), if_exists: false }).chain(changes).collect())
+}

@@ -1,0 +1,134 @@
+//! The statements about a source that ask PostgreSQL first. They only read there, so a refusal or a rollback leaves nothing behind.
+
+use std::sync::Arc;
+
+use silt_core::catalog::{DatabaseSource, SourceOptions, SourceServer};
+use silt_core::error::SqlState;
+use silt_core::{Error, RelationName, Result};
+use silt_host::sealing::SealingKeys;
+use silt_log::Ddl;
+use silt_log::ddl::{SourceAlteration, SourceDdl};
+use silt_txn::workspace::Workspace;
+
+use crate::columns::schema_of;
+use crate::postgres::address::OriginAddress;
+use crate::postgres::connection::OriginConnection;
+use crate::postgres::describe::{FoundTable, describe, quoted_name};
+use crate::postgres::inspect;
+use crate::shards;
+
+const CANNOT_CONNECT: SqlState = SqlState(*b"08001");
+
+/// The schema and name of a table in PostgreSQL.
+pub type OriginName = [String; 2];
+
+pub struct NewSource {
+    pub name: String,
+    pub url: String,
+    /// There are none if it is for all tables.
+    pub tables: Vec<OriginName>,
+    pub options: SourceOptions,
+}
+
+/// Adds the source and its tables to the transaction.
+pub async fn create_source(workspace: &mut Workspace, new: NewSource) -> Result<()> {
+    let NewSource { name, url, tables, options } = new;
+    SourceDdl::check_free(&*workspace.fresh_catalog().await?, &name)?;
+    let address = OriginAddress::parse(&url)?;
+    let check = async {
+        let origin = &mut OriginConnection::for_replication(&address).await?;
+        let identity = inspect::identify(origin).await?.identity;
+        let mut obstacles = inspect::lacks(origin).await?;
+        obstacles.extend(inspect::dangers(origin, options.allows_unlimited_wal).await?);
+        let names = if options.is_all_tables { inspect::user_tables(origin).await? } else { tables };
+        if names.is_empty() {
+            obstacles.push("the database has no tables: check its name".into());
+        }
+        let found = find_usable(origin, &names, obstacles).await;
+        Ok((identity, found.map_err(|error| error.context(format!("cannot create source \"{name}\"")))?))
+    };
+    let (identity, found) = check.await.map_err(for_client)?;
+    let server = address.seal(&keys_of(workspace), identity)?;
+    let publication = format!("silt_{:016x}", workspace.resources().host.random.next_u64());
+    let create = SourceDdl::Create { name: name.clone(), server, options: options.clone(), publication };
+    workspace.push_ddl(Ddl::Source(create)).await?;
+    add_mirrors(workspace, &name, &options, found).await
+}
+
+pub async fn add_table(workspace: &mut Workspace, source: &DatabaseSource, table: OriginName) -> Result<()> {
+    let address = OriginAddress::unseal(&source.server, &keys_of(workspace)).map_err(for_client)?;
+    let origin = &mut OriginConnection::for_sql(&address).await.map_err(for_client)?;
+    let found = find_usable(origin, &[table], Vec::new())
+        .await
+        .map_err(|error| for_client(error).context("cannot add the table"))?;
+    add_mirrors(workspace, &source.name, &source.options, found).await
+}
+
+/// Checks a new URL for a source, and returns it as the catalog is to keep it.
+pub async fn reconnect(workspace: &mut Workspace, url: &str) -> Result<SourceServer> {
+    let address = OriginAddress::parse(url)?;
+    let origin = &mut OriginConnection::for_replication(&address).await.map_err(for_client)?;
+    let identity = inspect::identify(origin).await.map_err(for_client)?.identity;
+    address.seal(&keys_of(workspace), identity)
+}
+
+fn keys_of(workspace: &Workspace) -> Arc<SealingKeys> {
+    workspace.resources().source_keys.get().cloned().unwrap_or_default()
+}
+
+/// What would make a task try again is no reason for a client to.
+fn for_client(error: Error) -> Error {
+    if error.is_retry() { Error::invalid(CANNOT_CONNECT, error) } else { error }
+}
+
+/// The tables, or one error with everything that is wrong.
+async fn find_usable(
+    origin: &mut OriginConnection,
+    names: &[OriginName],
+    mut obstacles: Vec<String>,
+) -> Result<Vec<FoundTable>> {
+    origin.execute("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ").await?;
+    let found = match describe(origin, names, "").await {
+        // A server that is too old cannot be asked.
+        Err(_) if !obstacles.is_empty() => Vec::new(),
+        found => found?,
+    };
+    obstacles.extend(found.iter().flat_map(|found| found.obstacles.clone()));
+    if !obstacles.is_empty() {
+        return Err(Error::invalid(SqlState::OUT_OF_SEQUENCE, format!("\n- {}", obstacles.join("\n- "))));
+    }
+    origin.execute("COMMIT").await.map(|()| found)
+}
+
+async fn add_mirrors(
+    workspace: &mut Workspace,
+    source: &str,
+    options: &SourceOptions,
+    found: Vec<FoundTable>,
+) -> Result<()> {
+    let mut tables = Vec::new();
+    for FoundTable { table, .. } in found {
+        let (name, catalog) = (RelationName::new(&options.schema, &table.name), workspace.fresh_catalog().await?);
+        let is_shared =
+            |id| catalog.sources.feeding(id).is_some_and(|it| it.options.shard_column == options.shard_column);
+        match (&options.shard_column, catalog.table_named(&name)) {
+            (Some(shard_column), Some(mirror)) if is_shared(mirror.id) => {
+                drop(shards::additions(mirror, &table, shard_column)?)
+            }
+            (shard_column, _) => {
+                let (schema, alias) = (schema_of(&table, shard_column.as_deref()), workspace.writes().next_alias());
+                let create =
+                    Ddl::CreateTable { name: name.clone(), schema, tablets: None, if_not_exists: false, alias };
+                workspace
+                    .push_ddl(create)
+                    .await
+                    .map_err(|error| error.context(format!("table {}", quoted_name(&table))))?;
+            }
+        }
+        tables.push((Arc::new(table), name));
+    }
+    workspace
+        .push_ddl(Ddl::Source(SourceDdl::Alter(source.to_owned(), SourceAlteration::AddTables(tables))))
+        .await
+        .map(drop)
+}

@@ -1,0 +1,87 @@
+"""Many sources feed one table."""
+
+import psycopg
+
+from harness import Cluster, case, happens, outcome
+from sources import Origin, rows
+
+LARGE = "(SELECT string_agg(md5(random()::text), '') FROM generate_series(1, 400))"
+
+
+class Shards:
+    """A database for each name, with a table `t`."""
+
+    def __init__(self, origin, client, *names):
+        self.client, self.urls, self.owners = client, {}, {}
+        for name in names:
+            origin.ask(f"CREATE DATABASE {name} OWNER feeder")
+            self.urls[name] = origin.url.removesuffix("postgres") + name
+            self.owners[name] = psycopg.connect(self.urls[name], autocommit=True)
+            self.owners[name].execute(f"""CREATE TABLE t (n int, id int PRIMARY KEY, body text);
+                INSERT INTO t SELECT 0, i, {LARGE} FROM generate_series(1, 3) i""")
+
+    def create(self, name):
+        return outcome(self.client, f"CREATE SOURCE {name} FROM POSTGRES '{self.urls[name]}' FOR ALL TABLES WITH (shard_column = 'db')")
+
+    def expect(self, name, columns, theirs=None):
+        def found():
+            return rows(self.client, f"(SELECT {columns} FROM t WHERE db = '{name}') v")
+
+        wanted = rows(self.owners[name], f"(SELECT {theirs or columns} FROM t) v")
+        assert happens(lambda: found() == wanted, 90), f"{name} has {found()!s:.300}: {outcome(self.client, 'TABLE silt.sources')}"
+
+
+@case
+def a_shard_touches_only_its_own_rows():
+    with Origin() as origin, Cluster() as cluster:
+        client = cluster.connect()
+        shards = Shards(origin, client, "a", "b", "odd")
+        a, b, odd = shards.owners.values()
+        shards.create("a")
+        shards.expect("a", "n, id, body")
+        client.execute("CREATE MATERIALIZED VIEW counts AS SELECT db, count(*) FROM t GROUP BY db")
+        # A slot cannot be made while a transaction is open.
+        with b.transaction():
+            b.execute("UPDATE t SET n = 1")
+            shards.create("b")
+            assert outcome(client, "SELECT count(*) FROM t") == [(3,)], "a new shard has made the table unreadable"
+        shards.expect("b", "n, id, body")
+        odd.execute("ALTER TABLE t ALTER n TYPE text")
+        assert shards.create("odd") == "42804", "a shard with another type was let in"
+
+        for step in "UPDATE t SET id = id + 10, n = 2", "INSERT INTO t VALUES (1, 5); TRUNCATE t; INSERT INTO t VALUES (1, 1), (2, 2)":
+            b.execute(step)
+            shards.expect("b", "n, id, body")
+        b.execute("ALTER TABLE t ADD x int DEFAULT 7, ALTER id TYPE bigint; INSERT INTO t VALUES (1, 1e12)")
+        shards.expect("b", "n, id, body, x")
+        shards.expect("a", "n, id, body, x", "n, id, body, NULL")
+        a.execute("ALTER TABLE t DROP n")
+        shards.expect("a", "n, id, body", "NULL, id, body")
+        shards.expect("b", "n, id, body, x")
+        b.execute("ALTER TABLE t DROP n")
+        assert happens(lambda: outcome(client, "SELECT n FROM t") == "42703", 60), "a column that no shard has is still there"
+
+        client.execute("DROP SOURCE a")
+        assert outcome(client, "DELETE FROM t") == "55000", "the table is free while a shard feeds it"
+        a.execute("DELETE FROM t WHERE id = 1")
+        shards.create("a")
+        shards.expect("a", "id, body")
+        assert rows(client, "counts") == [[b"a", b"2"], [b"b", b"3"]], f"the view has {rows(client, 'counts')}"
+
+
+@case
+def shards_that_begin_and_migrate_together_agree():
+    with Origin() as origin, Cluster() as cluster:
+        shards = Shards(origin, cluster.connect(), "a", "b", "c", "d")
+        for name in shards.owners:
+            assert shards.create(name) == "CREATE SOURCE"
+        for step, columns in (
+            ("UPDATE t SET n = 1", "n, id, body"),
+            ("ALTER TABLE t ADD x int; UPDATE t SET x = id", "n, id, body, x"),
+            ("ALTER TABLE t ADD y text DEFAULT current_database(); UPDATE t SET n = 2 WHERE id = 1", "n, id, body, x, y"),
+            ("ALTER TABLE t RENAME x TO z; UPDATE t SET n = 3 WHERE id = 1", "n, id, body, z, y"),
+        ):
+            for owner in shards.owners.values():
+                owner.execute(step)
+            for name in shards.owners:
+                shards.expect(name, columns)
