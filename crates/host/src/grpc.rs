@@ -1,4 +1,5 @@
-//! The real network: each call is a unary gRPC call to `/silt/{method}`, whose payload gRPC does not interpret.
+//! The real network: a call is a unary gRPC call to `/silt/{method}`, whose payload gRPC does not interpret. While a peer
+//! is called often, its calls go on a [lasting stream](crate::call_stream) instead.
 //!
 //! All traffic between nodes goes through [`channel_with_windows`] and [`serve`]. So [`require_tls`] secures all of it at once, and a new
 //! kind of call cannot be left out by mistake.
@@ -17,14 +18,17 @@ use parking_lot::Mutex;
 use silt_core::{Error, Result};
 use tokio::net::TcpListener;
 use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
 use tonic::Status;
 use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
 use tonic::transport::server::{TcpConnectInfo, TcpIncoming, TlsConnectInfo};
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity, Server};
+use tower::ServiceExt;
 
+use crate::call_stream::{self, CallStream};
 use crate::handshakes::{self, HANDSHAKE_TIMEOUT};
-use crate::rpc::{CallError, Lane, Network, Routes};
+use crate::rpc::{CallError, Lane, Network, PREAMBLE, Routes};
 use crate::tls::{Certificates, NODE_NAME};
 
 const MAX_MESSAGE_BYTES: usize = 1 << 30;
@@ -41,6 +45,9 @@ const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// pair of its nodes, so it does that seldom.
 const SERVER_PING_INTERVAL: Duration = Duration::from_secs(15);
 const PING_TIMEOUT: Duration = Duration::from_secs(5);
+const STREAM_PATH: &str = "/silt.calls";
+/// Two replies within this time open a lasting stream.
+const FREQUENT_WITHIN: Duration = Duration::from_millis(250);
 
 static TLS: OnceLock<(ClientTlsConfig, TlsAcceptor)> = OnceLock::new();
 
@@ -84,43 +91,88 @@ fn channel_with_windows(address: &str, stream_bytes: u32, connection_bytes: u32)
 }
 
 pub struct GrpcNetwork {
-    channels: Mutex<HashMap<(String, Lane), Channel>>,
+    connections: Mutex<HashMap<(String, Lane), Arc<PeerLane>>>,
     /// Connections are driven where the network was made, not by whichever busy threads first call a peer.
     runtime: Option<tokio::runtime::Handle>,
 }
 
 impl Default for GrpcNetwork {
     fn default() -> Self {
-        Self { channels: Mutex::default(), runtime: tokio::runtime::Handle::try_current().ok() }
+        Self { connections: Mutex::default(), runtime: tokio::runtime::Handle::try_current().ok() }
     }
 }
 
+/// The way to one peer, for one lane.
+struct PeerLane {
+    channel: Channel,
+    stream: Mutex<Option<Arc<CallStream>>>,
+    last_unary_reply: Mutex<Option<Instant>>,
+}
+
 impl GrpcNetwork {
-    fn channel(&self, address: &str, lane: Lane) -> Result<Channel> {
+    fn connection(&self, address: &str, lane: Lane) -> Result<Arc<PeerLane>> {
         use std::collections::hash_map::Entry;
-        Ok(match self.channels.lock().entry((address.to_owned(), lane)) {
+        Ok(match self.connections.lock().entry((address.to_owned(), lane)) {
             Entry::Occupied(known) => known.get().clone(),
             Entry::Vacant(unknown) => {
                 let _driven_there = self.runtime.as_ref().map(|runtime| runtime.enter());
-                unknown.insert(channel(address)?).clone()
+                let channel = channel(address)?;
+                let connection = PeerLane { channel, stream: Mutex::default(), last_unary_reply: Mutex::default() };
+                unknown.insert(Arc::new(connection)).clone()
             }
         })
     }
+
+    /// Call this when a peer of the same build has answered. Calls stay unary until the stream is open, so none waits for it.
+    fn open_stream_if_frequent(&self, connection: &PeerLane) {
+        let previous = connection.last_unary_reply.lock().replace(Instant::now());
+        let mut stream = connection.stream.lock();
+        if previous.is_some_and(|at| at.elapsed() < FREQUENT_WITHIN) && stream.as_ref().is_none_or(|it| it.is_closed())
+        {
+            let _driven_there = self.runtime.as_ref().map(|runtime| runtime.enter());
+            tokio::spawn(run_stream(connection.channel.clone(), stream.insert(Arc::default()).clone()));
+        }
+    }
+}
+
+async fn run_stream(channel: Channel, stream: Arc<CallStream>) {
+    let request = http::Request::post(STREAM_PATH).version(http::Version::HTTP_2);
+    let request = request.body(tonic::body::Body::new(stream.clone().calls())).expect("the path is valid");
+    if let Ok(Ok(response)) = timeout(PING_TIMEOUT, channel.oneshot(request)).await
+        && response.status().is_success()
+        && !response.headers().contains_key(Status::GRPC_STATUS)
+    {
+        stream.receive(axum::body::Body::new(response.into_body())).await;
+    }
+    stream.close();
 }
 
 #[async_trait]
 impl Network for GrpcNetwork {
     async fn exchange(&self, address: &str, method: &str, lane: Lane, request: Bytes) -> Result<Bytes, CallError> {
         let not_sent = |why: &dyn std::fmt::Display| CallError::NotSent(format!("cannot reach {address}: {why}"));
-        let path = format!("/silt/{method}").try_into().map_err(|error| not_sent(&error))?;
-        let channel = self.channel(address, lane).map_err(|error| not_sent(&error))?;
-        let mut client = tonic::client::Grpc::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
-        client.ready().await.map_err(|error| not_sent(&error))?;
-        match client.unary(tonic::Request::new(request), path, Opaque).await {
-            Ok(reply) => Ok(reply.into_inner()),
-            Err(status) if failed_to_connect(&status) => Err(not_sent(&status.message())),
-            Err(status) => Err(CallError::Lost(format!("lost {address}: {}", status.message()))),
+        let connection = self.connection(address, lane).map_err(|error| not_sent(&error))?;
+        let streamed = connection.stream.lock().as_ref().and_then(|stream| stream.call(method, &request));
+        if let Some(call) = streamed {
+            drop(request);
+            return call
+                .reply()
+                .await
+                .ok_or_else(|| CallError::Lost(format!("lost {address}: the call was broken off")));
         }
+        let path = format!("/silt/{method}").try_into().map_err(|error| not_sent(&error))?;
+        let mut client =
+            tonic::client::Grpc::new(connection.channel.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES);
+        client.ready().await.map_err(|error| not_sent(&error))?;
+        let reply = match client.unary(tonic::Request::new(request), path, Opaque).await {
+            Ok(reply) => reply.into_inner(),
+            Err(status) if failed_to_connect(&status) => return Err(not_sent(&status.message())),
+            Err(status) => return Err(CallError::Lost(format!("lost {address}: {}", status.message()))),
+        };
+        if lane != Lane::Bulk && reply.starts_with(&PREAMBLE) {
+            self.open_stream_if_frequent(&connection);
+        }
+        Ok(reply)
     }
 }
 
@@ -134,7 +186,9 @@ pub fn serve(listener: TcpListener, routes: Routes, other: tonic::service::Route
     Box::pin(async move {
         #[cfg(target_os = "linux")]
         set_write_timeout(&listener, PING_INTERVAL + PING_TIMEOUT)?;
-        let ours = axum::routing::post(answer).with_state(Arc::new(routes));
+        let routes = Arc::new(routes);
+        let unary = axum::routing::post(answer).with_state(routes.clone());
+        let lasting = axum::routing::post(move |calls| std::future::ready(call_stream::answer(routes, calls)));
         let server = Server::builder()
             .http2_keepalive_interval(Some(SERVER_PING_INTERVAL))
             .http2_keepalive_timeout(Some(PING_TIMEOUT))
@@ -143,7 +197,7 @@ pub fn serve(listener: TcpListener, routes: Routes, other: tonic::service::Route
             .max_frame_size(FRAME_BYTES)
             // Hedged and timed-out calls are cancelled all the time; that is not an attack.
             .http2_max_pending_accept_reset_streams(Some(1 << 16))
-            .add_routes(other.into_axum_router().route("/silt/{method}", ours).into());
+            .add_routes(other.into_axum_router().route("/silt/{method}", unary).route(STREAM_PATH, lasting).into());
         let served = match TLS.get() {
             Some((_, acceptor)) => server.serve_with_incoming(handshakes::admitted(listener, acceptor.clone())).await,
             None => server.serve_with_incoming(TcpIncoming::from(listener).with_nodelay(Some(true))).await,
@@ -198,13 +252,13 @@ tokio::task_local! {
     static CALL: Arc<IncomingCall>;
 }
 
-/// The far end of the connection whose request this task is answering. On any other network it is unknown.
+/// The far end of the connection whose request this task is answering. It is known only in [`Lane::Bulk`].
 pub fn caller() -> Option<SocketAddr> {
     CALL.try_with(|call| call.caller).ok().flatten()
 }
 
 /// Keeps the permit until the reply to the request that this task is answering has been written to its socket, or given up.
-/// On any other network it is dropped at once.
+/// Outside [`Lane::Bulk`], or on any other network, it may be dropped at once.
 pub fn keep_until_sent(permit: OwnedSemaphorePermit) {
     CALL.try_with(|call| call.permits.lock().push(permit)).ok();
 }

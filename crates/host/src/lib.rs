@@ -5,6 +5,7 @@
 //! simulated ones and a seed.
 
 mod budget;
+mod call_stream;
 mod clock;
 mod cores;
 pub mod disk;

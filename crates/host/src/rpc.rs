@@ -26,6 +26,8 @@ use silt_core::{Epoch, Error, Result};
 
 use crate::stall::waiting_for;
 
+const USUAL_MESSAGE_BYTES: usize = 120;
+
 pub const PREAMBLE: [u8; 8] = {
     let (data, protocol) = (DATA_VERSION.to_le_bytes(), PROTOCOL_VERSION.to_le_bytes());
     [b'S', b'I', b'L', b'T', data[0], data[1], protocol[0], protocol[1]]
@@ -83,7 +85,10 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Lane {
     Quick,
+    /// Large calls, whose bytes are interleaved.
     Bulk,
+    /// The log's entries. They are large too, but also frequent, and may follow one another.
+    Entries,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -134,7 +139,8 @@ impl Rpc {
     }
 
     pub async fn call<R: Request>(&self, address: &str, request: &R, timeout: Duration) -> Result<R::Reply, CallError> {
-        let exchange = self.network.exchange(address, R::METHOD, R::LANE, encode(&(self.epoch.get(), request)));
+        let exchange =
+            self.network.exchange(address, R::METHOD, R::LANE, encode(&(self.epoch.get(), request), R::LANE));
         let exchange = waiting_for(|| format!("{} from the node at {address}", R::METHOD), exchange);
         let Ok(reply) = tokio::time::timeout(timeout, exchange).await else {
             return Err(CallError::Lost(format!("{address} did not answer {} within {timeout:?}", R::METHOD)));
@@ -184,7 +190,7 @@ impl Routes {
                     Ok(handling) => handling.await,
                     Err(error) => Err(error),
                 };
-                let reply = encode(&reply);
+                let reply = encode(&reply, R::LANE);
                 reply_bytes.increment(reply.len() as u64);
                 reply
             }
@@ -201,7 +207,7 @@ impl Routes {
         }
         match self.handlers.get(method) {
             Some(handler) => handler(request).await,
-            None => encode(&Err::<(), _>(Error::retry(format!("this node does not answer {method}")))),
+            None => encode(&Err::<(), _>(Error::retry(format!("this node does not answer {method}"))), Lane::Quick),
         }
     }
 }
@@ -210,8 +216,12 @@ fn same_epoch(ours: Epoch, theirs: Epoch) -> Result<()> {
     if ours == theirs { Ok(()) } else { Err(Error::retry(format!("epoch {theirs} met a node of epoch {ours}"))) }
 }
 
-fn encode(message: &impl Serialize) -> Bytes {
-    postcard::to_io(message, PREAMBLE.to_vec()).expect("writing to memory cannot fail").into()
+fn encode(message: &impl Serialize, lane: Lane) -> Bytes {
+    // Entries are a few long runs of bytes, so measuring them is far cheaper than copying them as the buffer grows.
+    let size_bytes = if lane == Lane::Entries { postcard::experimental::serialized_size(message).ok() } else { None };
+    let mut encoded = Vec::with_capacity(PREAMBLE.len() + size_bytes.unwrap_or(USUAL_MESSAGE_BYTES));
+    encoded.extend(PREAMBLE);
+    postcard::to_io(message, encoded).expect("writing to memory cannot fail").into()
 }
 
 /// The caller has checked the preamble.

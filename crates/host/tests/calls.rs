@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use silt_core::{Epoch, Error};
 use silt_host::grpc::{self, GrpcNetwork};
 use silt_host::rpc::{CallError, Lane, Network, PREAMBLE, Request, Routes, Rpc};
-use tokio::io::{AsyncReadExt, copy};
-use tokio::net::{TcpListener, TcpSocket};
-use tokio::sync::Semaphore;
+use tokio::io::{AsyncReadExt, copy, copy_bidirectional};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
 
 #[derive(Serialize, Deserialize)]
@@ -52,6 +54,58 @@ async fn every_way_that_a_call_ends() {
     assert!(matches!(rpc.call(&address, &Ask::Hang, Duration::from_millis(50)).await, Err(CallError::Lost(_))));
     assert!(matches!(rpc.call("127.0.0.1:1", &Ask::Echo(7), patience).await, Err(CallError::NotSent(_))));
     assert!(matches!(node(2).call(&address, &Ask::Echo(7), patience).await, Err(CallError::Refused(_))));
+}
+
+/// Only a unary call knows its caller.
+#[derive(Serialize, Deserialize)]
+struct IsStreamed;
+
+impl Request for IsStreamed {
+    const METHOD: &'static str = "test.is_streamed";
+    type Reply = bool;
+}
+
+#[tokio::test]
+async fn frequent_calls_share_a_stream_and_end_in_the_same_ways() {
+    let (mut routes, (hanging, mut hung)) = (node(1).routes(), mpsc::unbounded_channel());
+    routes.on(&(), |(), IsStreamed| async { Ok(grpc::caller().is_none()) });
+    routes.on(&hanging, |hanging, ask: Ask| async move {
+        match ask {
+            Ask::Echo(number) => Ok(number),
+            Ask::Fail => panic!("on purpose"),
+            Ask::Hang => {
+                let (_running, dropped) = oneshot::channel::<()>();
+                hanging.send(dropped).unwrap();
+                std::future::pending().await
+            }
+        }
+    });
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (served, address) = (listener.local_addr().unwrap(), &relay.local_addr().unwrap().to_string());
+    tokio::spawn(grpc::serve(listener, routes, Default::default()));
+    let relay = tokio::spawn(async move {
+        let (mut caller, _) = relay.accept().await.unwrap();
+        copy_bidirectional(&mut caller, &mut TcpStream::connect(served).await.unwrap()).await
+    });
+    let (rpc, patience) = (&node(1), Duration::from_secs(60));
+    timeout(patience, async { while !rpc.call(address, &IsStreamed, patience).await.unwrap() {} }).await.unwrap();
+
+    let others = async {
+        let dropped = hung.recv().await.unwrap();
+        let echo = async |number| assert_eq!(rpc.call(address, &Ask::Echo(number), patience).await, Ok(number));
+        join_all((0..1000).map(echo)).await;
+        assert!(matches!(rpc.call(address, &Ask::Fail, patience).await, Err(CallError::Lost(_))));
+        Some(dropped)
+    };
+    let dropped = tokio::select! {
+        outcome = rpc.call(address, &Ask::Hang, patience) => panic!("{outcome:?}"),
+        Some(dropped) = others => dropped,
+    };
+    assert!(timeout(patience, dropped).await.is_ok(), "the handler of a call that was given up still runs");
+
+    let (broken, ()) = tokio::join!(rpc.call(address, &Ask::Hang, patience), hung.recv().map(|_| relay.abort()));
+    assert!(matches!(&broken, Err(CallError::Lost(why)) if why.starts_with("lost")), "{broken:?}");
 }
 
 #[derive(Serialize, Deserialize)]

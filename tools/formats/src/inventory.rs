@@ -31,7 +31,9 @@ fn declared_name(line: &str) -> Option<&str> {
     if let Some((_, rest)) = line.split_once("magic: *b\"") {
         return rest.split('"').next();
     }
-    let is_request = ["const METHOD", "question!(", "\" on Quick", "\" on Bulk"].iter().any(|sign| line.contains(sign));
+    let is_request = ["const METHOD", "question!(", "\" on Quick", "\" on Bulk", "\" on Entries"]
+        .iter()
+        .any(|sign| line.contains(sign));
     line.split('"').nth(1).filter(|_| is_request)
 }
 
