@@ -108,3 +108,20 @@ would have to start and finish within one statement. `write_transactions.slt` fo
 The first draft took a merge's hint from the transaction's own view of the row. With a `version_column`, apply may
 ignore the transaction's earlier write, and would then have merged onto a row that never existed. A hint is always
 the stored row.
+
+## Locks on keys
+
+A lock covered a whole table, so one contended counter stopped all its writers. A lock now covers the keys of the read set, whose hashes the leader
+already has for every write. A statement that wants other keys at each try, as the consumer of a queue does, gains nothing by that, so its fourth
+lock covers the table.
+
+These are from `pgbench`, one run each on a busy machine. The second also has [updates with no query](pipelined-writes.md) and cheaper calls.
+
+| | locks on tables | locks on keys |
+|---|---|---|
+| an insert alone, ms | 3.3 | 1.8 |
+| beside 64 clients that increment another key, ms | 144 | 1.8 |
+| those increments, a second | 138 | 205 |
+
+The leader used to hand back a whole group, and name the locked tables. The client then sent every write to them alone for 100 ms, which would
+have cost the stream its group commit. The leader now names the transactions that must wait, and the rest go together again at once.

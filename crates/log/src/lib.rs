@@ -45,6 +45,6 @@ pub use self::settings::LogSettings;
 pub use self::snapshot::Snapshot;
 pub use self::state_machine::{CheckpointState, Limits, StateMachine, check_unchanged, open_load};
 pub use self::transaction::{
-    CommitRequest, Conflict, Growth, LockId, Op, Outcome, ReadSet, ReadSetKind, SourcePosition, SourceProgress,
-    StagingId, sequence_gone, too_busy,
+    CommitRequest, Conflict, Growth, LockId, LockScope, Op, Outcome, ReadSet, ReadSetKind, SourcePosition,
+    SourceProgress, StagingId, sequence_gone, too_busy,
 };

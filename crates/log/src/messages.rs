@@ -13,7 +13,9 @@ use silt_host::rpc::{Lane, Request};
 use crate::proposal::{Decision, Proposal, Reply};
 use crate::snapshot::{PackedSnapshot, SnapshotUpdate};
 use crate::state_machine::Tenure;
-use crate::{CheckpointState, CommitDelay, Conflict, LockId, ReadSet, Report, Reports, SourcePosition, StagingId};
+use crate::{
+    CheckpointState, CommitDelay, Conflict, LockId, LockScope, ReadSet, Report, Reports, SourcePosition, StagingId,
+};
 
 macro_rules! requests {
     ($($request:ty: $method:literal on $lane:ident -> $reply:ty;)*) => {
@@ -34,9 +36,9 @@ pub(crate) use requests;
 requests! {
     Witnessed<Watch>: "log.watch" on Quick -> (ClusterView, SeenEntry);
     DownloadCatalog: "log.download" on Bulk -> PackedSnapshot;
-    Witnessed<Follow>: "log.follow" on Bulk -> (Option<FeedPage>, SeenEntry);
+    Witnessed<Follow>: "log.follow" on Entries -> (Option<FeedPage>, SeenEntry);
     Witnessed<GetSnapshot>: "log.read" on Quick -> (SnapshotUpdate, SeenEntry);
-    Witnessed<Propose>: "log.propose" on Bulk -> (Proposed, SeenEntry);
+    Witnessed<Propose>: "log.propose" on Entries -> (Proposed, SeenEntry);
     LockTables: "log.hold" on Quick -> Option<GrantedLock>;
     RenewLock: "log.renew" on Quick -> ();
     ReleaseLock: "log.release" on Quick -> ();
@@ -176,12 +178,15 @@ pub(crate) enum Proposed {
     Later,
     /// This copy of a commit was not logged, because of its deadline. The leader tells its time.
     Late(Tenure),
+    /// A group commit was not logged. This says of each of its transactions whether it must wait for a lock.
+    Locked(Vec<bool>),
 }
 
-/// Locks the tables of these read sets. The reply is `None` if others are still ahead in the lock queue.
+/// Locks the keys or the tables of these read sets. The reply is `None` if others are still ahead in the lock queue.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct LockTables {
     pub read_sets: Vec<ReadSet>,
+    pub scope: LockScope,
     pub duration_ms: u64,
 }
 

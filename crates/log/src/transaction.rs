@@ -193,3 +193,11 @@ pub fn sequence_gone() -> Error {
 pub fn too_busy() -> Error {
     Error::retry("other writers have kept the log or the table busy for too long; nothing was written")
 }
+
+/// What a lock on some read sets keeps other writers from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LockScope {
+    /// The keys that they name. One that names none covers its whole table.
+    Keys,
+    Tables,
+}

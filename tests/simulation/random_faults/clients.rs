@@ -200,7 +200,7 @@ impl Client {
         Ok(draft)
     }
 
-    /// After a conflict it locks the table, as the transaction manager does, and tries once more.
+    /// After a conflict it locks what it read, as the transaction manager does, and tries once more.
     async fn read_modify_write(&mut self, writer: usize) -> Result<()> {
         let mut lock: Option<LockId> = None;
         let name = self.table_name();
@@ -218,7 +218,7 @@ impl Client {
             if !matches!(self.commit(writer, draft).await?, Outcome::Conflict { .. }) || lock.is_some() {
                 return Ok(());
             }
-            lock = Some(self.node.log.lock_tables(read_sets, Duration::from_millis(500)).await?.id);
+            lock = Some(self.node.log.lock(read_sets, silt_log::LockScope::Keys, Duration::from_millis(500)).await?.id);
         }
     }
 

@@ -2,6 +2,7 @@
 //!
 //! Grouping must not make one writer wait for another writer's table. So the leader never queues a group. It hands the
 //! group back, naming the tables that must wait, and for a moment the transactions on those tables are sent alone.
+//! If it is a lock that they must wait for, it names the transactions. Those are sent alone, and the rest together again at once.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -132,25 +133,39 @@ impl GroupCommitter {
 }
 
 async fn send_group(link: Arc<LeaderLink>, mut grouped: Vec<Waiting>) {
+    while !grouped.is_empty() {
+        grouped = offer_group(&link, grouped).await;
+    }
+}
+
+/// Returns the transactions that should be offered again.
+async fn offer_group(link: &LeaderLink, mut grouped: Vec<Waiting>) -> Vec<Waiting> {
     // While there is no leader, each proposal ahead uses up a whole timeout. The transactions behind them fail after
     // one timeout of their own, and not after the sum.
     for late in grouped.extract_if(.., |waiting| waiting.since.elapsed() > link.request_timeout()) {
         late.reply.send(GroupResult::Decided(Err(Error::retry("the log has no leader")))).ok();
     }
-    let Some(oldest) = grouped.first() else { return };
+    let Some(oldest) = grouped.first() else { return grouped };
     metrics::histogram!("silt_log_group_commit_wait_seconds").record(oldest.since.elapsed());
     let commit_delay =
         grouped.iter().map(|waiting| waiting.transaction.commit_delay).fold(CommitDelay::On, CommitDelay::with);
     let options = AdmissionOptions { grouped: true, commit_delay, ..AdmissionOptions::default() };
     let transactions: Vec<_> = grouped.iter().map(|waiting| &waiting.transaction).collect();
-    let outcomes = match send(&link, transactions, options).await {
+    let outcomes = match send(link, transactions, options).await {
         Ok(Delivery::Decided(Reply::Commit(outcomes))) => outcomes,
         Ok(Delivery::Blocked(tables)) => {
             let tables = Arc::<[TableId]>::from(tables);
             for Waiting { transaction, reply, .. } in grouped {
                 reply.send(GroupResult::Blocked(transaction, tables.clone())).ok();
             }
-            return;
+            return Vec::new();
+        }
+        Ok(Delivery::Locked(locked)) => {
+            let mut locked = locked.into_iter();
+            for Waiting { transaction, reply, .. } in grouped.extract_if(.., |_| locked.next().unwrap_or(true)) {
+                reply.send(GroupResult::Blocked(transaction, Arc::default())).ok();
+            }
+            return grouped;
         }
         Ok(other) => vec![Err(unexpected(&other)); grouped.len()],
         Err(error) => vec![Err(error); grouped.len()],
@@ -158,6 +173,7 @@ async fn send_group(link: Arc<LeaderLink>, mut grouped: Vec<Waiting>) {
     for (waiting, outcome) in grouped.into_iter().zip(outcomes) {
         waiting.reply.send(GroupResult::Decided(outcome)).ok();
     }
+    Vec::new()
 }
 
 async fn send(

@@ -38,6 +38,8 @@ pub(super) enum Delivery {
     Decided(Reply),
     /// A group commit was not logged, because writes to these tables must wait.
     Blocked(Vec<TableId>),
+    /// As [`Proposed::Locked`].
+    Locked(Vec<bool>),
 }
 
 pub(super) struct LeaderLink {
@@ -179,7 +181,8 @@ impl LeaderLink {
                 }
                 Ok(Proposed::Decided(reply)) => return Ok(Delivery::Decided(reply)),
                 Ok(Proposed::Blocked(tables)) if !request.in_doubt => return Ok(Delivery::Blocked(tables)),
-                Ok(Proposed::Blocked(_) | Proposed::Later) => {
+                Ok(Proposed::Locked(locked)) if !request.in_doubt => return Ok(Delivery::Locked(locked)),
+                Ok(Proposed::Blocked(_) | Proposed::Locked(_) | Proposed::Later) => {
                     time_limit =
                         (began.elapsed() + self.request_timeout()).min(TIMEOUTS_WHEN_QUEUED * self.request_timeout());
                     too_busy()

@@ -1,5 +1,5 @@
-//! Table locks, the fallback from optimistic concurrency control. A statement that keeps conflicting makes the table's
-//! other writers wait during its next attempt.
+//! Locks, the fallback from optimistic concurrency control. A statement that keeps conflicting makes the other writers of its
+//! keys, or of its tables, wait during its next attempt.
 //!
 //! An attempt may take minutes, but a holder that has died must not stop the table for that long. So the leader grants
 //! a short lease, and the holder renews it until the time that it asked for is up. A lock only helps a commit to
@@ -15,7 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::LogClient;
 use crate::messages::{GrantedLock, LockTables, ReleaseLock, RenewLock};
-use crate::{Conflict, LockId, ReadSet, too_busy};
+use crate::{Conflict, LockId, LockScope, ReadSet, too_busy};
 
 /// No statement's snapshot lasts longer.
 const LONGEST_WAIT: Duration = Duration::from_secs(3600);
@@ -23,7 +23,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(3600);
 /// A granted lock. Once this is dropped, the lock expires within one lease.
 pub struct TableLock {
     pub id: LockId,
-    /// The LSN at which the lock was granted. Every earlier write to its tables had been applied by then, and
+    /// The LSN at which the lock was granted. Every earlier write to what it covers had been applied by then, and
     /// `conflicts` has the read sets that were invalid at that point.
     pub checked: Lsn,
     pub conflicts: Vec<Conflict>,
@@ -33,7 +33,12 @@ pub struct TableLock {
 impl LogClient {
     /// Waits for the writes in flight to the read sets' tables, and then blocks further ones for up to `duration`.
     pub async fn lock_tables(&self, read_sets: Vec<ReadSet>, duration: Duration) -> Result<TableLock> {
-        let request = LockTables { read_sets, duration_ms: duration.as_millis() as u64 };
+        self.lock(read_sets, LockScope::Tables, duration).await
+    }
+
+    /// The same for either scope.
+    pub async fn lock(&self, read_sets: Vec<ReadSet>, scope: LockScope, duration: Duration) -> Result<TableLock> {
+        let request = LockTables { read_sets, scope, duration_ms: duration.as_millis() as u64 };
         let began = Instant::now();
         while began.elapsed() < LONGEST_WAIT {
             let asked = waiting_for(|| self.describe_lock(&request.read_sets), self.link().ask(&request));

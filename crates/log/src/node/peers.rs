@@ -38,7 +38,7 @@ const BULK_TIMEOUT: Duration = Duration::from_secs(3);
 const SLOWEST_BYTES_PER_SECOND: u64 = 4 << 20;
 
 requests! {
-    Signed<AppendEntries>: "log.raft.append" on Bulk -> Appended;
+    Signed<AppendEntries>: "log.raft.append" on Entries -> Appended;
     Signed<RaftHeartbeat>: "log.raft.pulse" on Quick -> Appended;
     Signed<Ballot>: "log.raft.vote" on Quick -> VoteResponse<Types>;
     Signed<TransferLeaderRequest<Types>>: "log.raft.hand_over" on Quick -> TransferLeaderResponse<Types>;

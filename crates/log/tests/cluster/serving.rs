@@ -151,6 +151,22 @@ async fn a_lock_blocks_only_its_tables_and_only_until_it_is_used_or_expires() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_lock_on_a_key_delays_no_other_key_of_its_group() {
+    let (_cluster, client) = Cluster::start(6, tiny()).await;
+    let since = client.snapshot().await.unwrap().lsn;
+    let read_set = ReadSet { table: TABLE, since, keys: Some(batch(TABLE, [1]).hashes), kind: ReadSetKind::Unchanged };
+    let lock = client.lock(vec![read_set], silt_log::LockScope::Keys, secs(60)).await.unwrap();
+    let other = async {
+        timeout(secs(1), write(&client, 2)).await.unwrap();
+        sleep(secs(3)).await;
+        assert_eq!(keys_after(&client, Lsn::ZERO).await, [2]);
+        client.unlock_tables(lock).await;
+    };
+    tokio::join!(write(&client, 1), other);
+    assert_eq!(keys_after(&client, Lsn::ZERO).await, [2, 1]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_member_is_down_while_it_is_silent() {
     let (cluster, client) = Cluster::start(7, tiny()).await;
     let query = cluster.client("query").await;

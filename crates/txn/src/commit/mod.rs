@@ -3,7 +3,7 @@
 //! Nothing is locked while a transaction runs. Its commit carries read sets, which the log validates. If one fails, the
 //! log answers with the *conflicting keys*: those that others may have written since they were read. Only those keys are
 //! [read again](repair), so each round is shorter than the last. If that is not enough, the [next round](retry) runs
-//! under a table lock, during which the log makes the tables' other writers wait.
+//! under a lock, during which the log makes the other writers of its keys wait.
 //!
 //! Read sets alone keep the commit correct. A lock that expires costs only another round, with a longer lock. So a lone
 //! statement, which can always be run again, commits in the end.
@@ -160,13 +160,13 @@ impl OptimisticCommit {
                     (Lsn::ZERO, Vec::new())
                 }
             };
-            if let Some(duration) = self.retry.lose(was_too_busy)?
+            if let Some((scope, duration)) = self.retry.lose(was_too_busy)?
                 && !read_sets.is_empty()
             {
                 if was_altered && workspace.is_lone() {
                     follow_names(&mut read_sets, workspace.writes(), &log.snapshot().await?.catalog);
                 }
-                let lock = self.lock.insert(Box::pin(log.lock_tables(read_sets, duration)).await?);
+                let lock = self.lock.insert(Box::pin(log.lock(read_sets, scope, duration)).await?);
                 checked = lock.checked;
                 conflicts = std::mem::take(&mut lock.conflicts);
             }

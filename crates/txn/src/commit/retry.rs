@@ -1,8 +1,9 @@
-//! When an optimistic commit that has met a conflict tries again, locks its tables first, or gives up.
+//! When an optimistic commit that has met a conflict tries again, locks its keys or its tables first, or gives up.
 
 use std::time::Duration;
 
 use silt_core::{Error, Result};
+use silt_log::LockScope;
 use tokio::time::Instant;
 
 use crate::TxnSettings;
@@ -14,6 +15,8 @@ const TOLERABLE_LOCK: Duration = Duration::from_millis(100);
 const FEWEST_ROUNDS: u32 = 4;
 /// A lone statement has at least this many rounds under a lock. Only faults can cost it more than a few.
 const LONE_LOCKS: u32 = 32;
+/// So many locks cover only the keys that were read. If those have not helped, the statement wants other keys each time.
+const KEY_LOCKS: u32 = 3;
 
 /// The history of one commit's rounds. A round reads what it must and then proposes the commit.
 pub(super) struct RetryPolicy {
@@ -44,9 +47,9 @@ impl RetryPolicy {
         self.round_began = Instant::now();
     }
 
-    /// Records a failed round, and returns for how long the next should lock its tables, if at all. A lock delays
-    /// everyone, so the first retry does without.
-    pub fn lose(&mut self, was_too_busy: bool) -> Result<Option<Duration>> {
+    /// Records a failed round, and returns what the next should lock and for how long, if at all. A lock delays
+    /// others, so the first retry does without.
+    pub fn lose(&mut self, was_too_busy: bool) -> Result<Option<(LockScope, Duration)>> {
         metrics::counter!("silt_txn_conflicts_total").increment(1);
         let round = self.round_began.elapsed();
         if self.first_loss.is_none() {
@@ -66,6 +69,7 @@ impl RetryPolicy {
             return Ok(None);
         }
         self.locks += 1;
-        Ok(Some(SHORTEST_LOCK.max(round) * (1 << self.locks.min(8))))
+        let scope = if self.locks <= KEY_LOCKS { LockScope::Keys } else { LockScope::Tables };
+        Ok(Some((scope, SHORTEST_LOCK.max(round) * (1 << self.locks.min(8)))))
     }
 }

@@ -4,7 +4,7 @@
 //!
 //! 1. [`flow_control`](super::flow_control) throttles it while a delta node is falling behind.
 //! 2. [`admission`](super::admission) slows or refuses it while the delta or the log is near its budget.
-//! 3. [`lock_queue`](super::lock_queue) makes it wait while one of its tables is locked.
+//! 3. [`lock_queue`](super::lock_queue) makes it wait while one of its keys or tables is locked.
 //!
 //! The command that begins a checkpoint waits for the open stagings to end, and keeps new ones out meanwhile. Other
 //! maintenance never waits. Nor does a proposal that is in doubt, because an earlier copy of it may have committed. No
@@ -24,11 +24,11 @@ use tokio::time::{Instant, sleep, timeout};
 use super::LeaderContext;
 use super::admission::{Admission, BudgetUse, HEAVY_TABLE_FRACTION, Pressure, SLOW_HEAVY_FROM, WriteCost, WriteQueue};
 use super::flow_control::WriteWeight;
-use super::lock_queue::{LockQueue, LockTicket};
+use super::lock_queue::{LockQueue, LockTicket, TableKeys};
 use crate::messages::{AdmissionOptions, GrantedLock, LockTables, Propose, Proposed};
 use crate::proposal::{Command, Commit, Proposal, Reply, StagingPiece};
 use crate::state_machine::Tenure;
-use crate::{Ddl, LockId, Maintenance, NamingDdl, Op, Outcome};
+use crate::{Ddl, LockId, LockScope, Maintenance, NamingDdl, Op, Outcome};
 
 const RECHECK: Duration = Duration::from_millis(10);
 /// How long the leader remembers that a checkpoint or a write was waiting. It is long enough for the sender to try
@@ -67,7 +67,7 @@ impl Intake {
         }
     }
 
-    /// The tables stay locked until the returned ticket is dropped.
+    /// Its keys stay locked until the returned ticket is dropped.
     pub fn release(&self, lock: LockId) -> Option<LockTicket> {
         self.locks.lock().remove(&lock.0).map(|(ticket, _)| ticket)
     }
@@ -173,18 +173,12 @@ impl LeaderContext {
             return Ok(Proposed::Later);
         };
 
-        // DDL waits for table locks too. Otherwise a stream of DDL could make every attempt of the lock's holder fail.
-        let catalog = self.node.applier.applied().state().catalog().clone();
-        let ddl = commits
-            .iter()
-            .flat_map(|commit| &commit.ops)
-            .filter_map(|op| if let Op::Ddl(ddl) = op { ddl.target() } else { None });
-        tables.extend(ddl.filter_map(|name| Some(catalog.table_named(name)?.id)));
-        let ticket = self.leadership.intake.lock_queue.write(tables);
-        if lock.is_none() && !in_doubt {
-            let blocked = ticket.blocked_at();
-            if options.grouped && !blocked.is_empty() {
-                return Ok(Proposed::Blocked(blocked));
+        let keys = commits.iter().flat_map(|commit| self.keys_written(commit));
+        let ticket = self.leadership.intake.lock_queue.write(keys.collect());
+        if lock.is_none() && !in_doubt && ticket.is_blocked() {
+            if options.grouped {
+                let locked = commits.iter().map(|commit| ticket.is_blocked_at(&self.keys_written(commit)));
+                return Ok(Proposed::Locked(locked.collect()));
             } else if !self.wait_for(&ticket).await {
                 return Ok(Proposed::Later);
             }
@@ -195,6 +189,18 @@ impl LeaderContext {
             return Ok(late);
         }
         self.append_with(proposal, options.commit_delay, undecided).await.map(Proposed::Decided)
+    }
+
+    /// What a commit must wait for, if it is locked.
+    fn keys_written(&self, commit: &Commit) -> Vec<TableKeys> {
+        let keys = commit.ops.iter().filter_map(|op| match op {
+            Op::Write(batch) => Some((batch.table, Some(batch.hashes.clone()))),
+            Op::Staged { id, .. } => Some((self.node.applier.applied().state().stagings().get(id)?.table, None)),
+            // DDL waits too. Otherwise a stream of DDL could make every attempt of a lock's holder fail.
+            Op::Ddl(ddl) => Some((self.node.applier.applied().state().catalog().table_named(ddl.target()?)?.id, None)),
+            _ => None,
+        });
+        keys.collect()
     }
 
     /// Waits for the decision of every commit that may have been reported as in doubt by now.
@@ -360,8 +366,12 @@ impl LeaderContext {
         }
     }
 
-    pub(super) async fn lock(&self, LockTables { read_sets, duration_ms }: LockTables) -> Result<Option<GrantedLock>> {
-        let ticket = self.leadership.intake.lock_queue.lock(read_sets.iter().map(|read_set| read_set.table).collect());
+    pub(super) async fn lock(
+        &self,
+        LockTables { read_sets, scope, duration_ms }: LockTables,
+    ) -> Result<Option<GrantedLock>> {
+        let keys = read_sets.iter().map(|it| (it.table, it.keys.clone().filter(|_| scope == LockScope::Keys)));
+        let ticket = self.leadership.intake.lock_queue.lock(keys.collect());
         if !self.wait_for(&ticket).await {
             return Ok(None);
         }
