@@ -18,6 +18,8 @@ use super::TxnSettings;
 /// What things cost besides their own bytes, roughly.
 const BATCH_OVERHEAD_BYTES: u64 = 256;
 const MAP_ENTRY_BYTES: u64 = 48;
+/// The batches of successive statements are joined up to this size.
+const MAX_JOINED_BYTES: u64 = 64 << 10;
 
 /// The node's bounds on what all its open transactions hold.
 #[derive(Clone)]
@@ -178,6 +180,23 @@ impl BufferedBatch {
             BatchLocation::OnDisk { len, .. } => *len,
         };
         (8 * self.hashes.len() + changes) as u64
+    }
+
+    /// The two as one batch, if they are small. This one must not be much the larger, so that no change is copied often.
+    pub fn joined(&self, next: &Self) -> Option<Self> {
+        let (BatchLocation::InMemory(first), BatchLocation::InMemory(second)) = (&self.changes, &next.changes) else {
+            return None;
+        };
+        if self.size_bytes() + next.size_bytes() > MAX_JOINED_BYTES || self.size_bytes() > 4 * next.size_bytes() {
+            return None;
+        }
+        let footprint = Footprint {
+            rows: self.footprint.rows + next.footprint.rows,
+            extra_key_bytes: self.footprint.extra_key_bytes + next.footprint.extra_key_bytes,
+            longest_key_bytes: self.footprint.longest_key_bytes.max(next.footprint.longest_key_bytes),
+        };
+        let changes = BatchLocation::InMemory([&first[..], second].concat().into());
+        Some(Self { hashes: self.hashes.iter().chain(next.hashes.iter()).collect(), footprint, changes })
     }
 
     pub async fn changes(&self, cores: &Cores) -> Result<Bytes> {

@@ -41,6 +41,10 @@ impl CatalogView {
         self.taken.elapsed()
     }
 
+    pub fn reset_age(&mut self) {
+        self.taken = Instant::now();
+    }
+
     pub fn begin_statement(&mut self) {
         self.is_fresh = false;
     }

@@ -58,7 +58,9 @@ pub async fn require_absent(workspace: &mut Workspace, keys: KeySelection, write
         return Err(already_exists(&write.table));
     }
     // A `COPY` may have begun too long ago for its snapshot to be read.
-    workspace.expire_snapshot();
+    if !workspace.has_recent_snapshot() {
+        workspace.expire_snapshot();
+    }
     let snapshot = workspace.snapshot().await?;
     let steps = workspace.writes().len();
     Box::pin(check_absent(workspace, write, &keys, steps)).await?;

@@ -25,6 +25,7 @@ pub mod jsonb_keys;
 pub mod overlay;
 pub mod partial_update;
 mod pipeline;
+pub mod read_ahead;
 pub mod resources;
 pub mod sequences;
 pub mod table_write;
@@ -44,7 +45,7 @@ use silt_log::{CommitDelay, Maintenance, SourcePosition};
 use silt_query::Engine;
 
 use self::buffer::Budgets;
-pub use self::pipeline::Arrival;
+pub use self::pipeline::{Arrival, Upcoming};
 use self::resources::Resources;
 pub use self::sequences::CurrentValues;
 use self::sequences::NodeSequences;

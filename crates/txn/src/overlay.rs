@@ -28,6 +28,7 @@ use silt_scan::reader::ReadSnapshot;
 use silt_sql::error::from_datafusion;
 use silt_sql::walk::{Tree, walk_relations};
 
+use crate::pipeline::Pipeline;
 use crate::resources::Resources;
 use crate::table_write::{KeySelection, TableWrite};
 use crate::values::syntax;
@@ -74,13 +75,14 @@ impl OwnWrites<'_> {
 pub struct Overlay<'a> {
     resources: &'a Resources,
     writes: &'a WriteSet,
+    pipeline: &'a Pipeline,
     /// Reading more stored rows than this at once fails with `54000`.
     max_read_bytes: u64,
 }
 
 impl<'a> Overlay<'a> {
-    pub fn new(resources: &'a Resources, writes: &'a WriteSet) -> Self {
-        Self { resources, writes, max_read_bytes: resources.settings.working_bytes }
+    pub(crate) fn new(resources: &'a Resources, writes: &'a WriteSet, pipeline: &'a Pipeline) -> Self {
+        Self { resources, writes, pipeline, max_read_bytes: resources.settings.working_bytes }
     }
 
     pub fn has_written(&self, table: TableId) -> bool {
@@ -124,6 +126,16 @@ impl<'a> Overlay<'a> {
             return SiltTable::provider_with_key(self.resources.engine.reader(), snapshot, table.id);
         }
         self.provider(&own, table, &table.schema.columns, snapshot, &KeySelection::All, memory).await
+    }
+
+    /// The row of one key after all the steps.
+    pub async fn row(&self, table: &Table, snapshot: &ReadSnapshot, key: Bytes) -> Result<Option<Bytes>> {
+        let (own, hash) = (self.own(self.writes.len(), table.id), KeyHash::of(&key));
+        let mut rows = match own.writes.iter().any(|write| write.has_hash(hash)) {
+            true => Box::pin(self.rows_after(self.writes.len(), table, snapshot, &[key])).await?,
+            false => self.stored_rows(&own, table, snapshot, &[key]).await?,
+        };
+        Ok(rows.pop().flatten())
     }
 
     /// The rows of these keys after the first `steps`, in the schema of `table`.
@@ -199,6 +211,9 @@ impl<'a> Overlay<'a> {
     ) -> Result<Vec<Option<Bytes>>> {
         let stored = snapshot.catalog().tables.get(&table.id).filter(|_| own.keeps_stored && !keys.is_empty());
         let Some(stored) = stored else { return Ok(vec![None; keys.len()]) };
+        if let Some(rows) = self.pipeline.rows(table, snapshot.lsn(), keys) {
+            return Ok(rows);
+        }
         let encode = |values: Vec<Value>| {
             let value = |column| convert::value_in(column, &stored.schema, |index| values[index].as_datum());
             encoded(table.schema.columns.iter().map(value))

@@ -129,6 +129,36 @@ impl TableWrite {
         }
     }
 
+    /// Whether the table's next write would be committed and repaired in the same way as a part of this one.
+    pub(crate) fn can_absorb(&self, next: &Self) -> bool {
+        let has_same_basis = match (&self.basis, &next.basis) {
+            (None, None) => true,
+            (Some(ours), Some(theirs)) => {
+                [ours, theirs].iter().all(|it| matches!(it.repair, ConflictRepair::Verify) && !it.is_of_hints)
+                    && ours.snapshot.lsn() == theirs.snapshot.lsn()
+                    && !(self.rekeys || next.rekeys)
+                    && self.table.schema.version_column.is_none()
+            }
+            _ => false,
+        };
+        has_same_basis && self.coverage == next.coverage && self.table.schema.version == next.table.schema.version
+    }
+
+    /// Every batch costs the log and the delta far more than a row does, so small ones are joined.
+    pub(crate) fn absorb(&mut self, mut next: Self) {
+        self.batches.append(&mut next.batches);
+        while let [.., earlier, later] = &mut self.batches[..]
+            && let Some(joined) = earlier.joined(later)
+        {
+            *earlier = joined;
+            self.batches.pop();
+        }
+    }
+
+    pub fn has_hash(&self, hash: KeyHash) -> bool {
+        self.batches.iter().any(|buffered| buffered.hashes.iter().any(|other| other == hash))
+    }
+
     /// How many changes it holds, void ones included.
     #[expect(clippy::len_without_is_empty, reason = "callers ask `is_void` instead")]
     pub fn len(&self) -> usize {

@@ -14,7 +14,7 @@ use silt_log::{CommitDelay, SourcePosition};
 use silt_scan::reader::ReadSnapshot;
 
 use crate::commit::{CommitEnding, OptimisticCommit};
-use crate::pipeline::Arrival;
+use crate::pipeline::{Arrival, Upcoming};
 use crate::resources::Resources;
 use crate::sequences::CurrentValues;
 use crate::table_writer::{TableWriter, WriteMode};
@@ -78,6 +78,16 @@ impl Transaction {
     /// Tells where the next statement lies in its client's input, so that it may need no snapshot of its own.
     pub fn note_arrival(&mut self, arrival: Arrival) {
         self.workspace.arrival = Some(arrival);
+    }
+
+    /// Tells with which parameters the next statement is going to be run again.
+    pub fn note_upcoming(&mut self, upcoming: Option<Upcoming>) {
+        self.workspace.upcoming = upcoming;
+    }
+
+    /// Whether a statement that arrived so has no need of [`Self::note_upcoming`], because an earlier run of it was told.
+    pub fn knows_upcoming(&self, statement: &str, arrival: Arrival) -> bool {
+        self.workspace.knows_upcoming(statement, arrival)
     }
 
     /// The role whose rights it has.

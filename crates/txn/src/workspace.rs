@@ -27,7 +27,7 @@ use crate::catalog_view::CatalogView;
 use crate::displaced::displaced_by;
 use crate::jsonb_keys;
 use crate::overlay::{self, Overlay};
-use crate::pipeline::{Arrival, MAX_SHARED_AGE};
+use crate::pipeline::{Arrival, MAX_SHARED_AGE, Pipeline, Upcoming};
 use crate::resources::Resources;
 use crate::sequences::{BorrowedValues, CurrentValues, PrivateSequences};
 use crate::table_write::{KeySelection, TableWrite, keys_of};
@@ -56,10 +56,10 @@ pub struct Workspace {
     writes: WriteSet,
     /// Absent until the first statement, and after a rollback.
     view: Option<CatalogView>,
-    /// That of the next statement, if its protocol has told.
+    /// Those of the next statement, if its protocol has told.
     pub(crate) arrival: Option<Arrival>,
-    /// The view's snapshot was asked for after this much of the client's input had arrived.
-    shared_through: u64,
+    pub(crate) upcoming: Option<Upcoming>,
+    pipeline: Pipeline,
     /// Whether all its statements read the rows of one snapshot. Names and privileges are still those of each statement's.
     repeats_reads: bool,
     /// Whether it began so. Unlike `repeats_reads`, this outlasts a commit that makes a lone statement start over.
@@ -109,7 +109,8 @@ impl Workspace {
             new_temporary_schema: None,
             view: None,
             arrival: None,
-            shared_through: 0,
+            upcoming: None,
+            pipeline: Pipeline::default(),
             repeats_reads: false,
             is_repeatable: false,
             repeated: None,
@@ -254,7 +255,7 @@ impl Workspace {
     }
 
     pub fn overlay(&self) -> Overlay<'_> {
-        Overlay::new(&self.resources, &self.writes)
+        Overlay::new(&self.resources, &self.writes, &self.pipeline)
     }
 
     /// Whether the transaction is one statement, whose client has been told nothing yet. A conflict may then still
@@ -303,12 +304,37 @@ impl Workspace {
     /// The same for a statement that may [share a snapshot](crate::pipeline) with those that arrived with it.
     pub fn begin_pipelined_statement(&mut self, parameters: &[Parameter], settings: &Arc<QuerySettings>) -> Bindings {
         let arrival = self.arrival.take();
-        let is_recent = self.view.as_ref().is_some_and(|view| view.age() < MAX_SHARED_AGE);
-        if !is_recent || arrival.is_none_or(|it| it.statement_end > self.shared_through) {
+        if !arrival.is_some_and(|arrival| self.shares_snapshot(arrival)) {
             self.expire_snapshot();
-            self.shared_through = arrival.map_or(0, |it| it.arrived);
+            self.pipeline.shared_through = arrival.map_or(0, |it| it.arrived);
         }
+        self.pipeline.foretold.extend(self.upcoming.as_ref().map(|it| (it.statement.clone(), it.through)));
+        self.pipeline.upcoming = self.upcoming.take();
         self.bind(parameters, settings)
+    }
+
+    fn shares_snapshot(&self, arrival: Arrival) -> bool {
+        arrival.statement_end <= self.pipeline.shared_through && self.has_recent_snapshot()
+    }
+
+    pub(crate) fn has_recent_snapshot(&self) -> bool {
+        self.view.as_ref().is_some_and(|view| view.age() < MAX_SHARED_AGE)
+    }
+
+    pub(crate) fn knows_upcoming(&self, statement: &str, arrival: Arrival) -> bool {
+        self.pipeline.foretold.get(statement).is_some_and(|&through| arrival.statement_end <= through)
+            && self.shares_snapshot(arrival)
+    }
+
+    /// The parameters with which the present statement will be run next, so that it can [read ahead](crate::read_ahead).
+    pub fn take_upcoming(&mut self) -> Option<impl Iterator<Item = Vec<Parameter>> + use<>> {
+        self.pipeline.upcoming.take().map(|upcoming| upcoming.parameters)
+    }
+
+    /// The wait for rows that are read ahead does not age the snapshot, or those from a slow store would never be used.
+    pub(crate) fn resume_pipeline(&mut self) -> &mut Pipeline {
+        self.view.iter_mut().for_each(CatalogView::reset_age);
+        &mut self.pipeline
     }
 
     fn bind(&mut self, parameters: &[Parameter], settings: &Arc<QuerySettings>) -> Bindings {
@@ -331,7 +357,7 @@ impl Workspace {
 
     /// Makes the next read take a new snapshot.
     pub fn expire_snapshot(&mut self) {
-        self.shared_through = 0;
+        self.pipeline = Pipeline::default();
         if let Some(view) = &mut self.view {
             view.begin_statement();
         }
@@ -571,7 +597,7 @@ impl Workspace {
         Ok(scope)
     }
 
-    fn note_read(&mut self, table: &Table, snapshot: &ReadSnapshot) -> Result<()> {
+    pub fn note_read(&mut self, table: &Table, snapshot: &ReadSnapshot) -> Result<()> {
         self.check_repeatable(table, true)?;
         if let Some(committed) = snapshot.catalog().tables.get(&table.id)
             && !self.tables_read.contains_key(&table.id)

@@ -236,22 +236,15 @@ impl WriteSet {
         self.ddl_steps += 1;
     }
 
-    /// Order matters only within a table, so a blind write is appended to that table's last write if that is blind too.
-    pub fn push(&mut self, mut write: TableWrite) {
+    /// Order matters only within a table, so a write is appended to that table's last write if the two are alike.
+    pub fn push(&mut self, write: TableWrite) {
         let since_ddl = self.steps[self.saved_steps..].iter_mut().rev().map_while(|step| match step {
             WriteStep::Write(write) => Some(write),
             WriteStep::Ddl(..) => None,
         });
         match since_ddl.into_iter().find(|last| last.table.id == write.table.id) {
             _ if write.batches.is_empty() => {}
-            Some(last)
-                if last.basis.is_none()
-                    && write.basis.is_none()
-                    && last.coverage == write.coverage
-                    && last.table.schema.version == write.table.schema.version =>
-            {
-                last.batches.append(&mut write.batches);
-            }
+            Some(last) if last.can_absorb(&write) => last.absorb(write),
             _ => self.steps.push(WriteStep::Write(write)),
         }
     }

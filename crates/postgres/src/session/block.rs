@@ -20,7 +20,7 @@ use silt_log::{CommitDelay, SourcePosition};
 use silt_query::{Query, QueryScope, QuerySettings, Sql};
 use silt_scan::reader::DeferredPin;
 use silt_sql::Parameter;
-use silt_txn::{Savepoint, Transaction};
+use silt_txn::{Savepoint, Transaction, Upcoming};
 use tokio::time::Instant;
 
 use super::Session;
@@ -57,6 +57,8 @@ pub(super) struct TransactionBlock {
     /// Whether DML, DDL, a `COPY … FROM` or a command other than `LOCK` has run, even if it changed nothing or was rolled back.
     pub has_run_write: bool,
     pub writes: Option<Transaction>,
+    /// The later runs of the statement that is about to write.
+    pub upcoming: Option<Upcoming>,
     /// Whether `writes` has nothing but locks, which do not depend on the isolation level.
     pub has_only_locked: bool,
     /// What every query of a `REPEATABLE READ` block reads. The first one pins it.
@@ -244,6 +246,7 @@ impl Session {
         self.block.has_only_locked = false;
         let mut writes = self.block.writes.take().unwrap_or_else(|| self.begin_writes());
         writes.note_arrival(self.client.arrival());
+        writes.note_upcoming(self.block.upcoming.take());
         Ok(writes)
     }
 

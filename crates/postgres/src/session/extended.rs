@@ -18,14 +18,11 @@ use super::cursor::{ExpectedResult, check_width};
 use super::diagnosis::{chars_before, with_position};
 use super::perform::StatementPosition;
 use super::portal::{Portal, StatementOutcome};
-use super::prepared::{Described, Prepared, ResultShape};
+use super::prepared::{Described, Prepared, ResultShape, is_foreign};
 use super::statement::Statement;
 use super::words::{StatementWords, split};
 use super::{Session, resend};
 use crate::wire::{Bind, Formats, NamedObject, ProtocolStep, violation};
-
-/// The type `unknown`, which a client may give for a parameter whose type it leaves open.
-const UNKNOWN_OID: u32 = 705;
 
 impl Session {
     pub(super) async fn parse(&mut self, name: String, sql: &str, type_oids: Vec<u32>) -> Result<()> {
@@ -50,7 +47,6 @@ impl Session {
         self.refuse_if_failed(&prepared.statement)?;
         let given = bind.parameters.len();
         bind.parameter_formats.check(given)?;
-        let is_foreign = |oid: u32| ![0, UNKNOWN_OID].contains(&oid) && PgType::from_oid(oid).is_none();
         for (index, (&oid, value)) in prepared.declared_oids.iter().zip(&bind.parameters).enumerate() {
             // Its text could be read as any type's, but its bytes would mean something else.
             if is_foreign(oid) && value.is_some() && bind.parameter_formats.is_binary(index) {
@@ -68,16 +64,7 @@ impl Session {
         if given != wanted {
             return Err(violation(format_args!("{given} parameters were given, but the statement has {wanted}")));
         }
-        let parameters = bind.parameters.into_iter().enumerate().map(|(index, bytes)| Parameter {
-            is_foreign: prepared
-                .declared_oids
-                .get(index)
-                .is_some_and(|&oid| is_foreign(oid) && oid != Parameter::REGCLASS_OID),
-            binary: bind.parameter_formats.is_binary(index),
-            bytes,
-            ..prepared.parameter(index)
-        });
-        let parameters = parameters.collect();
+        let parameters = prepared.bound(bind.parameters, &bind.parameter_formats);
         prepared.was_bound.store(true, Relaxed);
         let portal = self.new_portal(prepared, parameters, bind.result_formats);
         self.keep_portal(bind.portal.clone(), portal).await?;
@@ -151,7 +138,7 @@ impl Session {
         let parameters = Vec::from_iter(parameters);
         let columns_bytes: usize = columns.iter().flatten().map(|column| size_of_val(column) + column.name.len()).sum();
         let bytes = size_of_val(&parameters[..]) + columns_bytes;
-        let memory = self.memory_to_keep(prepared.is_named, ProtocolStep::Describe, bytes).await?;
+        let memory = self.memory_to_keep(!prepared.name.is_empty(), ProtocolStep::Describe, bytes).await?;
         let described = Described { parameters, columns, memory };
         Ok(prepared.described.get_or_init(|| described))
     }
@@ -228,6 +215,7 @@ impl Session {
         self.begin_statement();
         let position = StatementPosition { is_first: self.block.is_blank(), is_last };
         let expected = ExpectedResult { described: portal.prepared.described.get(), shown, formats: &portal.formats };
+        self.look_ahead(&portal.prepared);
         let outcome = self.perform(&portal.prepared.statement, &portal.parameters, position, expected).await;
         let outcome = outcome.map_err(|error| portal.prepared.locate(error))?;
         if self.block.resent.is_none() {

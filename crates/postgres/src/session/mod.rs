@@ -11,7 +11,7 @@
 //! | the two protocols | [`simple`], [`extended`] |
 //! | running a statement of any kind | [`perform`] |
 //! | the kinds of statement | [`copy`], [`read`], [`write`](mod@write), [`savepoints`], [`temporary`] |
-//! | what is kept between statements | [`role`], [`resend`], [`block`], [`portal`], [`prepared`] |
+//! | what is kept between statements | [`role`], [`resend`], [`block`], [`portal`], [`prepared`], [`upcoming`] |
 //! | a statement's text, settings and rows | [`statement`], [`words`], [`variables`], [`cursor`] |
 //!
 //! Before any of that, [`startup`] greets the client, and [`login`] establishes its role.
@@ -36,6 +36,7 @@ mod simple;
 mod startup;
 mod statement;
 mod temporary;
+mod upcoming;
 mod variables;
 mod words;
 mod write;

@@ -7,6 +7,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Error, Result};
 use silt_query::ResultColumn;
@@ -16,9 +17,16 @@ use super::Session;
 use super::diagnosis::with_position;
 use super::statement::Statement;
 use super::words::StatementWords;
-use crate::wire::{HeldMemory, ProtocolStep};
+use crate::wire::{Formats, HeldMemory, ProtocolStep};
 
 const MAX_STATEMENTS: usize = 10_000;
+/// The type `unknown`, which a client may give for a parameter whose type it leaves open.
+const UNKNOWN_OID: u32 = 705;
+
+/// Whether a parameter was declared with a type that Silt lacks.
+pub(super) fn is_foreign(oid: u32) -> bool {
+    ![0, UNKNOWN_OID].contains(&oid) && PgType::from_oid(oid).is_none()
+}
 
 pub(super) struct Prepared {
     pub statement: Statement,
@@ -32,7 +40,7 @@ pub(super) struct Prepared {
     pub last_shown: AtomicU64,
     /// The blanks and comments that the client sent before the statement. The position of an error counts them.
     pub chars_before: usize,
-    pub is_named: bool,
+    pub name: String,
     pub was_bound: AtomicBool,
     pub memory: HeldMemory,
 }
@@ -66,7 +74,7 @@ impl Prepared {
             inferred: OnceLock::new(),
             last_shown: AtomicU64::new(0),
             chars_before: 0,
-            is_named: false,
+            name: String::new(),
             was_bound: AtomicBool::new(false),
             memory: HeldMemory::default(),
         }
@@ -118,6 +126,20 @@ impl Prepared {
         }
     }
 
+    /// Its parameters, with the values of a `Bind`.
+    pub fn bound(&self, values: Vec<Option<Bytes>>, formats: &Formats) -> Vec<Parameter> {
+        let bound = values.into_iter().enumerate().map(|(index, bytes)| Parameter {
+            is_foreign: self
+                .declared_oids
+                .get(index)
+                .is_some_and(|&oid| is_foreign(oid) && oid != Parameter::REGCLASS_OID),
+            binary: formats.is_binary(index),
+            bytes,
+            ..self.parameter(index)
+        });
+        bound.collect()
+    }
+
     /// The type that the client declared for a parameter, or else the one that planning has found, if any.
     pub fn parameter_type(&self, index: usize) -> Option<PgType> {
         let declared = self.declared_oids.get(index).and_then(|&oid| PgType::from_oid(oid));
@@ -139,9 +161,9 @@ impl Session {
         } else if self.statements.len() >= MAX_STATEMENTS {
             return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, "the session has too many prepared statements"));
         }
-        let bytes = size_of::<Prepared>() + name.len() + text_bytes + size_of_val(&prepared.declared_oids[..]);
+        let bytes = size_of::<Prepared>() + 2 * name.len() + text_bytes + size_of_val(&prepared.declared_oids[..]);
         let memory = self.memory_to_keep(is_named, ProtocolStep::Parse, bytes).await?;
-        self.statements.insert(name, Arc::new(Prepared { is_named, memory, ..prepared }));
+        self.statements.insert(name.clone(), Arc::new(Prepared { name, memory, ..prepared }));
         Ok(())
     }
 

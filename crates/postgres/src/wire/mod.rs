@@ -221,6 +221,17 @@ impl Client {
         Arrival { statement_end: self.intake.read_bytes - self.input.len() as u64, arrived: self.intake.arrived_bytes }
     }
 
+    /// Copies of the whole messages that are waiting to be read, each with the place in the client's input at which it ends.
+    pub fn buffered_messages(&self) -> impl Iterator<Item = (ClientMessage, u64)> {
+        let mut rest = &self.input[..];
+        std::iter::from_fn(move || {
+            let tag = rest.try_get_u8().ok()?;
+            let body_bytes = (rest.try_get_u32().ok()? as usize).checked_sub(4)?;
+            let body = Bytes::copy_from_slice(rest.split_off(..body_bytes)?);
+            Some((ClientMessage::decode(tag, body), self.intake.read_bytes - rest.len() as u64))
+        })
+    }
+
     pub fn has_sent_more(&self) -> bool {
         !self.input.is_empty()
     }

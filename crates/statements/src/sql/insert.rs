@@ -5,18 +5,20 @@ use std::collections::HashSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use datafusion::sql::sqlparser::ast::{
     self, Expr, Insert, OnConflictAction, OnInsert, SelectItem, SetExpr, TableObject,
 };
 use futures::TryStreamExt;
 use silt_core::access::Privileges;
 use silt_core::catalog::{Catalog, Table};
-use silt_core::{Column, ColumnType, Error, Result, Value};
+use silt_core::{Column, ColumnType, Error, Result, Value, key};
 use silt_query::Overriding;
 use silt_sql::types::{Parameter, PgType};
 use silt_sql::walk::walk_expressions;
 use silt_txn::checks;
 use silt_txn::defaults::{Assigned, inserted, is_overridden, refill};
+use silt_txn::read_ahead::{MAX_READ_AHEAD_KEYS, read_ahead};
 use silt_txn::table_write::TableWrite;
 use silt_txn::values::assign;
 use silt_txn::values::literal::{Bindings, as_parameter, parameters_in};
@@ -90,6 +92,22 @@ impl<'a> InsertTarget<'a> {
     /// A query of one row, which has the values of these expressions.
     fn select(&self, expressions: Vec<Expr>) -> ast::Query {
         ast::Query { with: self.with.clone(), ..syntax::select(expressions, vec![], None) }
+    }
+
+    /// The keys of the rows of `VALUES`, as far as it takes no query to tell them.
+    fn constant_keys(&self, bindings: &Bindings) -> Vec<Bytes> {
+        let InsertSource::Values(rows) = &self.source else { return Vec::new() };
+        let key_of = |row: &&[Expr]| {
+            let value = |&id| {
+                let (expr, column) = row.iter().zip(self.schema_columns()).find(|(_, column)| column.id == id)?;
+                bindings.literal(expr, column.ty).ok()?.filter(|value| *value != Value::Null)
+            };
+            let values = self.table.schema.key.iter().map(value).collect::<Option<Vec<_>>>()?;
+            let mut key = Vec::new();
+            key::encode(values.iter().map(Value::as_datum), &mut key);
+            Some(key.into())
+        };
+        rows.iter().filter_map(key_of).collect()
     }
 
     fn schema_columns(&self) -> impl Iterator<Item = &Column> {
@@ -202,6 +220,14 @@ pub(super) async fn insert(
     let target = InsertTarget::read(&*workspace.fresh_catalog().await?, insert, with, bindings)?;
     let mut on_conflict = OnConflict::read(&target.table, insert, with, false)?;
     workspace.authorize(&target.table, privileges_for(insert)).await?;
+    if !matches!(on_conflict, OnConflict::Replace | OnConflict::SetAll)
+        && let Some(upcoming) = workspace.take_upcoming()
+    {
+        let runs = [bindings.parameters.clone()].into_iter().chain(upcoming);
+        let keys = runs.flat_map(|parameters| target.constant_keys(&bindings.with(parameters)));
+        let keys = Vec::from_iter(keys.take(MAX_READ_AHEAD_KEYS));
+        Box::pin(read_ahead(workspace, &target.table, &keys)).await?;
+    }
     let mut write = TableWrite::new(&target.table, None);
     let resources = workspace.resources().clone();
     let start = |values| -> Result<_> {

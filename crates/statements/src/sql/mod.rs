@@ -1,5 +1,6 @@
 //! SQL's write statements, as users of a [`Transaction`]: `INSERT`, `UPDATE`, `DELETE`, `MERGE`, `COPY … FROM STDIN` and DDL.
 
+mod by_key;
 mod cache;
 mod column_source;
 mod copy;

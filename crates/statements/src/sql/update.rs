@@ -33,7 +33,7 @@ use silt_txn::workspace::{Redo, Workspace};
 
 use super::column_source::ColumnSource;
 use super::request::UpdateRequest;
-use super::{Done, point, target};
+use super::{Done, by_key, point, target};
 
 /// The relation that takes the target's place when only some of its rows are read.
 const CHOSEN: &str = "chosen rows";
@@ -66,7 +66,15 @@ pub(super) async fn update(
     let request = UpdateRequest::read(&*workspace.fresh_catalog().await?, statement, with, bindings)?;
     let needed = if request.assignments.is_some() { Privileges::UPDATE } else { Privileges::DELETE };
     workspace.authorize(&request.table, needed).await?;
-    let update = Arc::new(prepare(workspace, &request, bindings).await?);
+    let count = match by_key::change(workspace, &request, bindings).await? {
+        Some(count) => count,
+        None => Box::pin(update_by_query(workspace, &request, bindings)).await?,
+    };
+    Ok(Done::counted(if request.assignments.is_some() { "UPDATE" } else { "DELETE" }, count))
+}
+
+async fn update_by_query(workspace: &mut Workspace, request: &UpdateRequest<'_>, bindings: &Bindings) -> Result<u64> {
+    let update = Arc::new(prepare(workspace, request, bindings).await?);
     let repair = match (workspace.is_lone(), update.moves_keys) {
         (false, _) => ConflictRepair::Verify,
         (true, false) => {
@@ -87,7 +95,7 @@ pub(super) async fn update(
     departures.rekeys = true;
     workspace.writes_mut().push(departures);
     checks::push(workspace, write).await?;
-    Ok(Done::counted(if update.deletes { "DELETE" } else { "UPDATE" }, count))
+    Ok(count)
 }
 
 pub(super) async fn prepare(

@@ -36,6 +36,16 @@ impl Bindings {
         Query { sql: Statement::Query(Box::new(query)).into(), parameters, settings, scope: Some(scope.clone()) }
     }
 
+    /// The bindings of another run of the statement.
+    pub fn with(&self, parameters: Vec<Parameter>) -> Self {
+        Self {
+            parameters,
+            settings: self.settings.clone(),
+            now_micros: self.now_micros,
+            statement: self.statement.clone(),
+        }
+    }
+
     /// The bindings for a query whose rows are to be written.
     pub fn storing(&self) -> Self {
         let mut bindings = self.clone();

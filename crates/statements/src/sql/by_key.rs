@@ -1,0 +1,153 @@
+//! An `UPDATE` or `DELETE` of one row by its key, which needs no query.
+//!
+//! ```text
+//! UPDATE t SET s = $1, n = n + 1 WHERE id = $2 AND version = $3
+//! ```
+//!
+//! Planning a query takes a hundred times as long as changing the row. So a statement is run here if its condition is only
+//! equalities with constants, which cover the key, and each of its values is a constant or an integer column plus or minus one.
+//! Any other takes [the general way](super::update), and so does one whose values have an error, which is reported there.
+
+use bytes::Bytes;
+use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr};
+use silt_core::access::Privileges;
+use silt_core::{ColumnType, Datum, Result, Value, key, row};
+use silt_txn::checks;
+use silt_txn::read_ahead::read_ahead;
+use silt_txn::table_write::{ConflictRepair, ReadBasis, TableWrite};
+use silt_txn::values::assign::is_integer;
+use silt_txn::values::literal::Bindings;
+use silt_txn::values::rows::RowWriter;
+use silt_txn::workspace::Workspace;
+
+use super::point::{conjuncts, is_exact, named_column};
+use super::request::UpdateRequest;
+
+/// Each column of the condition, by its index, with what it must equal.
+struct Equalities<'a>(Vec<(usize, &'a Expr)>);
+
+enum NewValue {
+    Constant(Value),
+    Sum { column: usize, addend: i64 },
+}
+
+/// Returns the statement's count, or `None`, with nothing written, if it must take the general way.
+pub(super) async fn change(
+    workspace: &mut Workspace,
+    request: &UpdateRequest<'_>,
+    bindings: &Bindings,
+) -> Result<Option<u64>> {
+    let table = &request.table;
+    let Some(equalities) = Equalities::of(request) else { return Ok(None) };
+    let Some((key, required)) = equalities.values(request, bindings) else { return Ok(None) };
+    let Some(assigned) = new_values(request, bindings) else { return Ok(None) };
+    if workspace.catalog().await?.access.check_named(workspace.role(), &table.name, Privileges::SELECT).is_err() {
+        return Ok(None);
+    }
+    let snapshot = workspace.snapshot().await?;
+    workspace.note_read(table, &snapshot)?;
+    if let Some(upcoming) = workspace.take_upcoming() {
+        let later = upcoming.filter_map(|parameters| equalities.values(request, &bindings.with(parameters)));
+        let keys = Vec::from_iter([key.clone()].into_iter().chain(later.map(|(key, _)| key)));
+        Box::pin(read_ahead(workspace, table, &keys)).await?;
+    }
+    // Other writers can fill the delta, and so end an ordinary snapshot. They must not fail a lone statement.
+    let _durable_pin = workspace.is_lone().then(|| workspace.resources().engine.reader().pin_durably(snapshot.clone()));
+    let Some(old_row) = workspace.overlay().row(table, &snapshot, key).await? else { return Ok(Some(0)) };
+    let mut old = Vec::with_capacity(table.schema.columns.len());
+    row::decode(&table.schema, &old_row, &mut old)?;
+    if equalities.0.iter().zip(&required).any(|(&(column, _), value)| old[column] != value.as_datum()) {
+        return Ok(Some(0));
+    }
+
+    let every_column = Vec::from_iter(0..old.len());
+    let mut writer = RowWriter::new(table, &every_column, bindings.zone(), &workspace.resources().settings);
+    let is_needed =
+        |column: usize| request.assignments.is_some() || table.schema.key.contains(&table.schema.columns[column].id);
+    (0..old.len()).filter(|&column| is_needed(column)).for_each(|column| writer.set(column, old[column]));
+    for (target, value) in assigned {
+        let value = match value {
+            NewValue::Constant(value) => Some(value),
+            NewValue::Sum { column, addend } => {
+                let types = [column, target].map(|index| table.schema.columns[index].ty);
+                sum(old[column], addend, types, bindings)
+            }
+        };
+        let Some(value) = value else { return Ok(None) };
+        writer.set(target, value.as_datum());
+    }
+    if request.assignments.is_some() { writer.upsert() } else { writer.delete() }?;
+    let repair = if workspace.is_lone() { ConflictRepair::StartOver } else { ConflictRepair::Verify };
+    let mut write = TableWrite::new(table, Some(ReadBasis::new(&snapshot, repair)));
+    workspace.keep(&mut write, writer.take_batch()).await?;
+    checks::push(workspace, write).await.map(Some)
+}
+
+impl<'a> Equalities<'a> {
+    fn of(request: &'a UpdateRequest<'_>) -> Option<Self> {
+        let is_plain =
+            request.with.is_none() && request.others.is_empty() && request.table.schema.version_column.is_none();
+        let equality = |condition: &'a Expr| match condition {
+            Expr::BinaryOp { left, op: BinaryOperator::Eq, right } => Some((named_column(left, request)?, &**right)),
+            _ => None,
+        };
+        conjuncts(request.filter.as_ref().filter(|_| is_plain)?).map(equality).collect::<Option<_>>().map(Self)
+    }
+
+    /// The encoded key, and the value of each equality. A row meets one exactly if it has that very value.
+    fn values(&self, request: &UpdateRequest<'_>, bindings: &Bindings) -> Option<(Bytes, Vec<Value>)> {
+        let schema = &request.table.schema;
+        let value = |&(column, expr): &(usize, &Expr)| {
+            let ty = match schema.columns[column].ty {
+                ColumnType::Char { .. } => return None,
+                // An assignment would cut off the spaces that do not fit.
+                ColumnType::Varchar { .. } => ColumnType::Text,
+                other => other,
+            };
+            let value = is_exact(expr, ty, bindings).then(|| bindings.literal(expr, ty))?.ok()??;
+            (value != Value::Null).then_some(value)
+        };
+        let values = self.0.iter().map(value).collect::<Option<Vec<_>>>()?;
+        let of_key = |&id| Some(values[self.0.iter().position(|it| schema.columns[it.0].id == id)?].as_datum());
+        let mut key = Vec::new();
+        key::encode(schema.key.iter().map(of_key).collect::<Option<Vec<_>>>()?.into_iter(), &mut key);
+        Some((key.into(), values))
+    }
+}
+
+fn new_values(request: &UpdateRequest<'_>, bindings: &Bindings) -> Option<Vec<(usize, NewValue)>> {
+    let schema = &request.table.schema;
+    let new_value = |&(target, expr): &(usize, &Expr)| {
+        let column = &schema.columns[target];
+        if schema.key.contains(&column.id) || bindings.may_lose_spaces(expr, column, request.filter.as_ref()?) {
+            return None;
+        }
+        match bindings.literal(expr, column.ty).ok()? {
+            Some(value) => Some((target, NewValue::Constant(value))),
+            None => Some((target, as_sum(expr, request, bindings).filter(|_| is_integer(column.ty))?)),
+        }
+    };
+    request.assignments.iter().flatten().map(new_value).collect()
+}
+
+fn as_sum(expr: &Expr, request: &UpdateRequest<'_>, bindings: &Bindings) -> Option<NewValue> {
+    let (left, right, sign) = match expr {
+        Expr::Nested(inner) => return as_sum(inner, request, bindings),
+        Expr::BinaryOp { left, op: BinaryOperator::Plus, right } => (left, right, 1),
+        Expr::BinaryOp { left, op: BinaryOperator::Minus, right } => (left, right, -1),
+        _ => return None,
+    };
+    let column = named_column(left, request)?;
+    let ty = request.table.schema.columns[column].ty;
+    match (is_integer(ty) && is_exact(right, ty, bindings)).then(|| bindings.literal(right, ty))?.ok()?? {
+        Value::Int(addend) => Some(NewValue::Sum { column, addend: addend.checked_mul(sign)? }),
+        _ => None,
+    }
+}
+
+/// Returns `None` unless the sum fits both types.
+fn sum(old: Datum<'_>, addend: i64, types: [ColumnType; 2], bindings: &Bindings) -> Option<Value> {
+    let Datum::Int(old) = old else { return Some(Value::Null) };
+    let sum = old.checked_add(addend)?;
+    types.iter().all(|&ty| bindings.assign(ColumnType::BigInt, Datum::Int(sum), ty).is_ok()).then_some(Value::Int(sum))
+}
