@@ -100,7 +100,8 @@ impl TimedRollup {
             let Some(key) = key("game") else { return Ok(()) };
             conditions.push((key, set(game, Included(Value::Int(game)))));
         }
-        let request = SliceRequest { conditions, keys, measures: vec![0, 1] };
+        let request =
+            SliceRequest { conditions, keys, measures: vec![0, 1], needs_only_ends: groups.ends_with("amount") };
         let (mut times, mut found) = (Vec::new(), 0);
         for _ in 0..5 {
             let began = Instant::now();

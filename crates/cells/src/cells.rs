@@ -94,6 +94,15 @@ impl RollupCells {
         self.into_run()
     }
 
+    /// The run of [`Self::into_run`], about a block at a time, so that it need never be in memory at once. No budget counts them.
+    pub fn into_pieces(self) -> impl Iterator<Item = Result<CellRun>> {
+        let mut merge = RunMerge { merged: CellRun::default(), inputs: self.runs().cloned().collect() };
+        std::iter::from_fn(move || {
+            let step = (!merge.inputs.is_empty()).then(|| merge.step(&ByteBudget::default()))?;
+            Some(step.map(|()| std::mem::take(&mut merge.merged)))
+        })
+    }
+
     fn begin_merge(&mut self, runs: std::ops::Range<usize>) {
         let runs = runs.start..runs.end.min(runs.start + MAX_RUNS_MERGED);
         self.merges.push(RunMerge::of(self.idle.drain(runs).collect()));

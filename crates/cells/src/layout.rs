@@ -54,6 +54,10 @@ impl CellLayout {
         Self { keys, measures: request.summed_measures().count(), periods: None }
     }
 
+    pub(crate) fn with_another_measure(self) -> Self {
+        Self { measures: self.measures + 1, ..self }
+    }
+
     pub(crate) fn check(&self, request: &SliceRequest) -> Result<()> {
         let mut keys = request.keys.iter().chain(request.conditions.iter().map(|(key, _)| key));
         let fits = keys.all(|&key| key < self.keys.len()) && request.measures.iter().all(|&it| it < self.measures);

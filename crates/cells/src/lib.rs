@@ -25,6 +25,7 @@
 //! | `request` | What a reader asks for. |
 //! | `layout` | The keys and measures of one rollup. |
 //! | `search` | Finds the cells of a block that meet a request's conditions. |
+//! | `ends` | Reads only the least and the greatest values of the last key. |
 //! | `run` | A run, and the merging of several. |
 //! | `wire` | A run as bytes. |
 //! | `cells` | A rollup at one snapshot, and when its runs are merged. |
@@ -35,6 +36,7 @@
 mod adding;
 mod block;
 mod cells;
+mod ends;
 #[cfg(test)]
 mod formats;
 mod key_column;

@@ -13,6 +13,8 @@ pub struct SliceRequest {
     pub keys: Vec<usize>,
     /// Measure 0 is the count of rows.
     pub measures: Vec<usize>,
+    /// Among the groups that differ only in the last key, those between its least and its greatest value may be left out.
+    pub needs_only_ends: bool,
 }
 
 /// The values that a key may have, as [`Datum::total_cmp`](silt_core::Datum::total_cmp) orders them.

@@ -61,6 +61,11 @@ impl CellRun {
         RunMerge::of(runs.to_vec()).finish(budget)
     }
 
+    /// Joins runs of which each has only higher keys than the one before.
+    pub fn end_to_end(runs: &[Self]) -> Self {
+        Self::of(runs.iter().flat_map(|run| &*run.blocks).cloned())
+    }
+
     pub(crate) fn assert_layout(&self, layout: &CellLayout) {
         assert!(self.blocks.first().is_none_or(|block| layout.describes(block)), "the run is of another rollup");
     }

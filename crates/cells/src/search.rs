@@ -70,9 +70,12 @@ fn codes_before(cut: &KeyCut, domain: &KeyDomain) -> u32 {
 pub(crate) struct CellSearch(Vec<KeyCondition>);
 
 /// The cells that searching has left of one block, and the tests that they have yet to pass.
+#[derive(Clone)]
 pub(crate) struct FoundCells<'a> {
     pub block: &'a CellBlock,
     ranges: Vec<Range<usize>>,
+    /// In each range, the keys before this one are constant.
+    sorted_column: usize,
     tests: Vec<(usize, CodeRanges)>,
 }
 
@@ -98,24 +101,17 @@ impl CellSearch {
     }
 
     pub fn search<'a>(&self, block: &'a CellBlock) -> FoundCells<'a> {
-        let mut found = FoundCells { block, ranges: Vec::from_iter(Some(0..block.cells)), tests: Vec::new() };
-        // In each range, the keys before this one are constant.
-        let mut sorted_column = 0;
+        let mut found =
+            FoundCells { block, ranges: Vec::from_iter(Some(0..block.cells)), sorted_column: 0, tests: Vec::new() };
         for condition in &self.0 {
             let key = &block.keys[condition.column];
             let wanted = condition.codes_in(&key.domain);
             if !key.has_nulls && wanted.first().is_some_and(|all| all.start == 0 && all.end >= key.domain.len()) {
                 continue;
             }
-            while found.tests.is_empty() && sorted_column < condition.column && found.split_by(sorted_column) {
-                sorted_column += 1;
-            }
-            if sorted_column == condition.column {
-                found.ranges = with_codes!(&key.codes, codes => narrowed(codes, &found.ranges, &wanted));
-            } else {
-                found.tests.push((condition.column, wanted));
-            }
+            found.tests.push((condition.column, wanted));
         }
+        found.search_while_over(CELLS_PER_SEARCH);
         found
     }
 }
@@ -125,11 +121,31 @@ impl FoundCells<'_> {
         self.ranges.iter().map(Range::len).sum()
     }
 
-    /// Divides the ranges wherever this key changes, unless that makes too many.
-    fn split_by(&mut self, column: usize) -> bool {
-        let most = self.ranges.len().max(self.cells() / CELLS_PER_SEARCH);
-        let split = with_codes!(&self.block.keys[column].codes, codes => stretches(codes, &self.ranges, most));
-        split.map(|split| self.ranges = split).is_some()
+    /// Searches in place of testing, for as long as the stretches have so many cells on average.
+    fn search_while_over(&mut self, cells: usize) {
+        while self.tests.first().map(|test| test.0).is_some_and(|column| self.split_before(column, cells)) {
+            let (column, wanted) = self.tests.remove(0);
+            self.ranges = with_codes!(&self.block.keys[column].codes, codes => narrowed(codes, &self.ranges, &wanted));
+        }
+    }
+
+    /// Divides the ranges until this key is sorted in each, unless that leaves them fewer cells than this on average.
+    fn split_before(&mut self, column: usize, cells: usize) -> bool {
+        let most = self.ranges.len().max(self.cells() / cells);
+        for key in &self.block.keys[self.sorted_column..column] {
+            let Some(split) = with_codes!(&key.codes, codes => stretches(codes, &self.ranges, most)) else {
+                return false;
+            };
+            self.ranges = split;
+            self.sorted_column += 1;
+        }
+        true
+    }
+
+    /// Exactly the cells that meet the conditions, in stretches that differ only in the last key, if those are so long on average.
+    pub fn stretches_over(&mut self, cells: usize) -> Option<&[Range<usize>]> {
+        self.search_while_over(cells);
+        (self.tests.is_empty() && self.split_before(self.block.keys.len() - 1, cells)).then_some(&self.ranges)
     }
 
     /// Exactly the cells that meet the conditions.

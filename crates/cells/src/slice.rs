@@ -9,8 +9,10 @@ use silt_host::ByteBudget;
 use tokio::task::yield_now;
 
 use crate::adding::{CellArray, SharedKey};
-use crate::block::{BLOCK_CELLS, CellBlock, bound_of};
+use crate::block::{BLOCK_CELLS, CellBlock, CellPicks, bound_of};
 use crate::cells::RollupCells;
+use crate::ends::{CELLS_AT_AN_END, pick_ends, unmarked_ends};
+use crate::layout::CellLayout;
 use crate::request::SliceRequest;
 use crate::run::CellRun;
 use crate::search::{CellSearch, FoundCells};
@@ -76,10 +78,31 @@ impl RollupCells {
             found.extend(Some(search.search(block)).filter(|found| found.cells() > 0));
             turns.spend(block.cells / 16).await;
         }
-        let Some(mut array) = self.array_for(&found, request) else { return self.sort(found, request).await };
+        let last_column = request.keys.last().map(|&key| self.layout().column_of(key));
+        if request.needs_only_ends
+            && found.first().is_some_and(|it| last_column.is_some_and(|at| at + 1 == it.block.keys.len()))
+        {
+            for count in CELLS_AT_AN_END {
+                let marked = |found: FoundCells| {
+                    let block = found.block;
+                    let (picks, marks) = pick_ends(found, count);
+                    let mut block = self.picked(block, &picks, request)?;
+                    block.measures.push(marks);
+                    Some(block)
+                };
+                let sum = sort(self.layout().of_slice(request).with_another_measure(), found.clone(), marked).await?;
+                if let Some(ends) = unmarked_ends(&sum).await? {
+                    return Ok(ends);
+                }
+            }
+        }
+        let pick = |found: FoundCells| self.picked(found.block, &found.into_picks(), request);
+        let Some(mut array) = self.array_for(&found, request) else {
+            return sort(self.layout().of_slice(request), found, pick).await;
+        };
         for (source, found) in found.into_iter().enumerate() {
             turns.spend(found.cells()).await;
-            self.picked(found, request).map_or(Ok(()), |block| array.add(source, &block))?;
+            pick(found).map_or(Ok(()), |block| array.add(source, &block))?;
         }
         let (mut blocks, unbounded) = (Vec::new(), ByteBudget::default());
         for block in array.into_blocks() {
@@ -93,11 +116,9 @@ impl RollupCells {
         self.runs().flat_map(|run| &*run.blocks).map(|block| &**block).filter(|block| search.may_match(block)).collect()
     }
 
-    fn picked(&self, found: FoundCells, request: &SliceRequest) -> Option<CellBlock> {
-        let block = found.block;
-        let picks = found.into_picks();
+    fn picked(&self, block: &CellBlock, picks: &CellPicks, request: &SliceRequest) -> Option<CellBlock> {
         let keys = request.keys.iter().map(|&key| self.layout().column_of(key));
-        (picks.len() > 0).then(|| block.picked(&picks, keys, request.summed_measures()))
+        (picks.len() > 0).then(|| block.picked(picks, keys, request.summed_measures()))
     }
 
     /// One array for all the groups, if they are dense enough.
@@ -114,26 +135,30 @@ impl RollupCells {
         let bounds = request.summed_measures().map(|measure| bound_of(blocks.clone(), measure)).collect_vec();
         CellArray::new(keys, &bounds, cells).ok()
     }
+}
 
-    /// Makes the answer as a rollup of its own.
-    async fn sort(&self, found: Vec<FoundCells<'_>>, request: &SliceRequest) -> Result<CellRun> {
-        let unbounded = ByteBudget::default();
-        let mut groups = Self::new(self.layout().of_slice(request), unbounded.clone());
-        let (mut blocks, mut cells, mut turns) = (Vec::new(), 0, Turns::default());
-        for found in found {
-            turns.spend(found.cells()).await;
-            let Some(block) = self.picked(found, request) else { continue };
-            cells += block.cells;
-            blocks.push(block);
-            if cells >= BLOCK_CELLS {
-                groups.push(CellRun::adding_up(std::mem::take(&mut blocks), &unbounded)?);
-                cells = 0;
-                while groups.merge_step()? {
-                    yield_now().await;
-                }
+/// Adds up what `pick` takes from each block, as a rollup of its own with this layout.
+async fn sort(
+    layout: CellLayout,
+    found: Vec<FoundCells<'_>>,
+    pick: impl Fn(FoundCells) -> Option<CellBlock>,
+) -> Result<CellRun> {
+    let unbounded = ByteBudget::default();
+    let mut groups = RollupCells::new(layout, unbounded.clone());
+    let (mut blocks, mut cells, mut turns) = (Vec::new(), 0, Turns::default());
+    for found in found {
+        turns.spend(found.cells()).await;
+        let Some(block) = pick(found) else { continue };
+        cells += block.cells;
+        blocks.push(block);
+        if cells >= BLOCK_CELLS {
+            groups.push(CellRun::adding_up(std::mem::take(&mut blocks), &unbounded)?);
+            cells = 0;
+            while groups.merge_step()? {
+                yield_now().await;
             }
         }
-        groups.push(CellRun::adding_up(blocks, &unbounded)?);
-        groups.settled().await
     }
+    groups.push(CellRun::adding_up(blocks, &unbounded)?);
+    groups.settled().await
 }

@@ -66,7 +66,7 @@ impl CellSums {
         Ok(Self::Wide(negated.ok_or_else(overflow)?.into()))
     }
 
-    fn widened(&self) -> ScalarBuffer<i128> {
+    pub fn widened(&self) -> ScalarBuffer<i128> {
         match self {
             Self::Narrow { min, offsets, .. } => {
                 with_codes!(offsets, all => all.iter().map(|it| i128::from(min.wrapping_add_unsigned(it.wide()))).collect())

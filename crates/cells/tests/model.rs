@@ -137,7 +137,7 @@ impl Model {
             |count: usize| (0..rng.random_range(0..=count)).map(|_| rng.random_range(0..count)).collect_vec();
         let [tested, keys, measures] = [self.pools.len(), self.pools.len(), MEASURES].map(&mut some_of);
         let conditions = tested.into_iter().map(|key| (key, self.pools[key].random_set(rng))).collect();
-        SliceRequest { conditions, keys, measures }
+        SliceRequest { conditions, keys, measures, needs_only_ends: false }
     }
 
     fn whole(&self) -> SliceRequest {
@@ -180,6 +180,26 @@ fn wait<T>(work: impl Future<Output = T> + Send) -> T {
     tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(work)
 }
 
+/// Whatever is left out, each group must have its least and greatest value and its null, and all that it has must be exact.
+fn check_ends(model: &Model, cells: &RollupCells, live: &[ModelRow], mut request: SliceRequest) -> Result<usize> {
+    let Some(pool) = model.pools.last() else { return Ok(0) };
+    request.keys.push(model.pools.len() - 1);
+    request.needs_only_ends = true;
+    let found = groups_in(&wait(cells.slice(&request))?, &request);
+    let expected = model.expected(live, &request);
+    assert!(found.iter().all(|(key, sums)| expected.get(key) == Some(sums)), "{request:?}");
+    let values = BTreeMap::from_iter(pool.values.iter().map(|value| (format!("{value:?}"), value.as_datum())));
+    let value = |key: &&Vec<String>| values[&key[key.len() - 1]];
+    for (_, group) in &expected.keys().chunk_by(|key| &key[..key.len() - 1]) {
+        let (nulls, others): (Vec<_>, Vec<_>) = group.partition(|key| value(key).is_null());
+        let order = |a: &&Vec<String>, b: &&Vec<String>| value(a).total_cmp(value(b));
+        for equals in [nulls, others.iter().copied().min_set_by(order), others.iter().copied().max_set_by(order)] {
+            assert!(equals.is_empty() || equals.iter().any(|&key| found.contains_key(key)), "{request:?}");
+        }
+    }
+    Ok(found.len())
+}
+
 fn check_history(seed: u64, keys: usize, most_rows: usize, steps: usize) -> Result<u64> {
     let rng = &mut StdRng::seed_from_u64(seed);
     let model = Model::random(rng, keys, most_rows);
@@ -207,11 +227,19 @@ fn check_history(seed: u64, keys: usize, most_rows: usize, steps: usize) -> Resu
         let request = model.random_request(rng);
         let expected = model.expected(&live, &request);
         assert!(groups_in(&wait(cells.slice(&request))?, &request) == expected, "seed {seed}: {request:?}");
+        check_ends(&model, &cells, &live, request.clone())?;
         let sent = wait(cells.slice_run(&request))?.to_bytes();
         let received = CellRun::from_bytes(&layout.of_slice(&request), &sent, &budget)?.to_batches(layout, &request)?;
         assert!(groups_in(&received, &request) == expected, "seed {seed}: {request:?}");
     }
 
+    let pieces: Vec<_> = cells.clone().into_pieces().try_collect()?;
+    let whole = CellRun::end_to_end(&pieces).to_bytes();
+    drop(pieces);
+    if rng.random() {
+        cells = RollupCells::new(layout.clone(), budget.clone());
+        cells.push(CellRun::from_bytes(layout, &whole, &budget)?);
+    }
     while cells.settle_step()? {}
     let expected = model.expected(&live, &model.whole());
     assert_eq!(cells.cells(), expected.len() as u64, "seed {seed}: a dead cell is left, or a key is there twice");
@@ -235,4 +263,63 @@ proptest! {
 fn rollups_of_many_blocks_agree_with_the_model_in_the_middle_of_merges() {
     let most_cells = (0..12).map(|seed| check_history(seed, 2 + seed as usize % 4, 90_000, 8).unwrap());
     assert!(most_cells.filter(|&cells| cells > 150_000).count() >= 4, "too few rollups had many blocks");
+}
+
+/// Two keys, each of which is one of the integers below `values`.
+fn of_integers(values: i64) -> Model {
+    let pool = || KeyPool { ty: ColumnType::BigInt, values: (0..values).map(Value::Int).collect() };
+    let layout = CellLayout::new(&[ColumnType::BigInt; 2].map(arrow_type), MEASURES).unwrap();
+    Model { pools: vec![pool(), pool()], layout, largest_sum: 1 }
+}
+
+fn row(group: usize, value: usize, sum: i128) -> ModelRow {
+    ModelRow { keys: vec![group, value], measures: [1, 0, sum] }
+}
+
+#[test]
+fn a_maximum_is_found_below_any_number_of_dead_ones() -> Result<()> {
+    let (model, budget) = (of_integers(1000), ByteBudget::default());
+    let rows = (0..2000).map(|at| row(at % 2, at / 2, 7)).collect_vec();
+    for (deaths, groups_found) in [(0, 4), (6, 4), (7, 4), (124, 4), (125, 1875), (2000, 0)] {
+        let (live, dead) = rows.split_at(rows.len() - deaths);
+        let mut cells = RollupCells::new(model.layout.clone(), budget.clone());
+        cells.push(CellRun::sum(&model.layout, &[(RowChange::Born, model.batch(&rows))], &budget)?);
+        cells.push(CellRun::sum(&model.layout, &[(RowChange::Died, model.batch(dead))], &budget)?);
+        let request = SliceRequest { keys: vec![0], measures: vec![0, 2], ..Default::default() };
+        assert_eq!(check_ends(&model, &cells, live, request)?, groups_found);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_sum_never_wraps_and_a_row_never_dies_twice() -> Result<()> {
+    let (model, budget) = (of_integers(2), ByteBudget::default());
+    let run = |change, rows: &[ModelRow]| CellRun::sum(&model.layout, &[(change, model.batch(rows))], &budget);
+    assert!(run(RowChange::Born, &[row(0, 0, i128::MAX), row(0, 0, 1)]).unwrap_err().message.contains("128 bits"));
+    let mut cells = RollupCells::new(model.layout.clone(), budget.clone());
+    cells.push(run(RowChange::Born, &[row(0, 0, i128::MAX), row(0, 1, 1)])?);
+    assert_eq!(wait(cells.slice(&model.whole()))?[0].num_rows(), 2);
+    let total = SliceRequest { measures: vec![2], ..Default::default() };
+    assert!(wait(cells.slice(&total)).unwrap_err().message.contains("128 bits"));
+    cells.push(run(RowChange::Died, &[row(1, 1, 0)])?);
+    assert!(wait(cells.slice(&model.whole())).unwrap_err().message.contains("never had"));
+    Ok(())
+}
+
+#[test]
+fn a_stream_of_small_runs_leaves_few_runs_of_small_cells_within_the_budget() -> Result<()> {
+    let (model, budget) = (of_integers(1000), ByteBudget::new(1 << 20));
+    let mut cells = RollupCells::new(model.layout.clone(), budget.clone());
+    let mut add = |value| {
+        let rows = model.batch(&(0..500).map(|group| row(group, value, 1)).collect_vec());
+        cells.push(CellRun::sum(&model.layout, &[(RowChange::Born, rows)], &budget)?);
+        while cells.merge_step()? {}
+        assert!(cells.runs().count() < 24 && budget.used_bytes() <= budget.limit_bytes());
+        Result::<()>::Ok(())
+    };
+    assert!((0..1000).try_for_each(&mut add).unwrap_err().message.contains("bytes of memory"));
+    assert!(cells.cells() > budget.limit_bytes() / 16, "{} cells fitted", cells.cells());
+    let count = SliceRequest { measures: vec![0], ..Default::default() };
+    assert_eq!(groups_in(&wait(cells.slice(&count))?, &count)[&Vec::new()], [cells.cells().into()]);
+    Ok(())
 }

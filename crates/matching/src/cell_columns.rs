@@ -159,7 +159,14 @@ impl CellColumns {
             }
         }
         let [keys, measures] = [keys, measures].map(|places| places.into_iter().sorted().dedup().collect());
-        SliceRequest { conditions: Vec::new(), keys, measures }
+        SliceRequest { conditions: Vec::new(), keys, measures, needs_only_ends: false }
+    }
+
+    /// Whether an expression of these columns depends on this key.
+    pub fn reads_key(&self, expr: &Expr, key: usize) -> bool {
+        let mut places =
+            self.0.iter().positions(|it| matches!(it.0, CellColumn::Key(at) | CellColumn::Start(at, _) if at == key));
+        places.any(|at| expr.column_refs().contains(&Column::new(Some(QUALIFIER), at.to_string())))
     }
 
     /// Makes them from a batch of the slice that `request` asked for.

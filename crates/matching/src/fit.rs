@@ -25,7 +25,7 @@ use crate::cell_columns::{CellColumns, CellReader};
 use crate::conditions::{Comparison, TimeWindow, with_values};
 use crate::guards::Guard;
 use crate::split::{Branch, SplitAggregate};
-use crate::subtotals::{Additive, Grouped, Subtotal, SubtotalKind};
+use crate::subtotals::{Additive, Grouped, Subtotal, SubtotalKind, unguarded};
 
 /// The settings that a plan's expressions are computed with.
 pub(crate) struct PlanSettings {
@@ -125,6 +125,12 @@ impl Fit {
         }
 
         let columns = reader.columns;
+        let mut request = columns.request();
+        let subtotals = branch.iter().map(|&at| &split.subtotals[at].kind).zip(&outputs);
+        request.needs_only_ends = request.keys.last().is_some_and(|&key| {
+            let reads_key = |expr: &Expr| columns.reads_key(expr, key);
+            !tests.iter().any(reads_key) && subtotals.into_iter().all(|(kind, it)| needs_only_ends(kind, it, reads_key))
+        });
         let compiled = || {
             let schema = columns.schema()?;
             let compile = |expr: &Expr| create_physical_expr(expr, &schema, properties, &Default::default());
@@ -132,7 +138,7 @@ impl Fit {
             let with_compiled =
                 |test: Expr| Ok((test.clone(), with_values(&test, &[]).as_ref().map(compile).transpose()?));
             let tests = tests.into_iter().map(with_compiled).collect::<Result<_>>()?;
-            let (request, settings) = (columns.request(), Arc::clone(settings));
+            let settings = Arc::clone(settings);
             Result::Ok(Self { guards, window, comparisons, request, columns, schema, tests, outputs, settings })
         };
         compiled().map_err(|error: datafusion::common::DataFusionError| vec![error.to_string()])
@@ -175,6 +181,17 @@ impl Fit {
         }
         let outputs = self.outputs.iter().map(|output| output.evaluate(&cells)?.into_array(cells.num_rows()));
         (cells.num_rows() > 0).then(|| outputs.collect()).transpose()
+    }
+}
+
+/// Whether a subtotal is the same without the cells that lie between the least and the greatest value of a key.
+fn needs_only_ends(kind: &SubtotalKind, output: &Expr, reads_key: impl Fn(&Expr) -> bool) -> bool {
+    match (kind, unguarded(output)) {
+        (SubtotalKind::Additive(_), _) => false,
+        (SubtotalKind::Extreme(function), (Expr::Column(_), filter)) if matches!(function.name(), "min" | "max") => {
+            !filter.is_some_and(reads_key)
+        }
+        _ => !reads_key(output),
     }
 }
 
