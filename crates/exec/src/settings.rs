@@ -28,8 +28,10 @@ silt_core::settings! {
         pub parse_bytes: u64 = 2 << 30,
         /// Memory for the partial aggregates that are kept between queries. A node derives it from `--memory`.
         pub reuse_bytes: u64 = 256 << 20,
-        /// Memory for the rollups of materialized views, which share it evenly. A node derives it from `--memory`.
+        /// Memory for the rollups of materialized views. A node derives it from `--memory`.
         pub rollup_bytes: u64 = 256 << 20,
+        /// A rollup that is this far behind its table, and is not gaining on it, is suspended.
+        pub max_rollup_lag: Duration = Duration::from_secs(30),
         /// Memory for the layouts of joins' small tables that are kept between queries. A node derives it from `--memory`.
         pub layout_bytes: u64 = 128 << 20,
         /// How many cores queries use. Zero means all that the process may use. A node allows one for each 128 MiB

@@ -146,12 +146,12 @@ impl Node {
         let alter_table: silt_source::AlterTable =
             |transaction, ddl| silt_statements::apply_ddl(transaction, ddl).boxed();
         let sources = silt_source::serve(&mut workers, transactions.clone(), resources.source_keys, alter_table);
-        let keeper = engine.clone();
+        let keeping_rollups = engine.clone().keep_rollups(fleet.clone(), routes);
         let running = async move {
             tokio::select! {
                 biased;
                 never = reader.sweep() => never,
-                never = keeper.keep_rollups() => never,
+                never = keeping_rollups => never,
                 never = sources => never,
                 never = log.keep_running_tasks(&me, workers) => never,
             }

@@ -150,10 +150,6 @@ impl RollupDefinition {
         self.fingerprint
     }
 
-    pub(crate) fn is_same_as(&self, other: &Self) -> bool {
-        self.table == other.table && self.table_columns == other.table_columns && self.shape == other.shape
-    }
-
     /// Whether the names in the definition mean the same in this snapshot of a table.
     pub fn fits(&self, table: &SiltTable) -> bool {
         self.table == table.id() && self.table_columns == table.columns()

@@ -7,18 +7,34 @@
 //!
 //! | module | what it holds |
 //! |---|---|
-//! | `changes` | The rows that died and were born between two snapshots. |
 //! | `definition` | What a rollup holds. |
-//! | `rollup` | One rollup on one node, and how it follows its table. |
-//! | `registry` | A node's rollups. |
+//! | `key` | The name by which nodes know one. |
+//! | `context` | What upkeep has of its node. |
+//! | `summing` | Turns changed rows into runs of cells. |
+//! | `difference` | The plain difference of two snapshots, summed by the owners of the blocks. It builds rollups, and bridges gaps. |
+//! | `feed` | The signed changes of a table, made once in the cluster. |
+//! | `versions` | One copy of a rollup, at each LSN that readers want. |
+//! | `upkeep` | Which nodes hold a rollup, how each follows its table, and how the others read it. |
+//! | `service` | Runs a node's upkeep, and answers other nodes. |
+//! | `rollup`, `registry` | Rollups and their views, as queries see them. |
 //!
 //! `docs/architecture/rollups.md` has the design.
 
-mod changes;
+mod context;
 mod definition;
+mod difference;
+mod feed;
+#[cfg(test)]
+mod formats;
+mod key;
 mod registry;
 mod rollup;
+mod service;
+mod summing;
+mod upkeep;
+mod versions;
 
+pub use self::context::RollupContext;
 pub use self::definition::{RollupDefinition, RollupShape, SumPlace, is_plain, sum_type};
-pub use self::registry::Rollups;
-pub use self::rollup::{Rollup, RollupStatus};
+pub use self::registry::{RollupStatus, Rollups};
+pub use self::rollup::Rollup;

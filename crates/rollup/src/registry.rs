@@ -1,78 +1,105 @@
-//! A node's rollups.
+//! A node's materialized views, and their rollups.
 //!
-//! A query uses one only if its definition fits the query's own snapshot of the table. So no answer depends on whether the
-//! registry has yet heard of some DDL.
+//! A rollup is used only for a table with the id and the columns that it was defined on, and at the reader's own snapshot. So no answer depends on
+//! whether the registry has yet heard of some DDL.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use itertools::Itertools;
-use parking_lot::Mutex;
+use parking_lot::RwLock;
 use silt_core::{Result, TableId};
+use silt_host::rpc::Routes;
 
+use crate::context::RollupContext;
 use crate::definition::RollupDefinition;
-use crate::rollup::{Rollup, RollupStatus};
+use crate::key::RollupKey;
+use crate::rollup::Rollup;
+use crate::service::RollupService;
+use crate::upkeep::Readiness;
 
-/// A view's id and name, and its rollups' definitions or the reason why it can no longer have any.
-pub type DeclaredView = (u64, Arc<str>, Result<Vec<RollupDefinition>>);
-
-struct ViewRollups {
-    name: Arc<str>,
-    rollups: Result<Vec<Arc<Rollup>>>,
+#[derive(Default)]
+pub struct Rollups {
+    service: OnceLock<Arc<RollupService>>,
+    declared: RwLock<DeclaredViews>,
 }
 
-pub struct Rollups {
-    by_view: Mutex<BTreeMap<u64, ViewRollups>>,
-    max_bytes: u64,
+/// A rollup, with the name of its view.
+type ViewRollup = (Arc<str>, Arc<Rollup>);
+
+#[derive(Default)]
+struct DeclaredViews {
+    by_id: BTreeMap<u64, DeclaredView>,
+    by_table: BTreeMap<TableId, Vec<ViewRollup>>,
+}
+
+struct DeclaredView {
+    /// An error says why it can no longer have any.
+    rollups: Result<Vec<Arc<Rollup>>>,
+    uses: Arc<AtomicU64>,
+}
+
+/// What `silt.rollups` shows.
+pub struct RollupStatus {
+    /// The table that it aggregates, once the view has been planned.
+    pub table: Option<TableId>,
+    pub state: &'static str,
+    pub bytes: u64,
+    pub uses: u64,
+    /// Why it is suspended.
+    pub reason: Option<String>,
 }
 
 impl Rollups {
-    /// The budget is divided evenly among the rollups.
-    pub fn new(max_bytes: u64) -> Self {
-        Self { by_view: Mutex::default(), max_bytes }
+    /// Lets this node keep rollups, and take part in those of others. Until then it has none.
+    pub fn start(&self, context: RollupContext, routes: &mut Routes) {
+        self.service.get_or_init(|| RollupService::start(context, routes));
     }
 
-    /// Makes these the node's views, and returns the rollups that the caller must [follow](Rollup::follow). A view whose
-    /// definitions are unchanged keeps its rollups.
-    pub fn declare(&self, views: Vec<DeclaredView>) -> Vec<Arc<Rollup>> {
-        let mut by_view = self.by_view.lock();
-        let mut old = std::mem::take(&mut *by_view);
+    /// Makes these the node's views. Each has an id, a name and its definitions. A rollup whose meaning is unchanged keeps its cells.
+    pub fn declare(&self, views: Vec<(u64, Arc<str>, Result<Vec<RollupDefinition>>)>) {
+        let Some(service) = self.service.get() else { return };
+        let keyed = |id, all: Vec<_>| all.into_iter().map(|it| (RollupKey::new(id, &it), Arc::new(it))).collect_vec();
+        let views = views.into_iter().map(|(id, name, all)| (id, name, all.map(|all| keyed(id, all)))).collect_vec();
+        let mut declared = self.declared.write();
+        service.keep_only(&views.iter().flat_map(|(.., definitions)| definitions).flatten().cloned().collect());
+        let old = std::mem::take(&mut *declared);
         for (id, name, definitions) in views {
-            let old = old.remove(&id).and_then(|view| view.rollups.ok()).unwrap_or_default();
-            let rollup = |definition| match old.iter().find(|old| old.definition.is_same_as(&definition)) {
-                Some(old) => Arc::clone(old),
-                None => Arc::new(Rollup::new(definition)),
-            };
-            by_view.insert(
-                id,
-                ViewRollups { name, rollups: definitions.map(|all| all.into_iter().map(rollup).collect()) },
-            );
+            let uses = old.by_id.get(&id).map(|view| view.uses.clone()).unwrap_or_default();
+            let rollup =
+                |(key, definition)| Ok(Arc::new(Rollup { definition, upkeep: service.find(key)?, uses: uses.clone() }));
+            let rollups: Result<Vec<_>> = definitions.and_then(|all| all.into_iter().map(rollup).collect());
+            for rollup in rollups.iter().flatten() {
+                declared.by_table.entry(rollup.definition.table).or_default().push((name.clone(), rollup.clone()));
+            }
+            declared.by_id.insert(id, DeclaredView { rollups, uses });
         }
-        let rollups = by_view.values().flat_map(|view| &view.rollups).flatten().cloned().collect_vec();
-        rollups.iter().for_each(|rollup| rollup.max_bytes.store(self.max_bytes / rollups.len() as u64, Relaxed));
-        rollups
     }
 
-    /// Each with the name of its view.
-    pub fn of_table(&self, table: TableId) -> Vec<(Arc<str>, Arc<Rollup>)> {
-        let mut found = Vec::new();
-        for ViewRollups { name, rollups } in self.by_view.lock().values() {
-            let own = rollups.iter().flatten().filter(|rollup| rollup.definition.table == table);
-            found.extend(own.map(|rollup| (Arc::clone(name), Arc::clone(rollup))));
-        }
-        found
+    pub fn of_table(&self, table: TableId) -> Vec<ViewRollup> {
+        self.declared.read().by_table.get(&table).cloned().unwrap_or_default()
     }
 
+    /// A view is in the worst state of its rollups.
     pub fn status_of(&self, view: u64) -> RollupStatus {
-        let together = |a: RollupStatus, b: RollupStatus| {
-            let (bytes, uses) = (a.bytes + b.bytes, a.uses + b.uses);
-            RollupStatus { bytes, uses, ..if a.state == "ready" || b.reason.is_some() { b } else { a } }
-        };
-        match self.by_view.lock().get(&view).map(|view| &view.rollups) {
-            None => RollupStatus::BUILDING,
-            Some(Ok(all)) => all.iter().map(|it| it.status()).reduce(together).unwrap_or(RollupStatus::BUILDING),
-            Some(Err(error)) => RollupStatus::suspended(error.message.clone()),
+        let mut status = RollupStatus { table: None, state: "building", bytes: 0, uses: 0, reason: None };
+        let declared = self.declared.read();
+        let Some(DeclaredView { rollups, uses }) = declared.by_id.get(&view) else { return status };
+        status.state = "ready";
+        status.uses = uses.load(Relaxed);
+        status.reason = rollups.as_ref().err().map(|error| error.message.clone());
+        for rollup in rollups.iter().flatten() {
+            status.table = Some(rollup.definition.table);
+            match rollup.upkeep.readiness() {
+                Readiness::Building => status.state = "building",
+                Readiness::Ready { bytes } => status.bytes += bytes,
+                Readiness::Suspended(reason) => status.reason = Some(reason),
+            }
         }
+        if status.reason.is_some() {
+            status.state = "suspended";
+        }
+        status
     }
 }

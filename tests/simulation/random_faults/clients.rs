@@ -24,6 +24,8 @@ use crate::harness::{
 
 pub const TABLES: [(&str, bool); 2] = [("plain", false), ("versioned", true)];
 pub const QUERY_NODES: [&str; 2] = ["query-2", "query-3"];
+/// Query nodes that only read materialized views, in the seeds that have any.
+pub const VIEWER_NODES: [&str; 2] = ["query-4", "query-5"];
 pub const WRITERS: usize = 2;
 
 /// What all clients share.
@@ -35,11 +37,17 @@ pub struct Workload {
     pub rest: Duration,
     /// Whether each query node also runs a real engine and transaction manager, for the [`sql`](super::sql) clients.
     pub has_sql: bool,
+    /// Whether there are also clients of [rollups](super::rollups).
+    pub has_rollups: bool,
     /// Whether each query node also runs bulk loads.
     pub has_loads: bool,
 }
 
 impl Workload {
+    pub fn query_nodes(&self) -> Vec<&'static str> {
+        QUERY_NODES.into_iter().chain(VIEWER_NODES.into_iter().filter(|_| self.has_rollups)).collect()
+    }
+
     /// Which of the [`TABLES`] the writers are leaving to the loads for now.
     pub fn quiet_table(&self) -> usize {
         self.oracle.lock().next_number() / 40 % TABLES.len()
@@ -252,7 +260,7 @@ impl Client {
                 (table.id, table.schema) = (Ddl::alias(0), first_schema(table.schema.version_column.is_some()).into());
                 let create =
                     Ddl::create_table(name.name(), Schema::clone(&table.schema), self.random.random_range(1..4));
-                vec![Ddl::DropTable { name, if_exists: false, cascade: false }, create]
+                vec![Ddl::DropTable { name, if_exists: false, cascade: self.workload.has_rollups }, create]
             }
             _ => {
                 // A write under this schema goes first. So the alteration is refused if an earlier one lands late.

@@ -14,7 +14,7 @@ use silt_host::Disk;
 use silt_host::simulated::MemoryDisk;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::clients::{QUERY_NODES, Workload};
+use super::clients::Workload;
 use super::query_node::query_node;
 use super::seeds::FAILING_DISKS;
 use crate::harness::{FaultModel, LOG_NODES, Machines};
@@ -107,7 +107,7 @@ impl<'a> FaultInjector<'a> {
 
     /// Starts the clients, and returns once the last fault is mended.
     pub async fn blow(mut self) {
-        QUERY_NODES.into_iter().for_each(|name| self.start(name));
+        self.workload.query_nodes().into_iter().for_each(|name| self.start(name));
         for name in self.nodes() {
             self.repair(Repair::Speed(name)).await;
         }
@@ -135,7 +135,12 @@ impl<'a> FaultInjector<'a> {
     }
 
     fn nodes(&self) -> Vec<String> {
-        LOG_NODES.into_iter().chain(QUERY_NODES).map(String::from).chain(self.delta_nodes.clone()).collect()
+        LOG_NODES
+            .into_iter()
+            .chain(self.workload.query_nodes())
+            .map(String::from)
+            .chain(self.delta_nodes.clone())
+            .collect()
     }
 
     fn leader(&self) -> Option<String> {
@@ -352,7 +357,7 @@ impl<'a> FaultInjector<'a> {
         if self.machines.process(name).is_some() || !self.nodes().iter().any(|node| node == name) {
             return;
         }
-        match QUERY_NODES.contains(&name) {
+        match self.workload.query_nodes().contains(&name) {
             true => self.machines.run(name, |equipment| query_node(equipment, self.workload.clone())),
             false => self.machines.start(name),
         }

@@ -9,7 +9,7 @@
 //!    for the [`durable_pins`] snapshots too.
 //!
 //! With `SILT_SQL=1`, each query node also has a real reader, engine and transaction manager, and [`sql`] clients for
-//! them. With `SILT_LOADS=1`, each also runs [bulk loads](loads).
+//! them. With `SILT_LOADS=1`, each also runs [bulk loads](loads). `SILT_ROLLUPS=1` adds readers of [`rollups`] to the SQL clients.
 //!
 //! `SILT_SEEDS=1000..2000` runs other seeds. This replays one, and tells its story:
 //!
@@ -23,6 +23,7 @@ mod faults;
 mod loads;
 mod oracle;
 mod query_node;
+mod rollups;
 mod seeds;
 mod sql;
 
@@ -106,10 +107,18 @@ fn bulk_loads_appear_whole_or_not_at_all() {
     }
 }
 
+#[test]
+fn rollups_equal_their_tables_at_every_snapshot() {
+    let total = total_of(seeds("0..40"), ClientMix::WithRollups);
+    if total["seeds"] >= 40 {
+        assert!(total["views read from rollups"] > total["views scanned"].max(100 * total["seeds"]));
+    }
+}
+
 /// Another process has other addresses and other hash seeds.
 #[test]
 fn a_seed_replays_exactly_in_another_process() {
-    let mixes = [ClientMix::Plain, ClientMix::WithSql, ClientMix::WithLoads];
+    let mixes = [ClientMix::Plain, ClientMix::WithSql, ClientMix::WithLoads, ClientMix::WithRollups];
     let run = || mixes.into_iter().flat_map(|mix| run_all(seeds("0..12"), mix).into_values());
     for (once, again) in run().zip(run()) {
         let (once, again) = (once.unwrap(), again.unwrap());
@@ -138,7 +147,9 @@ fn tally_in(output: &str) -> impl Iterator<Item = (&str, u64)> {
 }
 
 async fn live(seed: u64, mix: ClientMix, mut random: StdRng, lockstep: Lockstep) -> Counts {
-    let (has_sql, has_loads) = (mix == ClientMix::WithSql, mix == ClientMix::WithLoads);
+    let has_rollups = mix == ClientMix::WithRollups;
+    let has_sql = has_rollups || mix == ClientMix::WithSql;
+    let has_loads = mix == ClientMix::WithLoads;
     let (oracle, stopwatch) = (Arc::new(Mutex::new(Oracle::new())), lockstep.stopwatch());
     let listener = oracle.clone();
     let mut settings = settings(&mut random);
@@ -154,8 +165,8 @@ async fn live(seed: u64, mix: ClientMix, mut random: StdRng, lockstep: Lockstep)
     oracle.lock().begin(first);
 
     let keys = *[6, 30, 80].choose(&mut random).unwrap();
-    let workload =
-        Workload { oracle: oracle.clone(), keys, rest: ms(&mut random, &[150, 400, 800]), has_sql, has_loads };
+    let rest = ms(&mut random, &[150, 400, 800]);
+    let workload = Workload { oracle: oracle.clone(), keys, rest, has_sql, has_rollups, has_loads };
     let calm = Calm { network_delay: ms(&mut random, &[0, 3, 12]), slowness: ms(&mut random, &[0, 4, 15]) };
     cluster.machines.set_store_latency(ms(&mut random, &[0, 10, 60]));
     let rests = random.random_bool(0.25);
@@ -163,7 +174,7 @@ async fn live(seed: u64, mix: ClientMix, mut random: StdRng, lockstep: Lockstep)
     let (mut durable_pins, pins) = (DurablePins::default(), seed % 2 == 1);
     tokio::select! {
         biased;
-        () = FaultInjector::new(&mut cluster.machines, workload, calm, random).blow() => {}
+        () = FaultInjector::new(&mut cluster.machines, workload.clone(), calm, random).blow() => {}
         never = durable_pins.keep_pinning(&cluster.client), if pins => match never {},
     }
     let calmed = Instant::now();
@@ -171,7 +182,7 @@ async fn live(seed: u64, mix: ClientMix, mut random: StdRng, lockstep: Lockstep)
     timeout(RESUMES_WITHIN, progress(&oracle)).await.expect("writes and queries did not resume");
     let earlier_pins = cluster.client.log.latest().catalog;
     if has_sql {
-        assert_no_sql_client_hangs(&oracle, calmed + RESUMES_WITHIN).await;
+        assert_no_sql_client_hangs(&workload, calmed + RESUMES_WITHIN).await;
     }
     // So must heartbeats.
     let heard = async || {
@@ -183,7 +194,7 @@ async fn live(seed: u64, mix: ClientMix, mut random: StdRng, lockstep: Lockstep)
     if has_sql {
         assert_pins_are_released(&cluster, &earlier_pins, &oracle).await;
     }
-    for name in QUERY_NODES {
+    for name in workload.query_nodes() {
         cluster.machines.kill(name).await;
     }
     if rests {
@@ -231,9 +242,10 @@ async fn progress(oracle: &Mutex<Oracle>) {
 }
 
 /// Every SQL client must end the statement that it is running, and succeed with a later one.
-async fn assert_no_sql_client_hangs(oracle: &Mutex<Oracle>, deadline: Instant) {
-    let finished = |client: &String| oracle.lock().finished.get(client).copied().unwrap_or(0);
-    let clients = itertools::iproduct!(QUERY_NODES, sql::CLIENTS).map(|(node, index)| sql::client_name(node, index));
+async fn assert_no_sql_client_hangs(workload: &Workload, deadline: Instant) {
+    let finished = |client: &String| workload.oracle.lock().finished.get(client).copied().unwrap_or(0);
+    let of_node = |node| sql::clients_of(node, workload.has_rollups).map(move |index| sql::client_name(node, index));
+    let clients = workload.query_nodes().into_iter().flat_map(of_node);
     for (before, client) in Vec::from_iter(clients.map(|client| (finished(&client), client))) {
         while finished(&client) < before + 2 {
             assert!(Instant::now() < deadline, "{client} hangs");

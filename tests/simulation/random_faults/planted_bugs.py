@@ -13,7 +13,7 @@ from pathlib import Path
 
 CRATES = Path(__file__).resolve().parents[3] / "crates"
 
-# Each is a file, some text that it has exactly once, and what to put there instead.
+# Each is a file, some text that it has exactly once, and what to put there instead. More such pairs may follow.
 BUGS = {
     # A swap forgets the rows that died while its job ran.
     "dropped-carry-over": (
@@ -160,7 +160,61 @@ LOAD_BUGS = {
         "files.into_iter().sorted_by_key(|&(stretch, _)| Reverse(stretch))",
     ),
 }
-ALL_BUGS = BUGS | SQL_BUGS | LOAD_BUGS
+
+# These are in code that only rollups reach.
+ROLLUP_BUGS = {
+    # A row that died while a job ran is taken back again, when the swap carries its tombstone over.
+    "carried-tombstone-retracted-twice": (
+        "delta/src/tablet/changes.rs",
+        "base.tombstones.between(after.max(base.life.born), until)",
+        "base.tombstones.between(after, until)",
+    ),
+    # The rows that a chunk's compaction moves are born again, and never die.
+    "moved-rows-born-twice": (
+        "delta/src/tablet/write.rs",
+        "is_compacted = true;",
+        "is_compacted = false;",
+    ),
+    # A run that starts inside a step repeats the changes of the LSN before it.
+    "interval-off-by-one": (
+        "rollup/src/feed/step.rs",
+        "after < stamp.lsn()",
+        "after <= stamp.lsn()",
+    ),
+    # The merger overlooks a run, when two have come since its last step.
+    "lost-run": (
+        "rollup/src/versions.rs",
+        "state.unmerged.drain(..).for_each",
+        "state.unmerged.drain(..).take(1).for_each",
+    ),
+    # The rollup that counts each value never takes one back.
+    "dead-maximum": (
+        "rollup/src/summing.rs",
+        "if batch.num_rows() == 0 {",
+        "if batch.num_rows() == 0 || (change == RowChange::Died && self.recipe.definition.sum_places().is_empty()) {",
+    ),
+    # A cell stays when its last row has died, and the check of its count lets that pass.
+    "emptied-group-stays": (
+        "cells/src/sums.rs",
+        "totals.iter().fold(false, |any",
+        "totals.iter().fold(true, |any",
+        "min: min @ 1..",
+        "min: min @ 0..",
+    ),
+    # A gap is read as no change.
+    "gap-is-no-change": (
+        "rollup/src/feed/gathering.rs",
+        "FeedStep::new(after, until, None)",
+        "FeedStep::new(after, until, Some(ChangedRows::default()))",
+    ),
+}
+TESTS = {
+    "every_promise_is_kept": BUGS,
+    "sql_clients": SQL_BUGS,
+    "bulk_loads": LOAD_BUGS,
+    "rollups_equal": ROLLUP_BUGS,
+}
+ALL_BUGS = BUGS | SQL_BUGS | LOAD_BUGS | ROLLUP_BUGS
 
 
 def verdict(test):
@@ -179,16 +233,18 @@ def verdict(test):
 def main(arguments):
     missed = []
     for name in ALL_BUGS if arguments in ([], ["--check"]) else arguments:
-        path, right, wrong = ALL_BUGS[name]
+        path, *edits = ALL_BUGS[name]
         source = (CRATES / path).read_text()
-        if source.count(right) != 1:
-            sys.exit(f"{name} can no longer be planted: {path} must have {right!r} exactly once. Update {__file__}")
+        planted = source
+        for right, wrong in zip(edits[::2], edits[1::2], strict=True):
+            if source.count(right) != 1:
+                sys.exit(f"{name} can no longer be planted: {path} must have {right!r} exactly once. Update {__file__}")
+            planted = planted.replace(right, wrong)
         if arguments == ["--check"]:
             continue
         try:
-            (CRATES / path).write_text(source.replace(right, wrong))
-            test = "sql_clients" if name in SQL_BUGS else "bulk_loads" if name in LOAD_BUGS else "every_promise_is_kept"
-            caught = verdict(test)
+            (CRATES / path).write_text(planted)
+            caught = verdict(next(test for test, bugs in TESTS.items() if name in bugs))
         finally:
             (CRATES / path).write_text(source)
         print(f"{name}: {caught or 'NOT CAUGHT'}", flush=True)

@@ -9,7 +9,7 @@ use silt_fold::Context;
 use silt_node::Node;
 use tokio::task::JoinSet;
 
-use super::clients::{Client, WRITERS, Workload};
+use super::clients::{Client, QUERY_NODES, WRITERS, Workload};
 use super::loads::keep_loading;
 use super::sql;
 use crate::harness::{Equipment, Pins};
@@ -33,12 +33,14 @@ async fn run_clients(equipment: &Equipment, wired: Node, workload: Workload) {
         let random = StdRng::seed_from_u64(node.host.random.next_u64());
         Client { workload: workload.clone(), node: node.clone(), pins: pins.clone(), random }
     };
-    for writer in 0..WRITERS {
-        tasks.spawn(client().keep_writing(writer));
+    if QUERY_NODES.contains(&node.name.as_str()) {
+        for writer in 0..WRITERS {
+            tasks.spawn(client().keep_writing(writer));
+        }
+        tasks.spawn(client().keep_reading(Duration::ZERO));
+        tasks.spawn(client().keep_reading(Duration::from_secs(4)));
+        tasks.spawn(client().keep_taking_snapshots());
     }
-    tasks.spawn(client().keep_reading(Duration::ZERO));
-    tasks.spawn(client().keep_reading(Duration::from_secs(4)));
-    tasks.spawn(client().keep_taking_snapshots());
     let (mut reader, mut _serving) = (None, None);
     if workload.has_sql {
         let mut routes = node.host.rpc.routes();

@@ -40,6 +40,8 @@ pub enum ClientMix {
     Plain,
     WithSql,
     WithLoads,
+    /// It has the SQL clients too.
+    WithRollups,
 }
 
 impl ClientMix {
@@ -49,12 +51,13 @@ impl ClientMix {
             Self::Plain => None,
             Self::WithSql => Some("SILT_SQL"),
             Self::WithLoads => Some("SILT_LOADS"),
+            Self::WithRollups => Some("SILT_ROLLUPS"),
         }
     }
 
     pub fn of_environment() -> Self {
         let is_chosen = |mix: &Self| mix.variable().is_some_and(|name| std::env::var(name).is_ok_and(|it| it == "1"));
-        [Self::WithSql, Self::WithLoads].into_iter().find(is_chosen).unwrap_or(Self::Plain)
+        [Self::WithSql, Self::WithLoads, Self::WithRollups].into_iter().find(is_chosen).unwrap_or(Self::Plain)
     }
 }
 
@@ -77,7 +80,7 @@ pub fn run_all(seeds: Range<u64>, mix: ClientMix) -> BTreeMap<u64, Result<String
 fn run(seed: u64, mix: ClientMix) -> Result<String, String> {
     let mut command = Command::new(std::env::current_exe().unwrap());
     command.args(["--exact", "random_faults::one_seed", "--ignored", "--nocapture"]).env("SILT_SEED", seed.to_string());
-    for other in [ClientMix::WithSql, ClientMix::WithLoads] {
+    for other in [ClientMix::WithSql, ClientMix::WithLoads, ClientMix::WithRollups] {
         command.envs(other.variable().map(|name| (name, if other == mix { "1" } else { "0" })));
     }
     let output = command.output().unwrap();

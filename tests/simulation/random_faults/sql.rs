@@ -37,14 +37,15 @@ use silt_txn::{Transaction, TransactionManager};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::clients::Workload;
+use super::clients::{VIEWER_NODES, Workload};
 use super::oracle::{Effect, Intent, Oracle};
 use crate::harness::{Model, Row, Rows, Write, encode_key, is_passing, key_of};
 
 pub const ACCOUNTS: &str = "accounts";
 /// The clients of each node. The first two write, and the others read.
-pub const CLIENTS: Range<usize> = 0..5;
+const CLIENTS: Range<usize> = 0..5;
 const WRITERS: usize = 2;
+const VIEWERS: usize = 2;
 /// The key of the receipt that statements which commit by themselves compete for.
 const COUNTER: i64 = 100;
 
@@ -72,6 +73,12 @@ pub async fn start(
     txn.buffer_bytes = *[2000, txn.buffer_bytes].choose(&mut random).unwrap();
     txn.min_staged_bytes = *[400, txn.min_staged_bytes].choose(&mut random).unwrap();
     txn.max_read_set_keys = *[2, txn.max_read_set_keys].choose(&mut random).unwrap();
+    if workload.has_rollups {
+        // A node without room must read through the others.
+        engine.rollup_bytes =
+            *[1, engine.rollup_bytes, engine.rollup_bytes, engine.rollup_bytes].choose(&mut random).unwrap();
+        engine.max_rollup_lag = *[Duration::from_secs(2), engine.max_rollup_lag].choose(&mut random).unwrap();
+    }
 
     let reader = node.open_reader(log.clone(), Path::new("")).await;
     reader.lend_to_peers(routes, u64::MAX);
@@ -80,7 +87,7 @@ pub async fn start(
         QueryResources { spill_folder: None, external_stores, load_cores: 1, source_keys: Default::default() };
     let QueryRole { engine, transactions, running, .. } =
         node.start_query(log, reader.clone(), resources, routes).unwrap();
-    for index in CLIENTS {
+    for index in clients_of(node.member.name.as_str(), workload.has_rollups) {
         let client = Client {
             name: client_name(node.member.name.as_str(), index),
             index,
@@ -96,18 +103,24 @@ pub async fn start(
     reader
 }
 
+/// Those after [`CLIENTS`] read materialized views.
+pub fn clients_of(node: &str, has_rollups: bool) -> Range<usize> {
+    let first = if VIEWER_NODES.contains(&node) { CLIENTS.end } else { CLIENTS.start };
+    first..CLIENTS.end + if has_rollups { VIEWERS } else { 0 }
+}
+
 pub fn client_name(node: &str, index: usize) -> String {
     format!("SQL client {index} of {node}")
 }
 
-struct Client {
+pub(super) struct Client {
     name: String,
     index: usize,
     workload: Workload,
-    engine: Engine,
-    transactions: TransactionManager,
-    sql_writer: SqlWriter,
-    random: StdRng,
+    pub engine: Engine,
+    pub transactions: TransactionManager,
+    pub sql_writer: SqlWriter,
+    pub random: StdRng,
 }
 
 /// A write, and what it means.
@@ -123,6 +136,7 @@ impl Client {
         loop {
             let since = self.oracle().known.lsn;
             let outcome = match self.random.random_range(0..10) {
+                _ if self.index >= CLIENTS.end => self.view().await,
                 _ if self.index >= WRITERS => self.read().await,
                 0..3 => self.count().await,
                 _ => self.transact().await,
@@ -135,7 +149,7 @@ impl Client {
         }
     }
 
-    fn oracle(&self) -> MutexGuard<'_, Oracle> {
+    pub fn oracle(&self) -> MutexGuard<'_, Oracle> {
         self.workload.oracle.lock()
     }
 
@@ -155,7 +169,7 @@ impl Client {
     }
 
     /// How long the next statement may run before it is cancelled. Most are never cancelled, so that a hang shows.
-    fn patience(&mut self) -> Duration {
+    pub fn patience(&mut self) -> Duration {
         match self.random.random_bool(0.2) {
             true => Duration::from_millis(300).mul_f64(self.random.random::<f64>().powi(2)),
             false => Duration::MAX,
@@ -229,7 +243,7 @@ impl Client {
         done.map(drop)
     }
 
-    fn cancelled(&self) -> Error {
+    pub fn cancelled(&self) -> Error {
         self.oracle().note("SQL cancellations", &self.name);
         Error::retry("the client cancelled the statement")
     }
@@ -351,7 +365,7 @@ impl Client {
         });
     }
 
-    async fn query(&self, snapshot: &ReadSnapshot, sql: &str) -> Result<Vec<Vec<Value>>> {
+    pub async fn query(&self, snapshot: &ReadSnapshot, sql: &str) -> Result<Vec<Vec<Value>>> {
         let scope = Some(QueryScope::at(snapshot.clone()));
         let query = Query {
             sql: sql.into(),

@@ -89,7 +89,7 @@ impl Engine {
             log,
             delta,
             parsing: ParseBudget::new(settings.parse_bytes),
-            rollups: Rollups::new(settings.rollup_bytes),
+            rollups: Rollups::default(),
             settings,
             sessions,
             plan_cache: PlanCache::new(),

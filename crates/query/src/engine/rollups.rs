@@ -14,11 +14,12 @@ use silt_core::access::RoleId;
 use silt_core::catalog::Catalog;
 use silt_core::names::quoted_in_full;
 use silt_core::{RelationName, Result};
+use silt_exec::distributed::Fleet;
 use silt_exec::explain::Timings;
 use silt_exec::settings::QuerySettings;
+use silt_host::rpc::Routes;
 use silt_matching::{cannot_keep, rollups_of_view};
-use silt_rollup::{Rollup, RollupDefinition};
-use tokio_util::task::AbortOnDropHandle;
+use silt_rollup::{RollupContext, RollupDefinition};
 
 use super::Engine;
 use crate::planner::plan_cache::table_of_scan;
@@ -56,11 +57,15 @@ impl Engine {
         Box::pin(self.0.threads.spawn_small(role, async move { account.run(check).await }))
     }
 
-    /// Keeps a rollup for each materialized view, until the future is dropped. While there is none, it only waits for a new view.
-    pub fn keep_rollups(&self) -> BoxFuture<'_, Infallible> {
+    /// Takes part in keeping the rollups of the materialized views, until the future is dropped. While there is none, it only waits for a new view.
+    pub fn keep_rollups(self, fleet: Fleet, routes: &mut Routes) -> BoxFuture<'static, Infallible> {
+        let node = &self.0;
+        node.rollups.start(
+            RollupContext::new(node.reader.clone(), fleet, &node.threads, node.memory.clone(), &node.settings),
+            routes,
+        );
         Box::pin(async move {
             let mut catalogs = self.0.reader.watch_catalog();
-            let mut following: Vec<(Arc<Rollup>, AbortOnDropHandle<Result<()>>)> = Vec::new();
             let mut had_views = false;
             loop {
                 let seen = Arc::clone(&catalogs.borrow_and_update());
@@ -68,15 +73,9 @@ impl Engine {
                 if has_views || had_views {
                     let engine = self.clone();
                     let declare = async move { engine.0.memory.new_account().run(engine.declare_rollups()).await };
-                    let Ok(rollups) = self.0.threads.spawn_small(RoleId::ADMIN, declare).await else {
+                    if self.0.threads.spawn_small(RoleId::ADMIN, declare).await.is_err() {
                         tokio::time::sleep(RETRY_INTERVAL).await;
                         continue;
-                    };
-                    following.retain(|(old, _)| rollups.iter().any(|rollup| Arc::ptr_eq(rollup, old)));
-                    for rollup in rollups {
-                        if !following.iter().any(|(old, _)| Arc::ptr_eq(&rollup, old)) {
-                            following.push((Arc::clone(&rollup), self.start_following(rollup)));
-                        }
                     }
                 }
                 had_views = has_views;
@@ -89,19 +88,14 @@ impl Engine {
         })
     }
 
-    fn start_following(&self, rollup: Arc<Rollup>) -> AbortOnDropHandle<Result<()>> {
-        let (reader, memory) = (self.0.reader.clone(), self.0.memory.clone());
-        let follow = async move { match rollup.follow(&reader, move || memory.new_account()).await {} };
-        AbortOnDropHandle::new(tokio::spawn(self.0.threads.spawn_small(RoleId::ADMIN, follow)))
-    }
-
-    async fn declare_rollups(&self) -> Result<Vec<Arc<Rollup>>> {
+    async fn declare_rollups(&self) -> Result<()> {
         let scope = QueryScope::at(self.0.reader.snapshot().await?);
         let views = scope.catalog.views().filter(|(_, view)| view.is_materialized);
         let views = views.filter_map(|(name, view)| {
             Some((view.id?, name.to_string().into(), self.rollup_definitions(name, &scope)))
         });
-        Ok(self.0.rollups.declare(views.collect()))
+        self.0.rollups.declare(views.collect());
+        Ok(())
     }
 
     fn rollup_definitions(&self, view: &RelationName, scope: &QueryScope) -> Result<Vec<RollupDefinition>> {

@@ -58,6 +58,7 @@ mod restores;
 mod reuse;
 mod revoked_logins;
 mod rollup_queries;
+mod rollup_upkeep;
 mod rollups;
 mod rosters;
 mod scans;

@@ -143,7 +143,8 @@ async fn a_rollup_is_advanced_by_changes_and_equals_the_scan() {
         rows_with_retry(&writer, change).await;
         assert_all_used(&reader, change).await;
     }
-    assert_eq!(cluster.metric("query-2", "silt_rollup_builds_total").await, ROLLUPS, "each was built once");
+    let total = async |metric| cluster.metric("query-1", metric).await + cluster.metric("query-2", metric).await;
+    assert_eq!(total("silt_rollup_builds_total").await, ROLLUPS, "each was built once");
     assert!(cluster.metric("query-2", "silt_rollup_changed_rows_total").await > 4000.0 * VIEWS.len() as f64);
 
     for change in [

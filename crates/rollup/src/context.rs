@@ -1,0 +1,109 @@
+//! What the upkeep of rollups has of its node.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use silt_core::Result;
+use silt_exec::distributed::Fleet;
+use silt_exec::runtime::{QueryMemory, TaskThreads, Threads};
+use silt_exec::settings::EngineSettings;
+use silt_host::{ByteBudget, Flight, WeakFlight};
+use silt_scan::reader::{ReadSnapshot, TableReader};
+use silt_sql::error::from_join;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep_until};
+use tokio_util::task::AbortOnDropHandle;
+
+pub struct RollupContext {
+    pub(crate) reader: TableReader,
+    pub(crate) fleet: Fleet,
+    /// For the cells of all of the node's rollups.
+    pub(crate) budget: ByteBudget,
+    pub(crate) max_lag: Duration,
+    /// How many large sums run on a node at once. It is half of its cores, so that builds leave room for queries.
+    pub(crate) sums_at_once: usize,
+    pub(crate) sum_permits: Semaphore,
+    threads: TaskThreads,
+    memory: QueryMemory,
+    started: Instant,
+    snapshot: Mutex<Option<WeakFlight<ReadSnapshot>>>,
+}
+
+impl RollupContext {
+    pub fn new(
+        reader: TableReader,
+        fleet: Fleet,
+        threads: &Threads,
+        memory: QueryMemory,
+        settings: &EngineSettings,
+    ) -> Self {
+        let sums_at_once = threads.count().div_ceil(2);
+        Self {
+            reader,
+            fleet,
+            budget: ByteBudget::new(settings.rollup_bytes),
+            max_lag: settings.max_rollup_lag,
+            sums_at_once,
+            sum_permits: Semaphore::new(sums_at_once),
+            threads: threads.for_tasks(),
+            memory,
+            started: Instant::now(),
+            snapshot: Mutex::default(),
+        }
+    }
+
+    /// Starts work on the threads of small queries, with a memory account of its own. Dropping the future stops it.
+    pub(crate) fn spawn_small<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        work: F,
+    ) -> impl Future<Output = Result<T>> + use<T, F> {
+        self.spawn(&self.threads.planning, work)
+    }
+
+    /// The same on the threads of scans.
+    pub(crate) fn spawn_large<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        work: F,
+    ) -> impl Future<Output = Result<T>> + use<T, F> {
+        self.spawn(&self.threads.running, work)
+    }
+
+    fn spawn<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        threads: &Handle,
+        work: F,
+    ) -> impl Future<Output = Result<T>> + use<T, F> {
+        let task = AbortOnDropHandle::new(threads.spawn(self.accounted(work)));
+        async { task.await.unwrap_or_else(|error| Err(from_join(&error))) }
+    }
+
+    /// Gives shared work a memory account of its own, in place of that of the query that happens to start it.
+    pub(crate) fn accounted<T, F: Future<Output = Result<T>>>(
+        &self,
+        work: F,
+    ) -> impl Future<Output = Result<T>> + use<T, F> {
+        let account = self.memory.new_account();
+        let work = Box::pin(work);
+        async move { account.run(work).await }
+    }
+
+    /// Sleeps until the next whole multiple of `interval`. So rollups wake together, and share a snapshot and its changes.
+    pub(crate) async fn next_beat(&self, interval: Duration) {
+        let beats = self.started.elapsed().as_millis() / interval.as_millis() + 1;
+        sleep_until(self.started + Duration::from_millis((beats * interval.as_millis()) as u64)).await;
+    }
+
+    /// A snapshot that may have been asked for a moment before this call, so it will not do for a query (I4).
+    pub(crate) async fn recent_snapshot(&self) -> Result<ReadSnapshot> {
+        let flight = {
+            let mut last = self.snapshot.lock();
+            let running = last.as_ref().and_then(WeakFlight::upgrade).filter(|flight| flight.peek().is_none());
+            let reader = self.reader.clone();
+            let flight = running.unwrap_or_else(|| Flight::new(async move { reader.snapshot().await }));
+            *last = Some(flight.downgrade());
+            flight
+        };
+        flight.wait().await
+    }
+}

@@ -1,0 +1,296 @@
+//! The signed changes of a table, made once in the cluster for all of its rollups, their holders and their readers.
+//!
+//! ```text
+//! delta nodes ── which rows, and when ──▶ feeder ◀── dead rows' values ── owners of blocks
+//!                                           │ steps
+//!                                           ▼
+//!                                        holders, each with a few seconds of steps
+//! ```
+//!
+//! A [`ChangeFeed`] is only a cache of [steps](step). What it lacks, it pulls from its [parent](silt_exec::distributed::Fleet::parent).
+//! The node that has no parent is the table's *feeder*, and [makes](gathering) the steps. Any node would make the same rows, so
+//! one whose parent is silent just does that itself, and nothing is elected or handed over.
+//!
+//! All who want the changes after one LSN share one load, and the next load goes as far as any of them has asked meanwhile. So the calls follow
+//! the stream, however many queries there are.
+
+mod gathering;
+mod step;
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use silt_core::{Column, Error, Lsn, Result, TableId};
+use silt_delta::TabletOrigin;
+use silt_exec::distributed::CallPatience;
+use silt_host::Flight;
+use silt_host::rpc::{Lane, Request};
+use silt_scan::reader::ReadSnapshot;
+use tokio::time::Instant;
+use xxhash_rust::xxh3::xxh3_64;
+
+pub(crate) use self::gathering::GatherRows;
+pub(crate) use self::step::FeedStep;
+use self::step::SentStep;
+use crate::context::RollupContext;
+
+/// A step is kept until the slowest holder has had a beat or two.
+const KEPT_FOR: Duration = Duration::from_secs(3);
+/// All of a node's steps may take this fraction of the rollups' memory.
+const BUDGET_DIVISOR: u64 = 8;
+const SWEEP_INTERVAL: Duration = Duration::from_millis(50);
+const PULL_BYTES: u64 = 8 << 20;
+const PULL_TIMEOUT: Duration = Duration::from_secs(120);
+const HEAT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A table at one snapshot, in the little that another node needs to bring a rollup there.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct TableAt {
+    pub lsn: Lsn,
+    /// Its rows have been the same since this LSN.
+    pub last_write: Lsn,
+    tablets: Arc<[TabletOrigin]>,
+}
+
+impl TableAt {
+    pub fn new(snapshot: &ReadSnapshot, table: TableId) -> Result<Self> {
+        let tablets = snapshot.catalog().tablets_of(snapshot.table(table)?).map(|it| TabletOrigin::of(it)).collect();
+        Ok(Self { lsn: snapshot.lsn(), last_write: snapshot.last_write(table), tablets })
+    }
+}
+
+/// Asks for the steps after `after`. They may end before `until`, or after it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PullSteps {
+    table: TableId,
+    columns: Arc<[Column]>,
+    after: Lsn,
+    until: Lsn,
+    at: TableAt,
+}
+
+impl Request for PullSteps {
+    const METHOD: &'static str = "rollup.pull";
+    const LANE: Lane = Lane::Bulk;
+    type Reply = Vec<SentStep>;
+}
+
+/// A node's feeds.
+pub(crate) struct ChangeFeeds {
+    context: Arc<RollupContext>,
+    by_table: Mutex<BTreeMap<TableId, TableFeeds>>,
+    swept_at: Mutex<Instant>,
+}
+
+#[derive(Default)]
+struct TableFeeds {
+    /// It has the columns of all of the table's rollups.
+    declared: Option<Arc<ChangeFeed>>,
+    /// For the moments in which nodes disagree on those.
+    others: Vec<Arc<ChangeFeed>>,
+}
+
+impl ChangeFeeds {
+    pub fn new(context: Arc<RollupContext>) -> Self {
+        Self { context, by_table: Mutex::default(), swept_at: Mutex::new(Instant::now()) }
+    }
+
+    /// Says which columns of which tables the rollups read.
+    pub fn declare<'a>(&self, read: impl Iterator<Item = (TableId, &'a Column)>) {
+        let mut columns = BTreeMap::<_, BTreeMap<_, _>>::new();
+        read.for_each(|(table, column)| _ = columns.entry(table).or_default().insert(column.id, column.clone()));
+        let mut by_table = self.by_table.lock();
+        let mut old = std::mem::take(&mut *by_table);
+        for (table, columns) in columns {
+            let columns: Arc<[_]> = columns.into_values().collect();
+            let unchanged = old.remove(&table).and_then(|old| old.declared).filter(|feed| feed.columns == columns);
+            let declared = Some(unchanged.unwrap_or_else(|| self.new_feed(table, columns)));
+            by_table.insert(table, TableFeeds { declared, others: Vec::new() });
+        }
+    }
+
+    /// A feed with at least these columns.
+    pub fn with(&self, table: TableId, columns: &[Column]) -> Arc<ChangeFeed> {
+        self.find(table, columns, |feed| columns.iter().all(|column| feed.index_of(column).is_some()))
+    }
+
+    fn find(&self, table: TableId, columns: &[Column], will_do: impl Fn(&ChangeFeed) -> bool) -> Arc<ChangeFeed> {
+        let mut by_table = self.by_table.lock();
+        let feeds = by_table.entry(table).or_default();
+        if let Some(feed) = feeds.declared.iter().chain(&feeds.others).find(|feed| will_do(feed)) {
+            return feed.clone();
+        }
+        let feed = self.new_feed(table, columns.into());
+        feeds.others.push(feed.clone());
+        feed
+    }
+
+    fn new_feed(&self, table: TableId, columns: Arc<[Column]>) -> Arc<ChangeFeed> {
+        Arc::new(ChangeFeed { context: self.context.clone(), table, columns, state: Mutex::default() })
+    }
+
+    pub async fn serve(&self, PullSteps { table, columns, mut after, until, at }: PullSteps) -> Result<Vec<SentStep>> {
+        self.sweep();
+        let feed = self.find(table, &columns, |feed| feed.columns == columns);
+        let mut sent = Vec::new();
+        let mut size_bytes = 0;
+        while after < until && size_bytes < PULL_BYTES {
+            for step in feed.next_steps(after, until, &at).await? {
+                sent.push(step.to_send());
+                size_bytes += step.size_bytes();
+                after = step.until;
+            }
+        }
+        Ok(sent)
+    }
+
+    /// Forgets the steps that are old, and then the oldest of the rest until they fit. It is cheap to call often.
+    pub fn sweep(&self) {
+        {
+            let mut swept_at = self.swept_at.lock();
+            if swept_at.elapsed() < SWEEP_INTERVAL {
+                return;
+            }
+            *swept_at = Instant::now();
+        }
+        let mut by_table = self.by_table.lock();
+        let feeds = || by_table.values().flat_map(|feeds| feeds.declared.iter().chain(&feeds.others));
+        let sizes_of = |feed: &Arc<ChangeFeed>| {
+            feed.state.lock().loads.values().map(|load| (load.began.elapsed(), load.size_bytes())).collect_vec()
+        };
+        let mut room_bytes = self.context.budget.limit_bytes() / BUDGET_DIVISOR;
+        let mut max_age = KEPT_FOR;
+        for (age, size_bytes) in feeds().flat_map(sizes_of).sorted() {
+            if size_bytes > room_bytes {
+                max_age = max_age.min(age);
+                break;
+            }
+            room_bytes -= size_bytes;
+        }
+        for feed in feeds() {
+            feed.state.lock().loads.retain(|_, load| load.began.elapsed() < max_age || load.steps.peek().is_none());
+        }
+        by_table.retain(|_, feeds| {
+            feeds.others.retain(|feed| !feed.state.lock().loads.is_empty());
+            feeds.declared.is_some() || !feeds.others.is_empty()
+        });
+    }
+}
+
+/// The recent changes of some columns of one table.
+pub(crate) struct ChangeFeed {
+    context: Arc<RollupContext>,
+    table: TableId,
+    columns: Arc<[Column]>,
+    state: Mutex<FeedState>,
+}
+
+#[derive(Default)]
+struct FeedState {
+    /// Each is keyed by the LSN after which it starts.
+    loads: BTreeMap<Lsn, StepLoad>,
+    /// The latest snapshot that anyone has asked about.
+    latest: Option<TableAt>,
+    heated_at: Option<Instant>,
+}
+
+/// One pull, or one step that this node makes.
+struct StepLoad {
+    asked_until: Lsn,
+    began: Instant,
+    steps: Flight<Arc<[Arc<FeedStep>]>>,
+}
+
+impl StepLoad {
+    fn goes_past(&self, lsn: Lsn) -> bool {
+        match self.steps.peek() {
+            None => self.asked_until > lsn,
+            Some(steps) => steps.as_ref().is_ok_and(|steps| steps.last().is_some_and(|last| last.until > lsn)),
+        }
+    }
+
+    fn size_bytes(&self) -> u64 {
+        self.steps.peek().into_iter().flatten().flat_map(|steps| steps.iter()).map(|step| step.size_bytes()).sum()
+    }
+}
+
+impl ChangeFeed {
+    pub fn index_of(&self, column: &Column) -> Option<usize> {
+        self.columns.iter().position(|own| own.id == column.id && own.ty == column.ty)
+    }
+
+    /// At least one step, of which the first has the LSN after `after`, and each of the others the LSN after the one before it. They may end before
+    /// `until` or after it. `at` must not be before `until`.
+    pub async fn next_steps(self: &Arc<Self>, after: Lsn, until: Lsn, at: &TableAt) -> Result<Vec<Arc<FeedStep>>> {
+        if after >= until || until > at.lsn {
+            return Err(Error::internal(format!("no changes lie after {after} and up to {until}, at {}", at.lsn)));
+        }
+        loop {
+            let steps = self.load_after(after, until, at).wait().await?;
+            let steps = steps.iter().filter(|step| step.until > after).cloned().collect_vec();
+            if !steps.is_empty() {
+                return Ok(steps);
+            }
+        }
+    }
+
+    fn load_after(self: &Arc<Self>, after: Lsn, until: Lsn, at: &TableAt) -> Flight<Arc<[Arc<FeedStep>]>> {
+        let state = &mut *self.state.lock();
+        state.latest.take_if(|latest| latest.lsn < at.lsn);
+        let latest = state.latest.get_or_insert_with(|| at.clone());
+        if let Some((_, load)) = state.loads.range(..=after).next_back().filter(|(_, load)| load.goes_past(after)) {
+            return load.steps.clone();
+        }
+        // A later snapshot's tablets may know nothing of the time before a `TRUNCATE`.
+        let has_same_tablets = latest.tablets.iter().map(|it| it.id).eq(at.tablets.iter().map(|it| it.id));
+        let (until, at) = match state.loads.range((Excluded(after), Unbounded)).next() {
+            Some((&next, _)) => (until.min(next), at),
+            None if has_same_tablets => (until.max(latest.last_write), &*latest),
+            None => (until, at),
+        };
+        let steps = Flight::new(self.context.accounted(self.clone().load(after, until, at.clone())));
+        state.loads.insert(after, StepLoad { asked_until: until, began: Instant::now(), steps: steps.clone() });
+        steps
+    }
+
+    fn load(self: Arc<Self>, after: Lsn, until: Lsn, at: TableAt) -> BoxFuture<'static, Result<Arc<[Arc<FeedStep>]>>> {
+        Box::pin(async move {
+            let request = PullSteps { table: self.table, columns: self.columns.clone(), after, until, at };
+            let fleet = &self.context.fleet;
+            let key = xxh3_64(&self.table.0.to_le_bytes());
+            let mut failed = Vec::new();
+            while let Some(parent) = fleet.parent(key).filter(|parent| !failed.contains(&parent.name)) {
+                match fleet.call(&parent, &request, CallPatience::UntilSilent, PULL_TIMEOUT).await {
+                    Ok(sent) => return self.receive(after, sent),
+                    Err(error) => tracing::debug!(%error, "cannot pull a table's changes"),
+                }
+                failed.push(parent.name.clone());
+            }
+            self.keep_warm();
+            let step =
+                gathering::make_step(&self.context, self.table, &self.columns, &request.at.tablets, after, until);
+            Ok([Arc::new(step.await?)].into())
+        })
+    }
+
+    fn receive(&self, after: Lsn, sent: Vec<SentStep>) -> Result<Arc<[Arc<FeedStep>]>> {
+        let steps = sent.into_iter().map(|step| FeedStep::received(step, &self.columns).map(Arc::new));
+        let steps: Arc<[_]> = steps.try_collect()?;
+        let end = steps.iter().try_fold(after, |at, step| (step.after <= at && at < step.until).then_some(step.until));
+        if end > Some(after) { Ok(steps) } else { Err(Error::corrupt("some of a table's changes were not sent")) }
+    }
+
+    fn keep_warm(&self) {
+        let heated_at = &mut self.state.lock().heated_at;
+        if heated_at.is_none_or(|at| at.elapsed() >= HEAT_INTERVAL) {
+            *heated_at = Some(Instant::now());
+            self.context.reader.keep_warm(self.table, &self.columns);
+        }
+    }
+}

@@ -1,0 +1,25 @@
+//! The name by which nodes know a rollup.
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::definition::RollupDefinition;
+
+/// Two nodes have the same key only if their cells mean the same. So one that has not yet heard of some DDL is refused, and cannot mislead another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct RollupKey {
+    view: u64,
+    meaning: u128,
+}
+
+impl RollupKey {
+    pub fn new(view: u64, definition: &RollupDefinition) -> Self {
+        let meaning = postcard::to_stdvec(&(view, definition.table, &definition.columns, definition.fingerprint()));
+        Self { view, meaning: xxh3_128(&meaning.expect("writing to memory cannot fail")) }
+    }
+
+    /// What its homes are chosen by.
+    pub fn hash(self) -> u64 {
+        self.meaning as u64
+    }
+}

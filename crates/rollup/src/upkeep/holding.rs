@@ -1,0 +1,332 @@
+//! Decides whether this node holds a rollup, and keeps its copy close to the present.
+//!
+//! The two nodes for which the rollup's key hashes highest are its *homes*, and always hold it. Any other does while its own
+//! [demand](super::demand) pays for that. A node gets its copy from a holder. Only the first home builds one, and only when no node has any.
+//! Nodes that disagree on the homes do some work twice, and no more.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use itertools::Itertools;
+use metrics::counter;
+use silt_cells::RollupCells;
+use silt_core::catalog::{Member, MemberState};
+use silt_core::{Error, ErrorKind, Result};
+use silt_exec::distributed::CallPatience;
+use silt_scan::reader::ReadSnapshot;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::demand::{QUICKEST_BEAT, SLOWEST_BEAT};
+use super::messages::{AskPresence, CopyRuns, Presence, RollupSize};
+use super::{RollupStanding, Upkeep};
+use crate::difference::{PlainDifference, parts_at};
+use crate::feed::TableAt;
+use crate::versions::RollupVersions;
+
+const HOMES: usize = 2;
+const PRESENCE_TIMEOUT: Duration = Duration::from_secs(5);
+const COPY_TIMEOUT: Duration = Duration::from_secs(300);
+/// A node without a copy asks after the holders this often at first, and ever less often while nothing changes.
+const MIN_SURVEY_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_SURVEY_INTERVAL: Duration = Duration::from_secs(4);
+const MIN_SUSPENSION: Duration = Duration::from_secs(1);
+const MAX_SUSPENSION: Duration = Duration::from_secs(600);
+/// A rollup is suspended for at least this many times as long as the work that failed took.
+const SUSPENSION_FACTOR: u32 = 10;
+/// A node that is no home takes a copy only if the rollups' memory would be at most this full, and gives it up past the second fraction.
+const MAX_RATIO_TO_COPY: f64 = 0.5;
+const MAX_RATIO_TO_KEEP: f64 = 0.8;
+
+/// The cells at a snapshot that stays pinned, so that the plain difference can go on from there if the feed cannot.
+struct Anchor {
+    snapshot: ReadSnapshot,
+    cells: Arc<RollupCells>,
+}
+
+/// What some other nodes have of the rollup, the highest ranked first.
+struct HolderSurvey(Vec<(Arc<Member>, Presence)>);
+
+impl HolderSurvey {
+    fn held(&self) -> impl Iterator<Item = (&Arc<Member>, RollupSize)> {
+        self.0.iter().filter_map(|(node, it)| if let Presence::Held(size) = it { Some((node, *size)) } else { None })
+    }
+
+    fn has_builder(&self) -> bool {
+        self.0.iter().any(|(_, presence)| matches!(presence, Presence::Building))
+    }
+
+    /// That of a node without a copy, whose own last try may have failed.
+    fn standing(&self, failure: Option<&String>) -> RollupStanding {
+        if let Some((_, size)) = self.held().next() {
+            return RollupStanding::Remote { holders: self.held().map(|(node, _)| node.clone()).collect(), size };
+        }
+        let heard = self.0.iter().find_map(|(_, it)| if let Presence::Suspended(why) = it { Some(why) } else { None });
+        match failure {
+            _ if self.has_builder() => RollupStanding::Awaited(None),
+            Some(reason) => RollupStanding::Suspended(reason.clone()),
+            None => RollupStanding::Awaited(heard.cloned()),
+        }
+    }
+}
+
+/// Frees the cells of a rollup that has been dropped, although a cached plan may still refer to it.
+struct ReleaseOnDrop<'a>(&'a Upkeep);
+
+impl Drop for ReleaseOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.standing.send_replace(RollupStanding::Awaited(None));
+    }
+}
+
+impl Upkeep {
+    /// Does this node's part for the rollup, until the future is dropped.
+    pub async fn run(self: Arc<Self>) {
+        let _release = ReleaseOnDrop(&self);
+        loop {
+            let this = self.clone();
+            // It ends only by a panic, or when its node is out of memory.
+            let Err(error) = self.context.spawn_small(async move { Ok(this.keep().await) }).await;
+            self.standing.send_replace(RollupStanding::Suspended(error.message));
+            sleep(SUSPENSION_FACTOR * MIN_SUSPENSION).await;
+        }
+    }
+
+    async fn keep(&self) -> Infallible {
+        let mut suspension = MIN_SUSPENSION;
+        let mut failure: Option<(String, Instant)> = None;
+        let mut interval = MIN_SURVEY_INTERVAL;
+        loop {
+            self.feeds.sweep();
+            failure.take_if(|(_, until)| *until <= Instant::now());
+            let survey = self.survey(self.likely_holders()).await;
+            let may_build = failure.is_none() && self.homes().first().is_some_and(|it| self.context.fleet.is_me(it));
+            self.standing.send_replace(survey.standing(failure.as_ref().map(|(reason, _)| reason)));
+
+            let began = Instant::now();
+            let held = survey.held().next();
+            let obtained = match held {
+                Some((holder, size)) if failure.is_none() && self.wants_copy(size) => {
+                    Some(self.copy_from(holder).await)
+                }
+                None if may_build && !survey.has_builder() => self.find_or_build().boxed().await,
+                _ => None,
+            };
+            let Some(obtained) = obtained else {
+                let longest = if held.is_some() { MAX_SURVEY_INTERVAL } else { SLOWEST_BEAT };
+                sleep(MIN_SURVEY_INTERVAL).await;
+                timeout(interval.min(longest) - MIN_SURVEY_INTERVAL, self.poked.notified()).await.ok();
+                interval = (2 * interval).min(longest);
+                continue;
+            };
+            interval = MIN_SURVEY_INTERVAL;
+            let cost = began.elapsed();
+            let outcome = match obtained {
+                Ok(anchor) => self.hold(anchor, cost).boxed().await,
+                Err(error) => Err(error),
+            };
+            let Err(error) = outcome else { continue };
+            tracing::info!(%error, table = %self.recipe.definition.table, "a rollup is suspended");
+            counter!("silt_rollup_suspensions_total").increment(1);
+            if began.elapsed() > cost + MAX_SUSPENSION {
+                suspension = MIN_SUSPENSION;
+            }
+            if error.kind != ErrorKind::Retry {
+                suspension = (2 * suspension).max(SUSPENSION_FACTOR * cost).min(MAX_SUSPENSION);
+            }
+            if !matches!(*self.standing.borrow(), RollupStanding::Remote { .. }) {
+                self.standing.send_replace(RollupStanding::Suspended(error.message.clone()));
+            }
+            failure = Some((error.message, Instant::now() + suspension));
+        }
+    }
+
+    /// A node that is leaving is no home, so its heir takes a copy while it still serves.
+    fn homes(&self) -> Vec<Arc<Member>> {
+        let ranked = self.context.fleet.ranked(self.key.hash()).into_iter();
+        ranked.sorted_by_key(|node| node.state == MemberState::Draining).take(HOMES).collect()
+    }
+
+    fn is_home(&self) -> bool {
+        self.homes().iter().any(|home| self.context.fleet.is_me(home))
+    }
+
+    fn likely_holders(&self) -> Vec<Arc<Member>> {
+        let mut nodes = self.homes();
+        if let RollupStanding::Remote { holders, .. } = &*self.standing.borrow() {
+            nodes.extend(holders.iter().cloned());
+        }
+        nodes
+    }
+
+    async fn survey(&self, nodes: Vec<Arc<Member>>) -> HolderSurvey {
+        let fleet = &self.context.fleet;
+        let ask = async |node: Arc<Member>| {
+            let presence = fleet.call(&node, &AskPresence(self.key), CallPatience::UntilLost, PRESENCE_TIMEOUT).await;
+            (node, presence.unwrap_or(Presence::Absent))
+        };
+        let others = nodes.into_iter().filter(|node| !fleet.is_me(node)).unique_by(|node| node.name.clone());
+        let calls = others.map(ask).collect_vec();
+        HolderSurvey(join_all(calls).await)
+    }
+
+    fn budget_ratio(&self, more_bytes: u64) -> f64 {
+        (self.context.budget.used_bytes() + more_bytes) as f64 / self.context.budget.limit_bytes() as f64
+    }
+
+    fn wants_copy(&self, size: RollupSize) -> bool {
+        self.is_home()
+            || (self.budget_ratio(size.bytes) <= MAX_RATIO_TO_COPY
+                && self.demand.lock().is_worth_copying(size, Instant::now()))
+    }
+
+    /// Takes a snapshot in which the columns that the rollup reads are still what they were.
+    async fn snapshot(&self) -> Result<(ReadSnapshot, TableAt)> {
+        let definition = &self.recipe.definition;
+        let snapshot = self.context.recent_snapshot().await?;
+        let schema = &snapshot.table(definition.table)?.schema;
+        if !definition.columns.iter().all(|read| schema.column(read.id).is_some_and(|column| column.ty == read.ty)) {
+            return Err(Error::retry("its table has been altered"));
+        }
+        let table = TableAt::new(&snapshot, definition.table)?;
+        Ok((snapshot, table))
+    }
+
+    async fn copy_from(&self, holder: &Arc<Member>) -> Result<Anchor> {
+        let (snapshot, table) = self.snapshot().await?;
+        let request = CopyRuns { rollup: self.key, table };
+        let mut cells = self.recipe.no_cells();
+        for run in self.context.fleet.call(holder, &request, CallPatience::UntilLost, COPY_TIMEOUT).await? {
+            cells.push(self.recipe.decode(&run)?);
+        }
+        counter!("silt_rollup_copies_total").increment(1);
+        Ok(Anchor { snapshot, cells: Arc::new(cells) })
+    }
+
+    /// A build reads the whole table, so every node is asked first. Returns `None` if another is building.
+    async fn find_or_build(&self) -> Option<Result<Anchor>> {
+        let survey = self.survey(self.context.fleet.ranked(self.key.hash())).await;
+        if let Some((holder, _)) = survey.held().next() {
+            self.standing.send_replace(survey.standing(None));
+            return Some(self.copy_from(holder).await);
+        } else if survey.has_builder() {
+            return None;
+        }
+        self.standing.send_replace(RollupStanding::Building);
+        counter!("silt_rollup_builds_total").increment(1);
+        Some(self.bridge(None).await)
+    }
+
+    /// Makes the cells at a new snapshot by the plain difference, from an anchor or from nothing.
+    async fn bridge(&self, from: Option<Anchor>) -> Result<Anchor> {
+        let reader = &self.context.reader;
+        let table = self.recipe.definition.table;
+        let (snapshot, _) = self.snapshot().await?;
+        let parts = parts_at(reader, &snapshot, table).await?;
+        let mut start = (self.recipe.no_cells(), PlainDifference::from_nothing(&parts));
+        if let Some(anchor) = &from {
+            let difference = PlainDifference::between(&*parts_at(reader, &anchor.snapshot, table).await?, &parts);
+            // After a `TRUNCATE`, there is less to read by starting again.
+            if difference.rows() <= parts.live_rows() {
+                start = (RollupCells::clone(&anchor.cells), difference);
+            }
+        }
+        let (mut cells, difference) = start;
+        difference.add_to(&mut cells, &self.context, self.key, &self.recipe).boxed().await?;
+        Ok(Anchor { snapshot, cells: Arc::new(cells) })
+    }
+
+    /// Serves the rollup until this node need not. `age` is how long ago the anchor's snapshot was taken.
+    async fn hold(&self, mut anchor: Anchor, mut age: Duration) -> Result<()> {
+        loop {
+            let table = TableAt::new(&anchor.snapshot, self.recipe.definition.table)?;
+            let cells = RollupCells::clone(&anchor.cells);
+            let versions =
+                RollupVersions::new(self.context.clone(), self.feeds.clone(), self.recipe.clone(), &table, cells);
+            // Readers have been waiting for the bridge. After a build they scan until it has caught up.
+            if matches!(self.standing(), RollupStanding::Held { .. }) {
+                self.standing.send_replace(RollupStanding::Held { versions: versions.clone(), anchored_at: table.lsn });
+                sleep(QUICKEST_BEAT).await;
+            }
+            let merging = self.context.spawn_small(versions.clone().keep_merging());
+            let end = tokio::select! {
+                biased;
+                Err(error) = merging => return Err(error),
+                end = self.follow(&versions, &mut anchor, age) => end?,
+            };
+            let FollowEnd::Gap(why) = end else { return Ok(()) };
+            tracing::debug!(%why, "bridging a gap in a rollup's changes");
+            counter!("silt_rollup_bridges_total").increment(1);
+            let began = Instant::now();
+            anchor = self.bridge(Some(anchor)).await?;
+            age = began.elapsed();
+        }
+    }
+
+    /// Moves the head and the anchor to a new snapshot at every beat.
+    async fn follow(
+        &self,
+        versions: &Arc<RollupVersions>,
+        anchor: &mut Anchor,
+        mut age: Duration,
+    ) -> Result<FollowEnd> {
+        let mut reviewed_at = Instant::now();
+        loop {
+            let began = Instant::now();
+            // While the log is away nothing is written, and the copy stays as good as it is.
+            match self.snapshot().await {
+                Err(error) if error.is_retry() => tracing::debug!(%error, "a rollup misses a beat"),
+                Err(error) => return Err(error),
+                Ok((snapshot, table)) => {
+                    // Each round sums what was written during the last. One that takes longer is losing ground.
+                    let cells = timeout(self.context.max_lag.max(age), versions.at(&table)).await;
+                    let too_slow = |_| Error::unsupported("its table changes faster than it can follow");
+                    match cells.map_err(too_slow)? {
+                        Ok(cells) => *anchor = Anchor { snapshot, cells },
+                        Err(error) => return Ok(FollowEnd::Gap(error)),
+                    }
+                    self.standing
+                        .send_replace(RollupStanding::Held { versions: versions.clone(), anchored_at: table.lsn });
+                    age = began.elapsed();
+                }
+            }
+            self.demand.lock().note_changes(versions.tidy(), Instant::now());
+            self.feeds.sweep();
+            if reviewed_at.elapsed() >= MAX_SURVEY_INTERVAL {
+                reviewed_at = Instant::now();
+                if self.hand_back(versions).await {
+                    return Ok(FollowEnd::NotNeeded);
+                }
+            }
+            let beat = self.demand.lock().beat(Instant::now());
+            tokio::select! {
+                biased;
+                () = self.context.next_beat(beat) => {}
+                () = self.poked.notified() => {}
+            }
+        }
+    }
+
+    /// Gives the copy up if it is not worth its cost, but only once every home has one.
+    async fn hand_back(&self, versions: &RollupVersions) -> bool {
+        let size = self.size_of(versions);
+        let is_worth_it = self.demand.lock().is_worth_keeping(size, Instant::now());
+        if (is_worth_it && self.budget_ratio(0) <= MAX_RATIO_TO_KEEP) || self.is_home() {
+            return false;
+        }
+        let survey = self.survey(self.homes()).await;
+        let is_safe = survey.held().count() == HOMES;
+        if is_safe {
+            self.standing.send_replace(survey.standing(None));
+        }
+        is_safe
+    }
+}
+
+enum FollowEnd {
+    NotNeeded,
+    /// The feed cannot bring the head any further.
+    Gap(Error),
+}

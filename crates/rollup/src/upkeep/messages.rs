@@ -1,0 +1,71 @@
+//! What a node asks of a rollup's holders.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use silt_cells::SliceRequest;
+use silt_host::rpc::{Lane, Request};
+
+use crate::feed::TableAt;
+use crate::key::RollupKey;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskPresence(pub RollupKey);
+
+/// What one node itself has of a rollup. It never passes on what it has heard from others.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Presence {
+    Absent,
+    Building,
+    Held(RollupSize),
+    Suspended(String),
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct RollupSize {
+    pub cells: u64,
+    pub bytes: u64,
+    pub changes_per_second: u64,
+}
+
+impl Request for AskPresence {
+    const METHOD: &'static str = "rollup.presence";
+    type Reply = Presence;
+}
+
+/// Asks for a slice, already summed by the keys that the reader wants.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadSlice {
+    pub rollup: RollupKey,
+    pub table: TableAt,
+    pub request: SliceRequest,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum SliceReply {
+    Run {
+        run: Bytes,
+        cells_visited: u64,
+    },
+    /// Another holder would do no better.
+    OutOfReach,
+    NotHeld,
+}
+
+impl Request for ReadSlice {
+    const METHOD: &'static str = "rollup.slice";
+    const LANE: Lane = Lane::Bulk;
+    type Reply = SliceReply;
+}
+
+/// Asks for all the runs, for a node that is to become a holder.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CopyRuns {
+    pub rollup: RollupKey,
+    pub table: TableAt,
+}
+
+impl Request for CopyRuns {
+    const METHOD: &'static str = "rollup.copy";
+    const LANE: Lane = Lane::Bulk;
+    type Reply = Vec<Bytes>;
+}

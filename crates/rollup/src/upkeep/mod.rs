@@ -1,0 +1,195 @@
+//! One node's part in one rollup: [holding] a copy of it or knowing who does, and reading it either way.
+
+mod demand;
+mod holding;
+pub(crate) mod messages;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use datafusion::arrow::array::RecordBatch;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use silt_cells::{CellRun, RollupCells, SliceRequest};
+use silt_core::catalog::Member;
+use silt_core::{Error, Lsn, Result};
+use silt_exec::distributed::CallPatience;
+use silt_host::ByteBudget;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, timeout};
+
+use self::demand::Demand;
+use self::messages::{Presence, ReadSlice, RollupSize, SliceReply};
+use crate::context::RollupContext;
+use crate::feed::{ChangeFeeds, TableAt};
+use crate::key::RollupKey;
+use crate::summing::CellRecipe;
+use crate::versions::RollupVersions;
+
+/// How long a reader waits for a holder to reach its snapshot, before it scans. It is long, since the scans of all who wait may swamp the fleet.
+const READ_PATIENCE: Duration = Duration::from_secs(10);
+const SLICE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A copy is one message.
+const MAX_COPY_BYTES: u64 = 768 << 20;
+/// Without the cells at hand, each condition of a slice is taken to leave this fraction of them.
+const CONDITION_DIVISOR: u64 = 16;
+
+pub(crate) struct Upkeep {
+    pub key: RollupKey,
+    pub recipe: CellRecipe,
+    context: Arc<RollupContext>,
+    feeds: Arc<ChangeFeeds>,
+    standing: watch::Sender<RollupStanding>,
+    demand: Mutex<Demand>,
+    /// Tells [`Self::run`] that a reader has met a gap, or has found a holder gone.
+    poked: Notify,
+}
+
+#[derive(Clone)]
+enum RollupStanding {
+    /// No node is known to hold it. One may have given a reason.
+    Awaited(Option<String>),
+    Building,
+    Suspended(String),
+    Held {
+        versions: Arc<RollupVersions>,
+        anchored_at: Lsn,
+    },
+    Remote {
+        holders: Arc<[Arc<Member>]>,
+        size: RollupSize,
+    },
+}
+
+/// Whether a query can use a rollup, on this node or through another.
+pub(crate) enum Readiness {
+    Building,
+    Ready { bytes: u64 },
+    Suspended(String),
+}
+
+impl Upkeep {
+    pub fn new(key: RollupKey, recipe: CellRecipe, context: Arc<RollupContext>, feeds: Arc<ChangeFeeds>) -> Self {
+        let standing = watch::Sender::new(RollupStanding::Awaited(None));
+        Self { key, recipe, context, feeds, standing, demand: Mutex::default(), poked: Notify::new() }
+    }
+
+    fn standing(&self) -> RollupStanding {
+        self.standing.borrow().clone()
+    }
+
+    fn size_of(&self, versions: &RollupVersions) -> RollupSize {
+        let cells = versions.newest();
+        let changes_per_second = self.demand.lock().changes_per_second(Instant::now());
+        RollupSize { cells: cells.cells(), bytes: cells.size_bytes(), changes_per_second }
+    }
+
+    pub fn presence(&self) -> Presence {
+        match self.standing() {
+            RollupStanding::Awaited(_) | RollupStanding::Remote { .. } => Presence::Absent,
+            RollupStanding::Building => Presence::Building,
+            RollupStanding::Suspended(reason) => Presence::Suspended(reason),
+            RollupStanding::Held { versions, .. } => Presence::Held(self.size_of(&versions)),
+        }
+    }
+
+    pub fn readiness(&self) -> Readiness {
+        match self.standing() {
+            RollupStanding::Awaited(None) | RollupStanding::Building => Readiness::Building,
+            RollupStanding::Awaited(Some(reason)) | RollupStanding::Suspended(reason) => Readiness::Suspended(reason),
+            RollupStanding::Held { versions, .. } => Readiness::Ready { bytes: versions.newest().size_bytes() },
+            RollupStanding::Remote { size, .. } => Readiness::Ready { bytes: size.bytes },
+        }
+    }
+
+    pub fn cells_visited(&self, request: &SliceRequest) -> Option<u64> {
+        match self.standing() {
+            RollupStanding::Held { versions, .. } => Some(versions.newest().cells_visited(request)),
+            RollupStanding::Remote { size, .. } => {
+                Some(size.cells / CONDITION_DIVISOR.saturating_pow(request.conditions.len() as u32))
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns `None` if the query must scan.
+    pub async fn slice(&self, table: TableAt, request: &SliceRequest) -> Result<Option<Vec<RecordBatch>>> {
+        let found = match self.cells_at(&table).await? {
+            Some(cells) => Some((cells.slice(request).await?, cells.cells_visited(request))),
+            None => self.slice_elsewhere(table, request).await?,
+        };
+        let Some((batches, cells_visited)) = found else { return Ok(None) };
+        let cells_returned = batches.iter().map(|batch| batch.num_rows() as u64).sum();
+        self.demand.lock().note_own_read(cells_visited, cells_returned, Instant::now());
+        Ok(Some(batches))
+    }
+
+    async fn slice_elsewhere(&self, table: TableAt, request: &SliceRequest) -> Result<Option<(Vec<RecordBatch>, u64)>> {
+        let RollupStanding::Remote { holders, .. } = self.standing() else { return Ok(None) };
+        let fleet = &self.context.fleet;
+        let read = ReadSlice { rollup: self.key, table, request: request.clone() };
+        // Those that answer are tried first. Then it is better to wait for one that is silent than to scan.
+        let eager =
+            holders.iter().filter(|holder| fleet.answers(holder)).map(|holder| (holder, CallPatience::UntilSilent));
+        let tries = eager.chain(holders.iter().map(|holder| (holder, CallPatience::UntilLost))).collect_vec();
+        for (holder, patience) in tries {
+            match fleet.call(holder, &read, patience, SLICE_TIMEOUT).await {
+                Ok(SliceReply::Run { run, cells_visited }) => {
+                    let layout = &self.recipe.layout;
+                    // Its memory counts as the query's.
+                    let run = CellRun::from_bytes(&layout.of_slice(request), &run, &ByteBudget::new(u64::MAX))?;
+                    return Ok(Some((run.to_batches(layout, request)?, cells_visited)));
+                }
+                Ok(SliceReply::OutOfReach) => break,
+                Ok(SliceReply::NotHeld) | Err(_) => self.poked.notify_one(),
+            }
+        }
+        Ok(None)
+    }
+
+    pub async fn serve_slice(&self, table: &TableAt, request: &SliceRequest) -> Result<SliceReply> {
+        Ok(match self.cells_at(table).await {
+            Ok(Some(cells)) => {
+                let run = cells.slice_run(request).await?.to_bytes();
+                SliceReply::Run { run, cells_visited: cells.cells_visited(request) }
+            }
+            Ok(None) => SliceReply::NotHeld,
+            Err(_) => SliceReply::OutOfReach,
+        })
+    }
+
+    pub async fn serve_copy(&self, table: &TableAt) -> Result<Vec<Bytes>> {
+        let cells = self.reach(table).await?.ok_or_else(|| Error::retry("the node does not hold the rollup"))?;
+        if cells.size_bytes() > MAX_COPY_BYTES {
+            return Err(Error::unsupported("it is too large to be copied to another node"));
+        }
+        Ok(cells.runs().map(CellRun::to_bytes).collect())
+    }
+
+    /// This node's cells for a reader, or `None` if it holds none.
+    async fn cells_at(&self, table: &TableAt) -> Result<Option<Arc<RollupCells>>> {
+        let began = Instant::now();
+        let cells = timeout(READ_PATIENCE, self.reach(table)).await;
+        let cells = cells.map_err(|_| Error::retry("the rollup is behind its table"))??;
+        if cells.is_some() {
+            self.demand.lock().note_served_read(began);
+            metrics::histogram!("silt_rollup_wait_seconds").record(began.elapsed());
+        }
+        Ok(cells)
+    }
+
+    async fn reach(&self, table: &TableAt) -> Result<Option<Arc<RollupCells>>> {
+        loop {
+            let RollupStanding::Held { versions, anchored_at } = self.standing() else { return Ok(None) };
+            match versions.at(table).await {
+                Err(error) if error.is_retry() && anchored_at < table.lsn => {}
+                outcome => return outcome.map(Some),
+            }
+            // There is a gap on the way, which is bridged once for all readers.
+            self.poked.notify_one();
+            let is_behind = |it: &RollupStanding| matches!(it, RollupStanding::Held { anchored_at: now, .. } if *now == anchored_at);
+            self.standing.subscribe().wait_for(|standing| !is_behind(standing)).await.ok();
+        }
+    }
+}

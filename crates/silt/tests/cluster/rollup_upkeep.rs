@@ -1,0 +1,179 @@
+//! Keeping rollups costs what has changed, is done once in the cluster, and outlives the nodes that do it.
+
+use futures::future::join_all;
+use tokio_postgres::Client;
+
+use crate::harness::{Cluster, eventually, rows, rows_with_retry};
+
+const ROWS: f64 = 40_000.0;
+const VIEWS: [(&str, &str); 2] = [
+    ("by_shop", "SELECT shop, count(*) AS n, sum(amount) AS total FROM sales GROUP BY 1"),
+    ("by_word", "SELECT word, sum(amount) AS total FROM sales GROUP BY 1"),
+];
+
+struct Shop {
+    cluster: Cluster,
+    /// The query nodes that are running, each with a client.
+    nodes: Vec<(String, Client)>,
+}
+
+impl Shop {
+    async fn open(query_nodes: usize, options: &[&str]) -> Self {
+        let cluster = Cluster::with(&[&[&*format!("--query-nodes={query_nodes}")], options].concat()).await;
+        let mut nodes = Vec::new();
+        for index in 0..query_nodes {
+            nodes.push((format!("query-{}", index + 1), cluster.client(index).await));
+        }
+        let shop = Self { cluster, nodes };
+        shop.write("CREATE TABLE sales (id BIGINT PRIMARY KEY, shop INT, word TEXT, amount INT) WITH (tablets = 16)")
+            .await;
+        shop.write(&format!(
+            "INSERT INTO sales SELECT g, g % 50, 'w' || g % 7, g % 100 FROM generate_series(1, {ROWS}) g"
+        ))
+        .await;
+        shop.write("CHECKPOINT").await;
+        for (view, query) in VIEWS {
+            shop.write(&format!("CREATE MATERIALIZED VIEW {view} AS {query}")).await;
+        }
+        shop.await_use().await;
+        shop
+    }
+
+    async fn write(&self, sql: &str) {
+        rows_with_retry(&self.nodes[0].1, sql).await;
+    }
+
+    async fn by_node(&self, metric: &str) -> Vec<f64> {
+        let metric = format!("silt_rollup_{metric}_total");
+        join_all(self.nodes.iter().map(|(name, _)| self.cluster.metric(name, &metric))).await
+    }
+
+    async fn total(&self, metric: &str) -> f64 {
+        self.by_node(metric).await.iter().sum()
+    }
+
+    /// Waits until every node answers every view from its rollup. Each answer on the way must be right too.
+    async fn await_use(&self) {
+        for (node, client) in &self.nodes {
+            for (view, _) in VIEWS {
+                eventually(&format!("{node} to use {view}"), async || compare(client, view).await.then_some(())).await;
+            }
+        }
+    }
+
+    /// The node that makes the most steps for a few writes.
+    async fn feeder(&self) -> usize {
+        let before = self.by_node("steps").await;
+        for id in 1..=5 {
+            self.write(&format!("UPDATE sales SET amount = amount + 1 WHERE id = {id}")).await;
+            self.await_use().await;
+        }
+        let made = self.by_node("steps").await.into_iter().zip(before).map(|(after, before)| (after - before) as u64);
+        made.enumerate().max_by_key(|&(_, steps)| steps).unwrap().0
+    }
+}
+
+/// Compares a view with a scan, and returns whether its rollup was used.
+async fn compare(client: &Client, view: &str) -> bool {
+    let uses = format!("SELECT uses FROM silt.rollups WHERE name = '{view}'");
+    let read = format!("SELECT * FROM {view} ORDER BY 1");
+    let before = rows_with_retry(client, &uses).await;
+    let kept = rows_with_retry(client, &read).await;
+    let is_used = rows_with_retry(client, &uses).await != before;
+    rows(client, "SET silt.reuse_aggregates = off").await;
+    assert_eq!(kept, rows_with_retry(client, &read).await, "{view}");
+    rows(client, "RESET silt.reuse_aggregates").await;
+    is_used
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_changed_rows_are_read_and_once_for_all_rollups() {
+    let shop = Shop::open(1, &[]).await;
+    shop.write("UPDATE sales SET amount = amount + 1 WHERE id % 100 = 0").await;
+    shop.await_use().await;
+    let costs =
+        async || join_all(["gathered_rows", "fed_rows", "changed_rows", "scanned_rows"].map(|it| shop.total(it))).await;
+    assert_eq!(costs().await, [400.0, 800.0, 2.0 * 800.0, 2.0 * ROWS]);
+
+    // Neither a fold, nor a column that no view reads, nor a read of a quiet table asks the delta anything.
+    let steps = shop.total("steps").await;
+    for sql in ["CHECKPOINT", "ALTER TABLE sales ADD COLUMN note TEXT"] {
+        shop.write(sql).await;
+        shop.await_use().await;
+    }
+    assert_eq!(shop.total("steps").await, steps);
+
+    // So many deaths make the files worth compacting.
+    shop.write("DELETE FROM sales WHERE id % 2 = 1").await;
+    shop.write("CHECKPOINT").await;
+    shop.await_use().await;
+    assert_eq!(costs().await[2..], [2.0 * (800.0 + ROWS / 2.0), 2.0 * ROWS]);
+    assert_eq!(shop.total("builds").await, 2.0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_commit_too_large_for_the_feed_is_bridged_without_a_build() {
+    let shop = Shop::open(2, &[]).await;
+    shop.write("CREATE TABLE wide (id BIGINT PRIMARY KEY) WITH (tablets = 1); INSERT INTO wide VALUES (0)").await;
+    shop.write("CREATE MATERIALIZED VIEW ids AS SELECT id % 3 AS third, sum(id) AS total FROM wide GROUP BY 1").await;
+    let client = &shop.nodes[1].1;
+    eventually("the view to be used", async || compare(client, "ids").await.then_some(())).await;
+    let builds = shop.total("builds").await;
+    shop.write("INSERT INTO wide SELECT generate_series(1, 70000)").await;
+    eventually("the gap to be bridged", async || compare(client, "ids").await.then_some(())).await;
+    assert!(shop.total("bridges").await > 0.0);
+    assert_eq!(shop.total("builds").await, builds);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rollup_is_built_once_by_all_nodes_and_outlives_each_of_them() {
+    let mut shop = Shop::open(3, &[]).await;
+    let scanned = shop.by_node("scanned_rows").await;
+    assert_eq!(scanned.iter().sum::<f64>(), 2.0 * ROWS);
+    assert!(scanned.iter().all(|&rows| rows < 2.0 * ROWS), "one node read the whole table: {scanned:?}");
+
+    let (paused, client) = shop.nodes.remove(shop.feeder().await);
+    shop.cluster.pause(&paused).await;
+    shop.write("DELETE FROM sales WHERE id % 10 = 3").await;
+    shop.await_use().await;
+    shop.cluster.resume(&paused).await;
+    shop.cluster.wait_until_up(&paused).await;
+    shop.nodes.push((paused, client));
+    shop.await_use().await;
+
+    shop.nodes.sort_by(|a, b| a.0.cmp(&b.0));
+    for index in 0..3 {
+        let (killed, _) = shop.nodes.remove(0);
+        shop.cluster.kill(&killed).await;
+        shop.write(&format!("UPDATE sales SET shop = {index} WHERE id % 10 = {index}")).await;
+        shop.await_use().await;
+        shop.cluster.start_node(&killed).await;
+        shop.cluster.wait_until_up(&killed).await;
+        shop.nodes.push((killed, shop.cluster.client(index).await));
+        eventually("the new node to take copies", async || {
+            shop.await_use().await;
+            (shop.by_node("copies").await[2] >= 2.0).then_some(())
+        })
+        .await;
+    }
+    assert_eq!(shop.total("builds").await, 0.0, "no node that is running now has built anything");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rollup_that_cannot_keep_up_is_suspended_and_built_again() {
+    let shop = Shop::open(1, &["--set=engine.max_rollup_lag=2s"]).await;
+    let client = &shop.nodes[0].1;
+    // Writes go on without the delta nodes, but nobody can learn what they changed.
+    for node in ["delta-1", "delta-2"] {
+        shop.cluster.pause(node).await;
+    }
+    shop.write("INSERT INTO sales VALUES (1, 1, 'w1', 1000)").await;
+    let suspended =
+        "SELECT count(*) FROM silt.rollups WHERE state = 'suspended' AND bytes = 0 AND reason LIKE '%faster%'";
+    eventually("a suspension", async || (rows(client, suspended).await != ["0"]).then_some(())).await;
+    for node in ["delta-1", "delta-2"] {
+        shop.cluster.resume(node).await;
+    }
+    shop.await_use().await;
+    assert!(shop.total("builds").await > 2.0);
+}
