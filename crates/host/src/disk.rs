@@ -45,6 +45,12 @@ pub fn check_headroom(file: impl AsFd, more_bytes: u64) -> Result<()> {
     }
 }
 
+/// How much more the file's disk can take before only its headroom is left.
+pub fn spare_bytes(file: impl AsFd) -> u64 {
+    size_and_free_bytes(file)
+        .map_or(u64::MAX, |(size_bytes, free_bytes)| free_bytes.saturating_sub(headroom_bytes(size_bytes)))
+}
+
 /// The most that could be spilled to this folder's disk, if it held nothing else.
 pub fn spill_capacity_bytes(folder: &Path) -> Option<u64> {
     let (size_bytes, _) = size_and_free_bytes(fs::File::open(folder).ok()?)?;

@@ -26,6 +26,8 @@ use crate::{ColumnId, Datum, TableId, UnixMillis, Value};
 
 /// The heat that one scan adds. It is all gone after nine halvings, which take over two days.
 pub const SCAN_HEAT: u64 = 256;
+/// This many look-ups of a table suggest that more will come.
+const MANY_LOOKUPS: u64 = 4;
 const HALF_LIFE_MS: u64 = 6 * 3600 * 1000;
 const MAX_TABLES: usize = 1024;
 const MAX_RANGES: usize = 32;
@@ -43,6 +45,9 @@ pub struct HeatMap {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TableHeat {
     pub ranges: Vec<(SortKeyRange, Heat)>,
+    /// The heat of the look-ups by key that found their pages in no node's memory. Each adds as much as a scan.
+    #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
+    pub lookups: u64,
 }
 
 /// How much some rows have been scanned: in all, and for each column. A count of rows scans no column.
@@ -162,6 +167,10 @@ impl TableHeat {
         self.ranges.iter().fold(0, |total, (_, heat)| total.saturating_add(heat.rows))
     }
 
+    pub fn has_many_lookups(&self) -> bool {
+        self.lookups >= MANY_LOOKUPS * SCAN_HEAT
+    }
+
     pub fn of(&self, range: &SortKeyRange) -> Option<&Heat> {
         self.ranges.iter().find(|(known, _)| known == range).map(|(_, heat)| heat)
     }
@@ -199,11 +208,21 @@ impl Default for HeatMap {
 
 impl HeatMap {
     pub fn record(&mut self, table: TableId, range: &SortKeyRange, heat: &Heat) {
+        self.of_table(table).add(range, heat);
+    }
+
+    pub fn record_lookups(&mut self, table: TableId, heat: u64) {
+        let lookups = &mut self.of_table(table).lookups;
+        *lookups = lookups.saturating_add(heat);
+    }
+
+    fn of_table(&mut self, table: TableId) -> &mut TableHeat {
         if self.tables.len() >= MAX_TABLES && !self.tables.contains_key(&table) {
-            let coldest = self.tables.iter().min_by_key(|(_, heat)| heat.total()).map(|(&table, _)| table);
+            let coldest =
+                self.tables.iter().min_by_key(|(_, heat)| heat.total().max(heat.lookups)).map(|(&table, _)| table);
             self.tables.remove(&coldest.expect("the map is full"));
         }
-        Arc::make_mut(self.tables.entry(table).or_default()).add(range, heat);
+        Arc::make_mut(self.tables.entry(table).or_default())
     }
 
     /// Adds what one node has recorded. The old heat is first halved if a half-life has ended since the last addition,
@@ -215,6 +234,9 @@ impl HeatMap {
         self.added_at = now;
         for (&table, heat) in &recorded.tables {
             heat.ranges.iter().for_each(|(range, heat)| self.record(table, range, heat));
+            if heat.lookups > 0 {
+                self.record_lookups(table, heat.lookups);
+            }
         }
     }
 
@@ -223,7 +245,8 @@ impl HeatMap {
             let mut ranges = heat.ranges.clone();
             ranges.iter_mut().for_each(|(_, heat)| heat.halve());
             ranges.retain(|(_, heat)| heat.rows > 0);
-            (!ranges.is_empty()).then(|| (table, Arc::new(TableHeat { ranges })))
+            let lookups = heat.lookups / 2;
+            (!ranges.is_empty() || lookups > 0).then(|| (table, Arc::new(TableHeat { ranges, lookups })))
         };
         self.tables = self.tables.iter().filter_map(halved).collect();
     }

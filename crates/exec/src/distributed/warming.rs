@@ -5,6 +5,7 @@
 //! | The rosters give it a new share. | All of that share, before any of its work moves here. |
 //! | A job announces its output. | Its blocks of the new files, while the job waits to swap them in. |
 //! | Every few seconds, while the cluster has queries. | What its share has gained, so that a standby stays warm. |
+//! | The catalog changes. | Copies of its new files, if they are of tables that call for them. |
 
 use std::collections::{BTreeMap, HashMap};
 use std::convert::Infallible;
@@ -130,6 +131,7 @@ impl Distribution {
             tokio::select! {
                 never = self.follow_jobs() => never,
                 never = self.keep_topping_up() => never,
+                never = self.0.warming.loader.keep_copies(|catalog| owned_files(catalog, &self.0.me.name)) => never,
                 never = self.0.reader.publish_heat() => never,
             }
         })
@@ -221,6 +223,13 @@ impl Distribution {
         jobs.insert(id, load.downgrade());
         load
     }
+}
+
+/// A test of whether the node owns a file's first block under a roster that is serving, and so should have its copy.
+fn owned_files<'a>(catalog: &Catalog, node: &'a NodeName) -> impl Fn(&Part) -> bool + use<'a> {
+    let serving = catalog.rosters.groups.iter().map(|group| &group.serving.nodes).filter(|nodes| nodes.contains(node));
+    let rosters = serving.map(|nodes| Owners::new(nodes)).collect_vec();
+    move |part| rosters.iter().any(|owners| owners.holders(part, 0).next() == Some(node))
 }
 
 /// The files that were announced between two catalogs. A job may have been swapped in without our seeing it announce.

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult};
-use datafusion::common::{JoinType, Result, extensions_options};
+use datafusion::common::{JoinSide, JoinType, Result, extensions_options};
 use datafusion::config::{ConfigExtension, ConfigOptions};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
@@ -15,6 +15,7 @@ use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec, PartitionMode};
 use datafusion::physical_plan::statistics::{StatisticsArgs, StatisticsContext};
 
+use silt_scan::fused::can_join_directly;
 use silt_scan::leaf::ScanExec;
 use silt_sql::plan_walk::Walk;
 
@@ -25,6 +26,9 @@ const ALWAYS_COLLECTED_ROWS: u64 = 1 << 17;
 const MOST_COLLECTED_ROWS: u64 = 1 << 21;
 /// Collecting a row costs about as much as shuffling this many.
 const SHUFFLES_PER_COLLECTION: u64 = 4;
+/// A direct-address join runs inside the scan, and its table is kept from one query to the next. So it is the better one even
+/// if it is built on this many times the rows that a hash table would be.
+const PLACED_PER_HASHED: u64 = 64;
 /// A grouping, or a filter whose rows have not been counted, is taken to leave one row in this many.
 const SHRINKAGE: u64 = 4;
 /// The estimate for an input that cannot tell its size, such as a generated series or a recursion's work table.
@@ -67,12 +71,18 @@ fn choose_sides(plan: Plan, wants_worst: bool) -> Result<Transformed<Plan>> {
     };
     let left = estimated_rows(join.left());
     let right = estimated_rows(join.right());
-    let prefers_right = if wants_worst { right > left } else { right < left };
+    let has_transfer = plan.exists(|node| Ok(rows_after_transfer(node).is_some()))?;
+    let prefers_right = match direct_side(join).filter(|_| !has_transfer) {
+        _ if wants_worst => right > left,
+        Some(JoinSide::Left) => right.saturating_mul(PLACED_PER_HASHED) < left,
+        Some(_) => right < left.saturating_mul(PLACED_PER_HASHED),
+        None => right < left,
+    };
     let swaps = prefers_right && join.join_type().supports_swap();
     let (built, probed) = if swaps { (right, left) } else { (left, right) };
 
     // Keys are transferred only in joins of big tables. Other joins can run inside the scan, if they are collected.
-    let most_collected = match plan.exists(|node| Ok(rows_after_transfer(node).is_some()))? {
+    let most_collected = match has_transfer {
         true => (probed / SHUFFLES_PER_COLLECTION).clamp(ALWAYS_COLLECTED_ROWS, MOST_COLLECTED_ROWS),
         false => MOST_COLLECTED_ROWS,
     };
@@ -81,6 +91,17 @@ fn choose_sides(plan: Plan, wants_worst: bool) -> Result<Transformed<Plan>> {
         true => join.swap_inputs(mode)?,
         false => Arc::new(join.builder().with_partition_mode(mode).build()?),
     }))
+}
+
+/// The side on which a direct-address join can be built, if only one is such.
+fn direct_side(join: &HashJoinExec) -> Option<JoinSide> {
+    let ([(left_key, right_key)], JoinType::Inner) = (join.on(), join.join_type()) else { return None };
+    let (left, right) = ((join.left(), left_key), (join.right(), right_key));
+    match (can_join_directly(left, right), can_join_directly(right, left)) {
+        (true, false) => Some(JoinSide::Left),
+        (false, true) => Some(JoinSide::Right),
+        _ => None,
+    }
 }
 
 /// For a scan whose keys were transferred, how many rows should pass its key filters and the query's own filters.

@@ -37,7 +37,8 @@ impl MemoryLimit {
         let sixty_fourths = |count: u64| (self.bytes() - BASELINE_BYTES) / 64 * count;
 
         let most_in_memory = sixty_fourths(36);
-        let cache_bytes = cache_bytes.unwrap_or(2 * most_in_memory);
+        cache.copy_bytes = cache_bytes.map_or(3 * most_in_memory, |bytes| bytes.saturating_sub(2 * most_in_memory) / 2);
+        let cache_bytes = cache_bytes.map_or(2 * most_in_memory, |bytes| bytes - cache.copy_bytes);
         cache.memory_bytes = cache_bytes.min(most_in_memory);
         cache.disk_bytes = cache_bytes.saturating_sub(most_in_memory);
         cache.disk_buffer_bytes = cache.disk_buffer_bytes.min(sixty_fourths(3));
@@ -104,9 +105,10 @@ mod tests {
     fn a_cache_beyond_its_fraction_goes_to_disk() {
         let large = divided(Role::Query, 8, Some(20 * GIB)).cache;
         assert!((4 * GIB..5 * GIB).contains(&large.memory_bytes));
-        assert_eq!(large.memory_bytes + large.disk_bytes, 20 * GIB);
+        assert_eq!(large.memory_bytes + large.disk_bytes + large.copy_bytes, 20 * GIB);
+        assert!(large.disk_bytes > large.copy_bytes && large.copy_bytes > 5 * GIB);
         let small = divided(Role::Query, 8, Some(GIB)).cache;
-        assert_eq!((small.memory_bytes, small.disk_bytes), (GIB, 0));
+        assert_eq!((small.memory_bytes, small.disk_bytes, small.copy_bytes), (GIB, 0, 0));
     }
 
     #[test]

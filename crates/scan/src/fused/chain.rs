@@ -35,12 +35,13 @@ use super::mask::SelectionMask;
 use super::{Expr, Plan};
 use crate::join_output::{JoinCondition, JoinOutputExec};
 use crate::known_order::KnownOrderExec;
-use crate::leaf::{ScanBlock, ScanExec};
+use crate::leaf::{ScanBlock, ScanExec, ScanSpec};
 
 /// A frame's arrays stay in the processor's cache from one step to the next.
 const FRAME_ROWS: usize = 8192;
 /// Substituting can double an expression at each projection.
 const MAX_EXPRESSION_NODES: usize = 2000;
+const NARROW_TABLE_COLUMNS: usize = 6;
 
 pub struct Chain {
     scan: Plan,
@@ -151,15 +152,21 @@ impl Chain {
         self
     }
 
+    /// The stored column that `key` is, if the chain has no join and that is its table's whole primary key, of integers.
+    fn primary_key(&self, key: &Expr) -> Option<StoredColumn> {
+        let key = self.integers(&self.resolve(key)?).filter(|_| self.joins().next().is_none())?;
+        let spec = self.scan().spec();
+        (spec.key == [spec.columns[key.vector].id]).then_some(key)
+    }
+
     fn join(mut self, join: &HashJoinExec) -> Option<Self> {
         let is_plain = *join.join_type() == JoinType::Inner && *join.partition_mode() == PartitionMode::CollectLeft;
         let [(table_key, key)] = join.on() else { return None };
         let gathered = join.left().downcast_ref::<CoalescePartitionsExec>().filter(|_| join.left().fetch().is_none());
         let table = Self::read(gathered.map_or(join.left(), CoalescePartitionsExec::input))?;
-        let table_key = table.integers(&table.resolve(table_key)?)?;
+        let table_key = table.primary_key(table_key)?;
         let key = self.integers(&self.resolve(key)?)?;
-        let spec = table.scan().spec();
-        if !is_plain || table.joins().next().is_some() || spec.key != [spec.columns[table_key.vector].id] {
+        if !is_plain {
             return None;
         }
 
@@ -248,6 +255,16 @@ impl Chain {
         let tables = try_join_all(self.joins().map(load).collect_vec()).map_ok(Arc::from).map_err(from_datafusion);
         RunningChain { tables: Flight::new(tables), chain: Arc::new(self) }
     }
+}
+
+/// Whether an inner join of these two sides, each by its key, would be a direct-address join if `table` were its build side,
+/// with a layout that is sure to take little memory.
+pub fn can_join_directly((table, table_key): (&Plan, &Expr), (rows, key): (&Plan, &Expr)) -> bool {
+    let is_narrow = |spec: &ScanSpec| {
+        !spec.is_of_big_table() && !spec.has_long_values && spec.columns.len() <= NARROW_TABLE_COLUMNS
+    };
+    Chain::read(table).is_some_and(|table| table.primary_key(table_key).is_some() && is_narrow(table.scan().spec()))
+        && Chain::read(rows).is_some_and(|rows| rows.resolve(key).is_some_and(|key| rows.integers(&key).is_some()))
 }
 
 /// The build side of a join: the small table's live rows that passed its filters.

@@ -67,6 +67,7 @@ use silt_sql::batch_rows::MAX_BATCH_ROWS;
 use silt_sql::plan_walk::Walk;
 use silt_sql::scratch::note_batch;
 
+pub use self::chain::can_join_directly;
 use self::chain::{Chain, RunningChain};
 use self::formula::{Frame, FrameFormula};
 use self::grouping::Grouping;

@@ -25,6 +25,9 @@ pub struct ScanSpec {
     /// The highest value of the sort key, if the filters bound that from below. Only the coordinator knows it.
     #[serde(skip)]
     pub newest: Option<i64>,
+    /// Whether some column that it reads seems to have long values. Only the coordinator knows it.
+    #[serde(skip)]
+    pub has_long_values: bool,
     pub at: Lsn,
     pub columns: Vec<Column>,
     /// The table's primary key.

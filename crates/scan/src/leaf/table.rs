@@ -226,6 +226,7 @@ impl SiltTable {
             table_name: self.table.name.to_string(),
             table_rows: 0,
             newest: None,
+            has_long_values: false,
             at: self.snapshot.lsn(),
             columns: Vec::new(),
             key: schema.key.clone(),
@@ -277,6 +278,7 @@ impl SiltTable {
                 Some(indexes) => indexes.iter().map(|&index| columns[index].clone()).collect(),
                 None => columns.to_vec(),
             };
+            spec.has_long_values = spec.columns.iter().any(|column| self.has_long_values(&column.name));
             spec.expected_rows = self.expected_rows;
             for (name, keys) in &self.key_filters {
                 let Some((index, column)) = spec.columns.iter().find_position(|it| it.name == *name) else { continue };

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use datafusion::physical_plan::metrics::{Count, Time};
-use futures::future::{try_join, try_join_all};
+use futures::future::{ready, try_join, try_join_all};
 use itertools::{Either, Itertools};
 use metrics::counter;
 use silt_core::catalog::Member;
@@ -89,6 +89,35 @@ fn written<'a>(blocks: &'a [BlockId], columns: &'a [Column]) -> impl Iterator<It
 
 /// One column of one block.
 pub(crate) type VectorId = (BlockId, ColumnId);
+
+fn extent_of((block, column): &VectorId) -> Extent {
+    let PartOrigin::File { footer, .. } = &block.part.origin else { unreachable!("only files are in the store") };
+    let bytes = block.footer().layout.byte_range(block.block, *column).expect("it was written");
+    Extent { object: footer.object.clone(), bytes }
+}
+
+/// `fetched` has the bytes of each vector for which `whole_file` gives no file.
+fn decode_vectors(
+    ids: &[VectorId],
+    fetched: Vec<Bytes>,
+    whole_file: fn(&Footer) -> Option<&Bytes>,
+) -> Result<Vec<CacheEntry>> {
+    let mut fetched = fetched.into_iter();
+    let decode = |id: &VectorId| {
+        let (block, column) = id;
+        let bytes = match whole_file(block.footer()) {
+            Some(whole) => {
+                let clamp = |offset: u64| whole.len().min(offset as usize);
+                let range = extent_of(id).bytes;
+                whole.slice(clamp(range.start)..clamp(range.end))
+            }
+            None => fetched.next().expect("there is one result for each request"),
+        };
+        let vector = block.footer().layout.decode(block.block, *column, bytes);
+        Ok(CacheEntry::Vector(Arc::new(vector.map_err(|error| error.context(block.part.id))?)))
+    };
+    ids.iter().map(decode).collect()
+}
 
 /// The reader, together with the snapshot and the counters of one scan. It is cheap to clone.
 #[derive(Clone)]
@@ -176,16 +205,19 @@ impl ReadContext {
             extent.bytes.start = 0;
         }
         let _permit = self.admit_fetch(extent.size_bytes()).await?;
+        let file = part.clone();
         let read = async move {
-            let bytes = this.read_store(&[extent]).await?.remove(0);
-            let footer = Footer::parse(bytes, start as usize, checksum)?.holding(whole_file);
+            let extents = [extent];
+            let parse = |mut bytes: Vec<Bytes>| ready(Footer::parse(bytes.remove(0), start as usize, checksum));
+            let footer =
+                this.read_files(&[&file], &extents, this.read_store(&extents), parse).await?.holding(whole_file);
             if (0..footer.layout.blocks()).map(|block| footer.layout.block_rows(block)).sum::<u32>() != rows {
                 return Err(Error::corrupt("its footer and the catalog disagree on its rows"));
             }
             Ok(vec![CacheEntry::Footer(Arc::new(footer))])
         };
         let context = self.clone();
-        let lenders = vec![self.lenders(part, 0)];
+        let lenders = vec![self.lenders_of_file(part, 0)];
         let fetch = async move || Ok(context.read_or_borrow(&[key], lenders, read).await?.remove(0));
         let entry = waiting_for(|| self.describe_parts([part]), self.reader.0.cache.get_or_fetch(key, fetch)).await;
         Ok(Some(entry.map_err(|error| error.context(part.id))?.into_footer()))
@@ -288,7 +320,7 @@ impl ReadContext {
 
     /// There are none for a small file that came whole with its footer, since decoding it is quicker than any call.
     fn lenders_of_vectors(&self, block: &BlockId) -> Vec<Arc<Member>> {
-        if block.footer().whole_file().is_some() { Vec::new() } else { self.lenders(&block.part, block.block) }
+        if block.footer().whole_file().is_some() { Vec::new() } else { self.lenders_of_file(&block.part, block.block) }
     }
 
     /// A small file is cached with its footer before its vectors are checked. So that copy may be damaged, though the object has
@@ -307,32 +339,16 @@ impl ReadContext {
         self.decode(ids, |_| None).await
     }
 
-    /// Reads from the store, unless `copy_of` gives the whole file.
-    async fn decode(&self, ids: Vec<VectorId>, copy_of: fn(&Footer) -> Option<&Bytes>) -> Result<Vec<CacheEntry>> {
-        let extent = |(block, column): &VectorId| {
-            let PartOrigin::File { footer, .. } = &block.part.origin else {
-                unreachable!("only files are in the store")
-            };
-            let bytes = block.footer().layout.byte_range(block.block, *column).expect("it was written");
-            Extent { object: footer.object.clone(), bytes }
+    /// Reads from the store, unless `whole_file` gives the whole file.
+    async fn decode(&self, ids: Vec<VectorId>, whole_file: fn(&Footer) -> Option<&Bytes>) -> Result<Vec<CacheEntry>> {
+        let remote = ids.iter().filter(|(block, _)| whole_file(block.footer()).is_none());
+        let (parts, extents): (Vec<_>, Vec<_>) = remote.map(|id| (&*id.0.part, extent_of(id))).unzip();
+        let decode = |fetched: Vec<Bytes>| {
+            let ids = ids.clone();
+            self.reader
+                .compute(self.priority == ReadPriority::Warming, move || decode_vectors(&ids, fetched, whole_file))
         };
-        let remote = ids.iter().filter(|(block, _)| copy_of(block.footer()).is_none());
-        let mut fetched = self.read_store(&remote.map(extent).collect_vec()).await?.into_iter();
-        let mut decode = move |id: &VectorId| {
-            let (block, column) = id;
-            let bytes = match copy_of(block.footer()) {
-                Some(whole) => {
-                    let clamp = |offset: u64| whole.len().min(offset as usize);
-                    let range = extent(id).bytes;
-                    whole.slice(clamp(range.start)..clamp(range.end))
-                }
-                None => fetched.next().expect("there is one result for each request"),
-            };
-            let vector = block.footer().layout.decode(block.block, *column, bytes);
-            Ok(CacheEntry::Vector(Arc::new(vector.map_err(|error| error.context(block.part.id))?)))
-        };
-        let is_background = self.priority == ReadPriority::Warming;
-        self.reader.compute(is_background, move || ids.iter().map(&mut decode).collect()).await
+        self.read_files(&parts, &extents, self.read_store(&extents), decode).await
     }
 
     pub(super) async fn read_store(&self, extents: &[Extent]) -> Result<Vec<Bytes>> {

@@ -6,6 +6,7 @@ use silt_formats::Record;
 use silt_part::Vector;
 use silt_store::Cached;
 
+use super::copies::ReadCopy;
 use super::entry::{CacheEntry, StoredFooter};
 use super::holders::PickRows;
 use super::peers::Borrow;
@@ -25,6 +26,7 @@ fn cache_entries() {
     Record::sent("cache")
         .request::<Borrow>()
         .request::<PickRows>()
+        .request::<ReadCopy>()
         .postcard::<StoredFooter>("footer")
         .postcard::<StoredTombstones>("masks")
         .sample("vector", vector.clone(), vector, round_trip)

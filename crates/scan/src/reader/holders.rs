@@ -42,6 +42,7 @@ impl TableReader {
         find_holder: impl Fn(&Part, u32) -> Option<Arc<Member>> + Send + Sync + 'static,
     ) {
         assert!(self.0.find_holder.set(Box::new(find_holder)).is_ok(), "a reader serves one node");
+        self.serve_copies(routes);
         routes.on(self, |reader, PickRows { vectors, rows }| async move {
             let pick = |key| match reader.0.cache.get(key)? {
                 CacheEntry::Vector(vector) if rows.iter().all(|&row| (row as usize) < vector.len()) => {

@@ -15,7 +15,8 @@
 //!    those fetches, and [`tombstones`] turns the tombstones into masks of live rows.
 //!
 //! A look-up reads only its own rows ([`picking`]): from the cache, from the node that holds their block ([`holders`]),
-//! or from single [`pages`] in the store. Rollups read the rows that have died by [`gathering`] them.
+//! or from single [`pages`] of a file. Small reads of a file ask for its [copy](copies) on a node's disk before the store.
+//! Rollups read the rows that have died by [`gathering`] them.
 //!
 //! Three more steer the cache: [`cached_parts`] evicts retired parts, [`probation`] evicts blocks that only one look-up
 //! has read, and [`usage`] records which columns this node has just scanned. For cache warming, [`recorder`] adds to the
@@ -23,6 +24,7 @@
 
 mod cached_parts;
 mod context;
+mod copies;
 mod entry;
 #[cfg(test)]
 mod formats;
@@ -43,18 +45,20 @@ mod tails;
 mod tombstones;
 mod usage;
 
+use std::collections::HashSet;
 use std::convert::Infallible;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use silt_core::catalog::{Catalog, Table};
-use silt_core::{ColumnId, Epoch, Lsn, PartId, Result, TableId};
+use silt_core::{ColumnId, Epoch, Lsn, PartId, Result, TableId, TabletId};
 use silt_delta::DeltaClient;
 use silt_host::memory::ElasticCache;
 use silt_host::{Cores, Host, Random, Rpc};
 use silt_log::{LogClient, Snapshot};
-use silt_store::{CacheSettings, Store};
+use silt_store::{CacheSettings, ObjectCopies, Store};
 use tokio::sync::{Semaphore, watch};
 
 use self::cached_parts::CachedParts;
@@ -100,6 +104,8 @@ struct ReaderState {
     random: Random,
     cache: PartCache,
     cache_bytes: u64,
+    copies: Option<ObjectCopies>,
+    copied_tablets: Mutex<HashSet<TabletId>>,
     in_flight: InFlight,
     prefixes: Arc<Prefixes>,
     listings: PartListings,
@@ -126,6 +132,8 @@ impl TableReader {
         size: CacheSettings,
     ) -> Self {
         let cache = PartCache::open(folder, size).await;
+        let copies = (size.copy_bytes > 0).then(|| ObjectCopies::open(&folder.join("copies"), size.copy_bytes));
+        let copies = copies.and_then(|it| it.inspect_err(|error| tracing::warn!(%error, "keeping no copies")).ok());
         let latest = log.watch();
         let epoch = latest.borrow().epoch;
         Self(Arc::new(ReaderState {
@@ -140,6 +148,8 @@ impl TableReader {
             prefixes: Prefixes::new(cache.clone()),
             cache,
             cache_bytes: size.memory_bytes + size.disk_bytes,
+            copies,
+            copied_tablets: Mutex::default(),
             in_flight: InFlight::new(size.in_flight_bytes),
             listings: PartListings::new(),
             cached_parts: CachedParts::default(),
@@ -206,7 +216,11 @@ impl TableReader {
 
     /// A context for loading a share, whose requests to the object store are also [paced](Store::paced).
     pub(crate) fn paced_context(&self, at: Lsn) -> ReadContext {
-        ReadContext { store: self.0.store.paced(), ..self.prefetch_context(at) }
+        ReadContext { store: self.paced_store(), ..self.prefetch_context(at) }
+    }
+
+    pub(crate) fn paced_store(&self) -> Store {
+        self.0.store.paced()
     }
 
     /// Whether this node has read the part, and has not yet found it retired.

@@ -1,11 +1,12 @@
 //! Reading a few rows of a file without reading their whole block.
 //!
 //! The block's page directory comes from a delta node, and says which page of each column has a row. Each column is then
-//! taken from the first of these that has it: this node's cache, the cache of the block's [holder](super::holders), and
-//! the store. All the pages that the store must supply are asked for at once, so there is at most one wait for it.
+//! taken from the first of these that has it: this node's cache, the cache of the block's [holder](super::holders), the
+//! file's [copy](super::copies), and the store. All the pages that the store must supply are asked for at once, so there is at most one wait for it.
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use itertools::Itertools;
 use silt_core::{Column, ColumnId, Error, Extent, PartId, Result};
 use silt_delta::{Fetched, Want};
@@ -125,6 +126,7 @@ impl ReadContext {
         if pages.is_empty() {
             return Ok(Vec::new());
         }
+        self.reader.record_lookup(wanted.table);
         let keys = pages.iter().map(|page| page.key).collect_vec();
         let stored_bytes: u64 =
             pages.iter().flat_map(|page| page.extents(&wanted.part)).map(|it| it.size_bytes()).sum();
@@ -148,15 +150,18 @@ impl ReadContext {
         pages: Vec<WantedPage>,
     ) -> Result<Vec<CacheEntry>> {
         let extents = pages.iter().flat_map(|page| page.extents(part)).collect_vec();
-        let fetched = self.await_store(&extents, self.store.get_extents_with_gaps(&extents, GAP_BYTES)).await?;
-        let decode = move || {
-            let decoded = pages.iter().zip_eq(fetched.iter().tuples()).map(|(page, (dictionary, bytes))| {
-                let column = directory.column(page.column).expect("the page was found there");
-                Ok(CacheEntry::Vector(Arc::new(column.decode(&page.location, dictionary, bytes)?)))
-            });
-            decoded.collect()
+        let from_store = self.await_store(&extents, self.store.get_extents_with_gaps(&extents, GAP_BYTES));
+        let decode = |fetched: Vec<Bytes>| {
+            let (pages, directory) = (pages.clone(), directory.clone());
+            self.reader.compute(false, move || {
+                let decoded = pages.iter().zip_eq(fetched.iter().tuples()).map(|(page, (dictionary, bytes))| {
+                    let column = directory.column(page.column).expect("the page was found there");
+                    Ok(CacheEntry::Vector(Arc::new(column.decode(&page.location, dictionary, bytes)?)))
+                });
+                decoded.collect()
+            })
         };
-        self.reader.0.cores.foreground(decode).await
+        self.read_files(&vec![part; extents.len()], &extents, from_store, decode).await
     }
 }
 

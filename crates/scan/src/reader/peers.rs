@@ -210,6 +210,11 @@ impl ReadContext {
         find.map_or(Vec::new(), |find| find(part, block))
     }
 
+    /// The same for a file's footer or vectors. If it is small and has a copy, that is as quick, and surer to be there.
+    pub(super) fn lenders_of_file(&self, part: &Part, block: u32) -> Vec<Arc<Member>> {
+        if self.expects_whole_copy(part) { Vec::new() } else { self.lenders(part, block) }
+    }
+
     /// Returns an entry for each key. They come from `read`, unless the peers have them all and answer sooner. Each key has
     /// its own list of [lenders](Self::lenders).
     pub(super) async fn read_or_borrow(

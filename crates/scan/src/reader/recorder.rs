@@ -39,6 +39,14 @@ impl TableReader {
         self.0.recorder.has_recorded.notify_one();
     }
 
+    /// Look-ups are recorded only for the sake of the [copies](super::copies).
+    pub(super) fn record_lookup(&self, table: TableId) {
+        if self.copies().is_some() {
+            self.0.recorder.unpublished.lock().record_lookups(table, SCAN_HEAT);
+            self.0.recorder.has_recorded.notify_one();
+        }
+    }
+
     /// Whether some node of the cluster has run a query in the last minute or two.
     pub fn has_cluster_been_queried(&self) -> bool {
         self.heat_still_for() < 3 * USUAL_INTERVAL
@@ -70,12 +78,15 @@ impl TableReader {
     }
 }
 
-/// Whether `recorded` has a range or a column that, as far as the catalog knows, has not been scanned more than once.
+/// Whether `recorded` has a range or a column that, as far as the catalog knows, has not been scanned more than once,
+/// or look-ups of a table that has had few.
 fn is_news(recorded: &HeatMap, known: &HeatMap) -> bool {
     recorded.tables.iter().any(|(table, heat)| {
-        heat.ranges.iter().any(|(range, heat)| {
-            let Some(known) = known.tables.get(table).and_then(|known| known.of(range)) else { return true };
-            known.rows <= SCAN_HEAT || heat.columns.keys().any(|it| known.columns.get(it) <= Some(&SCAN_HEAT))
-        })
+        let has_new_lookups = heat.lookups > 0 && !known.tables.get(table).is_some_and(|it| it.has_many_lookups());
+        has_new_lookups
+            || heat.ranges.iter().any(|(range, heat)| {
+                let Some(known) = known.tables.get(table).and_then(|known| known.of(range)) else { return true };
+                known.rows <= SCAN_HEAT || heat.columns.keys().any(|it| known.columns.get(it) <= Some(&SCAN_HEAT))
+            })
     })
 }

@@ -18,7 +18,7 @@ use crate::reader::{BlockId, newest_value};
 const RAREST_SCANS: u64 = 1000;
 /// Every node loads the whole of a small table and follows its changes, so only the hottest few are worth that, and only
 /// if they are not rare beside the big ones.
-const MAX_SMALL_TABLES: usize = 16;
+pub(super) const MAX_SMALL_TABLES: usize = 16;
 
 pub(super) struct HotTable {
     pub table: Arc<Table>,
@@ -124,7 +124,7 @@ impl HotTable {
     }
 }
 
-fn is_big(catalog: &Catalog, table: &Table) -> bool {
+pub(super) fn is_big(catalog: &Catalog, table: &Table) -> bool {
     let files = catalog.tablets_of(table).flat_map(|tablet| tablet.files.values());
     files.map(|file| u64::from(file.rows)).sum::<u64>() > SMALL_TABLE_ROWS
 }

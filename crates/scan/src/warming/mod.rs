@@ -4,10 +4,12 @@
 //! A node's *share* is the blocks that are [hot](hot), and of which it is one of the [`Holders`]. The [`Loader`]
 //! [plans](plan) which of them are missing, and fetches those from [two sources](sources). It keeps no list of what it
 //! has done: each pass compares the share with the cache. So a pass can be dropped at any time, and the next resumes it.
+//! The [`copier`] keeps whole files on disk, for reads that heat cannot foresee.
 //!
 //! No answer depends on warming. It only puts entries into the cache, under the keys that a query would give them, and a
 //! query still reads exactly the parts of its own snapshot.
 
+mod copier;
 mod hot;
 mod plan;
 mod sources;
@@ -47,6 +49,8 @@ silt_core::settings! {
         pub peer_lanes: usize = 3,
         /// How fast a node sends its cache to nodes that are loading. Keep it well below what its network can carry.
         pub max_lent_bytes_per_second: u64 = 40 * MIB,
+        /// How fast a node copies whole files from the object store to its disk, for look-ups and small tables.
+        pub max_copied_bytes_per_second: u64 = 256 * MIB,
         /// While the cluster has queries, a node fetches the new rows and tombstones of its share this often, even if it
         /// has no queries itself. It follows small tables, and looks for missing blocks of files, a fifth as often.
         pub top_up_interval: Duration = Duration::from_secs(2),

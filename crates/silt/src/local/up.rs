@@ -55,7 +55,7 @@ pub struct Up {
     /// How much a delta node may hold before writes are slowed, then refused; like 128MB or 2GiB [default: 8GiB]
     #[arg(long, env = "SILT_DELTA_BUDGET", value_name = "SIZE", value_parser = parse_size)]
     delta_budget: Option<u64>,
-    /// Each query node's cache, memory and disk together [default: twice the cache's share of --query-memory]
+    /// Each query node's cache, memory and disk together [default: five times the cache's share of --query-memory]
     #[arg(long, env = "SILT_CACHE_SIZE", value_name = "SIZE", value_parser = parse_size)]
     cache_size: Option<u64>,
     /// The most memory that each query node may have resident; at least 1GiB [default: they share 3/8 of the machine]

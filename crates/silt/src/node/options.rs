@@ -51,7 +51,7 @@ pub struct NodeOptions {
     /// How much a delta node may hold before writes are slowed, then refused [default: 8GiB]
     #[arg(long, env = "SILT_DELTA_BUDGET", value_name = "SIZE", value_parser = parse_size)]
     delta_budget: Option<u64>,
-    /// A query node's cache, memory and disk together [default: twice the cache's share of --memory]
+    /// A query node's cache, memory and disk together [default: five times the cache's share of --memory]
     #[arg(long, env = "SILT_CACHE_SIZE", value_name = "SIZE", value_parser = parse_size)]
     cache_size: Option<u64>,
     /// The most memory that the process may have resident; at least 1GiB [default: 15/16 of the machine or container]

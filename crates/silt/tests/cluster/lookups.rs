@@ -15,13 +15,13 @@ const COLUMNS: &str = "k::bigint AS k, (k * 2654435761 % 1000003)::int AS a, \
     k::double precision / 7 AS f, (k * 37 % 100003)::numeric(20, 2) AS g, k % 2 = 0 AS h";
 
 /// A cluster with one table, in one large file that no query node has read.
-async fn with_a_folded_table() -> (Cluster, Client) {
+async fn with_a_folded_table(top_ups: &str) -> (Cluster, Client) {
     let cluster = Cluster::with(&[
         "--store=emulator",
         "--calm",
         "--query-nodes=3",
         "--set=fold.max_tablets=1",
-        NO_TOP_UPS,
+        top_ups,
         NO_RENEWALS,
     ])
     .await;
@@ -51,7 +51,7 @@ async fn look_up(client: &Client, keys: &[i64]) {
 
 #[tokio::test]
 async fn a_cold_lookup_waits_for_the_store_once_and_reads_little() {
-    let (cluster, client) = with_a_folded_table().await;
+    let (cluster, client) = with_a_folded_table(NO_TOP_UPS).await;
     for key in [5, 70_000, ROWS - 1] {
         let before = reads(&cluster).await;
         look_up(&client, &[key]).await;
@@ -127,4 +127,78 @@ async fn a_lookup_takes_scanned_columns_from_the_holder_of_its_block() {
         (was_lent && metric("silt_scan_store_bytes_total").await == read_bytes).then_some(())
     })
     .await;
+}
+
+const QUICK_TOP_UPS: &str = "--set=engine.warming.top_up_interval=400ms";
+
+async fn sum_of(cluster: &Cluster, metric: &str) -> f64 {
+    let mut sum = 0.0;
+    for node in ["query-1", "query-2", "query-3"] {
+        sum += cluster.metric(node, metric).await;
+    }
+    sum
+}
+
+/// Waits until the query nodes have one copy of each file between them, and nothing else.
+async fn wait_for_copies(cluster: &Cluster, client: &Client) {
+    eventually("every file to be copied", async || {
+        let stored = rows(client, "SELECT sum(size_bytes) FROM silt.files").await;
+        (stored == [sum_of(cluster, "silt_cache_copy_bytes").await.to_string()]).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn lookups_come_to_do_without_the_store_and_survive_damaged_copies() {
+    let (cluster, client) = with_a_folded_table(QUICK_TOP_UPS).await;
+    for key in [1, 20_000, 40_000, 60_000] {
+        look_up(&client, &[key]).await;
+    }
+    wait_for_copies(&cluster, &client).await;
+    let more = format!("INSERT INTO t SELECT {COLUMNS} FROM generate_series({ROWS}, {ROWS}::bigint + 30000) k");
+    rows(&client, &more).await;
+    rows(&client, "CHECKPOINT").await;
+    wait_for_copies(&cluster, &client).await;
+
+    cluster.faults(r#"{"outage": true}"#).await;
+    for node in 0..3 {
+        look_up(&cluster.client(node).await, &[70_000, ROWS + 5]).await;
+    }
+    assert!(sum_of(&cluster, "silt_scan_copy_reads_total").await >= 6.0);
+    cluster.faults(r#"{"outage": false}"#).await;
+
+    let mut damaged = 0;
+    for node in 1..=3 {
+        for copy in std::fs::read_dir(cluster.dir.join(format!("query-{node}/cache/copies"))).unwrap() {
+            let copy = copy.unwrap();
+            std::fs::write(copy.path(), vec![7; copy.metadata().unwrap().len() as usize]).unwrap();
+            damaged += 1;
+        }
+    }
+    assert!(damaged > 0);
+    for node in 0..3 {
+        look_up(&cluster.client(node).await, &[150_000]).await;
+    }
+}
+
+#[tokio::test]
+async fn once_many_small_tables_are_read_the_first_scan_of_another_needs_no_store() {
+    let cluster = Cluster::with(&["--store=emulator", "--calm", "--query-nodes=3", QUICK_TOP_UPS]).await;
+    let client = cluster.client(0).await;
+    for table in 0..30 {
+        rows(&client, &format!("CREATE TABLE t{table} (k INT PRIMARY KEY, v INT)")).await;
+        rows(&client, &format!("INSERT INTO t{table} SELECT k, {table} FROM generate_series(1, 100) k")).await;
+    }
+    rows(&client, "CHECKPOINT").await;
+    let scan = async |client: &Client, table: usize| {
+        assert_eq!(rows(client, &format!("SELECT sum(v) FROM t{table}")).await, [(100 * table).to_string()]);
+    };
+    for table in 0..20 {
+        scan(&client, table).await;
+    }
+    wait_for_copies(&cluster, &client).await;
+    cluster.faults(r#"{"outage": true}"#).await;
+    for table in 20..30 {
+        scan(&cluster.client(table % 3).await, table).await;
+    }
 }

@@ -223,3 +223,16 @@ async fn a_big_table_is_pruned_ranked_and_merged_as_the_plain_plan_would() {
     while_writing(&cluster, CHANGES_TO_SALES, compare_all).await;
     assert!(count("settled").await > 3.0 && count("unsettled").await > 0.0, "both outcomes were compared");
 }
+
+#[tokio::test]
+async fn a_join_by_a_small_tables_key_is_built_on_it_though_the_other_side_is_smaller() {
+    let cluster = Cluster::start().await;
+    let client = cluster.client(0).await;
+    run_all(&client, JOINED_TABLES).await;
+    for (tables, column) in [("trips JOIN dense", "tier"), ("dense JOIN trips", "size")] {
+        let before = cluster.metric("query-1", "silt_join_rows_laid_out_total").await;
+        let query = format!("SELECT {column}, sum(cents) FROM {tables} ON k = who WHERE id > 9 GROUP BY 1 ORDER BY 1");
+        compare(&client, "silt.fuse", &query).await;
+        assert_eq!(cluster.metric("query-1", "silt_join_rows_laid_out_total").await - before, 100_000.0, "{query}");
+    }
+}

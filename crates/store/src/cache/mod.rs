@@ -5,6 +5,7 @@
 //! Concurrent misses share one load, which is a [`Flight`]. So a query that is cancelled or stalled cannot hold up
 //! another.
 
+mod copies;
 mod spill;
 
 use std::collections::HashMap;
@@ -23,6 +24,7 @@ use silt_core::{Error, Result};
 use silt_host::memory::ElasticCache;
 use silt_host::{Flight, WeakFlight};
 
+pub use self::copies::ObjectCopies;
 use self::spill::Spill;
 
 /// A value larger than its shard is not kept, so a small cache has few shards.
@@ -51,8 +53,11 @@ silt_core::settings! {
         pub memory_bytes: u64 = GIB,
         // Zero only in this struct: a query node turns the disk on by default, with as much again as the cache has in
         // memory. It stays off if `--cache-size` fits in memory, which is used first. See journal/cache.md.
-        /// Local disk for the cache, which may be zero. A node gives it what `--cache-size` has beyond the memory.
+        /// Local disk for evicted values, which may be zero. A node derives it from `--memory` and `--cache-size`.
         pub disk_bytes: u64 = 0,
+        // Zero only in this struct, as above. See journal/copies-of-files.md.
+        /// Local disk for copies of whole files, which serve look-ups and small tables. A node derives it from `--memory` and `--cache-size`.
+        pub copy_bytes: u64 = 0,
         /// Memory for evicted values that wait to be written to the disk. A node lowers it to a fraction of `--memory`.
         pub disk_buffer_bytes: u64 = 256 * MIB,
         /// Memory for data on its way to the cache, and for what scans have read ahead. A node derives it from

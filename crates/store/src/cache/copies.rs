@@ -1,0 +1,200 @@
+//! Copies of whole objects on a node's local disk, for small reads that should not wait for the store.
+//!
+//! The caller says which objects to keep, and nothing is evicted behind its back. A copy has no checksum of its own,
+//! because every piece of a file has one: a reader that finds a piece damaged asks the store instead.
+//!
+//! Nothing here can fail a read or hold up the node. A copy that cannot be read is a miss, and the disk is called on
+//! threads that nothing else needs.
+#![allow(
+    clippy::disallowed_methods,
+    clippy::disallowed_types,
+    reason = "this is the real disk; a simulation keeps no copies"
+)]
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use foyer::Spawner;
+use futures::{Stream, TryStreamExt};
+use metrics::{counter, gauge};
+use parking_lot::Mutex;
+use silt_core::{Error, Extent, ObjectName, Result};
+use silt_host::disk::{DiskFile, spare_bytes};
+use tokio::sync::Semaphore;
+
+/// There are as many threads again for writes, so a read never queues behind one.
+const READ_THREADS: usize = 4;
+
+pub struct ObjectCopies {
+    folder: PathBuf,
+    max_bytes: u64,
+    copies: Mutex<BTreeMap<ObjectName, Arc<CopyFile>>>,
+    next_serial: AtomicU64,
+    threads: Spawner,
+    reads: Arc<Semaphore>,
+    writes: Arc<Semaphore>,
+}
+
+/// A file that is removed once it is neither kept, nor being written or read.
+struct CopyFile {
+    path: PathBuf,
+    size_bytes: u64,
+    threads: Spawner,
+}
+
+impl ObjectCopies {
+    /// Empties `folder`, and keeps up to `max_bytes` there.
+    pub fn open(folder: &Path, max_bytes: u64) -> Result<Self> {
+        if folder.exists() {
+            fs::remove_dir_all(folder)?;
+        }
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        Ok(Self {
+            folder: folder.to_owned(),
+            max_bytes,
+            copies: Mutex::default(),
+            next_serial: AtomicU64::new(0),
+            threads: runtime.max_blocking_threads(2 * READ_THREADS).thread_name("disk-cache").build()?.into(),
+            reads: Arc::new(Semaphore::new(READ_THREADS)),
+            writes: Arc::new(Semaphore::new(READ_THREADS)),
+        })
+    }
+
+    /// How much the copies may take just now. They leave as much of the disk free as they use, since others may need it more.
+    pub async fn capacity_bytes(&self) -> u64 {
+        let folder = self.folder.clone();
+        let spare = self.call_disk(&self.writes, move || {
+            fs::create_dir_all(&folder)?;
+            Ok(spare_bytes(File::open(&folder)?))
+        });
+        spare.await.map_or(0, |spare_bytes| self.max_bytes.min(spare_bytes.midpoint(self.used_bytes())))
+    }
+
+    fn used_bytes(&self) -> u64 {
+        self.copies.lock().values().map(|copy| copy.size_bytes).sum()
+    }
+
+    pub fn contains(&self, name: &ObjectName) -> bool {
+        self.copies.lock().contains_key(name)
+    }
+
+    pub fn retain(&self, keep: impl Fn(&ObjectName) -> bool) {
+        self.copies.lock().retain(|name, _| keep(name));
+        gauge!("silt_cache_copy_bytes").set(self.used_bytes() as f64);
+    }
+
+    /// Keeps an object of this size, whose bytes are `pieces`. It can be read once all of them have been written.
+    pub async fn insert(
+        &self,
+        name: ObjectName,
+        size_bytes: u64,
+        pieces: impl Stream<Item = Result<Bytes>>,
+    ) -> Result<()> {
+        let path = self.folder.join(self.next_serial.fetch_add(1, Ordering::Relaxed).to_string());
+        let copy = Arc::new(CopyFile { path, size_bytes, threads: self.threads.clone() });
+        let append = |offset: u64, piece: Bytes| {
+            let copy = copy.clone();
+            self.call_disk(&self.writes, move || copy.write_at(offset, &piece).map(|()| offset + piece.len() as u64))
+        };
+        assert_eq!(pieces.try_fold(0, append).await?, size_bytes, "the pieces are the whole object");
+        self.copies.lock().insert(name, copy);
+        counter!("silt_cache_copied_bytes_total").increment(size_bytes);
+        gauge!("silt_cache_copy_bytes").increment(size_bytes as f64);
+        Ok(())
+    }
+
+    /// The bytes of each extent, or `None` unless all of them are here. It waits for as long as the disk does.
+    pub async fn read(&self, extents: &[Extent]) -> Option<Vec<Bytes>> {
+        let find = |extent: &Extent| {
+            let copy = self.copies.lock().get(&extent.object)?.clone();
+            let length = extent.bytes.end.checked_sub(extent.bytes.start)?;
+            (extent.bytes.end <= copy.size_bytes).then_some((copy, extent.bytes.start, length as usize))
+        };
+        let found: Vec<_> = extents.iter().map(find).collect::<Option<_>>()?;
+        let read = move || {
+            let mut pieces = Vec::with_capacity(found.len());
+            for of_one_copy in found.chunk_by(|a, b| Arc::ptr_eq(&a.0, &b.0)) {
+                let file = File::open(&of_one_copy[0].0.path)?;
+                for &(_, offset, length) in of_one_copy {
+                    pieces.push(file.read_at(offset, length)?.into());
+                }
+            }
+            Ok(pieces)
+        };
+        let pieces = self.call_disk(&self.reads, read).await;
+        if let Err(error) = &pieces {
+            tracing::warn!(%error, "dropping the copy of an object");
+            self.retain(|name| extents.iter().all(|extent| extent.object != *name));
+        }
+        pieces.ok()
+    }
+
+    /// A call keeps its permit until it returns, even if nobody waits for it any more. So calls do not pile up on a hung disk.
+    async fn call_disk<T: Send + 'static>(
+        &self,
+        permits: &Arc<Semaphore>,
+        call: impl FnOnce() -> std::io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let permit = permits.clone().acquire_owned().await.map_err(Error::internal)?;
+        let outcome = self.threads.spawn_blocking(move || {
+            let _permit = permit;
+            call()
+        });
+        Ok(outcome.await.map_err(Error::internal)??)
+    }
+}
+
+impl CopyFile {
+    /// A copy need not survive a crash. But the log may share the disk, and its syncs would stall if the kernel wrote out
+    /// gigabytes at once. So each piece of a large object is synced.
+    fn write_at(&self, offset: u64, piece: &[u8]) -> std::io::Result<()> {
+        let file = File::options().write(true).create(offset == 0).truncate(false).open(&self.path)?;
+        file.spill_at(offset, piece)?;
+        if (piece.len() as u64) < self.size_bytes { file.sync() } else { Ok(()) }
+    }
+}
+
+impl Drop for CopyFile {
+    fn drop(&mut self) {
+        let path = std::mem::take(&mut self.path);
+        self.threads.spawn_blocking(move || fs::remove_file(path).ok());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+    use std::time::Duration;
+
+    use futures::stream;
+
+    use super::*;
+
+    fn extent(object: &str, bytes: Range<u64>) -> Extent {
+        Extent { object: object.into(), bytes }
+    }
+
+    #[tokio::test]
+    async fn only_whole_copies_are_read_and_nothing_else_stays_on_the_disk() {
+        let folder = tempfile::tempdir().unwrap();
+        let copies = ObjectCopies::open(folder.path(), 100).unwrap();
+        assert_eq!(copies.capacity_bytes().await, 100);
+        copies.insert("a".into(), 5, stream::iter([Ok("abc".into()), Ok("de".into())])).await.unwrap();
+        copies.insert("b".into(), 5, stream::iter([Ok("abc".into()), Err(Error::retry("away"))])).await.unwrap_err();
+        assert_eq!(copies.read(&[extent("a", 2..5), extent("a", 0..0)]).await.unwrap(), ["cde", ""]);
+        for absent in [extent("a", 2..6), extent("a", Range { start: 3, end: 2 }), extent("b", 0..1)] {
+            assert_eq!(copies.read(&[extent("a", 0..1), absent]).await, None);
+        }
+        copies.retain(|_| false);
+        let emptied = async {
+            while fs::read_dir(folder.path()).unwrap().count() > 0 {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), emptied).await.unwrap();
+    }
+}
