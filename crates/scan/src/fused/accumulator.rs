@@ -18,6 +18,8 @@ use silt_part::Vector;
 use silt_sql::functions::bitmaps::{BITMAP_BIT, bit_of};
 use silt_sql::types::NUMERIC;
 
+use super::block_totals::{Measure, Reduction};
+use super::chain::FilteredBlock;
 use super::formula::{Frame, FrameFormula};
 use super::occupancy::{Occupancy, RowBuckets};
 use super::plain_term::{PlainTerm, Scales};
@@ -120,6 +122,13 @@ impl AggregateOperation {
     }
 }
 
+/// What an accumulator takes from a block's totals, beside the counts.
+pub struct BlockNeeds<'a> {
+    pub measure: Option<Measure<'a>>,
+    /// The places that all the block's values show, if they are plain `NUMERIC`s.
+    pub places: u8,
+}
+
 pub struct ArrayAccumulator {
     kernel: Arc<AggregateKernel>,
     /// One total for each bucket. It is empty for `count`.
@@ -216,6 +225,42 @@ impl ArrayAccumulator {
             nulls.iter().for_each(|&row| own[buckets.of_row(row)] -= 1);
         }
         self.combine(&frame.pick(picks), &buckets.pick(picks), None);
+    }
+
+    /// What it needs of an admitted block's [totals](super::block_totals), or `None` if those cannot serve it. Its argument
+    /// must be of the scanned table's columns.
+    pub fn needs_of(&self, block: &FilteredBlock) -> Option<BlockNeeds<'_>> {
+        let reduction = match self.kernel.operation {
+            AggregateOperation::Count => return Some(BlockNeeds { measure: None, places: 0 }),
+            AggregateOperation::Sum | AggregateOperation::Average => Reduction::Sum,
+            AggregateOperation::Min => Reduction::Min,
+            AggregateOperation::Max => Reduction::Max,
+            AggregateOperation::Bits => return None,
+        };
+        let places = match &self.kernel.argument {
+            KernelArgument::Fixed(_) => 0,
+            KernelArgument::Plain(plain) => plain.shown_by_all(&block.vectors)?,
+        };
+        Some(BlockNeeds { measure: Some(Measure::new(reduction, &self.term, block)?), places })
+    }
+
+    /// Starts to keep counts of its own, because it is about to leave rows out.
+    pub fn count_apart(&mut self, before: &Occupancy) {
+        self.counts.get_or_insert_with(|| before.to_counts());
+    }
+
+    /// Takes some rows of one bucket at once, by the total of its measure if it has one.
+    #[inline]
+    pub fn add_total(&mut self, bucket: usize, rows: i64, total: Option<i64>, places: u8) {
+        if let Some(total) = total {
+            self.totals[bucket] = self.kernel.operation.combine(self.totals[bucket], total);
+        }
+        if let Some(counts) = &mut self.counts {
+            counts[bucket] += rows;
+        }
+        if let Some(scales) = &mut self.scales {
+            scales.note_places(bucket, places);
+        }
     }
 
     /// The totals that this accumulator would have had if it had taken the rows that `base` took. Both are

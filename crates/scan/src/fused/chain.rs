@@ -23,13 +23,14 @@ use itertools::Itertools;
 use metrics::counter;
 use silt_core::{Class, ColumnType};
 use silt_host::Flight;
+use silt_part::vector::Codes;
 use silt_part::{Vector, arrow_type};
 use silt_sql::error::{from_datafusion, to_datafusion};
 use silt_sql::plan_walk::Walk;
 
 use super::direct_join::Layout;
 use super::filter::CodeFilter;
-use super::formula::{Frame, FrameFormula, StoredColumn, substitute, truths};
+use super::formula::{Frame, FrameFormula, StoredColumn, integers, substitute, truths};
 use super::layouts::{KeepLayouts, LayoutCache};
 use super::mask::SelectionMask;
 use super::{Expr, Plan};
@@ -367,6 +368,12 @@ impl BlockFilter {
         &self.chain
     }
 
+    /// The key and the small table of each join.
+    fn joins(&self) -> impl Iterator<Item = (StoredColumn, &Layout)> {
+        let keys = self.chain.clauses().filter_map(|it| if let Clause::Join(key) = it { Some(key) } else { None });
+        keys.zip_eq(self.tables.iter().map(|table| &table.layout))
+    }
+
     /// For a [restated](Chain::restated) chain, with the same small tables.
     pub fn with_chain(&self, chain: Chain) -> Self {
         let tables = if chain.joins().next().is_some() { self.tables.clone() } else { Arc::new([]) };
@@ -423,6 +430,27 @@ impl FilteredBlock {
     pub fn passing(&self, predicate: &FrameFormula, code_filter: &CodeFilter) -> Option<SelectionMask> {
         let mut mask = self.mask.clone();
         code_filter.apply(predicate, &self.vectors, &mut mask).then_some(mask)
+    }
+
+    /// For each joined table, the codes of the block's keys and their [shift](Layout::shift_of). It is `None` unless
+    /// every join has one, and no filter is left to do.
+    pub fn direct_joins(&self) -> Option<Vec<(Codes, u32)>> {
+        let mut steps = self.block_filter.chain.steps.iter().zip(&self.is_left);
+        if steps.any(|(step, &is_left)| is_left && matches!(step, ChainStep::Filter { .. })) {
+            return None;
+        }
+        let direct = |(key, layout): (StoredColumn, &Layout)| {
+            let keys = Some(&self.vectors[key.vector]).filter(|_| key.table == 0)?;
+            Some((integers(keys).2.clone(), layout.shift_of(keys)?))
+        };
+        self.block_filter.joins().map(direct).collect()
+    }
+
+    /// Leaves exactly the rows that pass every step in the mask. The block must have [`Self::direct_joins`].
+    pub fn keep_matched(&mut self) {
+        for (key, layout) in self.block_filter.joins() {
+            layout.keep_matched(&self.vectors[key.vector], &mut self.mask);
+        }
     }
 
     /// A bit for each row of the first vector, set if it passes every step.

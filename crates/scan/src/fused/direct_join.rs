@@ -19,10 +19,12 @@ use datafusion::common::Result;
 use datafusion::execution::memory_pool::MemoryReservation;
 use hashbrown::HashMap;
 use itertools::Itertools;
-use silt_part::vector::Scattered;
+use silt_part::vector::{Code, Scattered};
 use silt_part::{Vector, with_codes};
 
+use super::filter::keep_within;
 use super::formula::{Frame, StoredColumn, code_at, integers, retain};
+use super::mask::SelectionMask;
 
 const NO_MATCH: u32 = u32::MAX;
 /// Rows are placed by key unless that would take more than this many places for each that was read.
@@ -159,6 +161,27 @@ impl Layout {
             Places::Hashed(index) => index.allocation_size(),
         };
         index_bytes + self.len() / 8 + self.vectors.iter().map(|vector| vector.size_bytes()).sum::<usize>()
+    }
+
+    /// What to add to the code of a key, modulo 2³², to get the place of its match. It is `None` if keys are hashed.
+    pub fn shift_of(&self, keys: &Vector) -> Option<u32> {
+        let Places::ByKey { least } = self.places else { return None };
+        Some(integers(keys).0.wrapping_sub(least) as u32)
+    }
+
+    /// Keeps the rows that have a match. The layout must have a [shift](Self::shift_of).
+    pub fn keep_matched(&self, keys: &Vector, mask: &mut SelectionMask) {
+        let Places::ByKey { least } = self.places else { unreachable!("it has a shift") };
+        keep_within(keys, &(least.into()..=i128::from(least) + self.len() as i128 - 1), mask);
+        if let Some(valid) = keys.nulls() {
+            mask.keep_valid(valid);
+        }
+        if !self.is_full {
+            let (min, _, offsets) = integers(keys);
+            // A row that is not wanted may be tested too, and its key may have no place.
+            let place = |code: u64| (min.wrapping_sub(least).wrapping_add_unsigned(code) as usize).min(self.len() - 1);
+            with_codes!(offsets, codes => mask.keep_each(codes, |code| self.filled.value(place(code.wide()))));
+        }
     }
 
     /// Gives each row of the frame its match, and drops those that have none.

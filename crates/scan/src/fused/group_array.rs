@@ -19,8 +19,10 @@ use datafusion::arrow::compute::take_arrays;
 use datafusion::common::Result;
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 use itertools::{Itertools, izip};
+use silt_part::vector::Codes;
 
 use super::accumulator::ArrayAccumulator;
+use super::block_totals::{BlockTotals, Digit, MAX_CELLS};
 use super::chain::FilteredBlock;
 use super::formula::{Frame, retain, truths};
 use super::group_key::GroupKey;
@@ -54,11 +56,32 @@ pub struct GroupArray {
     /// The memory of the last frame's rows and buckets.
     spare_rows: Vec<u32>,
     spare_buckets: Vec<u32>,
+    block_totals: BlockTotals,
 }
 
 enum CallAccumulator {
     Native(ArrayAccumulator),
     DataFusion(Box<dyn GroupsAccumulator>),
+}
+
+/// How a key's part of a bucket's number follows from a cell's digits.
+struct KeyInCells {
+    digit: usize,
+    /// The digit that is zero where the key is null, if it ever is.
+    validity: Option<usize>,
+    ordinals: Vec<u32>,
+    stride: u32,
+}
+
+/// What an aggregate call takes from a cell.
+struct CallInCells {
+    call: usize,
+    measure: Option<usize>,
+    /// The digit that is zero in the rows that it leaves out, if there are any.
+    filter: Option<usize>,
+    /// Whether those rows count all the same, as zeros.
+    is_zero_otherwise: bool,
+    places: u8,
 }
 
 impl GroupArray {
@@ -115,6 +138,7 @@ impl GroupArray {
             numbered: 0,
             spare_rows: Vec::new(),
             spare_buckets: Vec::new(),
+            block_totals: BlockTotals::default(),
         })
     }
 
@@ -139,6 +163,9 @@ impl GroupArray {
             _ => None,
         };
         let masks = grouping.calls.iter().zip(&self.columns).map(passing).collect_vec();
+        if self.add_by_cells(&mut block, &masks).is_some() {
+            return Ok(());
+        }
         while let Some(mut frame) = block.next_frame(FRAME_ROWS, &mut self.spare_rows)? {
             let buckets = self.buckets_of(&frame);
             let numbers = if self.numbers.is_empty() { Vec::new() } else { self.number(&buckets, frame.len()) };
@@ -177,6 +204,70 @@ impl GroupArray {
             }
         }
         Ok(())
+    }
+
+    /// Takes a whole block by its [totals](super::block_totals). Returns `None`, and has taken nothing, if that cannot be
+    /// done or would not pay. `masks` has the rows that pass each call's filter, if the codes could tell.
+    fn add_by_cells(&mut self, block: &mut FilteredBlock, masks: &[Option<SelectionMask>]) -> Option<()> {
+        let joins = BlockTotals::suits(block, 1).then(|| block.direct_joins())??;
+        let mut digits = Vec::new();
+        let keys = self.keys.iter().map(|(key, stride)| key_in_cells(key, *stride, block, &joins, &mut digits));
+        let keys: Vec<_> = keys.collect::<Option<_>>()?;
+
+        let (mut calls, mut measures) = (Vec::new(), Vec::new());
+        for (index, call) in self.grouping.calls.iter().enumerate().filter(|(index, _)| self.bases[*index].is_none()) {
+            let CallAccumulator::Native(accumulator) = &self.columns[index] else { return None };
+            let is_zero_otherwise = call.case.as_ref().is_some_and(|case| case.is_zero_otherwise);
+            let mut taken = if call.kernel_filter().is_some() { Some(masks[index].clone()?) } else { None };
+            for input in call.kernel_inputs() {
+                match block.vectors[input.vector].nulls() {
+                    _ if input.table != 0 => return None,
+                    Some(_) if is_zero_otherwise => return None,
+                    Some(valid) => taken.get_or_insert_with(|| block.mask.clone()).keep_valid(valid),
+                    None => {}
+                }
+            }
+            let needs = accumulator.needs_of(block)?;
+            let filter = match taken.filter(|taken| taken.count() < block.count()) {
+                Some(taken) => Some(push_mask(&mut digits, &taken, block)?),
+                None => None,
+            };
+            let measure = needs.measure.is_some().then_some(measures.len());
+            measures.extend(needs.measure);
+            calls.push(CallInCells { call: index, measure, filter, is_zero_otherwise, places: needs.places });
+        }
+
+        block.keep_matched();
+        self.block_totals.add_up(block, &digits, measures);
+        self.take_cells(&digits, &keys, &calls);
+        Some(())
+    }
+
+    fn take_cells(&mut self, digits: &[Digit], keys: &[KeyInCells], calls: &[CallInCells]) {
+        for call in calls.iter().filter(|call| call.filter.is_some() && !call.is_zero_otherwise) {
+            self.columns[call.call].as_native().count_apart(&self.occupancy);
+        }
+        let mut codes = vec![0; digits.len()];
+        for (cell, rows) in self.block_totals.occupied() {
+            let mut rest = cell as u32;
+            for (code, digit) in codes.iter_mut().zip(digits) {
+                *code = (rest % digit.radix as u32) as usize;
+                rest /= digit.radix as u32;
+            }
+            let is_set = |digit: Option<usize>| digit.is_none_or(|digit| codes[digit] == 1);
+            let valid_keys = keys.iter().filter(|key| is_set(key.validity));
+            let bucket: u32 = valid_keys.map(|key| key.ordinals[codes[key.digit]] * key.stride).sum();
+            for call in calls {
+                let accumulator = self.columns[call.call].as_native();
+                if is_set(call.filter) {
+                    let total = call.measure.map(|measure| self.block_totals.total(measure, cell));
+                    accumulator.add_total(bucket as usize, rows, total, call.places);
+                } else if call.is_zero_otherwise {
+                    accumulator.add_total(bucket as usize, rows, None, 0);
+                }
+            }
+            self.occupancy.add(&RowBuckets::All(bucket), rows as usize);
+        }
     }
 
     fn buckets_of(&mut self, frame: &Frame) -> RowBuckets {
@@ -241,6 +332,47 @@ impl GroupArray {
         let parts = columns.chain(self.keys().map(GroupKey::size_bytes));
         self.occupancy.size_bytes() + size_of_val(&self.numbers[..]) + parts.sum::<usize>()
     }
+}
+
+impl CallAccumulator {
+    fn as_native(&mut self) -> &mut ArrayAccumulator {
+        let Self::Native(accumulator) = self else { unreachable!("only native accumulators take cells") };
+        accumulator
+    }
+}
+
+/// Adds the digits that tell a key's ordinal. Returns `None` if it has none that are worth having.
+fn key_in_cells(
+    key: &GroupKey,
+    stride: u32,
+    block: &FilteredBlock,
+    joins: &[(Codes, u32)],
+    digits: &mut Vec<Digit>,
+) -> Option<KeyInCells> {
+    let vector = &block.vectors[key.column().vector];
+    let through = key.column().table.checked_sub(1).map(|join| joins[join].clone());
+    let validity = match vector.nulls() {
+        Some(_) if through.is_some() => return None,
+        Some(nulls) => {
+            let mut valid = block.mask.clone();
+            valid.keep_valid(nulls);
+            if valid.count() < block.count() { Some(push_mask(digits, &valid, block)?) } else { None }
+        }
+        None => None,
+    };
+    let (codes, ordinals) = key.codes_of(vector, MAX_CELLS)?;
+    let digit = push_digit(digits, Digit { codes, through, radix: ordinals.len() }, block)?;
+    Some(KeyInCells { digit, validity, ordinals, stride })
+}
+
+fn push_mask(digits: &mut Vec<Digit>, mask: &SelectionMask, block: &FilteredBlock) -> Option<usize> {
+    push_digit(digits, Digit { codes: mask.to_codes(), through: None, radix: 2 }, block)
+}
+
+/// Returns the digit's index, or `None` if it makes more cells than the block is worth.
+fn push_digit(digits: &mut Vec<Digit>, digit: Digit, block: &FilteredBlock) -> Option<usize> {
+    digits.push(digit);
+    BlockTotals::suits(block, digits.iter().map(|digit| digit.radix).product()).then(|| digits.len() - 1)
 }
 
 /// An array that takes no more rows. Its groups can be read in any order, each by its first bucket.

@@ -20,7 +20,7 @@ use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_expr::expressions::{CastExpr, Column, Literal};
 use hashbrown::HashMap;
 use silt_core::{ColumnType, Datum};
-use silt_part::vector::{Code, Values};
+use silt_part::vector::{Code, Codes, Values};
 use silt_part::{Vector, arrow_type, with_codes};
 use silt_sql::error::to_datafusion;
 use silt_sql::functions::bitmaps::{BITMAP_WORD, WORD_BITS};
@@ -226,6 +226,33 @@ impl GroupKey {
         }
     }
 
+    pub fn column(&self) -> StoredColumn {
+        self.source.column
+    }
+
+    /// Codes that tell the ordinals of an admitted vector's rows, but for its nulls, and the ordinal of each code. It is
+    /// `None` if there would be more than `most` codes, or if they would be slow to make.
+    pub fn codes_of(&self, vector: &Vector, most: usize) -> Option<(Codes, Vec<u32>)> {
+        match (&self.encoding, vector.values()) {
+            (KeyEncoding::Words { latest: Some((_, recoded)), .. }, Values::Dictionary { codes, .. }) => {
+                (recoded.len() <= most).then(|| (codes.clone(), recoded.clone()))
+            }
+            (&KeyEncoding::Ints { first }, &Values::Ints { min, ref offsets, .. }) => {
+                let (low, high) = self.source.span(vector).filter(|(low, high)| high.abs_diff(*low) < most as u64)?;
+                let codes = match self.source.step {
+                    step if step == 1 || low == high => offsets.clone(),
+                    step if self.is_in_order(vector) && high.abs_diff(low) <= u16::MAX.into() => {
+                        let code = |offset| min.wrapping_add_unsigned(offset).div_euclid(step).abs_diff(low) as u16;
+                        with_codes!(offsets, offsets => ascending_codes(offsets, code))
+                    }
+                    _ => return None,
+                };
+                Some((codes, (low..=high).map(|value| value.abs_diff(first) as u32 + 1).collect()))
+            }
+            _ => unreachable!("the block was admitted"),
+        }
+    }
+
     /// Returns a value of the column for each of these ordinals. No block may be admitted after this.
     pub fn values(&self, ordinals: Vec<u32>) -> Result<ArrayRef> {
         let KeyColumn { column, step } = self.source;
@@ -270,6 +297,16 @@ fn add(buckets: &mut [u32], stride: u32, vector: &Vector, rows: &[u32], ordinal:
             *bucket += stride * ordinal(row) * u32::from(nulls.is_valid(row as usize));
         }),
     }
+}
+
+/// The code of each offset, where those never fall.
+fn ascending_codes<C: Code>(offsets: &[C], code_of: impl Fn(u64) -> u16) -> Codes {
+    let mut codes = Vec::with_capacity(offsets.len());
+    while let rest @ [next, ..] = &offsets[codes.len()..] {
+        let code = code_of(next.wide());
+        codes.resize(codes.len() + rest.partition_point(|offset| code_of(offset.wide()) == code), code);
+    }
+    Codes::U16(codes.into())
 }
 
 /// Does the same as [`add`] for ascending ordinals. It finds each stretch of equal ones by binary search, so most of

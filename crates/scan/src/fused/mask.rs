@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use datafusion::arrow::buffer::{BooleanBuffer, NullBuffer};
 use silt_part::prefetch_ahead;
-use silt_part::vector::Code;
+use silt_part::vector::{Code, Codes};
 
-use super::simd::{bits_of, widest};
+use super::simd::{SET_BITS, bits_of, widest};
 
 const LINE_BYTES: usize = 64;
 
@@ -36,6 +36,21 @@ impl SelectionMask {
 
     pub fn count(&self) -> usize {
         self.count
+    }
+
+    /// Its bits. No rows may have been taken yet.
+    pub fn words(&self) -> &[u64] {
+        assert_eq!(self.taken, 0, "taking rows does not clear their bits");
+        &self.words
+    }
+
+    /// A code for each row, which is one if it is wanted and otherwise zero.
+    pub fn to_codes(&self) -> Codes {
+        const ONES: u64 = u64::MAX / 255;
+        // Each of the eight copies of the byte keeps one of its bits, which the addition carries to the top.
+        let spread = |byte: u8| (((u64::from(byte) * ONES) & 0x8040_2010_0804_0201) + 0x7f * ONES) >> 7 & ONES;
+        let codes = self.words.iter().map(|word| word.to_le_bytes().map(|byte| spread(byte).to_le_bytes()));
+        Codes::U8(Vec::from_iter(codes).into_flattened().into_flattened().into())
     }
 
     pub fn into_buffer(self, rows: usize) -> BooleanBuffer {
@@ -166,20 +181,6 @@ fn running_counts(word: u64) -> [u8; 8] {
     let fours = (twos & (ONES * 0x33)) + (twos >> 2 & (ONES * 0x33));
     ((fours + (fours >> 4)) & (ONES * 0x0f)).wrapping_mul(ONES).to_le_bytes()
 }
-
-/// For each byte, the numbers of its set bits.
-static SET_BITS: [[u32; 8]; 256] = {
-    let (mut table, mut index) = ([[0; 8]; 256], 0);
-    while index < 256 * 8 {
-        let byte = index / 8;
-        let bit = index % 8;
-        if byte >> bit & 1 == 1 {
-            table[byte][(byte & ((1_usize << bit) - 1)).count_ones() as usize] = bit as u32;
-        }
-        index += 1;
-    }
-    table
-};
 
 /// A byte for each row vectorises, where a bit would not.
 #[inline(always)]

@@ -12,6 +12,8 @@
 //! 4. [`group_key`] and [`group_array`] compute each row's bucket in an array of groups, without hashing.
 //! 5. [`term`], [`plain_term`] and [`accumulator`] compute the aggregates' arguments and add them to their buckets.
 //!
+//! Where a block has few groups, [`block_totals`] does the last four for many rows at a time.
+//!
 //! A step takes a block only if the block's codes and bounds allow it, and otherwise falls back to DataFusion's
 //! expressions, hash tables and accumulators. The answer is the same either way. Grouping keys and all but the simplest
 //! predicates are still evaluated by DataFusion, but on far fewer rows: a dictionary's words, or one row of each group.
@@ -21,6 +23,7 @@
 //! worker, and `SET silt.fuse = off` gives the plan that it is tested against.
 
 mod accumulator;
+mod block_totals;
 mod chain;
 mod direct_join;
 mod filter;

@@ -68,6 +68,7 @@ impl Occupancy {
         }
     }
 
+    #[inline]
     pub fn add(&mut self, buckets: &RowBuckets, rows: usize) {
         match (self, buckets) {
             (Self::Counts(counts), _) => buckets.count(rows, counts),

@@ -91,6 +91,15 @@ impl PlainTerm {
         matches!(vectors[column.vector].values(), Values::Numerics(numerics) if numerics.shown.is_none())
     }
 
+    /// The places that every row of a block shows, if they are sure to be the same. The block must have
+    /// [a term](Self::in_block), of its own columns.
+    pub fn shown_by_all(&self, vectors: &Arc<[Arc<Vector>]>) -> Option<u8> {
+        match self.shown(&Frame { vectors: vectors.clone(), rows: vec![Vec::new()] }) {
+            ShownPlaces::All(places) => Some(places),
+            ShownPlaces::Each(_) => None,
+        }
+    }
+
     /// The places that the frame's rows show. Its block must have [a term](Self::in_block).
     fn shown(&self, frame: &Frame) -> ShownPlaces {
         use ShownPlaces::{All, Each};
@@ -145,14 +154,16 @@ impl Scales {
         Self { held: 0, shown: vec![0; buckets] }
     }
 
+    pub fn note_places(&mut self, bucket: usize, places: u8) {
+        // This seldom holds, so the rows of a bucket do not wait for each other.
+        if self.shown[bucket] < places {
+            self.shown[bucket] = places;
+        }
+    }
+
     /// Notes the places of the rows that are being added.
     pub fn note(&mut self, term: &PlainTerm, frame: &Frame, buckets: &RowBuckets) {
-        let mut raise = |bucket: u32, places: u8| {
-            // This seldom holds, so the rows of a bucket do not wait for each other.
-            if self.shown[bucket as usize] < places {
-                self.shown[bucket as usize] = places;
-            }
-        };
+        let mut raise = |bucket: u32, places: u8| self.note_places(bucket as usize, places);
         match (buckets, term.shown(frame)) {
             _ if frame.len() == 0 => {}
             (&RowBuckets::All(bucket), ShownPlaces::All(places)) => raise(bucket, places),

@@ -1,8 +1,84 @@
-//! The two places where plain loops, compiled for any processor, were measured to be too slow.
+//! The places where plain loops, compiled for any processor, were measured to be too slow.
 //!
 //! Elsewhere a scan gathers and scatters, or waits for memory, and wider instructions do not help.
 
+use silt_part::vector::Code;
 pub use silt_part::widest;
+
+/// How many more places than rows [`pack`] needs.
+pub const PACKING_SLACK: usize = 72;
+
+/// Puts the low 32 bits of each code whose bit is set in `words` side by side, at the start of `out`.
+pub fn pack<C: Code>(codes: &[C], words: &[u64], out: &mut [u32]) {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx2") && is_x86_feature_detected!("popcnt") {
+        let whole = words.len().min(codes.len() / 64);
+        // SAFETY: the processor has just said that it has those.
+        let packed = unsafe { pack_by_eights(codes.as_chunks().0, words, out) };
+        return pack_singly(&codes[whole * 64..], &words[whole..], &mut out[packed..]);
+    }
+    pack_singly(codes, words, out);
+}
+
+fn pack_singly<C: Code>(codes: &[C], words: &[u64], out: &mut [u32]) {
+    let mut packed = 0;
+    for (&word, codes) in words.iter().zip(codes.chunks(64)) {
+        let mut left = word;
+        while left != 0 {
+            out[packed] = codes[left.trailing_zeros() as usize].wide() as u32;
+            packed += 1;
+            left &= left - 1;
+        }
+    }
+}
+
+/// Returns how many codes it has packed.
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx2,popcnt")]
+fn pack_by_eights<C: Code>(codes: &[[C; 64]], words: &[u64], out: &mut [u32]) -> usize {
+    use std::arch::x86_64::{_mm256_loadu_si256, _mm256_permutevar8x32_epi32, _mm256_storeu_si256};
+    let mut packed = 0;
+    for (&word, codes) in words.iter().zip(codes) {
+        for row in (0..64).step_by(64 / size_of::<C>()) {
+            silt_part::prefetch_ahead(codes, row);
+        }
+        if word == 0 {
+            continue;
+        }
+        let places = &mut out[packed..packed + PACKING_SLACK];
+        let mut next = 0;
+        for (byte, eight) in word.to_le_bytes().into_iter().zip(codes.as_chunks::<8>().0) {
+            let mut wide = [0; 8];
+            for (wide, code) in wide.iter_mut().zip(eight) {
+                *wide = code.wide() as u32;
+            }
+            let (order, places) = (&SET_BITS[usize::from(byte)], &mut places[next % 64..][..8]);
+            // SAFETY: each of the three has eight integers of 32 bits, and need not be aligned.
+            unsafe {
+                let [wide, order] =
+                    [_mm256_loadu_si256(wide.as_ptr().cast()), _mm256_loadu_si256(order.as_ptr().cast())];
+                _mm256_storeu_si256(places.as_mut_ptr().cast(), _mm256_permutevar8x32_epi32(wide, order));
+            }
+            next += byte.count_ones() as usize;
+        }
+        packed += next;
+    }
+    packed
+}
+
+/// For each byte, the numbers of its set bits.
+pub static SET_BITS: [[u32; 8]; 256] = {
+    let (mut table, mut index) = ([[0; 8]; 256], 0);
+    while index < 256 * 8 {
+        let byte = index / 8;
+        let bit = index % 8;
+        if byte >> bit & 1 == 1 {
+            table[byte][(byte & ((1_usize << bit) - 1)).count_ones() as usize] = bit as u32;
+        }
+        index += 1;
+    }
+    table
+};
 
 /// A bit for each byte, which must be all zeros or all ones.
 #[cfg(target_arch = "x86_64")]
@@ -28,6 +104,21 @@ pub fn bits_by_product(bytes: [u8; 16]) -> u16 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    proptest::proptest! {
+        #[test]
+        fn every_processor_packs_the_same_codes(rows: Vec<(u64, bool)>, repeats in 1..5_usize) {
+            let (codes, wanted): (Vec<_>, Vec<_>) = rows.repeat(repeats).into_iter().unzip();
+            let word = |bits: &[bool]| bits.iter().rev().fold(0, |word, &bit| word << 1 | u64::from(bit));
+            let words = Vec::from_iter(wanted.chunks(64).map(word));
+            let expected = Vec::from_iter(codes.iter().zip(&wanted).filter(|row| *row.1).map(|row| *row.0 as u32));
+            for pack in [pack, pack_singly] {
+                let mut out = vec![0; expected.len() + PACKING_SLACK];
+                pack(&codes, &words, &mut out);
+                proptest::prop_assert_eq!(&out[..expected.len()], &expected);
+            }
+        }
+    }
 
     #[test]
     fn every_processor_gathers_the_same_bits() {

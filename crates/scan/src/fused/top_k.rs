@@ -17,7 +17,7 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use futures::future::{ready, try_join};
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
-use silt_core::{Class, Datum};
+use silt_core::{Class, Datum, PartId};
 use silt_part::vector::Values;
 use silt_sql::error::to_datafusion;
 
@@ -68,8 +68,10 @@ impl TopK {
         let frames = started.map_ok(move |(by_partition, block_filter)| {
             let best_score =
                 |block: &PlannedBlock| (self.best_score(block, chain.scan().spec()).unwrap_or(i64::MAX), block.clone());
-            let mut best_scores =
-                by_partition[partition].iter().map(best_score).sorted_by_key(|(best_score, _)| Reverse(*best_score));
+            let mut best_scores = by_partition[partition]
+                .iter()
+                .map(best_score)
+                .sorted_by_key(|(best_score, block)| Reverse((*best_score, self.guess(block))));
             let threshold = self.threshold.clone();
             let blocks = stream::iter(ROUNDS).flat_map(move |blocks| {
                 let candidates =
@@ -92,6 +94,12 @@ impl TopK {
             Datum::Decimal(decimal) => Some(self.score(decimal.try_into().ok()?)),
             _ => None,
         }
+    }
+
+    /// Orders chunks, which have no zone maps here. Later rows tend to have higher values, such as times and ids.
+    fn guess(&self, block: &PlannedBlock) -> Option<i64> {
+        let PartId::Chunk(chunk) = block.id.part.id else { return None };
+        Some(self.score(chunk.serial as i64))
     }
 
     /// Whether a block that has been read may have a row that reaches the threshold. The threshold has probably risen
