@@ -18,6 +18,7 @@ pub mod joins;
 pub mod materialized;
 pub mod runtime;
 pub mod settings;
+pub mod shortcut;
 pub mod sorts;
 pub mod statement;
 pub mod windows;

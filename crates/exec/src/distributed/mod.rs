@@ -249,14 +249,14 @@ impl Distribution {
         QueryId(self.0.host.random.next_u64())
     }
 
-    /// Divides a plan that was [configured](Estimate::configure) for these workers among them. Returns `None` if all of
+    /// Divides a plan that was [sized](Estimate::parallelism) for these workers among them. Returns `None` if all of
     /// it has to run on this node after all.
     pub fn plan_attempt<'a>(
         &'a self,
         query: QueryId,
         plan: Arc<dyn ExecutionPlan>,
         workers: WorkerSet,
-        state: SessionState,
+        state: &'a (dyn Fn() -> SessionState + Sync),
         context: &'a Arc<TaskContext>,
         with_metrics: bool,
     ) -> BoxFuture<'a, Result<Option<Attempt>>> {
@@ -278,7 +278,7 @@ impl Distribution {
             {
                 return Ok(Some(Attempt::new(attempt, gathered, context.clone())));
             }
-            self.plan_stages(plan, &workers, attempt, state, context).await
+            Box::pin(self.plan_stages(plan, &workers, attempt, state(), context)).await
         })
     }
 

@@ -1,6 +1,6 @@
 //! Sets DataFusion up: its options, rules and functions, for each query and for each task of a distributed query.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use datafusion::config::ConfigOptions;
 use datafusion::execution::runtime_env::RuntimeEnv;
@@ -9,6 +9,7 @@ use datafusion::logical_expr::AggregateUDF;
 use datafusion::prelude::SessionConfig;
 use silt_core::access::RoleId;
 use silt_scan::fused::KeepLayouts;
+use silt_scan::leaf::Parallelism;
 use silt_sql::functions::lazy::LazyOperator;
 use silt_sql::functions::lists::{LISTS, Registered};
 use silt_sql::types::DateOrder;
@@ -74,10 +75,48 @@ pub fn context(config: SessionConfig, memory: Arc<RuntimeEnv>) -> Arc<TaskContex
     Arc::new(TaskContext::new(None, String::new(), config, scalar, higher_order, aggregate, window, memory))
 }
 
-pub fn set_settings(config: &mut SessionConfig, settings: &Arc<QuerySettings>) {
+fn set_settings(config: &mut SessionConfig, settings: &Arc<QuerySettings>) {
     config.set_extension(Arc::clone(settings));
     if config.batch_size() != settings.batch_rows {
         *config = config.clone().with_batch_size(settings.batch_rows.max(1));
+    }
+}
+
+/// One query's configuration, and DataFusion's session for it if it comes to need one.
+///
+/// Only planning does. A session takes longer to copy than a small query takes to run from the plan cache.
+pub struct QuerySession {
+    base: Arc<SessionState>,
+    config: SessionConfig,
+    state: OnceLock<Arc<SessionState>>,
+}
+
+impl QuerySession {
+    pub fn config(&self) -> &SessionConfig {
+        &self.config
+    }
+
+    pub fn state(&self) -> &SessionState {
+        self.state.get_or_init(|| {
+            let mut state = SessionState::clone(&self.base);
+            *state.config_mut() = self.config.clone();
+            state.mark_start_execution();
+            Arc::new(state)
+        })
+    }
+
+    /// A session in which DataFusion's planner chooses operators for this parallelism.
+    pub fn state_for(&self, parallelism: Parallelism) -> SessionState {
+        let mut state = self.state().clone();
+        parallelism.apply_to(state.config_mut());
+        state
+    }
+
+    /// The same query, with other settings.
+    pub fn with_settings(&self, settings: &Arc<QuerySettings>) -> Self {
+        let mut state = self.state().clone();
+        set_settings(state.config_mut(), settings);
+        Self { base: self.base.clone(), config: state.config().clone(), state: Arc::new(state).into() }
     }
 }
 
@@ -87,7 +126,7 @@ pub struct Sessions {
     planner: PlannerHooks,
     threads: usize,
     functions: Arc<SessionState>,
-    /// Each query takes a copy, so it has only the functions that optimiser rules look up: aggregates.
+    /// Each query that is planned takes a copy, so it has only the functions that optimiser rules look up: aggregates.
     base: Arc<SessionState>,
     memory: QueryMemory,
     ledger: Arc<CpuLedger>,
@@ -102,8 +141,15 @@ impl Sessions {
         Self { planner, threads, functions, base: Arc::new(base), memory, ledger }
     }
 
+    /// A session for a query that is sure to be planned.
     pub fn for_query(&self, settings: &Arc<QuerySettings>) -> SessionState {
         self.apply(SessionState::clone(&self.base), settings)
+    }
+
+    pub fn open(&self, settings: &Arc<QuerySettings>) -> QuerySession {
+        let mut config = self.base.config().clone();
+        self.configure(&mut config, settings);
+        QuerySession { base: self.base.clone(), config, state: OnceLock::new() }
     }
 
     pub fn functions(&self) -> &Arc<SessionState> {

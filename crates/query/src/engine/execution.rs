@@ -12,7 +12,7 @@ use std::time::Duration;
 use datafusion::arrow::array::{ArrayRef, RecordBatch, StringViewArray};
 use datafusion::common::DataFusionError;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
-use datafusion::execution::{SessionState, TaskContext};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::joins::{CrossJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
@@ -24,13 +24,14 @@ use silt_core::{Error, Result};
 use silt_exec::distributed::{self, Attempt, AttemptOutcome, Distribution, FailedAttempt, ResultRace};
 use silt_exec::explain::{self, Timings};
 use silt_exec::joins::{self, KeyScanner};
+use silt_exec::runtime::sessions::QuerySession;
 use silt_exec::runtime::{
     CpuAccount, DeliveryGate, QueryId, QueryProgress, batch_row_limit, execute_counted, sessions,
 };
 use silt_exec::settings::{Distribute, QuerySettings};
-use silt_exec::{sorts, windows};
+use silt_exec::{shortcut, sorts, windows};
 use silt_scan::fused::Reuse;
-use silt_scan::leaf::Estimate;
+use silt_scan::leaf::{Estimate, Parallelism};
 use silt_sql::error::from_datafusion;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
@@ -57,7 +58,7 @@ enum PlacedPlan {
 pub(super) struct Execution {
     engine: Engine,
     settings: Arc<QuerySettings>,
-    state: SessionState,
+    session: QuerySession,
     context: Arc<TaskContext>,
     cpu: CpuAccount,
     /// A query gets an id only when it is first distributed.
@@ -67,14 +68,15 @@ pub(super) struct Execution {
 }
 
 impl Execution {
-    pub(super) fn new(engine: Engine, state: SessionState) -> Self {
-        let settings: Arc<QuerySettings> = state.config().get_extension().expect("a query's session has its settings");
-        let context = sessions::context(state.config().clone(), engine.0.memory.for_query(settings.role));
+    pub(super) fn new(engine: Engine, session: QuerySession) -> Self {
+        let settings: Arc<QuerySettings> =
+            session.config().get_extension().expect("a query's session has its settings");
+        let context = sessions::context(session.config().clone(), engine.0.memory.for_query(settings.role));
         let cpu = CpuAccount::of(&context).expect("a query's session has its account");
         Self {
             engine,
             settings,
-            state,
+            session,
             context,
             cpu,
             id: Arc::default(),
@@ -91,13 +93,12 @@ impl Execution {
     /// The same query, with shorter batches.
     fn with_batch_rows(&self, batch_rows: usize) -> Self {
         let settings = Arc::new(QuerySettings { batch_rows, ..QuerySettings::clone(&self.settings) });
-        let mut state = self.state.clone();
-        sessions::set_settings(state.config_mut(), &settings);
-        let context = sessions::context(state.config().clone(), self.context.runtime_env());
+        let session = self.session.with_settings(&settings);
+        let context = sessions::context(session.config().clone(), self.context.runtime_env());
         Self {
             engine: self.engine.clone(),
             settings,
-            state,
+            session,
             context,
             cpu: self.cpu.clone(),
             id: self.id.clone(),
@@ -119,6 +120,13 @@ impl Execution {
     /// As [`Self::send_rows`], for a plan from the plan cache, which is already optimised.
     pub(super) async fn send_bound_rows(&self, bound: BoundPlan, batches: mpsc::Sender<RecordBatch>) -> Result<()> {
         metrics::counter!("silt_query_generic_plans_total").increment(1);
+        match shortcut::rows_of(&bound.plan).filter(|_| !self.is_forced()) {
+            Some(rows) => self.send_stream(|_| Ok(rows), batches, DeliveryGate::default()).await,
+            None => Box::pin(self.run_bound(bound, batches)).await,
+        }
+    }
+
+    async fn run_bound(&self, bound: BoundPlan, batches: mpsc::Sender<RecordBatch>) -> Result<()> {
         let bound = self.with_rollups(&bound.plan, Some(&bound)).await.and_then(|(_, bound)| bound).unwrap_or(bound);
         let changed = self.with_limited_inputs_run(&bound.plan).await?;
         // The cached operators are those of the plan as it was.
@@ -184,7 +192,7 @@ impl Execution {
         subqueries::materialize(&plan, self, &self.context).await?;
         let plan = subqueries::evaluate(plan, self, &self.subquery_values).await?;
         let evaluated = Instant::now();
-        let plan = crate::planner::optimise(plan, &self.state).map_err(from_optimiser)?;
+        let plan = crate::planner::optimise(plan, self.session.state()).map_err(from_optimiser)?;
         let optimising = evaluated.elapsed();
         let plan = self.narrow(plan).await?;
         timings.planning += optimising;
@@ -260,20 +268,21 @@ impl Execution {
         let workers =
             distribution.and_then(|distribution| distribution.choose_workers(&estimate, mode, self.settings.hedge));
 
-        let mut state = self.state.clone();
-        estimate.configure(state.config_mut(), workers.as_ref().map_or(1, |workers| workers.size()));
+        let mut parallelism =
+            estimate.parallelism(self.session.config(), workers.as_ref().map_or(1, |workers| workers.size()));
         if workers.as_ref().is_some_and(|workers| workers.may_gather()) && estimate.is_summed() {
             // One thread merges so few groups sooner than they could be repartitioned among several.
             // The exchange gains only with many groups, so it stays on for other queries, and `MergeExec` makes up for
             // a wrong guess. Its gain was not measured alone. See journal/spreading-a-query.md.
-            state.config_mut().options_mut().optimizer.repartition_aggregations = false;
+            parallelism.repartitions_groups = false;
         }
-        let physical = self.physical_plan(plan, bound, &state, &estimate).await.map_err(from_datafusion)?;
+        let physical = self.physical_plan(plan, bound, parallelism, &estimate).await.map_err(from_datafusion)?;
 
         let Some((distribution, workers)) = distribution.zip(workers) else { return Ok(PlacedPlan::Local(physical)) };
         let query = self.id(distribution);
+        let state = || self.session.state_for(parallelism);
         let attempt =
-            distribution.plan_attempt(query, physical.clone(), workers, state, &self.context, with_metrics).await?;
+            distribution.plan_attempt(query, physical.clone(), workers, &state, &self.context, with_metrics).await?;
         Ok(attempt.map_or(PlacedPlan::Local(physical), PlacedPlan::Distributed))
     }
 
@@ -282,16 +291,16 @@ impl Execution {
         &self,
         plan: &LogicalPlan,
         bound: Option<&BoundPlan>,
-        state: &SessionState,
+        parallelism: Parallelism,
         estimate: &Estimate,
     ) -> datafusion::common::Result<Arc<dyn ExecutionPlan>> {
         let cached = match bound {
-            Some(bound) => bound.operators(plan, state).await?,
+            Some(bound) => bound.operators(plan, &self.session, parallelism).await?,
             None => None,
         };
         let physical = match cached {
             Some(physical) => physical,
-            None => crate::planner::physical_plan(plan, state).await?,
+            None => crate::planner::physical_plan(plan, &Box::new(self.session.state_for(parallelism))).await?,
         };
         let mut physical = sorts::bound_memory(physical, self.settings.batch_rows)?;
         if self.settings.fuse {
@@ -438,25 +447,33 @@ impl Execution {
         delivery: DeliveryGate,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         let running = Arc::clone(&physical);
-        let context = Arc::clone(&self.context);
         let output = batches.clone();
-        let work = async move {
-            let mut stream =
-                execute_counted(&context, || execute_stream(running, context.clone())).map_err(from_datafusion)?;
-            while let Some(batch) = stream.try_next().await.map_err(from_datafusion)? {
-                if batch.num_rows() > 0 && (!delivery.try_begin() || batches.send(batch).await.is_err()) {
-                    break;
-                }
-            }
-            Ok(())
-        };
-        let work = self.watched(&output, work);
+        let work = self.send_stream(|context| execute_stream(running, context), batches, delivery);
         if rows_handled(&*physical) <= self.engine.0.settings.small_query_rows {
             work.await?;
         } else {
             self.engine.0.threads.run_large(&self.cpu, &output, work).await?;
         }
         Ok(physical)
+    }
+
+    /// Starts a stream on this node, and sends its rows to `batches`.
+    fn send_stream<S: FnOnce(Arc<TaskContext>) -> datafusion::common::Result<SendableRecordBatchStream>>(
+        &self,
+        start: S,
+        batches: mpsc::Sender<RecordBatch>,
+        delivery: DeliveryGate,
+    ) -> impl Future<Output = Result<()>> + use<S> {
+        let context = Arc::clone(&self.context);
+        self.watched(&batches.clone(), async move {
+            let mut stream = execute_counted(&context, || start(context.clone())).map_err(from_datafusion)?;
+            while let Some(batch) = stream.try_next().await.map_err(from_datafusion)? {
+                if batch.num_rows() > 0 && (!delivery.try_begin() || batches.send(batch).await.is_err()) {
+                    break;
+                }
+            }
+            Ok(())
+        })
     }
 }
 

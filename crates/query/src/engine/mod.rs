@@ -20,7 +20,6 @@ mod subtotals;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
-use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast;
 use futures::future::BoxFuture;
@@ -31,6 +30,7 @@ use silt_delta::DeltaClient;
 use silt_exec::activity::{Activity, ListQueries, RunningQuery};
 use silt_exec::distributed::{Distribution, Fleet};
 use silt_exec::explain::Timings;
+use silt_exec::runtime::sessions::QuerySession;
 use silt_exec::runtime::{ParseBudget, ParsePermit, QueryMemory, Sessions, Threads};
 use silt_exec::settings::{EngineSettings, PlanCacheMode, QuerySettings};
 use silt_host::Host;
@@ -167,15 +167,15 @@ impl Engine {
             let (engine, role) = (self.clone(), query.settings.role);
             RowStream::from_task(&self.0.threads, role, self.0.memory.new_account(), async move |output| {
                 let _registration = engine.0.activity.register(query.sql.text().cloned(), &query.settings);
-                let state = engine.0.sessions.for_query(&query.settings);
+                let session = engine.0.sessions.open(&query.settings);
                 let rights = Rights::of(&mut query, &engine.0.log).await?;
                 let text = cacheable_sql(&query).and_then(|sql| QueryText::of(sql, &query.parameters, &query.settings));
                 let cached = match engine.plan_of_text(text.as_ref(), &mut query, &rights).await? {
                     Some(bound) => Some(bound),
-                    None => engine.generic_plan(&mut query, &state, &rights).await?,
+                    None => engine.generic_plan(&mut query, &session, &rights).await?,
                 };
                 if let Some(bound) = cached {
-                    let execution = Execution::new(engine.clone(), state);
+                    let execution = Execution::new(engine.clone(), session);
                     output.watch(execution.context());
                     let rows = output.begin(bound.generic.columns.clone());
                     return execution.send_bound_rows(bound, rows).await;
@@ -184,7 +184,7 @@ impl Engine {
                 let (syntax, mut wanted, scope) =
                     engine.parse_and_take_snapshot(query.sql, query.scope, &query.settings, &mut timings).await?;
                 let (plan, columns, optimised) = {
-                    let relations = Relations::new(engine.sources(), &state, &query.settings, scope.as_ref());
+                    let relations = Relations::new(engine.sources(), session.state(), &query.settings, scope.as_ref());
                     let (plan, columns) = planner::plan(syntax, &query.parameters, &relations)?;
                     if let Some(scope) = &scope {
                         rights.check(&relations.named().reads, &scope.catalog)?;
@@ -197,7 +197,7 @@ impl Engine {
                     let optimised = text.and_then(|text| engine.optimise_and_keep(text, &plan, &columns, &relations));
                     (plan, columns, optimised)
                 };
-                let execution = Execution::new(engine.clone(), state).within(scope.as_ref(), wanted);
+                let execution = Execution::new(engine.clone(), session).within(scope.as_ref(), wanted);
                 output.watch(execution.context());
                 match wanted {
                     _ if let Some(plan) = optimised => execution.send_optimised_rows(plan, output.begin(columns)).await,
@@ -250,6 +250,9 @@ impl Engine {
         rights: &Rights,
     ) -> Result<Option<BoundPlan>> {
         let Some(plan) = text.and_then(|text| self.0.plan_cache.find_text(text)) else { return Ok(None) };
+        if let Some(bound) = plan.without_snapshot() {
+            return Ok(Some(bound));
+        }
         let scope = self.scope_of(&mut query.scope, &query.settings).await?;
         if !plan.holds_in(&scope.catalog, &query.settings) {
             return Ok(None);
@@ -296,7 +299,7 @@ impl Engine {
     async fn generic_plan(
         &self,
         query: &mut Query,
-        state: &SessionState,
+        session: &QuerySession,
         rights: &Rights,
     ) -> Result<Option<BoundPlan>> {
         let cache = &self.0.plan_cache;
@@ -314,7 +317,7 @@ impl Engine {
         let plan = match found {
             CacheLookup::Made(plan) if plan.holds_in(&scope.catalog, settings) => Some(plan),
             _ => {
-                let relations = Relations::new(self.sources(), state, settings, Some(scope));
+                let relations = Relations::new(self.sources(), session.state(), settings, Some(scope));
                 let made = GenericPlan::make(&shape, relations).map(Arc::new);
                 cache.keep(&shape, made.clone());
                 made

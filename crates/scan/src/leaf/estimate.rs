@@ -16,8 +16,9 @@ use silt_sql::error::from_datafusion;
 use silt_sql::functions::bitmaps::{BITMAP_WORD, WORD_BITS};
 use silt_sql::plan_walk::{Walk, WalkPlan};
 
+use super::parallelism::Parallelism;
 use super::spec::ScanSpec;
-use super::table::{SiltTable, WillBeDivided};
+use super::table::SiltTable;
 
 /// A partition is a task, and in most plans a hash table and a channel to every other. It should have this many rows.
 const PARTITION_ROWS: u64 = 1 << 19;
@@ -30,8 +31,6 @@ const MAX_PARTITION_ROWS: u64 = 1 << 23;
 const FEW_GROUPS: u64 = 1 << 14;
 /// Up to this many groups are kept in an array, if their keys allow.
 pub const ARRAY_GROUPS: u64 = 1 << 22;
-/// The build side of a join is collected whole, rather than shuffled with the other side, up to this size.
-const COLLECTED_BYTES: usize = 64 << 20;
 
 /// What parts of a plan add to the cost of a row, where a plain sum costs one.
 const JOIN_COST: u64 = 2;
@@ -143,29 +142,29 @@ impl Estimate {
         self.is_complete && !self.is_hashed && (1..=most_groups).contains(&self.groups) && big_tables <= 1
     }
 
-    /// Sizes the plan for running on this many nodes.
-    pub fn configure(&self, config: &mut SessionConfig, nodes: usize) {
+    /// Sizes the plan for running on this many nodes, in a session with this configuration.
+    pub fn parallelism(&self, config: &SessionConfig, nodes: usize) -> Parallelism {
         let rows: u64 = self.scans.iter().map(|scan| scan.rows_visited()).sum();
-        let options = config.options_mut();
-        options.optimizer.hash_join_single_partition_threshold = COLLECTED_BYTES;
+        let mut chosen = Parallelism::of(config);
         if self.is_complete {
             let for_all_rows = (rows / nodes as u64).div_ceil(self.plain_partition_rows());
             let for_costliest = (self.costliest_rows / nodes as u64).div_ceil(self.partition_rows());
             let worth_having = for_all_rows.max(for_costliest) as usize;
-            options.execution.target_partitions = worth_having.clamp(1, options.execution.target_partitions);
+            chosen.partitions = worth_having.clamp(1, chosen.partitions);
             // Scans divide their own rows evenly.
             // So dealing them out again would gain nothing. It stays on for a plan on one node whose estimate is not
             // complete, and needs turning on nowhere else. It was not measured, and no journal entry covers it.
-            options.optimizer.enable_round_robin_repartition = false;
+            chosen.repartitions_rows = false;
         }
         if nodes > 1 {
             // An operator over a single partition assumes that it sees every row, so it could not run on one node's
             // assignment.
-            options.execution.target_partitions = options.execution.target_partitions.max(2);
+            chosen.partitions = chosen.partitions.max(2);
             // Off for every spread plan, as above. No gain was measured, and no journal entry covers it.
-            options.optimizer.enable_round_robin_repartition = false;
-            config.set_extension(Arc::new(WillBeDivided));
+            chosen.repartitions_rows = false;
+            chosen.will_be_divided = true;
         }
+        chosen
     }
 }
 

@@ -23,6 +23,7 @@ use super::condition::{Condition, MAX_KEYS, ZoneMap};
 use super::edges;
 use super::exec::{ScanExec, arrow_schema_of};
 use super::key_filter::KeyFilter;
+use super::parallelism::Parallelism;
 use super::spec::{PartSlice, ScanSpec, SliceRows};
 use crate::reader::{LocatedKeys, ReadCounters, ReadSnapshot, TableReader};
 
@@ -32,9 +33,6 @@ const MIN_PARTITION_ROWS: u64 = 1 << 17;
 const LONG_VALUE_BYTES: usize = 16;
 /// The bounds of this many files tell whether a column's values are long.
 const SAMPLED_FILES: usize = 4;
-
-/// Its presence among a session's extensions says that scans may be divided among nodes.
-pub(super) struct WillBeDivided;
 
 #[derive(Clone, Debug)]
 pub struct SiltTable {
@@ -271,6 +269,16 @@ impl SiltTable {
         filters: &'a [Expr],
         _limit: Option<usize>,
     ) -> BoxFuture<'a, DataFusionResult<Arc<dyn ExecutionPlan>>> {
+        self.scan_with(Parallelism::of(session.config()), projection, filters)
+    }
+
+    /// Makes the operator that scans these columns, for a caller that has no session.
+    pub fn scan_with<'a>(
+        &'a self,
+        parallelism: Parallelism,
+        projection: Option<&'a Vec<usize>>,
+        filters: &'a [Expr],
+    ) -> BoxFuture<'a, DataFusionResult<Arc<dyn ExecutionPlan>>> {
         Box::pin(async move {
             let mut spec = ScanSpec::clone(&*self.prune(filters).await.map_err(to_datafusion)?);
             let columns = self.columns();
@@ -286,8 +294,8 @@ impl SiltTable {
                 spec.key_filters.push((index, keys.clone()));
             }
             let worth_having = spec.rows_visited().div_ceil(MIN_PARTITION_ROWS) as usize;
-            let fewest = if session.config().get_extension::<WillBeDivided>().is_some() { 2 } else { 1 };
-            spec.partitions = worth_having.min(session.config().target_partitions()).max(fewest);
+            let fewest = if parallelism.will_be_divided { 2 } else { 1 };
+            spec.partitions = worth_having.min(parallelism.partitions).max(fewest);
             Ok(Arc::new(ScanExec::new(self.reader.clone(), Arc::new(spec), None)) as _)
         })
     }

@@ -17,6 +17,7 @@ use silt_core::names::WrittenName;
 use silt_core::{RelationName, Schema, TableId};
 use silt_exec::materialized::Materialized;
 use silt_exec::settings::QuerySettings;
+use silt_exec::shortcut::constant_row;
 use silt_matching::SubtotalsTable;
 use silt_scan::leaf::SiltTable;
 use silt_scan::reader::{ReadSnapshot, TableReader};
@@ -47,6 +48,7 @@ pub(crate) struct GenericPlan {
     schemas: Vec<(TableId, Arc<Schema>)>,
     pub(super) layouts: Layouts,
     pub derived: DerivedPlans<Self>,
+    needs_snapshot: bool,
 }
 
 /// A generic plan, with one query's values and tables.
@@ -78,11 +80,11 @@ impl GenericPlan {
         columns: &[ResultColumn],
         relations: &Relations<'_>,
     ) -> Option<(LogicalPlan, Option<Self>)> {
-        if relations.catalog().is_none() || relations.depends_on_session() || depends_on_moment(plan).ok()? {
+        if relations.depends_on_session() || depends_on_moment(plan).ok()? {
             return None;
         }
         let plan = optimise(plan.clone(), relations.state).ok()?;
-        let is_reusable = is_reusable(&plan).ok()?;
+        let is_reusable = is_reusable(&plan).ok()? && (relations.catalog().is_some() || is_small_constant(&plan));
         let generic = is_reusable.then(|| Self::of_optimised(plan.clone(), columns.to_vec(), Vec::new(), relations));
         Some((plan, generic.flatten()))
     }
@@ -93,12 +95,12 @@ impl GenericPlan {
         types: Vec<DataType>,
         relations: &Relations<'_>,
     ) -> Option<Self> {
-        let catalog = relations.catalog()?;
+        let catalog = relations.catalog();
         let plan = rewrite(plan, |table| SiltTable::from_provider(table).map(StandIn::for_table), |_| None).ok()?;
 
-        let meaning = |name: &RelationName| Some((name.clone(), catalog.names.get(name)?.clone()));
+        let meaning = |name: &RelationName| Some((name.clone(), catalog?.names.get(name)?.clone()));
         let names: Vec<_> = relations.named().all.iter().map(meaning).collect::<Option<_>>()?;
-        let schemas = names.iter().filter_map(|(name, _)| catalog.table_named(name));
+        let schemas = names.iter().filter_map(|(name, _)| catalog?.table_named(name));
         let schemas = schemas.map(|table| (table.id, table.schema.clone())).collect();
         let named = relations.named();
         Some(Self {
@@ -110,6 +112,7 @@ impl GenericPlan {
             names,
             schemas,
             layouts: Layouts::default(),
+            needs_snapshot: catalog.is_some(),
             derived: DerivedPlans::new(),
         })
     }
@@ -133,9 +136,15 @@ impl GenericPlan {
                 names,
                 schemas,
                 layouts,
+                needs_snapshot: true,
                 derived: DerivedPlans::new(),
             })
         })
+    }
+
+    /// The plan as it stands, if it was made without a snapshot, and so is valid under any catalog.
+    pub fn without_snapshot(self: &Arc<Self>) -> Option<BoundPlan> {
+        (!self.needs_snapshot).then(|| BoundPlan { generic: self.clone(), values: Vec::new(), plan: self.plan.clone() })
     }
 
     /// Whether the plan is still valid for a session with these settings, under this catalog.
@@ -219,6 +228,11 @@ pub(super) fn rewrite(
         Ok(Transformed::yes(node.map_exprs(|root| root.transform_up(replace))?.data))
     });
     rewritten.data()
+}
+
+fn is_small_constant(plan: &LogicalPlan) -> bool {
+    const MAX_BYTES: usize = 64 << 10;
+    constant_row(plan).is_some_and(|row| row.get_array_memory_size() <= MAX_BYTES)
 }
 
 fn placeholder(expr: &Expr) -> Option<usize> {

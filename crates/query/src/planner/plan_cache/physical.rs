@@ -29,9 +29,10 @@ use datafusion::physical_plan::sorts::sort_preserving_merge::SortPreservingMerge
 use datafusion::physical_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
 use itertools::Itertools;
 use silt_core::TableId;
+use silt_exec::runtime::sessions::QuerySession;
 use silt_matching::{SubtotalsExec, SubtotalsTable};
 use silt_scan::known_order::KnownOrderExec;
-use silt_scan::leaf::ScanExec;
+use silt_scan::leaf::{Parallelism, ScanExec, SiltTable};
 use silt_sql::plan_walk::Walk;
 
 use super::logical::{BoundPlan, rewrite, table_of_scan};
@@ -45,26 +46,26 @@ const MOST_LAYOUTS: usize = 16;
 impl BoundPlan {
     /// Returns the physical plan for `plan` by copying a cached one, or `None` if DataFusion's planner has to be asked.
     /// `plan` is `self.plan`, except that its scans may have been given key filters since.
-    pub async fn operators(&self, plan: &LogicalPlan, state: &SessionState) -> Result<Option<Plan>> {
-        let Some(scans) = scans_of(plan, state).await? else { return Ok(None) };
+    pub async fn operators(
+        &self,
+        plan: &LogicalPlan,
+        session: &QuerySession,
+        parallelism: Parallelism,
+    ) -> Result<Option<Plan>> {
+        let Some(scans) = scans_of(plan, parallelism).await? else { return Ok(None) };
         let has_join = scans.len() + self.subtotals.len() > 1;
         let size = |scan: &Plan| {
             let spec = as_scan(scan).spec();
             (spec.partitions, spec.expected_rows.unwrap_or(spec.rows_visited()).checked_ilog(4).filter(|_| has_join))
         };
         let subtotals = self.subtotals.iter().map(|it| (1, it.row_count().checked_ilog(4).filter(|_| has_join)));
-        let (options, layouts) = (state.config_options(), &self.generic.layouts.0);
-        let sizes = Sizes {
-            partitions: options.execution.target_partitions,
-            repartitions_groups: options.optimizer.repartition_aggregations,
-            repartitions_rows: options.optimizer.enable_round_robin_repartition,
-            scans: scans.iter().map(size).chain(subtotals).collect(),
-        };
+        let layouts = &self.generic.layouts.0;
+        let sizes = Sizes { parallelism, scans: scans.iter().map(size).chain(subtotals).collect() };
         let known = layouts.lock().iter().find(|(known, _)| *known == sizes).map(|(_, layout)| layout.clone());
         let layout = match known {
             Some(layout) => layout,
             None => {
-                let layout = self.lay_out(&scans, state).await.ok();
+                let layout = Box::pin(self.lay_out(&scans, session.state_for(parallelism))).await.ok();
                 let mut layouts = layouts.lock();
                 let excess = (layouts.len() + 1).saturating_sub(MOST_LAYOUTS);
                 layouts.drain(..excess);
@@ -75,7 +76,7 @@ impl BoundPlan {
         layout.map(|layout| copy(&layout, &scans, Some(self))).transpose()
     }
 
-    async fn lay_out(&self, scans: &[Plan], state: &SessionState) -> Result<Plan> {
+    async fn lay_out(&self, scans: &[Plan], state: SessionState) -> Result<Plan> {
         let table = |stand_in: Arc<dyn TableProvider>| {
             if let Some(filled) = SubtotalsTable::in_place_of(&*stand_in, &self.subtotals) {
                 return Some(Arc::new(filled.clone()) as _);
@@ -89,14 +90,14 @@ impl BoundPlan {
             Some(ScalarUDF::from(Unknown { index, name: format!("${}", index + 1), ty, signature }).call(Vec::new()))
         };
         let plan = rewrite(self.generic.plan.clone(), table, unknown)?;
-        let layout = crate::planner::physical_plan(&plan, state).await?;
+        let layout = crate::planner::physical_plan(&plan, &state).await?;
         copy(&layout, &scans.iter().map(|scan| as_scan(scan).without_rows()).collect_vec(), None)
     }
 }
 
 /// Makes the plan's scans. Returns `None` if there are too many, if two read the same table, or if one reads no column, since
 /// DataFusion may answer such a scan from its count of rows.
-async fn scans_of(plan: &LogicalPlan, state: &SessionState) -> Result<Option<Vec<Plan>>> {
+async fn scans_of(plan: &LogicalPlan, parallelism: Parallelism) -> Result<Option<Vec<Plan>>> {
     let mut wanted = Vec::new();
     plan.apply(|node| {
         wanted.extend(if let LogicalPlan::TableScan(scan) = node { Some(scan) } else { None });
@@ -108,7 +109,9 @@ async fn scans_of(plan: &LogicalPlan, state: &SessionState) -> Result<Option<Vec
     }
     let mut scans = Vec::new();
     for scan in wanted {
-        scans.push(source_as_provider(&scan.source)?.scan(state, scan.projection.as_ref(), &scan.filters, None).await?);
+        let table = SiltTable::from_provider(source_as_provider(&scan.source)?);
+        let table = table.expect("a generic plan reads only tables of ours");
+        scans.push(table.scan_with(parallelism, scan.projection.as_ref(), &scan.filters).await?);
     }
     Ok(scans.iter().map(|scan| as_scan(scan).spec().table).all_unique().then_some(scans))
 }

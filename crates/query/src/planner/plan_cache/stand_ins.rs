@@ -7,7 +7,7 @@ use datafusion::logical_expr::{Expr, TableType};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use silt_core::TableId;
-use silt_scan::leaf::SiltTable;
+use silt_scan::leaf::{Parallelism, SiltTable};
 use std::sync::Arc;
 
 use crate::Plan;
@@ -20,9 +20,7 @@ pub(super) struct Layouts(pub Mutex<Vec<(Sizes, Option<Plan>)>>);
 /// Everything that the choice of physical operators depends on, besides the logical plan.
 #[derive(PartialEq)]
 pub(super) struct Sizes {
-    pub partitions: usize,
-    pub repartitions_groups: bool,
-    pub repartitions_rows: bool,
+    pub parallelism: Parallelism,
     /// The number of each scan's partitions and, if the plan has a join, the logarithm of its rows.
     pub scans: Vec<(usize, Option<u32>)>,
 }
