@@ -113,7 +113,7 @@ impl Execution {
 
     /// Optimises and runs a plan, and sends its rows to `batches`.
     pub(super) async fn send_rows(&self, plan: LogicalPlan, batches: mpsc::Sender<RecordBatch>) -> Result<()> {
-        let plan = self.optimise(plan, &mut Timings::default()).await?;
+        let plan = Box::pin(self.optimise(plan, &mut Timings::default())).await?;
         self.run(plan, batches).await
     }
 
@@ -121,9 +121,22 @@ impl Execution {
     pub(super) async fn send_bound_rows(&self, bound: BoundPlan, batches: mpsc::Sender<RecordBatch>) -> Result<()> {
         metrics::counter!("silt_query_generic_plans_total").increment(1);
         match shortcut::rows_of(&bound.plan).filter(|_| !self.is_forced()) {
-            Some(rows) => self.send_stream(|_| Ok(rows), batches, DeliveryGate::default()).await,
+            Some(rows) => {
+                bound.generic.note_shortcut();
+                self.send_shortcut(rows, batches).await
+            }
             None => Box::pin(self.run_bound(bound, batches)).await,
         }
+    }
+
+    /// Sends the rows of a [`shortcut`].
+    pub(super) fn send_shortcut(
+        &self,
+        rows: SendableRecordBatchStream,
+        batches: mpsc::Sender<RecordBatch>,
+    ) -> impl Future<Output = Result<()>> + use<> {
+        metrics::counter!("silt_query_shortcuts_total").increment(1);
+        self.send_stream(|_| Ok(rows), batches, DeliveryGate::default())
     }
 
     async fn run_bound(&self, bound: BoundPlan, batches: mpsc::Sender<RecordBatch>) -> Result<()> {
@@ -153,7 +166,7 @@ impl Execution {
         mut timings: Timings,
         to: mpsc::Sender<RecordBatch>,
     ) -> Result<()> {
-        let plan = self.optimise(plan, &mut timings).await?;
+        let plan = Box::pin(self.optimise(plan, &mut timings)).await?;
         let began = Instant::now();
         let physical = if options.analyze {
             let (batches, mut unwanted) = mpsc::channel(1);
@@ -363,7 +376,7 @@ impl Execution {
             };
             let place_again = || Box::pin(self.place(plan, bound, mode, with_metrics));
             attempts += 1;
-            match self.run_hedged(attempt, place_again, &batches, delivery).await {
+            match Box::pin(self.run_hedged(attempt, place_again, &batches, delivery)).await {
                 Ok(physical) => return Ok(physical),
                 Err(FailedAttempt::LostWorker(_)) if attempts < MAX_ATTEMPTS => {}
                 Err(FailedAttempt::Transient(_)) if attempts == 1 => {}
@@ -494,7 +507,7 @@ impl EdgeRunner for Execution {
     }
 
     fn state(&self) -> &datafusion::execution::SessionState {
-        &self.state
+        self.session.state()
     }
 }
 

@@ -9,9 +9,10 @@
 //! 4. [`subtotals`] answers its aggregates from rollups, where it can.
 //! 5. [`execution`] finds the key filters of its joins, chooses the nodes, and runs it.
 //!
-//! A query whose shape or whole text is in the plan cache starts at step 4.
+//! A query whose shape or whole text is in the plan cache starts at step 4. The simplest of those are answered [`in_place`].
 
 mod execution;
+mod in_place;
 mod rollups;
 mod row_stream;
 mod subqueries;
@@ -164,52 +165,58 @@ impl Engine {
     pub fn run(&self, mut query: Query) -> BoxFuture<'_, Result<RowStream>> {
         Box::pin(async move {
             let _permit = self.admit_query(&query).await?;
-            let (engine, role) = (self.clone(), query.settings.role);
-            RowStream::from_task(&self.0.threads, role, self.0.memory.new_account(), async move |output| {
-                let _registration = engine.0.activity.register(query.sql.text().cloned(), &query.settings);
-                let session = engine.0.sessions.open(&query.settings);
-                let rights = Rights::of(&mut query, &engine.0.log).await?;
-                let text = cacheable_sql(&query).and_then(|sql| QueryText::of(sql, &query.parameters, &query.settings));
-                let cached = match engine.plan_of_text(text.as_ref(), &mut query, &rights).await? {
-                    Some(bound) => Some(bound),
-                    None => engine.generic_plan(&mut query, &session, &rights).await?,
-                };
-                if let Some(bound) = cached {
-                    let execution = Execution::new(engine.clone(), session);
-                    output.watch(execution.context());
-                    let rows = output.begin(bound.generic.columns.clone());
-                    return execution.send_bound_rows(bound, rows).await;
-                }
-                let (began, mut timings) = (Instant::now(), Timings::default());
-                let (syntax, mut wanted, scope) =
-                    engine.parse_and_take_snapshot(query.sql, query.scope, &query.settings, &mut timings).await?;
-                let (plan, columns, optimised) = {
-                    let relations = Relations::new(engine.sources(), session.state(), &query.settings, scope.as_ref());
-                    let (plan, columns) = planner::plan(syntax, &query.parameters, &relations)?;
-                    if let Some(scope) = &scope {
-                        rights.check(&relations.named().reads, &scope.catalog)?;
-                        if let WantedResult::Plan(options) = &mut wanted {
-                            options.hides_details =
-                                !rights.sees_through_views(&relations.named().reads, &scope.catalog);
-                        }
-                    }
-                    let text = text.filter(|_| matches!(wanted, WantedResult::Rows));
-                    let optimised = text.and_then(|text| engine.optimise_and_keep(text, &plan, &columns, &relations));
-                    (plan, columns, optimised)
-                };
-                let execution = Execution::new(engine.clone(), session).within(scope.as_ref(), wanted);
-                output.watch(execution.context());
-                match wanted {
-                    _ if let Some(plan) = optimised => execution.send_optimised_rows(plan, output.begin(columns)).await,
-                    WantedResult::Rows => execution.send_rows(plan, output.begin(columns)).await,
-                    WantedResult::Plan(options) => {
-                        timings.planning = began.elapsed().saturating_sub(timings.snapshot);
-                        execution.send_plan(plan, options, timings, output.begin(plan_columns(options))).await
-                    }
-                }
-            })
-            .await
+            if let Some(rows) = self.run_in_place(&mut query).await? {
+                return Ok(rows);
+            }
+            Box::pin(self.spawn(query)).await
         })
+    }
+
+    async fn spawn(&self, mut query: Query) -> Result<RowStream> {
+        let (engine, role) = (self.clone(), query.settings.role);
+        RowStream::from_task(&self.0.threads, role, self.0.memory.new_account(), async move |output| {
+            let _registration = engine.0.activity.register(query.sql.text().cloned(), &query.settings);
+            let session = engine.0.sessions.open(&query.settings);
+            let rights = Rights::of(&mut query, &engine.0.log).await?;
+            let text = cacheable_sql(&query).and_then(|sql| QueryText::of(sql, &query.parameters, &query.settings));
+            let cached = match engine.plan_of_text(text.as_ref(), &mut query, &rights).await? {
+                Some(bound) => Some(bound),
+                None => engine.generic_plan(&mut query, &session, &rights).await?,
+            };
+            if let Some(bound) = cached {
+                let execution = Execution::new(engine.clone(), session);
+                output.watch(execution.context());
+                let rows = output.begin(bound.generic.columns.clone());
+                return execution.send_bound_rows(bound, rows).await;
+            }
+            let (began, mut timings) = (Instant::now(), Timings::default());
+            let (syntax, mut wanted, scope) =
+                engine.parse_and_take_snapshot(query.sql, query.scope, &query.settings, &mut timings).await?;
+            let (plan, columns, optimised) = {
+                let relations = Relations::new(engine.sources(), session.state(), &query.settings, scope.as_ref());
+                let (plan, columns) = planner::plan(syntax, &query.parameters, &relations)?;
+                if let Some(scope) = &scope {
+                    rights.check(&relations.named().reads, &scope.catalog)?;
+                    if let WantedResult::Plan(options) = &mut wanted {
+                        options.hides_details = !rights.sees_through_views(&relations.named().reads, &scope.catalog);
+                    }
+                }
+                let text = text.filter(|_| matches!(wanted, WantedResult::Rows));
+                let optimised = text.and_then(|text| engine.optimise_and_keep(text, &plan, &columns, &relations));
+                (plan, columns, optimised)
+            };
+            let execution = Execution::new(engine.clone(), session).within(scope.as_ref(), wanted);
+            output.watch(execution.context());
+            match wanted {
+                _ if let Some(plan) = optimised => execution.send_optimised_rows(plan, output.begin(columns)).await,
+                WantedResult::Rows => execution.send_rows(plan, output.begin(columns)).await,
+                WantedResult::Plan(options) => {
+                    timings.planning = began.elapsed().saturating_sub(timings.snapshot);
+                    execution.send_plan(plan, options, timings, output.begin(plan_columns(options))).await
+                }
+            }
+        })
+        .await
     }
 
     /// Plans a query to find its columns and the types of its parameters. The values of the parameters are not used,

@@ -86,6 +86,12 @@ impl RowStream {
         }
     }
 
+    /// A stream for a query that ends before its rows are read. The sender has room for its one batch.
+    pub(super) fn for_one_batch(columns: Vec<ResultColumn>) -> (mpsc::Sender<RecordBatch>, Self) {
+        let (sender, batches) = mpsc::channel(BATCHES_AHEAD);
+        (sender, Self { columns, batches, task: None, watchdog: Arc::default() })
+    }
+
     /// Stops the query if it ever works for this long while nobody asks for its rows.
     pub fn limit_unattended_work(&self, limit: Duration) {
         self.watchdog.limit.set(limit).ok();

@@ -75,8 +75,18 @@ pub enum Clause<'a> {
     Join(StoredColumn),
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Filters {
+    Kept,
+    Ignored,
+}
+
 impl Chain {
     pub fn read(plan: &Plan) -> Option<Self> {
+        Self::read_with(plan, Filters::Kept)
+    }
+
+    fn read_with(plan: &Plan, filters: Filters) -> Option<Self> {
         if let Some(scan) = plan.downcast_ref::<ScanExec>() {
             let columns = scan.spec().columns.iter().enumerate();
             let stored =
@@ -86,12 +96,14 @@ impl Chain {
         } else if plan.fetch().is_some() {
             return None;
         } else if let Some(join) = plan.downcast_ref::<HashJoinExec>() {
-            return Self::read(join.right())?.join(join);
+            return Self::read_with(join.right(), filters)?.join(join, filters);
         }
-        let input = || Self::read(plan.children()[0]);
+        let input = || Self::read_with(plan.children()[0], filters);
         if let Some(filter) = plan.downcast_ref::<FilterExec>() {
             let mut chain = input()?;
-            chain.filter(&chain.resolve(filter.predicate())?)?;
+            if filters == Filters::Kept {
+                chain.filter(&chain.resolve(filter.predicate())?)?;
+            }
             Some(chain.project(filter.projection().as_deref()))
         } else if let Some(projection) = plan.downcast_ref::<ProjectionExec>() {
             let chain = input()?;
@@ -160,11 +172,11 @@ impl Chain {
         (spec.key == [spec.columns[key.vector].id]).then_some(key)
     }
 
-    fn join(mut self, join: &HashJoinExec) -> Option<Self> {
+    fn join(mut self, join: &HashJoinExec, filters: Filters) -> Option<Self> {
         let is_plain = *join.join_type() == JoinType::Inner && *join.partition_mode() == PartitionMode::CollectLeft;
         let [(table_key, key)] = join.on() else { return None };
         let gathered = join.left().downcast_ref::<CoalescePartitionsExec>().filter(|_| join.left().fetch().is_none());
-        let table = Self::read(gathered.map_or(join.left(), CoalescePartitionsExec::input))?;
+        let table = Self::read_with(gathered.map_or(join.left(), CoalescePartitionsExec::input), filters)?;
         let table_key = table.primary_key(table_key)?;
         let key = self.integers(&self.resolve(key)?)?;
         if !is_plain {
@@ -264,8 +276,10 @@ pub fn can_join_directly((table, table_key): (&Plan, &Expr), (rows, key): (&Plan
     let is_narrow = |spec: &ScanSpec| {
         !spec.is_of_big_table() && !spec.has_long_values && spec.columns.len() <= NARROW_TABLE_COLUMNS
     };
-    Chain::read(table).is_some_and(|table| table.primary_key(table_key).is_some() && is_narrow(table.scan().spec()))
-        && Chain::read(rows).is_some_and(|rows| rows.resolve(key).is_some_and(|key| rows.integers(&key).is_some()))
+    // The filters of a generic plan cannot be read until they have their values.
+    let read = |plan| Chain::read_with(plan, Filters::Ignored);
+    read(table).is_some_and(|table| table.primary_key(table_key).is_some() && is_narrow(table.scan().spec()))
+        && read(rows).is_some_and(|rows| rows.resolve(key).is_some_and(|key| rows.integers(&key).is_some()))
 }
 
 /// The build side of a join: the small table's live rows that passed its filters.

@@ -242,8 +242,8 @@ impl GroupKey {
                 let codes = match self.source.step {
                     step if step == 1 || low == high => offsets.clone(),
                     step if self.is_in_order(vector) && high.abs_diff(low) <= u16::MAX.into() => {
-                        let code = |offset| min.wrapping_add_unsigned(offset).div_euclid(step).abs_diff(low) as u16;
-                        with_codes!(offsets, offsets => ascending_codes(offsets, code))
+                        let starts = Vec::from_iter((low + 1..=high).map(|value| (value * step).abs_diff(min)));
+                        with_codes!(offsets, offsets => ascending_codes(offsets, &starts))
                     }
                     _ => return None,
                 };
@@ -299,12 +299,21 @@ fn add(buckets: &mut [u32], stride: u32, vector: &Vector, rows: &[u32], ordinal:
     }
 }
 
-/// The code of each offset, where those never fall.
-fn ascending_codes<C: Code>(offsets: &[C], code_of: impl Fn(u64) -> u16) -> Codes {
+/// For each of some ascending offsets, how many of the ascending `starts` it has reached.
+fn ascending_codes<C: Code>(offsets: &[C], starts: &[u64]) -> Codes {
+    // The binary searches take their steps together, so that the processor waits for many misses of its cache at once.
+    let mut places = vec![0; starts.len()];
+    let mut candidates = offsets.len() + 1;
+    while candidates > 1 {
+        let half = candidates / 2;
+        for (place, &start) in places.iter_mut().zip(starts) {
+            *place += std::hint::select_unpredictable(offsets[*place + half - 1].wide() < start, half, 0);
+        }
+        candidates -= half;
+    }
     let mut codes = Vec::with_capacity(offsets.len());
-    while let rest @ [next, ..] = &offsets[codes.len()..] {
-        let code = code_of(next.wide());
-        codes.resize(codes.len() + rest.partition_point(|offset| code_of(offset.wide()) == code), code);
+    for (code, end) in places.into_iter().chain([offsets.len()]).enumerate() {
+        codes.resize(end, code as u16);
     }
     Codes::U16(codes.into())
 }

@@ -364,6 +364,12 @@ impl ReadContext {
         let size_bytes: u64 = extents.iter().map(Extent::size_bytes).sum();
         self.counters.store_bytes.add(size_bytes as usize);
         counter!("silt_scan_store_bytes_total").increment(size_bytes);
+        if self.priority <= ReadPriority::Query
+            && let Some(extent) = extents.first()
+        {
+            tracing::debug!(object = %extent.object, size_bytes, "a query waits for the store");
+            counter!("silt_scan_store_waits_total").increment(1);
+        }
         let _timer = self.counters.store_time.timer();
         let error = match read.await {
             Ok(bytes) => return Ok(bytes),

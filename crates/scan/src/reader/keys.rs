@@ -69,7 +69,14 @@ impl TableReader {
     /// Finds the part and position of each key's live row. Keys that have no live row are left out.
     pub async fn locate(&self, snapshot: &ReadSnapshot, table: &Table, keys: &[Bytes]) -> Result<Vec<LocatedKeys>> {
         let catalog = snapshot.catalog_for_delta();
-        let located = self.0.delta.locate(&catalog, table.id, keys, snapshot.lsn());
+        let located = async {
+            match keys {
+                [key] => {
+                    Ok(vec![self.0.key_batches.locate(&self.0.delta, &catalog, table, key, snapshot.lsn()).await?])
+                }
+                _ => Box::pin(self.0.delta.locate(&catalog, table.id, keys, snapshot.lsn())).await,
+            }
+        };
         let located = waiting_for(|| format!("the key index of table {}", table.name), located);
         let (locations, view) = try_join(located, self.describe(snapshot, table, &[])).await?;
         let mut by_part = BTreeMap::<PartId, Vec<_>>::new();

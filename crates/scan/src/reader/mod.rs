@@ -31,6 +31,7 @@ mod formats;
 mod gathering;
 mod holders;
 mod in_flight;
+mod key_batches;
 mod keys;
 mod pages;
 mod parts;
@@ -69,6 +70,7 @@ use self::entry::PartCache;
 use self::holders::FindHolder;
 use self::in_flight::InFlight;
 pub use self::in_flight::{FetchPermit, ReadPriority};
+use self::key_batches::KeyBatches;
 pub(crate) use self::keys::BLOCKS_AT_ONCE;
 pub use self::keys::LocatedKeys;
 use self::parts::PartListings;
@@ -109,6 +111,7 @@ struct ReaderState {
     in_flight: InFlight,
     prefixes: Arc<Prefixes>,
     listings: PartListings,
+    key_batches: KeyBatches,
     cached_parts: CachedParts,
     probation: Probation,
     footer_prefetches: Arc<Semaphore>,
@@ -152,6 +155,7 @@ impl TableReader {
             copied_tablets: Mutex::default(),
             in_flight: InFlight::new(size.in_flight_bytes),
             listings: PartListings::new(),
+            key_batches: KeyBatches::default(),
             cached_parts: CachedParts::default(),
             probation: Probation::new(size.memory_bytes),
             footer_prefetches: Arc::new(Semaphore::new(MAX_FOOTER_PREFETCHES)),

@@ -43,7 +43,7 @@ impl ReadContext {
             _ if columns.is_empty() => return Ok(Vec::new()),
             PartOrigin::Chunk { .. } => {
                 if is_few && !columns.iter().all(|column| self.reader.0.prefixes.peek(&key(column)).is_some()) {
-                    return self.rows_from_delta(&id, &wanted.rows, columns).await;
+                    return Box::pin(self.rows_from_delta(&id, &wanted.rows, columns)).await;
                 }
             }
             PartOrigin::File { footer, .. } => {
@@ -54,9 +54,9 @@ impl ReadContext {
                 if is_few
                     && footer.bytes.end > WHOLE_FILE_BYTES
                     && !is_cached
-                    && let Some(directory) = self.page_directory(part, *block).await?
+                    && let Some(directory) = Box::pin(self.page_directory(part, *block)).await?
                 {
-                    return self.rows_from_pages(wanted, &directory, columns).await;
+                    return Box::pin(self.rows_from_pages(wanted, &directory, columns)).await;
                 }
             }
         }

@@ -136,7 +136,11 @@ impl BlockTombstones {
 
     /// Applies or undoes tombstones until the mask reflects exactly the part's first `count`.
     fn bring_to(&mut self, count: u32) -> Result<()> {
-        let wanted = self.tombstones.partition_point(|&(number, _)| number < count);
+        // Most blocks of a large table have had no tombstone lately, and each step of a search misses the processor's cache.
+        let wanted = match self.tombstones.last() {
+            Some(&(last, _)) if last >= count => self.tombstones.partition_point(|&(number, _)| number < count),
+            _ => self.tombstones.len(),
+        };
         if wanted == self.applied {
             return Ok(());
         }

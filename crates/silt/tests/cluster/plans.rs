@@ -146,3 +146,44 @@ async fn a_plan_follows_the_rows_the_catalog_and_the_session() {
     rows(&pair.generic, "BEGIN; INSERT INTO u VALUES ('mine', 9)").await;
     assert_eq!(rows(&pair.generic, "SELECT * FROM u WHERE g < 200 ORDER BY g").await, ["new|2", "mine|9"]);
 }
+
+#[tokio::test]
+async fn only_constants_and_a_row_by_its_whole_key_do_without_operators() {
+    let pair = Pair::start().await;
+    rows(&pair.custom, "CREATE TABLE pairs (a INT, b TEXT, v INT, PRIMARY KEY (a, b))").await;
+    rows(&pair.custom, "INSERT INTO pairs VALUES (1, 'x', 10), (1, 'y', 11), (2, 'x', NULL)").await;
+    for change in ["DELETE FROM t WHERE k = 4", "CHECKPOINT", "ALTER TABLE t ADD COLUMN added INT DEFAULT 7"] {
+        rows(&pair.custom, change).await;
+        for (shape, has_shortcut) in [
+            ("SELECT * FROM t WHERE k = ?", true),
+            ("SELECT x.n AS amount, x.g FROM t AS x WHERE x.k = ? LIMIT 1", true),
+            ("SELECT v FROM pairs WHERE b = 'x' AND a = ?", true),
+            ("SELECT 1, 'one' AS name, NULL::date", true),
+            ("SELECT v FROM pairs WHERE a = ? AND v = 11", false),
+            ("SELECT w FROM t WHERE k = ? AND g = 1", false),
+            ("SELECT w FROM t WHERE k = ? OFFSET 1", false),
+            ("SELECT w FROM v WHERE k = ?", false),
+            ("SELECT g + 1 FROM t WHERE k = ?", false),
+            ("SELECT current_setting('TimeZone'), current_user", false),
+        ] {
+            let taken = async || pair.cluster.metric("query-1", "silt_query_shortcuts_total").await;
+            let before = taken().await;
+            pair.compare(shape, &["1", "1", "1", "2", "3", "4", "1", "999", "99999999999", "1.5"]).await;
+            assert_eq!(taken().await - before >= 5.0, has_shortcut, "{shape}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn concurrent_lookups_each_get_their_own_row() {
+    let pair = Pair::start().await;
+    let look_up = async |first: i32| {
+        let client = pair.cluster.client(0).await;
+        let statement = client.prepare("SELECT k, w FROM t WHERE k = $1").await.unwrap();
+        for key in (first..320).step_by(16) {
+            let found = client.query_opt(&statement, &[&key]).await.unwrap().map(|row| (row.get(0), row.get(1)));
+            assert_eq!(found, (1..=300).contains(&key).then(|| (key, format!("w{}", key % 5))));
+        }
+    };
+    futures::future::join_all((0..16).map(look_up)).await;
+}

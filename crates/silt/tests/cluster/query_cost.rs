@@ -229,7 +229,8 @@ async fn a_join_by_a_small_tables_key_is_built_on_it_though_the_other_side_is_sm
     let cluster = Cluster::start().await;
     let client = cluster.client(0).await;
     run_all(&client, JOINED_TABLES).await;
-    for (tables, column) in [("trips JOIN dense", "tier"), ("dense JOIN trips", "size")] {
+    for (tables, column, mode) in [("trips JOIN dense", "tier", "generic"), ("dense JOIN trips", "size", "custom")] {
+        rows(&client, &format!("SET plan_cache_mode = force_{mode}_plan")).await;
         let before = cluster.metric("query-1", "silt_join_rows_laid_out_total").await;
         let query = format!("SELECT {column}, sum(cents) FROM {tables} ON k = who WHERE id > 9 GROUP BY 1 ORDER BY 1");
         compare(&client, "silt.fuse", &query).await;

@@ -3,6 +3,7 @@
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::catalog::TableProvider;
@@ -49,6 +50,7 @@ pub(crate) struct GenericPlan {
     pub(super) layouts: Layouts,
     pub derived: DerivedPlans<Self>,
     needs_snapshot: bool,
+    has_taken_shortcut: AtomicBool,
 }
 
 /// A generic plan, with one query's values and tables.
@@ -113,6 +115,7 @@ impl GenericPlan {
             schemas,
             layouts: Layouts::default(),
             needs_snapshot: catalog.is_some(),
+            has_taken_shortcut: AtomicBool::new(false),
             derived: DerivedPlans::new(),
         })
     }
@@ -137,9 +140,19 @@ impl GenericPlan {
                 schemas,
                 layouts,
                 needs_snapshot: true,
+                has_taken_shortcut: AtomicBool::new(false),
                 derived: DerivedPlans::new(),
             })
         })
+    }
+
+    /// Notes that a query with this plan has needed no operators, so the next will probably need none either.
+    pub fn note_shortcut(&self) {
+        self.has_taken_shortcut.store(true, Relaxed);
+    }
+
+    pub fn has_taken_shortcut(&self) -> bool {
+        self.has_taken_shortcut.load(Relaxed)
     }
 
     /// The plan as it stands, if it was made without a snapshot, and so is valid under any catalog.

@@ -84,6 +84,12 @@ impl PlanCache {
         is_wanted.then_some(CacheLookup::NotYet)
     }
 
+    /// As [`Self::find`], but it does not count as having seen the shape.
+    pub fn find_made(&self, shape: &QueryShape) -> Option<Arc<GenericPlan>> {
+        let CachedPlan::Made(plan) = self.plans.get(&shape.key)? else { return None };
+        Some(plan)
+    }
+
     pub fn find_text(&self, text: &QueryText) -> Option<Arc<GenericPlan>> {
         self.plans_of_texts.get(text)
     }
