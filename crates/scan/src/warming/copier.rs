@@ -28,7 +28,9 @@ use super::Loader;
 use super::hot::{MAX_SMALL_TABLES, is_big};
 use crate::reader::Part;
 
-const FILES_AT_ONCE: usize = 8;
+/// Files are copied together up to this many, and up to this many bytes of their pieces.
+const FILES_AT_ONCE: usize = 32;
+const BYTES_AT_ONCE: u64 = 32 << 20;
 const PIECE_BYTES: u64 = 4 << 20;
 /// A change of the catalog is acted on within this fraction of the interval between top-ups.
 const PLANS_PER_TOP_UP: u32 = 8;
@@ -61,6 +63,7 @@ impl Loader {
         let free_from = Mutex::new(Instant::now());
         let mut queue = VecDeque::new();
         let mut running = FuturesUnordered::new();
+        let mut running_bytes = 0;
         // These are being copied, or are lost from the store.
         let mut passed_over = HashSet::<ObjectName>::new();
         loop {
@@ -70,18 +73,22 @@ impl Loader {
                     copies.retain(|name| names.contains(name));
                     queue = VecDeque::from(wanted);
                 }
-                Some((name, outcome)) = running.next() => {
+                Some((name, piece_bytes, outcome)) = running.next() => {
+                    running_bytes -= piece_bytes;
                     if !matches!(outcome, Err(silt_core::Error { kind: ErrorKind::Corrupt, .. })) {
                         passed_over.remove(&name);
                     }
                 }
             }
             while running.len() < FILES_AT_ONCE
+                && running_bytes < BYTES_AT_ONCE
                 && let Some(whole) = queue.pop_front()
             {
                 let name = whole.object.clone();
                 if !copies.contains(&name) && passed_over.insert(name.clone()) {
-                    running.push(self.copy(copies, whole, &free_from).map(|outcome| (name, outcome)));
+                    let piece_bytes = whole.size_bytes().min(PIECE_BYTES);
+                    running_bytes += piece_bytes;
+                    running.push(self.copy(copies, whole, &free_from).map(|outcome| (name, piece_bytes, outcome)));
                 }
             }
         }
