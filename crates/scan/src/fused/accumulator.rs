@@ -18,7 +18,7 @@ use silt_part::Vector;
 use silt_sql::functions::bitmaps::{BITMAP_BIT, bit_of};
 use silt_sql::types::NUMERIC;
 
-use super::block_totals::{Measure, Reduction};
+use super::block_totals::{NarrowTerm, Reduction};
 use super::chain::FilteredBlock;
 use super::formula::{Frame, FrameFormula};
 use super::occupancy::{Occupancy, RowBuckets};
@@ -124,7 +124,7 @@ impl AggregateOperation {
 
 /// What an accumulator takes from a block's totals, beside the counts.
 pub struct BlockNeeds<'a> {
-    pub measure: Option<Measure<'a>>,
+    pub measure: Option<NarrowTerm<'a>>,
     /// The places that all the block's values show, if they are plain `NUMERIC`s.
     pub places: u8,
 }
@@ -241,7 +241,7 @@ impl ArrayAccumulator {
             KernelArgument::Fixed(_) => 0,
             KernelArgument::Plain(plain) => plain.shown_by_all(&block.vectors)?,
         };
-        Some(BlockNeeds { measure: Some(Measure::new(reduction, &self.term, block)?), places })
+        Some(BlockNeeds { measure: Some(NarrowTerm::new(reduction, &self.term, block)?), places })
     }
 
     /// Starts to keep counts of its own, because it is about to leave rows out.

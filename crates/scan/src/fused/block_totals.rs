@@ -47,13 +47,13 @@ pub enum Reduction {
 }
 
 /// A term whose values in one block are few enough to be held as 32-bit offsets.
-pub struct Measure<'a> {
+pub struct NarrowTerm<'a> {
     reduction: Reduction,
     term: &'a Term,
     least: i64,
 }
 
-impl<'a> Measure<'a> {
+impl<'a> NarrowTerm<'a> {
     pub fn new(reduction: Reduction, term: &'a Term, block: &FilteredBlock) -> Option<Self> {
         let (least, greatest) = term.bounds(&block.vectors)?;
         let span = u32::try_from(greatest.abs_diff(least)).ok()?;
@@ -83,13 +83,13 @@ impl BlockTotals {
     }
 
     /// Adds up the rows of the block's mask. The first digit varies fastest in a cell's number.
-    pub fn add_up(&mut self, block: &FilteredBlock, digits: &[Digit], mut measures: Vec<Measure<'_>>) {
+    pub fn add_up(&mut self, block: &FilteredBlock, digits: &[Digit], mut measures: Vec<NarrowTerm<'_>>) {
         self.cells = digits.iter().map(|digit| digit.radix).product();
         assert!(self.cells <= MAX_CELLS && block.count() <= BLOCK_ROWS as usize, "no total can overflow");
         self.lanes = if (2..=MAX_CELLS_IN_LANES).contains(&self.cells) { LANES } else { 1 };
         self.counting = measures.iter().position(|it| it.reduction == Reduction::Sum).unwrap_or(measures.len());
         if self.counting == measures.len() {
-            measures.push(Measure { reduction: Reduction::Sum, term: &Term::Constant(0), least: 0 });
+            measures.push(NarrowTerm { reduction: Reduction::Sum, term: &Term::Constant(0), least: 0 });
         }
         self.totals.resize(measures.len(), (Reduction::Sum, 0, Vec::new()));
         for (measure, (reduction, least, words)) in measures.iter().zip(&mut self.totals) {
@@ -110,7 +110,7 @@ impl BlockTotals {
     }
 
     #[inline(always)]
-    fn add_strip(&mut self, strip: &Strip<'_>, digits: &[Digit], measures: &[Measure<'_>]) {
+    fn add_strip(&mut self, strip: &Strip<'_>, digits: &[Digit], measures: &[NarrowTerm<'_>]) {
         let mut buffer = take_buffer(&mut self.spare);
         if self.cells > 1 {
             self.find_cells(strip, digits, &mut buffer);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use silt_core::{Extent, Result, TabletId};
@@ -83,36 +83,38 @@ impl ReadContext {
 
     /// Reads these extents of these files, and checks and decodes them with `decode`. They come from the files' copies if
     /// those are quick and sound, and otherwise `from_store`.
-    pub(super) async fn read_files<T: Send, F: Future<Output = Result<T>> + Send>(
-        &self,
-        parts: &[&Part],
-        extents: &[Extent],
-        from_store: impl Future<Output = Result<Vec<Bytes>>> + Send,
-        decode: impl Fn(Vec<Bytes>) -> F + Sync,
-    ) -> Result<T> {
-        assert_eq!(parts.len(), extents.len(), "each extent has its part");
-        let from_store = async { decode(from_store.await?).await };
-        if extents.is_empty() || !is_small(extents) || !parts.iter().all(|part| self.expects_copy(part)) {
-            return from_store.await;
-        }
-        let mut rest = extents.iter().cloned();
-        let reads = parts.chunk_by(|a, b| a.id == b.id);
-        let reads =
-            reads.map(|run| self.reader.read_copy(run[0], rest.by_ref().take(run.len()).collect())).collect_vec();
-        let from_copies = async {
-            let pieces: Vec<_> = join_all(reads).await.into_iter().collect::<Option<_>>()?;
-            let decoded = decode(pieces.concat()).await.ok()?;
-            metrics::counter!("silt_scan_copy_reads_total").increment(1);
-            Some(decoded)
-        };
-        let mut from_copies = from_copies.boxed().fuse();
-        if let Ok(Some(decoded)) = tokio::time::timeout(COPY_PATIENCE, &mut from_copies).await {
-            return Ok(decoded);
-        }
-        tokio::select! {
-            biased;
-            Some(decoded) = from_copies => Ok(decoded),
-            decoded = from_store => decoded,
-        }
+    pub(super) fn read_files<'a, T: Send + 'a, F: Future<Output = Result<T>> + Send + 'a>(
+        &'a self,
+        parts: &'a [&'a Part],
+        extents: &'a [Extent],
+        from_store: impl Future<Output = Result<Vec<Bytes>>> + Send + 'a,
+        decode: impl Fn(Vec<Bytes>) -> F + Send + Sync + 'a,
+    ) -> BoxFuture<'a, Result<T>> {
+        Box::pin(async move {
+            assert_eq!(parts.len(), extents.len(), "each extent has its part");
+            let from_store = async { decode(from_store.await?).await };
+            if extents.is_empty() || !is_small(extents) || !parts.iter().all(|part| self.expects_copy(part)) {
+                return from_store.await;
+            }
+            let mut rest = extents.iter().cloned();
+            let reads = parts.chunk_by(|a, b| a.id == b.id);
+            let reads =
+                reads.map(|run| self.reader.read_copy(run[0], rest.by_ref().take(run.len()).collect())).collect_vec();
+            let from_copies = async {
+                let pieces: Vec<_> = join_all(reads).await.into_iter().collect::<Option<_>>()?;
+                let decoded = decode(pieces.concat()).await.ok()?;
+                metrics::counter!("silt_scan_copy_reads_total").increment(1);
+                Some(decoded)
+            };
+            let mut from_copies = from_copies.boxed().fuse();
+            if let Ok(Some(decoded)) = tokio::time::timeout(COPY_PATIENCE, &mut from_copies).await {
+                return Ok(decoded);
+            }
+            tokio::select! {
+                biased;
+                Some(decoded) = from_copies => Ok(decoded),
+                decoded = from_store => decoded,
+            }
+        })
     }
 }

@@ -88,7 +88,7 @@ impl Loader {
                 if !copies.contains(&name) && passed_over.insert(name.clone()) {
                     let piece_bytes = whole.size_bytes().min(PIECE_BYTES);
                     running_bytes += piece_bytes;
-                    running.push(self.copy(copies, whole, &free_from).map(|outcome| (name, piece_bytes, outcome)));
+                    running.push(self.copy(copies, whole, &free_from).map(move |outcome| (name, piece_bytes, outcome)));
                 }
             }
         }

@@ -157,7 +157,12 @@ impl GenericPlan {
 
     /// The plan as it stands, if it was made without a snapshot, and so is valid under any catalog.
     pub fn without_snapshot(self: &Arc<Self>) -> Option<BoundPlan> {
-        (!self.needs_snapshot).then(|| BoundPlan { generic: self.clone(), values: Vec::new(), plan: self.plan.clone() })
+        (!self.needs_snapshot).then(|| BoundPlan {
+            generic: self.clone(),
+            values: Vec::new(),
+            subtotals: Vec::new(),
+            plan: self.plan.clone(),
+        })
     }
 
     /// Whether the plan is still valid for a session with these settings, under this catalog.
