@@ -196,8 +196,8 @@ ROLLUP_BUGS = {
     # A cell stays when its last row has died, and the check of its count lets that pass.
     "emptied-group-stays": (
         "cells/src/sums.rs",
-        "totals.iter().fold(false, |any",
-        "totals.iter().fold(true, |any",
+        "vec![false; self.slots]",
+        "vec![true; self.slots]",
         "min: min @ 1..",
         "min: min @ 0..",
     ),
