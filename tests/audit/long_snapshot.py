@@ -71,7 +71,7 @@ def main():
     with tempfile.TemporaryDirectory() as folder:
         cluster = Cluster(options.binary, folder)
         try:
-            settings = "fold.gc_interval=1s,fold.sweep_interval=10s"
+            settings = "fold.gc_interval=1s,history.retention=0s,fold.sweep_interval=10s"
             cluster.silt("up", "--port", options.port, "--store", "emulator", "--query-nodes", 3, "--cache-size", "256MB", "--set", settings)
             run(cluster, random.Random(options.seed), options.seconds)
         finally:

@@ -17,7 +17,7 @@ from disks import comes_up
 from harness import SILT, Cluster, case, happens, outcome, until
 
 # These only make checkpoints and the collector come sooner.
-HURRIED = "fold.checkpoint_interval=2s,fold.gc_interval=1s,fold.sweep_interval=3s"
+HURRIED = "fold.checkpoint_interval=2s,fold.gc_interval=1s,history.retention=0s,fold.sweep_interval=3s"
 
 
 def cluster(*options):

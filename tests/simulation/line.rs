@@ -5,7 +5,7 @@ use std::time::Duration;
 use silt_core::object::Publisher;
 use silt_core::{Lsn, ObjectName};
 use silt_fence::{FenceError, Mismatch};
-use silt_fold::scheduler::sweep;
+use silt_fold::scheduler::Collector;
 use tokio::time::Instant;
 
 use crate::harness::{Cluster, ClusterSettings, Table, simulate};
@@ -21,7 +21,7 @@ fn a_log_that_has_been_forked_collects_nothing() {
             let orphan = ObjectName::new(epoch, Publisher::Checkpoint { lsn: Lsn(1) }, 0, 0, "pack");
             let collect = async || {
                 store.put(&orphan, "rows".into()).await.unwrap();
-                sweep(&cluster.client, &ObjectName::epoch_prefix(epoch), None).await
+                Collector::new(&cluster.client).sweep(&ObjectName::epoch_prefix(epoch), None).await
             };
             collect().await.unwrap();
             assert!(cluster.objects().await.is_empty());

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! cluster                                    the epoch and first voters, put once
-//! restores/{n}.origin                        the state that the nth restored cluster starts from, put once
+//! restores/{n}.origin                        the epoch and first checkpoint of the nth restored cluster, put once
 //! restores/{n}.cluster                       that cluster's `cluster`
 //! line/{epoch}/{number}-{renewal}            the latest marks of the log that owns the bucket
 //! {epoch}/jobs/{job}/{attempt}-{n}.parquet       a base file
@@ -12,6 +12,7 @@
 //! {epoch}/jobs/{job}/{attempt}-{n}.shuffle       rows that a load passes from one node to another
 //! {epoch}/checkpoints/{lsn}/{attempt}-{n}.pack   new rows and tombstones of many tablets
 //! {epoch}/checkpoints/{lsn}/{attempt}-{n}.manifest
+//! {epoch}/checkpoints/{lsn}/{attempt}-{n}.manifest.state   its catalog again, for the log of a restored cluster
 //! ```
 //!
 //! `attempt` is a random number that each attempt draws, so no name is written twice. Every name says which job or
@@ -41,6 +42,11 @@ pub enum Publisher {
 impl ObjectName {
     pub fn cluster() -> Self {
         Self::from("cluster")
+    }
+
+    /// Only a backup has it.
+    pub fn backup() -> Self {
+        Self::from("silt-backup")
     }
 
     /// The record of the cluster that has so many ancestors.
@@ -118,9 +124,15 @@ impl ObjectName {
         }
     }
 
-    /// The object of which this is a [repair](Extent::repair), if it is one.
-    pub fn repaired(&self) -> Option<Self> {
-        Some(self.0.strip_suffix(".repair")?.rsplit_once('-')?.0.into())
+    /// Where a restore leaves the state of this manifest, in a form that the log can read.
+    pub fn first_state(&self) -> Self {
+        Self(format!("{self}.state").into())
+    }
+
+    /// The object that this one lives and dies with, if it is a [repair](Extent::repair) or a [first state](Self::first_state).
+    pub fn principal(&self) -> Option<Self> {
+        let repaired = || Some(self.0.strip_suffix(".repair")?.rsplit_once('-')?.0);
+        self.0.strip_suffix(".state").or_else(repaired).map(Self::from)
     }
 
     pub fn as_str(&self) -> &str {

@@ -165,6 +165,22 @@ impl Schema {
         }
     }
 
+    /// Removes a column with the checks that use it. Returns false, and does nothing, for a key or version column.
+    #[must_use]
+    pub fn remove_column(&mut self, id: ColumnId) -> bool {
+        if self.key.contains(&id) || self.version_column == Some(id) {
+            return false;
+        }
+        self.columns.retain(|column| column.id != id);
+        let uses_it = |check: &Check| check.columns().any(|used| used == id);
+        self.constraints.retain(|it| !matches!(&it.kind, ConstraintKind::Check(check) if uses_it(check)));
+        self.order_by.retain(|&sorted| sorted != id);
+        if self.order_by.is_empty() {
+            self.order_by.clone_from(&self.key);
+        }
+        true
+    }
+
     pub fn has_hidden_key(&self) -> bool {
         self.columns.last().is_some_and(|last| last.name == HIDDEN_KEY && self.key == [last.id])
     }

@@ -70,11 +70,19 @@ impl Fence {
     fn confirm_names(&self, names: Vec<ObjectName>) -> BoxFuture<'_, Result<()>> {
         let confirming = async move {
             if let Some(name) = first_missing(self, &names).await? {
-                return Err(Error::retry(format!("the object store does not have {name}, which was just put there")));
+                return Err(just_put(&name));
             }
             ask_twice(self, Role::Log, &names, JOB_GRACE).await.map(drop)
         };
         confirming.boxed()
+    }
+
+    /// Confirms objects for which the leader speaks, so that the witness must be a delta node.
+    pub(crate) async fn confirm_as_leader(&self, names: &[ObjectName]) -> Result<()> {
+        if let Some(name) = first_missing(self, names).await? {
+            return Err(just_put(&name));
+        }
+        ask_twice(self, Role::Delta, names, self.settings.reply_timeout).await.map(drop)
     }
 
     /// Confirms a checkpoint that is to follow `last`. What that one needed too is not looked for: the log could not bring it back,
@@ -121,6 +129,10 @@ impl Fence {
         }
         Ok(Confirmed(checkpoint))
     }
+}
+
+fn just_put(name: &ObjectName) -> Error {
+    Error::retry(format!("the object store does not have {name}, which was just put there"))
 }
 
 /// A step that is tried again has new objects, so it would never get by in a store that is slow to show them, or with

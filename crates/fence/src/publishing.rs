@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use silt_core::catalog::{Checkpoint, File, JobOutput};
 use silt_core::{JobId, Lsn, ObjectName, Result};
-use silt_log::Maintenance;
+use silt_delta::checkpoint::Manifest;
+use silt_log::{HistoryCommand, Maintenance};
 
 use crate::Fence;
 use crate::confirmation::{Confirmed, NewObjects};
@@ -48,6 +49,15 @@ impl Fence {
     /// Records the manifest of a pin. Nothing but that snapshot depends on it, so the checkpoint's confirmation stands for it too.
     pub async fn save_pin(&self, saved: Checkpoint, open: &Confirmed<Checkpoint>) -> Result<()> {
         self.log.propose(Maintenance::SavePin { saved, open_checkpoint: open.lsn }).await.map(drop)
+    }
+
+    /// Confirms and records the manifest of some departed tables, and the packs that were written for it.
+    pub async fn save_departed(&self, saved: Checkpoint, manifest: &Manifest) -> Result<()> {
+        let is_own = |name: &&ObjectName| name.publisher() == saved.manifest.publisher();
+        let own = BTreeSet::from_iter(manifest.packs().filter(is_own).chain([&saved.manifest]).cloned());
+        self.confirm_as_leader(&Vec::from_iter(own)).await?;
+        let tables = manifest.state.catalog.tables.keys().copied().collect();
+        self.log.propose(Maintenance::History(HistoryCommand::SaveDeparted { saved, tables })).await.map(drop)
     }
 
     /// Lets the log be truncated. Returns the LSN of the entry that does so.

@@ -33,7 +33,7 @@ use silt_store::Store;
 
 pub use self::runner::serve_jobs;
 pub use self::scheduler::Scheduler;
-pub use self::settings::{FoldSettings, LoadSettings, RosterSettings};
+pub use self::settings::{FoldSettings, HistorySettings, LoadSettings, RosterSettings};
 
 /// All that a scheduler or a runner can reach. Cheap to clone.
 #[derive(Clone)]

@@ -112,7 +112,7 @@ silt_core::settings! {
 impl FoldSettings {
     /// These settings, with the sizes of files and buffers lowered so that any one job fits in this much memory. The
     /// scheduler must plan by the same sizes as the runner with the least, or it would merge that runner's files for ever.
-    pub(crate) fn within(&self, job_memory_bytes: u64) -> Self {
+    pub fn within(&self, job_memory_bytes: u64) -> Self {
         Self {
             min_file_bytes: self.min_file_bytes.min(job_memory_bytes / 8),
             max_file_bytes: self.max_file_bytes.min(job_memory_bytes / 8),
@@ -121,6 +121,14 @@ impl FoldSettings {
             max_file_keys: self.max_file_keys.min(job_memory_bytes / 256),
             ..self.clone()
         }
+    }
+}
+
+silt_core::settings! {
+    pub struct HistorySettings {
+        /// How long dropped and truncated tables are kept, and one checkpoint in every 24th of this time. The other checkpoints are
+        /// kept for a 24th. With zero, only named snapshots are kept.
+        pub retention: Duration = Duration::from_secs(24 * 3600),
     }
 }
 

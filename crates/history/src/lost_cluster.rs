@@ -5,7 +5,7 @@ use std::time::Duration;
 use silt_core::error::SqlState;
 use silt_core::{Epoch, Error, Result};
 use silt_fence::AbandonedLine;
-use silt_host::Random;
+use silt_host::{Cores, Random};
 use silt_log::{count_restores, epoch_of, read_origin};
 use silt_store::Store;
 
@@ -26,7 +26,7 @@ fn refusal(why: &str) -> Error {
 
 impl LostCluster {
     /// Writes nothing. It watches the store for a few of the cluster's lease intervals.
-    pub async fn find(store: &Store, lease_interval: Duration) -> Result<Self> {
+    pub async fn find(store: &Store, cores: &Cores, lease_interval: Duration) -> Result<Self> {
         let (mut epochs, epoch, first_checkpoint) = match count_restores(store).await? {
             0 => {
                 let absent = || refusal("it holds no cluster: its object `cluster` is absent or damaged");
@@ -46,7 +46,7 @@ impl LostCluster {
                  version 16",
             )
         })?;
-        let point = RestorePoint::read(store, checkpoint).await?;
+        let point = RestorePoint::read(store, cores, checkpoint).await?;
         Ok(Self { store: store.clone(), epochs, line, point })
     }
 

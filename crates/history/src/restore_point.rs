@@ -3,34 +3,39 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use silt_core::catalog::Checkpoint;
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use silt_core::catalog::{Checkpoint, LogTime};
 use silt_core::error::SqlState;
 use silt_core::object::Publisher;
-use silt_core::{Epoch, Error, ObjectName, Result, UnixMillis};
+use silt_core::{Epoch, Error, ErrorKind, Lsn, ObjectName, Result, UnixMillis};
 use silt_delta::checkpoint::Manifest;
-use silt_host::Random;
+use silt_host::{Cores, Random};
 use silt_log::{CheckpointState, put_origin};
 use silt_store::Store;
 
-use crate::successor;
+use crate::{snapshots, successor};
+
+const MANIFESTS_AT_ONCE: usize = 8;
 
 pub struct RestorePoint {
     checkpoint: Checkpoint,
     manifest: Manifest,
+    /// It has every commit up to this time of the log's clock, and none after.
     at: UnixMillis,
     /// Whether the cluster that made it can never run again, so that its successor may follow its sources' slots.
     pub(crate) hands_over_slots: bool,
 }
 
 impl RestorePoint {
-    /// Fails, and names an object, unless the store has all that the checkpoint needs. It reads only the manifest.
-    pub async fn read(store: &Store, checkpoint: &Checkpoint) -> Result<Self> {
-        let mut manifest = Manifest::read(store, checkpoint).await?;
-        successor::drop_unpublished(Arc::make_mut(&mut manifest.state.catalog));
+    /// Fails, and names an object, unless the store has all that the checkpoint needs. It reads only manifests.
+    pub async fn read(store: &Store, cores: &Cores, checkpoint: &Checkpoint) -> Result<Self> {
+        let mut manifest = Manifest::read_as_history(store, cores, checkpoint).await?;
         let mut needed = manifest.objects();
         needed.insert(checkpoint.manifest.clone());
         let mut present = BTreeMap::new();
-        for epoch in BTreeSet::from_iter(needed.iter().filter_map(ObjectName::epoch)) {
+        let catalog = Arc::make_mut(&mut manifest.state.catalog);
+        for &epoch in catalog.ancestors.iter().chain([&catalog.epoch]) {
             let listed = store.list(&ObjectName::epoch_prefix(epoch)).await?;
             present.extend(listed.into_iter().map(|listed| (listed.name, listed.written_at)));
         }
@@ -43,6 +48,19 @@ impl RestorePoint {
                 needed.len()
             )));
         }
+        let is_whole = async |kept: &Checkpoint| match Manifest::read_as_history(store, cores, kept).await {
+            Err(damage) if damage.kind == ErrorKind::Corrupt => Ok(None),
+            read => {
+                Ok::<_, Error>(read?.objects().iter().all(|it| present.contains_key(it)).then(|| kept.manifest.clone()))
+            }
+        };
+        let kept = catalog
+            .history
+            .manifests()
+            .filter(|kept| present.contains_key(&kept.manifest))
+            .unique_by(|it| &it.manifest);
+        let whole: Vec<_> = stream::iter(kept.map(&is_whole)).buffer_unordered(MANIFESTS_AT_ONCE).try_collect().await?;
+        successor::keep_only(&mut catalog.history, &BTreeSet::from_iter(whole.into_iter().flatten()));
         // Before data version 16, a manifest did not say when its checkpoint began.
         let at = manifest.state.at.unwrap_or(present[&checkpoint.manifest]);
         Ok(Self { checkpoint: checkpoint.clone(), manifest, at, hands_over_slots: false })
@@ -50,11 +68,6 @@ impl RestorePoint {
 
     pub fn checkpoint(&self) -> &Checkpoint {
         &self.checkpoint
-    }
-
-    /// It has every commit up to this time of the log's clock, and none after.
-    pub fn at(&self) -> UnixMillis {
-        self.at
     }
 
     pub fn state(&self) -> &CheckpointState {
@@ -73,12 +86,24 @@ impl RestorePoint {
             let catalog = Arc::make_mut(&mut manifest.state.catalog);
             catalog.sources.inherit(catalog.epoch, epoch);
         }
-        successor::begin(Arc::make_mut(&mut manifest.state.catalog), epoch, ancestors, checkpoint);
+        let taken = LogTime { wall: at, steady: manifest.state.steady_time.unwrap_or(at) };
+        successor::begin(Arc::make_mut(&mut manifest.state.catalog), epoch, ancestors, checkpoint, taken);
         manifest.state.at = Some(at);
         store.put(&name, manifest.encode().into()).await?;
         if put_origin(store, &manifest.state).await? {
             return Ok(());
         }
         Err(Error::invalid(SqlState::OUT_OF_SEQUENCE, "another restore has just taken this store"))
+    }
+}
+
+/// Up to where a checkpoint goes.
+pub(crate) fn write_moment(out: &mut std::fmt::Formatter<'_>, at: UnixMillis, lsn: Lsn) -> std::fmt::Result {
+    write!(out, "{}, at LSN {lsn}", snapshots::shown(at).replace("+00", " UTC"))
+}
+
+impl std::fmt::Display for RestorePoint {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write_moment(out, self.at, self.checkpoint.lsn)
     }
 }

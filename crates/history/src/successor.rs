@@ -1,25 +1,32 @@
 //! What a restored cluster keeps of a checkpoint's catalog: the data and its definitions, and nothing of the old nodes.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use silt_core::catalog::{Catalog, Checkpoint, Role, Table};
-use silt_core::{Column, Epoch};
+use silt_core::catalog::{Catalog, Checkpoint, HistoryEdit, KeptHistory, LogTime, Role, SnapshotName, Table};
+use silt_core::{Column, Epoch, ObjectName};
 
 /// Values that were handed out after the checkpoint may be known outside. So a sequence skips this share of what it has left.
 const SKIPPED_ONE_IN: u64 = 16;
 const MAX_SKIPPED: u64 = 1 << 30;
 
-/// Drops the loads, and the output of the jobs, whose objects the store need not have. The jobs stay open, because the tablets'
-/// images know of them. The scheduler aborts them, as it does after any change of leader.
-pub fn drop_unpublished(catalog: &mut Catalog) {
-    catalog.loads.clear();
-    for id in Vec::from_iter(catalog.jobs.keys().copied()) {
-        Arc::make_mut(&mut catalog.jobs[&id]).output = None;
-    }
+/// Forgets the history that is not in these manifests, and the names that were only lent to commands of the old cluster.
+pub fn keep_only(history: &mut KeptHistory, whole: &BTreeSet<ObjectName>) {
+    let is_whole = |kept: &Checkpoint| whole.contains(&kept.manifest);
+    let old = history.clone();
+    // A name without a checkpoint is waiting for the one that is being restored.
+    let stays =
+        |name: &SnapshotName| old.kept_by(name).map_or(name.expiry.is_none(), |kept| is_whole(&kept.checkpoint));
+    history.names = old.names.clone().into_iter().filter(|(_, name)| stays(name)).collect();
+    history.checkpoints = old.checkpoints.into_iter().filter(|(_, kept)| is_whole(&kept.checkpoint)).collect();
+    history.departed = old.departed.into_iter().filter(|(_, departed)| departed.saved().is_none_or(is_whole)).collect();
 }
 
 /// Turns the catalog at a checkpoint into the first of a new cluster.
-pub fn begin(catalog: &mut Catalog, epoch: Epoch, ancestors: Vec<Epoch>, checkpoint: Checkpoint) {
+pub fn begin(catalog: &mut Catalog, epoch: Epoch, ancestors: Vec<Epoch>, checkpoint: Checkpoint, taken: LogTime) {
+    catalog
+        .history
+        .apply(checkpoint.lsn, &HistoryEdit::Keep { checkpoint: checkpoint.clone(), taken, next: catalog.next });
     let Catalog { rosters, pins, open_checkpoint, line, unwitnessed_marks, objectors, retired, .. } =
         Catalog::new(epoch);
     // A tablet's replicas must be members. New nodes take their names, or are given their tablets.

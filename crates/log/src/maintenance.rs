@@ -7,7 +7,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use silt_core::catalog::{BulkLoad, Checkpoint, Edit, File, HeatMap, Job, JobOutput, Member, Rosters, TaskClaim};
+use silt_core::catalog::{
+    BulkLoad, Checkpoint, Edit, File, HeatMap, Job, JobOutput, Member, Rosters, TableCopy, TaskClaim,
+};
 use silt_core::{ClusterTaskId, FileId, ForeignKeys, HashRange, JobId, Lsn, NodeName, SequenceId, TableId, TabletId};
 use silt_host::rpc::Request;
 
@@ -107,6 +109,40 @@ pub enum Maintenance {
     SetForeignKeys(ForeignKeys),
     /// The head of the bucket's line has named the checkpoint at this LSN, so a restore would have all that it has.
     NoteMarked(Lsn),
+    History(HistoryCommand),
+}
+
+/// A change to what is [kept of the past](silt_core::catalog::KeptHistory).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum HistoryCommand {
+    /// Sets the retention, and forgets what has expired.
+    Review {
+        retention_ms: u64,
+    },
+    /// Asks for a checkpoint, and keeps it under this name.
+    Name {
+        name: String,
+        lifetime_ms: Option<u64>,
+    },
+    /// Gives a name a new lifetime, from now.
+    Renew {
+        name: String,
+        lifetime_ms: Option<u64>,
+    },
+    Unname {
+        name: String,
+    },
+    /// As `Unname`, but only if the name is still waiting for its checkpoint.
+    Withdraw {
+        name: String,
+    },
+    /// Publishes a manifest of departed tables, while the checkpoint at its LSN is open.
+    SaveDeparted {
+        saved: Checkpoint,
+        tables: BTreeSet<TableId>,
+    },
+    /// Says that the table's files have no erased rows any more, and asks for a checkpoint that has none either.
+    NoteVacuum(TableId),
 }
 
 /// A step of a [cluster task](silt_core::catalog::ClusterTask).
@@ -150,6 +186,12 @@ pub enum LoadCommand {
     Abort {
         load: JobId,
     },
+    /// Begins a copy. Its commit is a [`Ddl::Adopt`](crate::Ddl::Adopt).
+    BeginCopy {
+        table: TableId,
+        coordinator: NodeName,
+        copy: TableCopy,
+    },
 }
 
 impl Maintenance {
@@ -170,6 +212,7 @@ impl Maintenance {
             Pin { .. } | SavePin { .. } | Unpin(_) | AddHeat(_) | ExtendLine { .. } | SaveDeltaUse { .. }
         ) || matches!(self, ExtendLineUnwitnessed { .. } | WitnessMark(_) | SetObjectors(_) | NoteMarked(_))
             || matches!(self, Task(TaskCommand::Assign(_) | TaskCommand::Claim { .. }))
+            || matches!(self, History(HistoryCommand::Review { .. } | HistoryCommand::Renew { .. }))
     }
 }
 
@@ -210,6 +253,26 @@ impl FoldEverything {
 impl Request for FoldEverything {
     const METHOD: &'static str = "fold.everything";
     type Reply = bool;
+}
+
+/// `VACUUM FULL`: asks the scheduler to rewrite whatever holds a row of the table that was dead at `through`.
+///
+/// The reply comes at once, and says how many steps are left. The client asks again until there are none.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct VacuumTable {
+    pub table: TableId,
+    pub through: Lsn,
+    /// The first job to begin after `through`. It and later ones copy no such row.
+    pub next_job: JobId,
+}
+
+impl VacuumTable {
+    pub const FORGOTTEN_AFTER: std::time::Duration = std::time::Duration::from_secs(10);
+}
+
+impl Request for VacuumTable {
+    const METHOD: &'static str = "fold.vacuum";
+    type Reply = u64;
 }
 
 /// Asks the scheduler to renew its lease on the bucket now. The reply does not wait for that.

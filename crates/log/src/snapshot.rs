@@ -37,6 +37,11 @@ impl Snapshot {
         changed(&earlier.catalog.tablets, &self.catalog.tablets)
     }
 
+    /// The snapshot at which a checkpoint began. That entry writes nothing, so no other snapshot has the same last writes.
+    pub fn of_checkpoint(lsn: Lsn, catalog: Arc<Catalog>) -> Self {
+        Self::new(lsn, catalog.clone(), catalog.tables.keys().map(|&table| (table, lsn)))
+    }
+
     pub(crate) fn new(lsn: Lsn, catalog: Arc<Catalog>, last_writes: impl IntoIterator<Item = (TableId, Lsn)>) -> Self {
         Self { lsn, catalog, last_writes: last_writes.into_iter().collect() }
     }

@@ -106,7 +106,7 @@ impl Node {
             let context = me.fold_context(me.connect().await);
             tokio::select! {
                 biased;
-                outcome = scheduler.run(context.clone(), settings.rosters) => {
+                outcome = scheduler.run(context.clone(), settings.rosters, settings.history) => {
                     outcome.err().unwrap_or_else(|| Error::internal("the scheduler has stopped"))
                 }
                 never = store_link::watch(&its_node, &context) => match never {},

@@ -57,6 +57,7 @@ pub fn serve(
             node,
             engine,
             transactions,
+            past_catalogs: Default::default(),
             sql_writer: SqlWriter::default(),
             budgets: SessionBudgets::new(&settings),
             settings,

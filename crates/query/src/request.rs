@@ -75,12 +75,22 @@ pub struct QueryScope {
     pub present: Option<Arc<Catalog>>,
     /// The one table that the query may read without `SELECT`, because its caller shows the client nothing of the rows.
     pub unchecked_read: Option<RelationName>,
+    /// Only for a kept checkpoint: what the role may not read of it, whatever the privileges say. That settles its dropped tables.
+    pub refusals: Option<Arc<BTreeMap<RelationName, silt_core::Error>>>,
 }
 
 impl QueryScope {
     pub fn at(snapshot: ReadSnapshot) -> Self {
         let catalog = Arc::clone(snapshot.catalog());
-        Self { catalog, snapshot, substitutes: Vec::new(), is_fresh: false, present: None, unchecked_read: None }
+        Self {
+            catalog,
+            snapshot,
+            substitutes: Vec::new(),
+            is_fresh: false,
+            present: None,
+            unchecked_read: None,
+            refusals: None,
+        }
     }
 }
 

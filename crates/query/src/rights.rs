@@ -1,7 +1,7 @@
 //! The check that a role may read what its query reads. Every query passes it, whichever protocol or write it came from,
 //! and whether or not its plan was cached.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use silt_core::access::{Acl, Privileges, RoleId, denied};
@@ -27,6 +27,7 @@ pub(crate) struct Rights {
     unchecked_read: Option<RelationName>,
     /// The catalog of the snapshot whose rows a transaction's query reads.
     stored: Option<Arc<Catalog>>,
+    refusals: Option<Arc<BTreeMap<RelationName, Error>>>,
 }
 
 impl Rights {
@@ -42,7 +43,8 @@ impl Rights {
         }
         let unchecked_read = query.scope.as_ref().and_then(|scope| scope.unchecked_read.clone());
         let stored = query.scope.as_ref().map(|scope| scope.snapshot.catalog().clone());
-        Ok(Self { role, present, unchecked_read, stored })
+        let refusals = query.scope.as_ref().and_then(|scope| scope.refusals.clone());
+        Ok(Self { role, present, unchecked_read, stored, refusals })
     }
 
     /// Whether the role could itself read whatever its query reads through views. If not, `EXPLAIN` must show no values.
@@ -55,6 +57,9 @@ impl Rights {
     pub fn check(&self, reads: &BTreeSet<RelationRead>, catalog: &Catalog) -> Result<()> {
         for read in reads {
             self.check_read(read, catalog)?;
+            if let Some(refusal) = self.refusals.as_ref().and_then(|refusals| refusals.get(&read.name)) {
+                return Err(refusal.clone());
+            }
             if let Some(&Relation::Table(table)) = catalog.names.get(&read.name) {
                 catalog.check_copied(table)?;
                 self.stored.iter().try_for_each(|stored| stored.check_copied(table))?;
@@ -71,6 +76,7 @@ impl Rights {
         let followed = read.through.as_ref().map(follow).transpose();
         match followed.and_then(|through| Ok(RelationRead { name: follow(&read.name)?, through })) {
             Ok(read) => self.check_read(&read, present),
+            Err(gone) if self.refusals.is_some() && older.table_named(gone).is_some() => Ok(()),
             Err(_) if present.access.last_revocation == older.access.last_revocation => Ok(()),
             Err(_) if present.access.has_rights_of(self.role, RoleId::READ_ALL_DATA) => Ok(()),
             Err(_) => self.check_dropped(read, older, present),

@@ -8,6 +8,8 @@ mod local;
 mod node;
 mod pid_file;
 mod process;
+mod progress;
+mod restoring;
 
 use std::process::ExitCode;
 
@@ -47,8 +49,12 @@ enum Subcommands {
     Start(local::Start),
     /// Stop a cluster, and keep its data
     Down(local::Down),
-    /// Make a cluster from its bucket alone, after its log's disks are lost
+    /// Add a snapshot of a cluster to a backup, in a bucket or a folder
+    Backup(client::BackupOptions),
+    /// Make a cluster from a backup, or from its bucket alone after its log's disks are lost
     Restore(local::RestoreCommand),
+    /// Read all of a cluster's tables or of a backup, and name whatever is damaged
+    Check(client::CheckOptions),
     /// Run one node in the foreground, for a cluster on many machines
     Node(node::NodeOptions),
     /// Make the certificates with which nodes trust each other, and clients trust them
@@ -75,6 +81,8 @@ impl Subcommands {
             Self::Scale(scale) => process::run(scale.run()),
             Self::Start(start) => process::run(start.run()),
             Self::Down(down) => process::run(down.run()),
+            Self::Backup(backup) => process::run(backup.run()),
+            Self::Check(check) => process::run(check.run()),
             Self::Restore(restore) => process::run(restore.run()),
             Self::Node(options) => process::run_on(node::thread_counts(&options), node::run(options)),
             Self::Certs(certs) => certs.run(),

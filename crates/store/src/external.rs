@@ -19,8 +19,9 @@ use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use silt_core::access::denied;
 use silt_core::error::SqlState;
-use silt_core::{Error, ErrorKind, Result};
+use silt_core::{Error, ErrorKind, ObjectName, Result};
 
 use crate::diagnosis::{StoreProblem, http_status, is_absent_object, is_bare_404, s3_code};
 use crate::location::{BucketLocation, LocationPolicy};
@@ -96,7 +97,23 @@ impl ExternalStore {
 
     /// The object at a location and all those below it, in order of name. Empty objects are left out, because tools make
     /// them to mark folders and finished exports.
+    ///
+    /// It refuses a location that lies in a backup, or has one in it. A backup has dead rows, and no `COPY` may add to it.
     pub async fn list(&self, location: &BucketLocation) -> Result<Vec<ExternalObject>> {
+        let (path, mark) = (location.path(), ObjectName::backup());
+        let folders = path.match_indices('/').map(|(slash, _)| &path[..=slash]).chain([""]);
+        let marks = Vec::from_iter(folders.map(|folder| format!("{folder}{mark}")));
+        let above = futures::future::join_all(marks.iter().map(|mark| self.head(mark)));
+        let (objects, above) = futures::join!(self.list_all(location), above);
+        // The node's credentials may reach no further up than the location.
+        let is_in_backup = above.iter().any(|found| matches!(found, Ok(Some(_))));
+        if is_in_backup || objects.iter().flatten().any(|it| it.key.rsplit('/').next() == Some(mark.as_str())) {
+            return Err(denied(format!("permission denied for {location}: there is a backup of Silt there")));
+        }
+        objects
+    }
+
+    async fn list_all(&self, location: &BucketLocation) -> Result<Vec<ExternalObject>> {
         let path = location.path();
         let mut objects = Vec::from_iter(if path.is_empty() { None } else { self.head(path).await? });
         let prefix = (!path.is_empty()).then(|| format!("{path}/"));

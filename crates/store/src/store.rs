@@ -43,6 +43,8 @@ pub struct Store {
     pub(crate) s3: Option<Arc<AmazonS3>>,
     prefix: Path,
     address: Arc<str>,
+    /// The URL and the endpoint of a bucket.
+    bucket: Option<Arc<(String, Option<String>)>>,
     pub(crate) sender: Arc<RequestSender>,
     random: Random,
     priority: Priority,
@@ -73,6 +75,7 @@ impl Store {
             s3: None,
             prefix: Path::default(),
             address: Arc::default(),
+            bucket: None,
             sender,
             random,
             priority: Priority::Query,
@@ -114,6 +117,7 @@ impl Store {
                 .map(|key| builder.get_config_value(&key));
         let (endpoint, bucket) = (own.or(general).unwrap_or_default(), bucket.unwrap_or_default());
         let address = format!("{}/{bucket}/{prefix}", endpoint.trim_end_matches('/')).into();
+        let bucket = Some(Arc::new((format!("s3://{bucket}/{prefix}"), Some(endpoint).filter(|it| !it.is_empty()))));
         // Retries and deadlines are ours. The library's would hide throttling, and that a put was sent twice.
         let s3 = builder
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
@@ -121,7 +125,7 @@ impl Store {
             .with_allow_http(true)
             .build();
         let s3 = Arc::new(s3.map_err(Error::internal)?);
-        Ok(Self { s3: Some(s3.clone()), prefix, address, ..Self::new(s3, Random::from_os()) })
+        Ok(Self { s3: Some(s3.clone()), prefix, address, bucket, ..Self::new(s3, Random::from_os()) })
     }
 
     #[must_use]
@@ -171,6 +175,11 @@ impl Store {
     /// The endpoint, bucket and prefix, or the folder's path. One store may have several.
     pub fn address(&self) -> &str {
         &self.address
+    }
+
+    /// What [`Self::open`] takes for it, and the endpoint if that is not the usual one.
+    pub fn url_and_endpoint(&self) -> (&str, Option<&str>) {
+        self.bucket.as_deref().map_or((&self.address, None), |(url, endpoint)| (url, endpoint.as_deref()))
     }
 
     /// How long a small request is retried before it fails.

@@ -623,7 +623,7 @@ impl Workspace {
             substitutes.extend(self.overlay().substitute(table, &snapshot, keys, &memory).await?);
         }
         self.overlay_memory = Some(memory);
-        Ok(QueryScope { snapshot, catalog, substitutes, is_fresh: true, present: None, unchecked_read: None })
+        Ok(QueryScope { catalog, substitutes, is_fresh: true, ..QueryScope::at(snapshot) })
     }
 
     /// A table with its hidden key, as the steps so far leave it. It is for the query whose scope was made last.

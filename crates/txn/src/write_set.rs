@@ -39,10 +39,18 @@ pub struct WriteSet {
     pub(crate) stale: BTreeMap<TableId, SchemaSeen>,
     /// Bulk loads that are ready to commit. They come before every step.
     loads: Vec<OpenLoad>,
+    adoptions: Vec<HeldAdoption>,
     /// A savepoint follows this many steps, so later writes must not be appended to any of them.
     saved_steps: usize,
     buffer: Buffer,
     incoming: Incoming,
+}
+
+/// A table that adopts a copy in the last of so many steps, and what keeps that copy ready until the commit.
+struct HeldAdoption {
+    table: TableId,
+    steps: usize,
+    _guards: Box<dyn Send + Sync>,
 }
 
 #[derive(Clone)]
@@ -91,6 +99,7 @@ impl WriteSet {
             schemas_seen: BTreeMap::new(),
             stale: BTreeMap::new(),
             loads: Vec::new(),
+            adoptions: Vec::new(),
             saved_steps: 0,
             buffer: Buffer::new(&resources.budgets, &resources.settings),
             incoming: resources.engine.log().incoming(),
@@ -127,8 +136,18 @@ impl WriteSet {
         self.loads.push(load);
     }
 
-    /// The rows of a bulk load are in no snapshot until it commits, so later statements could not see them.
+    /// Call it after the step by which the table adopts these files.
+    pub fn hold_for_adoption(&mut self, table: TableId, _files: Confirmed<LoadFiles>, guards: Box<dyn Send + Sync>) {
+        self.adoptions.push(HeldAdoption { table, steps: self.steps.len(), _guards: guards });
+    }
+
+    /// The rows of a bulk load or a copy are in no snapshot until it commits, so later statements could not see them.
     pub fn refuse_if_loaded(&self, table: &Table) -> Result<()> {
+        if self.adoptions.iter().any(|adoption| adoption.table == table.id) {
+            let message =
+                format!("{} cannot be used in the transaction that clones or restores it; commit first", table.name);
+            return Err(Error::unsupported(message));
+        }
         if self.loads.iter().any(|open| open.load.table == table.id) {
             let message = format!("{} cannot be used in the transaction that bulk loads it; commit first", table.name);
             return Err(Error::unsupported(message));
@@ -220,6 +239,7 @@ impl WriteSet {
         self.table_reads.truncate(savepoint.table_reads);
         self.displaced.truncate(savepoint.displaced);
         self.loads.truncate(savepoint.loads);
+        self.adoptions.retain(|adoption| adoption.steps <= savepoint.steps);
         self.saved_steps = self.steps.len();
     }
 

@@ -70,7 +70,7 @@ def read_copy(cluster):
     return int(re.search(r"^sources .*ledger\D*(\d+)", read.stdout, re.M)[1]), sorted((name, int(k), int(v)) for name, k, v in rows)
 
 
-@probe("--set", ",".join(f"fold.{setting}" for setting in HURRIED.split()))
+@probe("--set", ",".join(f"fold.{setting}" for setting in HURRIED.split()) + ",history.retention=0s")
 def the_bucket_alone_is_a_consistent_database(cluster):
     """Every copy has the rows of exactly the transactions that it says it has, and no copy has fewer than the one before."""
     simulation()

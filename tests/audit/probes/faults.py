@@ -144,7 +144,7 @@ def a_snapshot_outlasts_both_delta_nodes(cluster):
         check()
 
 
-@probe("--set", "fold.checkpoint_interval=2s,fold.gc_interval=1s,fold.sweep_interval=3s")
+@probe("--set", "fold.checkpoint_interval=2s,fold.gc_interval=1s,history.retention=0s,fold.sweep_interval=3s")
 def a_snapshot_outlasts_five_minutes_of_everything(cluster):
     """Its node is paused throughout, and has read next to nothing, so it has nothing cached."""
     (other, check), deadline = open_snapshot(cluster), time.monotonic() + 300

@@ -16,7 +16,7 @@ from cluster import create_bucket, until
 from .common import answer, expect, probe
 
 # Tasks this small make a key's rows meet only when duplicates are sought.
-SMALL_TASKS = "load.task_input_bytes=1MiB,load.memory_bytes=32MiB,load.export_object_bytes=2MiB,fold.gc_interval=1s"
+SMALL_TASKS = "load.task_input_bytes=1MiB,load.memory_bytes=32MiB,load.export_object_bytes=2MiB,fold.gc_interval=1s,history.retention=0s"
 
 
 def peak_mib(node):

@@ -25,6 +25,8 @@ pub struct ClusterSettings {
     pub log: silt_log::LogSettings,
     pub delta: silt_delta::DeltaSettings,
     pub fold: silt_fold::FoldSettings,
+    /// `history.retention`, which is nothing unless a test asks for some.
+    pub retention: std::time::Duration,
     /// Leaves every job, checkpoint and collection to the test. Nobody then holds the lease, so nodes write without a permit.
     pub has_no_scheduler: bool,
     /// Without this, a node that refuses its store fails the test.
@@ -43,8 +45,9 @@ pub struct Equipment {
 
 impl Equipment {
     pub fn node(&self, role: Role) -> Node {
-        let ClusterSettings { log, delta, fold, has_no_scheduler, .. } = self.settings.clone();
-        let settings = Settings { log, delta, fold, ..Settings::default() };
+        let ClusterSettings { log, delta, fold, retention, has_no_scheduler, .. } = self.settings.clone();
+        let history = silt_fold::HistorySettings { retention };
+        let settings = Settings { log, delta, fold, history, ..Settings::default() };
         let mut node = Node::new(self.host.clone(), member(&self.name, role), join(), settings, self.store.clone());
         if has_no_scheduler {
             node.store = self.store.clone();

@@ -41,6 +41,8 @@ pub struct Workload {
     pub has_rollups: bool,
     /// Whether each query node also runs bulk loads.
     pub has_loads: bool,
+    /// Whether each query node also uses the [`history`](super::history).
+    pub has_history: bool,
 }
 
 impl Workload {

@@ -62,7 +62,7 @@ impl DurablePins {
 }
 
 /// An old catalog, with the replicas that there are now.
-fn steered(old: &Catalog, latest: &Catalog) -> Catalog {
+pub fn steered(old: &Catalog, latest: &Catalog) -> Catalog {
     let mut catalog = Catalog { members: latest.members.clone(), ..old.clone() };
     for id in old.tablets.keys() {
         let anywhere = || latest.members_with(Role::Delta).map(|it| it.name.clone()).collect();

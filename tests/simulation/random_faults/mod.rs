@@ -10,6 +10,7 @@
 //!
 //! With `SILT_SQL=1`, each query node also has a real reader, engine and transaction manager, and [`sql`] clients for
 //! them. With `SILT_LOADS=1`, each also runs [bulk loads](loads). `SILT_ROLLUPS=1` adds readers of [`rollups`] to the SQL clients.
+//! With `SILT_HISTORY=1`, each query node uses the [`history`].
 //!
 //! `SILT_SEEDS=1000..2000` runs other seeds. This replays one, and tells its story:
 //!
@@ -20,6 +21,7 @@
 mod clients;
 mod durable_pins;
 mod faults;
+mod history;
 mod loads;
 mod oracle;
 mod query_node;
@@ -115,10 +117,21 @@ fn rollups_equal_their_tables_at_every_snapshot() {
     }
 }
 
+#[test]
+fn snapshots_and_their_copies_have_the_rows_of_their_time() {
+    let total = total_of(seeds("0..60"), ClientMix::WithHistory);
+    if total["seeds"] >= 60 {
+        assert!(["reads of the past", "clones"].into_iter().all(|what| total[what] > total["seeds"]));
+        let rare = ["snapshots taken", "tables restored", "departed tables back", "copies of expired snapshots"];
+        assert!(rare.into_iter().all(|what| total.contains_key(what)));
+    }
+}
+
 /// Another process has other addresses and other hash seeds.
 #[test]
 fn a_seed_replays_exactly_in_another_process() {
-    let mixes = [ClientMix::Plain, ClientMix::WithSql, ClientMix::WithLoads, ClientMix::WithRollups];
+    let mixes =
+        [ClientMix::Plain, ClientMix::WithSql, ClientMix::WithLoads, ClientMix::WithRollups, ClientMix::WithHistory];
     let run = || mixes.into_iter().flat_map(|mix| run_all(seeds("0..12"), mix).into_values());
     for (once, again) in run().zip(run()) {
         let (once, again) = (once.unwrap(), again.unwrap());
@@ -153,6 +166,11 @@ async fn live(seed: u64, mix: ClientMix, mut random: StdRng, lockstep: Lockstep)
     let (oracle, stopwatch) = (Arc::new(Mutex::new(Oracle::new())), lockstep.stopwatch());
     let listener = oracle.clone();
     let mut settings = settings(&mut random);
+    let has_history = mix == ClientMix::WithHistory;
+    if has_history {
+        settings.retention = ms(&mut random, &[0, 8000, 100_000]);
+    }
+    let is_history_brief = settings.retention < Duration::from_secs(10);
     let is_budget_small = settings.delta.budget_bytes.min(settings.log.budget_bytes) < 1 << 20;
     settings.tap = Some(Arc::new(move |after, feed| listener.lock().overhear(after, feed)));
     let mut cluster = Cluster::on(Machines::new(seed, settings, Some(lockstep))).await;
@@ -166,10 +184,10 @@ async fn live(seed: u64, mix: ClientMix, mut random: StdRng, lockstep: Lockstep)
 
     let keys = *[6, 30, 80].choose(&mut random).unwrap();
     let rest = ms(&mut random, &[150, 400, 800]);
-    let workload = Workload { oracle: oracle.clone(), keys, rest, has_sql, has_rollups, has_loads };
+    let workload = Workload { oracle: oracle.clone(), keys, rest, has_sql, has_rollups, has_loads, has_history };
     let calm = Calm { network_delay: ms(&mut random, &[0, 3, 12]), slowness: ms(&mut random, &[0, 4, 15]) };
     cluster.machines.set_store_latency(ms(&mut random, &[0, 10, 60]));
-    let rests = random.random_bool(0.25);
+    let rests = random.random_bool(0.25) && is_history_brief;
     // A pin stops the collector, so every other seed has none.
     let (mut durable_pins, pins) = (DurablePins::default(), seed % 2 == 1);
     tokio::select! {
@@ -204,12 +222,18 @@ async fn live(seed: u64, mix: ClientMix, mut random: StdRng, lockstep: Lockstep)
         if has_sql {
             await_end_of_pins(&cluster, &oracle).await;
         }
+        if has_history {
+            history::check_and_end(&cluster.client, &oracle).await;
+        }
         assert_comes_to_rest(&cluster).await;
     }
 
     cluster.machines.restart("").await;
     cluster.await_up().await;
     durable_pins.check_and_end(&cluster.client, &oracle, is_budget_small).await;
+    if has_history {
+        history::check_and_end(&cluster.client, &oracle).await;
+    }
     let known = oracle.lock().known.clone();
     let last = cluster.snapshot().await;
     oracle.lock().took(&last, known);

@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use silt_core::catalog::{Catalog, Edit};
 use silt_core::change::{Action, Batch};
-use silt_core::{Datum, ErrorKind, Lsn, Result, TableId, row};
+use silt_core::{Datum, ErrorKind, JobId, Lsn, Result, TableId, row};
 use silt_log::{Feed, Outcome, Record, Snapshot, SourcePosition, Step};
 
 use super::Counts;
@@ -74,6 +74,8 @@ pub struct Oracle {
     pub known: Known,
     /// How many statements each SQL client has seen through without an error.
     pub finished: BTreeMap<String, u64>,
+    /// For each load that copies a table, that table and the LSN as of which.
+    pub originals: BTreeMap<JobId, (TableId, Lsn)>,
     attempts: Vec<Attempt>,
     /// Every record up to `heard`, and the state after each. There are no states until [`Self::begin`].
     records: BTreeMap<Lsn, Record>,
@@ -87,9 +89,9 @@ pub struct Oracle {
 
 impl Oracle {
     pub fn new() -> Self {
-        let (counts, sequences, attempts, records, states, waiting, digest) = Default::default();
+        let (counts, sequences, attempts, records, states, waiting, digest, finished, originals) = Default::default();
         let known = Known { lsn: Lsn::ZERO, sequences, unplaced: BTreeSet::new() };
-        Self { counts, known, finished: BTreeMap::new(), attempts, records, states, heard: Lsn::ZERO, waiting, digest }
+        Self { counts, known, finished, originals, attempts, records, states, heard: Lsn::ZERO, waiting, digest }
     }
 
     /// The snapshot's tables must be empty.
@@ -134,6 +136,7 @@ impl Oracle {
             Err(error) if error.kind == ErrorKind::OutcomeUnknown => "unknown",
             Err(error) if error.kind == ErrorKind::OverBudget => "over budget",
             Err(error) if is_passing(error) => "refused",
+            Err(error) if error.message.contains("the snapshot expired") => "copies of expired snapshots",
             Err(error) => panic!("transaction {number} failed: {error}"),
         };
         attempt.is_refused = !matches!(what, "committed" | "unknown");
@@ -254,7 +257,13 @@ impl Oracle {
     }
 
     fn edit(&mut self, State { catalog, tables, .. }: &mut State, lsn: Lsn, edit: &Edit) {
-        if let Edit::CommitLoad { load, table } = edit {
+        if let Edit::CommitLoad { load, table } = edit
+            && let Some((original, at)) = self.originals.get(load)
+        {
+            let mut copy = Model::clone(&self.state_at(*at).tables[original]);
+            copy.alter(catalog.tables[table].schema.clone());
+            tables.insert(*table, copy.into());
+        } else if let Edit::CommitLoad { load, table } = edit {
             let then = self.state_at(catalog.loads[load].bulk.unwrap().empty_at);
             let shape = |catalog: &Catalog| {
                 let table = &catalog.tables[table];

@@ -208,13 +208,30 @@ ROLLUP_BUGS = {
         "FeedStep::new(after, until, Some(ChangedRows::default()))",
     ),
 }
+
+# These are in code that only snapshots and their copies reach.
+HISTORY_BUGS = {
+    # The collector deletes objects that only a snapshot needs.
+    "kept-object-collected": (
+        "fold/src/scheduler/collector.rs",
+        "&judged_at.catalog, &mut garbage)",
+        "&judged_at.catalog, &mut garbage.clone())",
+    ),
+    # A clone's shared files have their deleted rows back.
+    "clone-forgets-tombstones": (
+        "history/src/table_copy.rs",
+        "if !dead.is_empty() {",
+        "if false && !dead.is_empty() {",
+    ),
+}
 TESTS = {
     "every_promise_is_kept": BUGS,
     "sql_clients": SQL_BUGS,
     "bulk_loads": LOAD_BUGS,
     "rollups_equal": ROLLUP_BUGS,
+    "snapshots_and_their": HISTORY_BUGS,
 }
-ALL_BUGS = BUGS | SQL_BUGS | LOAD_BUGS | ROLLUP_BUGS
+ALL_BUGS = BUGS | SQL_BUGS | LOAD_BUGS | ROLLUP_BUGS | HISTORY_BUGS
 
 
 def verdict(test):

@@ -10,6 +10,7 @@ use silt_node::Node;
 use tokio::task::JoinSet;
 
 use super::clients::{Client, QUERY_NODES, WRITERS, Workload};
+use super::history::keep_using_history;
 use super::loads::keep_loading;
 use super::sql;
 use crate::harness::{Equipment, Pins};
@@ -50,6 +51,8 @@ async fn run_clients(equipment: &Equipment, wired: Node, workload: Workload) {
         let mut routes = node.host.rpc.routes();
         tasks.spawn(keep_loading(wired, client(), &mut routes));
         _serving = Some(equipment.network.serve(&equipment.name, routes));
+    } else if workload.has_history {
+        tasks.spawn(keep_using_history(client(), wired.loader(node.log.clone(), 1)));
     }
     pins.keep_reporting(node, reader).await;
 }

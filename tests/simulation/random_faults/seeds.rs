@@ -42,6 +42,7 @@ pub enum ClientMix {
     WithLoads,
     /// It has the SQL clients too.
     WithRollups,
+    WithHistory,
 }
 
 impl ClientMix {
@@ -52,12 +53,16 @@ impl ClientMix {
             Self::WithSql => Some("SILT_SQL"),
             Self::WithLoads => Some("SILT_LOADS"),
             Self::WithRollups => Some("SILT_ROLLUPS"),
+            Self::WithHistory => Some("SILT_HISTORY"),
         }
     }
 
     pub fn of_environment() -> Self {
         let is_chosen = |mix: &Self| mix.variable().is_some_and(|name| std::env::var(name).is_ok_and(|it| it == "1"));
-        [Self::WithSql, Self::WithLoads, Self::WithRollups].into_iter().find(is_chosen).unwrap_or(Self::Plain)
+        [Self::WithSql, Self::WithLoads, Self::WithRollups, Self::WithHistory]
+            .into_iter()
+            .find(is_chosen)
+            .unwrap_or(Self::Plain)
     }
 }
 

@@ -30,7 +30,7 @@ use silt_core::catalog::{Catalog, File, JobOutput};
 use silt_core::object::Publisher;
 use silt_core::{Column, ColumnId, ColumnType, FileId, JobId, ObjectName, Result, Schema, TabletId, Value};
 use silt_fold::runner::{RunJob, write_output};
-use silt_fold::scheduler::{collect_retired, save_pin, sweep};
+use silt_fold::scheduler::{Collector, save_pin};
 use silt_log::{Alteration, JobPlan, Maintenance};
 
 use crate::harness::{Cluster, ClusterSettings, Moment, Row, Table, Write, simulate};
@@ -158,10 +158,12 @@ impl Story {
                 tokio::time::sleep(Duration::from_secs(1)).await;
             }
             ["collect"] => {
-                if let Some(through) = collect_retired(&cluster.client, None).await? {
+                if let Some(through) = Collector::new(&cluster.client).collect_retired(None).await? {
                     self.propose(Maintenance::ForgetRetired { through }).await?;
                 }
-                sweep(&self.cluster.client, &ObjectName::epoch_prefix(snapshot.catalog.epoch), None).await?;
+                Collector::new(&self.cluster.client)
+                    .sweep(&ObjectName::epoch_prefix(snapshot.catalog.epoch), None)
+                    .await?;
             }
             ["restart", prefix] => {
                 self.cluster.machines.restart(prefix.trim_start_matches("all")).await;

@@ -99,7 +99,7 @@ impl Cluster {
     }
 
     pub async fn up(&self, more: &[String]) -> anyhow::Result<()> {
-        self.run("up", [&self.options, more].concat()).await?;
+        self.run("up", [more, &self.options].concat()).await?;
         if let Some(pid) = self.status().await?.emulator.and_then(|emulator| emulator.pid) {
             cores::pin_process(pid, &self.cores.driver);
         }

@@ -9,6 +9,7 @@
 //! | A query reads one snapshot, with one version of each key | `workload::feed_check`, `workload::transfers` |
 //! | Racing updates lose nothing | `workload::registers`, `workload::transfers` |
 //! | Schema changes are ordered with writes and rewrites | `workload::alterations` |
+//! | A snapshot, a clone and a restored table have the rows of their time | `workload::snapshots` |
 //! | Every error says what to do, and no request waits for ever | `client` |
 //! | No fault ends a node, and all catch up once the faults stop | `cluster` |
 
@@ -52,6 +53,7 @@ const HURRIED: &[&str] = &[
     "fold.gc_interval=1s",
     "fold.sweep_interval=10s",
     "fold.lost_after=4s",
+    "history.retention=5s",
     "log.segment_bytes=1000000",
     "log.tail_bytes=1000000",
     "log.retention_bytes=0",

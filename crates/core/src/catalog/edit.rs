@@ -9,8 +9,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Annotations, Catalog, Checkpoint, ClusterTaskEdit, File, HeatMap, Job, JobOutput, Load, Member, Namespace, Pin,
-    Relation, Retired, Rosters, SourceEdit, Split, Table, Tablet, UnusedSequence, View,
+    Annotations, Catalog, Checkpoint, ClusterTaskEdit, Departure, File, HeatMap, HistoryEdit, Job, JobOutput, Load,
+    Member, Namespace, Pin, Relation, Retired, Rosters, SourceEdit, Split, Table, Tablet, UnusedSequence, View,
 };
 use crate::access::AccessEdit;
 use crate::{
@@ -138,7 +138,7 @@ pub enum Edit {
         load: JobId,
         replicas: Vec<Vec<NodeName>>,
     },
-    /// Replaces the tablets of an empty table with new ones that hold the load's files.
+    /// Replaces the table's tablets with new ones that hold the load's files. Those of a copy may have dead rows.
     ///
     /// This is the only way in which a table gains rows that are not in the log. Whatever follows the log to keep something
     /// derived from a table, such as an aggregate, must build it again from the files.
@@ -167,6 +167,7 @@ pub enum Edit {
     Source(SourceEdit),
     /// Gives each of two tables the other's name. Views, privileges and comments stay with the names.
     ExchangeNames(TableId, TableId),
+    History(HistoryEdit),
 }
 
 impl Catalog {
@@ -196,13 +197,16 @@ impl Catalog {
                 self.follow_lenders(*id, Some(&before));
             }
             Edit::TruncateTable { table } => {
+                self.note_departure(lsn, *table, Departure::Truncated(*table));
                 for old in self.retire_tablets(lsn, *table) {
                     self.add_tablet(lsn, *table, old.hashes, old.replicas.clone());
                 }
             }
             Edit::DropTable { table } => {
-                self.retire_tablets(lsn, *table);
                 let name = self.tables[table].name.clone();
+                self.note_departure(lsn, *table, Departure::Dropped(name.clone()));
+                self.history.departed.remove(&Departure::Truncated(*table));
+                self.retire_tablets(lsn, *table);
                 self.note_dropped_relation(lsn, &name);
                 self.names.remove(&name);
                 self.move_details(&name, None);
@@ -276,7 +280,7 @@ impl Catalog {
                 Arc::make_mut(&mut self.loads[load]).files.extend(files.iter().map(|file| (file.id, file.clone())));
             }
             Edit::PlaceLoad { load, replicas } => Arc::make_mut(&mut self.loads[load]).replicas.clone_from(replicas),
-            Edit::CommitLoad { load, .. } => self.commit_load(lsn, *load),
+            Edit::CommitLoad { load, table } => self.commit_load(lsn, *load, *table),
             Edit::AbortLoad { load } => {
                 self.loads.remove(load);
             }
@@ -330,6 +334,13 @@ impl Catalog {
             }
             Edit::Task(edit) => self.tasks.apply(edit),
             Edit::Source(edit) => self.sources.apply(edit),
+            Edit::History(edit) => {
+                if let HistoryEdit::NoteVacuum(table) = edit {
+                    // The bounds of its scans may be values of the erased rows.
+                    self.heat.tables.remove(table);
+                }
+                self.history.apply(lsn, edit);
+            }
             Edit::SetForeignKeys(choice) => self.foreign_keys = *choice,
             Edit::SetFolding(on) => self.folding = *on,
             Edit::SetRosters(rosters) => self.rosters = rosters.clone(),
@@ -428,14 +439,16 @@ impl Catalog {
         self.retire(lsn, retired);
     }
 
-    fn commit_load(&mut self, lsn: Lsn, load: JobId) {
+    fn commit_load(&mut self, lsn: Lsn, load: JobId, table: TableId) {
         let load = self.loads.remove(&load).expect("only an open load commits");
         let hash_ranges = load.hash_ranges();
         assert_eq!(load.replicas.len(), hash_ranges.len(), "a load is placed before it commits");
-        self.retire_tablets(lsn, load.table);
-        Arc::make_mut(&mut self.tables[&load.table]).tablets.clear();
+        self.retire_tablets(lsn, table);
+        let loaded = Arc::make_mut(&mut self.tables[&table]);
+        loaded.tablets.clear();
+        loaded.family = load.copy.as_ref().map(|copy| copy.family).or(loaded.family);
         for (hashes, replicas) in hash_ranges.into_iter().zip(&load.replicas) {
-            let tablet = self.add_tablet(lsn, load.table, hashes, replicas.clone());
+            let tablet = self.add_tablet(lsn, table, hashes, replicas.clone());
             tablet.files = load.files_in(hashes).map(|file| (file.id, file.clone())).collect();
             // A partial update that found no row before this must not expect to find one in the delta.
             tablet.folded_through = lsn;
@@ -450,6 +463,26 @@ impl Catalog {
             child.folded_through = parent.folded_through;
             let files = parent.files.values().filter(|file| range.covers(file.hashes));
             child.files = files.map(|file| (file.id, file.clone())).collect();
+        }
+    }
+
+    /// Drops what belongs to work in progress, and so to no history: temporary tables, loads, and the output of jobs. The jobs stay
+    /// open, because the tablets' images know of them.
+    pub fn drop_transient(&mut self) {
+        for name in Vec::from_iter(self.names.keys().filter(|name| name.is_temporary()).cloned()) {
+            let edit = match self.names[&name] {
+                Relation::Table(table) => Edit::DropTable { table },
+                Relation::View(_) => Edit::DropView { name },
+            };
+            self.apply(Lsn::ZERO, &edit);
+        }
+        for name in Vec::from_iter(self.namespaces.temporary().map(|(name, _)| name.clone())) {
+            self.apply(Lsn::ZERO, &Edit::DropNamespace { name });
+        }
+        self.retired.clear();
+        self.loads.clear();
+        for id in Vec::from_iter(self.jobs.keys().copied()) {
+            Arc::make_mut(&mut self.jobs[&id]).output = None;
         }
     }
 }

@@ -9,23 +9,36 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use super::File;
-use crate::{FileId, HashRange, JobId, Lsn, NodeName, SchemaVersion, TableId, UnixMillis};
+use crate::{FileId, HashRange, JobId, Lsn, NodeName, ObjectName, SchemaVersion, TableId, UnixMillis};
 
 /// An open load. Its objects are kept until it commits or is aborted.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Load {
     pub id: JobId,
+    /// The table that it fills, or that it copies. That one may be gone.
     pub table: TableId,
     pub begun_at: UnixMillis,
     /// The query node that runs the statement.
     pub coordinator: NodeName,
-    /// Absent if its rows are to go through the log. Such a load is only ever aborted, once its rows have been read back.
+    /// Absent for a copy, and if its rows are to go through the log. Such a load is only ever aborted, once its rows have been read back.
     pub bulk: Option<BulkLoad>,
     /// The base files that it has announced.
     #[serde(deserialize_with = "crate::envelope::bounded_map")]
     pub files: OrdMap<FileId, Arc<File>>,
     /// The replicas of each of its tablets. They are chosen when all its files have been announced, and are empty until then.
     pub replicas: Vec<Vec<NodeName>>,
+    #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
+    pub copy: Option<TableCopy>,
+}
+
+/// The terms of a load that shares the base files of a table in a kept manifest, under new ids.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableCopy {
+    pub manifest: ObjectName,
+    /// Those of that table's tablets.
+    pub hash_ranges: Vec<HashRange>,
+    /// The [family](super::Table::family) that the table which adopts it will be of.
+    pub family: TableId,
 }
 
 /// The terms of a load that bypasses the log. Its commit replaces the table's tablets with new ones that hold its files.
@@ -41,11 +54,14 @@ pub struct BulkLoad {
 impl Load {
     /// The hash range of each of its tablets. A load that goes through the log has one range for all its rows.
     pub fn hash_ranges(&self) -> Vec<HashRange> {
-        HashRange::ALL.divide(self.bulk.map_or(1, |bulk| bulk.tablets))
+        match &self.copy {
+            Some(copy) => copy.hash_ranges.clone(),
+            None => HashRange::ALL.divide(self.bulk.map_or(1, |bulk| bulk.tablets)),
+        }
     }
 
     pub fn files_in(&self, hashes: HashRange) -> impl Iterator<Item = &Arc<File>> {
-        self.files.values().filter(move |file| file.hashes == hashes)
+        self.files.values().filter(move |file| hashes.covers(file.hashes))
     }
 
     /// The files of the tablets that are to be placed on this node.

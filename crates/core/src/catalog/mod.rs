@@ -6,11 +6,13 @@
 //! Chunks and tombstones are not here. They follow from the writes, and only delta nodes know them.
 
 mod cluster_task;
+mod departed;
 mod dropped;
 mod edit;
 mod file;
 mod file_columns;
 mod heat;
+mod history;
 mod load;
 mod member;
 mod namespace;
@@ -29,12 +31,14 @@ use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
 pub use self::cluster_task::{ClusterTask, ClusterTaskEdit, ClusterTasks, TaskClaim};
+pub use self::departed::{DepartedRows, DepartedTable, Departure, UnsavedTable};
 pub use self::dropped::DroppedObjects;
 pub use self::edit::Edit;
 pub use self::file::{Bitmap, File, KeyIndex};
 pub use self::file_columns::{ColumnStats, FileColumns};
 pub use self::heat::{Heat, HeatMap, SCAN_HEAT, SortKeyRange, TableHeat};
-pub use self::load::{BulkLoad, Load};
+pub use self::history::{HistoryEdit, KeptCheckpoint, KeptHistory, LogTime, SnapshotName};
+pub use self::load::{BulkLoad, Load, TableCopy};
 pub use self::member::{Member, MemberState, Role};
 pub use self::namespace::{Namespace, Namespaces, UnusedSequence};
 pub use self::relation::{Annotations, OnCommit, View};
@@ -120,6 +124,8 @@ pub struct Catalog {
     pub ancestors: Vec<Epoch>,
     #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
     pub sources: DatabaseSources,
+    #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
+    pub history: KeptHistory,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -141,12 +147,21 @@ pub struct Table {
     /// How many values of each of its sequences have been reserved. One that is absent has had none reserved.
     #[serde(deserialize_with = "crate::envelope::bounded_map_since::<8, _, _, _>")]
     pub reserved: OrdMap<SequenceId, u64>,
+    /// Read it through [`Self::family`].
+    #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
+    pub family: Option<TableId>,
 }
 
 impl Table {
     /// A table that has no tablets yet.
     pub fn new(id: TableId, name: RelationName, schema: Arc<Schema>) -> Self {
-        Self { id, name, schema, tablets: OrdMap::new(), rekeyed_at: Lsn::ZERO, reserved: OrdMap::new() }
+        Self { id, name, schema, tablets: OrdMap::new(), rekeyed_at: Lsn::ZERO, reserved: OrdMap::new(), family: None }
+    }
+
+    /// The first of the tables that it was cloned or brought back from, or else itself. A row that is erased from one table of a
+    /// family may still be in the others.
+    pub fn family(&self) -> TableId {
+        self.family.unwrap_or(self.id)
     }
 
     /// The name of its primary key's constraint, if it has a primary key.
@@ -247,6 +262,7 @@ impl Catalog {
             heat: HeatMap::default(),
             tasks: ClusterTasks::default(),
             sources: DatabaseSources::default(),
+            history: KeptHistory::default(),
             next: NextIds { table: TableId(1), tablet: TabletId(1), job: JobId(1), view: 0 },
         }
     }

@@ -54,7 +54,7 @@ impl View {
 
     /// The same view after some relations have been given new names.
     #[expect(clippy::disallowed_methods, reason = "the text is copied as it is")]
-    pub(super) fn following(&self, renamed: &BTreeMap<RelationName, RelationName>) -> Self {
+    pub fn following(&self, renamed: &BTreeMap<RelationName, RelationName>) -> Self {
         let follow = |(written, old)| (written, renamed.get(&old).cloned().unwrap_or(old));
         let bound_names = self.bindings().into_iter().map(follow).collect();
         let Self { id, is_barrier, is_materialized, .. } = *self;

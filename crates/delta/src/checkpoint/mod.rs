@@ -9,11 +9,13 @@
 //! grows with the bytes written, and not with the number of tables. [`spans`] decides what must be written, and
 //! [`pack`] is its format. The delta node writes the packs and restores tablets from them.
 //!
-//! A pinned snapshot that a checkpoint is about to pass gets a manifest of its own, made of mostly the same spans.
+//! A pinned snapshot that a checkpoint is about to pass gets a manifest of its own, made of mostly the same spans. So do the
+//! tables that have been dropped or truncated since the last checkpoint. [`SavedTablet`] reads a manifest without a delta node.
 
 #[cfg(test)]
 mod fuzz;
 pub(crate) mod pack;
+mod saved;
 pub(crate) mod spans;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,10 +26,12 @@ use silt_core::catalog::{Catalog, Checkpoint};
 use silt_core::envelope::{Format, Payload};
 use silt_core::object::Publisher;
 use silt_core::{Error, Lsn, ObjectName, Result, TabletId};
+use silt_host::Cores;
 use silt_log::CheckpointState;
 use silt_store::Store;
 
 use self::pack::Pack;
+pub use self::saved::{SavedChunk, SavedSpan, SavedTablet};
 use self::spans::PackSpan;
 use crate::DeltaClient;
 use crate::tablet::image::{ImageHeader, Stream};
@@ -37,9 +41,44 @@ pub(crate) const FORMAT: Format = Format { name: "a checkpoint's manifest", magi
 /// Has the replicas write packs for an open checkpoint, and writes the manifest. The caller then proposes
 /// `FinishCheckpoint`.
 pub async fn write(delta: &DeltaClient, store: &Store, state: CheckpointState) -> Result<Checkpoint> {
-    let (catalog, open_checkpoint) = (state.catalog.clone(), state.lsn);
-    save(delta, store, &catalog, state, Pack { open_checkpoint, others: Vec::from_iter(catalog.checkpoint.clone()) })
-        .await
+    let (catalog, pack) = (state.catalog.clone(), pack_for(&state));
+    save(delta, store, &catalog, state, pack).await
+}
+
+fn pack_for(CheckpointState { lsn, catalog, .. }: &CheckpointState) -> Pack {
+    let others = Vec::from_iter(catalog.checkpoint.clone());
+    Pack { open_checkpoint: *lsn, others, repack_before: catalog.history.vacuumed_at }
+}
+
+/// The same for the tables that departed before the open checkpoint, and are not yet saved. Returns the manifest of those that
+/// some replica had, if any, and then the error for the others.
+pub async fn write_departed(
+    delta: &DeltaClient,
+    store: &Store,
+    latest: &Catalog,
+    open: &CheckpointState,
+) -> Result<(Option<(Checkpoint, Arc<Manifest>)>, Result<()>)> {
+    let departed = Vec::from_iter(open.catalog.history.departed.values().filter_map(|it| Some((&**it, it.unsaved()?))));
+    let questions = departed.iter().flat_map(|(_, unsaved)| &unsaved.tablets).map(|it| (it.id, pack_for(open)));
+    let questions = Vec::from_iter(questions);
+    let mut answers = delta.ask_each(latest, open.lsn, questions).await.into_iter();
+    let (mut whole, mut tablets, mut outcome) = (Vec::new(), BTreeMap::new(), Ok(()));
+    for (table, unsaved) in departed {
+        let own = Vec::from_iter(unsaved.tablets.iter().zip(&mut answers).map(|(tablet, it)| Ok((tablet.id, it?))));
+        match own.into_iter().collect::<Result<Vec<_>>>() {
+            Ok(stored) => {
+                whole.push(table);
+                tablets.extend(stored);
+            }
+            Err(error) => outcome = Err(error),
+        }
+    }
+    if whole.is_empty() {
+        return Ok((None, outcome));
+    }
+    let state = CheckpointState { catalog: Arc::new(open.catalog.of_departed(whole)), sources: Vec::new(), ..*open };
+    let manifest = Arc::new(Manifest { state, tablets });
+    Ok((Some((put(delta, store, manifest.clone(), open.lsn).await?, manifest)), outcome))
 }
 
 /// The same for a pin, while a later checkpoint is open. The caller then proposes `SavePin`.
@@ -59,7 +98,7 @@ pub async fn write_pin(
         store,
         latest,
         CheckpointState { lsn: at, catalog, sources: Vec::new(), at: None, steady_time: None },
-        Pack { open_checkpoint, others },
+        Pack { open_checkpoint, others, repack_before: Lsn::ZERO },
     )
     .await
 }
@@ -72,7 +111,6 @@ async fn save(
     state: CheckpointState,
     pack: Pack,
 ) -> Result<Checkpoint> {
-    let host = &delta.replicas.host;
     let catalog = state.catalog.clone();
     let checkpoint_lsn = state.lsn;
     // Each request goes to one replica. Most bytes are in tables that have split, so their tablets are divided between
@@ -84,17 +122,17 @@ async fn save(
     };
     let stored = futures::try_join!(ask(&first), ask(&second))?;
     let tablets = first.into_iter().zip(stored.0).chain(second.into_iter().zip(stored.1)).collect();
-    let manifest = Manifest { state, tablets };
+    put(delta, store, Arc::new(Manifest { state, tablets }), pack.open_checkpoint).await
+}
+
+async fn put(delta: &DeltaClient, store: &Store, manifest: Arc<Manifest>, open_checkpoint: Lsn) -> Result<Checkpoint> {
+    let host = &delta.replicas.host;
+    let (epoch, lsn) = (manifest.state.catalog.epoch, manifest.state.lsn);
     let bytes = host.cores.foreground(move || manifest.encode()).await;
-    let name = ObjectName::new(
-        catalog.epoch,
-        Publisher::Checkpoint { lsn: pack.open_checkpoint },
-        host.random.next_u64(),
-        0,
-        "manifest",
-    );
+    let name =
+        ObjectName::new(epoch, Publisher::Checkpoint { lsn: open_checkpoint }, host.random.next_u64(), 0, "manifest");
     store.put(&name, bytes.into()).await?;
-    Ok(Checkpoint { lsn: checkpoint_lsn, manifest: name })
+    Ok(Checkpoint { lsn, manifest: name })
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -113,6 +151,18 @@ pub(crate) struct StoredTablet {
 impl Manifest {
     pub async fn read(store: &Store, checkpoint: &Checkpoint) -> Result<Self> {
         Self::decode(&store.get(&checkpoint.manifest).await?, checkpoint)
+    }
+
+    /// The same without what is [in no history](Catalog::drop_transient).
+    pub async fn read_as_history(store: &Store, cores: &Cores, checkpoint: &Checkpoint) -> Result<Self> {
+        let (bytes, checkpoint) = (store.get(&checkpoint.manifest).await?, checkpoint.clone());
+        let decode = move || {
+            let Self { mut state, mut tablets } = Self::decode(&bytes, &checkpoint)?;
+            Arc::make_mut(&mut state.catalog).drop_transient();
+            tablets.retain(|id, _| state.catalog.tablets.contains_key(id));
+            Ok(Self { state, tablets })
+        };
+        cores.foreground(decode).await
     }
 
     /// Every object that recovery from it needs, but for the manifest itself: packs, and the catalog's files.

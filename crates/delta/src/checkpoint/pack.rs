@@ -26,6 +26,8 @@ pub struct Pack {
     pub open_checkpoint: Lsn,
     /// Their spans need not be written again.
     pub others: Vec<Checkpoint>,
+    /// But the packs of checkpoints before this LSN may hold erased rows, so no span stays in them.
+    pub repack_before: Lsn,
 }
 
 impl TabletRequest for Pack {

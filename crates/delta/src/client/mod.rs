@@ -201,13 +201,23 @@ impl DeltaClient {
         at: Lsn,
         questions: Vec<(TabletId, Q)>,
     ) -> Result<Vec<Q::Answer>> {
+        self.ask_each(catalog, at, questions).await.into_iter().collect()
+    }
+
+    /// The same, with the last refusal in place of each answer that did not come.
+    pub(crate) async fn ask_each<Q: TabletRequest>(
+        &self,
+        catalog: &Catalog,
+        at: Lsn,
+        questions: Vec<(TabletId, Q)>,
+    ) -> Vec<Result<Q::Answer>> {
         let settings = &self.replicas.settings;
         let deadline = tokio::time::Instant::now() + settings.retry_timeout;
         let mut answers = self.replicas.ask(catalog, at, false, &questions).await;
         loop {
             let refused = answers.iter().positions(|answer| answer.as_ref().is_err_and(Error::is_retry)).collect_vec();
             if refused.is_empty() || tokio::time::Instant::now() >= deadline {
-                return answers.into_iter().collect();
+                return answers;
             }
             tokio::time::sleep(self.replicas.host.random.jitter(settings.hedge_after * 4)).await;
             let again = refused.iter().map(|&index| questions[index].clone()).collect_vec();

@@ -197,6 +197,7 @@ fn publish(node: &DeltaState, dispatcher: &mut Dispatcher, up_at: Option<Lsn>, l
         dispatcher.unpublished.iter().for_each(|mailbox| mailbox.mark_dirty());
         served.mailboxes.extend(dispatcher.unpublished.drain(..).map(|mailbox| (mailbox.id, mailbox)));
         served.horizon = dispatcher.horizon();
+        served.last_checkpoint = dispatcher.catalog.checkpoint.as_ref().map_or(Lsn::ZERO, |it| it.lsn);
         served.through = dispatcher.through;
         served.up_at = up_at;
         served.in_step_at = served.in_step_at.or(log_end);

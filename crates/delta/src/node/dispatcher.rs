@@ -13,7 +13,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use super::indexes::Download;
 use super::mailbox::{Event, Mailbox, Purpose, QueuedEvent, Wakeup};
-use super::restore::restore;
+use super::restore::{fetch_bitmaps, restore};
 use super::staged::StagedBatch;
 use super::workers::Workers;
 use super::{DeltaState, LogFeed};
@@ -224,7 +224,11 @@ impl Dispatcher {
             | Edit::DropTable { table }
             | Edit::CommitLoad { table, .. } => {
                 let old = before.tables.get(table).into_iter().flat_map(|table| table.tablets.values());
-                old.for_each(|&tablet| self.retire(dispatch, tablet, Event::Retire));
+                let departs = matches!(edit, Edit::TruncateTable { .. } | Edit::DropTable { .. })
+                    && before.would_keep(dispatch.lsn, &before.tables[table]);
+                old.for_each(|&tablet| {
+                    self.retire(dispatch, tablet, if departs { Event::Depart } else { Event::Retire })
+                });
                 self.create_tablets(dispatch, *table);
             }
             Edit::AlterTable { table, schema, .. } => self.give_table(dispatch, *table, &Event::Alter(schema.clone())),
@@ -279,7 +283,8 @@ impl Dispatcher {
                 if !entry.files.is_empty() {
                     let files = Vec::from_iter(entry.files.values().cloned());
                     let indexes = files.iter().map(|file| self.node.indexes.want_for(file, &table.schema)).collect();
-                    dispatch.give(&mailbox, Event::Load { files, indexes });
+                    let dead = Arc::new(fetch_bitmaps(&self.node, files.clone()));
+                    dispatch.give(&mailbox, Event::Load { files, indexes, dead });
                 }
                 self.add(mailbox);
             }
@@ -316,7 +321,9 @@ impl Dispatcher {
     /// Starts fetching the indexes of the tablets that a bulk load will place on this node.
     fn indexes_of_load(&self, load: &Load) -> Vec<Arc<Download>> {
         let files = if self.purpose == Purpose::Following { load.files_for(&self.node.name) } else { Vec::new() };
-        let Some(table) = self.catalog.tables.get(&load.table) else { return Vec::new() };
+        let Some(table) = self.catalog.tables.get(&load.table).filter(|_| load.copy.is_none()) else {
+            return files.iter().map(|file| self.node.indexes.want(&file.index)).collect();
+        };
         files.iter().map(|file| self.node.indexes.want_for(file, &table.schema)).collect()
     }
 

@@ -13,6 +13,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use silt_core::catalog::{File, Job};
 use silt_core::change::Batch;
@@ -20,6 +22,7 @@ use silt_core::{Error, ErrorKind, HashRange, JobId, Lsn, Result, Schema, TableId
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 use tokio::time::Instant;
 
+use super::bitmaps::BitmapDownload;
 use super::indexes::Download;
 use super::spill::ResidentChunks;
 use super::staged::StagedBatch;
@@ -56,6 +59,7 @@ pub enum Event {
     Load {
         files: Vec<Arc<File>>,
         indexes: Vec<Arc<Download>>,
+        dead: Arc<BitmapDownload>,
     },
     BeginSplit(Vec<HashRange>),
     FinishSplit {
@@ -63,6 +67,8 @@ pub enum Event {
     },
     Checkpoint,
     Retire,
+    /// As `Retire`, but the next checkpoint is to save what the tablet holds.
+    Depart,
 }
 
 impl Event {
@@ -75,7 +81,10 @@ impl Event {
         }
     }
 
-    fn lacks_an_index(&self) -> bool {
+    fn lacks_an_object(&self) -> bool {
+        if matches!(self, Self::Load { dead, .. } if dead.outcome().is_some_and(Result::is_err)) {
+            return true;
+        }
         let (Self::Swap { indexes, .. } | Self::Load { indexes, .. }) = self else { return false };
         indexes.iter().any(|index| matches!(index.outcome(), Some(Err(_))))
     }
@@ -125,6 +134,7 @@ struct MailboxState {
     /// The LSN of its last event other than a checkpoint, and the last horizon to which it has released memory.
     changed_at: Lsn,
     released_to: Lsn,
+    departed_at: Option<Lsn>,
     /// Whether upkeep has been told to look at it.
     is_dirty: bool,
 }
@@ -143,7 +153,8 @@ pub enum Stop {
     Idle,
     /// It has more to do, after the others have had a turn.
     Yield,
-    AwaitIndex(Arc<Download>),
+    /// Its next event needs a key index or a bitmap, which has arrived once this resolves.
+    AwaitDownload(BoxFuture<'static, ()>),
     /// The tablet has split. Its children now have their tablets, and must be scheduled.
     Split(Vec<Arc<Mailbox>>),
 }
@@ -166,6 +177,7 @@ impl Mailbox {
             failed: None,
             changed_at: Lsn::ZERO,
             released_to: Lsn::ZERO,
+            departed_at: None,
             is_dirty: false,
         };
         let mailbox = Arc::new_cyclic(|this| Self {
@@ -209,6 +221,9 @@ impl Mailbox {
             Event::Checkpoint => 0,
             _ => MIN_BATCH_CHANGES,
         };
+        if matches!(work.event, Event::Depart) {
+            state.departed_at = Some(work.lsn);
+        }
         state.queue.push_back(work);
         self.mark_dirty_locked(&mut state);
         if state.scheduled {
@@ -252,7 +267,7 @@ impl Mailbox {
             let work = works.swap_remove(0);
             works.clear();
             if let Err(error) = outcome {
-                let error = if work.event.lacks_an_index() { error } else { Error::internal(error) };
+                let error = if work.event.lacks_an_object() { error } else { Error::internal(error) };
                 work.abandon(&error);
                 self.fail(error.context(format_args!("applying the log from LSN {}", work.lsn)));
             } else if let Event::FinishSplit { children } = work.event {
@@ -280,7 +295,13 @@ impl Mailbox {
         if let Event::Swap { indexes, .. } | Event::Load { indexes, .. } = &next.event
             && let Some(missing) = indexes.iter().find(|index| index.outcome().is_none())
         {
-            return Some(Stop::AwaitIndex(missing.clone()));
+            let missing = missing.clone();
+            return Some(Stop::AwaitDownload(async move { drop(missing.finished().await) }.boxed()));
+        } else if let Event::Load { dead, .. } = &next.event
+            && dead.outcome().is_none()
+        {
+            let missing = dead.clone();
+            return Some(Stop::AwaitDownload(async move { missing.finished().await }.boxed()));
         } else if *spent >= QUANTUM_BYTES {
             return Some(Stop::Yield);
         }
@@ -319,9 +340,10 @@ impl Mailbox {
                 let indexes = indexes.iter().filter_map(|index| index.outcome()).collect::<Result<_>>()?;
                 self.lock_for(|tablet| tablet.swap(lsn, job, indexes))
             }
-            Event::Load { files, indexes } => {
+            Event::Load { files, indexes, dead } => {
                 let indexes = indexes.iter().filter_map(|index| index.outcome()).collect::<Result<Vec<_>>>()?;
-                always(&|tablet| tablet.add_loaded(lsn, files, indexes.clone()))
+                let dead = dead.outcome().cloned().expect("the event has waited for them")?;
+                always(&|tablet| tablet.add_loaded(lsn, files, indexes.clone(), dead.clone()))
             }
             Event::BeginSplit(split_ranges) => always(&|tablet| tablet.begin_split(split_ranges)),
             Event::FinishSplit { children } => {
@@ -337,6 +359,7 @@ impl Mailbox {
             }
             Event::Checkpoint => always(&|tablet| tablet.capture_image(lsn)),
             Event::Retire => always(&|tablet| tablet.retire(lsn)),
+            Event::Depart => always(&|tablet| tablet.depart(lsn)),
         }
     }
 
@@ -427,6 +450,12 @@ impl Mailbox {
             }
             progress.await;
         }
+    }
+
+    /// A departed tablet alone is held back from the horizon, until a checkpoint has had the chance to save it.
+    pub fn own_horizon(&self, horizon: Lsn, last_checkpoint: Lsn) -> Lsn {
+        let unsaved = self.state.lock().departed_at.filter(|&at| at > last_checkpoint);
+        unsaved.map_or(horizon, |at| horizon.min(Lsn(at.0 - 1)))
     }
 
     /// Frees what the horizon has passed, and counts what is left. Nothing is returned once the tablet is spent.

@@ -10,6 +10,7 @@
 //! tablet or a damaged file: rebuild from the last checkpoint, and follow the log from there ([`catch_up`]).
 
 mod accounts;
+mod bitmaps;
 mod catch_up;
 mod damage;
 mod dispatcher;
@@ -230,6 +231,8 @@ struct Served {
     /// Why no tablet can be read, if the last checkpoint's manifest is missing or damaged.
     lost_manifest: Option<Error>,
     horizon: Lsn,
+    /// The LSN of the last checkpoint that had finished by `through`.
+    last_checkpoint: Lsn,
     /// The node is up once it has applied this much. Unknown while any tablet that is placed on it is missing.
     up_at: Option<Lsn>,
     /// Where the log ended when it was first read after a rebuild of everything.
@@ -244,6 +247,7 @@ impl Served {
         tries_answered: 0,
         lost_manifest: None,
         horizon: Lsn::ZERO,
+        last_checkpoint: Lsn::ZERO,
         up_at: None,
         in_step_at: None,
     };

@@ -3,7 +3,7 @@
 //! Busy tablets and quiet ones get different packs. A busy tablet's rows are folded within the minute, and its pack can
 //! then be deleted whole.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -44,13 +44,15 @@ pub async fn write(node: Arc<DeltaState>, ask: Ask<Pack>) -> Result<Vec<Result<S
         Some(mailboxes) => mailboxes,
         None => node.reach(checkpoint_lsn, tablets).await?,
     };
-    let Some((_, Pack { open_checkpoint, others })) = ask.questions.into_iter().next() else { return Ok(Vec::new()) };
+    let Some((_, Pack { open_checkpoint, others, repack_before })) = ask.questions.into_iter().next() else {
+        return Ok(Vec::new());
+    };
     let manifests = try_join_all(others.iter().map(|other| node.store.get_if_present(&other.manifest))).await?;
     let planning = node.host.cores.foreground(move || {
         // An earlier manifest only saves writing its spans again, so one that is lost or damaged is done without.
         let others =
             manifests.iter().zip(&others).filter_map(|(bytes, other)| Manifest::decode(bytes.as_ref()?, other).ok());
-        plan(checkpoint_lsn, is_pin, mailboxes, &Vec::from_iter(others))
+        plan(checkpoint_lsn, is_pin, mailboxes, &Vec::from_iter(others), repack_before)
     });
     let (mut answers, planned) = planning.await;
 
@@ -80,11 +82,16 @@ fn plan(
     is_pin: bool,
     mailboxes: Vec<Result<Arc<Mailbox>>>,
     others: &[Manifest],
+    repack_before: Lsn,
 ) -> (Vec<Result<StoredTablet>>, VecDeque<Planned>) {
     let others = Vec::from_iter(others.iter().map(|other| BTreeMap::from_iter(other.streams())));
     // A pin ends too soon for it to be worth copying spans out of mostly dead packs.
     let tidied = others.iter().filter(|_| !is_pin);
-    let mostly_dead = spans::mostly_dead(tidied.flat_map(BTreeMap::values).copied().flatten());
+    let tidied = tidied.flat_map(BTreeMap::values).copied().flatten();
+    let mut mostly_dead = spans::mostly_dead(tidied.clone());
+    let is_old =
+        |pack: &&ObjectName| matches!(pack.publisher(), Some(Publisher::Checkpoint { lsn }) if lsn < repack_before);
+    mostly_dead.extend(BTreeSet::from_iter(tidied.map(|span| &span.extent.object)).into_iter().filter(is_old).cloned());
     let mut planned = Vec::new();
     let answers = Vec::from_iter(mailboxes.into_iter().enumerate().map(|(answer, mailbox)| {
         let mailbox = mailbox?;

@@ -1,4 +1,4 @@
-//! Serves a pinned snapshot that the live tablets no longer have.
+//! Serves a pinned snapshot, or a kept checkpoint, that the live tablets no longer have.
 //!
 //! Once a pin has been saved, the horizon may pass it, and a replica that restarts begins after it. A tablet that is
 //! then asked about it is *rehydrated*: a read-only copy is restored from the pin's own manifest. Any node can do that
@@ -19,13 +19,16 @@ use parking_lot::Mutex;
 use silt_core::catalog::{self, Catalog, Checkpoint, Pin};
 use silt_core::{Error, Lsn, Result, TabletId};
 use tokio::sync::{Notify, SetOnce};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::catch_up::run_to;
 use super::dispatcher::{Dispatcher, DispatcherScope};
 use super::restore::restore;
 use super::{DeltaState, LogFeed, Mailbox, Purpose};
 use crate::settings::UPKEEP_INTERVAL;
+
+/// A checkpoint may be kept for good, so its tablets are dropped once nobody has read them for this long.
+const MAX_IDLE: std::time::Duration = std::time::Duration::from_secs(300);
 
 #[derive(Default)]
 pub struct Rehydrations {
@@ -35,7 +38,7 @@ pub struct Rehydrations {
 
 #[derive(Default)]
 struct RehydrationState {
-    /// For each pinned LSN, the checkpoint that is nearest to it: its own once it is saved.
+    /// For each pinned or kept LSN, the checkpoint that is nearest to it: its own once it is saved.
     pinned: BTreeMap<Lsn, Option<Checkpoint>>,
     /// The least recently used comes first.
     all: Vec<Arc<Rehydration>>,
@@ -48,6 +51,7 @@ struct Rehydration {
     from: Option<Checkpoint>,
     tablets: BTreeSet<TabletId>,
     outcome: SetOnce<Result<Rehydrated>>,
+    last_read: Mutex<Instant>,
 }
 
 struct Rehydrated {
@@ -92,9 +96,16 @@ impl RehydrationState {
         let missing = tablets.iter().filter(|id| !found.iter().any(|rehydration| rehydration.tablets.contains(id)));
         let tablets = BTreeSet::from_iter(missing.copied());
         if !tablets.is_empty() {
-            found.push(Arc::new(Rehydration { at, from, tablets, outcome: SetOnce::new() }));
+            found.push(Arc::new(Rehydration {
+                at,
+                from,
+                tablets,
+                outcome: SetOnce::new(),
+                last_read: Mutex::new(Instant::now()),
+            }));
             self.unstarted.extend(found.last().cloned());
         }
+        found.iter().for_each(|rehydration| *rehydration.last_read.lock() = Instant::now());
         self.all.extend(found.iter().cloned());
         Some(found)
     }
@@ -103,6 +114,8 @@ impl RehydrationState {
     fn review(&mut self, catalog: &Catalog, most_bytes: u64, most_unspillable_bytes: u64) {
         let nearest = |pin: &Pin| pin.saved.clone().or_else(|| catalog.checkpoint.clone());
         self.pinned = catalog.pins.values().map(|pin| (pin.at, nearest(pin))).collect();
+        self.all.retain(|it| self.pinned.contains_key(&it.at) || it.last_read.lock().elapsed() < MAX_IDLE);
+        self.pinned.extend(catalog.history.checkpoints.iter().map(|(&at, kept)| (at, Some(kept.checkpoint.clone()))));
         self.all.retain(|rehydration| self.pinned.contains_key(&rehydration.at));
         let sum = |all: &[Arc<Rehydration>], bytes: fn(&Rehydrated) -> u64| {
             all.iter().filter_map(|rehydration| rehydration.filled()).map(bytes).sum::<u64>()

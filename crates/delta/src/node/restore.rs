@@ -18,6 +18,7 @@ use silt_core::catalog::{self, Catalog, Checkpoint, File};
 use silt_core::{ErrorKind, Extent, PartId, Result, TabletId};
 use silt_part::DeleteBitmap;
 
+use super::bitmaps::BitmapDownload;
 use super::{DeltaState, LogFeed, Mailbox, Purpose};
 use crate::checkpoint::spans::PackSpan;
 use crate::checkpoint::{Manifest, StoredTablet, pack};
@@ -106,6 +107,15 @@ pub async fn restore(
     });
     try_join_all(finishing.collect_vec()).await?;
     Ok((Catalog::clone(&state.catalog), rebuilt))
+}
+
+/// Begins to fetch the tombstones that a copy's files are born with.
+pub fn fetch_bitmaps(node: &Arc<DeltaState>, files: Vec<Arc<File>>) -> BitmapDownload {
+    if files.iter().all(|file| file.bitmap.is_none()) {
+        return BitmapDownload::of_nothing(files.len());
+    }
+    let node = node.clone();
+    BitmapDownload::start(async move { published(&node, &files.iter().collect_vec()).await?.into_iter().collect() })
 }
 
 /// The published tombstones of each file. Those that do not fit in memory go straight to local disk.

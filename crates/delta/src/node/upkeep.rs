@@ -115,6 +115,8 @@ fn round(node: &DeltaState, mut accounts: Accounts) -> Accounts {
 /// Releases and recounts one tablet. It returns `None` if the tablet has failed or expired, and stops serving it.
 fn tidy(node: &DeltaState, mailbox: &Arc<Mailbox>, horizon: Lsn, accounts: &mut Accounts) -> Option<TabletUsage> {
     let is_following = mailbox.purpose == Purpose::Following;
+    let last_checkpoint = node.served.borrow().last_checkpoint;
+    let horizon = mailbox.own_horizon(horizon, last_checkpoint);
     let Some(usage) = mailbox.tidy(if is_following { horizon } else { Lsn::ZERO }).filter(|_| !mailbox.has_failed())
     else {
         node.may_lack_tablets.fetch_or(mailbox.has_failed(), Ordering::Relaxed);

@@ -19,7 +19,6 @@ use silt_core::Lsn;
 use silt_host::{ByteBudget, Cores};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
-use super::indexes::Download;
 use super::mailbox::{Mailbox, Stop};
 
 /// Less work than this is not worth waking another thread for.
@@ -39,7 +38,7 @@ pub struct Workers {
     deferred: Mutex<Vec<Arc<Mailbox>>>,
     deferral_began: Notify,
     due: Mutex<VecDeque<Arc<Mailbox>>>,
-    stalled: Mutex<Vec<(Arc<Mailbox>, Arc<Download>)>>,
+    stalled: Mutex<Vec<(Arc<Mailbox>, futures::future::BoxFuture<'static, ()>)>>,
     mailbox_stalled: Notify,
     /// Counts the mailboxes that are waiting for an index.
     waiting: ByteBudget,
@@ -174,7 +173,7 @@ impl Workers {
                     ready.push_back(mailbox);
                 }
                 Stop::Split(children) => self.schedule([vec![mailbox], children].concat(), usize::MAX),
-                Stop::AwaitIndex(download) => {
+                Stop::AwaitDownload(download) => {
                     metrics::counter!("silt_delta_index_stalls_total").increment(1);
                     self.stalled.lock().push((mailbox, download));
                     self.mailbox_stalled.notify_one();
@@ -193,7 +192,7 @@ impl Workers {
                     waits.extend(self.stalled.lock().drain(..).map(|(mailbox, download)| async move {
                         let _waiting = self.waiting.reserve(1);
                         // The swap itself meets any error.
-                        drop(download.finished().await);
+                        download.await;
                         mailbox
                     }));
                 }

@@ -72,6 +72,12 @@ pub struct ImageHeader {
     pub streams: Vec<(Stream, Range<u64>)>,
 }
 
+impl ImageHeader {
+    pub fn columns_of(&self, chunk: ChunkId) -> Option<ColumnTypes> {
+        self.chunks.iter().find(|header| header.id == chunk).map(|header| header.column_types.clone())
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct ChunkHeader {
     id: ChunkId,
@@ -90,7 +96,18 @@ pub struct TabletImage {
 }
 
 impl DeltaTablet {
+    /// Retires a tablet whose table has been dropped or truncated, and keeps its last state for the next checkpoint.
+    pub fn depart(&mut self, lsn: Lsn) {
+        self.jobs.clear();
+        self.last_image = Some(Box::new(self.image_at(lsn)));
+        self.retire(lsn);
+    }
+
     pub fn capture_image(&mut self, checkpoint_lsn: Lsn) {
+        self.image = Some(self.image_at(checkpoint_lsn));
+    }
+
+    fn image_at(&self, checkpoint_lsn: Lsn) -> TabletImage {
         let ImageHeader { chunks, mut streams, .. } = self.parts_at(checkpoint_lsn);
         streams.insert(0, (Stream::Markers(self.id), self.markers.numbers()));
         streams.extend(self.jobs.iter().map(|(&id, job)| (Stream::Died(id), 0..job.died.len() as u64)));
@@ -104,7 +121,7 @@ impl DeltaTablet {
             streams,
         };
         let died = self.jobs.iter().map(|(&id, job)| (id, job.died.clone())).collect();
-        self.image = Some(TabletImage { checkpoint_lsn, header, markers: self.markers.list().clone(), died });
+        TabletImage { checkpoint_lsn, header, markers: self.markers.list().clone(), died }
     }
 
     pub fn header(&self, checkpoint_lsn: Lsn) -> Result<&ImageHeader> {
@@ -169,6 +186,7 @@ impl DeltaTablet {
 
     fn image(&self, checkpoint_lsn: Lsn) -> Result<&TabletImage> {
         let image = self.image.as_ref().filter(|image| image.checkpoint_lsn == checkpoint_lsn);
+        let image = image.or(self.last_image.as_deref().filter(|image| image.checkpoint_lsn < checkpoint_lsn));
         image.ok_or_else(|| Error::retry(format!("tablet {} has no image at LSN {checkpoint_lsn}", self.id)))
     }
 

@@ -80,6 +80,8 @@ pub struct DeltaTablet {
     unfolded_since: Option<UnixMillis>,
     /// The tablet's state at the LSN of the last checkpoint that began.
     image: Option<TabletImage>,
+    /// Its state when it [departed](Self::depart), which stands for it in any later checkpoint.
+    last_image: Option<Box<TabletImage>>,
     deferred_drops: DeferredDrops,
 }
 
@@ -125,6 +127,7 @@ impl DeltaTablet {
             jobs: BTreeMap::new(),
             unfolded_since: None,
             image: None,
+            last_image: None,
             deferred_drops: Vec::new(),
         }
     }

@@ -167,12 +167,12 @@ impl DeltaTablet {
         Ok(())
     }
 
-    /// Gives a tablet the files of the bulk load that it was born of. `indexes` are those of the files, in order.
-    pub fn add_loaded(&mut self, lsn: Lsn, files: &[Arc<File>], indexes: Vec<Arc<IndexReader>>) {
+    /// Gives a tablet the files of the load that it was born of. `indexes` and `dead` are those of the files, in order.
+    pub fn add_loaded(&mut self, lsn: Lsn, files: &[Arc<File>], indexes: Vec<Arc<IndexReader>>, dead: Vec<Tombstones>) {
         assert!(self.chunks.is_empty() && self.files.is_empty(), "a load's files are its tablet's first parts");
-        assert_eq!(indexes.len(), files.len(), "each loaded file has one index");
-        for (file, index) in files.iter().zip(indexes) {
-            self.files.insert(file.id, BaseFile::new(file.clone(), index, lsn, Tombstones::none()));
+        assert_eq!([indexes.len(), dead.len()], [files.len(); 2], "each loaded file has its index and its tombstones");
+        for ((file, index), dead) in files.iter().zip(indexes).zip(dead) {
+            self.files.insert(file.id, BaseFile::new(file.clone(), index, lsn, dead));
         }
     }
 

@@ -99,7 +99,12 @@ impl TableLoader {
         }
         let rewritten = self.run_phase(open, LoadPhase::RemovingDuplicates, &removals, |_| Ok(())).await?;
         files.extend(rewritten.into_iter().flat_map(number));
+        self.announce(open, files).await
+    }
 
+    /// Tells the log of all the files of a bulk load or a copy, and returns once it is ready to commit.
+    pub async fn announce(&self, open: &OpenLoad, files: Vec<Arc<File>>) -> Result<Confirmed<LoadFiles>> {
+        let load = open.load.id;
         for files in files.chunks(FILES_PER_ANNOUNCEMENT) {
             self.context.log.advance_load(LoadCommand::Announce { load, files: files.to_vec() }).await?;
         }

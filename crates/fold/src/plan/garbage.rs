@@ -53,7 +53,7 @@ pub fn orphans(
         }
         None => false,
     };
-    let is_needed = |name: &ObjectName| needed.contains(name.repaired().as_ref().unwrap_or(name));
+    let is_needed = |name: &ObjectName| needed.contains(name.principal().as_ref().unwrap_or(name));
     listed.into_iter().filter(|name| can_never_be_published(name) && !is_needed(name)).collect()
 }
 

@@ -16,8 +16,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use itertools::Itertools;
-use silt_core::catalog::{Catalog, Tablet};
-use silt_core::{FileId, NodeName, TabletId, UnixMillis};
+use silt_core::catalog::{Catalog, File, Tablet};
+use silt_core::{FileId, JobId, NodeName, TabletId, UnixMillis};
 use silt_log::JobPlan;
 
 use super::compaction::{self, Candidate};
@@ -42,6 +42,8 @@ pub struct PlanStats {
     pub dead: BTreeMap<FileId, u32>,
     /// A `CHECKPOINT` is waiting for this tablet.
     pub is_awaited: bool,
+    /// A `VACUUM FULL` is waiting for it, and this is the first job to begin after that did.
+    pub purge_before: Option<JobId>,
     pub folds: LastOutcome,
     pub compactions: LastOutcome,
     /// How many of its jobs have failed on each runner, since one last succeeded.
@@ -67,6 +69,7 @@ pub enum Reason {
     Pressure,
     Size,
     Split,
+    Vacuum,
     Upkeep,
     Age,
 }
@@ -139,7 +142,7 @@ impl JobPlanner<'_> {
 
     fn wanted(&self, tablet: &Tablet, plan_stats: &PlanStats, heavy_bytes: Option<u64>) -> Vec<JobOrder> {
         let Some(runner) = self.runners.first() else { return Vec::new() };
-        if !self.catalog.folding && !plan_stats.is_awaited {
+        if !self.catalog.folding && !plan_stats.is_awaited && plan_stats.purge_before.is_none() {
             return Vec::new();
         }
         let open = self.running.iter().filter(|order| order.plan.tablet == tablet.id).collect_vec();
@@ -176,7 +179,10 @@ impl JobPlanner<'_> {
             base_bytes <= file_bytes / 2 && free.iter().all(|file| file.is_small(file_bytes, self.settings));
         let is_held = plan_stats.is_awaited || open.iter().any(|order| order.reason == Reason::Checkpoint);
         if !is_held && plan_stats.compactions != LastOutcome::BackingOff {
-            let (reason, files) = if tablet.split.is_some() {
+            let (reason, files) = if let Some(next_job) = plan_stats.purge_before {
+                let is_purged = |file: &Candidate<'_>| may_hold_erased(&tablet.files[&file.id], next_job);
+                (Reason::Vacuum, compaction::one_job(free.into_iter().filter(is_purged), file_bytes / 4, self.settings))
+            } else if tablet.split.is_some() {
                 // Nothing else is compacted meanwhile, or there might never be a moment with no job open.
                 let straddles = |file: &Candidate<'_>| straddles(tablet, file.id);
                 // A job holds an unfinished file for each split range, so it is given less to read.
@@ -266,6 +272,11 @@ pub fn since_phase(tablet: TabletId, now: UnixMillis, settings: &FoldSettings) -
     let interval_ms = (settings.fold_interval.as_millis() as u64).max(1);
     let offset_ms = (u128::from(tablet.0.wrapping_mul(0x9e37_79b9)) * u128::from(interval_ms)) >> 32;
     Duration::from_millis((now.0 + offset_ms as u64) % interval_ms)
+}
+
+/// Whether a `VACUUM FULL` must rewrite the file, once every tombstone has been published. A rewrite also drops expired markers.
+pub fn may_hold_erased(file: &File, next_job: JobId) -> bool {
+    file.id.job < next_job && (file.published_dead() > 0 || file.index.markers > 0)
 }
 
 fn straddles(tablet: &Tablet, file: FileId) -> bool {

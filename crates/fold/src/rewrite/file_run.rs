@@ -18,7 +18,7 @@ use super::sorted_block::{SortedBlock, SortedRun};
 const READ_AHEAD: usize = 2;
 
 /// Reads the rows of a file that are not `dead`, a block at a time, in the given schema.
-pub(crate) async fn file_run(
+pub async fn file_run(
     store: Store,
     cores: Cores,
     schema: Arc<Schema>,
@@ -65,7 +65,7 @@ pub(crate) async fn file_run(
 
 /// Converts a block to the job's schema, and sorts its live rows. The block has the `rows` of a part that was written
 /// with these `columns`.
-pub(crate) fn sorted_block(
+pub fn sorted_block(
     schema: &Schema,
     columns: &[(ColumnId, ColumnType)],
     vectors: Vec<Vector>,

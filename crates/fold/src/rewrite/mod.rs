@@ -29,7 +29,7 @@ use silt_store::Store;
 use tokio::task::JoinSet;
 
 use self::file_builder::FileBuilder;
-pub(crate) use self::file_run::{file_run, sorted_block};
+pub use self::file_run::{file_run, sorted_block};
 use self::merge::{Merge, OutputBlock, range_of};
 use self::sorted_block::place_in;
 pub use self::sorted_block::{SortedBlock, SortedRun};
@@ -118,6 +118,25 @@ impl Rewrite {
             self.builders[range] = Some(self.cores.background(append).await?);
         }
         Ok(())
+    }
+
+    /// Merges the runs and some chunks. To bound memory, those are merged a bounded slice at a time. The resulting files overlap,
+    /// until a compaction.
+    pub async fn merge_with_blocks(
+        &mut self,
+        mut runs: Vec<SortedRun>,
+        mut chunks: stream::BoxStream<'_, Result<SortedBlock>>,
+    ) -> Result<()> {
+        let mut slice_bytes = 0;
+        while let Some(input) = chunks.try_next().await? {
+            if slice_bytes >= self.settings.sort_buffer_bytes {
+                self.merge(std::mem::take(&mut runs)).await?;
+                slice_bytes = 0;
+            }
+            slice_bytes += input.size_bytes();
+            runs.push(SortedRun::of([input]));
+        }
+        if runs.is_empty() { Ok(()) } else { self.merge(runs).await }
     }
 
     /// Markers go into the index of their split range's last file, while it has room, and then into indexes of their

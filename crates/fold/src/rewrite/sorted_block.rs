@@ -71,6 +71,11 @@ impl SortedBlock {
         (keys + self.vectors.iter().map(Vector::size_bytes).sum::<usize>()) as u64
     }
 
+    /// The encoded primary key of each live row.
+    pub fn live_keys(&self) -> impl Iterator<Item = &[u8]> {
+        self.entries.iter().map(|entry| self.key(entry.row))
+    }
+
     pub(super) fn sort_key(&self, row: u32) -> &[u8] {
         let row = self.rows[row as usize];
         &self.sort_keys[row.start..][..row.order_len as usize + row.key_len as usize]

@@ -12,7 +12,6 @@ mod memory;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
-use futures::TryStreamExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::{Catalog, Job, JobOutput};
@@ -25,7 +24,7 @@ use silt_log::Maintenance;
 use self::input::JobReader;
 use self::memory::JobMemory;
 use crate::Context;
-use crate::rewrite::{OutputShape, Rewrite, SortedRun};
+use crate::rewrite::{OutputShape, Rewrite};
 
 /// Answered once the job is swapped in.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -124,22 +123,7 @@ pub async fn write_output(context: &Context, catalog: &Catalog, job: &Arc<Job>, 
             store.clone(),
             settings.clone(),
         );
-        let mut runs = inputs.file_runs().await?;
-        // To bound memory, chunks are merged a bounded slice at a time. The resulting files overlap, until a
-        // compaction.
-        let mut chunks = inputs.chunk_blocks();
-        let mut slice_bytes = 0;
-        while let Some(input) = chunks.try_next().await? {
-            if slice_bytes >= settings.sort_buffer_bytes {
-                rewrite.merge(std::mem::take(&mut runs)).await?;
-                slice_bytes = 0;
-            }
-            slice_bytes += input.size_bytes();
-            runs.push(SortedRun::of([input]));
-        }
-        if !runs.is_empty() {
-            rewrite.merge(runs).await?;
-        }
+        rewrite.merge_with_blocks(inputs.file_runs().await?, inputs.chunk_blocks()).await?;
         rewrite.add_markers(delta_markers).await?;
         for file in inputs.files() {
             rewrite.add_markers(inputs.markers_of(file).await?).await?;

@@ -18,6 +18,7 @@ use silt_fence::Confirmed;
 use silt_log::{Maintenance, Reports};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::history::DepartedSaver;
 use super::{Housekeeping, backoff, escalating_timeout, note_failure};
 use crate::Context;
 
@@ -27,10 +28,11 @@ const SLOWEST_BYTES_PER_SECOND: u64 = 16 << 20;
 
 pub(super) async fn run(context: &Context, housekeeping: &Housekeeping) {
     let (mut last_checkpoint, mut failures, mut timeouts) = (Instant::now(), 0, 0);
+    let mut departed = DepartedSaver::default();
     loop {
         sleep(backoff(failures, &context.settings)).await;
         let started = Instant::now();
-        match checkpoint_if_due(context, housekeeping, last_checkpoint, &mut timeouts).await {
+        match checkpoint_if_due(context, housekeeping, last_checkpoint, &mut timeouts, &mut departed).await {
             Ok(true) => (last_checkpoint, failures, timeouts) = (started, 0, 0),
             Ok(false) => (failures, timeouts) = (0, 0),
             Err(error) => {
@@ -48,6 +50,7 @@ async fn checkpoint_if_due(
     housekeeping: &Housekeeping,
     last_checkpoint: Instant,
     timeouts: &mut u32,
+    departed: &mut DepartedSaver,
 ) -> Result<bool> {
     let Context { log, delta, store, settings, .. } = context;
     let (reports, catalog) = (log.reports().await?, log.snapshot().await?.catalog);
@@ -55,14 +58,18 @@ async fn checkpoint_if_due(
     let is_due = last_checkpoint.elapsed() >= settings.checkpoint_interval && lacks(reports.last_change);
     let is_pin_costly = reports.delta_pressure >= settings.pressure_ratio
         && catalog.oldest_unsaved_pin().is_some_and(|at| at <= catalog.horizon);
+    let is_departed_costly = reports.delta_pressure >= settings.pressure_ratio
+        && catalog.history.departed.values().any(|departed| departed.passed.is_none());
+    let is_asked = catalog.history.awaits_checkpoint_after(catalog.checkpoint.as_ref().map_or(Lsn::ZERO, |it| it.lsn));
     let is_urgent = reports.log_pressure >= URGENT_LOG_RATIO && lacks(housekeeping.last_real_entry(reports.lsn));
     // An abandoned checkpoint will never finish, and delta nodes keep what it needs until another replaces it.
-    if !(is_due || is_urgent || is_pin_costly || catalog.open_checkpoint.is_some()) {
+    if !(is_due || is_urgent || is_pin_costly || is_departed_costly || is_asked || catalog.open_checkpoint.is_some()) {
         return Ok(false);
     }
     let started = Instant::now();
     let checkpoint_lsn = housekeeping.propose(context, Maintenance::BeginCheckpoint).await?;
-    let write = silt_delta::checkpoint::write(delta, store, log.checkpoint_state(checkpoint_lsn).await?);
+    let state = log.checkpoint_state(checkpoint_lsn).await?;
+    let write = silt_delta::checkpoint::write(delta, store, state.clone());
     let allowed = settings.reply_timeout + Duration::from_secs(reports.untruncated_bytes / SLOWEST_BYTES_PER_SECOND);
     let allowed = escalating_timeout(allowed, *timeouts);
     let mut too_slow = |_| {
@@ -85,6 +92,7 @@ async fn checkpoint_if_due(
     wait_for_replicas(context, checkpoint_lsn).await?;
     let fence = context.fence();
     let checkpoint = fence.confirm_checkpoint(checkpoint, catalog.checkpoint.as_ref(), is_urgent).await?;
+    departed.save(context, &state, allowed, is_urgent).await?;
     let mut last_saved = None;
     // Each pin that is saved is progress that lasts, so each has the whole time.
     while let Some(at) = log.snapshot().await?.catalog.oldest_unsaved_pin().filter(|&at| at < checkpoint_lsn) {

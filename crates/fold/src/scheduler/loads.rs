@@ -9,12 +9,12 @@ use silt_core::{JobId, ObjectName, Result};
 use silt_log::LoadCommand;
 use tokio::time::{Instant, sleep};
 
-use super::collector::sweep;
+use super::collector::Collector;
 use super::note_failure;
 use crate::Context;
 
-pub(super) async fn run(context: &Context) {
-    futures::join!(abort_abandoned(context), sweep_closed(context));
+pub(super) async fn run(context: &Context, collector: &Collector<'_>) {
+    futures::join!(abort_abandoned(context), sweep_closed(context, collector));
 }
 
 async fn abort_abandoned(context: &Context) {
@@ -45,7 +45,7 @@ async fn review(context: &Context, catalog: &Catalog, last_heard: &mut BTreeMap<
     Ok(())
 }
 
-async fn sweep_closed(context: &Context) {
+async fn sweep_closed(context: &Context, collector: &Collector<'_>) {
     let mut catalogs = context.log.watch();
     let mut unswept = BTreeSet::new();
     loop {
@@ -62,7 +62,7 @@ async fn sweep_closed(context: &Context) {
             // The uploads of cancelled tasks may still be on their way.
             sleep(context.settings.gc_interval).await;
             for &load in &closed {
-                if let Err(error) = sweep(context, &ObjectName::job_prefix(catalog.epoch, load), None).await {
+                if let Err(error) = collector.sweep(&ObjectName::job_prefix(catalog.epoch, load), None).await {
                     note_failure("loads", &error);
                 }
             }

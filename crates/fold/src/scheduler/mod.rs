@@ -1,4 +1,4 @@
-//! The scheduler: ten loops, in the process of the log's leader, that act on the [plans](crate::plan).
+//! The scheduler: a dozen loops, in the process of the log's leader, that act on the [plans](crate::plan).
 //!
 //! The loops do not wait for each other, so an unavailable store or a lagging delta node delays only the work that
 //! needs it. None keeps state that the next leader would miss.
@@ -7,14 +7,17 @@ mod active_set;
 mod checkpoints;
 mod cluster_tasks;
 mod collector;
+mod history;
 mod horizon;
 mod inquiries;
+mod kept_objects;
 mod loads;
 mod monitor;
 mod placement;
 mod rewrites;
 mod rosters;
 mod traffic;
+mod vacuums;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -24,15 +27,16 @@ use silt_core::{Error, Lsn, Result};
 use silt_fence::BucketLease;
 use silt_host::rpc::Routes;
 use silt_host::watch;
-use silt_log::{FoldEverything, Maintenance, RenewLease};
+use silt_log::{FoldEverything, Maintenance, RenewLease, VacuumTable};
 use silt_store::WritePermit;
 use tokio::sync::watch::Receiver;
 use tokio::time::timeout;
 
 pub use self::checkpoints::save_pin;
-pub use self::collector::{collect_retired, sweep};
+pub use self::collector::Collector;
 use self::traffic::Traffic;
-use crate::{Context, FoldSettings, RosterSettings};
+use self::vacuums::Vacuums;
+use crate::{Context, FoldSettings, HistorySettings, RosterSettings};
 
 /// Every log node has one. It works only while its node leads.
 #[derive(Clone)]
@@ -47,11 +51,17 @@ impl Scheduler {
         let scheduler = Self { leading, requests: FoldRequests::default() };
         routes.on(&scheduler, Self::fold_everything);
         routes.on(&scheduler, Self::renew_lease);
+        routes.on(&scheduler, Self::vacuum);
         scheduler
     }
 
     /// Returns when the log node has stopped, or with the reason why it must: the bucket is another log's.
-    pub async fn run(mut self, context: Context, roster_settings: RosterSettings) -> Result<()> {
+    pub async fn run(
+        mut self,
+        context: Context,
+        roster_settings: RosterSettings,
+        history_settings: HistorySettings,
+    ) -> Result<()> {
         let checked = Context { store: context.store.background(), ..context };
         let fence = checked.fence();
         let lease = BucketLease::new(fence.clone()).await;
@@ -61,6 +71,7 @@ impl Scheduler {
             let context = Context { store: checked.store.writing_with(&permit), ..checked.clone() };
             let housekeeping = Housekeeping::default();
             let traffic = Traffic::default();
+            let collector = Collector::new(&context);
             let uploads = async {
                 // These have other nodes write, under names that no other log uses. If the store is away they begin
                 // all the same, so that their failures are reported.
@@ -74,8 +85,9 @@ impl Scheduler {
                 futures::join!(
                     uploads,
                     horizon::run(&context, &housekeeping),
-                    collector::run(&context, &housekeeping),
-                    loads::run(&context),
+                    history::run(&context, &housekeeping, &history_settings),
+                    collector.run(&housekeeping),
+                    loads::run(&context, &collector),
                     cluster_tasks::run(&context),
                     placement::run(&context, &traffic),
                     rosters::run(&context, &roster_settings),
@@ -104,6 +116,11 @@ impl Scheduler {
         Ok(())
     }
 
+    async fn vacuum(self, request: VacuumTable) -> Result<u64> {
+        self.check_leading()?;
+        self.requests.vacuums.ask(request)
+    }
+
     async fn fold_everything(self, request: FoldEverything) -> Result<bool> {
         self.check_leading()?;
         let through = Some(request.through);
@@ -127,6 +144,7 @@ impl Scheduler {
 struct FoldRequests {
     wanted: watch::Sender<Option<Lsn>>,
     progress: watch::Sender<FoldProgress>,
+    vacuums: Vacuums,
 }
 
 #[derive(Clone, Default, PartialEq)]

@@ -18,6 +18,9 @@ use crate::plan::jobs::{JobOrder, LastOutcome, PlanStats, Reason, max_delta_age,
 
 /// Once a table has split, this many rows with new keys count as one change.
 const NEW_KEYS_PER_CHANGE: u64 = 4;
+const LASTING_FAILURES: u32 = 6;
+/// A job that has failed is tried again sooner than this.
+const RECENT: Duration = Duration::from_secs(30);
 
 pub(super) struct TabletMonitor {
     /// The tablet and its figures, both as of `seen`.
@@ -154,6 +157,16 @@ impl TabletMonitor {
         self.folds.last.as_ref().map(|(_, error)| error)
     }
 
+    /// Why its jobs fail, if several of one kind have just done so in a row.
+    pub fn lasting_error(&self) -> Option<&Error> {
+        let lasting =
+            [&self.folds, &self.compactions].into_iter().filter(|failures| failures.count >= LASTING_FAILURES);
+        lasting
+            .filter_map(|failures| failures.last.as_ref())
+            .find(|(at, _)| at.elapsed() < RECENT)
+            .map(|(_, error)| error)
+    }
+
     pub fn changes_per_second(&self) -> f64 {
         self.rate.per_second
     }
@@ -186,6 +199,7 @@ impl TabletMonitor {
             just_compacted: self.last_compaction.is_some_and(|at| at.elapsed() < settings.fold_interval),
             dead: stats.file_dead.iter().copied().collect(),
             is_awaited: self.clean_through < wanted,
+            purge_before: None,
             folds: record(&self.folds),
             compactions: record(&self.compactions),
             failures: self.failures_by_runner.clone(),

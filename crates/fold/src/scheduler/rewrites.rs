@@ -22,9 +22,10 @@ use super::active_set::ActiveSet;
 use super::inquiries::{Inquiries, Observation};
 use super::monitor::TabletMonitor;
 use super::traffic::Traffic;
+use super::vacuums::Vacuums;
 use super::{FoldProgress, FoldRequests, note_failure};
 use crate::Context;
-use crate::plan::jobs::{JobOrder, JobPlanner, can_finish_split};
+use crate::plan::jobs::{JobOrder, JobPlanner, PlanStats, can_finish_split};
 use crate::plan::split;
 use crate::runner::{HasJob, RunJob};
 
@@ -43,7 +44,7 @@ pub(super) async fn run(context: &Context, requests: &FoldRequests, traffic: &Tr
     let mut wanted = requests.wanted.subscribe();
     loop {
         let through = *wanted.borrow_and_update();
-        match rewrites.round(through).await {
+        match rewrites.round(through, &requests.vacuums).await {
             Ok(progress) => drop(requests.progress.send_replace(progress)),
             Err(error) => note_failure("jobs", &error),
         }
@@ -81,12 +82,13 @@ struct RunningJob {
 }
 
 impl Rewrites<'_> {
-    async fn round(&mut self, wanted: Option<Lsn>) -> Result<FoldProgress> {
+    async fn round(&mut self, wanted: Option<Lsn>, vacuums: &Vacuums) -> Result<FoldProgress> {
         let Context { log, host, settings, .. } = self.context;
         let snapshot = log.snapshot().await?;
         let catalog = &*snapshot.catalog;
         let reports = log.reports().await?;
-        self.wake(&snapshot, &reports, wanted);
+        let vacuumed = vacuums.review(&snapshot, &self.monitors);
+        self.wake(&snapshot, &reports, wanted, vacuumed.keys().copied());
         let mut known = self.observe(&snapshot).await;
         let runners = runners(catalog, &reports);
         let progress = self.progress(&snapshot, &known, !runners.is_empty(), wanted);
@@ -106,9 +108,13 @@ impl Rewrites<'_> {
         let budgets = deltas().map(|delta| delta.budget_bytes.min(delta.unspillable_budget_bytes));
         let settings = &settings.within(deltas().map(|delta| delta.job_memory_bytes).min().unwrap_or(u64::MAX));
         self.end_jobs_of_spared_runners(&runners, &reports);
+        let plan_stats = |id: TabletId| {
+            let (through, purge_before) = vacuumed.get(&id).map(|vacuum| (vacuum.through, vacuum.next_job)).unzip();
+            PlanStats { purge_before, ..self.monitors[&id].plan_stats(now, wanted.max(through), settings) }
+        };
         let planner = JobPlanner {
             catalog,
-            plan_stats: &known.iter().map(|&id| (id, self.monitors[&id].plan_stats(now, wanted, settings))).collect(),
+            plan_stats: &known.iter().map(|&id| (id, plan_stats(id))).collect(),
             runners: &runners,
             running: &self.running.values().map(|running| &running.order).collect_vec(),
             pressure: reports.delta_pressure,
@@ -129,10 +135,17 @@ impl Rewrites<'_> {
     }
 
     /// Adds to the active set every tablet that may now need a job.
-    fn wake(&mut self, snapshot: &Snapshot, reports: &Reports, wanted: Option<Lsn>) {
+    fn wake(
+        &mut self,
+        snapshot: &Snapshot,
+        reports: &Reports,
+        wanted: Option<Lsn>,
+        vacuumed: impl Iterator<Item = TabletId>,
+    ) {
         let (Context { host, settings, .. }, catalog) = (self.context, &snapshot.catalog);
         let is_pressed = reports.delta_pressure >= settings.pressure_ratio;
         let mut woken = self.active.changed(snapshot);
+        woken.extend(vacuumed);
         woken.extend(self.active.alarms_until(if is_pressed { UnixMillis(u64::MAX) } else { host.clock.now() }));
         let incoming = reports.members.iter().flat_map(|report| &report.incoming);
         let loaded = incoming.filter_map(|(table, _)| catalog.tables.get(table));

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use silt_core::catalog::{BulkLoad, Catalog, Edit, Load};
+use silt_core::catalog::{BulkLoad, Catalog, Edit, Load, TableCopy};
 use silt_core::{Error, ErrorKind, JobId, NodeName, Result, TableId};
 
 use super::LogClient;
@@ -74,9 +74,18 @@ impl Drop for OpenLoad {
 impl LogClient {
     /// Registers a load. `coordinator` is the name under which this client sends its heartbeats.
     pub async fn begin_load(&self, coordinator: NodeName, table: TableId, bulk: Option<BulkLoad>) -> Result<OpenLoad> {
+        self.open_load(LoadCommand::Begin { table, coordinator, bulk }).await
+    }
+
+    /// The same for a copy of a table of the past.
+    pub async fn begin_copy(&self, coordinator: NodeName, table: TableId, copy: TableCopy) -> Result<OpenLoad> {
+        self.open_load(LoadCommand::BeginCopy { table, coordinator, copy }).await
+    }
+
+    async fn open_load(&self, begin: LoadCommand) -> Result<OpenLoad> {
         let held = &self.0.loads;
         let _beginning = Beginning::new(held);
-        let accepted = self.advance_load(LoadCommand::Begin { table, coordinator, bulk }).await?;
+        let accepted = self.advance_load(begin).await?;
         let [Edit::BeginLoad(load)] = &accepted.edits[..] else {
             return Err(Error::internal("the log began no load"));
         };

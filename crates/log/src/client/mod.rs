@@ -59,7 +59,7 @@ use crate::commit_delay::{CommitDelay, GroupQueue};
 use crate::messages::{GetCatalog, GetCheckpointState, GetReports, GetSources, IsResend, SnapshotPurpose};
 use crate::{
     Accepted, CheckpointState, FoldEverything, LogSettings, Maintenance, RenewLease, Report, Reports, Snapshot,
-    SourcePosition,
+    SourcePosition, VacuumTable,
 };
 
 const MAX_FOLD_WAIT: Duration = Duration::from_secs(30 * 60);
@@ -275,6 +275,23 @@ impl LogClient {
                 return Err(Error::retry("the fold is taking too long; is the object store away?"));
             }
             sleep(link::RETRY_PAUSE).await;
+        }
+        Ok(())
+    }
+
+    /// Waits until no file or chunk of the table has a row that is dead now.
+    pub async fn vacuum(&self, table: silt_core::TableId) -> Result<()> {
+        let snapshot = self.snapshot().await?;
+        let request = VacuumTable { table, through: snapshot.lsn, next_job: snapshot.catalog.next.job };
+        let (mut fewest_left, mut last_step) = (u64::MAX, Instant::now());
+        while let steps_left @ 1.. = self.link().ask(&request).await? {
+            if steps_left < fewest_left {
+                (fewest_left, last_step) = (steps_left, Instant::now());
+                silt_host::stall::note_progress();
+            } else if last_step.elapsed() > MAX_FOLD_WAIT {
+                return Err(Error::retry("the rewrite is taking too long; is the object store away?"));
+            }
+            waiting_for(|| "dead rows to be rewritten".to_owned(), sleep(5 * link::RETRY_PAUSE)).await;
         }
         Ok(())
     }

@@ -101,15 +101,8 @@ pub(super) fn alter_column(
             schema.next_column = schema.next_column.next();
         }
         Alteration::DropColumn { name, .. } => {
-            let id = schema.columns.remove(find(schema, name)?).id;
-            if schema.key.contains(&id) || schema.version_column == Some(id) {
+            if !schema.remove_column(schema.columns[find(schema, name)?].id) {
                 return Err(Error::unsupported(format!("{table}.{name}: a key or version column cannot be dropped")));
-            }
-            let uses_it = |it: &Constraint| matches!(&it.kind, ConstraintKind::Check(check) if check.columns().any(|used| used == id));
-            schema.constraints.retain(|constraint| !uses_it(constraint));
-            schema.order_by.retain(|&sorted| sorted != id);
-            if schema.order_by.is_empty() {
-                schema.order_by.clone_from(&schema.key);
             }
         }
         Alteration::RenameColumn { name, to } => {

@@ -3,6 +3,7 @@
 //! They name things as the user did, and are checked against the catalog at their own LSN. So are the rights of the
 //! role that runs them, and their [`Premise`]s, which make two that race behave as if one had run first, or refuse the second.
 
+mod adoption;
 mod alteration;
 mod dependents;
 mod naming;
@@ -19,6 +20,8 @@ use silt_core::error::SqlState;
 use silt_core::names::no_such_relation;
 use silt_core::{Error, Lsn, NodeName, RelationName, Result, Schema, TableId};
 
+pub(crate) use self::adoption::commit_load;
+pub use self::adoption::{Adoption, open_load};
 pub use self::alteration::Alteration;
 use self::alteration::{alter_column, bad_definition, check_schema};
 pub use self::dependents::views_over;
@@ -33,7 +36,7 @@ use crate::AccessDdl;
 use crate::bounds::check_edit;
 
 pub(crate) const MAX_TABLETS: u32 = 1024;
-const REPLICAS: usize = 2;
+pub(crate) const REPLICAS: usize = 2;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Ddl {
@@ -82,6 +85,7 @@ pub enum Ddl {
     Naming(NamingDdl),
     Sequence(SequenceDdl),
     Source(SourceDdl),
+    Adopt(Adoption),
 }
 
 impl Ddl {
@@ -89,6 +93,7 @@ impl Ddl {
     pub fn target(&self) -> Option<&RelationName> {
         match self {
             Self::AlterTable { name, .. } | Self::Truncate { name } | Self::DropTable { name, .. } => Some(name),
+            Self::Adopt(Adoption { name, .. }) => Some(name),
             Self::Naming(NamingDdl::Rename { name, .. } | NamingDdl::Comment { name, .. }) => Some(name),
             _ => None,
         }
@@ -168,6 +173,7 @@ impl Ddl {
             Self::RewriteView { name, .. } => {
                 Err(Error::retry(format!("view \"{name}\" was changed meanwhile; nothing was written")))
             }
+            Self::Adopt(Adoption { name, .. }) => check_owner(name),
             Self::Source(_) => SourceDdl::authorize(catalog, role),
             Self::Access(_) | Self::Naming(_) | Self::Sequence(_) => access.acting(role).map(drop),
         }
@@ -238,6 +244,7 @@ impl Ddl {
             Self::Access(ddl) => Ok(ddl.edits(catalog, role)?.into_iter().map(Edit::Access).collect()),
             Self::Naming(ddl) => ddl.edits(catalog, role),
             Self::Sequence(ddl) => ddl.edits(catalog, role),
+            Self::Adopt(adoption) => adoption.edits(catalog, role),
             Self::Source(ddl) => ddl.edits(catalog),
         }
     }

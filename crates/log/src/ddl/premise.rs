@@ -244,6 +244,7 @@ impl Ddl {
             },
             Self::Sequence(SequenceDdl::SetOwner { name, owner, .. }) => vec![identity(name), role(owner)],
             Self::Sequence(SequenceDdl::Remove { name, .. }) => vec![identity(name)],
+            Self::Adopt(adoption) => vec![definition(&adoption.name)],
             Self::Source(_) => Vec::new(),
         }
     }

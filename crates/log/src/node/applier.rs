@@ -26,7 +26,7 @@ use super::checkpointed::CheckpointedSequences;
 use super::cluster::Cluster;
 use super::damage::aside_name;
 use super::history::{History, Totals};
-use super::origin::read_origin;
+use super::origin::{read_first_state, read_origin};
 use super::raft::{LogId, RaftEntry, Types, genesis, log_id, snapshot_meta};
 use super::wal::Wal;
 use crate::messages::{Decided, FeedPage, SeenEntry};
@@ -109,7 +109,14 @@ impl StateImage {
         if origin.catalog.epoch != cluster.epoch {
             return Err(Error::internal("the store belongs to another cluster than the log does. Check --store"));
         }
-        let state = StateMachine::restored(origin, cluster.limits);
+        let Some(first) = read_first_state(store, &origin).await? else {
+            // The cluster has gone on since, so this node will be sent a later snapshot, as one with an empty disk always is.
+            let catalog = Arc::new(Catalog { checkpoint: None, ..Catalog::clone(&origin.catalog) });
+            let state =
+                StateMachine::restored(crate::CheckpointState { lsn: Lsn::ZERO, catalog, ..origin }, cluster.limits);
+            return Ok(Self { state, ..Self::empty(cluster) });
+        };
+        let state = StateMachine::restored(first, cluster.limits);
         let checkpointed_sequences = state.sequences().values().copied().collect();
         Ok(Self { last: log_id(0, state.lsn().0), state, checkpointed_sequences })
     }

@@ -26,7 +26,7 @@ use silt_core::{Epoch, Error, NodeName, ObjectName, Result};
 use silt_host::Host;
 use silt_store::{PutOutcome, Store};
 
-use super::origin::{count_restores, read_origin};
+use super::origin::{count_restores, read_first_state, read_origin};
 use super::raft::VoterId;
 use crate::Limits;
 
@@ -109,10 +109,13 @@ impl Cluster {
             return Err(Error::internal(format!("two log nodes are called {}", twins[0].name)));
         }
         let restores = count_restores(store).await?;
-        let epoch = match restores {
-            0 => Epoch(host.random.next_u64()),
-            _ => read_origin(store, restores).await?.catalog.epoch,
-        };
+        let origin = if restores > 0 { Some(read_origin(store, restores).await?) } else { None };
+        let epoch = origin.as_ref().map_or_else(|| Epoch(host.random.next_u64()), |origin| origin.catalog.epoch);
+        if let Some(origin) = &origin
+            && read_first_state(store, origin).await?.is_none()
+        {
+            return Err(lost_disks());
+        }
         let ours = Self { epoch, limits, voters, restores };
         let (name, our_bytes) = (ObjectName::cluster_after(restores), Bytes::from(CLUSTER.encode(&ours)));
         // It is read first, because a store that ignores conditions would let the put replace another cluster's record.
@@ -126,14 +129,18 @@ impl Cluster {
         let theirs: Self = CLUSTER.decode(&bytes)?;
         let present = |voter: &&Voter| ours.voters.iter().any(|ours| ours.first_disk == voter.first_disk);
         if 2 * theirs.voters.iter().filter(present).count() <= theirs.voters.len() {
-            return Err(Error::internal(
-                "the bucket already holds a cluster, but the log nodes' disks are empty: refusing to start. \
-                 Bring back their disks, or use an empty bucket. If they are lost, see docs/recovery.md",
-            ));
+            return Err(lost_disks());
         }
         store.check_conditional_puts(&name, bytes).await?;
         Ok(theirs)
     }
+}
+
+fn lost_disks() -> Error {
+    Error::internal(
+        "the bucket already holds a cluster, but the log nodes' disks are empty: refusing to start. \
+         Bring back their disks, or use an empty bucket. If they are lost, see docs/recovery.md",
+    )
 }
 
 pub(super) fn replaced_by(name: &NodeName, claim: &AddressClaim) -> Error {

@@ -3,7 +3,7 @@
 use silt_formats::Record;
 
 use super::{applier, cluster, origin, peers, raft, recovery, wal, witnesses};
-use crate::{FoldEverything, RenewLease, WarmOutput, messages, proposal};
+use crate::{FoldEverything, RenewLease, VacuumTable, WarmOutput, messages, proposal};
 
 #[test]
 fn log_entries() {
@@ -33,6 +33,10 @@ fn origin() {
 
 #[test]
 fn log_messages() {
-    let record = Record::sent("log").request::<FoldEverything>().request::<RenewLease>().request::<WarmOutput>();
+    let record = Record::sent("log")
+        .request::<FoldEverything>()
+        .request::<RenewLease>()
+        .request::<WarmOutput>()
+        .request::<VacuumTable>();
     witnesses::add_requests(recovery::add_requests(peers::add_requests(messages::add_requests(record)))).check();
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use silt_core::error::SqlState;
-use silt_core::{Error, Result};
+use silt_core::{Error, HashRange, Result};
 
 pub(super) fn distinct(items: impl IntoIterator<Item: Ord>) -> bool {
     let mut seen = BTreeSet::new();
@@ -16,4 +16,11 @@ pub(super) fn require(condition: bool, otherwise: &str) -> Result<()> {
 
 pub(super) fn refusal(why: &str) -> Error {
     Error::invalid(SqlState::OUT_OF_SEQUENCE, why)
+}
+
+pub(super) fn divides(split_ranges: &[HashRange], whole: HashRange) -> bool {
+    let [first, .., last] = split_ranges else { return false };
+    (first.first, last.last) == (whole.first, whole.last)
+        && split_ranges.iter().all(|range| range.first <= range.last)
+        && split_ranges.windows(2).all(|pair| pair[0].last.0.checked_add(1) == Some(pair[1].first.0))
 }

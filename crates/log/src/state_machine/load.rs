@@ -13,13 +13,13 @@
 use std::sync::Arc;
 
 use silt_core::access::{RoleId, denied};
-use silt_core::catalog::{BulkLoad, Catalog, Edit, File, Load, Role};
-use silt_core::{Error, JobId, Lsn, NodeName, Result, TableId};
+use silt_core::catalog::{BulkLoad, Catalog, Edit, File, Load, MemberState};
+use silt_core::{Error, HashRange, JobId, Lsn, NodeName, Result, TableId};
 
 use super::StateMachine;
-use super::checks::{distinct, refusal, require};
+use super::checks::{distinct, divides, refusal, require};
 use crate::LoadCommand;
-use crate::ddl::{MAX_TABLETS, place};
+use crate::ddl::{MAX_TABLETS, REPLICAS, commit_load, open_load, place};
 
 const MAX_LOADS: usize = 1024;
 
@@ -43,44 +43,54 @@ pub fn check_unchanged(catalog: &Catalog, table: TableId, last_write: Lsn, bulk:
     Err(Error::retry(format!("{} was {change} during the load; nothing was written", table.name)))
 }
 
-/// The load, unless it has been aborted.
-pub fn open_load(catalog: &Catalog, id: JobId) -> Result<&Arc<Load>> {
-    catalog.loads.get(&id).ok_or_else(|| Error::retry(format!("load {id} was aborted; nothing was written")))
-}
-
 impl StateMachine {
     /// `None` if things are already as the command wants them.
     pub(super) fn load_edit(&self, command: LoadCommand) -> Result<Option<Edit>> {
         let catalog = &*self.catalog;
         Ok(match command {
             LoadCommand::Begin { table, coordinator, bulk } => {
-                if catalog.loads.len() >= MAX_LOADS {
-                    return Err(Error::over_budget("too many loads are running; nothing was written"));
-                }
+                let load = self.new_load(table, coordinator)?;
                 if let Some(bulk) = bulk {
                     let is_sound = (1..=MAX_TABLETS).contains(&bulk.tablets) && bulk.empty_at < self.lsn;
                     require(is_sound, "the terms of the load are malformed")?;
                     check_unchanged(catalog, table, self.recent.last_write(table), bulk)?;
                 }
-                Some(Edit::BeginLoad(Arc::new(Load {
-                    id: catalog.next.job,
-                    table,
-                    begun_at: self.now,
-                    coordinator,
-                    bulk,
-                    files: Default::default(),
-                    replicas: Vec::new(),
-                })))
+                Some(Edit::BeginLoad(Arc::new(Load { bulk, ..load })))
+            }
+            LoadCommand::BeginCopy { table, coordinator, copy } => {
+                let is_sound = copy.hash_ranges == [HashRange::ALL] || divides(&copy.hash_ranges, HashRange::ALL);
+                require(is_sound, "the terms of the copy are malformed")?;
+                Some(Edit::BeginLoad(Arc::new(Load { copy: Some(copy), ..self.new_load(table, coordinator)? })))
             }
             LoadCommand::Announce { load, files } => {
                 check_files(open_load(catalog, load)?, &files)?;
                 Some(Edit::AnnounceLoad { load, files })
+            }
+            LoadCommand::Place { load } if open_load(catalog, load)?.copy.is_some() => {
+                Some(Edit::PlaceLoad { load, replicas: place_copy(catalog, &catalog.loads[&load])? })
             }
             LoadCommand::Place { load } => {
                 let bulk = bulk_terms(open_load(catalog, load)?)?;
                 Some(Edit::PlaceLoad { load, replicas: place(catalog, bulk.tablets)? })
             }
             LoadCommand::Abort { load } => catalog.loads.contains_key(&load).then_some(Edit::AbortLoad { load }),
+        })
+    }
+
+    fn new_load(&self, table: TableId, coordinator: NodeName) -> Result<Load> {
+        if self.catalog.loads.len() >= MAX_LOADS {
+            return Err(Error::over_budget("too many loads are running; nothing was written"));
+        }
+        let (files, replicas) = Default::default();
+        Ok(Load {
+            id: self.catalog.next.job,
+            table,
+            begun_at: self.now,
+            coordinator,
+            bulk: None,
+            files,
+            replicas,
+            copy: None,
         })
     }
 
@@ -91,18 +101,24 @@ impl StateMachine {
         }
         let load = open_load(catalog, id)?;
         check_unchanged(catalog, load.table, self.recent.last_write(load.table), bulk_terms(load)?)?;
-        require(!load.replicas.is_empty(), "the load has not been placed")?;
-
-        // A delta node may have left the cluster since the load was placed.
-        let is_delta = |name: &NodeName| catalog.members.get(name).is_some_and(|member| member.role == Role::Delta);
-        let mut replicas = load.replicas.clone();
-        replicas.iter_mut().for_each(|replicas| replicas.retain(is_delta));
-        if replicas.iter().any(Vec::is_empty) {
-            return Err(Error::retry("the delta nodes that were to hold the load have left; nothing was written"));
-        }
-        let replacement = (replicas != load.replicas).then_some(Edit::PlaceLoad { load: id, replicas });
-        Ok(replacement.into_iter().chain([Edit::CommitLoad { load: id, table: load.table }]).collect())
+        commit_load(catalog, load, load.table)
     }
+}
+
+/// A copy's tablet goes where the original's is, if those nodes are up, because they have its key indexes.
+fn place_copy(catalog: &Catalog, load: &Load) -> Result<Vec<Vec<NodeName>>> {
+    let hash_ranges = load.hash_ranges();
+    let is_up = |name: &NodeName| catalog.members.get(name).is_some_and(|member| member.state == MemberState::Up);
+    let beside_original = |hashes: &HashRange| {
+        let replicas = &catalog.tablets[&catalog.tables.get(&load.table)?.tablet_of(hashes.first)].replicas;
+        (replicas.len() == REPLICAS && replicas.iter().all(is_up)).then(|| replicas.clone())
+    };
+    let elsewhere = place(catalog, hash_ranges.len() as u32)?;
+    Ok(hash_ranges
+        .iter()
+        .zip(elsewhere)
+        .map(|(hashes, elsewhere)| beside_original(hashes).unwrap_or(elsewhere))
+        .collect())
 }
 
 fn bulk_terms(load: &Load) -> Result<BulkLoad> {
@@ -110,13 +126,23 @@ fn bulk_terms(load: &Load) -> Result<BulkLoad> {
 }
 
 fn check_files(load: &Load, files: &[Arc<File>]) -> Result<()> {
-    bulk_terms(load)?;
+    if load.copy.is_none() {
+        bulk_terms(load)?;
+    }
     require(load.replicas.is_empty(), "the load has already been placed")?;
     require(distinct(files.iter().map(|file| file.id)), "two files share an id")?;
     let hash_ranges = load.hash_ranges();
     for file in files {
         require(file.id.job == load.id, "a file has another job's id")?;
         require(load.files.get(&file.id).is_none_or(|known| known == file), "two files share an id")?;
+        if load.copy.is_some() {
+            require(hash_ranges.iter().any(|range| range.covers(file.hashes)), "a file straddles the copy's tablets")?;
+            require(
+                file.published_dead() <= file.rows && (file.rows == 0 || file.footer.is_some()),
+                "a file is malformed",
+            )?;
+            continue;
+        }
         require(hash_ranges.binary_search(&file.hashes).is_ok(), "a file is not of one of the load's tablets")?;
         require(file.bitmap.is_none() && file.footer.is_some() && file.index.markers == 0, "a file is malformed")?;
     }

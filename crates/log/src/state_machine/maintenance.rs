@@ -8,7 +8,7 @@ use silt_core::names::is_temporary_schema;
 use silt_core::{Error, HashRange, JobId, Lsn, NodeName, Result, TabletId};
 
 use super::StateMachine;
-use super::checks::{distinct, refusal, require};
+use super::checks::{distinct, divides, refusal, require};
 use super::cluster_tasks::task_edits;
 use super::commit::reservation;
 use crate::ddl::drop_schema;
@@ -27,6 +27,9 @@ impl StateMachine {
         let mut apply = |state: &mut Self, edit: Edit| {
             Arc::make_mut(&mut state.catalog).apply(state.lsn, &edit);
             state.ddl.note(&edit);
+            if edit == Edit::BeginCheckpoint {
+                state.checkpoint_began = Some(state.log_time());
+            }
             edits.push(edit);
         };
         match command {
@@ -55,6 +58,10 @@ impl StateMachine {
             }
             Maintenance::Task(command) => {
                 task_edits(&self.catalog, command)?.into_iter().for_each(|edit| apply(self, Edit::Task(edit)));
+            }
+            Maintenance::FinishCheckpoint(ref checkpoint) => {
+                let keep = self.keep_edit(checkpoint.clone()).map(Edit::History);
+                self.edit(command)?.into_iter().chain(keep).for_each(|edit| apply(self, edit));
             }
             command => self.edit(command)?.into_iter().for_each(|edit| apply(self, edit)),
         }
@@ -88,7 +95,9 @@ impl StateMachine {
         let catalog = &*self.catalog;
         Ok(match command {
             Maintenance::BeginJobs(_) | Maintenance::AbortStaging(_) | Maintenance::DropTemporarySchemas(_) => None,
-            Maintenance::SaveDeltaUse { .. } | Maintenance::Task(_) | Maintenance::NoteMarked(_) => None,
+            Maintenance::SaveDeltaUse { .. } | Maintenance::Task(_) => None,
+            Maintenance::NoteMarked(checkpoint) => self.marked_edit(checkpoint).map(Edit::History),
+            Maintenance::History(command) => Some(Edit::History(self.history_edit(command)?)),
             Maintenance::AnnounceOutput { job, output } => match &open_job(catalog, job)?.output {
                 Some(announced) => {
                     require(*announced == output, "the job has announced other output")?;
@@ -249,11 +258,4 @@ fn is_replica(catalog: &Catalog, name: &NodeName) -> bool {
 
 fn in_one(split_ranges: &[HashRange], hashes: HashRange) -> bool {
     hashes.first <= hashes.last && split_ranges.iter().any(|range| range.covers(hashes))
-}
-
-fn divides(split_ranges: &[HashRange], whole: HashRange) -> bool {
-    let [first, .., last] = split_ranges else { return false };
-    (first.first, last.last) == (whole.first, whole.last)
-        && split_ranges.iter().all(|range| range.first <= range.last)
-        && split_ranges.windows(2).all(|pair| pair[0].last.0.checked_add(1) == Some(pair[1].first.0))
 }

@@ -7,6 +7,7 @@
 //! - [`commit`] validates transactions and keeps their stagings.
 //! - [`recent`] remembers which keys were written lately, to validate read sets against.
 //! - [`maintenance`] checks the commands for jobs, splits, checkpoints and members.
+//! - [`history`] checks the commands for snapshots and departed tables.
 //! - [`load`] checks the steps of a load.
 //! - [`cluster_tasks`] checks the steps of a task that runs on one query node.
 //! - [`sources`] bounds the sources that each role may have.
@@ -17,6 +18,7 @@ mod bounds_tests;
 mod checks;
 mod cluster_tasks;
 mod commit;
+mod history;
 mod load;
 mod maintenance;
 #[cfg(test)]
@@ -34,11 +36,11 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use silt_core::catalog::{Catalog, Rules};
+use silt_core::catalog::{Catalog, LogTime, Rules};
 use silt_core::{Epoch, Lsn, NodeName, TableId, UnixMillis};
 
 pub(crate) use self::commit::Staging;
-pub use self::load::{check_unchanged, open_load};
+pub use self::load::check_unchanged;
 use self::recent::RecentWrites;
 use self::replies::Replies;
 use self::sources::SourceShares;
@@ -76,6 +78,9 @@ pub struct StateMachine {
     /// The figures that were last saved for each delta node.
     #[serde(deserialize_with = "silt_core::version::since::<12, _, _>")]
     pub(crate) delta_uses: BTreeMap<NodeName, DeltaUse>,
+    /// When the latest checkpoint began.
+    #[serde(deserialize_with = "silt_core::version::since::<16, _, _>")]
+    checkpoint_began: Option<LogTime>,
 }
 
 silt_core::settings! {
@@ -125,6 +130,7 @@ impl StateMachine {
             expiry: (Lsn::ZERO, UnixMillis::ZERO),
             ddl: DdlAccount::default(),
             delta_uses: BTreeMap::new(),
+            checkpoint_began: None,
         }
     }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use silt_core::settings::{Configurable, ReportedSetting, Setting};
 use silt_delta::{DeltaClientSettings, DeltaSettings};
-use silt_fold::{FoldSettings, LoadSettings, RosterSettings};
+use silt_fold::{FoldSettings, HistorySettings, LoadSettings, RosterSettings};
 use silt_log::LogSettings;
 use silt_postgres::PostgresSettings;
 use silt_query::EngineSettings;
@@ -37,6 +37,8 @@ silt_core::settings! {
         pub delta_client: DeltaClientSettings = DeltaClientSettings::default(),
         /// Folds, compactions and the rest of the scheduler's work.
         pub fold: FoldSettings = FoldSettings::default(),
+        /// What is kept of the past.
+        pub history: HistorySettings = HistorySettings::default(),
         /// `COPY` from and to object storage.
         pub load: LoadSettings = LoadSettings::default(),
         /// The replica groups of the query nodes, and how nodes join and leave them.

@@ -115,6 +115,22 @@ impl FileLayout {
         Some(values + if bounds.nulls > 0 { rows / 8 } else { 0 })
     }
 
+    /// Checks every column of every block of the whole object, and decodes none.
+    pub fn verify(&self, object: &[u8]) -> Result<()> {
+        for (block, &(column, _)) in
+            (0..self.blocks()).flat_map(|block| self.contents.columns.iter().map(move |it| (block, it)))
+        {
+            let is_sound = self.stored(block, column).is_some_and(|(_, stored)| {
+                object.get(stored.bytes.start as usize..stored.bytes.end as usize).map(crc32fast::hash)
+                    == Some(stored.checksum)
+            });
+            if !is_sound {
+                return Err(Error::corrupt(format!("block {block}, column {column}: fails its checksum")));
+            }
+        }
+        Ok(())
+    }
+
     /// Checks and decodes the bytes of [`Self::byte_range`]. The vector does not keep them alive.
     pub fn decode(&self, block: u32, column: ColumnId, bytes: Bytes) -> Result<Vector> {
         let corrupt = |why: &dyn std::fmt::Display| Error::corrupt(format!("block {block}, column {column}: {why}"));

@@ -159,7 +159,13 @@ impl Session {
         let now_micros = Some(self.began_micros());
         let transaction_variables =
             TRANSACTION_VARIABLES.map(|name| (name, self.show(name).unwrap_or_default())).into();
-        Arc::new(QuerySettings { now_micros, transaction_variables, ..QuerySettings::clone(&self.variables.query) })
+        let mut settings =
+            QuerySettings { now_micros, transaction_variables, ..QuerySettings::clone(&self.variables.query) };
+        if self.variables.reads_the_past {
+            // Rollups and cached results follow the present.
+            settings.reuse_aggregates = silt_scan::fused::Reuse::Off;
+        }
+        Arc::new(settings)
     }
 
     /// After an error, an explicit block accepts only the statements that end it or go back to a savepoint.
@@ -229,6 +235,9 @@ impl Session {
     /// Checks that the block may write, and takes its writes so far. Unless the caller commits them, it must put them back,
     /// even if its statement fails.
     pub(super) fn take_writes(&mut self) -> Result<Transaction> {
+        if self.variables.reads_the_past {
+            return Err(Error::invalid(SqlState::READ_ONLY_TRANSACTION, "cannot write while silt.as_of is set"));
+        }
         if self.is_read_only() {
             return Err(Error::invalid(SqlState::READ_ONLY_TRANSACTION, "cannot write in a read-only transaction"));
         }
@@ -277,6 +286,10 @@ impl Session {
         self.block.has_queried = true;
         // A later write must not go back to a snapshot from before this query's.
         self.block.writes.iter_mut().for_each(|writes| writes.workspace().expire_snapshot());
+        if self.variables.reads_the_past {
+            return Box::pin(self.past_scope()).await.map(Some);
+        }
+        self.chosen_checkpoint = None;
         self.block.is_pinned_to_describe = false;
         let is_repeatable = self.isolation() != Isolation::ReadCommitted;
         // Writes that have come to nothing have still chosen the block's snapshot.

@@ -11,7 +11,7 @@
 //! | the two protocols | [`simple`], [`extended`] |
 //! | running a statement of any kind | [`perform`] |
 //! | the kinds of statement | [`copy`], [`read`], [`write`](mod@write), [`savepoints`], [`temporary`] |
-//! | what is kept between statements | [`role`], [`resend`], [`block`], [`portal`], [`prepared`], [`upcoming`] |
+//! | what is kept between statements | [`role`], [`resend`], [`block`], [`as_of`], [`portal`], [`prepared`], [`upcoming`] |
 //! | a statement's text, settings and rows | [`statement`], [`words`], [`variables`], [`cursor`] |
 //!
 //! Before any of that, [`startup`] greets the client, and [`login`] establishes its role.
@@ -19,6 +19,7 @@
 //! So a `SELECT` goes from `Session::simple_query` through `perform` to `query`, and `send` writes out its rows.
 
 mod arguments;
+mod as_of;
 mod block;
 mod copy;
 mod cursor;
@@ -48,6 +49,7 @@ use std::time::Duration;
 
 use silt_core::error::SqlState;
 use silt_core::{Error, ErrorKind, NodeName, Result};
+use silt_history::past::PastCatalogs;
 use silt_host::stall::StallWatch;
 use silt_query::Engine;
 use silt_statements::SqlWriter;
@@ -57,6 +59,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
+use self::as_of::ChosenCheckpoint;
 use self::block::{BlockState, TransactionBlock};
 use self::login::AcceptedLogin;
 pub use self::login::ClientSecurity;
@@ -77,6 +80,7 @@ pub(crate) struct Server {
     pub engine: Engine,
     pub transactions: TransactionManager,
     pub sql_writer: SqlWriter,
+    pub past_catalogs: PastCatalogs,
     pub settings: PostgresSettings,
     pub security: ClientSecurity,
     pub sessions: SessionList,
@@ -109,6 +113,7 @@ struct Session {
     has_rows_to_send: bool,
     last_began_writing: Instant,
     current_values: CurrentValues,
+    chosen_checkpoint: Option<ChosenCheckpoint>,
 }
 
 /// `displaced` says that a newer connection needs this one's place. It counts only until the login.
@@ -173,6 +178,7 @@ impl Session {
             has_rows_to_send: false,
             last_began_writing: Instant::now(),
             current_values: CurrentValues::default(),
+            chosen_checkpoint: None,
         }
     }
 

@@ -12,7 +12,7 @@ use super::cursor::ExpectedResult;
 use super::portal::StatementOutcome;
 use super::prepared::Prepared;
 use super::statement::Statement;
-use super::variables::SessionVariables;
+use super::variables::{AS_OF, SessionVariables};
 
 /// Where a statement stands among those that the client sent together.
 #[derive(Clone, Copy)]
@@ -91,6 +91,10 @@ impl Session {
             }
             Statement::Set { name, value, is_local } if name == "role" => {
                 Box::pin(self.set_role(value.as_deref(), *is_local)).await.map(|()| "SET")?
+            }
+            Statement::Set { name, value: Some(value), is_local } if name == AS_OF && !value.is_empty() => {
+                Box::pin(self.choose_checkpoint(value)).await?;
+                self.set(name, Some(value), *is_local).map(|()| "SET")?
             }
             Statement::Reset(Some(name)) if name == "role" => {
                 Box::pin(self.set_role(None, false)).await.map(|()| "RESET")?

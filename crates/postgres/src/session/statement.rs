@@ -110,6 +110,8 @@ impl Statement {
         let statement = match &*verb {
             b"alter" if words.eat("system") => alter_system(&mut words)?,
             b"grant" | b"revoke" | b"reassign" | b"comment" | b"refresh" => return Ok(Self::Command(sql.into())),
+            b"restore" | b"undrop" => return Ok(Self::Command(sql.into())),
+            b"vacuum" if is_full_vacuum(words.clone()) => return Ok(Self::Command(sql.into())),
             b"create" | b"alter" | b"drop" if is_command(at_start.clone()) => return Ok(Self::Command(sql.into())),
             b"insert" | b"update" | b"delete" | b"merge" | b"create" | b"alter" | b"drop" | b"truncate" => {
                 return Ok(Self::Write(sql.into()));
@@ -195,14 +197,26 @@ fn is_command(mut words: StatementWords<'_>) -> bool {
     if words.eat_any(&["role", "user", "group", "owned", "default privileges", "schema", "sequence", "source"]) {
         return true;
     }
+    if words.eat("snapshot") {
+        return true;
+    }
     // A column may be called `owner`, as in `RENAME owner TO keeper`, so the words must come right after the name.
     if !words.eat("table") {
         return false;
     }
-    words.eat("if exists");
+    words.eat_any(&["if exists", "if not exists"]);
     words.eat("only");
     while words.next().is_some() && words.eat(".") {}
-    words.eat_any(&["owner to", "rename to", "set schema"])
+    words.eat_any(&["owner to", "rename to", "set schema", "clone"])
+}
+
+/// Whether the words after `VACUUM` turn its option `FULL` on.
+fn is_full_vacuum(mut words: StatementWords<'_>) -> bool {
+    if !words.eat("(") {
+        return words.eat("full");
+    }
+    words.find(|word| *word == ")" || word.eq_ignore_ascii_case("full")).is_some_and(|word| word != ")")
+        && !words.eat_any(&["false", "off", "0"])
 }
 
 fn end(words: &mut StatementWords<'_>, statement: Statement) -> Result<Statement> {

@@ -19,6 +19,7 @@ use crate::wire::ReplyBuffer;
 
 /// The value of `role` until `SET ROLE` chooses one.
 pub(super) const NO_ROLE: &str = "none";
+pub(super) const AS_OF: &str = "silt.as_of";
 
 /// Names with a dot are the application's own, so there could be any number of them.
 const MAX_VARIABLES: usize = 256;
@@ -67,6 +68,7 @@ const KNOWN: &[(&str, &str)] = &[
     ("server_version", POSTGRES_VERSION),
     ("server_version_num", "150000"),
     ("session_authorization", ""),
+    (AS_OF, ""),
     ("silt.distribute", "auto"),
     (ForeignKeys::SETTING, ForeignKeys::UNSET),
     ("silt.fuse", "on"),
@@ -120,6 +122,8 @@ pub(super) struct SessionVariables {
     pub idle_timeout: Option<Duration>,
     pub isolation: Isolation,
     pub read_only: bool,
+    /// Whether `silt.as_of` is set.
+    pub reads_the_past: bool,
 }
 
 impl SessionVariables {
@@ -141,6 +145,7 @@ impl SessionVariables {
             idle_timeout: None,
             isolation: Isolation::default(),
             read_only: false,
+            reads_the_past: false,
         };
         values.with_role(login.role, NO_ROLE, attributes.is_superuser)
     }
@@ -193,6 +198,10 @@ impl SessionVariables {
             "plan_cache_mode" => {
                 query.plan_cache_mode = value.parse()?;
                 lower
+            }
+            AS_OF => {
+                values.reads_the_past = !value.is_empty();
+                value.to_owned()
             }
             "silt.distribute" => {
                 query.distribute = value.parse()?;

@@ -53,6 +53,7 @@ pub type FetchSettings = Box<dyn Fn(&Member) -> BoxFuture<'static, Vec<ReportedS
 pub(crate) trait Introspection: Send + Sync {
     fn log(&self) -> &LogClient;
 
+    fn reader(&self) -> &silt_scan::reader::TableReader;
     fn delta(&self) -> &DeltaClient;
 
     /// What each query node is running. An engine that is not part of a cluster has no name.

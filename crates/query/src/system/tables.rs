@@ -43,6 +43,7 @@ fn fill_of(table: &str) -> Fill {
         "tablets" => |source| source.tablets().boxed(),
         "files" => |source| source.files().boxed(),
         "sources" => |source| source.sources().boxed(),
+        "snapshots" => |source| source.snapshots().boxed(),
         "jobs" => |source| source.jobs().boxed(),
         "loads" => |source| source.loads().boxed(),
         "rollups" => |source| source.rollups().boxed(),
@@ -410,6 +411,29 @@ impl RowSource {
         Ok(rows.chain(databases).collect())
     }
 
+    /// A checkpoint has a row for each of its names, or one with none.
+    async fn snapshots(&self) -> Result<Vec<SystemRow>> {
+        let history = &self.stored().history;
+        let named = history
+            .names
+            .iter()
+            .filter_map(|(name, it)| Some((history.kept_by(it)?.checkpoint.lsn, (Some(&**name), it.expiry))));
+        let mut named = named.into_group_map();
+        let micros = |time: silt_core::UnixMillis| time.0.saturating_mul(1000);
+        let (store, endpoint) = self.node.reader().store().url_and_endpoint();
+        let mut rows = Vec::new();
+        for (lsn, kept) in &history.checkpoints {
+            let place = [Some(kept.checkpoint.manifest.as_str()), Some(store), endpoint];
+            let [manifest, store, endpoint] = place.map(|it| it.filter(|_| self.sees_all_stats()));
+            let unnamed = || vec![(None, Some(history.expiry_of(kept, history.reviewed.steady)))];
+            for (name, expiry) in named.remove(lsn).unwrap_or_else(unnamed) {
+                let expiry = expiry.map(|expiry| micros(history.wall_time(expiry)));
+                rows.push(row![name, micros(kept.taken.wall), lsn.0, expiry, manifest, store, endpoint]);
+            }
+        }
+        Ok(rows)
+    }
+
     async fn jobs(&self) -> Result<Vec<SystemRow>> {
         let rows = self.stored().jobs.values().map(|job| {
             let (schema, table) =
@@ -432,7 +456,13 @@ impl RowSource {
             row![
                 load.id.0,
                 table,
-                if load.bulk.is_some() { "bulk" } else { "log" },
+                if load.bulk.is_some() {
+                    "bulk"
+                } else if load.copy.is_some() {
+                    "copy"
+                } else {
+                    "log"
+                },
                 load.coordinator.as_str(),
                 progress.map(|it| it.phase.as_str()),
                 progress.map(|it| it.tasks_done),

@@ -178,6 +178,15 @@ impl TableReader {
         self.0.pins.pin(snapshot)
     }
 
+    /// Reads a kept checkpoint. That holds nothing back: it is readable until it expires.
+    pub fn kept(&self, snapshot: Snapshot) -> ReadSnapshot {
+        self.0.pins.kept(snapshot, self.0.log.clone())
+    }
+
+    pub fn store(&self) -> &Store {
+        &self.0.store
+    }
+
     /// Takes a snapshot for a `REPEATABLE READ` transaction. Once its pin is durable, it stays readable whichever nodes
     /// are paused, cut off or restarted.
     pub async fn durable_snapshot(&self) -> Result<(ReadSnapshot, DeferredPin)> {

@@ -33,6 +33,10 @@ impl Pins {
         ReadSnapshot(Arc::new(Pinned { snapshot, pins: self.clone(), logged: OnceLock::new() }))
     }
 
+    pub fn kept(&self, snapshot: Snapshot, log: LogClient) -> ReadSnapshot {
+        ReadSnapshot(Arc::new(Pinned { snapshot, pins: self.clone(), logged: (None, log).into() }))
+    }
+
     pub fn oldest(&self) -> Option<Lsn> {
         self.0.lock().keys().next().copied()
     }
@@ -51,7 +55,8 @@ struct Pinned {
     snapshot: Snapshot,
     pins: Pins,
     /// Set once the pin is durable. From then on the snapshot is no longer counted in `pins`.
-    logged: OnceLock<(DurablePin, LogClient)>,
+    /// A kept checkpoint has it from the start, and needs no pin.
+    logged: OnceLock<(Option<DurablePin>, LogClient)>,
 }
 
 impl Drop for Pinned {
@@ -76,7 +81,7 @@ impl DeferredPin {
         let task = tokio::spawn(async move {
             tokio::time::timeout(LOGGED_AFTER, hurried).await.ok();
             let pin = log.pin(pinned.snapshot.lsn).await;
-            let pin = pin.inspect_err(|error| tracing::warn!(%error, "a snapshot could not be pinned"))?;
+            let pin = Some(pin.inspect_err(|error| tracing::warn!(%error, "a snapshot could not be pinned"))?);
             pinned.logged.get_or_init(|| (pin, log));
             pinned.pins.unpin(pinned.snapshot.lsn);
             Ok(())

@@ -58,13 +58,22 @@ impl ConnectionOptions {
         }
     }
 
-    fn config(&self) -> Result<Config> {
+    /// The cluster's folder, if that is how it was named.
+    pub fn dir(&self) -> Option<PathBuf> {
+        let (url, dir) = self.given();
+        dir.filter(|_| url.is_none())
+    }
+
+    fn given(&self) -> (Option<String>, Option<PathBuf>) {
         // Either option outranks both variables.
-        let given = match (&self.url, &self.dir) {
+        match (&self.url, &self.dir) {
             (None, None) => (std::env::var("SILT_URL").ok(), std::env::var_os("SILT_DIR").map(PathBuf::from)),
             (url, dir) => (url.clone(), dir.clone()),
-        };
-        let url = match given {
+        }
+    }
+
+    fn config(&self) -> Result<Config> {
+        let url = match self.given() {
             (Some(url), _) => url,
             (None, Some(dir)) => format!("postgresql://{}", local::sql_addresses(&dir)?.join(",")),
             (None, None) => DEFAULT_URL.to_owned(),

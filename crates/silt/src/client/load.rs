@@ -15,10 +15,10 @@ use silt_store::{BucketLocation, ExternalStore, StoreSettings};
 use tokio_postgres::{Client, SimpleQueryMessage};
 
 use super::connection::{ConnectionOptions, explain};
-use super::progress::ProgressBar;
 use super::reading::{FileFormat, ReadingOptions};
 use super::upload::Upload;
 use super::{column_list, max_memory_bytes, quoted, quoted_names};
+use crate::progress::ProgressBar;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 

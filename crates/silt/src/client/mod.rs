@@ -1,13 +1,17 @@
-//! The commands that are only clients of a cluster: `silt sql` and `silt load`. They speak PostgreSQL's protocol, as any
-//! other client does, and have the rights of the role that they log in as.
+//! The commands that are only clients of a cluster: `silt sql`, `load`, `backup` and `check`. They speak PostgreSQL's protocol, as any
+//! other client does, and have the rights of the role that they log in as. The last two also read the cluster's store.
 
+mod backup;
+mod check;
 mod connection;
+mod lent_snapshot;
 mod load;
-mod progress;
 mod reading;
 mod sql;
 mod upload;
 
+pub use self::backup::BackupOptions;
+pub use self::check::CheckOptions;
 pub use self::load::LoadOptions;
 pub use self::sql::SqlOptions;
 

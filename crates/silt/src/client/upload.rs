@@ -17,9 +17,9 @@ use silt_txn::values::rows::DELETED;
 use tokio_postgres::{Client, CopyInSink, SimpleQueryMessage};
 
 use super::connection::explain;
-use super::progress::ProgressBar;
 use super::reading::{FileFormat, ReadingOptions};
 use super::{column_list, max_memory_bytes, quoted};
+use crate::progress::ProgressBar;
 
 const MESSAGE_BYTES: u64 = 256 << 10;
 /// A signature, then no flags and no extension.

@@ -21,6 +21,7 @@ mod source_key;
 mod status;
 mod up;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -43,6 +44,11 @@ pub fn sql_addresses(dir: &std::path::Path) -> Result<Vec<String>> {
     let addresses = Vec::from_iter(running.filter_map(|node| node.sql));
     ensure!(!addresses.is_empty(), "cannot connect: no query node of the cluster in {} is running", dir.display());
     Ok(addresses)
+}
+
+/// The store of the cluster in this folder, and the `AWS_*` variables that its nodes are given for it.
+pub fn store_of(dir: &std::path::Path) -> Result<(String, BTreeMap<String, String>)> {
+    Ok(ClusterSpec::load(dir)?.store_access())
 }
 
 #[derive(clap::Args)]

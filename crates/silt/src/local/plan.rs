@@ -260,6 +260,13 @@ impl ClusterSpec {
         }
     }
 
+    /// What this process needs in order to open the store.
+    pub fn store_access(&self) -> (String, std::collections::BTreeMap<String, String>) {
+        let (url, variables) = self.store_and_variables();
+        let variables = variables.into_iter().filter(|(name, _)| name.starts_with("AWS_"));
+        (url, variables.filter_map(|(name, value)| Some((name, value?))).collect())
+    }
+
     /// For RPC and HTTP.
     fn inner_addresses(&self, port_pair: u16) -> (String, String) {
         (self.address(FIRST_INNER_PORT + 2 * port_pair), self.address(FIRST_INNER_PORT + 2 * port_pair + 1))

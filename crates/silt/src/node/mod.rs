@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use silt_core::catalog::Role;
+use silt_history::Backup;
 use silt_host::{Host, disk};
 use silt_node::{Node, RunningNode, Vitals};
 use silt_store::{ExternalStores, Store};
@@ -21,6 +22,7 @@ pub use self::http::serve as serve_http;
 pub use self::options::NodeOptions;
 pub use self::security::{read_password, read_source_keys};
 use crate::process::{self, ThreadCounts};
+use crate::restoring::{fill_store, open_existing};
 use crate::{allocator, pid_file};
 
 /// How many threads of a query node may wait for its local disk: for the disk cache, or a store in a folder.
@@ -73,6 +75,12 @@ async fn run_once(options: NodeOptions, stop: CancellationToken) -> Result<()> {
         Store::open(&options.store).with_context(|| options.store.clone())?.with_settings(settings.store.clone());
     let vitals = Vitals::new(member.name.clone(), Some(store.clone()));
     let http = http::serve(sockets.http, vitals.clone(), settings.clone())?;
+    if let Some(place) = options.restore_from.as_ref().filter(|_| options.role == Role::Log) {
+        match stop.run_until_cancelled(restore_unless_done(place, &store)).await {
+            Some(restored) => restored.with_context(|| format!("cannot restore from {place}"))?,
+            None => return Ok(()),
+        }
+    }
     let mut host = Host::real(&folder.join("disk")).with_context(|| folder.display().to_string())?;
     host.cores = match options.role {
         Role::Log => host.cores,
@@ -109,4 +117,15 @@ async fn run_once(options: NodeOptions, stop: CancellationToken) -> Result<()> {
     }
     tracing::info!("stopped");
     Ok(())
+}
+
+/// The flag may stay among a node's options for good, and all the log nodes may have it.
+async fn restore_unless_done(place: &str, store: &Store) -> Result<()> {
+    if Backup::has_filled(store).await? {
+        return Ok(());
+    }
+    match fill_store(open_existing(place, &Default::default())?, None, store).await {
+        Err(_) if Backup::has_filled(store).await? => Ok(()),
+        outcome => outcome,
+    }
 }

@@ -19,7 +19,8 @@ use crate::harness::Cluster;
 
 /// Settings under which a few thousand rows make many tasks, stretches and tablets.
 pub const TINY_LOADS: &str = "--set=load.task_input_bytes=8KiB,load.memory_bytes=256KiB,fold.split_rows=1000,\
-                              load.min_bulk_in_block_bytes=0,fold.gc_interval=200ms,fold.scheduler_interval=100ms";
+                              load.min_bulk_in_block_bytes=0,fold.gc_interval=200ms,fold.scheduler_interval=100ms,\
+                              history.retention=0s";
 
 pub struct Bucket(AmazonS3);
 

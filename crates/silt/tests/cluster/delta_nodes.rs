@@ -66,7 +66,7 @@ const KEYS_PER_LOADER: u64 = 10 * ROWS_PER_COPY;
 /// Every `COPY` is staged in pieces, the table splits, and the log is truncated right behind frequent checkpoints.
 const LOAD_SETTINGS: &str = "--set=log.proposal_bytes=100000,log.retention_bytes=0,fold.checkpoint_interval=1s,\
     fold.min_fold_bytes=100000,fold.fold_interval=1s,fold.small_tablet_bytes=0,fold.split_rows=50000,\
-    fold.gc_interval=500ms,fold.lost_after=3s";
+    fold.gc_interval=500ms,history.retention=0s,fold.lost_after=3s";
 
 /// The rows of one loader's `COPY` with this number, by key. Each overlaps half of the one before.
 fn rows_of_copy(loader: u64, copy: u64) -> impl Iterator<Item = (u64, String)> {

@@ -115,6 +115,19 @@ impl Cluster {
         Self { dir, port, options, variables: Vec::new(), janitor, _ports: ports, _turn: turn }
     }
 
+    /// Lets every later command, and the clusters that are prepared from this one, name places on its emulator.
+    pub async fn share_emulator(&mut self) {
+        let endpoint = self.status().await.emulator.unwrap().url;
+        for (name, value) in [
+            ("AWS_ENDPOINT_URL", &*endpoint),
+            ("AWS_ACCESS_KEY_ID", "silt"),
+            ("AWS_SECRET_ACCESS_KEY", "silt"),
+            ("NO_PROXY", "127.0.0.1"),
+        ] {
+            self.set_variable(name, value);
+        }
+    }
+
     /// For every later command.
     pub fn set_variable(&mut self, name: &str, value: &str) {
         self.variables.push((name.into(), value.into()));
@@ -122,8 +135,13 @@ impl Cluster {
 
     /// Runs `silt ARGUMENTS --dir D`, whether or not it succeeds.
     pub async fn try_silt(&self, arguments: &[&str]) -> Output {
+        self.try_silt_elsewhere(&[arguments, &["--dir", self.dir.to_str().unwrap()]].concat()).await
+    }
+
+    /// A command that is not given the cluster's folder.
+    pub async fn try_silt_elsewhere(&self, arguments: &[&str]) -> Output {
         let mut command = Command::new(SILT);
-        command.args(arguments).arg("--dir").arg(&self.dir).envs(self.variables.clone()).kill_on_drop(true);
+        command.args(arguments).envs(self.variables.clone()).kill_on_drop(true);
         let output = timeout(PATIENCE, command.stdin(Stdio::null()).output()).await;
         output.unwrap_or_else(|_| panic!("silt {arguments:?} did not return")).unwrap()
     }
@@ -141,8 +159,13 @@ impl Cluster {
 
     /// `silt restore --in-place`, with these arguments and the options of [`Self::up`].
     pub async fn try_restore(&self, arguments: &[&str]) -> Output {
+        self.try_with_options(&[&["restore", "--in-place"], arguments].concat()).await
+    }
+
+    /// A command that takes the options of [`Self::up`].
+    pub async fn try_with_options(&self, arguments: &[&str]) -> Output {
         let options = Vec::from_iter(self.options.iter().map(String::as_str));
-        self.try_silt(&[&["restore", "--in-place"], arguments, &options].concat()).await
+        self.try_silt(&[arguments, &options].concat()).await
     }
 
     pub async fn down(&self) {
@@ -360,4 +383,11 @@ pub async fn psql(connection: &str, commands: &[&str], input: &str) -> Result<St
     let output = timeout(PATIENCE, child.wait_with_output()).await.expect("psql did not return").unwrap();
     let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).trim().to_owned();
     if output.status.success() { Ok(text(&output.stdout)) } else { Err(text(&output.stderr)) }
+}
+
+/// Checks how a command has ended, and that it has printed these words.
+#[track_caller]
+pub fn check(output: &Output, is_success: bool, words: &str) {
+    let printed = String::from_utf8_lossy(&output.stdout) + String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() == is_success && printed.contains(words), "{printed}");
 }

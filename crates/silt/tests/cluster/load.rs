@@ -29,6 +29,7 @@ pub const HURRIED: &[&str] = &[
     "--set=fold.small_tablet_bytes=0",
     "--set=fold.checkpoint_interval=700ms",
     "--set=fold.gc_interval=500ms",
+    "--set=history.retention=0s",
     "--set=log.segment_bytes=20000",
     "--set=log.tail_bytes=0",
     "--set=log.retention_bytes=0",

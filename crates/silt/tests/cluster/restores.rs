@@ -1,58 +1,16 @@
 //! `silt restore --in-place`: a cluster from its bucket alone, beside whatever is left of the old one.
 
-use std::process::Output;
-
 use tokio_postgres::Client;
 
 use crate::damage::files_in;
-use crate::harness::{Cluster, Node, eventually, rows, rows_with_retry, try_rows};
+use crate::feed::{TABLES, number, send, transaction, whole_through};
+use crate::harness::{Cluster, Node, check, eventually, rows, try_rows};
 use crate::load::HURRIED;
 
 const LOG_NODES: [&str; 3] = ["log-1", "log-2", "log-3"];
-const TABLES: &str = "CREATE TABLE recent (n BIGINT PRIMARY KEY); CREATE TABLE total (k INT PRIMARY KEY, sum BIGINT);
-    INSERT INTO total VALUES (0, 0); CREATE TABLE tickets (id SERIAL PRIMARY KEY, n BIGINT)";
-/// How many rows `recent` keeps.
-const WINDOW: u64 = 20;
-
-/// It adds, changes and deletes rows of three tables, and would show if it were torn, lost or applied twice.
-fn transaction(n: u64) -> String {
-    format!(
-        "BEGIN; SET LOCAL silt.source = 'feed'; SET LOCAL silt.sequence = {n}; INSERT INTO recent VALUES ({n});
-         DELETE FROM recent WHERE n = {n} - {WINDOW}; UPDATE total SET sum = sum + {n};
-         INSERT INTO tickets (n) VALUES ({n}); COMMIT"
-    )
-}
-
-async fn send(client: &Client, n: u64) {
-    let attempt = async || match try_rows(client, &transaction(n)).await {
-        Ok(_) => Some(()),
-        Err(error) if error.code().is_some_and(|code| ["40001", "40003", "53000"].contains(&code.code())) => {
-            rows(client, "ROLLBACK").await;
-            None
-        }
-        Err(error) => panic!("transaction {n}: {error:?}"),
-    };
-    eventually("a commit", attempt).await;
-}
-
-async fn number(client: &Client, sql: &str) -> u64 {
-    rows_with_retry(client, sql).await[0].parse().unwrap()
-}
 
 async fn checkpointed(client: &Client) -> u64 {
     number(client, "SELECT checkpointed_sequence FROM silt.sources").await
-}
-
-/// Checks that the tables have exactly the transactions up to the source's sequence, and returns that.
-async fn whole_through(cluster: &Cluster) -> u64 {
-    let client = cluster.client(0).await;
-    let last = number(&client, "SELECT sequence FROM silt.sources").await;
-    let recent = Vec::from_iter((last.saturating_sub(WINDOW) + 1..=last).map(|n| n.to_string()));
-    assert_eq!(rows_with_retry(&client, "SELECT n FROM recent ORDER BY n").await, recent);
-    let sum = last * (last + 1) / 2;
-    assert_eq!(number(&client, "SELECT sum FROM total").await, sum);
-    assert_eq!(rows_with_retry(&client, "SELECT count(*), sum(n) FROM tickets").await, [format!("{last}|{sum}")]);
-    last
 }
 
 /// Writes from `last + 1` on, until the bucket has 40 more and the log is ahead of it. Returns the last sent and checkpointed.
@@ -87,12 +45,6 @@ async fn start_log(cluster: &Cluster) {
     for name in LOG_NODES {
         cluster.try_silt(&["start", name]).await;
     }
-}
-
-#[track_caller]
-fn check(output: &Output, is_success: bool, words: &str) {
-    let printed = String::from_utf8_lossy(&output.stdout) + String::from_utf8_lossy(&output.stderr);
-    assert!(output.status.success() == is_success && printed.contains(words), "{printed}");
 }
 
 #[tokio::test]
@@ -157,15 +109,7 @@ async fn a_cluster_comes_back_twice_and_a_writer_that_resends_loses_nothing() {
 #[tokio::test]
 async fn a_log_that_was_only_paused_stops_when_it_wakes() {
     let mut old = Cluster::with(&[HURRIED, &["--store=emulator"]].concat()).await;
-    let endpoint = old.status().await.emulator.unwrap().url;
-    for (name, value) in [
-        ("AWS_ENDPOINT_URL", &*endpoint),
-        ("AWS_ACCESS_KEY_ID", "silt"),
-        ("AWS_SECRET_ACCESS_KEY", "silt"),
-        ("NO_PROXY", "127.0.0.1"),
-    ] {
-        old.set_variable(name, value);
-    }
+    old.share_emulator().await;
     let new = old.prepare_another(&[HURRIED, &["--store=s3://silt"]].concat()).await;
     rows(&old.client(0).await, TABLES).await;
     let (sent, safe) = stream(&old, 0).await;
@@ -232,4 +176,36 @@ async fn a_restore_is_whole_or_changes_nothing() {
     until_shut_out(&old).await;
     new.up().await;
     assert_eq!(whole_through(&new).await, 30);
+}
+
+#[tokio::test]
+async fn a_cluster_on_the_emulator_is_lost_in_the_middle_of_its_stream() {
+    let mut old = Cluster::with(&[HURRIED, &["--store=emulator"]].concat()).await;
+    old.share_emulator().await;
+    let new = old.prepare_another(&[HURRIED, &["--store=s3://silt"]].concat()).await;
+    let (writer, reader) = (old.client(0).await, old.client(1).await);
+    rows(&writer, TABLES).await;
+    send(&writer, 1).await;
+    let writing = tokio::spawn(async move {
+        // It is still sending when the log dies.
+        for n in 2.. {
+            while try_rows(&writer, &transaction(n)).await.is_err() {
+                try_rows(&writer, "ROLLBACK").await?;
+            }
+        }
+        Ok::<_, tokio_postgres::Error>(())
+    });
+    let safe = eventually("checkpoints", async || Some(checkpointed(&reader).await).filter(|&safe| safe > 40)).await;
+    kill_log(&old).await;
+    let is_quiet = async || Some(new.try_restore(&[]).await).filter(|report| !report.stdout.is_empty());
+    eventually("a report", is_quiet).await;
+    check(&new.try_restore(&["--accept-loss"]).await, true, "Silt is up");
+    writing.abort();
+
+    let (restored, writer) = (whole_through(&new).await, new.client(0).await);
+    assert!(restored >= safe);
+    for n in safe + 1..=restored + 5 {
+        send(&writer, n).await;
+    }
+    assert_eq!(whole_through(&new).await, restored + 5);
 }

@@ -179,7 +179,8 @@ async fn a_rollup_is_advanced_by_changes_and_equals_the_scan() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rollup_is_exact_under_writes_compactions_and_a_restart() {
-    let cluster = Cluster::with(&["--set=fold.scheduler_interval=100ms,fold.gc_interval=200ms"]).await;
+    let cluster =
+        Cluster::with(&["--set=fold.scheduler_interval=100ms,fold.gc_interval=200ms,history.retention=0s"]).await;
     let writer = cluster.client(0).await;
     create_views(&writer).await;
     let is_done = AtomicBool::new(false);

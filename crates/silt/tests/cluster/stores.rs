@@ -10,7 +10,8 @@ use crate::damage::{Damage, files_in};
 use crate::harness::{Cluster, PATIENCE, SILT, connect, eventually, rows, rows_with_retry, url};
 
 const LOG_NODES: [&str; 3] = ["log-1", "log-2", "log-3"];
-const QUICK: &str = "--set=fold.checkpoint_interval=500ms,fold.gc_interval=200ms,fold.lease_interval=200ms";
+const QUICK: &str =
+    "--set=fold.checkpoint_interval=500ms,fold.gc_interval=200ms,fold.lease_interval=200ms,history.retention=0s";
 
 async fn silt(arguments: &[&str], dir: &Path) -> Output {
     let mut command = Command::new(SILT);

@@ -12,9 +12,11 @@ mod index;
 mod instants;
 mod naming;
 mod not_null;
+pub(crate) mod past_table;
 mod rekey;
 mod reshaping;
 pub(crate) mod sequence;
+mod snapshot;
 mod source;
 mod table;
 mod temporary;
@@ -161,6 +163,12 @@ pub(crate) fn define_from_text<'a>(
 ) -> BoxFuture<'a, Result<Defined>> {
     Box::pin(async move {
         let mut tokens = Tokens::of(sql)?;
+        if let Some(request) = snapshot::parse(&mut tokens)? {
+            return Box::pin(snapshot::perform(workspace, request, bindings)).await;
+        }
+        if let Some(request) = past_table::parse(&mut tokens)? {
+            return Box::pin(past_table::perform(workspace, request, bindings)).await;
+        }
         if let Some(request) = sequence::parse(&mut tokens)? {
             return sequence::perform(workspace, request, bindings).await;
         }
@@ -178,6 +186,8 @@ pub(crate) fn define_from_text<'a>(
 pub(crate) fn check_syntax(sql: &str) -> Result<()> {
     let mut tokens = Tokens::of(sql)?;
     if sequence::parse(&mut tokens)?.is_none()
+        && snapshot::parse(&mut tokens)?.is_none()
+        && past_table::parse(&mut tokens)?.is_none()
         && source::parse(&mut tokens)?.is_none()
         && naming::parse(&mut tokens)?.is_none()
     {

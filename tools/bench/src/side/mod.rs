@@ -56,10 +56,12 @@ impl Script {
 }
 
 pub fn cluster_options(plan: &Plan) -> Vec<String> {
-    match plan.side {
-        Some(Side::BigDelta) => vec!["--delta-budget".to_owned(), big_delta::budget_bytes(plan).to_string()],
-        _ => Vec::new(),
+    // History is business time too, in which this is a day.
+    let mut options = vec!["--set=history.retention=90s".to_owned()];
+    if let Some(Side::BigDelta) = plan.side {
+        options.push(format!("--delta-budget={}", big_delta::budget_bytes(plan)));
     }
+    options
 }
 
 /// Whether the script, not the clock, decides when the run is over.

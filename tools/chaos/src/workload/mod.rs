@@ -6,6 +6,7 @@ mod feed_check;
 mod feed_model;
 mod feeds;
 mod registers;
+mod snapshots;
 mod transfers;
 
 use crate::client::ClientContext;
@@ -18,9 +19,14 @@ pub async fn create_tables(run: &ClientContext) {
 }
 
 pub async fn run_all(run: &ClientContext) -> Vec<String> {
-    let (registers, transfers, feeds, alterations) =
-        tokio::join!(registers::run(run), transfers::run(run), feeds::run(run), alterations::run(run));
-    [registers, transfers, feeds, alterations].concat()
+    let (registers, transfers, feeds, alterations, snapshots) = tokio::join!(
+        registers::run(run),
+        transfers::run(run),
+        feeds::run(run),
+        alterations::run(run),
+        snapshots::run(run)
+    );
+    [registers, transfers, feeds, alterations, snapshots].concat()
 }
 
 /// Runs clients in parallel, and gathers what they return.

@@ -3,6 +3,8 @@
 use std::io::IsTerminal;
 use std::time::{Duration, Instant};
 
+use silt_history::ObjectTransfer;
+
 const BAR_WIDTH: usize = 30;
 const REDRAW_INTERVAL: Duration = Duration::from_millis(100);
 /// Goes to the start of the line, and erases it.
@@ -38,4 +40,20 @@ impl Drop for ProgressBar {
             eprint!("{CLEAR_LINE}");
         }
     }
+}
+
+/// Draws a bar of the transfer's bytes until the work ends.
+pub async fn with_progress<T>(verb: &str, transfer: &ObjectTransfer, work: impl Future<Output = T>) -> T {
+    let (mut bar, mut work) = (ProgressBar::new(), std::pin::pin!(work));
+    loop {
+        if let Ok(outcome) = tokio::time::timeout(REDRAW_INTERVAL, &mut work).await {
+            return outcome;
+        }
+        let (done_bytes, total_bytes) = transfer.progress();
+        bar.show(verb, done_bytes, total_bytes, &format!("{} of {}", megabytes(done_bytes), megabytes(total_bytes)));
+    }
+}
+
+pub fn megabytes(size_bytes: u64) -> String {
+    format!("{:.1} MB", size_bytes as f64 / 1e6)
 }

@@ -1,0 +1,106 @@
+//! Tables as they were just before `DROP TABLE` or `TRUNCATE`, which are said to have *departed*.
+//!
+//! Neither statement waits for the store. The replicas keep the rows that the table had in the delta, and the next checkpoint saves
+//! all the tables that have departed since the last in one manifest of their own.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Annotations, COPIES_SCHEMA, Catalog, Checkpoint, Relation, Table, Tablet};
+use crate::access::{Acl, RoleId};
+use crate::names::SYSTEM_SCHEMAS;
+use crate::{Lsn, RelationName, TableId, UnixMillis};
+
+/// Only the last of each is kept, so a tool that drops the same names in every run adds nothing to the catalog.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Departure {
+    Dropped(RelationName),
+    Truncated(TableId),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DepartedTable {
+    pub at: Lsn,
+    pub table: TableId,
+    /// Its id in the manifest that saves it. Its own would not do, since a table can be truncated again meanwhile.
+    pub stand_in: TableId,
+    pub owner: RoleId,
+    pub rows: DepartedRows,
+    /// The steady time of the first checkpoint after it, once that has finished.
+    pub passed: Option<UnixMillis>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum DepartedRows {
+    Unsaved(Arc<UnsavedTable>),
+    Saved(Checkpoint),
+    /// No replica had them for the checkpoint, as when the table was dropped because it was damaged.
+    Lost,
+}
+
+/// All that the catalog had of a table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct UnsavedTable {
+    table: Arc<Table>,
+    pub tablets: Vec<Arc<Tablet>>,
+    acl: Acl,
+    annotations: Option<Arc<Annotations>>,
+}
+
+impl DepartedTable {
+    pub fn saved(&self) -> Option<&Checkpoint> {
+        if let DepartedRows::Saved(saved) = &self.rows { Some(saved) } else { None }
+    }
+
+    pub fn unsaved(&self) -> Option<&UnsavedTable> {
+        if let DepartedRows::Unsaved(unsaved) = &self.rows { Some(unsaved) } else { None }
+    }
+}
+
+impl Catalog {
+    /// Whether the table's rows would be kept, if the entry at `lsn` dropped or truncated it. Those that no snapshot has seen are not.
+    pub fn would_keep(&self, lsn: Lsn, table: &Table) -> bool {
+        self.history.retention_ms > 0
+            && !table.name.is_temporary()
+            && !SYSTEM_SCHEMAS.contains(&table.name.schema())
+            && table.name.schema() != COPIES_SCHEMA
+            && self.tablets_of(table).any(|tablet| tablet.born < lsn)
+    }
+
+    /// Call it before the table's tablets are removed.
+    pub(super) fn note_departure(&mut self, at: Lsn, id: TableId, departure: Departure) {
+        let table = self.tables[&id].clone();
+        if !self.would_keep(at, &table) {
+            return;
+        }
+        let tablets = Vec::from_iter(self.tablets_of(&table).cloned());
+        // A tablet departs only once.
+        let stand_in = TableId(tablets[0].id.0);
+        let acl = self.access.relation(&table.name).clone();
+        let annotations = self.annotations.get(&table.name).cloned();
+        let owner = acl.owner;
+        let rows = DepartedRows::Unsaved(Arc::new(UnsavedTable { table, tablets, acl, annotations }));
+        let departed = DepartedTable { at, table: id, stand_in, owner, rows, passed: None };
+        self.history.departed.insert(departure, Arc::new(departed));
+    }
+
+    /// A catalog that has only the unsaved among these tables, each with its stand-in for an id and for a name.
+    pub fn of_departed<'a>(&self, departed: impl IntoIterator<Item = &'a DepartedTable>) -> Self {
+        let mut catalog = Self { rules: self.rules, ..Self::new(self.epoch) };
+        for (id, unsaved) in departed.into_iter().filter_map(|it| Some((it.stand_in, it.unsaved()?))) {
+            let name = RelationName::new(unsaved.table.name.schema(), id.to_string());
+            let family = Some(unsaved.table.family());
+            catalog
+                .tables
+                .insert(id, Arc::new(Table { id, name: name.clone(), family, ..Table::clone(&unsaved.table) }));
+            for tablet in &unsaved.tablets {
+                catalog.tablets.insert(tablet.id, Arc::new(Tablet { table: id, ..Tablet::clone(tablet) }));
+            }
+            catalog.annotations.extend(unsaved.annotations.clone().map(|annotations| (name.clone(), annotations)));
+            Arc::make_mut(&mut catalog.access).relations.insert(name.clone(), Arc::new(unsaved.acl.clone()));
+            catalog.names.insert(name, Relation::Table(id));
+        }
+        catalog
+    }
+}

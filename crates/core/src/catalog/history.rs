@@ -1,0 +1,334 @@
+//! The past that the cluster keeps: finished checkpoints, the names that users have given them, and departed tables.
+//!
+//! Each is a few words here, and a manifest in the store. So the catalog's size follows the number of checkpoints, which is bounded,
+//! and not what was written between them.
+//!
+//! A checkpoint stands for the time from its own start to that of the next, so it begins to age only when the next is taken.
+//! Otherwise the first mistake after a quiet weekend would find no history. Ages are by the log's steady clock, so a wall clock that
+//! jumps expires nothing.
+//!
+//! ```text
+//! taken      09:00:10   09:00:40   …   09:59:40   10:00:10
+//! kept for    a day     an hour         a day     until the next, and then an hour
+//! ```
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use super::departed::{DepartedRows, DepartedTable, Departure};
+use super::{Checkpoint, NextIds};
+use crate::{Lsn, ObjectName, TableId, UnixMillis};
+
+/// Every checkpoint is kept for this fraction of the retention, and one in each such period for all of it.
+const PERIODS: u64 = 24;
+/// Checkpoints come far more often than every 30 s only under a bulk write. The oldest of the brief ones then go early.
+const MAX_BRIEF_CHECKPOINTS: usize = 512;
+const MAX_DEPARTED_TABLES: usize = 10_000;
+
+/// One moment by both of the log's clocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogTime {
+    pub wall: UnixMillis,
+    /// It counts only time that has really passed, while the log had a leader.
+    pub steady: UnixMillis,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KeptHistory {
+    /// `history.retention`, as the latest leader has it.
+    pub retention_ms: u64,
+    /// When it was last looked through for what has expired.
+    pub reviewed: LogTime,
+    #[serde(deserialize_with = "crate::envelope::bounded_map")]
+    pub checkpoints: OrdMap<Lsn, KeptCheckpoint>,
+    #[serde(deserialize_with = "crate::envelope::bounded_map")]
+    pub names: OrdMap<String, SnapshotName>,
+    /// A restore from the bucket would know of every name that was asked for before this.
+    pub marked: Lsn,
+    #[serde(deserialize_with = "crate::envelope::bounded_map")]
+    pub departed: OrdMap<Departure, Arc<DepartedTable>>,
+    /// The end of the last `VACUUM FULL`. A checkpoint inherits no pack from before it, since that may hold an erased row.
+    pub vacuumed_at: Lsn,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeptCheckpoint {
+    pub checkpoint: Checkpoint,
+    pub taken: LogTime,
+    /// It has no table, and no job's object, with these ids or later ones.
+    pub next: NextIds,
+    /// When the next checkpoint was taken, by the steady clock.
+    pub superseded: Option<UnixMillis>,
+    /// Whether it is the one of its period that is kept for the whole retention. That is settled when it is superseded.
+    pub is_lasting: bool,
+}
+
+/// Keeps the first checkpoint that begins after `asked`, and finishes. So that checkpoint's own catalog has the name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotName {
+    pub asked: Lsn,
+    /// By the steady clock.
+    pub expiry: Option<UnixMillis>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum HistoryEdit {
+    /// Forgets what has expired by `now`.
+    Review {
+        now: LogTime,
+        retention_ms: u64,
+    },
+    /// Adds the checkpoint that has just finished. No other may become kept, so what is garbage stays garbage.
+    Keep {
+        checkpoint: Checkpoint,
+        taken: LogTime,
+        next: NextIds,
+    },
+    SetName {
+        name: String,
+        to: Option<SnapshotName>,
+    },
+    NoteMarked(Lsn),
+    /// This manifest has the departed tables with these [stand-ins](DepartedTable::stand_in).
+    SaveDeparted {
+        saved: Checkpoint,
+        tables: BTreeSet<TableId>,
+    },
+    NoteVacuum(TableId),
+}
+
+impl Default for KeptHistory {
+    fn default() -> Self {
+        Self {
+            retention_ms: 0,
+            reviewed: LogTime { wall: UnixMillis::ZERO, steady: UnixMillis::ZERO },
+            checkpoints: OrdMap::new(),
+            names: OrdMap::new(),
+            marked: Lsn::ZERO,
+            departed: OrdMap::new(),
+            vacuumed_at: Lsn::ZERO,
+        }
+    }
+}
+
+fn later(time: UnixMillis, by_ms: u64) -> UnixMillis {
+    UnixMillis(time.0.saturating_add(by_ms))
+}
+
+impl KeptHistory {
+    /// Whether it keeps nothing, and is to keep nothing.
+    pub fn is_unused(&self) -> bool {
+        self.retention_ms == 0 && self.checkpoints.is_empty() && self.names.is_empty() && self.departed.is_empty()
+    }
+
+    /// Whether a statement is waiting for a later checkpoint than the one at `last`.
+    pub fn awaits_checkpoint_after(&self, last: Lsn) -> bool {
+        self.vacuumed_at > last || self.names.values().any(|name| name.asked > last)
+    }
+
+    /// The checkpoint that a name keeps, once that has finished.
+    pub fn kept_by(&self, name: &SnapshotName) -> Option<&KeptCheckpoint> {
+        self.checkpoints.get_next(&name.asked).map(|(_, kept)| kept)
+    }
+
+    pub fn named(&self, name: &str) -> Option<&KeptCheckpoint> {
+        self.kept_by(self.names.get(name)?)
+    }
+
+    /// Every manifest whose objects must be spared. One may come several times.
+    pub fn manifests(&self) -> impl Iterator<Item = &Checkpoint> {
+        let of_departed = self.departed.values().filter_map(|departed| departed.saved());
+        self.checkpoints.values().map(|kept| &kept.checkpoint).chain(of_departed)
+    }
+
+    pub fn keeps(&self, manifest: &ObjectName) -> bool {
+        self.manifests().any(|kept| kept.manifest == *manifest)
+    }
+
+    /// When a checkpoint expires by the steady clock, unless a name keeps it. For the latest, that is the soonest that it could.
+    pub fn expiry_of(&self, kept: &KeptCheckpoint, now: UnixMillis) -> UnixMillis {
+        let is_lasting = if kept.superseded.is_some() { kept.is_lasting } else { self.needs_lasting(now) };
+        later(kept.superseded.unwrap_or(now), self.retention_ms / if is_lasting { 1 } else { PERIODS })
+    }
+
+    /// A departed table begins to age at the first checkpoint without it.
+    pub fn expiry_of_departed(&self, departed: &DepartedTable) -> Option<UnixMillis> {
+        departed.passed.map(|passed| later(passed, self.retention_ms))
+    }
+
+    /// The steady time at which a review will next forget something.
+    pub fn next_expiry(&self) -> Option<UnixMillis> {
+        let named = self.named_lsns();
+        let unnamed = self.checkpoints.values().filter(|kept| !named.contains(&kept.checkpoint.lsn));
+        let of_checkpoints = unnamed.filter_map(|kept| Some(self.expiry_of(kept, kept.superseded?)));
+        let of_departed = self.departed.values().filter_map(|departed| self.expiry_of_departed(departed));
+        of_checkpoints.chain(of_departed).chain(self.names.values().filter_map(|name| name.expiry)).min()
+    }
+
+    /// What the wall clock will show at this steady time, if the log has a leader until then.
+    pub fn wall_time(&self, steady: UnixMillis) -> UnixMillis {
+        UnixMillis(later(steady, self.reviewed.wall.0).0.saturating_sub(self.reviewed.steady.0))
+    }
+
+    pub fn apply(&mut self, lsn: Lsn, edit: &HistoryEdit) {
+        match edit {
+            &HistoryEdit::Review { now, retention_ms } => {
+                self.reviewed = now;
+                self.retention_ms = retention_ms;
+            }
+            HistoryEdit::Keep { checkpoint, taken, next } => self.keep(checkpoint.clone(), *taken, *next),
+            HistoryEdit::SetName { name, to } => {
+                self.names.remove(name);
+                self.names.extend(to.map(|to| (name.clone(), to)));
+            }
+            HistoryEdit::NoteMarked(checkpoint) => self.marked = *checkpoint,
+            HistoryEdit::SaveDeparted { saved, tables } => self.change_departed(|departed| {
+                let is_saved = departed.unsaved().is_some() && tables.contains(&departed.stand_in);
+                is_saved.then(|| DepartedTable { rows: DepartedRows::Saved(saved.clone()), ..departed.clone() })
+            }),
+            HistoryEdit::NoteVacuum(_) => self.vacuumed_at = lsn,
+        }
+        self.forget_expired();
+    }
+
+    fn keep(&mut self, checkpoint: Checkpoint, taken: LogTime, next: NextIds) {
+        let (lsn, is_lasting) = (checkpoint.lsn, self.needs_lasting(taken.steady));
+        if let Some(&(last, KeptCheckpoint { superseded: None, .. })) = self.checkpoints.get_max() {
+            self.checkpoints[&last].superseded = Some(taken.steady);
+            self.checkpoints[&last].is_lasting = is_lasting;
+        }
+        self.checkpoints.insert(lsn, KeptCheckpoint { checkpoint, taken, next, superseded: None, is_lasting: false });
+        self.change_departed(|departed| {
+            let rows = || departed.saved().cloned().map_or(DepartedRows::Lost, DepartedRows::Saved);
+            let is_passed = departed.passed.is_none() && departed.at < lsn;
+            is_passed.then(|| DepartedTable { passed: Some(taken.steady), rows: rows(), ..departed.clone() })
+        });
+        if let Some(excess @ 1..) = self.departed.len().checked_sub(MAX_DEPARTED_TABLES) {
+            let by_age = BTreeSet::from_iter(self.departed.iter().map(|(key, departed)| (departed.at, key.clone())));
+            by_age.iter().take(excess).for_each(|(_, key)| drop(self.departed.remove(key)));
+        }
+        if taken.steady > self.reviewed.steady {
+            self.reviewed = taken;
+        }
+    }
+
+    fn change_departed(&mut self, change: impl Fn(&DepartedTable) -> Option<DepartedTable>) {
+        let changed = self.departed.iter().filter_map(|(key, old)| Some((key.clone(), Arc::new(change(old)?))));
+        let changed = Vec::from_iter(changed);
+        self.departed.extend(changed);
+    }
+
+    /// Whether the latest checkpoint must last, if it is superseded at `now`, so that no period is without one.
+    fn needs_lasting(&self, now: UnixMillis) -> bool {
+        let last = self.checkpoints.values().rev().find(|kept| kept.is_lasting);
+        last.is_none_or(|last| later(last.taken.steady, self.retention_ms / PERIODS) <= now)
+    }
+
+    fn named_lsns(&self) -> BTreeSet<Lsn> {
+        self.names.values().filter_map(|name| Some(self.kept_by(name)?.checkpoint.lsn)).collect()
+    }
+
+    fn forget_expired(&mut self) {
+        let now = self.reviewed.steady;
+        let is_over = |expiry: Option<UnixMillis>| expiry.is_some_and(|expiry| expiry <= now);
+        for (name, _) in self.names.clone().iter().filter(|(_, name)| is_over(name.expiry)) {
+            self.names.remove(name);
+        }
+        for (key, departed) in &self.departed.clone() {
+            if is_over(self.expiry_of_departed(departed)) {
+                self.departed.remove(key);
+            }
+        }
+        let (named, mut brief) = (self.named_lsns(), 0);
+        for (lsn, kept) in self.checkpoints.clone().iter().rev().filter(|(lsn, _)| !named.contains(lsn)) {
+            brief += usize::from(!kept.is_lasting);
+            if self.expiry_of(kept, now) <= now || (!kept.is_lasting && brief > MAX_BRIEF_CHECKPOINTS) {
+                self.checkpoints.remove(lsn);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Epoch;
+    use crate::catalog::Catalog;
+    use crate::envelope::encoded_bytes;
+
+    const HOUR: u64 = 3600;
+
+    fn time(seconds: u64) -> LogTime {
+        LogTime { wall: UnixMillis(1000 * seconds), steady: UnixMillis(1000 * seconds) }
+    }
+
+    /// Its LSN is its time.
+    fn keep(history: &mut KeptHistory, seconds: u64) {
+        let manifest =
+            ObjectName::new(Epoch(1), crate::object::Publisher::Checkpoint { lsn: Lsn(seconds) }, 0, 0, "manifest");
+        let (checkpoint, next) = (Checkpoint { lsn: Lsn(seconds), manifest }, Catalog::new(Epoch(1)).next);
+        history.apply(Lsn(seconds), &HistoryEdit::Keep { checkpoint, taken: time(seconds), next });
+    }
+
+    fn review(history: &mut KeptHistory, now: LogTime) {
+        history.apply(Lsn::ZERO, &HistoryEdit::Review { now, retention_ms: history.retention_ms });
+    }
+
+    fn of_a_day() -> KeptHistory {
+        KeptHistory { retention_ms: 24_000 * HOUR, ..KeptHistory::default() }
+    }
+
+    fn kept(history: &KeptHistory) -> Vec<u64> {
+        history.checkpoints.keys().map(|lsn| lsn.0).collect()
+    }
+
+    #[test]
+    fn it_keeps_every_checkpoint_for_an_hour_and_one_an_hour_for_a_day_and_does_not_grow() {
+        let mut history = of_a_day();
+        for now in (30..=72 * HOUR).step_by(30) {
+            keep(&mut history, now);
+            assert!(history.checkpoints.len() <= 147);
+        }
+        let (recent, older): (Vec<_>, Vec<_>) = kept(&history).into_iter().partition(|&at| at >= 71 * HOUR);
+        assert_eq!(recent.len(), 121);
+        assert!(older[0] <= 49 * HOUR && older.windows(2).all(|pair| pair[1] - pair[0] <= HOUR), "{older:?}");
+        assert!(encoded_bytes(&history) < 16 << 10);
+    }
+
+    #[test]
+    fn a_mistake_after_a_quiet_week_can_be_undone_for_a_day() {
+        let mut history = of_a_day();
+        [30, 60, 168 * HOUR].into_iter().for_each(|at| keep(&mut history, at));
+        review(&mut history, time(191 * HOUR));
+        assert_eq!((kept(&history), history.next_expiry()), (vec![60, 168 * HOUR], Some(time(192 * HOUR).steady)));
+        review(&mut history, time(192 * HOUR));
+        assert_eq!((kept(&history), history.next_expiry()), (vec![168 * HOUR], None));
+    }
+
+    #[test]
+    fn a_wall_clock_that_jumps_ahead_expires_nothing() {
+        let mut history = of_a_day();
+        [30, 60, 90].into_iter().for_each(|at| keep(&mut history, at));
+        review(&mut history, LogTime { wall: time(1000 * HOUR).wall, ..time(91) });
+        assert_eq!(kept(&history), [30, 60, 90]);
+    }
+
+    #[test]
+    fn a_name_keeps_the_next_checkpoint_whatever_the_retention() {
+        let mut history = KeptHistory::default();
+        let set = |history: &mut KeptHistory, name: &str, to| {
+            history.apply(Lsn(40), &HistoryEdit::SetName { name: name.into(), to })
+        };
+        set(&mut history, "kept", Some(SnapshotName { asked: Lsn(40), expiry: None }));
+        set(&mut history, "lent", Some(SnapshotName { asked: Lsn(70), expiry: Some(time(125).steady) }));
+        [30, 60, 90, 120].into_iter().for_each(|at| keep(&mut history, at));
+        assert_eq!(kept(&history), [60, 90]);
+        keep(&mut history, 150);
+        assert_eq!(kept(&history), [60]);
+        set(&mut history, "kept", None);
+        assert!(history.is_unused());
+    }
+}

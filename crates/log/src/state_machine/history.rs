@@ -1,0 +1,72 @@
+//! Deciding what is kept of the past.
+
+use silt_core::Error;
+use silt_core::catalog::{Checkpoint, HistoryEdit, LogTime, SnapshotName};
+use silt_core::error::SqlState;
+use silt_core::{Lsn, Result, UnixMillis};
+
+use super::StateMachine;
+use super::checks::require;
+use crate::HistoryCommand;
+
+const MAX_NAMES: usize = 1024;
+const MAX_NAME_BYTES: usize = 255;
+
+impl StateMachine {
+    pub(super) fn log_time(&self) -> LogTime {
+        LogTime { wall: self.now, steady: self.steady.map_or(self.now, |clock| clock.now()) }
+    }
+
+    pub(super) fn history_edit(&self, command: HistoryCommand) -> Result<HistoryEdit> {
+        let (names, now) = (&self.catalog.history.names, self.log_time());
+        let expiry = |lifetime_ms: Option<u64>| lifetime_ms.map(|ms| UnixMillis(now.steady.0.saturating_add(ms)));
+        let find = |name: &str| {
+            let absent = || Error::invalid(SqlState::UNDEFINED_OBJECT, format!("snapshot \"{name}\" does not exist"));
+            names.get(name).ok_or_else(absent)
+        };
+        Ok(match command {
+            HistoryCommand::Review { retention_ms } => HistoryEdit::Review { now, retention_ms },
+            HistoryCommand::Name { name, .. } if names.contains_key(&name) => {
+                return Err(Error::invalid(SqlState::DUPLICATE_OBJECT, format!("snapshot \"{name}\" already exists")));
+            }
+            HistoryCommand::Name { name, .. } if names.len() >= MAX_NAMES || name.len() > MAX_NAME_BYTES => {
+                let message = format!(
+                    "a cluster has at most {MAX_NAMES} named snapshots, with names of at most {MAX_NAME_BYTES} bytes"
+                );
+                return Err(Error::invalid(SqlState::LIMIT_EXCEEDED, message));
+            }
+            HistoryCommand::Name { name, lifetime_ms } => {
+                HistoryEdit::SetName { name, to: Some(SnapshotName { asked: self.lsn, expiry: expiry(lifetime_ms) }) }
+            }
+            HistoryCommand::Renew { name, lifetime_ms } => {
+                HistoryEdit::SetName { to: Some(SnapshotName { expiry: expiry(lifetime_ms), ..*find(&name)? }), name }
+            }
+            HistoryCommand::Unname { name } => {
+                find(&name)?;
+                HistoryEdit::SetName { name, to: None }
+            }
+            HistoryCommand::Withdraw { name } => {
+                require(self.catalog.history.kept_by(find(&name)?).is_none(), "that snapshot has been taken")?;
+                HistoryEdit::SetName { name, to: None }
+            }
+            HistoryCommand::SaveDeparted { saved, tables } => {
+                require(self.catalog.open_checkpoint == Some(saved.lsn), "that checkpoint is not the open one")?;
+                HistoryEdit::SaveDeparted { saved, tables }
+            }
+            HistoryCommand::NoteVacuum(table) => HistoryEdit::NoteVacuum(table),
+        })
+    }
+
+    /// Keeps the checkpoint that has just finished. A log from before there was history has no use for it, and so gets no edit.
+    pub(super) fn keep_edit(&self, checkpoint: Checkpoint) -> Option<HistoryEdit> {
+        let taken = self.checkpoint_began.unwrap_or(self.log_time());
+        (!self.catalog.history.is_unused()).then_some(HistoryEdit::Keep { checkpoint, taken, next: self.catalog.next })
+    }
+
+    /// Tells those who wait for a snapshot that a mark has named the checkpoint at this LSN.
+    pub(super) fn marked_edit(&self, checkpoint: Lsn) -> Option<HistoryEdit> {
+        let history = &self.catalog.history;
+        let is_awaited = history.names.values().any(|name| (history.marked..checkpoint).contains(&name.asked));
+        is_awaited.then_some(HistoryEdit::NoteMarked(checkpoint))
+    }
+}

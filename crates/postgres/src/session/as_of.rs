@@ -1,0 +1,63 @@
+//! `silt.as_of`: the session's queries read a kept checkpoint.
+//!
+//! The variable holds only the client's text, so that it is reset and rolled back as any other is. What the text means is settled
+//! once, since a time would otherwise come to mean another checkpoint as they are taken and expire.
+
+use std::sync::Arc;
+
+use silt_core::catalog::{Catalog, Checkpoint};
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+use silt_history::past::PastView;
+use silt_history::snapshots::describe;
+use silt_log::Snapshot;
+use silt_query::QueryScope;
+use silt_statements::checkpoint_as_of;
+
+use super::Session;
+use super::variables::AS_OF;
+
+pub(super) struct ChosenCheckpoint {
+    text: String,
+    checkpoint: Checkpoint,
+    catalog: Arc<Catalog>,
+}
+
+impl Session {
+    /// Settles what this value of the variable means, and tells the client.
+    pub(super) async fn choose_checkpoint(&mut self, text: &str) -> Result<()> {
+        let (server, zone) = (&self.server, &self.variables.query.time_zone);
+        let choosing = async {
+            let (now, reader) = (server.engine.log().snapshot().await?.catalog, server.engine.reader());
+            let kept = checkpoint_as_of(&now, text, zone)?;
+            let catalog = server.past_catalogs.read(reader.store(), reader.cores(), &kept.checkpoint).await?;
+            let chosen = ChosenCheckpoint { text: text.to_owned(), checkpoint: kept.checkpoint.clone(), catalog };
+            Ok((chosen, describe(&now.history, kept)))
+        };
+        let (chosen, described) = self.client.watch(choosing).await?;
+        self.client.replies.notice(&format!("reading {described}, at LSN {}", chosen.checkpoint.lsn));
+        self.chosen_checkpoint = Some(chosen);
+        Ok(())
+    }
+
+    /// What a query reads while the variable is set.
+    pub(super) async fn past_scope(&mut self) -> Result<QueryScope> {
+        let text = self.variables.get(AS_OF)?.to_owned();
+        if self.chosen_checkpoint.as_ref().is_none_or(|chosen| chosen.text != text) {
+            self.choose_checkpoint(&text).await?;
+        }
+        let now = self.client.watch(self.server.engine.log().snapshot()).await?.catalog;
+        let chosen = self.chosen_checkpoint.as_ref().expect("it has just been chosen");
+        if !now.history.checkpoints.contains_key(&chosen.checkpoint.lsn) {
+            let message = format!("the snapshot that {AS_OF} chose for '{text}' has expired or been dropped");
+            return Err(Error::invalid(SqlState::INVALID_PARAMETER, message)
+                .with_hint(format!("Set {AS_OF} again, or reset it.")));
+        }
+        let PastView { catalog, refusals } = PastView::new(self.variables.query.role, &chosen.catalog, &now);
+        let snapshot = Snapshot::of_checkpoint(chosen.checkpoint.lsn, Arc::new(catalog));
+        Ok(QueryScope {
+            refusals: Some(Arc::new(refusals)),
+            ..QueryScope::at(self.server.engine.reader().kept(snapshot))
+        })
+    }
+}

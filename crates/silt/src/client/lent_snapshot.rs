@@ -1,0 +1,122 @@
+//! A snapshot that a command has the cluster keep, while it reads the cluster's store for itself.
+//!
+//! The snapshot is only lent, and the command renews it. So one that is killed leaves nothing behind for long.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use silt_core::Lsn;
+use silt_core::catalog::Checkpoint;
+use silt_store::Store;
+use tokio_postgres::{Client, Row};
+
+use super::connection::{ConnectionOptions, explain};
+use super::quoted;
+use crate::local;
+use crate::restoring::open_existing;
+
+const LENT: &str = "FOR 10 MINUTES";
+const RENEW_INTERVAL: Duration = Duration::from_secs(30);
+const LISTING: &str = "SELECT lsn, manifest, store, store_endpoint FROM silt.snapshots";
+
+#[derive(clap::Args)]
+pub struct ClusterAccess {
+    #[command(flatten)]
+    connection: ConnectionOptions,
+    /// The cluster's store as this machine reaches it, with the usual AWS_* variables [default: as the cluster's nodes do]
+    #[arg(long)]
+    store: Option<String>,
+}
+
+pub struct LentSnapshot<'a> {
+    access: &'a ClusterAccess,
+    name: String,
+    pub checkpoint: Checkpoint,
+    pub store: Store,
+}
+
+fn checkpoint_in(row: &Row) -> Checkpoint {
+    Checkpoint { lsn: Lsn(row.get::<_, i64>(0) as u64), manifest: row.get::<_, &str>(1).into() }
+}
+
+impl ClusterAccess {
+    /// Opens another place. A bucket is at the endpoint of `--dir`'s own store, unless the environment gives an endpoint or keys.
+    pub fn open_beside(&self, place: &str) -> Result<Store> {
+        let has_own =
+            ["AWS_ENDPOINT_URL", "AWS_ENDPOINT", "AWS_ACCESS_KEY_ID"].iter().any(|it| std::env::var_os(it).is_some());
+        let dir = self.connection.dir().filter(|_| !has_own);
+        let variables = dir.map(|dir| local::store_of(&dir)).transpose()?.map(|(_, variables)| variables);
+        Ok(Store::open_with(place, &variables.unwrap_or_default())?)
+    }
+
+    /// Takes a snapshot, in place of any with this name. The command that had that one then fails.
+    pub async fn borrow_snapshot(&self, name: String) -> Result<LentSnapshot<'_>> {
+        let client = self.connection.connect().await?;
+        if self.create(&client, &name).await?.is_none() {
+            client.batch_execute(&format!("DROP SNAPSHOT IF EXISTS {}", quoted(&name, '"'))).await.map_err(explain)?;
+            self.create(&client, &name).await?.context("another such command has just begun")?;
+        }
+        let row = find(&client, &name).await?.context("another such command has just begun")?;
+        let (place, variables) = match (&self.store, self.connection.dir()) {
+            (Some(place), _) => (place.clone(), Default::default()),
+            (None, Some(dir)) => local::store_of(&dir)?,
+            (None, None) => {
+                let endpoint = row.get::<_, Option<String>>(3).map(|url| ("AWS_ENDPOINT_URL".to_owned(), url));
+                (row.get(2), endpoint.into_iter().collect())
+            }
+        };
+        let store = open_existing(&place, &variables).context("cannot reach the cluster's store; give --store")?;
+        Ok(LentSnapshot { access: self, name, checkpoint: checkpoint_in(&row), store })
+    }
+
+    /// Nothing if the name is taken.
+    async fn create(&self, client: &Client, name: &str) -> Result<Option<()>> {
+        match client.batch_execute(&format!("CREATE SNAPSHOT {} {LENT}", quoted(name, '"'))).await {
+            Err(error) if error.code() == Some(&tokio_postgres::error::SqlState::DUPLICATE_OBJECT) => Ok(None),
+            outcome => outcome.map(Some).map_err(explain),
+        }
+    }
+
+    /// The checkpoints of the snapshots that users keep for good.
+    pub async fn named_checkpoints(&self) -> Result<Vec<Checkpoint>> {
+        let client = self.connection.connect().await?;
+        let rows = client.query(&format!("{LISTING} WHERE expires_at IS NULL"), &[]).await.map_err(explain)?;
+        Ok(rows.iter().map(checkpoint_in).collect())
+    }
+}
+
+async fn find(client: &Client, name: &str) -> Result<Option<Row>> {
+    client.query_opt(&format!("{LISTING} WHERE name = $1"), &[&name]).await.map_err(explain)
+}
+
+impl LentSnapshot<'_> {
+    /// Runs some work that reads the snapshot, and then drops that.
+    pub async fn use_for<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        // If renewals fail for long, objects go, and it is the work that fails.
+        let renewing = async {
+            loop {
+                tokio::time::sleep(RENEW_INTERVAL).await;
+                self.run_if_ours("ALTER", LENT).await.ok();
+            }
+        };
+        let outcome = tokio::select! {
+            outcome = work => outcome,
+            never = renewing => never,
+        };
+        self.run_if_ours("DROP", "").await.ok();
+        outcome
+    }
+
+    /// Fails if the snapshot has expired, or another command has taken its name.
+    pub async fn renew(&self) -> Result<()> {
+        self.run_if_ours("ALTER", LENT).await
+    }
+
+    /// It connects again each time, so that it outlasts any one query node.
+    async fn run_if_ours(&self, verb: &str, rest: &str) -> Result<()> {
+        let client = self.access.connection.connect().await?;
+        let is_ours = find(&client, &self.name).await?.is_some_and(|row| checkpoint_in(&row) == self.checkpoint);
+        ensure!(is_ours, "its snapshot has been dropped, perhaps by another such command");
+        client.batch_execute(&format!("{verb} SNAPSHOT {} {rest}", quoted(&self.name, '"'))).await.map_err(explain)
+    }
+}

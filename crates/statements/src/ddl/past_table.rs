@@ -1,0 +1,374 @@
+//! `CLONE`, `RESTORE TABLE` and `UNDROP`. Each finds a table in a kept manifest, checks the role's rights then and now, has it
+//! [copied](copy_table), and adds the DDL by which a table adopts the copy.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use silt_core::access::{Acl, Object, Privileges, RoleId, denied};
+use silt_core::catalog::{Catalog, Checkpoint, DepartedTable, Departure, KeptCheckpoint, Table};
+use silt_core::error::SqlState;
+use silt_core::names::{WrittenName, no_such_relation};
+use silt_core::{
+    Column, ColumnDefault, ColumnType, Datum, Error, RelationName, Result, Schema, Sequence, SequenceId, UnixMillis,
+};
+use silt_delta::checkpoint::Manifest;
+use silt_fold::load::TableLoader;
+use silt_history::copy_table;
+use silt_history::past::{visible_part, with_role};
+use silt_history::snapshots::{self, HeldSnapshot};
+use silt_log::ddl::wrong_kind;
+use silt_log::{Adoption, Ddl};
+use silt_sql::TimeZone;
+use silt_txn::values::literal::Bindings;
+use silt_txn::values::syntax::refuse;
+use silt_txn::workspace::Workspace;
+use silt_txn::write_set::WriteStep;
+
+use super::tokens::Tokens;
+use super::{Defined, already_exists, identity};
+
+/// A node that is lost in the middle of a statement leaves its snapshot for no longer than this.
+const HELD_FOR: Duration = Duration::from_secs(3600);
+
+pub(super) enum PastTableRequest {
+    Clone {
+        if_not_exists: bool,
+        name: WrittenName,
+        of: WrittenName,
+        as_of: Option<String>,
+    },
+    /// Without `as_of`, it is `BEFORE TRUNCATE`.
+    Restore {
+        name: WrittenName,
+        as_of: Option<String>,
+    },
+    Undrop(WrittenName),
+}
+
+pub(super) fn parse(tokens: &mut Tokens) -> Result<Option<PastTableRequest>> {
+    let request = if tokens.eat("create table") {
+        let (if_not_exists, name) = (tokens.eat("if not exists"), tokens.relation()?);
+        tokens.expect("clone")?;
+        let (of, as_of) = (tokens.relation()?, tokens.eat("as of").then(|| tokens.string()).transpose()?);
+        PastTableRequest::Clone { if_not_exists, name, of, as_of }
+    } else if tokens.eat("restore") {
+        tokens.expect("table")?;
+        let (name, as_of) = (tokens.relation()?, tokens.eat("as of").then(|| tokens.string()).transpose()?);
+        if as_of.is_none() && !tokens.eat("before truncate") {
+            return Err(tokens.expected("AS OF or BEFORE TRUNCATE"));
+        }
+        PastTableRequest::Restore { name, as_of }
+    } else if tokens.eat("undrop") {
+        tokens.expect("table")?;
+        PastTableRequest::Undrop(tokens.relation()?)
+    } else {
+        return Ok(None);
+    };
+    if tokens.is_at_end() { Ok(Some(request)) } else { Err(tokens.expected("the end of the statement")) }
+}
+
+/// The checkpoint that `AS OF` or `silt.as_of` means by this text.
+pub fn checkpoint_as_of<'a>(catalog: &'a Catalog, text: &str, zone: &TimeZone) -> Result<&'a KeptCheckpoint> {
+    let time = match silt_sql::types::input::text(ColumnType::TimestampTz, text.as_bytes(), zone, &mut Vec::new()) {
+        Ok(Datum::Int(micros)) => Some(UnixMillis(micros.max(0) as u64 / 1000)),
+        _ => None,
+    };
+    snapshots::choose(&catalog.history, text, time)
+}
+
+pub(super) fn loader_of(workspace: &Workspace) -> Result<TableLoader> {
+    let objects = workspace.resources().objects.get();
+    objects.map(|objects| objects.loader.clone()).ok_or_else(|| Error::retry("this node is still starting"))
+}
+
+pub(super) fn present_table<'a>(
+    catalog: &'a Catalog,
+    name: &WrittenName,
+    bindings: &Bindings,
+) -> Result<&'a Arc<Table>> {
+    let name = bindings.find(catalog, name)?.ok_or_else(|| no_such_relation(name))?;
+    catalog.table_named(&name).ok_or_else(|| wrong_kind(&name, "table"))
+}
+
+pub(super) async fn perform(
+    workspace: &mut Workspace,
+    request: PastTableRequest,
+    bindings: &Bindings,
+) -> Result<Defined> {
+    let (now, loader, role) = (workspace.fresh_catalog().await?, loader_of(workspace)?, workspace.role());
+    let mut statement = PastStatement { workspace, bindings, now, loader, role };
+    Ok(match request {
+        PastTableRequest::Clone { if_not_exists, name, of, as_of } => {
+            Defined::noting("CREATE TABLE", statement.clone_table(&name, if_not_exists, &of, as_of).await?)
+        }
+        PastTableRequest::Restore { name, as_of } => {
+            Defined::noting("RESTORE TABLE", statement.restore(&name, as_of).await?)
+        }
+        PastTableRequest::Undrop(name) => Defined::noting("UNDROP TABLE", statement.undrop(&name).await?),
+    })
+}
+
+/// Each of its three kinds returns its notice.
+struct PastStatement<'a> {
+    workspace: &'a mut Workspace,
+    bindings: &'a Bindings,
+    now: Arc<Catalog>,
+    loader: TableLoader,
+    role: RoleId,
+}
+
+/// A kept manifest, with whatever must keep it until the commit.
+struct CopyOrigin {
+    checkpoint: Checkpoint,
+    manifest: Manifest,
+    held: Option<HeldSnapshot>,
+}
+
+impl CopyOrigin {
+    fn catalog(&self) -> &Catalog {
+        &self.manifest.state.catalog
+    }
+}
+
+impl PastStatement<'_> {
+    async fn clone_table(
+        &mut self,
+        name: &WrittenName,
+        if_not_exists: bool,
+        of: &WrittenName,
+        as_of: Option<String>,
+    ) -> Result<Option<String>> {
+        let (now, role) = (self.now.clone(), self.role);
+        let name = self.bindings.settings.search_path.place(&now, role, name)?;
+        refuse(name.is_temporary(), "a temporary clone")?;
+        if if_not_exists && now.names.contains_key(&name) {
+            return Ok(Some(already_exists(&name)));
+        }
+        self.check_creatable(&name)?;
+        let (origin, table, notice) = match as_of {
+            Some(text) => {
+                let (origin, described) = self.origin_as_of(&text).await?;
+                let then = with_role(role, origin.catalog(), &now);
+                let renamed = || then.tables.get(&present_table(&now, of, self.bindings).ok()?.id);
+                let table = present_table(&then, of, self.bindings).or_else(|error| renamed().ok_or(error));
+                let table = table.map_err(|error| error.context(format!("in {described}")))?.clone();
+                then.access.check_named(role, &table.name, Privileges::SELECT)?;
+                (origin, table, Some(format!("cloning from {described}")))
+            }
+            None => {
+                let table = present_table(&now, of, self.bindings)?;
+                self.check_cloneable(table).await?;
+                let (held, kept) = self.hold().await?;
+                let origin = self.read(kept.checkpoint, Some(held)).await?;
+                let table = origin.catalog().tables.get(&table.id).ok_or_else(|| no_such_relation(of))?.clone();
+                (origin, table, None)
+            }
+        };
+        if let Some(present) = now.tables.get(&table.id) {
+            self.workspace.authorize(present, Privileges::SELECT).await?;
+        }
+        let table = visible_part(role, origin.catalog(), &table, &*self.workspace.refresh().await?)?;
+        self.create(&name, origin.catalog(), &table).await?;
+        self.adopt(origin, &table, name, None).await.map(|()| notice)
+    }
+
+    async fn restore(&mut self, name: &WrittenName, as_of: Option<String>) -> Result<Option<String>> {
+        let (now, role) = (self.now.clone(), self.role);
+        let present = present_table(&now, name, self.bindings)?;
+        let name = &present.name;
+        now.access.check_owner(role, &Object::Relation(name.clone()))?;
+        self.workspace.authorize(present, Privileges::TRUNCATE).await.map_err(advise_cloning)?;
+        let (origin, table, notice) = match as_of {
+            Some(text) => {
+                let (origin, described) = self.origin_as_of(&text).await?;
+                let then = with_role(role, origin.catalog(), &now);
+                let absent = || no_such_relation(name).context(format!("in {described}"));
+                let table = then.tables.get(&present.id).or(then.table_named(name)).ok_or_else(absent)?.clone();
+                then.access
+                    .check_owner(role, &Object::Relation(table.name.clone()))
+                    .map_err(|it| it.context(format!("in {described}")))?;
+                visible_part(role, &then, &table, &now)?;
+                (origin, table, Some(format!("restoring from {described}")))
+            }
+            None => {
+                let message = format!("\"{name}\" has not been truncated within history.retention");
+                let absent = Error::invalid(SqlState::OUT_OF_SEQUENCE, message);
+                let (origin, departed) = self.departed(Departure::Truncated(present.id), name, absent).await?;
+                let table = origin.catalog().tables[&departed.stand_in].clone();
+                (origin, table, None)
+            }
+        };
+        if !takes_rows_of(&present.schema, &table.schema) {
+            let message = format!("the columns or constraints of \"{name}\" have changed since then");
+            return Err(advise_cloning(Error::invalid(SqlState::OUT_OF_SEQUENCE, message)));
+        }
+        // A numbering that was restarted meanwhile would run into the rows that come back.
+        for (column, old) in present.schema.columns.iter().zip(&table.schema.columns) {
+            let Some((sequence, reached)) = column.sequence().zip(next_value(&table, old)) else { continue };
+            let is_ahead_of = |value: i128| (reached - value) * i128::from(sequence.increment.signum()) > 0;
+            if now.owns_sequence(column) && !table.schema.has_sequence(sequence.id) && is_ahead_of(sequence.first) {
+                let first = next_value(present, column).filter(|&next| !is_ahead_of(next)).unwrap_or(reached);
+                self.workspace.push_ddl(identity::renumber(self.workspace, present, column, first)).await?;
+            }
+        }
+        self.adopt(origin, &table, name.clone(), None).await.map(|()| notice)
+    }
+
+    async fn undrop(&mut self, written: &WrittenName) -> Result<Option<String>> {
+        let schemas = self.bindings.settings.search_path.searched(&self.now, self.role, written)?;
+        let mut names = schemas.into_iter().map(|schema| RelationName::new(schema, &written.name));
+        let message = format!("no table \"{written}\" has been dropped within history.retention");
+        let absent = Error::invalid(SqlState::UNDEFINED_TABLE, message);
+        let name = names.find(|name| self.now.history.departed.contains_key(&Departure::Dropped(name.clone())));
+        let name = name.ok_or_else(|| absent.clone())?;
+        self.check_creatable(&name)?;
+        let (origin, departed) = self.departed(Departure::Dropped(name.clone()), &name, absent).await?;
+        let table = origin.catalog().tables[&departed.stand_in].clone();
+        let mut acl = origin.catalog().access.relation(&table.name).clone();
+        // A `REVOKE` from all tables could not reach this one.
+        let is_in_doubt = !acl.grants.is_empty() && self.now.access.last_revocation > Some(departed.at);
+        acl.grants.retain(|_, _| !is_in_doubt);
+        let notice =
+            format!("\"{name}\" has none of its grants, because privileges have been revoked since it was dropped");
+        self.create(&name, origin.catalog(), &table).await?;
+        self.adopt(origin, &table, name, Some(acl)).await.map(|()| is_in_doubt.then_some(notice))
+    }
+
+    /// Finds out before any waiting whether the table could be created.
+    fn check_creatable(&self, name: &RelationName) -> Result<()> {
+        let schema = Schema::new(&[("key", ColumnType::Int)], 1);
+        self.creation(name, schema).preview(&mut Catalog::clone(&self.now), self.role).map(drop)
+    }
+
+    /// A checkpoint has only what is committed.
+    async fn check_cloneable(&mut self, table: &Table) -> Result<()> {
+        refuse(table.name.is_temporary(), "a clone of a temporary table")?;
+        let changes_it = |step: &WriteStep| match step {
+            WriteStep::Write(write) => write.table.id == table.id,
+            WriteStep::Ddl(ddl, truncated) => ddl.target() == Some(&table.name) || *truncated == Some(table.id),
+        };
+        if Ddl::is_alias(table.id) || self.workspace.writes().steps().iter().any(changes_it) {
+            let name = &table.name;
+            return Err(Error::unsupported(format!(
+                "{name} cannot be cloned in a transaction that has changed it; commit first"
+            )));
+        }
+        self.workspace.authorize(table, Privileges::SELECT).await
+    }
+
+    async fn hold(&self) -> Result<(HeldSnapshot, KeptCheckpoint)> {
+        let context = &self.loader.context;
+        HeldSnapshot::take(&context.log, &format!("copy {:016x}", context.host.random.next_u64()), HELD_FOR).await
+    }
+
+    async fn read(&self, checkpoint: Checkpoint, held: Option<HeldSnapshot>) -> Result<CopyOrigin> {
+        let context = &self.loader.context;
+        let manifest = Manifest::read_as_history(&context.store, &context.host.cores, &checkpoint).await?;
+        Ok(CopyOrigin { checkpoint, manifest, held })
+    }
+
+    async fn origin_as_of(&self, text: &str) -> Result<(CopyOrigin, String)> {
+        let kept = checkpoint_as_of(&self.now, text, self.bindings.zone())?;
+        Ok((self.read(kept.checkpoint.clone(), None).await?, snapshots::describe(&self.now.history, kept)))
+    }
+
+    /// The manifest of a departed table. If there is none yet, it asks for a checkpoint.
+    async fn departed(
+        &self,
+        key: Departure,
+        name: &RelationName,
+        absent: Error,
+    ) -> Result<(CopyOrigin, Arc<DepartedTable>)> {
+        let mut catalog = self.now.clone();
+        loop {
+            let departed = catalog.history.departed.get(&key).ok_or_else(|| absent.clone())?.clone();
+            if !catalog.access.has_rights_of(self.role, departed.owner) {
+                return Err(denied(format!("must have been owner of relation {name}")));
+            } else if let Some(saved) = departed.saved() {
+                return Ok((self.read(saved.clone(), None).await?, departed));
+            } else if departed.unsaved().is_none() {
+                return Err(lost(&catalog, &departed, name));
+            }
+            self.hold().await?;
+            catalog = self.loader.context.log.latest().catalog;
+        }
+    }
+
+    fn creation(&self, name: &RelationName, schema: Schema) -> Ddl {
+        let alias = self.workspace.writes().next_alias();
+        Ddl::CreateTable { name: name.clone(), schema, tablets: None, if_not_exists: false, alias }
+    }
+
+    /// Creates an empty table like one of `then`. Each column's numbering goes on from where it was.
+    async fn create(&mut self, name: &RelationName, then: &Catalog, table: &Table) -> Result<()> {
+        let mut schema = Schema::clone(&table.schema);
+        for column in &mut schema.columns {
+            let lent = then.lender_of(column).and_then(|(lender, lent)| next_value(lender, lent));
+            if let Some((&old, next)) = column.sequence().zip(lent.or(next_value(table, column))) {
+                let id = SequenceId(self.loader.context.host.random.next_u64());
+                let first = next.clamp(i128::from(old.min) - 1, i128::from(old.max) + 1);
+                column.default = ColumnDefault::Sequence(Sequence {
+                    id,
+                    first,
+                    lender: old.lender.filter(|_| lent.is_none()),
+                    ..old
+                });
+            }
+        }
+        self.workspace.push_ddl(self.creation(name, schema)).await.map(drop)
+    }
+
+    /// With an `acl`, the table gets its comments back too.
+    async fn adopt(&mut self, origin: CopyOrigin, table: &Table, name: RelationName, acl: Option<Acl>) -> Result<()> {
+        origin.catalog().check_copied(table.id)?;
+        let annotations = origin.catalog().annotations.get(&table.name).filter(|_| acl.is_some()).cloned();
+        let (load, files) = copy_table(&self.loader, &origin.checkpoint, &origin.manifest, table).await?;
+        // The name must still mean the table whose columns were compared.
+        let catalog = self.workspace.catalog().await?;
+        let adopter = catalog.table_named(&name).ok_or_else(|| no_such_relation(&name))?.id;
+        let adoption = Ddl::Adopt(Adoption { name, load: files.load, acl, annotations });
+        self.workspace.rely_on(adoption.premises(&catalog));
+        self.workspace.refresh().await?;
+        self.workspace.push_ddl_without_premises(adoption).await?;
+        self.workspace.writes_mut().hold_for_adoption(adopter, files, Box::new((load, origin.held)));
+        Ok(())
+    }
+}
+
+/// The first value that no node has reserved.
+fn next_value(table: &Table, column: &Column) -> Option<i128> {
+    let sequence = column.sequence()?;
+    let reserved = table.reserved.get(&sequence.id).copied().unwrap_or(0);
+    let past_the_end = if sequence.increment > 0 { i128::from(sequence.max) + 1 } else { i128::from(sequence.min) - 1 };
+    Some(sequence.value(reserved).map_or(past_the_end, i128::from))
+}
+
+/// Whether every row of a table with the `old` schema is a valid one of the `new`, and means the same.
+fn takes_rows_of(new: &Schema, old: &Schema) -> bool {
+    let fits = |(new, old): (&Column, &Column)| {
+        (new.nullable || !old.nullable)
+            && *new == Column { nullable: new.nullable, default: new.default.clone(), ..old.clone() }
+    };
+    // The files may hold a dropped column, whose id the table must never give again.
+    new.next_column >= old.next_column
+        && new.columns.len() == old.columns.len()
+        && new.columns.iter().zip(&old.columns).all(fits)
+        && (&new.key, &new.order_by, new.version_column) == (&old.key, &old.order_by, old.version_column)
+        && new.checks().all(|(_, check)| old.checks().any(|(_, then)| then == check))
+}
+
+fn advise_cloning(mut error: Error) -> Error {
+    if error.sql_state() == SqlState::OUT_OF_SEQUENCE {
+        error.message += "; clone it instead, with CREATE TABLE … CLONE … AS OF";
+    }
+    error
+}
+
+fn lost(catalog: &Catalog, departed: &DepartedTable, name: &RelationName) -> Error {
+    let history = &catalog.history;
+    let last = history.checkpoints.get_prev(&departed.at).filter(|(_, kept)| kept.next.table > departed.table);
+    let rest = last.map_or("no snapshot has the table".to_owned(), |(_, kept)| {
+        format!("the last that has the table is {}, from which it can be cloned", snapshots::describe(history, kept))
+    });
+    Error::invalid(SqlState::OUT_OF_SEQUENCE, format!("the last rows of \"{name}\" could not be saved; {rest}"))
+}
