@@ -57,6 +57,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [Computing with plain `NUMERIC`](numeric-functions.md): its kernels, its sums of codes, and their times
 - [Text, patterns, arrays and JSON](text-patterns-and-json.md)
 - [Dates and times of our own](dates-and-times.md)
+- [Infinite dates and times](infinite-times.md): the ends of the integers, and what computed with them
 - [Rows, frames and grouping sets](rows-frames-and-grouping-sets.md)
 - [Keys that Silt makes, `MERGE`, and columns of arrays](keys-that-silt-makes.md)
 - [Running dbt and Superset](dbt.md)

@@ -99,10 +99,10 @@ KINDS = {
     "char(4)": ["ab"],
     "bytea": ["\\x00ff"],
     "uuid": ["a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"],
-    "date": ["0044-03-15 BC"],
+    "date": ["0044-03-15 BC", "infinity", "-infinity"],
     "time": ["23:59:59.999999", "24:00"],
     "timetz": ["01:02+03"],
-    "timestamp(3)": ["2020-01-02 03:04:05.678"],
+    "timestamp(3)": ["2020-01-02 03:04:05.678", "-infinity"],
     "timestamptz": ["1890-01-02 03:04:05.678901+05"],
     "interval": ["-1 year 2 days -03:00:00.5"],
     "json": ['{"b": 1,  "b": 2}'],
@@ -138,6 +138,24 @@ def the_copy_and_the_log_give_the_same_values():
         assert state(client) == ("following", None), state(client)
         owner.execute("CREATE TABLE later (id int PRIMARY KEY)")
         assert happens(lambda: "later" in str(state(client)), 30), "a new table is passed over in silence"
+
+
+@case
+def a_shop_is_mirrored_exactly():
+    lines = pathlib.Path(__file__).with_name("mirrored_shop.sql").read_text().splitlines()
+    tables = "players", "products", "orders", "order_lines", "logins", "bans"
+    with Origin() as origin, Cluster() as cluster:
+        owner, client = origin.owner(), cluster.connect()
+        for name, verb in ("by_log", "CREATE"), ("by_copy", "INSERT"):
+            for line in lines:
+                if line.startswith(verb):
+                    owner.execute(line)
+            client.execute(f"CREATE SCHEMA {name}; CREATE SOURCE {name} FROM POSTGRES '{origin.url}' FOR ALL TABLES WITH (schema = '{name}')")
+            until(lambda name=name: state(client, name)[0] != "copying", 120)
+        for name in "by_log", "by_copy":
+            client.execute(f"SET search_path = {name}")
+            expect_mirror(client, owner, *reversed(tables))
+        assert (copied(client, "by_log"), copied(client, "by_copy")) == (0, 240202), "the rows did not come by both ways"
 
 
 @case

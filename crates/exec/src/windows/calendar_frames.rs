@@ -1,8 +1,8 @@
 //! Finds the `RANGE` frames whose bounds depend on the calendar.
 //!
-//! DataFusion has Arrow add an interval to a timestamp. That fails if the sum is a local time that the zone skips or repeats, and
-//! the frame is then taken for unbounded. DataFusion also panics if a frame ends before it starts, as one from `'1 month'` to
-//! `'30 days' PRECEDING` does in March. So such frames are found here.
+//! DataFusion has Arrow add an interval to a timestamp. That fails if the sum is a local time that the zone skips or repeats, or the
+//! timestamp is infinite, and the frame is then taken for unbounded. DataFusion also panics if a frame ends before it starts, as one from `'1 month'` to
+//! `'30 days' PRECEDING` does in March. So every frame with an offset from a timestamp is found here.
 //!
 //! DataFusion is given a wider frame, in plain microseconds, which holds the current row and both of the true bounds. That tells it
 //! how far to read ahead and which rows it may drop, so the window still streams.
@@ -31,17 +31,11 @@ use silt_sql::types::interval::Interval;
 /// The zone in which a call's offsets count, if its frames must be found here. The planner names that zone in the type of the key.
 fn zone_of(call: &dyn WindowExpr, input: &Schema) -> Option<TimeZone> {
     let WindowFrame { start_bound, end_bound, .. } = &**call.get_window_frame();
-    let (start, end) = (offset_of(start_bound), offset_of(end_bound));
-    start.or(end)?;
+    offset_of(start_bound).or(offset_of(end_bound))?;
     let DataType::Timestamp(TimeUnit::Microsecond, name) = call.order_by().first()?.expr.data_type(input).ok()? else {
         return None;
     };
-    let zone = name.map_or(Ok(TimeZone::utc()), |name| TimeZone::parse(&name)).ok()?;
-    let may_cross = start.zip(end).is_some_and(|(start, end)| {
-        let is_on_one_side = std::mem::discriminant(start_bound) == std::mem::discriminant(end_bound);
-        is_on_one_side && (start.months != 0 || end.months != 0 || start.length_micros() > end.length_micros())
-    });
-    (may_cross || !zone.is_utc()).then_some(zone)
+    name.map_or(Ok(TimeZone::utc()), |name| TimeZone::parse(&name)).ok()
 }
 
 /// Whether a call that finds its own frames can drop no row of a window partition, as `first_value` from its start cannot.

@@ -17,13 +17,14 @@ use datafusion::arrow::array::{ArrayRef, UInt32Array};
 use datafusion::arrow::compute::take;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::physical_expr::ScalarFunctionExpr;
-use datafusion::physical_expr::expressions::{CastExpr, Column, Literal};
+use datafusion::physical_expr::expressions::{Column, Literal};
 use hashbrown::HashMap;
 use silt_core::{ColumnType, Datum};
 use silt_part::vector::{Code, Codes, Values};
 use silt_part::{Vector, arrow_type, with_codes};
 use silt_sql::error::to_datafusion;
 use silt_sql::functions::bitmaps::{BITMAP_WORD, WORD_BITS};
+use silt_sql::functions::casts::PG_CAST;
 use silt_sql::types::TimeZone;
 
 use super::Expr;
@@ -51,8 +52,9 @@ pub fn step_of(key: &Expr, ty: ColumnType) -> Option<i64> {
         return Some(WORD_BITS);
     } else if !matches!(ty, ColumnType::Timestamp | ColumnType::TimestampTz) {
         return None;
-    } else if let Some(cast) = key.downcast_ref::<CastExpr>() {
-        let is_date = *cast.cast_type() == arrow_type(ColumnType::Date) && cast.expr().is::<Column>();
+    } else if let Some(cast) = key.downcast_ref::<ScalarFunctionExpr>().filter(|call| *call.fun() == **PG_CAST) {
+        let is_local = ty == ColumnType::Timestamp || TimeZone::of_session(cast.config_options()).ok()?.is_utc();
+        let is_date = is_local && *cast.return_type() == arrow_type(ColumnType::Date) && cast.args()[0].is::<Column>();
         return is_date.then_some(MICROS_A_DAY);
     }
     let call = key.downcast_ref::<ScalarFunctionExpr>().filter(|call| call.name().starts_with("date_trunc("))?;
@@ -74,9 +76,10 @@ impl KeyColumn {
     /// The first and last multiples of the step that the vector's values fall in.
     fn span(&self, vector: &Vector) -> Option<(i64, i64)> {
         let Values::Ints { min, max, .. } = *vector.values() else { return None };
-        // Before 1970, not every function rounds a time down.
-        let is_early = min < 0 && matches!(self.column.ty, ColumnType::Timestamp | ColumnType::TimestampTz);
-        (self.step == 1 || !is_early).then(|| (min.div_euclid(self.step), max.div_euclid(self.step)))
+        // Before 1970, not every function rounds a time down, and infinity is in no step.
+        let is_irregular =
+            (min < 0 || max == i64::MAX) && matches!(self.column.ty, ColumnType::Timestamp | ColumnType::TimestampTz);
+        (self.step == 1 || !is_irregular).then(|| (min.div_euclid(self.step), max.div_euclid(self.step)))
     }
 }
 

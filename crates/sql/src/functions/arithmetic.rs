@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, AsArray, Datum, Float64Array};
 use datafusion::arrow::compute::kernels::numeric;
-use datafusion::arrow::datatypes::{DataType, Float64Type};
+use datafusion::arrow::datatypes::{DataType, Float64Type, Int64Type};
 use datafusion::arrow::error::ArrowError;
 use datafusion::logical_expr::binary::BinaryTypeCoercer;
 use datafusion::logical_expr::{Operator, ScalarUDF};
@@ -29,6 +29,27 @@ pub static FLOAT_SUB: LazyUdf = LazyUdf::new(|| checked_float("checked_float_sub
 pub static FLOAT_MUL: LazyUdf = LazyUdf::new(|| checked_float("checked_float_mul", Operator::Multiply, numeric::mul));
 pub static FLOAT_DIV: LazyUdf = LazyUdf::new(|| checked_float("checked_float_div", Operator::Divide, numeric::div));
 pub static FLOAT_REM: LazyUdf = LazyUdf::new(|| checked_float("checked_float_rem", Operator::Modulo, numeric::rem));
+
+/// The difference of two dates or timestamps. Arrow would take an infinity for a far time.
+pub static FINITE_SUB: LazyUdf = LazyUdf::new(|| {
+    let returns = |types: &[&DataType]| match types {
+        [left, right] => BinaryTypeCoercer::new(left, &Operator::Minus, right).get_result_type().ok(),
+        _ => None,
+    };
+    Function::udf("finite_sub", Nulls::IfAnyArgumentIs, returns, |call| {
+        let (left, right) = (call.array(0)?, call.array(1)?);
+        let infinity = if *left.data_type() == DataType::Date32 { i32::MAX.into() } else { i64::MAX };
+        let is_finite = |value: i64| !infinity < value && value < infinity;
+        let (left, right) = (plain(&left, &DataType::Int64)?, plain(&right, &DataType::Int64)?);
+        let (left, right) = (left.as_primitive::<Int64Type>(), right.as_primitive::<Int64Type>());
+        let are_finite = |values: &[i64]| values.iter().fold(true, |all, &value| all & is_finite(value));
+        let mut pairs = left.iter().zip(right).filter_map(|(a, b)| a.zip(b));
+        if !(are_finite(left.values()) && are_finite(right.values())) && pairs.any(|(a, b)| !are_finite(&[a, b])) {
+            return Err(Error::invalid(SqlState::DATETIME_OVERFLOW, "cannot subtract infinite dates or timestamps"));
+        }
+        plain(&numeric::sub_wrapping(left, right).map_err(Error::internal)?, call.result_type())
+    })
+});
 
 /// Arrow orders a NaN by its sign, which for `Infinity * 0` is negative. PostgreSQL's are all the greatest.
 pub static ONE_NAN: LazyUdf = LazyUdf::new(|| {
@@ -62,7 +83,7 @@ pub static NUMERIC_REM: LazyUdf = LazyUdf::new(|| {
 });
 
 pub(super) fn all() -> Vec<Arc<ScalarUDF>> {
-    let exact = [&CHECKED_ADD, &CHECKED_SUB, &CHECKED_MUL, &NUMERIC_REM];
+    let exact = [&CHECKED_ADD, &CHECKED_SUB, &CHECKED_MUL, &NUMERIC_REM, &FINITE_SUB];
     let others = [&FLOAT_ADD, &FLOAT_SUB, &FLOAT_MUL, &FLOAT_DIV, &FLOAT_REM, &FLOAT_NULLIF, &ONE_NAN];
     exact.into_iter().chain(others).map(|function| Arc::clone(function)).collect()
 }

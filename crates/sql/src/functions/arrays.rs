@@ -25,7 +25,7 @@ use silt_core::{Error, Result};
 use super::text::int;
 use super::{Call, Function, LazyUdf, Nulls};
 use crate::error::from_arrow;
-use crate::types::calendar::{check_timestamp, round_micros, round_timestamp};
+use crate::types::calendar::{round_micros, round_timestamp};
 use crate::types::convert::{output_text, plain};
 use crate::types::interval::Interval;
 
@@ -401,7 +401,7 @@ pub(super) fn round_elements(call: &Call) -> Result<ArrayRef> {
     let places = call.array(1)?.as_primitive::<Int32Type>().iter().flatten().next().unwrap_or(0) as u32;
     map_elements(call, |times| {
         Ok(if let Some(stamps) = times.as_primitive_opt::<TimestampMicrosecondType>() {
-            let round = |micros| check_timestamp(round_timestamp(micros, places));
+            let round = |micros| round_timestamp(micros, places);
             Arc::new(stamps.try_unary::<_, TimestampMicrosecondType, _>(round)?.with_timezone_opt(stamps.timezone()))
         } else if let Some(times) = times.as_primitive_opt::<Time64NanosecondType>() {
             Arc::new(times.unary::<_, Time64NanosecondType>(|nanos| round_micros(nanos / 1000, places) * 1000))

@@ -3,6 +3,9 @@
 //! A date is a count of days, and a timestamp a count of microseconds, since 1970-01-01 in the proleptic Gregorian
 //! calendar. Calculations use astronomical years, in which year 0 is 1 BC. SQL has no year 0, so a year is converted
 //! wherever a user writes or reads one.
+//!
+//! As in PostgreSQL, `-infinity` and `infinity` are the least and the greatest number of the type, so they compare, sort and are
+//! stored like any other. Whatever computes must pass them by: the checks here refuse them, so that no overflow can become one.
 
 use std::fmt::Display;
 
@@ -38,6 +41,22 @@ pub(crate) const MONTHS: [&str; 12] = [
     "December",
 ];
 pub(crate) const WEEKDAYS: [&str; 7] = ["Sunday", "Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday"];
+
+#[inline]
+pub fn is_infinite(micros: i64) -> bool {
+    matches!(micros, i64::MIN | i64::MAX)
+}
+
+/// The timestamp at which a date begins. An infinite date is too far off for microseconds, and so saturates to an infinity.
+#[inline]
+pub fn midnight_of(days: i64) -> i64 {
+    days.saturating_mul(DAY_MICROS)
+}
+
+#[inline]
+pub fn day_of(micros: i64) -> i64 {
+    if is_infinite(micros) { micros >> 32 } else { micros.div_euclid(DAY_MICROS) }
+}
 
 #[inline]
 pub fn check_date(days: i64) -> Result<i64> {
@@ -102,7 +121,15 @@ pub(crate) fn round_micros(micros: i64, places: u32) -> i64 {
 }
 
 /// As [`round_micros`], but halves go away from PostgreSQL's epoch.
-pub(crate) fn round_timestamp(micros: i64, places: u32) -> i64 {
+pub(crate) fn round_timestamp(micros: i64, places: u32) -> Result<i64> {
     const EPOCH_MICROS: i64 = POSTGRES_EPOCH_DAYS * DAY_MICROS;
-    round_micros(micros.saturating_sub(EPOCH_MICROS), places).saturating_add(EPOCH_MICROS)
+    unless_infinite(micros, || {
+        Ok(round_micros(micros.saturating_sub(EPOCH_MICROS), places).saturating_add(EPOCH_MICROS))
+    })
+}
+
+/// An infinite timestamp stays as it is. For any other this computes one, which must be in range.
+#[inline]
+pub fn unless_infinite(micros: i64, compute: impl FnOnce() -> Result<i64>) -> Result<i64> {
+    if is_infinite(micros) { Ok(micros) } else { check_timestamp(compute()?) }
 }

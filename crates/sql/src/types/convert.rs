@@ -5,6 +5,7 @@
 //! | text, anything | its own spellings | those of `COPY` and of results |
 //! | fraction, integer | truncates | rounds |
 //! | instant, local time | in UTC | in the session's zone |
+//! | date, timestamp | fails for an infinity | keeps it |
 
 use std::sync::Arc;
 
@@ -15,14 +16,15 @@ use datafusion::arrow::array::{
 use datafusion::arrow::buffer::OffsetBuffer;
 use datafusion::arrow::compute::{CastOptions, cast_with_options};
 use datafusion::arrow::datatypes::{
-    DataType, Decimal128Type, DurationMicrosecondType, Field, Float32Type, Float64Type, IntervalMonthDayNano,
-    IntervalMonthDayNanoType, IntervalUnit, Time64NanosecondType, TimeUnit, TimestampMicrosecondType,
+    DataType, Date32Type, Decimal128Type, DurationMicrosecondType, Field, Float32Type, Float64Type,
+    IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, Time64NanosecondType, TimeUnit,
+    TimestampMicrosecondType,
 };
 use silt_core::error::SqlState;
 use silt_core::{ColumnType, Datum, Error, Numeric, Result};
 use silt_part::VectorBuilder;
 
-use super::calendar::{DAY_MICROS, overflow};
+use super::calendar::{DAY_MICROS, day_of, is_infinite, midnight_of, overflow};
 pub use super::input::array_items;
 use super::input::several_dimensions;
 use super::input::time::{Qualifier, interval, time_of_day};
@@ -85,6 +87,7 @@ pub fn cast(values: &ArrayRef, to: &DataType, zone: &TimeZone) -> Result<ArrayRe
         Some(Route::Rescale) => Arc::clone(values),
         Some(Route::ToLocal) => shift(values, |micros| zone.to_local(micros))?,
         Some(Route::FromLocal) => shift(values, |micros| zone.from_local(micros))?,
+        Some(Route::StayLocal) => shift(values, |micros| micros)?,
         Some(Route::IntoDays) => {
             let lengths = plain(values, &DataType::Duration(TimeUnit::Microsecond))?;
             Arc::new(
@@ -116,6 +119,13 @@ pub fn cast(values: &ArrayRef, to: &DataType, zone: &TimeZone) -> Result<ArrayRe
             let instants = near.as_primitive::<TimestampMicrosecondType>().clone().with_timezone(Arc::clone(label));
             plain(&(Arc::new(instants) as ArrayRef), to)
         }
+        DataType::Date32 if let Some(local) = near.as_primitive_opt::<TimestampMicrosecondType>() => {
+            Ok(Arc::new(local.unary::<_, Date32Type>(|micros| day_of(micros) as i32)))
+        }
+        DataType::Time64(_) if let Some(local) = near.as_primitive_opt::<TimestampMicrosecondType>() => {
+            let nanos = |micros: i64| (!is_infinite(micros)).then(|| micros.rem_euclid(DAY_MICROS) * 1000);
+            plain(&(Arc::new(local.unary_opt::<_, Time64NanosecondType>(nanos)) as ArrayRef), to)
+        }
         _ => plain(&near, to),
     }
 }
@@ -141,6 +151,7 @@ enum Route {
     Rescale,
     ToLocal,
     FromLocal,
+    StayLocal,
     /// An interval as one length of time, with 30 days to a month, which is how intervals compare.
     Flatten,
     /// The difference of two times is days and a rest.
@@ -184,9 +195,10 @@ impl Route {
             (Duration(_), Interval(_)) => Self::IntoDays,
             (Time64(TimeUnit::Nanosecond), Interval(_)) => Self::SinceMidnight,
             (Interval(_) | Duration(_), Time64(_)) => Self::OnTheClock,
-            _ if zone.is_utc() => return None,
+            (Timestamp(..), Timestamp(..)) if zone.is_utc() => return None,
             (Timestamp(_, Some(_)), Timestamp(_, None) | Date32 | Time64(_)) => Self::ToLocal,
             (Timestamp(_, None) | Date32, Timestamp(_, Some(_))) => Self::FromLocal,
+            (Timestamp(..), Date32 | Time64(_)) | (Date32, Timestamp(..)) => Self::StayLocal,
             _ => return None,
         })
     }
@@ -220,6 +232,9 @@ fn narrow_floats(values: &ArrayRef) -> Result<ArrayRef> {
 }
 
 fn shift(values: &ArrayRef, by: impl Fn(i64) -> i64) -> Result<ArrayRef> {
+    if let Some(dates) = values.as_primitive_opt::<Date32Type>() {
+        return Ok(Arc::new(dates.unary::<_, TimestampMicrosecondType>(|days| by(midnight_of(days.into())))));
+    }
     let micros = plain(values, &TIMESTAMP)?;
     Ok(Arc::new(micros.as_primitive::<TimestampMicrosecondType>().unary::<_, TimestampMicrosecondType>(by)))
 }

@@ -3,7 +3,7 @@
 use silt_core::{ColumnType, Datum, Result, Value};
 use silt_part::vector::composite::{decode_interval, encode_interval};
 
-use super::calendar::{check_timestamp, round_micros, round_timestamp};
+use super::calendar::{round_micros, round_timestamp};
 use super::interval::Interval;
 
 /// Rounds a value of this type to so many decimal places of a second.
@@ -11,7 +11,7 @@ pub fn round_seconds(ty: ColumnType, datum: Datum<'_>, digits: u8) -> Result<Val
     Ok(match (datum, ty) {
         (Datum::Int(nanos), ColumnType::Time) => Value::Int(round_micros(nanos / 1000, digits.into()) * 1000),
         (Datum::Int(micros), ColumnType::Timestamp | ColumnType::TimestampTz) => {
-            Value::Int(check_timestamp(round_timestamp(micros, digits.into()))?)
+            Value::Int(round_timestamp(micros, digits.into())?)
         }
         (Datum::Bytes(bytes), ColumnType::Interval) => {
             let mut rounded = Vec::new();

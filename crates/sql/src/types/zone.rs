@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
 
-use super::calendar::{DAY_MICROS, SECOND_MICROS};
+use super::calendar::{DAY_MICROS, SECOND_MICROS, is_infinite};
 
 /// The tables of clock changes end with this year.
 const LAST_TABLED_YEAR: i32 = 2099;
@@ -222,12 +222,18 @@ impl TimeZone {
     /// What its clocks show at this instant.
     #[inline]
     pub fn to_local(&self, utc_micros: i64) -> i64 {
+        if is_infinite(utc_micros) {
+            return utc_micros;
+        }
         utc_micros.saturating_add(i64::from(self.offset_seconds(utc_micros)) * SECOND_MICROS)
     }
 
     /// The instant at which its clocks show this. As in PostgreSQL, a time that they show twice is the later one,
     /// and one that they skip is read with the offset from before.
     pub fn from_local(&self, local_micros: i64) -> i64 {
+        if is_infinite(local_micros) {
+            return local_micros;
+        }
         let with_offset_at =
             |near: i64| local_micros.saturating_sub(i64::from(self.offset_seconds(near)) * SECOND_MICROS);
         let after = with_offset_at(local_micros.saturating_add(DAY_MICROS));

@@ -117,13 +117,14 @@ pub fn value<'a>(
 }
 
 fn moment(from: ColumnType, datum: i64, to: ColumnType, zone: &TimeZone) -> Result<Datum<'static>> {
-    let local = match from {
-        ColumnType::Date => input::check_date(datum)? * DAY_MICROS,
-        ColumnType::TimestampTz if to != from => zone.to_local(input::check_timestamp(datum)?),
-        _ => input::check_timestamp(datum)?,
+    let micros = match from {
+        ColumnType::Date if [i32::MIN.into(), i32::MAX.into()].contains(&datum) => input::midnight_of(datum),
+        ColumnType::Date => input::midnight_of(input::check_date(datum)?),
+        _ => input::unless_infinite(datum, || Ok(datum))?,
     };
+    let local = if from == ColumnType::TimestampTz && to != from { zone.to_local(micros) } else { micros };
     Ok(Datum::Int(match to {
-        ColumnType::Date => local.div_euclid(DAY_MICROS),
+        ColumnType::Date => input::day_of(local),
         ColumnType::TimestampTz if to != from => zone.from_local(local),
         _ => local,
     }))

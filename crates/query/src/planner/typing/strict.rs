@@ -10,14 +10,14 @@ use datafusion::functions::expr_fn::{abs, octet_length, random};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Projection, cast, lit, when,
+    BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Projection, cast as logical_cast, cast, lit, when,
 };
 use itertools::Itertools;
 use silt_core::Numeric;
 use silt_sql::error::to_datafusion;
 use silt_sql::functions::arithmetic::{
-    CHECKED_ADD, CHECKED_MUL, CHECKED_SUB, FLOAT_ADD, FLOAT_DIV, FLOAT_MUL, FLOAT_NULLIF, FLOAT_REM, FLOAT_SUB,
-    NUMERIC_REM, ONE_NAN,
+    CHECKED_ADD, CHECKED_MUL, CHECKED_SUB, FINITE_SUB, FLOAT_ADD, FLOAT_DIV, FLOAT_MUL, FLOAT_NULLIF, FLOAT_REM,
+    FLOAT_SUB, NUMERIC_REM, ONE_NAN,
 };
 use silt_sql::functions::casts::{NAMED_CAST, PG_CAST, TYPED_CASE};
 use silt_sql::functions::limits::{JOIN_TEXTS, WITHIN_MEMORY};
@@ -125,6 +125,14 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
             let function = match op {
                 Plus if a.is_integer() && a == b => &CHECKED_ADD,
                 Minus if a.is_integer() && a == b => &CHECKED_SUB,
+                Minus
+                    if matches!(
+                        (&a, &b),
+                        (DataType::Date32, DataType::Date32) | (DataType::Timestamp(..), DataType::Timestamp(..))
+                    ) =>
+                {
+                    &FINITE_SUB
+                }
                 Multiply if a.is_integer() && a == b => &CHECKED_MUL,
                 Plus if a.is_floating() && a == b => &FLOAT_ADD,
                 Minus if a.is_floating() && a == b => &FLOAT_SUB,
@@ -168,7 +176,11 @@ fn replace(expr: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Expr> {
             let from = cast.expr.get_type(schema)?;
             // DataFusion believes that times of day are in the order of their timestamps.
             let wraps_around = matches!((&from, to), (DataType::Timestamp(..), DataType::Time64(_)));
+            let gains_zone =
+                matches!((&from, to), (DataType::Timestamp(a, None), DataType::Timestamp(b, Some(_))) if a == b);
             match *cast.expr {
+                // Even for UTC, Arrow would look each time up in a calendar, which has no infinity. The optimiser sees through these casts too.
+                value if gains_zone && zone.is_utc() => logical_cast(logical_cast(value, DataType::Int64), to.clone()),
                 // Two keys of a join that differ only by a cast would be given one name.
                 _ if from == *to && (from.is_list() || from == NUMERIC) => *cast.expr,
                 _ if !convert::differs_from_arrow(&from, to, zone) && !wraps_around => Expr::Cast(cast),

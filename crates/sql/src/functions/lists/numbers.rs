@@ -57,7 +57,7 @@ fn arithmetic(list: &mut List) {
     list.operator("%").native(EXACT, EXACT);
     list.operator("-").native_prefix(Type::NUMBERS);
     list.internal(
-        "checked_add checked_sub checked_mul numeric_rem float_nullif one_nan
+        "checked_add checked_sub finite_sub checked_mul numeric_rem float_nullif one_nan
          checked_float_add checked_float_sub checked_float_mul checked_float_div checked_float_rem",
     )
     .scalars(arithmetic::all());

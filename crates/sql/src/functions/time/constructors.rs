@@ -50,6 +50,9 @@ pub fn make_interval() -> Kernels {
 /// Takes seconds since 1970. They are rounded as a distance from PostgreSQL's epoch, which gives the same last digit.
 pub(crate) fn from_epoch() -> Kernels {
     Kernels::default().of1(|_, seconds: f64| {
+        if seconds.is_infinite() {
+            return Ok(Instant(if seconds < 0.0 { i64::MIN } else { i64::MAX }));
+        }
         let micros = micros_of(seconds - (POSTGRES_EPOCH_DAYS * 86_400) as f64)?;
         Instant::new(micros.saturating_add(POSTGRES_EPOCH_DAYS * DAY_MICROS))
     })

@@ -19,7 +19,7 @@ use crate::functions::rowwise::Output;
 use crate::functions::rowwise::typed::{Kernels, SqlTyped, TypedOutput};
 use crate::functions::signature::Type;
 use crate::types::calendar::{
-    DAY_MICROS, EPOCH_JULIAN_DAY, HOUR_MICROS, MINUTE_MICROS, date_of, monday_of, period_of, sql_year,
+    DAY_MICROS, EPOCH_JULIAN_DAY, HOUR_MICROS, MINUTE_MICROS, date_of, is_infinite, monday_of, period_of, sql_year,
 };
 use crate::types::interval::{Interval, MONTH_DAYS};
 use crate::types::unit::Unit;
@@ -83,32 +83,66 @@ enum FieldValue {
     Micros(i128, u16),
     /// A day, and the microseconds that have passed of it.
     Julian(i64, i64),
+    /// Of an infinite time, a field that only ever grows.
+    Infinite(f64),
+    /// Any other field of an infinite time.
+    Null,
 }
 
 impl FieldValue {
     #[inline]
-    fn float(self) -> Result<f64> {
-        Ok(match self {
+    fn float(self) -> Result<Nullable<f64>> {
+        Ok(Nullable(Some(match self {
             Self::Whole(whole) => whole as f64,
             Self::Micros(micros, places) => micros as f64 / 10_f64.powi(places.into()),
             Self::Julian(day, micros) => day as f64 + micros as f64 / 1e6 / 86_400.0,
-        })
+            Self::Infinite(infinity) => infinity,
+            Self::Null => return Ok(Nullable(None)),
+        })))
     }
 
-    fn numeric(self) -> Result<Numeric> {
-        match self {
-            Self::Whole(whole) => Ok(whole.into()),
-            Self::Micros(micros, places) => Ok(Numeric::new(micros, places)),
-            Self::Julian(day, micros) => Numeric::from(micros).div(&DAY_MICROS.into())?.add(&day.into()),
-        }
+    fn numeric(self) -> Result<Nullable<Numeric>> {
+        Ok(Nullable(Some(match self {
+            Self::Whole(whole) => whole.into(),
+            Self::Micros(micros, places) => Numeric::new(micros, places),
+            Self::Julian(day, micros) => Numeric::from(micros).div(&DAY_MICROS.into())?.add(&day.into())?,
+            Self::Infinite(infinity) => Numeric::from_f64(infinity),
+            Self::Null => return Ok(Nullable(None)),
+        })))
     }
 
     #[inline]
-    fn whole(self) -> Result<Whole> {
-        let Self::Whole(whole) = self else {
-            return Err(Error::internal("a field that has a fraction was taken for whole"));
-        };
-        Ok(Decimal(whole.into()))
+    fn whole(self) -> Result<Nullable<Whole>> {
+        match self {
+            Self::Whole(whole) => Ok(Nullable(Some(Decimal(whole.into())))),
+            Self::Null => Ok(Nullable(None)),
+            Self::Infinite(_) => Err(no_infinite_decimal()),
+            _ => Err(Error::internal("a field that has a fraction was taken for whole")),
+        }
+    }
+}
+
+#[cold]
+fn no_infinite_decimal() -> Error {
+    Error::invalid(SqlState::DATETIME_OVERFLOW, "extract cannot return the Infinity of an infinite time: use date_part")
+}
+
+#[derive(Default)]
+struct Nullable<R>(Option<R>);
+
+impl<R: TypedOutput> SqlTyped for Nullable<R> {
+    const TYPE: Type = R::TYPE;
+}
+
+impl<R: TypedOutput> TypedOutput for Nullable<R> {
+    fn returns() -> Returns {
+        R::returns()
+    }
+
+    fn write(values: Vec<Self>, _: Option<NullBuffer>) -> Result<ArrayRef> {
+        let is_valid = || values.iter().map(|value| value.0.is_some());
+        let nulls = is_valid().any(|is_valid| !is_valid).then(|| is_valid().collect());
+        R::write(values.into_iter().map(|value| value.0.unwrap_or_default()).collect(), nulls)
     }
 }
 
@@ -127,12 +161,13 @@ pub fn date_part() -> Kernels {
 
 /// `extract(epoch …)`.
 pub fn epoch() -> Kernels {
-    let seconds = |micros: i64| Ok::<Seconds, _>(Decimal(micros.into()));
+    let finite = |micros: i64| if is_infinite(micros) { Err(no_infinite_decimal()) } else { Ok(i128::from(micros)) };
+    let seconds = move |micros: i64| Ok::<Seconds, _>(Decimal(finite(micros)?));
     Kernels::default()
         .of1(move |_, Instant(micros)| seconds(micros))
         .of1(move |_, Timestamp(micros)| seconds(micros))
         .of1(move |_, Time(micros)| seconds(micros))
-        .of1(|_, Date(days)| Ok::<Whole, _>(Decimal(i128::from(days) * 86_400)))
+        .of1(move |_, date: Date| finite(date.midnight().0).map::<Whole, _>(|_| Decimal(i128::from(date.0) * 86_400)))
         .of1(|_, interval: Interval| Ok::<Seconds, _>(Decimal(epoch_micros(interval))))
 }
 
@@ -176,9 +211,8 @@ impl TypedOutput for Numeric {
     }
 }
 
-/// Silt has no infinite dates.
 pub fn is_finite() -> Kernels {
-    Kernels::default().of1(|_, _: Instant| Ok(true)).of1(|_, _: Interval| Ok(true))
+    Kernels::default().of1(|_, Instant(micros)| Ok(!is_infinite(micros))).of1(|_, _: Interval| Ok(true))
 }
 
 fn kernels<R: TypedOutput>(
@@ -196,6 +230,7 @@ fn kernels<R: TypedOutput>(
 #[inline]
 fn of_instant(field: TimeField, instant: Instant, zone: &TimeZone) -> Result<FieldValue> {
     Ok(match field {
+        _ if is_infinite(instant.0) => of_infinity(field, instant.0),
         TimeField::Epoch => FieldValue::Micros(instant.0.into(), 6),
         TimeField::Offset => FieldValue::Whole(zone.offset_seconds(instant.0).into()),
         TimeField::OffsetHour => FieldValue::Whole((zone.offset_seconds(instant.0) / 3600).into()),
@@ -208,6 +243,7 @@ fn of_instant(field: TimeField, instant: Instant, zone: &TimeZone) -> Result<Fie
 fn of_timestamp(field: TimeField, Timestamp(micros): Timestamp) -> Result<FieldValue> {
     let (days, time) = (micros.div_euclid(DAY_MICROS), micros.rem_euclid(DAY_MICROS));
     match field {
+        _ if is_infinite(micros) => Ok(of_infinity(field, micros)),
         TimeField::Epoch => Ok(FieldValue::Micros(micros.into(), 6)),
         TimeField::Julian => Ok(FieldValue::Julian(days + EPOCH_JULIAN_DAY, time)),
         TimeField::Of(unit) if unit < Unit::Day => of_time(field, Time(time)),
@@ -216,8 +252,28 @@ fn of_timestamp(field: TimeField, Timestamp(micros): Timestamp) -> Result<FieldV
     }
 }
 
+#[cold]
+fn of_infinity(field: TimeField, sign: i64) -> FieldValue {
+    use TimeField::*;
+    match field {
+        Of(Unit::Year | Unit::Decade | Unit::Century | Unit::Millennium) | IsoYear | Julian | Epoch => {
+            FieldValue::Infinite(f64::INFINITY.copysign(sign as f64))
+        }
+        _ => FieldValue::Null,
+    }
+}
+
+/// A field that no date has is still an error.
+#[cold]
+fn of_infinite_date(field: TimeField, sign: i64) -> Result<FieldValue> {
+    of_date(field, Date(0)).map(|_| of_infinity(field, sign))
+}
+
 #[inline]
 fn of_date(field: TimeField, Date(days): Date) -> Result<FieldValue> {
+    if is_infinite(Date(days).midnight().0) {
+        return of_infinite_date(field, days);
+    }
     let date = date_of(days)?;
     let year = i64::from(date.year());
     let value = match field {

@@ -1,6 +1,6 @@
 //! Arithmetic on dates, times and intervals, `AT TIME ZONE`, `age` and the `justify` functions.
 //!
-//! The difference of two dates or of two timestamps is not here. Arrow's is right.
+//! The difference of two dates or of two timestamps is not here. Arrow's is right, for those that are finite.
 
 use std::rc::Rc;
 
@@ -11,7 +11,7 @@ use silt_core::{Error, Result};
 use super::values::{Date, Instant, Time, Timestamp};
 use crate::functions::rowwise::typed::Kernels;
 use crate::types::TimeZone;
-use crate::types::calendar::{DAY_MICROS, SECOND_MICROS, date_of, overflow};
+use crate::types::calendar::{DAY_MICROS, SECOND_MICROS, date_of, is_infinite, midnight_of, overflow, unless_infinite};
 use crate::types::interval::{Interval, MONTH_DAYS};
 
 pub fn add() -> Kernels {
@@ -25,8 +25,8 @@ pub fn add() -> Kernels {
         .of2(|_, interval: Interval, time: Time| Ok(time.plus(interval)))
         .of2(|_, date: Date, interval: Interval| date.midnight().plus(interval))
         .of2(|_, interval: Interval, date: Date| date.midnight().plus(interval))
-        .of2(|_, Date(days), more: i32| Date::new(days + i64::from(more)))
-        .of2(|_, more: i32, Date(days)| Date::new(days + i64::from(more)))
+        .of2(|_, date: Date, more: i32| date.plus(more.into()))
+        .of2(|_, more: i32, date: Date| date.plus(more.into()))
 }
 
 pub fn subtract() -> Kernels {
@@ -37,7 +37,7 @@ pub fn subtract() -> Kernels {
         .of2(|zone, instant: Instant, interval: Interval| instant.plus(interval.negated(), zone))
         .of2(|_, time: Time, interval: Interval| Ok(time.plus(interval.negated())))
         .of2(|_, date: Date, interval: Interval| date.midnight().plus(interval.negated()))
-        .of2(|_, Date(days), fewer: i32| Date::new(days - i64::from(fewer)))
+        .of2(|_, date: Date, fewer: i32| date.plus(-i64::from(fewer)))
 }
 
 pub fn multiply() -> Kernels {
@@ -64,10 +64,16 @@ pub fn instant_plus(micros: i64, interval: Interval, zone: &TimeZone) -> Result<
 /// Turns an instant into a local time, and a local time into an instant.
 pub(crate) fn at_time_zone() -> Kernels {
     Kernels::default()
-        .of2(|_, zone: Rc<TimeZone>, instant: Instant| Timestamp::new(instant.local(&zone).0))
+        .of2(|_, zone: Rc<TimeZone>, instant: Instant| {
+            unless_infinite(instant.0, || Ok(instant.local(&zone).0)).map(Timestamp)
+        })
         .of2(|_, zone: Rc<TimeZone>, timestamp: Timestamp| timestamp.in_zone(&zone))
-        .of2(|_, offset: Interval, Instant(micros)| Timestamp::new(micros + offset_micros(offset)?))
-        .of2(|_, offset: Interval, Timestamp(micros)| Instant::new(micros - offset_micros(offset)?))
+        .of2(|_, offset: Interval, Instant(micros)| {
+            unless_infinite(micros, || Ok(micros + offset_micros(offset)?)).map(Timestamp)
+        })
+        .of2(|_, offset: Interval, Timestamp(micros)| {
+            unless_infinite(micros, || Ok(micros - offset_micros(offset)?)).map(Instant)
+        })
 }
 
 pub fn age() -> Kernels {
@@ -99,7 +105,12 @@ pub(crate) fn justify_interval() -> Kernels {
 
 impl Date {
     pub(super) fn midnight(self) -> Timestamp {
-        Timestamp(self.0.saturating_mul(DAY_MICROS))
+        Timestamp(midnight_of(self.0))
+    }
+
+    #[inline]
+    fn plus(self, days: i64) -> Result<Self> {
+        if is_infinite(self.midnight().0) { Ok(self) } else { Self::new(self.0 + days) }
     }
 }
 
@@ -113,6 +124,9 @@ impl Time {
 impl Timestamp {
     #[inline]
     pub(super) fn plus(self, interval: Interval) -> Result<Self> {
+        if is_infinite(self.0) {
+            return Ok(self);
+        }
         let moved = if interval.months == 0 { self } else { self.plus_months(interval.months)? };
         moved.plus_days(interval.days)?.plus_micros(interval.micros)
     }
@@ -140,7 +154,7 @@ impl Instant {
     /// Months and days are those of the zone's calendar, so a day is not always 24 hours.
     #[inline]
     pub(super) fn plus(mut self, interval: Interval, zone: &TimeZone) -> Result<Self> {
-        if zone.is_utc() {
+        if zone.is_utc() || is_infinite(self.0) {
             return Ok(Self(Timestamp(self.0).plus(interval)?.0));
         }
         if interval.months != 0 {

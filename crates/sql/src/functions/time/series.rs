@@ -14,6 +14,7 @@ use super::values::{Instant, Timestamp, arrow_type};
 use crate::functions::overloads::Returns;
 use crate::functions::rowwise::typed::{Kernels, SqlTyped, TypedOutput};
 use crate::functions::signature::Type;
+use crate::types::calendar::check_timestamp;
 use crate::types::interval::Interval;
 
 /// The most that one batch's series may have together. Memory pools do not see them.
@@ -31,11 +32,11 @@ pub fn generate_series() -> Kernels {
         .of3(|zone, Instant(start), Instant(stop), step: Interval| {
             let zone = zone.clone();
             let next = move |last| Instant(last).plus(step, &zone).map(|next| Some(next.0));
-            Series::new(start, stop, step.length_micros(), next, Instant)
+            Series::new(check_timestamp(start)?, stop, step.length_micros(), next, Instant)
         })
         .of3(|_, Timestamp(start), Timestamp(stop), step: Interval| {
             let next = move |last| Timestamp(last).plus(step).map(|next| Some(next.0));
-            Series::new(start, stop, step.length_micros(), next, Timestamp)
+            Series::new(check_timestamp(start)?, stop, step.length_micros(), next, Timestamp)
         })
 }
 

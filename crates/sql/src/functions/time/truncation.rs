@@ -11,34 +11,40 @@ use super::values::{Instant, Time, Timestamp};
 use crate::functions::rowwise::typed::Kernels;
 use crate::types::TimeZone;
 use crate::types::calendar::{
-    DAY_MICROS, HOUR_MICROS, MINUTE_MICROS, SECOND_MICROS, date_of, days_of, monday_of, overflow, round_micros,
-    round_timestamp,
+    DAY_MICROS, HOUR_MICROS, MINUTE_MICROS, SECOND_MICROS, date_of, days_of, is_infinite, monday_of, overflow,
+    round_micros, round_timestamp, unless_infinite,
 };
 use crate::types::interval::Interval;
 use crate::types::unit::Unit;
 
 pub fn date_trunc() -> Kernels {
     Kernels::default()
-        .of2(|zone, field, instant| truncate_instant(unit_of(field)?, instant, zone))
-        .of2(|_, field, timestamp| truncate(unit_of(field)?, timestamp))
+        .of2(|zone, field, instant| truncate_instant(field, instant, zone))
+        .of2(|_, field, local: Timestamp| {
+            unless_infinite(local.0, || Ok(truncate(unit_of(field)?, local)?.0)).map(Timestamp)
+        })
         .of2(|_, field, interval: Interval| match unit_of(field)? {
             Unit::Week => Err(field.unsupported("interval")),
             unit => Ok(interval.truncated(unit)),
         })
-        .of3(|_, field, instant, zone: Rc<TimeZone>| truncate_instant(unit_of(field)?, instant, &zone))
+        .of3(|_, field, instant, zone: Rc<TimeZone>| truncate_instant(field, instant, &zone))
 }
 
 pub(crate) fn date_bin() -> Kernels {
     Kernels::default()
-        .of3(|_, stride, Instant(micros), Instant(origin)| Instant::new(bin(stride, micros, origin)?))
-        .of3(|_, stride, Timestamp(micros), Timestamp(origin)| Timestamp::new(bin(stride, micros, origin)?))
+        .of3(|_, stride, Instant(micros), Instant(origin)| {
+            unless_infinite(micros, || bin(stride, micros, origin)).map(Instant)
+        })
+        .of3(|_, stride, Timestamp(micros), Timestamp(origin)| {
+            unless_infinite(micros, || bin(stride, micros, origin)).map(Timestamp)
+        })
 }
 
 /// Rounds to so many decimal places of a second.
 pub fn round_time() -> Kernels {
     Kernels::default()
-        .of2(|_, Instant(micros), places: i32| Instant::new(round_timestamp(micros, places as u32)))
-        .of2(|_, Timestamp(micros), places: i32| Timestamp::new(round_timestamp(micros, places as u32)))
+        .of2(|_, Instant(micros), places: i32| round_timestamp(micros, places as u32).map(Instant))
+        .of2(|_, Timestamp(micros), places: i32| round_timestamp(micros, places as u32).map(Timestamp))
         .of2(|_, Time(micros), places: i32| Ok(Time(round_micros(micros, places as u32))))
         .of2(|_, interval: Interval, places: i32| interval.rounded(places as u32))
 }
@@ -54,7 +60,11 @@ fn unit_of(field: TimeField) -> Result<Unit> {
 
 /// Within a day the instant keeps its offset, so the two hours from 01:00 on the night that clocks go back stay apart.
 #[inline]
-fn truncate_instant(unit: Unit, instant: Instant, zone: &TimeZone) -> Result<Instant> {
+fn truncate_instant(field: TimeField, instant: Instant, zone: &TimeZone) -> Result<Instant> {
+    if is_infinite(instant.0) {
+        return Ok(instant);
+    }
+    let unit = unit_of(field)?;
     let local = instant.local(zone);
     let start = truncate(unit, local)?;
     if unit < Unit::Day || zone.is_fixed() {
@@ -99,7 +109,9 @@ fn first_day(unit: Unit, days: i64) -> Result<i64> {
 /// The last time at or before `micros` that is a whole number of strides from the origin.
 #[inline]
 fn bin(stride: Interval, micros: i64, origin: i64) -> Result<i64> {
-    if stride.months != 0 {
+    if is_infinite(origin) {
+        return Err(overflow("the origin"));
+    } else if stride.months != 0 {
         return Err(Error::unsupported("timestamps cannot be binned by months or years"));
     }
     let stride = i64::try_from(stride.length_micros()).map_err(|_| overflow("the stride"))?;

@@ -15,7 +15,7 @@ use silt_core::Result;
 use crate::functions::rowwise::typed::{SqlTyped, TypedInput, TypedOutput};
 use crate::functions::signature::Type;
 use crate::types::TimeZone;
-use crate::types::calendar::{check_date, check_timestamp};
+use crate::types::calendar::{check_date, check_timestamp, unless_infinite};
 use crate::types::interval::Interval;
 
 /// Days since 1970-01-01.
@@ -48,7 +48,7 @@ impl Timestamp {
     }
 
     pub(super) fn in_zone(self, zone: &TimeZone) -> Result<Instant> {
-        Instant::new(zone.from_local(self.0))
+        unless_infinite(self.0, || Ok(zone.from_local(self.0))).map(Instant)
     }
 }
 

@@ -22,7 +22,7 @@ pub(super) use self::array::{binary_items, several_dimensions};
 use self::number::binary_as_text;
 pub use self::number::{check_int, rounded_decimal};
 use super::calendar::{DAY_MICROS, POSTGRES_EPOCH_DAYS, overflow};
-pub use super::calendar::{check_date, check_timestamp};
+pub use super::calendar::{check_date, check_timestamp, day_of, midnight_of, unless_infinite};
 use super::{PgType, TimeZone};
 
 /// Reads a value's text form. `scratch` holds the result when it is not a piece of the input.
@@ -68,10 +68,13 @@ pub fn binary<'a>(ty: ColumnType, input: &'a [u8], scratch: &'a mut Vec<u8>) -> 
             Datum::Decimal(rounded_decimal(binary_as_text(input, scratch)?, precision, scale)?)
         }
         AnyNumeric => Datum::Numeric(NumericBytes::of(&number::numeric(ty, binary_as_text(input, scratch)?)?, scratch)),
-        Date => Datum::Int(check_date(i64::from(i32::from_be_bytes(exactly(ty, input)?)) + POSTGRES_EPOCH_DAYS)?),
+        Date => Datum::Int(match i32::from_be_bytes(exactly(ty, input)?) {
+            infinity @ (i32::MIN | i32::MAX) => infinity.into(),
+            days => check_date(i64::from(days) + POSTGRES_EPOCH_DAYS)?,
+        }),
         Timestamp | TimestampTz => {
             let micros = i64::from_be_bytes(exactly(ty, input)?);
-            Datum::Int(check_timestamp(micros.saturating_add(POSTGRES_EPOCH_DAYS * DAY_MICROS))?)
+            Datum::Int(unless_infinite(micros, || Ok(micros.saturating_add(POSTGRES_EPOCH_DAYS * DAY_MICROS)))?)
         }
         Text | Varchar { max_chars: None } | ColumnType::BPCHAR => Datum::Bytes(utf8(input).map(|()| input)?),
         Varchar { max_chars: Some(max_chars) } => Datum::Bytes(varchar(input, max_chars)?),

@@ -126,7 +126,8 @@ fn binary_numerics_keep_their_scale() {
 fn binary_times_count_from_2000() {
     assert_eq!(binary(Date, &[0; 4], &mut Vec::new()).unwrap().to_value(), read(Date, "2000-01-01").unwrap());
     assert_eq!(binary(Timestamp, &[0; 8], &mut Vec::new()).unwrap().to_value(), read(Timestamp, "2000-01-01").unwrap());
-    assert!(binary(Timestamp, &i64::MAX.to_be_bytes(), &mut Vec::new()).is_err());
+    assert!(binary(Timestamp, &(i64::MAX - 1).to_be_bytes(), &mut Vec::new()).is_err());
+    assert_eq!(binary(Timestamp, &i64::MAX.to_be_bytes(), &mut Vec::new()), Ok(Datum::Int(i64::MAX)));
 }
 
 proptest! {

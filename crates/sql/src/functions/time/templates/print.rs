@@ -11,17 +11,20 @@ use super::{Case, Item, Pattern, ROMAN_MONTHS, Template, TemplateField};
 use crate::functions::numbers::template::ordinal_suffix;
 use crate::types::TimeZone;
 use crate::types::calendar::{
-    DAY_MICROS, EPOCH_JULIAN_DAY, HOUR_MICROS, MINUTE_MICROS, MONTHS, SECOND_MICROS, WEEKDAYS, date_of, period_of,
-    sql_year,
+    DAY_MICROS, EPOCH_JULIAN_DAY, HOUR_MICROS, MINUTE_MICROS, MONTHS, SECOND_MICROS, WEEKDAYS, date_of, is_infinite,
+    period_of, sql_year,
 };
 use crate::types::interval::{Interval, MONTH_DAYS};
 
 pub(super) fn instant(instant: Instant, zone: &TimeZone, template: &Template) -> Result<Option<String>> {
+    if is_infinite(instant.0) {
+        return Ok(None);
+    }
     Parts { zone: Some((zone, instant)), ..Parts::of(instant.local(zone))? }.print(template)
 }
 
 pub(super) fn timestamp(timestamp: Timestamp, template: &Template) -> Result<Option<String>> {
-    Parts::of(timestamp)?.print(template)
+    if is_infinite(timestamp.0) { Ok(None) } else { Parts::of(timestamp)?.print(template) }
 }
 
 pub(super) fn interval(Interval { months, days, micros }: Interval, template: &Template) -> Result<Option<String>> {

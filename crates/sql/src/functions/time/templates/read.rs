@@ -33,7 +33,7 @@ pub(super) fn instant(text: &str, template: &Template, zone: &TimeZone) -> Resul
         }
         sign => local.0 - sign * (fields.offset_hours * 60 + fields.offset_minutes) * MINUTE_MICROS,
     };
-    Instant::new(round_timestamp(micros, fields.places.unwrap_or(6)))
+    round_timestamp(micros, fields.places.unwrap_or(6)).map(Instant)
 }
 
 fn invalid(message: impl std::fmt::Display) -> Error {

@@ -15,7 +15,7 @@ use silt_core::{ColumnType, Error, Result};
 pub use self::interval::{Qualifier, interval};
 pub(crate) use self::tokens::offset_seconds;
 use super::quoted;
-use crate::types::calendar::{DAY_MICROS, SECOND_MICROS, check_timestamp};
+use crate::types::calendar::{DAY_MICROS, SECOND_MICROS, check_timestamp, day_of};
 use crate::types::{DateOrder, TimeZone};
 
 /// What a text says, before its type decides which parts count.
@@ -69,12 +69,27 @@ fn moment(ty: ColumnType, input: &[u8], order: DateOrder) -> Result<Moment> {
 }
 
 pub(crate) fn date(input: &[u8], order: DateOrder) -> Result<i64> {
-    Ok(moment(ColumnType::Date, input, order)?.days)
+    match moment(ColumnType::Date, input, order) {
+        Ok(moment) => Ok(moment.days),
+        Err(error) => infinity(input).map(day_of).ok_or(error),
+    }
+}
+
+#[cold]
+fn infinity(input: &[u8]) -> Option<i64> {
+    let (word, micros) = match input.trim_ascii() {
+        [b'-', word @ ..] => (word.trim_ascii(), i64::MIN),
+        word => (word, i64::MAX),
+    };
+    word.eq_ignore_ascii_case(b"infinity").then_some(micros)
 }
 
 #[inline]
 pub(super) fn timestamp(ty: ColumnType, input: &[u8], session_zone: &TimeZone) -> Result<i64> {
-    let moment = moment(ty, input, session_zone.date_order)?;
+    let moment = match moment(ty, input, session_zone.date_order) {
+        Ok(moment) => moment,
+        Err(error) => return infinity(input).ok_or(error),
+    };
     let local = moment.days * DAY_MICROS + moment.micros;
     check_timestamp(match moment.zone {
         _ if ty == ColumnType::Timestamp => local,

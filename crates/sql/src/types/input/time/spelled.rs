@@ -13,10 +13,8 @@ use crate::types::{DateOrder, TimeZone};
 #[cold]
 pub(super) fn moment(input: &[u8], order: DateOrder) -> Result<Moment, Fault> {
     let text = lower_case(input)?;
-    match &*text {
-        "epoch" => return Ok(Moment { days: 0, micros: 0, zone: Zone::East { seconds: 0 } }),
-        "infinity" => return Err(Fault::FieldOutOfRange),
-        _ => {}
+    if text == "epoch" {
+        return Ok(Moment { days: 0, micros: 0, zone: Zone::East { seconds: 0 } });
     }
     let mut fields = Fields { order, ..Fields::default() };
     fields.read(&split(&text)?)?;

@@ -49,8 +49,6 @@ pub(super) fn split(mut text: &str) -> Result<Vec<Token<'_>>, Fault> {
                 let (digits, rest) = text.split_at(run_end(text, 0, |byte| is_digit_or(byte, b":.-")));
                 if digits.starts_with(|first: char| first.is_ascii_digit()) {
                     (Token::Signed { is_negative: first == b'-', digits }, rest)
-                } else if text == "infinity" {
-                    return Err(Fault::FieldOutOfRange);
                 } else {
                     return Err(Fault::Syntax);
                 }
