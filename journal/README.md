@@ -46,6 +46,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [Filters, joins and groups inside the scan](inside-the-scan.md), and [sums straight from the codes](sums-on-codes.md)
 - [Materialized views](materialized-views.md), from the plain difference of two snapshots
 - [Queries of the table use its rollups](view-matching.md)
+- [Silt's own rollups](automatic-rollups.md), for the queries that recur
 - [Reusing aggregates](reusing-aggregates.md), and why it gains little on the benchmark
 - [The slowest dashboards](the-tail.md), and [not waiting for a slow node](hedging.md)
 - [Who gives way when queries want more than the cores](who-gives-way.md)

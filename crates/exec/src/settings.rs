@@ -32,6 +32,12 @@ silt_core::settings! {
         pub rollup_bytes: u64 = 256 << 20,
         /// A rollup that is this far behind its table, and is not gaining on it, is suspended.
         pub max_rollup_lag: Duration = Duration::from_secs(30),
+        /// Silt makes rollups of its own while all rollups together take less than this share of `rollup_bytes`. Zero turns that off.
+        pub auto_rollup_ratio: f64 = 0.5,
+        /// How often a query node considers making or dropping such a rollup. A query must have recurred for six times as long.
+        pub auto_rollup_interval: Duration = Duration::from_secs(5),
+        /// The longest that such a rollup is kept unused. That of a table which changes quickly is dropped sooner.
+        pub max_rollup_idle_time: Duration = Duration::from_secs(4 * 24 * 3600),
         /// Memory for the layouts of joins' small tables that are kept between queries. A node derives it from `--memory`.
         pub layout_bytes: u64 = 128 << 20,
         /// How many cores queries use. Zero means all that the process may use. A node allows one for each 128 MiB

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::{
-    BulkLoad, Checkpoint, Edit, File, HeatMap, Job, JobOutput, Member, Rosters, TableCopy, TaskClaim,
+    AutoRollupEdit, BulkLoad, Checkpoint, Edit, File, HeatMap, Job, JobOutput, Member, Rosters, TableCopy, TaskClaim,
 };
 use silt_core::{ClusterTaskId, FileId, ForeignKeys, HashRange, JobId, Lsn, NodeName, SequenceId, TableId, TabletId};
 use silt_host::rpc::Request;
@@ -110,6 +110,8 @@ pub enum Maintenance {
     /// The head of the bucket's line has named the checkpoint at this LSN, so a restore would have all that it has.
     NoteMarked(Lsn),
     History(HistoryCommand),
+    /// Makes, renews or drops one of Silt's own rollups. It does nothing if another node was first.
+    AutoRollup(AutoRollupEdit),
 }
 
 /// A change to what is [kept of the past](silt_core::catalog::KeptHistory).
@@ -211,7 +213,7 @@ impl Maintenance {
             self,
             Pin { .. } | SavePin { .. } | Unpin(_) | AddHeat(_) | ExtendLine { .. } | SaveDeltaUse { .. }
         ) || matches!(self, ExtendLineUnwitnessed { .. } | WitnessMark(_) | SetObjectors(_) | NoteMarked(_))
-            || matches!(self, Task(TaskCommand::Assign(_) | TaskCommand::Claim { .. }))
+            || matches!(self, AutoRollup(_) | Task(TaskCommand::Assign(_) | TaskCommand::Claim { .. }))
             || matches!(self, History(HistoryCommand::Review { .. } | HistoryCommand::Renew { .. }))
     }
 }

@@ -6,6 +6,7 @@ use chrono::{DateTime, Datelike, NaiveDate};
 use datafusion::arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::{Column, DFSchema, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable};
+use silt_sql::TimeZone;
 use silt_sql::functions::casts::PG_CAST;
 use silt_sql::types::unit::Unit;
 
@@ -14,6 +15,8 @@ const HOUR: i64 = 3600 * SECOND;
 const DAY: i64 = 24 * HOUR;
 /// About 70,000 years. No arithmetic on times and strides within it can overflow.
 const MAX_MICROS: u64 = 1 << 61;
+/// The start of 2025, and its middle.
+const SEASONS: [i64; 2] = [1_735_689_600_000_000, 1_751_328_000_000_000];
 
 /// Where the boundaries between buckets are.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -61,6 +64,12 @@ impl Grid {
             (Self::Months(months), Self::Months(more)) => more % months == 0,
             (Self::Months(_), Self::Every { .. }) => false,
         }
+    }
+
+    /// The length of its buckets, if they are [local ones](is_local_bucket) nowadays.
+    pub fn local_stride(self, zone: &TimeZone) -> Option<i64> {
+        let Self::Every { stride, .. } = self else { return None };
+        (self.divides(Self::HOURS) && SEASONS.iter().all(|&at| is_local_bucket(at, stride, zone))).then_some(stride)
     }
 
     /// The boundary that is this many buckets after the start of the one that `time` is in.
@@ -187,6 +196,12 @@ impl Bucketing {
         let mixes_zones = inner.is_local && !follows_zone && is_zoned(&time.get_type(schema).ok()?);
         (!mixes_zones).then_some(Self { grid, is_start, is_local: inner.is_local || follows_zone, ..inner })
     }
+}
+
+/// Whether a bucket of UTC, of at most an hour, is one in the zone too.
+pub(crate) fn is_local_bucket(start: i64, length: i64, zone: &TimeZone) -> bool {
+    let offset = |time: i64| zone.to_local(time).wrapping_sub(time);
+    offset(start) % length == 0 && offset(start) == offset(start.saturating_add(length - 1))
 }
 
 pub(crate) fn is_zoned(ty: &DataType) -> bool {

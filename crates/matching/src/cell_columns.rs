@@ -19,12 +19,10 @@ use silt_sql::error::to_datafusion;
 use silt_sql::plan_walk::Walk;
 use silt_sql::types::{DateOrder, convert};
 
-use crate::buckets::{Bucketing, Grid, is_zoned};
+use crate::buckets::{Bucketing, Grid, is_local_bucket, is_zoned};
 use crate::subtotals::{Additive, Grouped, every_row, replace_known};
 
 const QUALIFIER: &str = "cells";
-/// The start of 2025, and its middle.
-const SEASONS: [i64; 2] = [1_735_689_600_000_000, 1_751_328_000_000_000];
 
 /// A column that is made from a slice.
 #[derive(Clone, PartialEq)]
@@ -60,21 +58,8 @@ impl CellReader<'_> {
         Expr::Column(Column::new(Some(QUALIFIER), at.to_string()))
     }
 
-    /// Whether an expression means the same to the reader as to the rollup, which has the default settings.
     pub fn means_the_same(&self, expr: &Expr) -> bool {
-        let differs = |part: &Expr| {
-            let ty = part.get_type(self.schema)?;
-            let is_parsed = ty.is_string() && part.as_literal().is_none();
-            Ok((!self.zone.is_utc() && (is_zoned(&ty) || ty.is_nested()))
-                || (self.zone.date_order != DateOrder::default() && is_parsed))
-        };
-        let uses_settings = |part: &Expr| match part {
-            Expr::BinaryExpr(both) if both.op.supports_propagation() || both.op.is_logic_operator() => Ok(false),
-            Expr::BinaryExpr(_) | Expr::ScalarFunction(_) | Expr::Cast(_) | Expr::TryCast(_) => part.exists(differs),
-            _ => Ok(false),
-        };
-        (self.zone.is_utc() && self.zone.date_order == DateOrder::default())
-            || matches!(expr.exists(uses_settings), Ok(false))
+        means_the_same(expr, self.schema, self.zone)
     }
 
     fn find(&self, list: &[Expr], expr: &Expr) -> Option<usize> {
@@ -96,23 +81,27 @@ impl CellReader<'_> {
     fn of_finer_bucket(&mut self, expr: &Expr) -> Option<Expr> {
         let wanted = Bucketing::of(expr, self.schema)?;
         let (key, grid) = self.buckets_of(&wanted.column).find(|(_, grid)| grid.divides(wanted.grid))?;
-        let length = match grid {
-            _ if self.zone.is_utc() || !wanted.is_local || !is_zoned(&wanted.column_type) => None,
-            Grid::Every { stride, .. }
-                if grid.divides(Grid::HOURS) && SEASONS.iter().all(|&at| is_local_bucket(at, stride, self.zone)) =>
-            {
-                Some(stride)
-            }
-            _ => return None,
-        };
+        let is_local = !self.zone.is_utc() && wanted.is_local && is_zoned(&wanted.column_type);
+        let length = if is_local { Some(grid.local_stride(self.zone)?) } else { None };
         let start = self.column(CellColumn::Start(key, length), wanted.column_type);
         replace_known(expr, &mut |part| part.try_as_col().map(|_| start.clone()))
     }
 }
 
-fn is_local_bucket(start: i64, length: i64, zone: &TimeZone) -> bool {
-    let offset = |time: i64| zone.to_local(time).wrapping_sub(time);
-    offset(start) % length == 0 && offset(start) == offset(start.saturating_add(length - 1))
+/// Whether an expression means the same to the reader as to the rollup, which has the default settings.
+pub(crate) fn means_the_same(expr: &Expr, schema: &DFSchema, zone: &TimeZone) -> bool {
+    let differs = |part: &Expr| {
+        let ty = part.get_type(schema)?;
+        let is_parsed = ty.is_string() && part.as_literal().is_none();
+        Ok((!zone.is_utc() && (is_zoned(&ty) || ty.is_nested()))
+            || (zone.date_order != DateOrder::default() && is_parsed))
+    };
+    let uses_settings = |part: &Expr| match part {
+        Expr::BinaryExpr(both) if both.op.supports_propagation() || both.op.is_logic_operator() => Ok(false),
+        Expr::BinaryExpr(_) | Expr::ScalarFunction(_) | Expr::Cast(_) | Expr::TryCast(_) => part.exists(differs),
+        _ => Ok(false),
+    };
+    (zone.is_utc() && zone.date_order == DateOrder::default()) || matches!(expr.exists(uses_settings), Ok(false))
 }
 
 impl Grouped for CellReader<'_> {

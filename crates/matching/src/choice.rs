@@ -23,17 +23,20 @@ use silt_core::{Error, Result, TableId, Value};
 use silt_rollup::Rollup;
 use silt_scan::leaf::SiltTable;
 
-use crate::buckets::TimeSpan;
+use crate::buckets::{Grid, TimeSpan};
 use crate::conditions::TimeWindow;
 use crate::fit::Fit;
 use crate::split::{Branch, SplitAggregate};
+use crate::wanted::{BUCKET_UNITS, Expense, WantedRollup};
 
 /// A cell costs about as much as this many rows of a scan, which has narrower columns and runs on all cores.
-const CELL_COST: u64 = 4;
+pub const CELL_COST: u64 = 4;
 /// Between rollups of a few cells, this prefers the one that has nothing to spare, such as that of the view that is read.
 const COLUMN_COST: u64 = 32;
 /// What it takes to plan and start one more scan.
-const SCAN_START_COST: u64 = 1 << 17;
+pub const SCAN_START_COST: u64 = 1 << 17;
+/// An aggregate that costs less is not worth a new rollup.
+pub(crate) const DEAR_COST: u64 = 3 * SCAN_START_COST;
 /// Any way through so few rows is quick. A rollup of such a table is always used, so that a view can be tried on a sample.
 const FEW_ROWS: u64 = 1 << 20;
 /// The most sizes of bucket that are used for one window. The search is exponential in it.
@@ -154,9 +157,25 @@ impl<'a> PieceChooser<'a> {
 
     /// Whether to scan instead. `counts_all` says that the query only counts the table's rows, which a scan does without reading them.
     pub fn prefers_scan(&self, choice: &ChosenPieces, counts_all: bool) -> bool {
-        let windows = self.windows.iter().enumerate().filter_map(|(at, window)| Some(self.rows_in(at, window.1?)));
-        let scanned = || if counts_all { 0 } else { windows.fold(self.table_rows(), u64::min) };
+        let scanned = || if counts_all { 0 } else { self.rows_scanned() };
         choice.cost >= SCAN_START_COST && self.table_rows() > FEW_ROWS && choice.cost >= scanned() + SCAN_START_COST
+    }
+
+    pub fn rows_scanned(&self) -> u64 {
+        let windows = self.windows.iter().enumerate().filter_map(|(at, window)| Some(self.rows_in(at, window.1?)));
+        windows.fold(self.table_rows(), u64::min)
+    }
+
+    /// `best` is the cheapest way to have the branch from the rollups that there are.
+    pub fn expense(&self, wanted: Arc<WantedRollup>, best: Option<ChosenPieces>) -> Expense {
+        let window =
+            self.windows.iter().find(|(window, ..)| wanted.time.as_ref().is_some_and(|it| it.0 == window.column));
+        let span = window.and_then(|window| window.1).unwrap_or_default();
+        let has_edge =
+            BUCKET_UNITS.map(|(_, stride)| span.whole_buckets(Grid::Every { stride, origin: 0 }) != Some(span));
+        let rows = self.rows_scanned();
+        let cost = best.map(|best| best.cost).filter(|&cost| cost < rows + SCAN_START_COST);
+        Expense { wanted, rows, paid: cost.unwrap_or(rows + SCAN_START_COST), used_rollups: cost.is_some(), has_edge }
     }
 
     /// Whether these tables have so many rows that the joins, and not the table's scan, are the work.
@@ -177,9 +196,19 @@ impl<'a> PieceChooser<'a> {
     }
 }
 
+/// Whether a scan of the table can be so dear that Silt might make a rollup for it.
+pub fn is_worth_learning(table: &SiltTable) -> bool {
+    let mut files = file_rows(table.snapshot().catalog(), table.id());
+    files.try_fold(DEAR_COST, u64::checked_sub).is_none()
+}
+
 fn rows_in_files(catalog: &Catalog, table: TableId) -> u64 {
+    file_rows(catalog, table).sum()
+}
+
+fn file_rows(catalog: &Catalog, table: TableId) -> impl Iterator<Item = u64> {
     let tablets = catalog.tables.get(&table).into_iter().flat_map(|table| catalog.tablets_of(table));
-    tablets.flat_map(|tablet| tablet.files.values()).map(|file| u64::from(file.rows)).sum()
+    tablets.flat_map(|tablet| tablet.files.values()).map(|file| u64::from(file.rows))
 }
 
 /// The first and last time of each of a table's files, and its rows. The delta is left out, being a small part of a big table.

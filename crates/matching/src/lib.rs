@@ -27,6 +27,7 @@
 //! | `cell_columns` | Expressions of the table, as expressions of a rollup's cells. |
 //! | `guards` | Whether a query's conditions imply a rollup's. |
 //! | `fit` | How one rollup gives some subtotals, or why it cannot. |
+//! | `wanted` | The rollup that would answer an aggregate whatever its values are. |
 //! | `choice` | The cheapest pieces, of rollups and of the table, for one query. |
 //! | `matches` | The aggregates of a whole plan. |
 //!
@@ -44,8 +45,12 @@ mod rows;
 mod split;
 mod subtotals;
 mod view;
+mod wanted;
 
-pub use self::choice::{ChosenPieces, Edge, NamedRollup, Piece, RollupSlice};
+pub use self::choice::{
+    CELL_COST, ChosenPieces, Edge, NamedRollup, Piece, RollupSlice, SCAN_START_COST, is_worth_learning,
+};
 pub use self::leaf::{SubtotalsExec, SubtotalsTable};
 pub use self::matches::{MatchedAggregate, Matches};
-pub use self::view::{cannot_keep, rollups_of_view};
+pub use self::view::{cannot_keep, period_of, rollups_of_view};
+pub use self::wanted::{BUCKET_UNITS, Expense, WantedRollup};

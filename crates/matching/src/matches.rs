@@ -1,7 +1,8 @@
 //! The aggregates of a whole plan that rollups might answer, and what has been found out about each rollup.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, Weak};
+use std::ops::Range;
+use std::sync::{Arc, OnceLock, Weak};
 
 use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{Result as DataFusionResult, ScalarValue, internal_err};
@@ -18,13 +19,14 @@ use silt_sql::TimeZone;
 use silt_sql::functions::bitmaps::BITMAP_COUNT;
 use silt_sql::plan_walk::Walk;
 
-use crate::choice::{ChosenPieces, Edge, NamedRollup, Piece, PieceChooser, RollupSlice};
+use crate::choice::{ChosenPieces, DEAR_COST, Edge, NamedRollup, Piece, PieceChooser, RollupSlice};
 use crate::conditions::TimeWindow;
 use crate::fit::{Fit, PlanSettings};
 use crate::leaf::SubtotalsTable;
 use crate::rows::{TableRows, expanded, scans_under};
 use crate::split::{Branch, SplitAggregate, call_in};
 use crate::subtotals::every_row;
+use crate::wanted::{Expense, WantedRollup};
 
 /// `EXPLAIN` gives reasons for this many views, those that lack least.
 const MAX_REASONS: usize = 3;
@@ -49,6 +51,8 @@ pub struct MatchedAggregate {
     branches: Vec<Branch>,
     settings: Arc<PlanSettings>,
     fits: Mutex<Vec<(Weak<RollupDefinition>, FitOfEachBranch)>>,
+    /// The rollup that would suit each of the narrowest branches.
+    wanted: OnceLock<Vec<(usize, Arc<WantedRollup>)>>,
 }
 
 type FitOfEachBranch = Arc<[Result<Arc<Fit>, Vec<String>>]>;
@@ -93,6 +97,7 @@ impl Matches {
                     split: Arc::new(split),
                     settings: Arc::clone(&settings),
                     fits: Mutex::default(),
+                    wanted: OnceLock::new(),
                 });
             }
         }
@@ -177,29 +182,49 @@ impl MatchedAggregate {
         found
     }
 
-    fn cheapest(
+    /// Where a query with these values should have the subtotals from. `None` says to scan. The rollups must fit the table.
+    /// If that is dear either way, `learn` is told what would have helped.
+    pub fn choose(
         &self,
-        chooser: &PieceChooser<'_>,
+        table: &SiltTable,
         rollups: &[NamedRollup],
         values: &[ScalarValue],
+        learn: Option<&dyn Fn(Expense)>,
     ) -> Option<ChosenPieces> {
+        let chooser = PieceChooser::new(table, &self.windows, values);
+        if chooser.is_outweighed_by(&self.joined) {
+            return None;
+        }
         let fits = rollups.iter().map(|rollup| (rollup, self.fits_of(rollup.1.definition()))).collect_vec();
         let for_branch = |branch: usize| {
             let fits =
                 fits.iter().filter_map(|(rollup, fits)| Some((*rollup, Arc::clone(fits[branch].as_ref().ok()?))));
             chooser.for_branch(branch, &fits.filter(|(_, fit)| fit.has_rows(values)).collect_vec())
         };
-        let apart = (1..self.branches.len()).map(for_branch).reduce(|a, b| Some(a?.and(b?))).flatten();
-        for_branch(0).into_iter().chain(apart).min_by_key(|choice| choice.cost)
-    }
-
-    /// Where a query with these values should have the subtotals from. `None` says to scan. The rollups must fit the table.
-    pub fn choose(&self, table: &SiltTable, rollups: &[NamedRollup], values: &[ScalarValue]) -> Option<ChosenPieces> {
-        let chooser = PieceChooser::new(table, &self.windows, values);
         let counts_all =
             self.split.rows.conditions.is_empty() && self.split.subtotals.iter().all(|it| it.expr == every_row());
-        self.cheapest(&chooser, rollups, values)
-            .filter(|choice| !chooser.prefers_scan(choice, counts_all) && !chooser.is_outweighed_by(&self.joined))
+        let apart = (1..self.branches.len()).map(for_branch).reduce(|a, b| Some(a?.and(b?))).flatten();
+        let cheapest = for_branch(0).into_iter().chain(apart).min_by_key(|choice| choice.cost);
+        let choice = cheapest.filter(|choice| !chooser.prefers_scan(choice, counts_all));
+        if let Some(learn) = learn.filter(|_| !counts_all)
+            && choice.as_ref().map_or_else(|| chooser.rows_scanned(), |choice| choice.cost) >= DEAR_COST
+        {
+            for (branch, wanted) in self.wanted() {
+                learn(chooser.expense(Arc::clone(wanted), for_branch(*branch)));
+            }
+        }
+        choice
+    }
+
+    fn narrowest_branches(&self) -> Range<usize> {
+        usize::from(self.branches.len() > 1)..self.branches.len()
+    }
+
+    fn wanted(&self) -> &[(usize, Arc<WantedRollup>)] {
+        let wanted = |at| {
+            Some((at, Arc::new(WantedRollup::of(&self.split, &self.windows, &self.branches[at], &self.settings.zone)?)))
+        };
+        self.wanted.get_or_init(|| self.narrowest_branches().map(wanted).collect::<Option<_>>().unwrap_or_default())
     }
 
     /// The subtotals of one slice, at the table's snapshot.
@@ -260,8 +285,9 @@ impl MatchedAggregate {
         };
         let lacks_of = |view: &Arc<str>| {
             let own = || rollups.iter().filter(|rollup| rollup.0 == *view);
-            let narrowest = usize::from(self.branches.len() > 1)..self.branches.len();
-            let lacks = narrowest.filter_map(|branch| own().map(|it| lacks_in_branch(branch, it)).min_by_key(Vec::len));
+            let lacks = self
+                .narrowest_branches()
+                .filter_map(|branch| own().map(|it| lacks_in_branch(branch, it)).min_by_key(Vec::len));
             lacks.flatten().unique().collect_vec()
         };
         let views = rollups.iter().map(|(view, _)| view).unique().map(|view| (view, lacks_of(view)));

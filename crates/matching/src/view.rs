@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
-use datafusion::common::Result as DataFusionResult;
 use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::{DFSchema, Result as DataFusionResult};
 use datafusion::logical_expr::execution_props::ExecutionProps;
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, Projection, TableScan, Volatility, lit};
 use itertools::Itertools;
@@ -86,7 +86,7 @@ fn operands(exprs: &mut [Expr]) -> impl Iterator<Item = &mut Expr> {
     })
 }
 
-fn shape_of(split: &SplitAggregate, branch: &Branch) -> RollupShape {
+pub(crate) fn shape_of(split: &SplitAggregate, branch: &Branch) -> RollupShape {
     let mut shape = RollupShape { conditions: split.rows.conditions.clone(), ..Default::default() };
     for Subtotal { kind, expr } in branch.iter().map(|&at| &split.subtotals[at]) {
         match kind {
@@ -102,13 +102,18 @@ fn shape_of(split: &SplitAggregate, branch: &Branch) -> RollupShape {
         }
     }
     shape.keys = shape.keys.into_iter().filter(Expr::any_column_refs).unique().collect();
-    shape.period = shape.keys.iter().enumerate().find_map(|(at, key)| match Bucketing::of(key, &split.rows.schema)? {
+    shape.period = period_of(&shape.keys, &split.rows.schema);
+    shape
+}
+
+/// The [period](RollupShape::period) of a rollup with these keys.
+pub fn period_of(keys: &[Expr], schema: &DFSchema) -> Option<(usize, i64)> {
+    keys.iter().enumerate().find_map(|(at, key)| match Bucketing::of(key, schema)? {
         Bucketing { grid: Grid::Every { stride, .. }, is_start: true, .. } if stride > 1 => {
             Some((at, stride * BUCKETS_PER_PERIOD))
         }
         _ => None,
-    });
-    shape
+    })
 }
 
 /// Whether the step is a filter, or finds at most one row of another table for each row.

@@ -147,11 +147,13 @@ impl Node {
             |transaction, ddl| silt_statements::apply_ddl(transaction, ddl).boxed();
         let sources = silt_source::serve(&mut workers, transactions.clone(), resources.source_keys, alter_table);
         let keeping_rollups = engine.clone().keep_rollups(fleet.clone(), routes);
+        let advice = engine.clone().advise(self.host.clock.clone());
         let running = async move {
             tokio::select! {
                 biased;
                 never = reader.sweep() => never,
                 never = keeping_rollups => never,
+                never = advice => never,
                 never = sources => never,
                 never = log.keep_running_tasks(&me, workers) => never,
             }

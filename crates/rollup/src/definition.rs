@@ -121,7 +121,7 @@ impl RollupDefinition {
         let compile = |expr| create_physical_expr(expr, &rows, properties, &Default::default());
         let [conditions, keys, counts, sums] = shape.lists().map(|list| list.iter().map(compile).try_collect());
         let compiled = [conditions?, keys?, counts?, sums?];
-        let read = columns.iter().map(|column| (column.id, column.ty)).collect_vec();
+        let read = columns.iter().map(|column| (&column.name, column.id, column.ty)).collect_vec();
         let lists = shape.lists().map(|list| list.iter().map(spelled_out).collect_vec());
         let fingerprint = xxh3_128(format!("{:?}", (table.id, read, lists, shape.period, &sum_places)).as_bytes());
         Ok(Self { table: table.id, table_columns, columns, shape, sum_places, compiled, schema, layout, fingerprint })
@@ -130,6 +130,10 @@ impl RollupDefinition {
     /// Its counts include those that its sums need.
     pub fn shape(&self) -> &RollupShape {
         &self.shape
+    }
+
+    pub fn columns_read(&self) -> &[Column] {
+        &self.columns
     }
 
     pub fn sum_places(&self) -> &[SumPlace] {
@@ -156,7 +160,7 @@ impl RollupDefinition {
     }
 
     /// The rows that pass the conditions, as batches of [`Self::schema`].
-    pub(crate) fn inputs(
+    pub fn inputs(
         self: &Arc<Self>,
         rows: BoxStream<'static, Result<RecordBatch>>,
     ) -> DataFusionResult<SendableRecordBatchStream> {
@@ -199,7 +203,7 @@ impl RollupDefinition {
 }
 
 impl RollupShape {
-    fn lists(&self) -> [&[Expr]; 4] {
+    pub fn lists(&self) -> [&[Expr]; 4] {
         [&self.conditions, &self.keys, &self.counts, &self.sums]
     }
 

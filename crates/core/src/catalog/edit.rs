@@ -9,8 +9,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Annotations, Catalog, Checkpoint, ClusterTaskEdit, Departure, File, HeatMap, HistoryEdit, Job, JobOutput, Load,
-    Member, Namespace, Pin, Relation, Retired, Rosters, SourceEdit, Split, Table, Tablet, UnusedSequence, View,
+    Annotations, AutoRollupEdit, Catalog, Checkpoint, ClusterTaskEdit, Departure, File, HeatMap, HistoryEdit, Job,
+    JobOutput, Load, Member, Namespace, Pin, Relation, Retired, Rosters, SourceEdit, Split, Table, Tablet,
+    UnusedSequence, View,
 };
 use crate::access::AccessEdit;
 use crate::{
@@ -168,6 +169,7 @@ pub enum Edit {
     /// Gives each of two tables the other's name. Views, privileges and comments stay with the names.
     ExchangeNames(TableId, TableId),
     History(HistoryEdit),
+    AutoRollup(AutoRollupEdit),
 }
 
 impl Catalog {
@@ -213,6 +215,7 @@ impl Catalog {
                 let before = self.tables.remove(table);
                 self.follow_lenders(*table, before.as_deref());
                 self.heat.tables.remove(table);
+                self.auto_rollups.drop_table(*table);
             }
             Edit::NoteRekeying { table } => Arc::make_mut(&mut self.tables[table]).rekeyed_at = lsn,
             Edit::ReserveValues { table, sequence, count } => {
@@ -344,6 +347,7 @@ impl Catalog {
             Edit::SetForeignKeys(choice) => self.foreign_keys = *choice,
             Edit::SetFolding(on) => self.folding = *on,
             Edit::SetRosters(rosters) => self.rosters = rosters.clone(),
+            Edit::AutoRollup(edit) => self.auto_rollups.apply(edit),
             Edit::AddHeat { recorded, now } => self.heat.add(recorded, *now),
         }
     }

@@ -5,6 +5,7 @@
 //!
 //! Chunks and tombstones are not here. They follow from the writes, and only delta nodes know them.
 
+mod auto_rollup;
 mod cluster_task;
 mod departed;
 mod dropped;
@@ -30,6 +31,7 @@ use std::sync::Arc;
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
+pub use self::auto_rollup::{AutoRollup, AutoRollupEdit, AutoRollups, RollupLease};
 pub use self::cluster_task::{ClusterTask, ClusterTaskEdit, ClusterTasks, TaskClaim};
 pub use self::departed::{DepartedRows, DepartedTable, Departure, UnsavedTable};
 pub use self::dropped::DroppedObjects;
@@ -126,6 +128,8 @@ pub struct Catalog {
     pub sources: DatabaseSources,
     #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
     pub history: KeptHistory,
+    #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
+    pub auto_rollups: AutoRollups,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -260,6 +264,7 @@ impl Catalog {
             borrowers: Arc::default(),
             ancestors: Vec::new(),
             heat: HeatMap::default(),
+            auto_rollups: AutoRollups::default(),
             tasks: ClusterTasks::default(),
             sources: DatabaseSources::default(),
             history: KeptHistory::default(),

@@ -217,6 +217,10 @@ impl StateMachine {
                 Some(Edit::SetRosters(rosters))
             }
             Maintenance::Load(command) => self.load_edit(command)?,
+            Maintenance::AutoRollup(edit) => catalog
+                .auto_rollups
+                .allows(&edit, |table| catalog.tables.contains_key(table))
+                .then_some(Edit::AutoRollup(edit)),
             Maintenance::AddHeat(mut recorded) => {
                 recorded.tables =
                     recorded.tables.into_iter().filter(|(id, _)| catalog.tables.contains_key(id)).collect();

@@ -223,8 +223,12 @@ impl Execution {
             return None;
         }
         let (allowed, zone) = (&self.rollup_use, &self.settings.time_zone);
-        let tables = RolledUpTables::of(plan, &self.engine.0.rollups, allowed)?;
-        Box::pin(Answering { plan, bound, tables, allowed, zone, context: &self.context, runner: self }.answer()).await
+        let demands = self.engine.0.demands.as_ref();
+        let tables = RolledUpTables::of(plan, &self.engine.0.rollups, allowed, demands.is_some())?;
+        Box::pin(
+            Answering { plan, bound, tables, allowed, demands, zone, context: &self.context, runner: self }.answer(),
+        )
+        .await
     }
 
     /// Puts rollups in place of an optimised plan's scans, and narrows the big sides of its joins.

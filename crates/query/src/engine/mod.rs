@@ -24,6 +24,7 @@ use std::sync::{Arc, OnceLock};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast;
 use futures::future::BoxFuture;
+use silt_advisor::Demands;
 use silt_core::access::RoleId;
 use silt_core::catalog::{Catalog, View};
 use silt_core::{NodeName, RelationName, Result};
@@ -62,6 +63,8 @@ struct EngineState {
     sessions: Sessions,
     plan_cache: PlanCache,
     rollups: Rollups,
+    /// It is absent if Silt is to make no rollups of its own.
+    demands: Option<Demands>,
     memory: QueryMemory,
     parsing: ParseBudget,
     threads: Arc<Threads>,
@@ -91,6 +94,7 @@ impl Engine {
             delta,
             parsing: ParseBudget::new(settings.parse_bytes),
             rollups: Rollups::default(),
+            demands: (settings.auto_rollup_ratio > 0.0).then(Demands::default),
             settings,
             sessions,
             plan_cache: PlanCache::new(),

@@ -8,20 +8,23 @@ use std::time::Duration;
 use datafusion::datasource::empty::EmptyTable;
 use datafusion::datasource::source_as_provider;
 use datafusion::execution::SessionState;
+use datafusion::logical_expr::execution_props::ExecutionProps;
 use datafusion::logical_expr::{LogicalPlan, TableScan};
 use futures::future::BoxFuture;
+use silt_advisor::{Advisor, Demands, definition_of};
 use silt_core::access::RoleId;
-use silt_core::catalog::Catalog;
+use silt_core::catalog::{AutoRollups, Catalog};
 use silt_core::names::quoted_in_full;
 use silt_core::{RelationName, Result};
 use silt_exec::distributed::Fleet;
 use silt_exec::explain::Timings;
 use silt_exec::settings::QuerySettings;
+use silt_host::Clock;
 use silt_host::rpc::Routes;
 use silt_matching::{cannot_keep, rollups_of_view};
 use silt_rollup::{RollupContext, RollupDefinition};
 
-use super::Engine;
+use super::{Engine, EngineState};
 use crate::planner::plan_cache::table_of_scan;
 use crate::planner::{self, Relations};
 use crate::request::{Query, QueryScope};
@@ -69,7 +72,8 @@ impl Engine {
             let mut had_views = false;
             loop {
                 let seen = Arc::clone(&catalogs.borrow_and_update());
-                let has_views = seen.views().any(|(_, view)| view.is_materialized);
+                let has_views =
+                    !seen.auto_rollups.by_id.is_empty() || seen.views().any(|(_, view)| view.is_materialized);
                 if has_views || had_views {
                     let engine = self.clone();
                     let declare = async move { engine.0.memory.new_account().run(engine.declare_rollups()).await };
@@ -79,8 +83,11 @@ impl Engine {
                     }
                 }
                 had_views = has_views;
-                let matters =
-                    |new: &Arc<Catalog>| new.next.view != seen.next.view || (has_views && is_altered(&seen, new));
+                let matters = |new: &Arc<Catalog>| {
+                    new.next.view != seen.next.view
+                        || !new.auto_rollups.by_id.keys().eq(seen.auto_rollups.by_id.keys())
+                        || (has_views && is_altered(&seen, new))
+                };
                 if catalogs.wait_for(matters).await.is_err() {
                     pending().await
                 }
@@ -94,8 +101,52 @@ impl Engine {
         let views = views.filter_map(|(name, view)| {
             Some((view.id?, name.to_string().into(), self.rollup_definitions(name, &scope)))
         });
-        self.0.rollups.declare(views.collect());
+        self.0.rollups.declare(views.chain(self.auto_rollups(&scope.catalog)).collect());
         Ok(())
+    }
+
+    fn auto_rollups<'a>(
+        &'a self,
+        catalog: &'a Catalog,
+    ) -> impl Iterator<Item = (u64, Arc<str>, Result<Vec<RollupDefinition>>)> {
+        let properties = self.default_properties();
+        catalog.auto_rollups.by_id.iter().map(move |(&id, rollup)| {
+            let (id, name) = AutoRollups::as_view(id);
+            let definition = definition_of(rollup, catalog, self.0.sessions.functions(), &properties);
+            (id, name.into(), definition.map(|definition| vec![definition]))
+        })
+    }
+
+    fn default_properties(&self) -> ExecutionProps {
+        self.0.sessions.for_query(&Arc::default()).execution_props().clone()
+    }
+
+    /// Makes and drops Silt's own rollups, until the future is dropped.
+    pub fn advise(self, clock: Clock) -> BoxFuture<'static, Infallible> {
+        let EngineState { settings, reader, log, sessions, .. } = &*self.0;
+        let functions = Arc::clone(sessions.functions());
+        let advisor = Advisor::new(settings, reader.clone(), log.clone(), clock, functions, self.default_properties());
+        let advisor = Arc::new(tokio::sync::Mutex::new(advisor));
+        Box::pin(async move {
+            loop {
+                tokio::time::sleep(self.0.settings.auto_rollup_interval).await;
+                let (node, advisor) = (Arc::clone(&self.0), Arc::clone(&advisor));
+                if node.demands.as_ref().is_none_or(Demands::is_empty)
+                    && node.reader.latest_catalog().auto_rollups.by_id.is_empty()
+                {
+                    continue;
+                }
+                let round = async move {
+                    node.memory
+                        .new_account()
+                        .run(advisor.lock().await.run_round(node.demands.as_ref(), &node.rollups))
+                        .await
+                };
+                if let Err(error) = self.0.threads.spawn_small(RoleId::ADMIN, round).await {
+                    tracing::debug!(%error, "a round of the advisor has failed");
+                }
+            }
+        })
     }
 
     fn rollup_definitions(&self, view: &RelationName, scope: &QueryScope) -> Result<Vec<RollupDefinition>> {

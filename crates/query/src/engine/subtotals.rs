@@ -17,9 +17,10 @@ use futures::TryStreamExt;
 use futures::future::{BoxFuture, try_join_all};
 use itertools::Itertools;
 use parking_lot::Mutex;
+use silt_advisor::Demands;
 use silt_core::{Error, Result, TableId};
 use silt_exec::runtime::execute_counted;
-use silt_matching::{ChosenPieces, MatchedAggregate, Matches, NamedRollup, Piece, SubtotalsTable};
+use silt_matching::{ChosenPieces, MatchedAggregate, Matches, NamedRollup, Piece, SubtotalsTable, is_worth_learning};
 use silt_rollup::Rollups;
 use silt_scan::leaf::SiltTable;
 use silt_sql::TimeZone;
@@ -71,12 +72,12 @@ pub(super) trait EdgeRunner: Sync {
     fn state(&self) -> &SessionState;
 }
 
-/// The tables of a plan that have rollups.
+/// The tables of a plan that have rollups, or might be given some.
 pub(super) struct RolledUpTables(Vec<(Arc<SiltTable>, Vec<NamedRollup>)>);
 
 impl RolledUpTables {
     /// This is all that a query pays if there are none.
-    pub fn of(plan: &LogicalPlan, rollups: &Rollups, allowed: &RollupUse) -> Option<Self> {
+    pub fn of(plan: &LogicalPlan, rollups: &Rollups, allowed: &RollupUse, learns: bool) -> Option<Self> {
         let (mut tables, mut has_aggregate) = (Vec::new(), false);
         let visited = plan.apply(|node| {
             has_aggregate |= matches!(node, LogicalPlan::Aggregate(_));
@@ -86,7 +87,9 @@ impl RolledUpTables {
             {
                 let mut rollups = rollups.of_table(table.id());
                 rollups.retain(|(_, rollup)| rollup.definition().fits(&table));
-                tables.extend((!rollups.is_empty()).then_some((table, rollups)));
+                if !rollups.is_empty() || (learns && is_worth_learning(&table)) {
+                    tables.push((table, rollups));
+                }
             }
             Ok(TreeNodeRecursion::Continue)
         });
@@ -100,6 +103,7 @@ pub(super) struct Answering<'a> {
     pub bound: Option<&'a BoundPlan>,
     pub tables: RolledUpTables,
     pub allowed: &'a RollupUse,
+    pub demands: Option<&'a Demands>,
     pub zone: &'a TimeZone,
     pub context: &'a TaskContext,
     pub runner: &'a dyn EdgeRunner,
@@ -122,7 +126,7 @@ impl Answering<'_> {
             if let Some((table, rollups)) = self.tables.0.iter().find(|(table, _)| table.id() == aggregate.table)
                 && !answered.iter().any(|earlier| aggregate.is_within(&matches.aggregates[earlier.aggregate]))
             {
-                match aggregate.choose(table, rollups, self.values()) {
+                match self.choose(aggregate, table, rollups) {
                     Some(choice) => answered.extend(self.subtotals(aggregate, table, &choice).await),
                     None => self.note(|| aggregate.reasons(table, rollups, self.values())),
                 }
@@ -143,6 +147,12 @@ impl Answering<'_> {
         let table = &self.tables.0[0].0;
         let bound = generic.bind_with(bound.values.clone(), answered, table.reader(), table.snapshot())?;
         Some((bound.plan.clone(), Some(bound)))
+    }
+
+    fn choose(&self, aggregate: &MatchedAggregate, table: &SiltTable, rollups: &[NamedRollup]) -> Option<ChosenPieces> {
+        let demands = self.demands.filter(|_| !self.allowed.is_dry_run);
+        let learn = demands.map(|demands| |expense| demands.record(table.id(), expense));
+        aggregate.choose(table, rollups, self.values(), learn.as_ref().map(|learn| learn as _))
     }
 
     fn values(&self) -> &[ScalarValue] {

@@ -16,7 +16,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use itertools::Itertools;
 use silt_core::access::{Privileges, RoleId, denied, role_and_source_name};
-use silt_core::catalog::{Catalog, DatabaseSource, Duty, Tablet};
+use silt_core::catalog::{AutoRollups, Catalog, DatabaseSource, Duty, Tablet};
 use silt_core::{Result, TableId};
 use silt_exec::settings::QuerySettings;
 use silt_rollup::RollupStatus;
@@ -495,7 +495,15 @@ impl RowSource {
             let (table_schema, table) = self.parts_of(table.or(tables.first().map(|table| table.id))?);
             is_shown.then(|| row![name.name(), table, state, bytes, uses, reason, name.schema(), table_schema])
         });
-        Ok(rows.collect())
+        let own = catalog.auto_rollups.by_id.iter().filter_map(|(&id, rollup)| {
+            let (id, name) = AutoRollups::as_view(id);
+            let RollupStatus { state, bytes, uses, reason, .. } = self.node.rollups().status_of(id);
+            let is_shown =
+                self.scope.present.iter().chain([&self.scope.catalog]).all(|it| self.may_read(it, rollup.table));
+            let (table_schema, table) = self.parts_of(rollup.table);
+            is_shown.then(|| row![name, table, state, bytes, uses, reason, None::<String>, table_schema])
+        });
+        Ok(rows.chain(own).collect())
     }
 
     fn may_read(&self, Catalog { tables, access, .. }: &Catalog, table: TableId) -> bool {

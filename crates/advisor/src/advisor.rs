@@ -1,0 +1,269 @@
+//! One round of making, renewing and dropping Silt's own rollups.
+//!
+//! A rollup is made once its queries have recurred, have cost a scan of the whole table, and would gain more each second than
+//! its upkeep takes. One that is not used is dropped when its upkeep has cost as much as building it again would.
+//! Costs are in rows scanned. journal/automatic-rollups.md has the reasons for the constants.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use datafusion::catalog::TableProvider;
+use datafusion::common::DFSchema;
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::execution_props::ExecutionProps;
+use futures::future::BoxFuture;
+use itertools::Itertools;
+use silt_core::catalog::{AutoRollup, AutoRollupEdit, AutoRollups, Catalog, RollupLease};
+use silt_core::{Error, Result, TableId, UnixMillis};
+use silt_exec::settings::EngineSettings;
+use silt_host::Clock;
+use silt_log::{LogClient, Maintenance};
+use silt_matching::{BUCKET_UNITS, CELL_COST, SCAN_START_COST, WantedRollup};
+use silt_rollup::{RollupStatus, Rollups};
+use silt_scan::leaf::SiltTable;
+use silt_scan::reader::TableReader;
+use silt_sql::error::from_datafusion;
+use tokio::time::{Instant, sleep};
+
+use crate::demand::{DemandKey, Demands, UnmetDemand};
+use crate::stored::{definition_of, encoded};
+use crate::table_facts::{PartCounts, expected_cells};
+
+/// A row that is born or dies costs each rollup this much, and so does a row of a build.
+const CHANGE_COST: f64 = 200.0;
+const BUILD_COST: f64 = 16.0;
+/// A shape recurs if it has come this often, over this many intervals.
+const MIN_QUERIES: u64 = 3;
+const MIN_INTERVALS: u32 = 6;
+/// The shortest lease, in intervals. A demand that was declined waits as long.
+const LEASE_INTERVALS: u32 = 120;
+/// Each takes a few samples of its table.
+const MAX_WEIGHED_PER_ROUND: usize = 4;
+/// A value's slice is taken to have this share of the cells. Popular values are asked for most.
+const SLICE_SHARE: f64 = 0.125;
+const BYTES_PER_VALUE: f64 = 4.0;
+
+pub struct Advisor {
+    /// For the rollups of views and Silt's own together.
+    max_bytes: u64,
+    interval: Duration,
+    max_idle_time: Duration,
+    reader: TableReader,
+    log: LogClient,
+    clock: Clock,
+    functions: Arc<SessionState>,
+    properties: ExecutionProps,
+    /// How often this node had used each rollup when it last looked.
+    uses: BTreeMap<u64, u64>,
+    next_id: u64,
+    /// When a rollup was last seen to be new or unbuilt. It may have met any demand from before.
+    unsettled: Instant,
+}
+
+/// One size of bucket for a wanted rollup.
+struct RollupProposal {
+    rollup: AutoRollup,
+    gain_rate: f64,
+}
+
+impl Advisor {
+    /// `functions` must have them all, and `properties` the default settings.
+    pub fn new(
+        settings: &EngineSettings,
+        reader: TableReader,
+        log: LogClient,
+        clock: Clock,
+        functions: Arc<SessionState>,
+        properties: ExecutionProps,
+    ) -> Self {
+        let (uses, next_id) = Default::default();
+        Self {
+            max_bytes: (settings.rollup_bytes as f64 * settings.auto_rollup_ratio) as u64,
+            interval: settings.auto_rollup_interval,
+            max_idle_time: settings.max_rollup_idle_time,
+            reader,
+            log,
+            clock,
+            functions,
+            properties,
+            uses,
+            next_id,
+            unsettled: Instant::now(),
+        }
+    }
+
+    pub fn run_round<'a>(
+        &'a mut self,
+        demands: Option<&'a Demands>,
+        rollups: &'a Rollups,
+    ) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            let catalog = self.reader.latest_catalog();
+            let own = catalog.auto_rollups.by_id.iter();
+            let own =
+                own.map(|(&id, rollup)| (id, &**rollup, rollups.status_of(AutoRollups::as_view(id).0))).collect_vec();
+            let views = catalog.views().filter(|(_, view)| view.is_materialized);
+            let declared = views.filter_map(|(_, view)| Some(rollups.status_of(view.id?))).collect_vec();
+            let bytes_of = |(_, rollup, status): &(_, &AutoRollup, RollupStatus)| match status.state {
+                "ready" => status.bytes,
+                _ => rollup.expected_bytes,
+            };
+            let taken = own.iter().map(bytes_of).chain(declared.iter().map(|status| status.bytes)).sum();
+            let Some(room) = self.max_bytes.checked_sub(taken) else {
+                let Some((id, ..)) = own.iter().max_by_key(|it| bytes_of(it)) else { return Ok(()) };
+                return self.propose(AutoRollupEdit::Drop(*id)).await;
+            };
+            self.keep_leases(&own, &catalog, room).await?;
+
+            let is_building = own.iter().map(|it| &it.2).chain(&declared).any(|status| status.state == "building");
+            if is_building || self.next_id != catalog.auto_rollups.next_id {
+                self.next_id = catalog.auto_rollups.next_id;
+                self.unsettled = Instant::now();
+            }
+            let Some(demands) = demands else { return Ok(()) };
+            self.make_one(demands, room).await
+        })
+    }
+
+    async fn propose(&self, edit: AutoRollupEdit) -> Result<()> {
+        self.log.propose(Maintenance::AutoRollup(edit)).await.map(drop)
+    }
+
+    fn shortest_lease(&self) -> Duration {
+        (self.interval * LEASE_INTERVALS).min(self.max_idle_time)
+    }
+
+    fn lease(&self, length: Duration) -> RollupLease {
+        let renewed = self.clock.now();
+        RollupLease { renewed, expires: UnixMillis(renewed.0 + length.as_millis() as u64) }
+    }
+
+    async fn keep_leases(
+        &mut self,
+        own: &[(u64, &AutoRollup, RollupStatus)],
+        catalog: &Catalog,
+        room: u64,
+    ) -> Result<()> {
+        let earlier = std::mem::replace(&mut self.uses, own.iter().map(|(id, _, status)| (*id, status.uses)).collect());
+        let (now, shortest) = (self.clock.now(), self.shortest_lease());
+        for (id, rollup, status) in own {
+            let age = Duration::from_millis(now.0.saturating_sub(rollup.lease.renewed.0));
+            let is_in_use = status.state == "building" || status.uses > earlier.get(id).copied().unwrap_or(0);
+            let is_in_the_way = status.state != "ready" || room < self.max_bytes / 4;
+            let is_unfit = || definition_of(rollup, catalog, &self.functions, &self.properties).is_err();
+            if is_in_use && age > shortest / 2 {
+                let (table, change_rate) = self.watch(rollup.table).await?;
+                let rebuild = table.prune(&[]).await?.live_rows() as f64 * BUILD_COST;
+                let length =
+                    Duration::try_from_secs_f64(rebuild / (change_rate * CHANGE_COST)).unwrap_or(Duration::MAX);
+                let lease = self.lease(length.clamp(shortest, self.max_idle_time));
+                self.propose(AutoRollupEdit::Renew(*id, lease)).await?;
+            } else if (!is_in_use && (now > rollup.lease.expires || (is_in_the_way && age > shortest)))
+                || (status.reason.is_some() && is_unfit())
+            {
+                self.propose(AutoRollupEdit::Drop(*id)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The table as it is now, and how many of its rows are born or die each second.
+    async fn watch(&self, id: TableId) -> Result<(Arc<SiltTable>, f64)> {
+        let look = async || {
+            let table = SiltTable::provider(&self.reader, &self.reader.snapshot().await?, id)?;
+            let table = SiltTable::from_provider(table).expect("it is a stored table");
+            Ok::<_, Error>((PartCounts::of(&*table.prune(&[]).await?), table))
+        };
+        let before = look().await?.0;
+        sleep(self.interval / 5).await;
+        let (after, table) = look().await?;
+        Ok((table, after.change_rate(&before)))
+    }
+
+    async fn make_one(&self, demands: &Demands, room: u64) -> Result<()> {
+        let all: Vec<(DemandKey, UnmetDemand)> = demands.0.lock().clone().into_iter().collect();
+        let is_ripe = |demand: &UnmetDemand| {
+            demand.queries >= MIN_QUERIES
+                && demand.last_seen - demand.first_seen >= self.interval * MIN_INTERVALS
+                && demand.last_seen > self.unsettled
+                && demand.declined.is_none_or(|declined| demand.last_seen > declined + self.shortest_lease())
+        };
+        let groups = all.iter().filter(|(_, demand)| is_ripe(demand)).map(|(key, leader)| {
+            let served =
+                all.iter().filter(|(other, demand)| other.0 == key.0 && leader.wanted.has_keys_of(&demand.wanted));
+            (key, leader, served.map(|(_, demand)| demand).collect_vec())
+        });
+        let paid = |served: &[&UnmetDemand]| served.iter().fold(0_u64, |paid, demand| paid.saturating_add(demand.paid));
+        let dearest = groups.k_largest_by_key(MAX_WEIGHED_PER_ROUND, |(.., served)| paid(served)).collect_vec();
+        let mut watched: Option<(Arc<SiltTable>, f64)> = None;
+        for (key, leader, served) in dearest {
+            let (table, change_rate) = match watched.take().filter(|(table, _)| table.id() == key.0) {
+                Some(known) => watched.insert(known),
+                None => watched.insert(self.watch(key.0).await?),
+            };
+            let upkeep_rate = *change_rate * CHANGE_COST;
+            let paid_rate: f64 = served.iter().map(|it| it.paid as f64 / self.seconds_of(it)).sum();
+            if paid(&served) < table.prune(&[]).await?.live_rows() || paid_rate <= upkeep_rate {
+                continue;
+            }
+            let mut proposals = self.proposals(table, leader, &served).await.unwrap_or_else(|error| {
+                tracing::debug!(%error, "a wanted rollup cannot be made");
+                Vec::new()
+            });
+            // One rollup leaves room for others, and has finer buckets than it needs only if it is small even so.
+            proposals.retain(|it| it.gain_rate > upkeep_rate && it.rollup.expected_bytes <= room / 2);
+            let rank = |it: &RollupProposal| (it.rollup.expected_bytes.max(self.max_bytes / 128), -it.gain_rate as i64);
+            if let Some(RollupProposal { rollup, .. }) = proposals.into_iter().min_by_key(rank) {
+                tracing::info!(table = %key.0, bytes = rollup.expected_bytes, "making a rollup for queries that recur");
+                demands.0.lock().retain(|other, demand| other.0 != key.0 || !leader.wanted.has_keys_of(&demand.wanted));
+                return self.propose(AutoRollupEdit::Create(self.next_id, Arc::new(rollup))).await;
+            }
+            demands.0.lock().entry(*key).and_modify(|demand| demand.declined = Some(Instant::now()));
+        }
+        Ok(())
+    }
+
+    fn seconds_of(&self, demand: &UnmetDemand) -> f64 {
+        demand.first_seen.elapsed().max(self.interval * MIN_INTERVALS).as_secs_f64()
+    }
+
+    /// The rollups with the leader's keys that would at least halve its cost, and that the catalog does not have yet.
+    async fn proposals(
+        &self,
+        table: &SiltTable,
+        leader: &UnmetDemand,
+        served: &[&UnmetDemand],
+    ) -> Result<Vec<RollupProposal>> {
+        let mut wanted = WantedRollup::clone(&leader.wanted);
+        served.iter().for_each(|demand| wanted.absorb(&demand.wanted));
+        let (catalog, rows) = (table.snapshot().catalog(), table.prune(&[]).await?.live_rows() as f64);
+        let schema = DFSchema::try_from(table.schema()).map_err(from_datafusion)?;
+        let mut proposals = Vec::new();
+        let units = wanted.time.as_ref().map_or(1, |(_, longest)| longest + 1);
+        for (unit, &(_, micros)) in BUCKET_UNITS.iter().enumerate().take(units) {
+            let shape = wanted.shape(unit, &schema).map_err(from_datafusion)?;
+            let mut rollup = encoded(table.id(), &shape, 0, self.lease(self.shortest_lease()))?;
+            let definition = Arc::new(definition_of(&rollup, catalog, &self.functions, &self.properties)?);
+            let is_known =
+                catalog.auto_rollups.by_id.values().any(|it| it.table == rollup.table && it.shape == rollup.shape);
+            if is_known || *definition.shape() != shape {
+                return Ok(Vec::new());
+            }
+            let buckets = wanted.time.as_ref().and_then(|(column, _)| table.most_values(&column.name, micros as u64));
+            let buckets = buckets.unwrap_or(1).max(1) as f64;
+            let cells = expected_cells(table, &definition, wanted.time_key(), buckets).await?;
+            rollup.expected_bytes = (cells * definition.schema().fields().len() as f64 * BYTES_PER_VALUE) as u64;
+            let gain = |demand: &UnmetDemand| {
+                let share = if demand.wanted.is_sliced() { SLICE_SHARE } else { 1.0 };
+                let edges = demand.edges[unit] as f64 * (rows / buckets / 2.0 + SCAN_START_COST as f64);
+                demand.paid as f64 - edges - demand.rows as f64 * cells / rows * share * CELL_COST as f64
+            };
+            if gain(leader) >= leader.paid as f64 / 2.0 {
+                let gain_rate = served.iter().map(|demand| gain(demand).max(0.0) / self.seconds_of(demand)).sum();
+                proposals.push(RollupProposal { rollup, gain_rate });
+            }
+        }
+        Ok(proposals)
+    }
+}

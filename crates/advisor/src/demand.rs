@@ -1,0 +1,76 @@
+//! What this node's queries have paid for want of each rollup, in rows scanned.
+
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use silt_core::TableId;
+use silt_matching::{BUCKET_UNITS, Expense, WantedRollup};
+use tokio::time::Instant;
+
+const MAX_DEMANDS: usize = 1024;
+/// A demand is counted afresh after this long, so that its rate is a recent one.
+const MAX_AGE: Duration = Duration::from_secs(4 * 3600);
+
+/// A table, and the hash of what is wanted of it.
+pub(crate) type DemandKey = (TableId, u64);
+
+#[derive(Clone)]
+pub(crate) struct UnmetDemand {
+    pub wanted: Arc<WantedRollup>,
+    pub queries: u64,
+    /// How many of them would have had an edge, with each unit of bucket.
+    pub edges: [u64; BUCKET_UNITS.len()],
+    /// The rows in their windows, and what they cost, each added up.
+    pub rows: u64,
+    pub paid: u64,
+    used_rollups: bool,
+    pub first_seen: Instant,
+    pub last_seen: Instant,
+    /// When it was last found not to be worth a rollup.
+    pub declined: Option<Instant>,
+}
+
+#[derive(Default)]
+pub struct Demands(pub(crate) Mutex<BTreeMap<DemandKey, UnmetDemand>>);
+
+impl Demands {
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().is_empty()
+    }
+
+    pub fn record(&self, table: TableId, expense: Expense) {
+        let Expense { wanted, rows, paid, used_rollups, has_edge } = expense;
+        let key = (table, BuildHasherDefault::<DefaultHasher>::new().hash_one(&wanted));
+        let (now, edges) = (Instant::now(), Default::default());
+        let new = UnmetDemand {
+            wanted,
+            queries: 0,
+            edges,
+            rows: 0,
+            paid: 0,
+            used_rollups,
+            first_seen: now,
+            last_seen: now,
+            declined: None,
+        };
+        let mut demands = self.0.lock();
+        if demands.len() >= MAX_DEMANDS
+            && !demands.contains_key(&key)
+            && let Some((&stalest, _)) = demands.iter().min_by_key(|(_, demand)| demand.last_seen)
+        {
+            demands.remove(&stalest);
+        }
+        let demand = demands.entry(key).or_insert_with(|| new.clone());
+        if demand.used_rollups != used_rollups || now - demand.first_seen > MAX_AGE {
+            *demand = new;
+        }
+        demand.queries += 1;
+        demand.edges.iter_mut().zip(has_edge).for_each(|(edges, has_edge)| *edges += u64::from(has_edge));
+        demand.rows = demand.rows.saturating_add(rows);
+        demand.paid = demand.paid.saturating_add(paid);
+        demand.last_seen = now;
+    }
+}

@@ -1,0 +1,23 @@
+//! Makes and drops Silt's own rollups, from the queries that recur.
+//!
+//! Each query node counts what its dear aggregates cost, by the rollup that would have answered them. Every few seconds it weighs
+//! the dearest against the table's rate of change and the memory that is left, and may put one rollup in the catalog. From there
+//! on that is kept and used as a view's is. No answer depends on anything here.
+//!
+//! | module | what it holds |
+//! |---|---|
+//! | `demand` | What this node's queries have paid for want of each rollup. |
+//! | `table_facts` | How fast a table changes, and how many cells a rollup of it would have. |
+//! | `stored` | A rollup's expressions, as the catalog has them. |
+//! | `advisor` | One round of making, renewing and dropping. |
+//!
+//! `docs/architecture/matching.md` has the design.
+
+mod advisor;
+mod demand;
+mod stored;
+mod table_facts;
+
+pub use self::advisor::Advisor;
+pub use self::demand::Demands;
+pub use self::stored::definition_of;

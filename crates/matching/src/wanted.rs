@@ -1,0 +1,133 @@
+//! The rollup that would answer an aggregate whatever its values are.
+
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{Column, DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::{Expr, lit};
+use itertools::Itertools;
+use silt_rollup::RollupShape;
+use silt_sql::TimeZone;
+use silt_sql::functions::bitmaps::{BITMAP_BIT, BITMAP_WORD};
+use silt_sql::functions::lists::{Kind, LISTS};
+use silt_sql::functions::overloads::Overloads;
+
+use crate::buckets::{Bucketing, Grid};
+use crate::cell_columns::means_the_same;
+use crate::conditions::{Comparison, TimeWindow, with_values};
+use crate::split::{Branch, SplitAggregate};
+use crate::view::{period_of, shape_of};
+
+/// The buckets that Silt's own rollups may have, and their microseconds.
+pub const BUCKET_UNITS: [(&str, i64); 3] = [("minute", 60_000_000), ("hour", 3_600_000_000), ("day", 86_400_000_000)];
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct WantedRollup {
+    conditions: Vec<Expr>,
+    /// The keys that are compared for equality. They come first, so that a value is one slice.
+    sliced: Vec<Expr>,
+    /// The column to put in buckets, and the place of the longest unit that will do.
+    pub time: Option<(Column, usize)>,
+    others: Vec<Expr>,
+    counts: Vec<Expr>,
+    sums: Vec<Expr>,
+}
+
+/// What one query pays for one branch of an aggregate, in rows scanned.
+pub struct Expense {
+    pub wanted: Arc<WantedRollup>,
+    /// The rows in its window.
+    pub rows: u64,
+    pub paid: u64,
+    pub used_rollups: bool,
+    /// Whether its window would have an edge, with each unit of bucket.
+    pub has_edge: [bool; BUCKET_UNITS.len()],
+}
+
+impl WantedRollup {
+    pub(crate) fn of(split: &SplitAggregate, windows: &[TimeWindow], branch: &Branch, zone: &TimeZone) -> Option<Self> {
+        let schema = &split.rows.schema;
+        let RollupShape { conditions, mut keys, counts, sums, .. } = shape_of(split, branch);
+        let mut wanted = Self { counts, sums, ..Self::default() };
+        let window = windows.iter().find(|window| window.ty != DataType::Date32);
+        wanted.time = window.map(|window| (window.column.clone(), BUCKET_UNITS.len() - 1));
+        for (at, condition) in conditions.into_iter().enumerate() {
+            match Comparison::of(&condition, schema) {
+                _ if window.is_some_and(|window| window.conditions.contains(&at)) => {}
+                Some(comparison) if comparison.is_equality() => wanted.sliced.push(comparison.subject),
+                Some(comparison) => keys.push(comparison.subject),
+                None if with_values(&condition, &[]).is_some() => wanted.conditions.push(condition),
+                None => keys.extend(condition.column_refs().into_iter().sorted().cloned().map(Expr::Column)),
+            }
+        }
+        for key in keys {
+            match key {
+                _ if wanted.take_as_bucket(&key, schema, zone).is_some() => {}
+                Expr::ScalarFunction(call) if [&*BITMAP_WORD, &*BITMAP_BIT].contains(&&call.func) => {
+                    wanted.others.extend(call.args);
+                }
+                _ => wanted.others.push(key),
+            }
+        }
+        // A time that is compared with a list could be taken for the bucket.
+        let (times, sliced): (Vec<_>, _) =
+            wanted.sliced.into_iter().unique().partition(|key| Bucketing::of(key, schema).is_some());
+        wanted.sliced = sliced;
+        wanted.others.extend(times);
+        let all = [&wanted.conditions, &wanted.sliced, &wanted.others, &wanted.counts, &wanted.sums];
+        let is_portable = all.into_iter().flatten().all(|expr| means_the_same(expr, schema, zone));
+        is_portable.then_some(wanted)
+    }
+
+    /// Makes the buckets fine enough for a key that rounds a time.
+    fn take_as_bucket(&mut self, key: &Expr, schema: &DFSchema, zone: &TimeZone) -> Option<()> {
+        let key = Bucketing::of(key, schema).filter(|key| key.column_type != DataType::Date32)?;
+        let will_do = |&(_, stride): &(_, i64)| {
+            let grid = Grid::Every { stride, origin: 0 };
+            grid.divides(key.grid) && (zone.is_utc() || !key.is_local || grid.local_stride(zone).is_some())
+        };
+        let unit = BUCKET_UNITS.iter().rposition(will_do)?;
+        let (column, longest) = self.time.get_or_insert((key.column.clone(), unit));
+        (*column == key.column).then(|| *longest = unit.min(*longest))
+    }
+
+    /// The place of its buckets among its keys.
+    pub fn time_key(&self) -> Option<usize> {
+        self.time.as_ref().map(|_| self.sliced.len())
+    }
+
+    pub fn is_sliced(&self) -> bool {
+        !self.sliced.is_empty()
+    }
+
+    /// Whether it would answer the other's queries too, if it had the other's measures and buckets as fine.
+    pub fn has_keys_of(&self, other: &Self) -> bool {
+        self.conditions == other.conditions
+            && self.sliced.starts_with(&other.sliced)
+            && other.others.iter().all(|key| self.sliced.contains(key) || self.others.contains(key))
+            && other.time.as_ref().is_none_or(|(column, _)| self.time.as_ref().is_some_and(|own| own.0 == *column))
+    }
+
+    /// Makes it answer the queries of one whose keys it has.
+    pub fn absorb(&mut self, other: &Self) {
+        for (own, more) in [(&mut self.counts, &other.counts), (&mut self.sums, &other.sums)] {
+            *own = own.iter().chain(more).unique().cloned().collect();
+        }
+        if let (Some((_, longest)), Some((_, unit))) = (&mut self.time, &other.time) {
+            *longest = *unit.min(longest);
+        }
+    }
+
+    /// `unit` is a place in [`BUCKET_UNITS`], and `schema` has the table's columns.
+    pub fn shape(&self, unit: usize, schema: &DFSchema) -> Result<RollupShape> {
+        let bucket = |(column, _): &(Column, usize)| {
+            let truncate = LISTS.overloaded(Kind::Function, "date_trunc");
+            let truncate = truncate.as_deref().and_then(Overloads::of).expect("it is listed");
+            truncate.resolve(vec![lit(ScalarValue::new_utf8view(BUCKET_UNITS[unit].0)), column.clone().into()], schema)
+        };
+        let bucket = self.time.as_ref().map(bucket).transpose()?;
+        let keys = self.sliced.iter().chain(&bucket).chain(&self.others).unique().cloned().collect_vec();
+        let Self { conditions, counts, sums, .. } = self.clone();
+        Ok(RollupShape { period: period_of(&keys, schema), conditions, keys, counts, sums })
+    }
+}

@@ -1,0 +1,82 @@
+//! Silt makes rollups for the queries that recur, and drops them again.
+
+use tokio_postgres::Client;
+
+use crate::harness::{Cluster, eventually, rows, rows_with_retry};
+
+const TABLE: &str =
+    "CREATE TABLE trips (id INT PRIMARY KEY, at TIMESTAMPTZ, city INT, kind INT, rider INT, fare NUMERIC(8, 2))
+                     WITH (order_by = 'at', tablets = 1)";
+const LISTED: &str = "SELECT name, table_name, state, uses > 0 FROM silt.rollups";
+
+async fn with_table(settings: &str) -> (Cluster, Client) {
+    let cluster = Cluster::with(&[&format!("--set=engine.auto_rollup_interval=100ms{settings}")]).await;
+    let client = cluster.client(0).await;
+    rows(&client, TABLE).await;
+    let fill = "INSERT INTO trips SELECT g, to_timestamp_micros(g * 1000000), nullif(g % 9, 4), g % 4, g * 7 % 300007, g % 900 * 0.25
+                FROM generate_series(1, 600000::bigint) g";
+    rows_with_retry(&client, fill).await;
+    rows(&client, "CHECKPOINT").await;
+    (cluster, client)
+}
+
+/// No two rounds have the same text.
+fn tile(round: usize) -> String {
+    format!(
+        "SELECT kind, date_trunc('day', at), count(*), avg(fare) FROM trips
+         WHERE at >= '1970-01-01 03:07:00.{round:06}+00' AND city = {} GROUP BY 1, 2 ORDER BY 1, 2",
+        round % 9
+    )
+}
+
+/// Asks for tiles, and checks each against a scan, until this node has used a rollup of this name.
+async fn ask_until_used(client: &Client, name: &str) {
+    let mut round = 0;
+    eventually("a rollup to be used", async || {
+        round += 1;
+        // Its rollup would be as big as the table.
+        rows(client, &format!("SELECT count(*) FROM trips WHERE rider > {round} AND fare > 3")).await;
+        let scanned = rows(client, &format!("SET silt.reuse_aggregates = off; {}; RESET ALL", tile(round))).await;
+        assert_eq!(rows(client, &tile(round)).await, scanned);
+        rows(client, LISTED).await.contains(&format!("{name}|trips|ready|t")).then_some(())
+    })
+    .await;
+    assert_eq!(rows(client, LISTED).await.len(), 1);
+}
+
+async fn await_none(client: &Client) {
+    eventually("the rollup to be dropped", async || rows(client, LISTED).await.is_empty().then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_shape_that_recurs_gets_a_rollup_which_hinders_no_ddl() {
+    let (cluster, client) = with_table("").await;
+    ask_until_used(&client, "auto_0").await;
+    rows(&client, "UPDATE trips SET city = 1, at = at - INTERVAL '1 day' WHERE id % 1000 = 0").await;
+    ask_until_used(&cluster.client(1).await, "auto_0").await;
+    assert!(rows(&client, "SELECT relname FROM pg_class WHERE relname LIKE 'auto%'").await.is_empty());
+    rows(&client, "CREATE ROLE guest").await;
+    assert!(rows(&client, &format!("SET ROLE guest; {LISTED}; RESET ROLE")).await.is_empty());
+
+    // Its expressions go by names, so now they mean other columns.
+    let swap =
+        ["city TO spare", "kind TO city", "spare TO kind"].map(|names| format!("ALTER TABLE trips RENAME {names}"));
+    rows(&client, &swap.join("; ")).await;
+    for _ in 0..10 {
+        ask_until_used(&client, "auto_0").await;
+    }
+
+    rows(&client, "ALTER TABLE trips DROP COLUMN kind").await;
+    await_none(&client).await;
+    rows(&client, "ALTER TABLE trips ADD COLUMN kind INT DEFAULT 7").await;
+    ask_until_used(&client, "auto_1").await;
+    rows(&client, "DROP TABLE trips").await;
+    assert!(rows(&client, LISTED).await.is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rollup_that_is_no_longer_used_is_dropped() {
+    let (_cluster, client) = with_table(",engine.max_rollup_idle_time=20s").await;
+    ask_until_used(&client, "auto_0").await;
+    await_none(&client).await;
+}

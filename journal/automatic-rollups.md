@@ -1,0 +1,26 @@
+# Silt's own rollups
+
+## The problem
+
+[Rollups answer queries of the table](view-matching.md), but somebody must know which views to declare. Lanternfall's 40 tiles under four
+filters need dozens, and a wrong one is as big as the table. The queries themselves say what is needed.
+
+## The choices
+
+Only the chosen designs were built. The others were weighed and not measured.
+
+| question | chosen | set aside, and why |
+|---|---|---|
+| What is stored? | An object of its own in the catalog, with optimised expressions in DataFusion's encoding | A hidden view would block `DROP TABLE` and `ALTER`, show in dumps, and need SQL printed back from internal functions. The encoding may change with DataFusion, which is harmless: what cannot be read is dropped and learned again. |
+| Who decides? | Any query node, from its own queries. The log takes a new rollup only from a node that has heard of all the others. | One node would need everyone's counts. The price is that a fleet of N nodes wants N times the traffic before it makes one. |
+| How big will it be? | Distinct keys in 262,144 rows and in half of them, extrapolated to a bucket with a falling exponent | Building it to find out reads the whole table, and can fill the memory that declared views share. |
+| When is it made? | Three queries over 30 s that have cost one scan of the table, if it halves their cost and gains more each second than its upkeep takes | Waiting until they have cost a whole build, about 16 scans, would take a day's tile far beyond ten minutes. |
+| When is it dropped? | When its upkeep since its last use equals a build, but after 10 minutes to 4 days | A fixed time is too long under a fast stream, or forgets everything each weekend. |
+| Which shapes share one? | Those whose keys are among the dearest one's. If one of them is still dear, it comes up again. | Searching unions of keys needs a sample for each. |
+
+The constants are in rows of a scan, at about 3 ns each. They are estimates: a cell 4, a row of a build 16, a row born or dead 200.
+
+## Not built
+
+A rollup covers the whole table, however short its queries' windows are. Matching could use one that reaches back only so far, as it does for a
+view with `WHERE at >= …`, but nothing moves such a bound forward.
