@@ -54,6 +54,13 @@ fn with_everything_at_once() {
 }
 
 #[test]
+fn with_folds_in_steps() {
+    let mut settings = tiny_files(hasty_folds(tiny_delta(ClusterSettings::default())));
+    (settings.fold.max_fold_bytes, settings.fold.fold_interval) = (2000, Duration::from_secs(1));
+    [false, true].into_iter().for_each(|has_faults| assert!(run(&settings, has_faults).tablets >= 8));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let settings = tiny_files(hasty_folds(tiny_delta(ClusterSettings::default())));
     // The names of the objects have every job's number and many random draws in them.

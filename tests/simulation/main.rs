@@ -27,6 +27,7 @@ mod damaged_objects;
 mod harness;
 mod histories;
 mod keys;
+mod large_deltas;
 mod line;
 mod random_faults;
 mod rosters;

@@ -196,6 +196,7 @@ impl Stream {
                 begun_at: UnixMillis::ZERO,
                 steady_time: None,
                 folds_delta: true,
+                scope: Default::default(),
                 files: Vec::new(),
                 schema: catalog.tables[&BIG].schema.clone(),
                 split_ranges: vec![hashes],

@@ -151,6 +151,8 @@ pub struct TabletStats {
     /// As in [`TabletView`].
     pub file_dead: Vec<(FileId, u32)>,
     pub markers: u64,
+    /// The rows, live and dead, of the chunks that are older than the split in progress.
+    pub rows_before_split: u64,
     /// Chunks, their keys, markers and unpublished tombstones: what folding everything brings to zero.
     pub delta_bytes: u64,
     /// The part of `delta_bytes` that is the chunks' columns.

@@ -39,6 +39,7 @@ async fn main() -> Result<()> {
         begun_at: UnixMillis(0),
         steady_time: None,
         folds_delta: true,
+        scope: Default::default(),
         files: vec![],
         schema: schema.clone(),
         split_ranges: vec![HashRange::ALL],

@@ -17,6 +17,8 @@ silt_core::settings! {
         pub fold_interval: Duration = Duration::from_secs(15),
         /// A tablet with this many live bytes in its delta, which make about one full file, is folded at once.
         pub immediate_fold_bytes: u64 = 104 * MIB,
+        /// A tablet's delta that is larger than this is folded in steps of about this size, oldest rows first.
+        pub max_fold_bytes: u64 = 512 * MIB,
         /// Changes that have waited about this long are folded, however few they are.
         pub max_delta_age: Duration = Duration::from_secs(3600),
         /// A delta node that has used this fraction of its budget is under pressure, and its largest tablets are folded

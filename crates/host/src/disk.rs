@@ -17,6 +17,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use nix::sys::statvfs::fstatvfs;
 
 const HEADROOM_BYTES: u64 = 1 << 30;
+/// Less than this is not worth [a request of its own](DiskFile::start_write_back) to the disk.
+pub const WRITE_BACK_BYTES: usize = 256 << 10;
 
 static HAS_BEEN_FULL: AtomicBool = AtomicBool::new(false);
 
@@ -108,6 +110,10 @@ pub trait DiskFile: Send + Sync {
     fn spill_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         self.write_at(offset, bytes)
     }
+
+    /// Has the kernel begin to send the file's writes to the disk, and does not wait for that. Left alone, it would gather
+    /// gigabytes and send them at once, and a log on the same disk would wait behind them all.
+    fn start_write_back(&self) {}
 }
 
 /// A real folder.
@@ -197,7 +203,18 @@ impl DiskFile for fs::File {
 
     fn spill_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         check_headroom(self, bytes.len() as u64)?;
-        self.write_all_at(bytes, offset)
+        self.write_all_at(bytes, offset)?;
+        if bytes.len() >= WRITE_BACK_BYTES {
+            self.start_write_back();
+        }
+        Ok(())
+    }
+
+    #[cfg(target_os = "linux")]
+    fn start_write_back(&self) {
+        use std::os::fd::AsRawFd;
+        // SAFETY: it takes no pointer, and the descriptor is open. If it fails, the kernel writes in its own time.
+        unsafe { nix::libc::sync_file_range(self.as_raw_fd(), 0, 0, nix::libc::SYNC_FILE_RANGE_WRITE) };
     }
 }
 

@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use silt_core::catalog::{
-    AutoRollupEdit, BulkLoad, Checkpoint, Edit, File, HeatMap, Job, JobOutput, Member, Rosters, TableCopy, TaskClaim,
+    AutoRollupEdit, BulkLoad, Checkpoint, Edit, File, FoldScope, HeatMap, Job, JobOutput, Member, Rosters, TableCopy,
+    TaskClaim,
 };
 use silt_core::{ClusterTaskId, FileId, ForeignKeys, HashRange, JobId, Lsn, NodeName, SequenceId, TableId, TabletId};
 use silt_host::rpc::Request;
@@ -222,6 +223,8 @@ impl Maintenance {
 pub struct JobPlan {
     pub tablet: TabletId,
     pub folds_delta: bool,
+    #[serde(deserialize_with = "silt_core::version::since::<16, _, _>")]
+    pub scope: FoldScope,
     pub files: Vec<FileId>,
     pub runner: NodeName,
 }

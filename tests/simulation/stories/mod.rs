@@ -197,7 +197,7 @@ impl Story {
     }
 
     async fn begin(&mut self, tablet: TabletId, folds_delta: bool, files: Vec<FileId>) -> Result<Option<JobId>> {
-        let plan = JobPlan { tablet, folds_delta, files, runner: "delta-1".into() };
+        let plan = JobPlan { tablet, folds_delta, scope: Default::default(), files, runner: "delta-1".into() };
         let accepted = self.cluster.client.log.propose(Maintenance::BeginJobs(vec![plan])).await?;
         let Some(job) = accepted.jobs().next() else { return Ok(None) };
         self.runners.insert(job.id, Runner { catalog: self.cluster.snapshot().await.catalog, output: None });

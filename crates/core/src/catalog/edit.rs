@@ -9,9 +9,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Annotations, AutoRollupEdit, Catalog, Checkpoint, ClusterTaskEdit, Departure, File, HeatMap, HistoryEdit, Job,
-    JobOutput, Load, Member, Namespace, Pin, Relation, Retired, Rosters, SourceEdit, Split, Table, Tablet,
-    UnusedSequence, View,
+    Annotations, AutoRollupEdit, Catalog, Checkpoint, ClusterTaskEdit, Departure, File, FoldScope, HeatMap,
+    HistoryEdit, Job, JobOutput, Load, Member, Namespace, Pin, Relation, Retired, Rosters, SourceEdit, Split, Table,
+    Tablet, UnusedSequence, View,
 };
 use crate::access::AccessEdit;
 use crate::{
@@ -289,7 +289,8 @@ impl Catalog {
             }
 
             Edit::BeginSplit { tablet, split_ranges } => {
-                self.tablet_mut(*tablet).split = Some(Split { begun: lsn, split_ranges: split_ranges.clone() });
+                self.tablet_mut(*tablet).split =
+                    Some(Split { begun: lsn, split_ranges: split_ranges.clone(), is_delta_divided: false });
             }
             Edit::FinishSplit { tablet } => self.finish_split(lsn, *tablet),
             Edit::PlaceTablet { tablet, replicas } => self.tablet_mut(*tablet).replicas.clone_from(replicas),
@@ -399,6 +400,7 @@ impl Catalog {
             replicas,
             files: Default::default(),
             folded_through: Lsn::ZERO,
+            last_step: None,
             split: None,
         };
         self.tablets.insert(id, Arc::new(tablet));
@@ -437,8 +439,13 @@ impl Catalog {
                 retired.extend(replaced.map(|old| old.extent.object));
             }
         }
-        if job.folds_delta {
+        if job.folds_delta && job.scope == FoldScope::All {
             tablet.folded_through = job.begun;
+        } else if job.folds_delta {
+            tablet.last_step = Some(job.begun);
+            if let Some(split) = &mut tablet.split {
+                split.is_delta_divided |= job.scope == FoldScope::BeforeSplit;
+            }
         }
         self.retire(lsn, retired);
     }
@@ -465,6 +472,7 @@ impl Catalog {
             let child = self.add_tablet(lsn, parent.table, range, parent.replicas.clone());
             child.parent = Some(parent.id);
             child.folded_through = parent.folded_through;
+            child.last_step = parent.last_step;
             let files = parent.files.values().filter(|file| range.covers(file.hashes));
             child.files = files.map(|file| (file.id, file.clone())).collect();
         }

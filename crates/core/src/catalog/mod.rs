@@ -51,7 +51,7 @@ pub use self::source::{
     DatabaseSource, DatabaseSources, MirrorState, MirroredTable, OriginColumn, OriginPartition, OriginTable,
     SourceEdit, SourceOptions, SourceServer, SourceSlot, SourceState,
 };
-pub use self::tablet::{Job, JobOutput, Split, Tablet};
+pub use self::tablet::{FoldScope, Job, JobOutput, Split, Tablet};
 use crate::access::Access;
 use crate::{
     Column, ConstraintKind, Epoch, ForeignKeys, JobId, KeyHash, Lsn, NodeName, ObjectName, RelationName, Schema,

@@ -23,13 +23,26 @@ pub struct Tablet {
     pub replicas: Vec<NodeName>,
     #[serde(deserialize_with = "crate::envelope::bounded_map")]
     pub files: OrdMap<FileId, Arc<File>>,
-    /// The LSN at which its last finished fold began. Every live row written up to that LSN is in a file, and every
-    /// later one is in a chunk.
+    /// The LSN at which its last finished fold of [all](FoldScope::All) its chunks began. Every live row written up to
+    /// that LSN is in a file.
     pub folded_through: Lsn,
+    /// The LSN at which its last finished fold of only some of its chunks began.
+    #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
+    pub last_step: Option<Lsn>,
     pub split: Option<Split>,
 }
 
 impl Tablet {
+    /// The LSN at which its last finished fold began. Every live row written after that is in a chunk.
+    pub fn last_fold(&self) -> Lsn {
+        self.folded_through.max(self.last_step.unwrap_or(Lsn::ZERO))
+    }
+
+    /// Whether it is being split, and no chunk from before the split is left.
+    pub fn is_delta_divided(&self) -> bool {
+        self.split.as_ref().is_some_and(|split| split.is_delta_divided || split.begun < self.folded_through)
+    }
+
     /// The hash ranges that no new part may straddle: those of the split in progress, or else the tablet's own range.
     pub fn split_ranges(&self) -> &[HashRange] {
         self.split.as_ref().map_or(std::slice::from_ref(&self.hashes), |split| &split.split_ranges)
@@ -43,6 +56,20 @@ pub struct Split {
     pub begun: Lsn,
     /// The ranges of the tablets to come, in order.
     pub split_ranges: Vec<HashRange>,
+    /// Whether a fold of the chunks from [before it](FoldScope::BeforeSplit) has finished.
+    #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
+    pub is_delta_divided: bool,
+}
+
+/// Which of a tablet's chunks a fold takes. They are always the oldest. A fold of less than all is called a *step*.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FoldScope {
+    #[default]
+    All,
+    /// The fewest that have this many rows, live or dead.
+    Oldest { rows: u64 },
+    /// Those from before the split in progress.
+    BeforeSplit,
 }
 
 /// An open fold or compaction. It rewrites the rows of its inputs that are live at `begun`.
@@ -55,8 +82,10 @@ pub struct Job {
     /// The same moment by the log's steady clock, which counts only time that has really passed. Markers age by it.
     #[serde(deserialize_with = "crate::version::since::<12, _, _>")]
     pub steady_time: Option<UnixMillis>,
-    /// Whether the inputs include every chunk alive at `begun`. A tablet has at most one such job open.
+    /// Whether the inputs include the chunks in `scope`. A tablet has at most one such job open.
     pub folds_delta: bool,
+    #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
+    pub scope: FoldScope,
     /// No file is the input of two open jobs.
     pub files: Vec<FileId>,
     /// The table's schema and the tablet's [split ranges](Tablet::split_ranges) at `begun`, which shape the output.

@@ -481,7 +481,11 @@ impl Mailbox {
         } else {
             self.read(|tablet| Ok(count(tablet)))
         };
-        usage.unwrap_or(Some(TabletUsage::default()))
+        let usage = usage.unwrap_or(Some(TabletUsage::default()))?;
+        if usage.needs_sweeping {
+            let _deferred_drops = self.update(|tablet| Ok(timed("sweep", || tablet.sweep())));
+        }
+        Some(usage)
     }
 
     /// The horizon at which it should be tidied again, unless it keeps nothing more for older snapshots.

@@ -135,10 +135,14 @@ async fn await_load(node: Arc<DeltaState>, AwaitLoad { placed_at, indexes }: Awa
 }
 
 fn find_copies(mailbox: &Mailbox, job: JobId, mut copies: Copies) -> Result<()> {
-    // The second pass takes the rows that died during the first, which leaves few to the tablet.
-    for _ in 0..2 {
+    const MOST_PASSES: usize = 8;
+    const FEW_ROWS: usize = 1024;
+    // Each pass takes the rows that died during the one before, which leaves few to the tablet.
+    for _ in 0..MOST_PASSES {
         let Some(died) = mailbox.read(|tablet| Ok(tablet.deaths(job)))? else { return Ok(()) };
-        copies.find(&died)?;
+        if copies.find(&died)? < FEW_ROWS {
+            break;
+        }
     }
     mailbox.change(|tablet| tablet.expect_swap(job, copies));
     Ok(())
@@ -175,9 +179,13 @@ impl ReadRequest for Locate {
 
     fn read(&self, mailbox: &Mailbox, at: Lsn) -> Result<Self::Answer> {
         // The probe may bring pages of dead rows into memory, which upkeep must count.
-        let locations = mailbox.read(|tablet| tablet.locate(at, &self.keys))?;
+        let mut locating = mailbox.read(|tablet| tablet.locate(at, &self.keys))?;
         mailbox.mark_dirty();
-        Ok(locations)
+        if locating.needs_search() {
+            mailbox.check_disk(locating.search())?;
+            mailbox.read(|tablet| tablet.keep_live(&mut locating))?;
+        }
+        Ok(locating.locations())
     }
 }
 

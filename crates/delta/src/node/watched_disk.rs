@@ -84,6 +84,10 @@ impl DiskFile for Watched<dyn DiskFile> {
         self.call(|file| file.spill_at(offset, bytes))
     }
 
+    fn start_write_back(&self) {
+        self.call(|file| file.start_write_back());
+    }
+
     fn size_bytes(&self) -> Result<u64> {
         self.call(|file| file.size_bytes())
     }

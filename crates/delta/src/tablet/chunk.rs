@@ -33,11 +33,14 @@ pub struct Chunk {
     pub column_types: ColumnTypes,
     pub rows: VersionedCount,
     pub tombstones: Tombstones,
+    /// Whether a child of a split has taken it over. The child shares its columns, and counts them.
+    pub is_inherited: bool,
     /// The open job that has taken it.
     pub job: Option<JobId>,
     /// Whether it retired because its live rows were appended to another chunk, and not by a swap.
     pub is_compacted: bool,
     /// Each row's key and version stay in memory while the chunk is alive, so that a write never reads a spilled one.
+    /// For as long as it has them, the tablet's key map has each of its rows that has no tombstone.
     pub keys: KeyList,
     /// Its earlier rows, or all of them once it is sealed.
     runs: Vec<RowRun>,
@@ -124,6 +127,7 @@ impl Chunk {
             life: Lifetime::from(born),
             rows: VersionedCount::new(0),
             tombstones: Tombstones::none(),
+            is_inherited: false,
             job: None,
             is_compacted: false,
             keys: KeyList::default(),
@@ -139,6 +143,11 @@ impl Chunk {
 
     pub fn is_open(&self) -> bool {
         self.is_open
+    }
+
+    /// How many of its rows have no tombstone.
+    pub fn live_rows(&self) -> u32 {
+        self.rows.now() - self.tombstones.count()
     }
 
     /// While it is open, this depends only on the values, so replicas agree on it.
@@ -248,12 +257,10 @@ impl Chunk {
         self.runs.push(RowRun { rows, columns: Columns::InMemory(vectors), size_bytes });
     }
 
-    /// Returns its keys, which it no longer needs.
-    pub fn retire(&mut self, lsn: Lsn) -> KeyList {
+    pub fn retire(&mut self, lsn: Lsn) {
         self.seal();
         self.life.retired = Some(lsn);
         self.job = None;
-        std::mem::take(&mut self.keys)
     }
 
     /// Gives a new chunk the rows that a pack held for it.
@@ -366,20 +373,13 @@ impl Chunk {
         values.collect()
     }
 
-    /// Visits the first `rows` keys, encoding them afresh: a retired chunk has given up its list.
-    pub fn for_each_key(&self, rows: u32, schema: &Schema, mut visit: impl FnMut(Position, &[u8])) -> Result<()> {
-        let indexes = schema.key.iter().filter_map(|&id| self.index_of(id));
-        let columns = indexes.map(|index| self.slice(index, 0..self.rows.now()).load()).collect::<Result<Vec<_>>>()?;
-        let mut key = Vec::new();
-        for row in 0..rows {
-            key_into(columns.iter(), row as usize, &mut key);
-            visit(Position(row), &key);
-        }
-        Ok(())
+    /// The first `rows` rows of the key's columns.
+    pub fn key_columns(&self, rows: u32, schema: &Schema) -> Vec<Slice> {
+        schema.key.iter().filter_map(|&id| Some(self.slice(self.index_of(id)?, 0..rows))).collect()
     }
 }
 
-fn key_into<'a>(columns: impl ExactSizeIterator<Item = &'a Vector>, row: usize, out: &mut Vec<u8>) {
+pub fn key_into<'a>(columns: impl ExactSizeIterator<Item = &'a Vector>, row: usize, out: &mut Vec<u8>) {
     out.clear();
     key::encode(columns.map(|column| column.get(row)), out);
 }

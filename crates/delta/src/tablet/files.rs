@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use silt_core::catalog::File;
-use silt_core::{FileId, JobId, Lsn, Position, Result};
+use silt_core::{FileId, HashRange, JobId, Lsn, Position, Result};
 use silt_part::index::{Entry, IndexReader, Key, head};
 
+use super::partition::Partition;
 use super::tombstones::Tombstones;
 use super::versioned::{Lifetime, VersionedCount};
 
@@ -26,6 +27,7 @@ pub struct BaseFile {
     pub job: Option<JobId>,
     /// The leading bytes of its first and last keys, which rule out most keys without a probe.
     heads: (u64, u64),
+    hashes: HashRange,
 }
 
 impl BaseFile {
@@ -33,7 +35,7 @@ impl BaseFile {
     pub fn new(file: Arc<File>, index: Arc<IndexReader>, born: Lsn, tombstones: Tombstones) -> Self {
         let published = VersionedCount::new(tombstones.count());
         let heads = (head(&file.index.first_key), head(&file.index.last_key));
-        Self { file, index, life: Lifetime::from(born), tombstones, published, job: None, heads }
+        Self { hashes: file.hashes, file, index, life: Lifetime::from(born), tombstones, published, job: None, heads }
     }
 }
 
@@ -49,8 +51,12 @@ pub struct Probe {
 ///
 /// The newest file goes first, as the likeliest. But a compaction puts old rows in a new file, so a dead row does not
 /// end the search; only a live one does.
+///
+/// The folds of a tablet that is being split write a file for each split range. So the keys are divided by `partition`,
+/// and each file is asked only for those of the ranges that it overlaps.
 pub fn probe<'a>(
     files: impl DoubleEndedIterator<Item = &'a BaseFile>,
+    partition: &Partition,
     at: Lsn,
     keys: &[Key<'_>],
 ) -> Result<Vec<Probe>> {
@@ -60,20 +66,51 @@ pub fn probe<'a>(
     let mut order = Vec::from_iter(keys.iter().map(|key| key.head).zip(0_usize..));
     order.sort_unstable_by_key(|&(head, _)| head);
     order.chunk_by_mut(|a, b| a.0 == b.0).for_each(|ties| ties.sort_unstable_by_key(|&(_, number)| keys[number].bytes));
-    let (mut sought, mut numbers): (Vec<_>, Vec<_>) = order.iter().map(|&(_, number)| (keys[number], number)).unzip();
+    let share = keys.len() / partition.ranges();
+    let empty = |_| SoughtKeys { sought: Vec::with_capacity(share), numbers: Vec::with_capacity(share) };
+    let mut searches = Vec::from_iter((0..partition.ranges()).map(empty));
+    for (_, number) in order {
+        let search = &mut searches[partition.range_of(keys[number].hash)];
+        search.sought.push(keys[number]);
+        search.numbers.push(number);
+    }
 
     let mut found = Vec::new();
     for base in files.rev().filter(|base| base.life.contains(at)) {
+        for search in &mut searches[partition.overlapping(base.hashes)] {
+            search.look_in(base, at, &mut found, &mut probes)?;
+        }
+    }
+    Ok(probes)
+}
+
+/// The keys whose live rows have yet to be found, in order, and the number of each one's probe.
+struct SoughtKeys<'a> {
+    sought: Vec<Key<'a>>,
+    numbers: Vec<usize>,
+}
+
+impl SoughtKeys<'_> {
+    /// `found` is only a buffer.
+    #[inline]
+    fn look_in(
+        &mut self,
+        base: &BaseFile,
+        at: Lsn,
+        found: &mut Vec<(usize, Entry)>,
+        probes: &mut [Probe],
+    ) -> Result<()> {
+        let Self { sought, numbers } = self;
         let start = sought.partition_point(|key| key.head < base.heads.0);
         let spanned = &sought[start..sought.partition_point(|key| key.head <= base.heads.1).max(start)];
         if spanned.is_empty() {
-            continue;
+            return Ok(());
         }
         found.clear();
-        base.index.get_all(spanned, &mut found).map_err(|error| error.context(&base.file.index.object))?;
+        base.index.get_all(spanned, found).map_err(|error| error.context(&base.file.index.object))?;
         let is_dead = base.tombstones.dead_at(at);
         let mut first_settled = sought.len();
-        for &(place, entry) in &found {
+        for &(place, entry) in &*found {
             if let Entry::Row { position, .. } = entry {
                 base.tombstones.dead.fetch(position.0)?;
             }
@@ -97,6 +134,6 @@ pub fn probe<'a>(
         }
         sought.truncate(kept);
         numbers.truncate(kept);
+        Ok(())
     }
-    Ok(probes)
 }

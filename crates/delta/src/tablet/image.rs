@@ -22,6 +22,7 @@ use super::chunk::{Chunk, ColumnTypes, Slice};
 use super::files::BaseFile;
 use super::key_map::RowPointer;
 use super::keys::{self, KeyList, Markers};
+use super::partition::Partition;
 use super::rewrite::JobStart;
 use super::tombstones::Tombstones;
 use crate::Marker;
@@ -208,12 +209,16 @@ impl DeltaTablet {
         );
         tablet.next_serial = header.next_serial;
         tablet.unfolded_since = header.unfolded_since;
-        tablet.markers = Markers::new(header.first_marker, []);
+        tablet.markers = Markers::new(header.first_marker);
         let open_in = |range| header.chunks.iter().find(|chunk| chunk.open && chunk.hashes == range);
         tablet.split_ranges =
             entry.split_ranges().iter().map(|&range| (range, open_in(range).map(|chunk| chunk.id.serial))).collect();
         for ChunkHeader { id, hashes, column_types, .. } in &header.chunks {
             tablet.chunks.insert(id.serial, Chunk::open(*id, *hashes, checkpoint_lsn, column_types.clone()));
+        }
+        if entry.split.is_some() {
+            let first_divided = tablet.chunks_before_split().last().map_or(0, |chunk| chunk.id.serial + 1);
+            tablet.keys.begin_generation(first_divided, Partition::new(entry.split_ranges().iter().copied()));
         }
         for (&id, entry) in &entry.files {
             let (index, published) = file(id);

@@ -4,8 +4,12 @@
 //! list of the chunk that it points into. Collisions are resolved by linear probing.
 //!
 //! A library's table would not do, because apply needs three things. An entry's cache line can be prefetched. No call
-//! rehashes more than one small shard, however big the delta is. And the entries for the rows that a fold has taken are
-//! *frozen* in a separate table, so that the swap can drop them all at once.
+//! rehashes more than one small shard, however big the delta is. And neither a swap nor a split visits any entry:
+//!
+//! - The map is a few *generations*, each for a run of chunks. A fold of all chunks usually starts a new one, and the
+//!   older ones are then dropped whole.
+//! - Any other entry of a folded chunk is *stale*. Look-ups ignore it, and [sweeps](super::sweep) remove it later.
+//! - A split starts a generation that has a table for each child.
 
 use std::collections::BTreeMap;
 
@@ -13,11 +17,18 @@ use silt_core::{KeyHash, Position};
 use silt_part::prefetch;
 
 use super::chunk::Chunk;
+use super::partition::Partition;
 
 /// A table is one shard until it has this many entries, and then that many shards.
 const SHARD_FROM: usize = 8192;
 const SHARDS: usize = 128;
 const FEWEST_SLOTS: usize = 8;
+/// An estimate, which includes the average share of empty slots.
+const ENTRY_BYTES: u64 = 30;
+/// A pass visits every entry, so it begins only when there are at most this many for each stale one.
+const ENTRIES_PER_STALE: usize = 8;
+/// A sweep stops at the end of the shard in which it has visited this many entries.
+const ENTRIES_PER_SWEEP: usize = 1 << 18;
 
 /// A row of the delta: its chunk's serial, and 16 bits of position. Never zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,71 +50,188 @@ impl RowPointer {
 
 #[derive(Default)]
 pub struct KeyMap {
-    /// The rows of chunks before `fresh_from`, which a fold has taken, or once took.
-    taken: HashTable,
-    fresh: HashTable,
-    fresh_from: u64,
+    /// The generation that new rows go to.
+    newest: Generation,
+    /// Earlier generations that may have live rows, oldest first. There are at most two.
+    older: Vec<Generation>,
+    /// Generations whose entries are all stale, until they are [given up](Self::give_up_before).
+    folded: Vec<Generation>,
+    /// How many entries are not stale.
+    live: usize,
+    /// The entries of the chunks before this serial are stale.
+    stale_before: u64,
+    /// The entries of the chunks before this serial may be removed.
+    given_up_before: u64,
+    /// The serial before which the current or last pass of sweeps removes entries.
+    pass_before: u64,
+    is_in_pass: bool,
+}
+
+/// The entries of the chunks from `first_serial` up to the next generation's.
+struct Generation {
+    first_serial: u64,
+    partition: Partition,
+    /// One for each range of the partition.
+    tables: Vec<HashTable>,
+}
+
+impl Default for Generation {
+    fn default() -> Self {
+        Self::new(0, Partition::default())
+    }
+}
+
+impl Generation {
+    fn new(first_serial: u64, partition: Partition) -> Self {
+        let tables = (0..partition.ranges()).map(|_| HashTable::default()).collect();
+        Self { first_serial, partition, tables }
+    }
+
+    #[inline]
+    fn table(&self, hash: KeyHash) -> &HashTable {
+        &self.tables[self.partition.range_of(hash)]
+    }
+
+    fn entries(&self) -> usize {
+        self.tables.iter().map(|table| table.len).sum()
+    }
+
+    /// Moves one of its tables out, as a generation of its own.
+    fn take_range(&mut self, range: usize) -> Self {
+        let tables = vec![std::mem::take(&mut self.tables[range])];
+        Self { first_serial: self.first_serial, partition: Partition::default(), tables }
+    }
 }
 
 impl KeyMap {
     #[inline]
     pub fn prefetch(&self, hash: KeyHash) {
-        self.fresh.prefetch(hash);
-        self.taken.prefetch(hash);
+        self.newest.table(hash).prefetch(hash);
+        self.older.iter().for_each(|generation| generation.table(hash).prefetch(hash));
     }
 
+    /// The key's live row.
     #[inline]
     pub fn get(&self, hash: KeyHash, key: &[u8], chunks: &BTreeMap<u64, Chunk>) -> Option<RowPointer> {
-        let is_it = |place: RowPointer| chunks[&place.serial()].keys.get(place.position()) == key;
-        self.fresh.find(hash, is_it).or_else(|| self.taken.find(hash, is_it))
+        let is_it = |place: RowPointer| {
+            place.serial() >= self.stale_before && chunks[&place.serial()].keys.get(place.position()) == key
+        };
+        let find = |generation: &Generation| generation.table(hash).find(hash, is_it);
+        find(&self.newest).or_else(|| self.older.iter().find_map(find))
+    }
+
+    /// Searches the stale entries too, whose chunks may be gone.
+    pub fn find(&self, hash: KeyHash, is_it: impl Fn(RowPointer) -> bool) -> Option<RowPointer> {
+        self.generations().find_map(|generation| generation.table(hash).find(hash, &is_it))
     }
 
     /// Records that the key that was at `old`, if anywhere, is now at `new`, if anywhere.
     #[inline]
     pub fn update(&mut self, hash: KeyHash, old: Option<RowPointer>, new: Option<RowPointer>) {
         if let Some(old) = old {
-            // A row that replaces another is always in a fresh chunk.
-            if let Some(new) = new.filter(|_| old.serial() >= self.fresh_from) {
-                return self.fresh.repoint(hash, old, new);
+            // A row that replaces another is always in the newest generation.
+            if let Some(new) = new.filter(|_| old.serial() >= self.newest.first_serial) {
+                return self.table_of(hash, old).repoint(hash, old, new);
             }
-            self.table_of(old).remove(hash, old);
+            self.table_of(hash, old).remove(hash, old);
+            self.live -= 1;
         }
         if let Some(new) = new {
-            self.table_of(new).insert(hash, new);
+            self.table_of(hash, new).insert(hash, new);
+            self.live += 1;
         }
     }
 
-    /// Freezes all entries, because a fold has taken every chunk. `serial` is one past the last of those chunks.
-    pub fn freeze(&mut self, serial: u64) {
-        // There are frozen entries already only if an earlier fold was aborted. The smaller table joins the larger.
-        let mut smaller = std::mem::take(&mut self.fresh);
-        if smaller.len > self.taken.len {
-            std::mem::swap(&mut smaller, &mut self.taken);
+    /// Notes that a fold has taken every chunk. `serial` is that of the next.
+    pub fn begin_fold(&mut self, serial: u64) {
+        // Each generation costs a write a cache miss, and folds may be aborted any number of times.
+        if self.older.is_empty() && self.live > 0 {
+            self.begin_generation(serial, self.newest.partition.clone());
         }
-        smaller.iter().for_each(|(hash, place)| self.taken.insert(hash, place));
-        self.fresh_from = serial;
     }
 
-    pub fn drop_frozen(&mut self) {
-        self.taken = HashTable::default();
+    /// Keeps the entries of the chunks from `serial` on apart from earlier ones, and each range's apart from the others'.
+    pub fn begin_generation(&mut self, serial: u64, partition: Partition) {
+        self.older.push(std::mem::replace(&mut self.newest, Generation::new(serial, partition)));
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (KeyHash, RowPointer)> {
-        self.taken.iter().chain(self.fresh.iter())
+    pub fn partition(&self) -> &Partition {
+        &self.newest.partition
     }
 
+    /// Makes the entries of the chunks before `serial` stale. They had `live_rows` until now.
+    pub fn end_fold(&mut self, serial: u64, live_rows: usize) {
+        self.stale_before = serial;
+        self.live -= live_rows;
+        while !self.older.is_empty() && self.older.get(1).unwrap_or(&self.newest).first_serial <= serial {
+            self.folded.push(self.older.remove(0));
+        }
+    }
+
+    /// Moves out the map of one child of a split, which has `live_rows`.
+    pub fn take_child(&mut self, range: usize, live_rows: usize) -> Self {
+        let divided = self.older.iter_mut().filter(|generation| generation.partition == self.newest.partition);
+        Self {
+            older: divided.map(|generation| generation.take_range(range)).collect(),
+            newest: self.newest.take_range(range),
+            live: live_rows,
+            stale_before: self.stale_before,
+            given_up_before: self.stale_before,
+            ..Self::default()
+        }
+    }
+
+    /// Lets the stale entries of the chunks before `serial` go, and returns those that fill whole generations.
+    pub fn give_up_before(&mut self, serial: u64) -> impl Send + Sync + use<> {
+        self.given_up_before = serial;
+        let successors = self.folded.iter().chain(&self.older).chain([&self.newest]).skip(1);
+        let count = successors.take(self.folded.len()).take_while(|next| next.first_serial <= serial).count();
+        Vec::from_iter(self.folded.drain(..count))
+    }
+
+    pub fn needs_sweeping(&self) -> bool {
+        let is_worth_a_pass = || {
+            let entries = self.newest.entries() + self.older.iter().map(Generation::entries).sum::<usize>();
+            entries > self.live && (entries - self.live) * ENTRIES_PER_STALE >= entries
+        };
+        self.is_in_pass || (self.pass_before < self.given_up_before && is_worth_a_pass())
+    }
+
+    /// Removes some of the entries that have been given up.
+    pub fn sweep(&mut self) {
+        if !self.needs_sweeping() {
+            return;
+        } else if !self.is_in_pass {
+            self.pass_before = self.given_up_before;
+        }
+        let mut visits = ENTRIES_PER_SWEEP;
+        let mut tables = self.older.iter_mut().chain([&mut self.newest]).flat_map(|generation| &mut generation.tables);
+        self.is_in_pass = !tables.all(|table| table.sweep(self.pass_before, self.given_up_before, &mut visits));
+    }
+
+    /// How many live rows there are.
     pub fn len(&self) -> usize {
-        self.taken.len + self.fresh.len
+        self.live
     }
 
-    /// An estimate, which includes the average share of empty slots.
-    pub fn size_bytes(&self) -> u64 {
-        30 * self.len() as u64
+    /// The bytes of the live entries, and of the stale ones.
+    pub fn size_bytes(&self) -> (u64, u64) {
+        let stale = self.generations().map(Generation::entries).sum::<usize>() - self.live;
+        (ENTRY_BYTES * self.live as u64, ENTRY_BYTES * stale as u64)
+    }
+
+    fn generations(&self) -> impl Iterator<Item = &Generation> {
+        [&self.newest].into_iter().chain(&self.older).chain(&self.folded)
     }
 
     #[inline]
-    fn table_of(&mut self, place: RowPointer) -> &mut HashTable {
-        if place.serial() < self.fresh_from { &mut self.taken } else { &mut self.fresh }
+    fn table_of(&mut self, hash: KeyHash, place: RowPointer) -> &mut HashTable {
+        let has_it = |generation: &Generation| generation.first_serial <= place.serial();
+        let generation = match has_it(&self.newest) {
+            true => &mut self.newest,
+            false => self.older.iter_mut().rfind(|generation| has_it(generation)).expect("a live row has a generation"),
+        };
+        &mut generation.tables[generation.partition.range_of(hash)]
     }
 }
 
@@ -168,6 +296,21 @@ impl HashTable {
         (&mut self.shards[shard], at)
     }
 
+    /// Removes the entries of the chunks before `serial` from each shard that has not been swept as far as `due_before`,
+    /// until it has used up `visits`. Returns whether no such shard is left.
+    fn sweep(&mut self, due_before: u64, serial: u64, visits: &mut usize) -> bool {
+        for shard in self.shards.iter_mut().filter(|shard| shard.swept_before < due_before) {
+            if *visits == 0 {
+                return false;
+            }
+            *visits = visits.saturating_sub(shard.len);
+            self.len -= shard.len;
+            shard.remove_before(serial);
+            self.len += shard.len;
+        }
+        true
+    }
+
     fn iter(&self) -> impl Iterator<Item = (KeyHash, RowPointer)> {
         let slots = self.shards.iter().flat_map(|shard| &shard.slots);
         slots.filter(|slot| **slot != EMPTY).map(|&[hash, place]| (KeyHash(hash), RowPointer(place)))
@@ -178,6 +321,8 @@ impl HashTable {
 struct Shard {
     slots: Box<[MapEntry]>,
     len: usize,
+    /// It has no entry of a chunk before this serial.
+    swept_before: u64,
 }
 
 /// A hash and a place.
@@ -186,7 +331,7 @@ const EMPTY: MapEntry = [0; 2];
 
 impl Shard {
     fn of(slots: usize) -> Self {
-        Self { slots: vec![EMPTY; slots].into(), len: 0 }
+        Self { slots: vec![EMPTY; slots].into(), len: 0, swept_before: 0 }
     }
 
     #[inline]
@@ -221,8 +366,18 @@ impl Shard {
 
     #[cold]
     fn grow(&mut self) {
-        let old = std::mem::replace(self, Self::of(2 * self.slots.len()));
+        let old = std::mem::replace(self, Self { swept_before: self.swept_before, ..Self::of(2 * self.slots.len()) });
         old.slots.iter().filter(|slot| **slot != EMPTY).for_each(|&entry| self.put(entry));
+    }
+
+    /// Removes the entries of the chunks before `serial`, and shrinks to fit the rest.
+    fn remove_before(&mut self, serial: u64) {
+        let first = RowPointer::new(serial, Position(0));
+        let kept = || self.slots.iter().filter(|[_, place]| *place >= first.0);
+        let slots = (kept().count() * 3 / 2).next_power_of_two().clamp(FEWEST_SLOTS, self.slots.len());
+        let mut swept = Self { swept_before: serial, ..Self::of(slots) };
+        kept().for_each(|&entry| swept.put(entry));
+        *self = swept;
     }
 
     #[inline]

@@ -44,6 +44,10 @@ impl KeyList {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
     pub fn version(&self, position: Position) -> Option<i64> {
         self.versions.get(position.0 as usize).copied()
     }
@@ -66,26 +70,40 @@ impl KeyList {
 pub struct Markers {
     first: u64,
     list: imbl::Vector<Marker>,
-    highest: HashMap<Bytes, i64>,
+    all: HighestVersions,
+    /// While a fold is open, the markers that it has not taken, so that its swap need not go through them.
+    untaken: Option<HighestVersions>,
+}
+
+#[derive(Default)]
+struct HighestVersions {
+    by_key: HashMap<Bytes, i64>,
     size_bytes: u64,
 }
 
+impl HighestVersions {
+    fn note(&mut self, marker: &Marker) {
+        self.size_bytes += (marker.key.len() + 2 * size_of::<Marker>()) as u64;
+        self.by_key.insert(marker.key.clone(), marker.version);
+    }
+}
+
 impl Markers {
-    pub fn new(first: u64, list: impl IntoIterator<Item = Marker>) -> Self {
-        let mut markers = Self { first, ..Self::default() };
-        list.into_iter().for_each(|marker| markers.push(marker));
-        markers
+    pub fn new(first: u64) -> Self {
+        Self { first, ..Self::default() }
     }
 
     pub fn push(&mut self, marker: Marker) {
-        self.size_bytes += (marker.key.len() + 2 * size_of::<Marker>()) as u64;
-        self.highest.insert(marker.key.clone(), marker.version);
+        self.all.note(&marker);
+        if let Some(untaken) = &mut self.untaken {
+            untaken.note(&marker);
+        }
         self.list.push_back(marker);
     }
 
     #[inline]
     pub fn version(&self, key: &[u8]) -> Option<i64> {
-        if self.list.is_empty() { None } else { self.highest.get(key).copied() }
+        if self.list.is_empty() { None } else { self.all.by_key.get(key).copied() }
     }
 
     pub fn numbers(&self) -> Range<u64> {
@@ -97,12 +115,25 @@ impl Markers {
         &self.list
     }
 
-    pub fn keep_from(&mut self, number: u64) {
-        *self = Self::new(number, self.list.skip((number - self.first) as usize));
+    /// Notes that a fold has taken all that there are so far.
+    pub fn begin_fold(&mut self) {
+        self.untaken = Some(HighestVersions::default());
+    }
+
+    /// Gives up those that the last fold took, which are those before `number`.
+    pub fn end_fold(&mut self, number: u64) -> impl Send + Sync + use<> {
+        let list = self.list.split_off((number - self.first) as usize);
+        // A tablet that was restored since the fold began has not kept them apart.
+        let all = self.untaken.take().unwrap_or_else(|| {
+            let mut all = HighestVersions::default();
+            list.iter().for_each(|marker| all.note(marker));
+            all
+        });
+        std::mem::replace(self, Self { first: number, list, all, untaken: None })
     }
 
     pub fn size_bytes(&self) -> u64 {
-        self.size_bytes
+        self.all.size_bytes
     }
 }
 

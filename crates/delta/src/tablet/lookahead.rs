@@ -134,7 +134,7 @@ impl DeltaTablet {
             }
         }
         if !unknown.is_empty() {
-            let probes = files::probe(self.files.values(), files::NOW, &unknown)?;
+            let probes = files::probe(self.files.values(), self.keys.partition(), files::NOW, &unknown)?;
             numbers.into_iter().zip(probes).for_each(|(number, probe)| answers[number] = probe);
         }
         Ok(answers)

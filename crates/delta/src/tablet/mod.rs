@@ -22,17 +22,20 @@ mod files;
 pub mod image;
 mod key_map;
 mod keys;
+mod locate;
 mod lookahead;
+mod partition;
 mod read;
 mod rewrite;
 mod spilling;
+mod sweep;
 #[cfg(test)]
 mod tests;
 mod tombstones;
 mod versioned;
 mod write;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use silt_core::catalog::Rules;
@@ -46,11 +49,12 @@ pub use self::dead::{NewPageFile, PageFile};
 use self::files::BaseFile;
 use self::image::TabletImage;
 use self::key_map::KeyMap;
-use self::keys::{KeyList, Markers};
+use self::keys::Markers;
 pub use self::lookahead::{BatchContext, Write};
 pub use self::read::Found;
 use self::rewrite::OpenJob;
 pub use self::spilling::{ChunkMemory, Spillable};
+use self::sweep::Lingering;
 pub use self::tombstones::Tombstones;
 use self::versioned::Lifetime;
 
@@ -72,6 +76,7 @@ pub struct DeltaTablet {
     /// The builders of the last chunk that filled. The next chunk reuses their memory, which saves page faults.
     spare: Vec<VectorBuilder>,
     keys: KeyMap,
+    lingering: VecDeque<Lingering>,
     /// False once it has [forgotten](Self::forget_keys) them.
     has_keys: bool,
     markers: Markers,
@@ -104,6 +109,7 @@ pub struct TabletUsage {
     /// The bytes of the files' dead-row bitmaps that are in memory. They are not counted in any other field.
     pub dead_set_bytes: u64,
     pub files: usize,
+    pub needs_sweeping: bool,
 }
 
 impl DeltaTablet {
@@ -121,6 +127,7 @@ impl DeltaTablet {
             next_serial: 0,
             spare: Vec::new(),
             keys: KeyMap::default(),
+            lingering: VecDeque::new(),
             has_keys: true,
             markers: Markers::default(),
             files: BTreeMap::new(),
@@ -145,8 +152,7 @@ impl DeltaTablet {
     /// searches the chunks' columns.
     pub fn forget_keys(&mut self) {
         self.has_keys = false;
-        self.keys = KeyMap::default();
-        self.chunks.values_mut().for_each(|chunk| chunk.keys = KeyList::default());
+        drop(self.take_keys());
     }
 
     /// Ends its life here: it was dropped, truncated, split or placed elsewhere. Older snapshots are still served.
@@ -158,9 +164,8 @@ impl DeltaTablet {
         for file in self.files.values_mut().filter(|file| file.life.is_alive()) {
             file.life.retired = Some(lsn);
         }
-        self.keys = KeyMap::default();
-        self.markers = Markers::default();
-        self.jobs.clear();
+        let unneeded = (self.take_keys(), std::mem::take(&mut self.markers), std::mem::take(&mut self.jobs));
+        self.deferred_drops.push(Box::new(unneeded));
         self.life.retired = Some(lsn);
     }
 
@@ -189,8 +194,11 @@ impl DeltaTablet {
     }
 
     pub fn usage(&self) -> TabletUsage {
-        let mut usage =
-            TabletUsage { delta_bytes: self.keys.size_bytes() + self.markers.size_bytes(), ..TabletUsage::default() };
+        let mut usage = TabletUsage {
+            delta_bytes: self.markers.size_bytes(),
+            needs_sweeping: self.needs_sweeping(),
+            ..TabletUsage::default()
+        };
         let mut count = |life: Lifetime, (current, history): (u64, u64)| {
             if life.is_alive() {
                 usage.delta_bytes += current;
@@ -199,17 +207,16 @@ impl DeltaTablet {
             }
             usage.retained_bytes += history;
         };
+        count(self.life, self.keys.size_bytes());
         for file in self.files.values() {
             count(file.life, file.tombstones.size_bytes(file.published.now()));
         }
         for chunk in self.chunks.values() {
-            count(
-                chunk.life,
-                (chunk.body_bytes() + chunk.overhead_bytes() + chunk.keys.size_bytes(), chunk.rows.size_bytes()),
-            );
+            let body_bytes = if chunk.is_inherited { 0 } else { chunk.body_bytes() };
+            count(chunk.life, (body_bytes + chunk.overhead_bytes() + chunk.keys.size_bytes(), chunk.rows.size_bytes()));
             count(chunk.life, chunk.tombstones.size_bytes(0));
-            usage.chunk_bytes += if chunk.life.is_alive() { chunk.body_bytes() } else { 0 };
-            usage.column_bytes += chunk.body_bytes();
+            usage.chunk_bytes += if chunk.life.is_alive() { body_bytes } else { 0 };
+            usage.column_bytes += body_bytes;
         }
         usage.spillable_bytes = self.spillable_bytes();
         if !self.life.is_alive() {

@@ -4,16 +4,15 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use hashbrown::HashMap;
 use silt_core::error::SqlState;
-use silt_core::{ChunkId, ColumnId, Error, FileId, JobId, KeyHash, Lsn, PartId, Position, Result};
+use silt_core::{ChunkId, ColumnId, Error, FileId, JobId, Lsn, PartId, Position, Result};
 use silt_part::index::Key;
 
 use super::chunk::{Chunk, Slice};
 use super::files::{self, Probe};
 use super::tombstones::Tombstones;
 use super::{DeltaTablet, keys};
-use crate::{ChunkView, Fetched, Location, Marker, TabletStats, TabletView, Want};
+use crate::{ChunkView, Fetched, Marker, TabletStats, TabletView, Want};
 
 const MARKER_REPLY_BYTES: usize = 4 << 20;
 
@@ -48,6 +47,7 @@ impl DeltaTablet {
             chunk_dead: self.chunks_at(at).map(|chunk| u64::from(chunk.tombstones.count_at(at))).sum(),
             file_dead: self.file_dead(at),
             markers: markers.end - markers.start,
+            rows_before_split: self.chunks_before_split().map(|chunk| u64::from(chunk.rows.now())).sum(),
             delta_bytes: usage.delta_bytes,
             chunk_bytes: usage.chunk_bytes,
             retained_bytes: usage.retained_bytes,
@@ -81,44 +81,6 @@ impl DeltaTablet {
         }
     }
 
-    /// The key map knows only the present. A row that was live at `at` and no longer is has a later tombstone, or lies
-    /// in a part that has retired since; so only those need searching, and for a fresh snapshot they are few.
-    pub fn locate(&self, at: Lsn, keys: &[Bytes]) -> Result<Vec<Option<Location>>> {
-        self.check(at)?;
-        let mut found: HashMap<&[u8], Option<Location>> = HashMap::with_capacity(keys.len());
-        let mut sought = Vec::new();
-        for key in keys {
-            let hash = KeyHash::of(key);
-            let now =
-                self.keys.get(hash, key, &self.chunks).map(|place| (&self.chunks[&place.serial()], place.position()));
-            let then = now.filter(|(chunk, position)| chunk.life.contains(at) && position.0 < chunk.rows.at(at));
-            found.insert(key, then.map(|(chunk, position)| (PartId::Chunk(chunk.id), position)));
-            if then.is_none() {
-                sought.push(Key::new(key, hash));
-            }
-        }
-        let probes = files::probe(self.files.values(), at, &sought)?;
-        let in_files = probes.iter().map(|probe| probe.live.map(|(file, row)| (PartId::File(file), row)));
-        found.extend(sought.iter().map(|key| key.bytes).zip(in_files));
-
-        let unsettled = probes.iter().any(|probe| probe.live.is_none());
-        for chunk in self.chunks_at(at).filter(|_| unsettled) {
-            let (rows, is_dead) = (chunk.rows.at(at), chunk.tombstones.dead_at(at));
-            let mut visit = |position, key: &[u8]| {
-                if let Some(location) = found.get_mut(key).filter(|_| !is_dead(position)) {
-                    *location = Some((PartId::Chunk(chunk.id), position));
-                }
-            };
-            if chunk.life.is_alive() && self.has_keys {
-                let died_since = chunk.tombstones.since(at).iter().filter(|position| position.0 < rows);
-                died_since.for_each(|&position| visit(position, chunk.keys.get(position)));
-            } else {
-                chunk.for_each_key(rows, &self.schema, visit)?;
-            }
-        }
-        Ok(keys.iter().map(|key| found[&key[..]]).collect())
-    }
-
     /// The version that a change must reach to bring each key back, as things stand now, which is `at` or later.
     /// `None` for a key that is live or unknown.
     pub fn deleted_versions(&self, at: Lsn, keys: &[Bytes]) -> Result<Vec<Option<i64>>> {
@@ -128,7 +90,11 @@ impl DeltaTablet {
             let is_live = probe.live.is_some() || self.keys.get(key.hash, key.bytes, &self.chunks).is_some();
             self.markers.version(key.bytes).or(probe.version).filter(|_| !is_live)
         };
-        Ok(keys.iter().zip(files::probe(self.files.values(), files::NOW, &keys)?).map(version).collect())
+        Ok(keys
+            .iter()
+            .zip(files::probe(self.files.values(), self.keys.partition(), files::NOW, &keys)?)
+            .map(version)
+            .collect())
     }
 
     /// The tablet as an open job found it, and the numbers of the markers that it took.
@@ -183,7 +149,7 @@ impl DeltaTablet {
         Ok(())
     }
 
-    fn chunks_at(&self, at: Lsn) -> impl Iterator<Item = &Chunk> {
+    pub(super) fn chunks_at(&self, at: Lsn) -> impl Iterator<Item = &Chunk> {
         self.chunks.values().filter(move |chunk| chunk.life.contains(at))
     }
 

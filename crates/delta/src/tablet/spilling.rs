@@ -13,6 +13,8 @@ use super::{DeltaTablet, SpilledColumns};
 
 /// A growing tablet leaves less than this to upkeep, so that a trickle of writes does not make a file for each.
 const LEAST_SPILL_BYTES: u64 = 64 << 10;
+/// Readers wait while a tablet spills its own rows, so it stops after this much if that has made room.
+const ENOUGH_SPILL_BYTES: u64 = 8 << 20;
 
 /// The memory for the columns of all of a node's chunks.
 pub trait ChunkMemory {
@@ -81,13 +83,18 @@ impl DeltaTablet {
             return held_bytes;
         }
         self.end_runs();
+        let mut left_bytes = self.spillable_bytes();
+        memory.note(held_bytes, left_bytes);
         for run in Vec::from_iter(self.spillable()) {
+            if left_bytes + ENOUGH_SPILL_BYTES <= held_bytes && !memory.is_exhausted() {
+                break;
+            }
             // Upkeep tries again, and reports the error.
             let Ok(spilled) = memory.spill(&run.vectors) else { break };
             self.spill(&run, spilled);
+            memory.note(left_bytes, left_bytes - run.size_bytes);
+            left_bytes -= run.size_bytes;
         }
-        let left_bytes = self.spillable_bytes();
-        memory.note(held_bytes, left_bytes);
         left_bytes
     }
 }

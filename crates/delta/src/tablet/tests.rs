@@ -2,14 +2,16 @@
 
 use std::cell::Cell;
 
+use itertools::Itertools;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use silt_core::ColumnType::{BigInt, Int, Numeric, Text};
-use silt_core::catalog::{File, Job, JobOutput};
+use silt_core::catalog::{File, FoldScope, Job, JobOutput};
 use silt_core::change::{Action, Batch, BatchBuilder, Change};
-use silt_core::{Column, ColumnId, Datum, Position, TableId, Value, row};
+use silt_core::{Column, ColumnId, Datum, KeyHash, Position, TableId, Value, row};
 use silt_part::Vector;
-use silt_part::index::{Entry, IndexReader, IndexWriter};
+use silt_part::index::{Entry, IndexReader, IndexWriter, PageBudget};
+use tokio::time::Instant;
 
 use super::*;
 
@@ -83,6 +85,7 @@ fn fold(schema: &Arc<Schema>, output: &[Arc<File>]) -> Job {
         begun_at: UnixMillis::ZERO,
         steady_time: None,
         folds_delta: true,
+        scope: Default::default(),
         files: Vec::new(),
         schema: schema.clone(),
         split_ranges: vec![HashRange::ALL],
@@ -238,4 +241,120 @@ fn markers_of_long_keys_are_sent_a_few_megabytes_at_a_time() {
     (0..10).for_each(|key| deletes.push(Change { key: &vec![key; 1 << 20], version: Some(1), action: Action::Delete }));
     write(&mut tablet, 2, deletes);
     assert_eq!([0..10, 8..10].map(|numbers| tablet.markers(numbers).unwrap().len()), [4, 2]);
+}
+
+#[test]
+fn a_look_up_just_before_a_swap_searches_no_chunk_until_the_keys_are_swept() {
+    let schema = Arc::new(Schema::new(&[("k", BigInt)], 1));
+    let keys = Vec::from_iter((0..10).map(|number| {
+        let mut key = Vec::new();
+        silt_core::key::encode([Datum::Int(number)].into_iter(), &mut key);
+        bytes::Bytes::from(key)
+    }));
+    for (scope, folded) in [(FoldScope::All, 10), (FoldScope::Oldest { rows: 5 }, 8)] {
+        let rules = Rules { chunk_rows: 4, ..Rules::default() };
+        let mut tablet = DeltaTablet::new(TabletId(1), HashRange::ALL, Lsn(1), schema.clone(), rules);
+        let (mut builder, mut index) = (BatchBuilder::default(), IndexWriter::default());
+        for (number, key) in (0..).zip(&keys) {
+            let mut row = Vec::new();
+            row::encode([Datum::Int(i64::from(number))].into_iter(), &mut row);
+            builder.push(Change { key, version: None, action: Action::Upsert { row: &row } });
+            if number < folded {
+                index.push(key, Entry::Row { position: Position(number), version: 0 }).unwrap();
+            }
+        }
+        write(&mut tablet, 2, builder);
+        let expected = tablet.locate(Lsn(2), &keys).unwrap().locations();
+        assert!(expected.iter().all(Option::is_some));
+
+        let (bytes, index) = index.finish("index".into());
+        let file = File { index, ..File::clone(&file_of("index", folded, |key| key).0[0]) };
+        let job = Job { scope, ..fold(&schema, &[Arc::new(file)]) };
+        tablet.begin_job(&job);
+        tablet.swap(Lsn(4), &job, vec![Arc::new(IndexReader::from_bytes(bytes).unwrap())]).unwrap();
+        let fresh = tablet.locate(Lsn(2), &keys).unwrap();
+        assert!(!fresh.needs_search() && fresh.locations() == expected);
+
+        (0..sweep::SWEEPS_TO_LINGER).for_each(|_| drop(tablet.sweep()));
+        assert!(!tablet.needs_sweeping());
+        assert_eq!((tablet.keys.len(), tablet.keys.size_bytes().1), (10 - folded as usize, 0));
+        let mut late = tablet.locate(Lsn(2), &keys).unwrap();
+        assert!(late.needs_search());
+        late.search().unwrap();
+        tablet.keep_live(&mut late).unwrap();
+        assert_eq!(late.locations(), expected);
+    }
+}
+
+#[test]
+#[ignore = "it measures, and takes gigabytes; journal/folding-in-steps.md has the command"]
+fn how_long_a_swap_takes() {
+    const SLICE_ROWS: u64 = 1_500_000;
+    let rows: u64 = std::env::var("SILT_ROWS").map_or(6_000_000, |rows| rows.parse().unwrap());
+    let schema = Arc::new(Schema::new(&[("k", BigInt)], 1));
+    let ranges = HashRange::ALL.divide(32);
+    // Each of 800 sources counts up, so every file spans nearly all keys.
+    let datum = |number: u64| Datum::Int((number % 800 * (1 << 32) + number / 800) as i64);
+    let key = |number: u64| {
+        let mut key = Vec::new();
+        silt_core::key::encode([datum(number)].into_iter(), &mut key);
+        key
+    };
+    let (mut files, mut indexes) = (Vec::new(), Vec::new());
+    for first in (0..rows).step_by(SLICE_ROWS as usize) {
+        let keys = (first..rows.min(first + SLICE_ROWS)).map(key).sorted_unstable();
+        for (range, keys) in keys.into_group_map_by(|key| ranges.partition_point(|it| it.last < KeyHash::of(key))) {
+            let mut writer = IndexWriter::default();
+            for (position, key) in (0..).map(Position).zip(&keys) {
+                writer.push(key, Entry::Row { position, version: 0 }).unwrap();
+            }
+            let (bytes, index) = writer.finish("index".into());
+            let (id, rows) = (FileId { job: JobId(1), serial: files.len() as u32 }, keys.len() as u32);
+            files.push(Arc::new(File {
+                id,
+                hashes: ranges[range],
+                rows,
+                index,
+                ..File::clone(&file_of("", 1, |_| 0).0[0])
+            }));
+            let size_bytes = bytes.len() as u64;
+            indexes.push(Arc::new(IndexReader::open(bytes, size_bytes, PageBudget::new(1 << 30)).unwrap()));
+        }
+    }
+    let job = fold(&schema, &files);
+    for is_found_ahead in [false, true] {
+        let mut tablet = DeltaTablet::new(TabletId(1), HashRange::ALL, Lsn(1), schema.clone(), Rules::default());
+        let upsert = |tablet: &mut DeltaTablet, lsn, step| {
+            for numbers in &(0..rows).step_by(step).chunks(10_000) {
+                let mut builder = BatchBuilder::default();
+                for number in numbers {
+                    let mut row = Vec::new();
+                    row::encode([datum(number)].into_iter(), &mut row);
+                    builder.push(Change { key: &key(number), version: None, action: Action::Upsert { row: &row } });
+                }
+                write(tablet, lsn, builder);
+            }
+        };
+        upsert(&mut tablet, 2, 1);
+        tablet.begin_split(&ranges);
+        tablet.begin_job(&job);
+        upsert(&mut tablet, 4, 49);
+        let began = Instant::now();
+        if is_found_ahead {
+            let mut copies = Copies::new(&files, &indexes);
+            copies.find(&tablet.deaths(job.id).unwrap()).unwrap();
+            tablet.expect_swap(job.id, copies);
+        }
+        let ahead = began.elapsed();
+        tablet.swap(Lsn(5), &job, indexes.clone()).unwrap();
+        let swap = began.elapsed() - ahead;
+        tablet.locate(Lsn(4), &[key(1).into()]).unwrap();
+        let look_up = began.elapsed() - ahead - swap;
+        let _children = tablet.finish_split(Lsn(6), &Vec::from_iter((2..34).map(TabletId))).unwrap();
+        let split = began.elapsed() - ahead - swap - look_up;
+        println!(
+            "{rows} rows, {} files: ahead {ahead:.1?}, swap {swap:.1?}, look-up {look_up:.1?}, split {split:.1?}",
+            files.len()
+        );
+    }
 }

@@ -50,6 +50,14 @@ impl Tombstones {
         Ok(())
     }
 
+    /// Has all of them die at `lsn`.
+    pub fn date_all(&mut self, lsn: Lsn) {
+        self.count = VersionedCount::new(self.first);
+        if !self.positions.is_empty() {
+            self.count.rise(lsn, self.first + self.positions.len() as u32);
+        }
+    }
+
     /// A row of a file must have been [fetched](DeadRows::fetch), as a probe does for each that it finds.
     #[inline]
     pub fn contains(&self, position: Position) -> bool {

@@ -297,7 +297,7 @@ impl DeltaTablet {
     /// Moves a mostly dead chunk's live rows to the open chunk, so that scans of a small, hot table do not have to skip
     /// a great many old versions.
     ///
-    /// Rows move only between chunks that no fold has taken, so they all stay on the same side of `folded_through`.
+    /// Rows move only between chunks that no fold has taken, so each fold still has all the rows that it began with.
     fn compact(&mut self, writing: &mut WriteState<'_>, serial: u64) -> Result<()> {
         let is_small = self.keys.len() as u64 <= self.rules.compact_live_rows;
         if !is_small || !is_mostly_dead(&self.chunks[&serial], self.rules.compact_dead_rows) {
@@ -313,8 +313,9 @@ impl DeltaTablet {
                 *open = None;
             }
         }
-        let keys = self.chunk_mut(serial).retire(writing.lsn);
         self.chunk_mut(serial).is_compacted = true;
+        self.chunk_mut(serial).retire(writing.lsn);
+        let keys = std::mem::take(&mut self.chunk_mut(serial).keys);
         for position in (0..self.chunks[&serial].rows.now()).map(Position) {
             let chunk = &self.chunks[&serial];
             if !chunk.tombstones.contains(position) {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
-use silt_core::catalog::{Catalog, Job, Rules};
+use silt_core::catalog::{Catalog, FoldScope, Job, Rules};
 use silt_core::{Column, ColumnId, ColumnType, Lsn, NodeName, Result, TabletId, Value};
 use silt_delta::{ChangeStamp, DeadRowsPart, DeltaSettings, Location, PartDeaths, TabletOrigin};
 use silt_host::Disk;
@@ -121,7 +121,12 @@ impl History {
                 let all = tablet.split.is_some();
                 let files = tablet.files.keys().copied().filter(|_| all || self.random.random_bool(0.3)).collect();
                 let folds_delta = self.random.random_bool(0.7);
-                let plan = JobPlan { tablet: tablet.id, folds_delta, files, runner: NODES[0].into() };
+                let scope = match self.cluster.lsn().0 {
+                    lsn if lsn % 3 == 0 => FoldScope::Oldest { rows: lsn % 40 },
+                    lsn if lsn % 3 == 1 && all => FoldScope::BeforeSplit,
+                    _ => FoldScope::All,
+                };
+                let plan = JobPlan { tablet: tablet.id, folds_delta, scope, files, runner: NODES[0].into() };
                 let begun = self.cluster.propose(Maintenance::BeginJobs(vec![plan])).unwrap();
                 self.jobs.extend(begun.jobs().map(|job| (self.cluster.catalog(), job.clone())));
             }

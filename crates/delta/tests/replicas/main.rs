@@ -35,7 +35,13 @@ fn only_tablet(cluster: &Cluster, table: &Table) -> TabletId {
 
 /// Runs a fold up to its swap.
 async fn begin_fold(cluster: &Cluster, table: &mut Table) -> (JobId, Arc<JobOutput>) {
-    let plan = JobPlan { tablet: only_tablet(cluster, table), folds_delta: true, files: vec![], runner: "any".into() };
+    let plan = JobPlan {
+        tablet: only_tablet(cluster, table),
+        folds_delta: true,
+        scope: Default::default(),
+        files: vec![],
+        runner: "any".into(),
+    };
     let job = cluster.propose(Maintenance::BeginJobs(vec![plan])).unwrap().jobs().next().unwrap().clone();
     (job.id, Arc::new(table.run_job(cluster, &cluster.catalog(), &job, true).await.unwrap()))
 }

@@ -10,13 +10,16 @@
 //! queries would wait. So folds are staggered: each tablet has its own [phase](since_phase) within `fold_interval`.
 //! Their files also become due for compaction together. So a runner does one big compaction at a time, and starts
 //! another only for a tablet that is half way between two of its folds.
+//!
+//! A delta that has grown large, as in an outage of the store, is folded in [steps](fold_scope). Each frees its share of
+//! the budget, and a failure loses only one step's work.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use itertools::Itertools;
-use silt_core::catalog::{Catalog, File, Tablet};
+use silt_core::catalog::{Catalog, File, FoldScope, Tablet};
 use silt_core::{FileId, JobId, NodeName, TabletId, UnixMillis};
 use silt_log::JobPlan;
 
@@ -31,6 +34,11 @@ pub struct PlanStats {
     /// All that such a fold would free, and the part of that which is live rows.
     pub delta_bytes: u64,
     pub live_bytes: u64,
+    /// The rows of its chunks, live or dead, and those of them that are older than the split in progress.
+    pub chunk_rows: u64,
+    pub rows_before_split: u64,
+    /// Its last fold was a step, during which it gained at least as many rows as the step took.
+    pub is_outrunning_steps: bool,
     /// How long the oldest of it has waited, and how long it is since a fold began.
     pub waited: Duration,
     pub since_fold: Duration,
@@ -160,9 +168,10 @@ impl JobPlanner<'_> {
 
         let file_bytes = compaction::file_bytes(base_bytes, self.settings);
         let order = |reason, folds_delta, files: Vec<FileId>| {
-            let input_bytes = files.iter().map(|id| tablet.files[id].size_bytes()).sum::<u64>()
-                + if folds_delta { plan_stats.delta_bytes } else { 0 };
-            let plan = JobPlan { tablet: tablet.id, folds_delta, files, runner: runner.clone() };
+            let (scope, delta_bytes) =
+                if folds_delta { fold_scope(tablet, plan_stats, self.settings) } else { Default::default() };
+            let input_bytes = files.iter().map(|id| tablet.files[id].size_bytes()).sum::<u64>() + delta_bytes;
+            let plan = JobPlan { tablet: tablet.id, folds_delta, scope, files, runner: runner.clone() };
             JobOrder { plan, reason, input_bytes, file_bytes }
         };
 
@@ -228,7 +237,7 @@ impl JobPlanner<'_> {
             Some(Reason::Pressure)
         } else if plan_stats.has_delta && (is_fair || is_full) {
             Some(Reason::Size)
-        } else if tablet.split.as_ref().is_some_and(|split| tablet.folded_through < split.begun) {
+        } else if tablet.split.is_some() && !tablet.is_delta_divided() {
             Some(Reason::Split)
         } else if plan_stats.has_delta && plan_stats.waited >= max_delta_age(tablet.id, settings) {
             Some(Reason::Age)
@@ -260,6 +269,21 @@ impl JobPlanner<'_> {
     }
 }
 
+/// Which chunks the tablet's next fold takes, and about how many bytes they are.
+fn fold_scope(tablet: &Tablet, plan_stats: &PlanStats, settings: &FoldSettings) -> (FoldScope, u64) {
+    let PlanStats { delta_bytes, chunk_rows, rows_before_split, .. } = *plan_stats;
+    let row_bytes = delta_bytes.div_ceil(chunk_rows.max(1)).max(1);
+    let rows = settings.max_fold_bytes.div_ceil(row_bytes);
+    // Only a fold of everything ends a `CHECKPOINT`, and steps that writes outrun would never come to one.
+    if rows >= chunk_rows || (plan_stats.is_awaited && plan_stats.is_outrunning_steps) {
+        (FoldScope::All, delta_bytes)
+    } else if tablet.split.is_some() && !tablet.is_delta_divided() && rows >= rows_before_split {
+        (FoldScope::BeforeSplit, rows_before_split * row_bytes)
+    } else {
+        (FoldScope::Oldest { rows }, rows * row_bytes)
+    }
+}
+
 /// The age at which a tablet's delta is folded however small it is. It varies with the tablet, so that tablets which
 /// were first written together do not all fold together.
 pub fn max_delta_age(tablet: TabletId, settings: &FoldSettings) -> Duration {
@@ -285,7 +309,7 @@ fn straddles(tablet: &Tablet, file: FileId) -> bool {
 
 /// Whether every part from before the tablet's split began has been rewritten.
 pub fn can_finish_split(catalog: &Catalog, tablet: &Tablet) -> bool {
-    tablet.split.as_ref().is_some_and(|split| tablet.folded_through >= split.begun)
+    tablet.is_delta_divided()
         && !tablet.files.keys().any(|&file| straddles(tablet, file))
         && catalog.jobs_of(tablet.id).next().is_none()
 }
@@ -338,6 +362,20 @@ mod tests {
             holding(1, 3600),
         ];
         assert_eq!(reasons(&orders(plan_stats, &[], 0.1)), [(3, Reason::Size), (2, Reason::Size), (5, Reason::Age)]);
+    }
+
+    #[test]
+    fn a_large_delta_folds_in_steps_unless_they_would_starve_a_checkpoint() {
+        let step = |delta_bytes, is_awaited, is_outrunning_steps| {
+            let chunk_rows = delta_bytes / 128;
+            let plan_stats = PlanStats { chunk_rows, is_awaited, is_outrunning_steps, ..holding(delta_bytes, 1) };
+            let order = orders(vec![plan_stats], &[], 0.1).remove(0);
+            (order.plan.scope, order.input_bytes / MIB)
+        };
+        let oldest = (FoldScope::Oldest { rows: 4 << 20 }, 512);
+        assert_eq!(step(512 * MIB, false, false), (FoldScope::All, 512));
+        assert_eq!([step(20_000 * MIB, false, true), step(20_000 * MIB, true, false)], [oldest; 2]);
+        assert_eq!(step(20_000 * MIB, true, true), (FoldScope::All, 20_000));
     }
 
     #[test]

@@ -67,6 +67,7 @@ mod tests {
             begun_at: UnixMillis::ZERO,
             steady_time: None,
             folds_delta: true,
+            scope: Default::default(),
             files: Vec::new(),
             schema: Schema::new(&[("c", ColumnType::Int); 1500], 1).into(),
             split_ranges: Vec::new(),

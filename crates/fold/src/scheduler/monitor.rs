@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use silt_core::catalog::{File, Tablet};
+use silt_core::catalog::{File, FoldScope, Tablet};
 use silt_core::{Error, Lsn, NodeName, UnixMillis};
 use silt_delta::TabletStats;
 use silt_log::Snapshot;
@@ -30,6 +30,8 @@ pub(super) struct TabletMonitor {
     /// Every write up to here is wholly in the store.
     pub clean_through: Option<Lsn>,
     last_fold: Instant,
+    /// How many rows its chunks had when its last fold began, if that was a step and has not failed.
+    rows_at_last_step: Option<u64>,
     last_compaction: Option<Instant>,
     rate: Rate,
     folds: Failures,
@@ -60,6 +62,7 @@ impl TabletMonitor {
             seen,
             clean_through: None,
             last_fold,
+            rows_at_last_step: None,
             last_compaction: None,
             rate,
             folds,
@@ -130,6 +133,7 @@ impl TabletMonitor {
     pub fn job_began(&mut self, order: &JobOrder, settings: &FoldSettings) -> Duration {
         if order.plan.folds_delta {
             self.last_fold = Instant::now();
+            self.rows_at_last_step = (order.plan.scope != FoldScope::All).then_some(self.stats.chunk_rows);
         } else {
             self.last_compaction = Some(Instant::now());
         }
@@ -138,8 +142,11 @@ impl TabletMonitor {
     }
 
     pub fn job_ended(&mut self, order: &JobOrder, begun: Lsn, outcome: Result<(), Error>) {
-        if outcome.is_ok() && order.reason == Reason::Checkpoint {
+        if outcome.is_ok() && order.reason == Reason::Checkpoint && order.plan.scope == FoldScope::All {
             self.clean_through = self.clean_through.max(Some(begun));
+        }
+        if outcome.is_err() && order.plan.folds_delta {
+            self.rows_at_last_step = None;
         }
         match outcome {
             Ok(()) => self.failures_by_runner.clear(),
@@ -193,6 +200,9 @@ impl TabletMonitor {
             has_delta: self.has_delta(),
             delta_bytes: stats.delta_bytes,
             live_bytes: (stats.chunk_bytes as f64 * live_fraction) as u64,
+            chunk_rows: stats.chunk_rows,
+            rows_before_split: stats.rows_before_split,
+            is_outrunning_steps: self.rows_at_last_step.is_some_and(|rows| stats.chunk_rows >= rows),
             waited: Duration::from_millis(stats.unfolded_since.map_or(0, |since| now.0.saturating_sub(since.0))),
             since_fold: self.last_fold.elapsed(),
             since_phase: since_phase(self.tablet.id, now, settings),

@@ -126,7 +126,13 @@ fn the_catalog_has_a_size() {
 fn a_snapshot_does_not_hold_a_schema_for_each_job_that_has_ended() {
     let state = &mut StateMachine::new(Epoch(1));
     assert_eq!(run(state, [create("t", MIB / 2, 64)]), "ok");
-    let plan = |&tablet| JobPlan { tablet, folds_delta: true, files: Vec::new(), runner: "runner".into() };
+    let plan = |&tablet| JobPlan {
+        tablet,
+        folds_delta: true,
+        scope: Default::default(),
+        files: Vec::new(),
+        runner: "runner".into(),
+    };
     let begun = state.propose(Maintenance::BeginJobs(state.catalog().tablets.keys().map(plan).collect())).0.unwrap();
     begun.jobs().for_each(|job| drop(state.propose(Maintenance::AbortJob { job: job.id })));
     assert!(silt_core::envelope::encoded_bytes(state) < MIB as u64);

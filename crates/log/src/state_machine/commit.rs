@@ -123,7 +123,7 @@ impl StateMachine {
         let mut last_folds = BTreeMap::new();
         move |read_set| match self.catalog.tables.get(&read_set.table) {
             Some(table) if read_set.kind == ReadSetKind::HintsFresh => {
-                let last_fold = || self.catalog.tablets_of(table).map(|tablet| tablet.folded_through).max();
+                let last_fold = || self.catalog.tablets_of(table).map(|tablet| tablet.last_fold()).max();
                 *last_folds.entry(table.id).or_insert_with(last_fold) > Some(read_set.since)
             }
             _ => true,

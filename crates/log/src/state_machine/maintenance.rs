@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use silt_core::catalog::{Catalog, Edit, Job, JobOutput, MemberState, Role, Tablet};
+use silt_core::catalog::{Catalog, Edit, FoldScope, Job, JobOutput, MemberState, Role, Tablet};
 use silt_core::names::is_temporary_schema;
 use silt_core::{Error, HashRange, JobId, Lsn, NodeName, Result, TabletId};
 
@@ -70,18 +70,20 @@ impl StateMachine {
     }
 
     fn job(&self, plan: JobPlan) -> Option<Job> {
-        let JobPlan { tablet: id, folds_delta, files, runner } = plan;
+        let JobPlan { tablet: id, folds_delta, scope, files, runner } = plan;
         let tablet = self.catalog.tablets.get(&id)?;
         let mut taken: BTreeSet<_> = self.catalog.jobs_of(id).flat_map(|job| &job.files).collect();
         let files_free = files.iter().all(|file| tablet.files.contains_key(file) && taken.insert(file));
         let delta_free = !folds_delta || !self.catalog.jobs_of(id).any(|job| job.folds_delta);
-        (files_free && delta_free).then(|| Job {
+        let has_scope = scope != FoldScope::BeforeSplit || tablet.split.is_some();
+        (files_free && delta_free && has_scope).then(|| Job {
             id: self.catalog.next.job,
             tablet: id,
             begun: self.lsn,
             begun_at: self.now,
             steady_time: self.steady.map(|clock| clock.now()),
             folds_delta,
+            scope,
             files,
             schema: self.catalog.tables[&tablet.table].schema.clone(),
             split_ranges: tablet.split_ranges().to_vec(),
@@ -131,8 +133,7 @@ impl StateMachine {
             }
             Maintenance::FinishSplit { tablet: id } => {
                 let tablet = tablet(catalog, id)?;
-                let folded = tablet.split.as_ref().is_some_and(|split| split.begun < tablet.folded_through);
-                require(folded, "the tablet has not folded since a split began")?;
+                require(tablet.is_delta_divided(), "the tablet has not folded since a split began")?;
                 require(
                     tablet.files.values().all(|file| in_one(tablet.split_ranges(), file.hashes)),
                     "a file straddles split ranges",

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use silt_core::catalog::{
-    Bitmap, Catalog, Checkpoint, Edit, File, Job, JobOutput, KeyIndex, Member, MemberState, Role, View,
+    Bitmap, Catalog, Checkpoint, Edit, File, FoldScope, Job, JobOutput, KeyIndex, Member, MemberState, Role, View,
 };
 use silt_core::change::{Action, Batch, BatchBuilder, Change};
 use silt_core::{
@@ -91,7 +91,11 @@ impl Script {
     }
 
     fn begin(&mut self, folds_delta: bool, files: &[FileId]) -> Option<Arc<Job>> {
-        let plan = JobPlan { tablet: TABLET, folds_delta, files: files.to_vec(), runner: "runner".into() };
+        self.begin_in(FoldScope::All, folds_delta, files)
+    }
+
+    fn begin_in(&mut self, scope: FoldScope, folds_delta: bool, files: &[FileId]) -> Option<Arc<Job>> {
+        let plan = JobPlan { tablet: TABLET, folds_delta, scope, files: files.to_vec(), runner: "runner".into() };
         let [Edit::BeginJob(job)] = &self.propose(Maintenance::BeginJobs(vec![plan])).unwrap()[..] else { return None };
         Some(job.clone())
     }
@@ -400,6 +404,26 @@ fn a_split_finishes_only_when_no_part_straddles_its_cells() {
     assert!(!finish(&mut script), "a job is open");
     script.propose(Maintenance::AbortJob { job: job.id }).unwrap();
     assert!(finish(&mut script));
+}
+
+#[test]
+fn a_step_outdates_hints_and_lets_a_split_finish_only_if_it_took_all_that_was_before() {
+    let mut script = Script::new();
+    let step = |script: &mut Script, scope| {
+        let job = script.begin_in(scope, true, &[]).unwrap();
+        assert!(script.announce(&job, &[], vec![]));
+        script.propose(Maintenance::Swap { job: job.id }).unwrap();
+        script.propose(Maintenance::FinishSplit { tablet: TABLET }).is_ok()
+    };
+    assert!(script.begin_in(FoldScope::BeforeSplit, true, &[]).is_none());
+    let since = script.state.lsn();
+    script.write("a");
+    script.propose(Maintenance::BeginSplit { tablet: TABLET, split_ranges: HashRange::ALL.divide(2) }).unwrap();
+    for (scope, ends_split) in [(FoldScope::Oldest { rows: 1 }, false), (FoldScope::BeforeSplit, true)] {
+        assert_eq!(step(&mut script, scope), ends_split);
+        assert_eq!(script.read_set(ReadSetKind::HintsFresh, since, Some("a")), "1 conflicting");
+        assert!(script.state.catalog().tablets.values().all(|tablet| tablet.folded_through == Lsn::ZERO));
+    }
 }
 
 #[test]
