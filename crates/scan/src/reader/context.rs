@@ -330,7 +330,7 @@ impl ReadContext {
             match self.decode(ids.clone(), Footer::whole_file).await {
                 Err(error) if error.kind == ErrorKind::Corrupt => {
                     for (block, _) in &ids {
-                        self.reader.0.cache.remove(&self.key(&block.part, CacheItem::Footer, 0));
+                        self.reader.0.cache.discard(&self.key(&block.part, CacheItem::Footer, 0));
                     }
                 }
                 outcome => return outcome,
@@ -437,7 +437,14 @@ impl ReadContext {
     }
 
     pub(super) fn key(&self, part: &Part, item: CacheItem, length: u32) -> PartCacheKey {
-        PartCacheKey { epoch: self.reader.0.epoch, part: part.id, item, length }
+        let stamp = if let PartOrigin::File { checksum, .. } = part.origin { checksum } else { 0 };
+        PartCacheKey { epoch: self.reader.0.epoch, part: part.id, stamp, item, length }
+    }
+
+    pub(super) fn bitmap_key(&self, part: &Part) -> Option<PartCacheKey> {
+        let bitmap = part.bitmap()?;
+        let object = xxhash_rust::xxh3::xxh3_64(bitmap.extent.object.as_str().as_bytes());
+        Some(self.key(part, CacheItem::Bitmap { object }, bitmap.dead))
     }
 
     pub(super) fn vector_key(&self, (block, column): &VectorId) -> PartCacheKey {

@@ -20,6 +20,9 @@ pub(super) type PartCache = silt_store::Cache<PartCacheKey, CacheEntry>;
 pub(super) struct PartCacheKey {
     pub epoch: Epoch,
     pub part: PartId,
+    /// Ties the key to a file's contents, and is zero for a chunk. A cluster that is put back to an earlier copy of its disks
+    /// and bucket gives out the same ids again, and a query node's disk may be newer than that copy.
+    pub stamp: u32,
     pub item: CacheItem,
     /// The number of rows in a vector, or the number of tombstones. It is zero for a footer or a directory.
     pub length: u32,
@@ -47,6 +50,18 @@ pub(super) enum CacheItem {
     OlderTombstones {
         published: u32,
     },
+    /// The tombstones of one published bitmap, by a hash of its object's name. They are kept only on the disk.
+    Bitmap {
+        object: u64,
+    },
+}
+
+impl PartCacheKey {
+    /// Whether its value may be used after a restart. Only what is in the store has a name that is safe for that.
+    pub fn lasts(&self) -> bool {
+        let grows = matches!(self.item, CacheItem::Tombstones | CacheItem::OlderTombstones { .. });
+        matches!(self.part, PartId::File(_)) && !grows
+    }
 }
 
 #[derive(Clone)]

@@ -66,7 +66,7 @@ use self::cached_parts::CachedParts;
 pub(crate) use self::context::VectorId;
 pub use self::context::{BlockId, ReadContext, ReadCounters};
 pub use self::entry::Footer;
-use self::entry::PartCache;
+use self::entry::{PartCache, PartCacheKey};
 use self::holders::FindHolder;
 use self::in_flight::InFlight;
 pub use self::in_flight::{FetchPermit, ReadPriority};
@@ -124,7 +124,7 @@ struct ReaderState {
 }
 
 impl TableReader {
-    /// Opens a reader whose disk cache is in `folder`, which is emptied first. The caller must also run
+    /// Opens a reader whose disk cache is in `folder`. The caller must also run
     /// [`Self::sweep`].
     pub async fn open(
         host: &Host,
@@ -134,9 +134,9 @@ impl TableReader {
         folder: &Path,
         size: CacheSettings,
     ) -> Self {
-        let cache = PartCache::open(folder, size).await;
         let copies = (size.copy_bytes > 0).then(|| ObjectCopies::open(&folder.join("copies"), size.copy_bytes));
         let copies = copies.and_then(|it| it.inspect_err(|error| tracing::warn!(%error, "keeping no copies")).ok());
+        let cache = PartCache::open(folder, size, PartCacheKey::lasts);
         let latest = log.watch();
         let epoch = latest.borrow().epoch;
         Self(Arc::new(ReaderState {

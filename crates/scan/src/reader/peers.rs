@@ -133,15 +133,18 @@ impl TableReader {
     /// one that is asking this node.
     async fn cached_entry(&self, key: &PartCacheKey) -> Option<CacheEntry> {
         match key.item {
-            CacheItem::Tombstones => {
-                let tombstones = self.0.prefixes.peek(key)?.into_tombstones().first(key.length)?;
-                tombstones.without_order().ok().map(CacheEntry::Tombstones)
-            }
-            CacheItem::OlderTombstones { .. } => None,
+            CacheItem::Tombstones => self.as_bitmap(key),
+            CacheItem::OlderTombstones { .. } | CacheItem::Bitmap { .. } => None,
             CacheItem::Footer | CacheItem::Vector { .. } | CacheItem::PageDirectory { .. } | CacheItem::Page { .. } => {
                 self.0.cache.get_without_fetching(key).await
             }
         }
+    }
+
+    /// These tombstones as a bitmap would give them, if they are in memory.
+    pub(super) fn as_bitmap(&self, key: &PartCacheKey) -> Option<CacheEntry> {
+        let tombstones = self.0.prefixes.peek(key)?.into_tombstones().first(key.length)?;
+        tombstones.without_order().ok().map(CacheEntry::Tombstones)
     }
 
     /// Asks each entry's first lender for it, then the second for those that are still missing, and so on.

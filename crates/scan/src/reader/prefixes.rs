@@ -215,6 +215,7 @@ mod tests {
             let key = PartCacheKey {
                 epoch: Epoch(1),
                 part,
+                stamp: 0,
                 item: CacheItem::Vector { block: 0, column: ColumnId(1) },
                 length,
             };
@@ -255,6 +256,7 @@ mod tests {
             let key = |id| PartCacheKey {
                 epoch: Epoch(1),
                 part,
+                stamp: 0,
                 item: CacheItem::Vector { block: 0, column: ColumnId(id) },
                 length,
             };
@@ -285,6 +287,7 @@ mod tests {
                 let key = PartCacheKey {
                     epoch: Epoch(1),
                     part,
+                    stamp: 0,
                     item: CacheItem::Vector { block: 0, column: ColumnId(1) },
                     length,
                 };

@@ -52,7 +52,15 @@ impl ReadContext {
 
     /// Whether reading the part's tombstones would take a request to the store, because none of them are cached.
     pub(crate) fn lacks_bitmap(&self, part: &Part) -> bool {
-        part.bitmap().is_some() && self.reader.0.prefixes.peek(&self.key(part, CacheItem::Tombstones, 0)).is_none()
+        let Some(key) = self.bitmap_key(part) else { return false };
+        self.reader.0.prefixes.peek(&self.key(part, CacheItem::Tombstones, 0)).is_none()
+            && !self.reader.0.cache.contains(&key)
+    }
+
+    /// Saves the tombstones of the part's bitmap for the next process. A node that follows the delta never reads the bitmap.
+    pub(crate) fn save_bitmap(&self, part: &Part) {
+        let Some(key) = self.bitmap_key(part) else { return };
+        self.reader.0.cache.save(key, || self.reader.as_bitmap(&self.key(part, CacheItem::Tombstones, key.length)));
     }
 
     /// Reads those of these vectors of files that are not cached from the store.

@@ -76,6 +76,7 @@ mod tests {
             let key = PartCacheKey {
                 epoch: Epoch(1),
                 part,
+                stamp: 0,
                 item: CacheItem::Vector { block, column: ColumnId(1) },
                 length: block,
             };

@@ -154,7 +154,10 @@ impl ReadContext {
 
     /// Reads the tombstones in the part's delete bitmap, if it has one.
     async fn published_tombstones(&self, part: &Part) -> Result<TombstonePrefix> {
-        let Some(bitmap) = part.bitmap() else { return Ok(TombstonePrefix::none()) };
+        let Some((bitmap, key)) = part.bitmap().zip(self.bitmap_key(part)) else { return Ok(TombstonePrefix::none()) };
+        if let Some(saved) = self.reader.0.cache.get_without_fetching(&key).await {
+            return Ok(saved.into_tombstones());
+        }
         let read = async {
             let bytes = self.read_store(std::slice::from_ref(&bitmap.extent)).await?.remove(0);
             let tombstones =

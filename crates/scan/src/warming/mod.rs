@@ -206,6 +206,7 @@ impl Loader {
         for batch in own.chunks(PARTS_PER_CALL) {
             let parts = batch.iter().map(|(part, ..)| part).filter(|part| has_room || !context.lacks_bitmap(part));
             unless_corrupt(context.tombstones(&parts.cloned().collect_vec()).await)?;
+            batch.iter().for_each(|(part, ..)| context.save_bitmap(part));
 
             let chunks = batch.iter().filter(|(part, ..)| has_room && matches!(part.id, PartId::Chunk(_)));
             let chunks = chunks.collect_vec();

@@ -15,6 +15,11 @@ fn objects(cluster: &Cluster, kind: &str) -> Vec<PathBuf> {
     Vec::from_iter(files_in(&cluster.dir.join("store")).into_iter().filter(|it| it.extension() == Some(kind.as_ref())))
 }
 
+/// A node that has a sound copy of an object on its disk never meets the damage.
+fn empty_the_caches(cluster: &Cluster) {
+    ["query-1", "query-2"].iter().for_each(|name| cluster.wipe(name));
+}
+
 async fn is_delta_empty(client: &Client) -> bool {
     rows_with_retry(client, "SELECT delta_bytes FROM silt.tables WHERE name = 't'").await == ["0"]
 }
@@ -56,6 +61,7 @@ async fn a_bad_file_or_bitmap_fails_queries_and_is_never_rewritten_as_good() {
     for (kind, damage) in ["parquet", "bitmaps"].into_iter().flat_map(|kind| DAMAGES.map(|damage| (kind, damage))) {
         cluster.kill("query-1").await;
         cluster.kill("query-2").await;
+        empty_the_caches(&cluster);
         let sound = OldCopy::of(&cluster.dir.join("store"));
         objects(&cluster, kind).iter().for_each(|object| damage.apply(object));
         cluster.up().await;
@@ -72,6 +78,7 @@ async fn a_bad_file_or_bitmap_fails_queries_and_is_never_rewritten_as_good() {
     // The query nodes warmed their caches from the sound bitmap as they started, and would never read the bad one.
     cluster.kill("query-1").await;
     cluster.kill("query-2").await;
+    empty_the_caches(&cluster);
     cluster.up().await;
     let client = cluster.client(0).await;
     assert_eq!(error_code(&client, SUMMARY).await, "XX001");
@@ -91,6 +98,7 @@ async fn a_bad_file_or_bitmap_fails_queries_and_is_never_rewritten_as_good() {
             .count()
     };
     cluster.down().await;
+    empty_the_caches(&cluster);
     let sound = OldCopy::of(&cluster.dir.join("store"));
     let failed_before = failed_jobs();
     objects(&cluster, "parquet").iter().for_each(|object| Damage::Flipped.apply(object));

@@ -81,6 +81,27 @@ async fn a_fleet_that_is_replaced_loads_the_newest_rows_and_little_else() {
 }
 
 #[tokio::test]
+async fn a_killed_node_is_warm_again_from_its_own_disk() {
+    let (cluster, client) = with_events(&["--query-nodes=1", "--set=fold.small_tablet_bytes=0"]).await;
+    rows(&client, "ALTER SYSTEM SET folding = off").await;
+    rows(&client, "DELETE FROM events WHERE id IN (5, 6, 7, 2000000)").await;
+    rows(&client, "CHECKPOINT").await;
+    make_hot(&cluster, &client, &report_since(0)).await;
+    let report = format!("{} ORDER BY name", report_since(0));
+    let expected = rows(&client, &report).await;
+    // Only a restart shows whether everything has been saved yet.
+    eventually("a restart that reads no rows from the store", async || {
+        tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+        cluster.kill("query-1").await;
+        cluster.up().await;
+        assert_eq!(rows(&cluster.client(0).await, &report).await, expected);
+        (cluster.metric("query-1", "silt_scan_store_bytes_total").await == 0.0).then_some(())
+    })
+    .await;
+    assert!(cluster.metric("query-1", "silt_cache_disk_read_bytes_total").await > 1e6);
+}
+
+#[tokio::test]
 async fn nodes_that_join_together_fetch_only_their_shares_and_can_do_without_the_store() {
     let (cluster, client) = with_events(&["--query-nodes=2"]).await;
     rows(&client, "ALTER SYSTEM SET folding = off").await;

@@ -18,13 +18,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use foyer::Spawner;
 use futures::{Stream, TryStreamExt};
 use metrics::{counter, gauge};
 use parking_lot::Mutex;
 use silt_core::{Error, Extent, ObjectName, Result};
 use silt_host::disk::{DiskFile, spare_bytes};
 use tokio::sync::Semaphore;
+
+use super::threads::DiskThreads;
 
 /// There are as many threads again for writes, so a read never queues behind one.
 const READ_THREADS: usize = 4;
@@ -34,7 +35,7 @@ pub struct ObjectCopies {
     max_bytes: u64,
     copies: Mutex<BTreeMap<ObjectName, Arc<CopyFile>>>,
     next_serial: AtomicU64,
-    threads: Spawner,
+    threads: Arc<DiskThreads>,
     reads: Arc<Semaphore>,
     writes: Arc<Semaphore>,
 }
@@ -43,7 +44,7 @@ pub struct ObjectCopies {
 struct CopyFile {
     path: PathBuf,
     size_bytes: u64,
-    threads: Spawner,
+    threads: Arc<DiskThreads>,
 }
 
 impl ObjectCopies {
@@ -52,13 +53,12 @@ impl ObjectCopies {
         if folder.exists() {
             fs::remove_dir_all(folder)?;
         }
-        let mut runtime = tokio::runtime::Builder::new_current_thread();
         Ok(Self {
             folder: folder.to_owned(),
             max_bytes,
             copies: Mutex::default(),
             next_serial: AtomicU64::new(0),
-            threads: runtime.max_blocking_threads(2 * READ_THREADS).thread_name("disk-cache").build()?.into(),
+            threads: Arc::new(DiskThreads::new(2 * READ_THREADS)?),
             reads: Arc::new(Semaphore::new(READ_THREADS)),
             writes: Arc::new(Semaphore::new(READ_THREADS)),
         })

@@ -1,17 +1,23 @@
 //! A bounded cache of immutable values: decoded in memory, and encoded on disk once memory has no room for them.
 //!
-//! A key always means the same value (I7), so nothing is ever invalidated, and anything may be forgotten.
+//! A key always means the same value (I7), so nothing is ever invalidated, and anything may be forgotten. Some keys
+//! also *last*: they mean that value to any later process too. Their values are [saved](saving) to the disk.
 //!
 //! Concurrent misses share one load, which is a [`Flight`]. So a query that is cancelled or stalled cannot hold up
 //! another.
 
 mod copies;
+mod directory;
+mod saving;
+mod segment;
 mod spill;
+mod threads;
 
 use std::collections::HashMap;
 use std::hash::Hash;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
@@ -25,6 +31,7 @@ use silt_host::memory::ElasticCache;
 use silt_host::{Flight, WeakFlight};
 
 pub use self::copies::ObjectCopies;
+use self::directory::WriteCause;
 use self::spill::Spill;
 
 /// A value larger than its shard is not kept, so a small cache has few shards.
@@ -71,8 +78,9 @@ silt_core::settings! {
 pub struct Cache<K: CacheKey, V: Cached>(Arc<Tiers<K, V>>);
 
 struct Tiers<K: CacheKey, V: Cached> {
-    memory: quick_cache::sync::Cache<K, V, ValueWeighter, DefaultHashBuilder, ToDisk<V>>,
-    disk: Option<Spill<V>>,
+    memory: quick_cache::sync::Cache<K, V, ValueWeighter, DefaultHashBuilder, ToDisk<K, V>>,
+    disk: Option<Arc<Spill<K, V>>>,
+    may_have_unsaved: AtomicBool,
     loading: Mutex<HashMap<K, Loading<K, V>>>,
 }
 
@@ -87,20 +95,27 @@ struct Loading<K, V> {
 }
 
 impl<K: CacheKey, V: Cached> Cache<K, V> {
-    /// Empties `folder`, and keeps it for itself. If the disk cannot be used, it does without.
-    pub async fn open(folder: &Path, settings: CacheSettings) -> Self {
-        let disk = Spill::open(folder, settings.disk_bytes, settings.disk_buffer_bytes).await.unwrap_or_else(|error| {
+    /// Keeps `folder` for itself, and removes all that is there but the values of keys that last. If the disk cannot be
+    /// used, it does without. It blocks.
+    pub fn open(folder: &Path, settings: CacheSettings, lasts: fn(&K) -> bool) -> Self {
+        let disk = Spill::open(folder, settings, lasts).unwrap_or_else(|error| {
             tracing::warn!(%error, folder = %folder.display(), "caching in memory only");
             None
         });
-        Self::new(settings.memory_bytes, disk)
+        let cache = Self::new(settings.memory_bytes, disk);
+        if cache.0.disk.is_some()
+            && let Err(error) = saving::start(Arc::downgrade(&cache.0))
+        {
+            tracing::warn!(%error, "the cache will not be saved");
+        }
+        cache
     }
 
     pub fn in_memory(memory_bytes: u64) -> Self {
         Self::new(memory_bytes, None)
     }
 
-    fn new(memory_bytes: u64, disk: Option<Spill<V>>) -> Self {
+    fn new(memory_bytes: u64, disk: Option<Arc<Spill<K, V>>>) -> Self {
         let options = OptionsBuilder::new()
             .weight_capacity(memory_bytes)
             .estimated_items_capacity((memory_bytes / TYPICAL_VALUE_BYTES).clamp(64, 1 << 20) as usize)
@@ -109,7 +124,7 @@ impl<K: CacheKey, V: Cached> Cache<K, V> {
             .expect("both capacities are given");
         let memory =
             quick_cache::sync::Cache::with_options(options, ValueWeighter, <_>::default(), ToDisk(disk.clone()));
-        Self(Arc::new(Tiers { memory, disk, loading: Mutex::default() }))
+        Self(Arc::new(Tiers { memory, disk, may_have_unsaved: AtomicBool::new(false), loading: Mutex::default() }))
     }
 
     /// Looks only in memory, and never waits.
@@ -136,7 +151,16 @@ impl<K: CacheKey, V: Cached> Cache<K, V> {
     }
 
     pub fn insert(&self, key: K, value: V) {
-        self.0.memory.insert(key, value);
+        self.0.insert(key, value);
+    }
+
+    /// Puts a value on the disk alone, for a later process, unless it is there already.
+    pub fn save(&self, key: K, value: impl FnOnce() -> Option<V>) {
+        if let Some(disk) = self.0.disk.as_ref().filter(|disk| !disk.may_hold(&key))
+            && let Some(value) = value()
+        {
+            disk.enqueue(key, value, WriteCause::Copied);
+        }
     }
 
     /// As [`Self::insert`], for a value that came from the store or a peer other than through [`Self::get_or_fetch`].
@@ -159,6 +183,12 @@ impl<K: CacheKey, V: Cached> Cache<K, V> {
     /// Frees the memory of a value that nobody will ask for again.
     pub fn remove(&self, key: &K) {
         self.0.memory.remove(key);
+    }
+
+    /// Forgets a value that has turned out to be damaged, on the disk too.
+    pub fn discard(&self, key: &K) {
+        self.remove(key);
+        self.0.disk.iter().for_each(|disk| disk.forget(key));
     }
 
     /// As [`Self::remove`], for every key that is not to be kept. It visits them all.
@@ -237,6 +267,14 @@ impl<K: CacheKey, V: Cached> Cache<K, V> {
     }
 }
 
+impl<K: CacheKey, V: Cached> Tiers<K, V> {
+    fn insert(&self, key: K, value: V) {
+        let lasts = self.disk.as_ref().is_some_and(|disk| (disk.lasts)(&key));
+        self.memory.insert(key, value);
+        self.may_have_unsaved.fetch_or(lasts, Relaxed);
+    }
+}
+
 fn count_fetched(value: &impl Cached) {
     counter!("silt_cache_loaded_bytes_total").increment(value.weight_bytes() as u64);
 }
@@ -290,7 +328,7 @@ impl<K: CacheKey, V: Cached> ClaimedKeys<K, V> {
         let mut fetched = fetched.into_iter();
         let values: Arc<[V]> = on_disk.into_iter().filter_map(|value| value.or_else(|| fetched.next())).collect();
         for (key, value) in self.keys.iter().zip(values.iter()) {
-            self.tiers.memory.insert(key.clone(), value.clone());
+            self.tiers.insert(key.clone(), value.clone());
         }
         gauge!("silt_cache_memory_bytes").set(self.tiers.memory.weight() as f64);
         Ok(values)
@@ -320,9 +358,9 @@ impl<K, V: Cached> Weighter<K, V> for ValueWeighter {
 
 /// Hands evicted values to the disk, once their shard is unlocked.
 #[derive(Clone)]
-struct ToDisk<V: Cached>(Option<Spill<V>>);
+struct ToDisk<K, V>(Option<Arc<Spill<K, V>>>);
 
-impl<K: CacheKey, V: Cached> Lifecycle<K, V> for ToDisk<V> {
+impl<K: CacheKey, V: Cached> Lifecycle<K, V> for ToDisk<K, V> {
     type RequestState = Vec<(K, V)>;
 
     fn begin_request(&self) -> Self::RequestState {
@@ -335,7 +373,7 @@ impl<K: CacheKey, V: Cached> Lifecycle<K, V> for ToDisk<V> {
 
     fn end_request(&self, evicted: Self::RequestState) {
         if let Some(disk) = &self.0 {
-            evicted.into_iter().for_each(|(key, value)| disk.write(&key, value));
+            evicted.into_iter().for_each(|(key, value)| disk.enqueue(key, value, WriteCause::Evicted));
         }
     }
 }

@@ -1,168 +1,204 @@
-//! The cache's disk tier, on foyer, which checksums each entry and compares its whole key.
+//! The cache's disk tier: a log of [segments](super::segment), which outlives the process.
 //!
-//! Nothing here can fail a query: a write that the disk cannot keep up with is dropped, and a bad read is a miss.
+//! Nothing here can fail a query: a write that the disk refuses or cannot keep up with is dropped, and a bad read is a miss.
 //! So is a read that takes seconds, and the disk then goes unused until that read has returned. Nothing is written that
 //! would take the disk's [headroom](silt_host::disk).
 //!
-//! It starts empty, so what an earlier process left in the folder never matters.
+//! A key is stored with the build's versions, so no other release finds its value. One that does not *last* is also stored
+//! with a random number, so no other process does.
 #![allow(
     clippy::disallowed_methods,
     clippy::disallowed_types,
     reason = "this is the real disk; a simulation caches in memory"
 )]
 
-use std::io::{Read, Write};
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::hash::{BuildHasher, RandomState};
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Weak, mpsc};
 use std::time::Duration;
 
-use foyer::{
-    BlockEngineConfig, Code, DeviceBuilder, FsDeviceBuilder, HybridCache, HybridCacheBuilder, Load, RecoverMode,
-    Spawner,
-};
-use serde::Serialize;
-use silt_core::{Error, Result};
-use silt_host::ByteBudget;
-use silt_host::disk::check_headroom;
-use tokio::time::{sleep, timeout};
+use metrics::counter;
+use parking_lot::Mutex;
+use silt_core::Result;
+use silt_core::version::{DATA_VERSION, PROTOCOL_VERSION};
+use silt_host::{ByteBudget, Reservation};
+use tokio::time::timeout;
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::Cached;
+use super::directory::{Directory, WriteCause};
+use super::segment::{self, OpenSegment, SegmentFolder};
+use super::threads::DiskThreads;
+use super::{CacheKey, CacheSettings, Cached};
 
-/// The disk is reclaimed a segment at a time. Each is an open file, and bounds the size of a value.
+/// The disk is reclaimed a segment at a time. A segment also bounds the size of a value.
 const FEWEST_SEGMENTS: u64 = 8;
 const SMALLEST_SEGMENT_BYTES: u64 = 64 << 10;
 const LARGEST_SEGMENT_BYTES: u64 = 64 << 20;
+/// A higher sequence number is damage.
+const HIGHEST_SEQUENCE: u64 = 1 << 40;
 /// It is long, because a node that is only busy must not turn to the store as well.
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
-const HEADROOM_INTERVAL: Duration = Duration::from_millis(100);
-const DISK_THREADS: usize = 4;
+const READING_THREADS: usize = 4;
 
-#[derive(Clone)]
-pub(crate) struct Spill<V: Cached> {
-    cache: HybridCache<Vec<u8>, Encoded<V>>,
+pub(super) struct Spill<K, V> {
+    pub lasts: fn(&K) -> bool,
+    process: u64,
+    segments: SegmentFolder,
+    directory: Mutex<Directory>,
+    /// It is locked for the whole of a write.
+    open: Mutex<Option<OpenSegment>>,
+    /// The values that wait to be written, by their stored keys.
+    waiting: Mutex<HashMap<Vec<u8>, V>>,
+    waiting_bytes: ByteBudget,
+    queue: mpsc::Sender<(K, V, WriteCause, Reservation)>,
+    readers: DiskThreads,
     /// Counts the reads that have timed out, and have still not returned.
     late_reads: ByteBudget,
-    has_headroom: Arc<AtomicBool>,
 }
 
-impl<V: Cached> Spill<V> {
-    /// `None` if the space is too small to be of use. Values that wait to be written take up to `buffer_bytes`.
-    pub async fn open(folder: &Path, size_bytes: u64, buffer_bytes: u64) -> Result<Option<Self>> {
-        if folder.exists() {
-            std::fs::remove_dir_all(folder).or_else(|_| std::fs::remove_file(folder))?;
-        }
-        if size_bytes < FEWEST_SEGMENTS * SMALLEST_SEGMENT_BYTES {
+impl<K: CacheKey, V: Cached> Spill<K, V> {
+    /// `None` if the space is too small to be of use. It blocks.
+    pub fn open(folder: &Path, settings: CacheSettings, lasts: fn(&K) -> bool) -> Result<Option<Arc<Self>>> {
+        let segment_bytes = LARGEST_SEGMENT_BYTES.min(settings.disk_bytes / FEWEST_SEGMENTS);
+        let count = if segment_bytes < SMALLEST_SEGMENT_BYTES { 0 } else { settings.disk_bytes / segment_bytes };
+        let segments = SegmentFolder { folder: folder.to_owned(), count: count.min(1 << 20) as u32, segment_bytes };
+        segments.remove_strays()?;
+        if count == 0 {
             return Ok(None);
         }
         std::fs::create_dir_all(folder)?;
-        let segment_bytes = LARGEST_SEGMENT_BYTES.min(1 << (size_bytes / FEWEST_SEGMENTS).ilog2()) as usize;
-        let device =
-            FsDeviceBuilder::new(folder).with_capacity(size_bytes as usize).build().map_err(Error::internal)?;
-        // foyer fills one buffer while it writes another, and has a queue of twice that size before them.
-        let one_buffer_bytes = segment_bytes.min(1 << (buffer_bytes / 4).max(SMALLEST_SEGMENT_BYTES).ilog2());
-        let engine = BlockEngineConfig::new(device)
-            .with_block_size(segment_bytes)
-            .with_buffer_pool_size(one_buffer_bytes)
-            .with_submit_queue_size_threshold(2 * one_buffer_bytes);
-        // Its own memory tier goes unused.
-        // Flushing and recovery are off. They would spare a restarted node a cold start, which was not measured, but
-        // would keep only what memory had thrown out, and trust a folder that may be old. Turn them on only if that
-        // folder can be checked. See journal/cache.md.
-        let builder = HybridCacheBuilder::new().with_flush_on_close(false).memory(1).with_shards(1).storage();
-        let builder = builder.with_engine_config(engine).with_recover_mode(RecoverMode::None);
-        let threads = own_threads()?;
-        let has_headroom = Arc::new(AtomicBool::new(true));
-        threads.spawn(watch_headroom(std::fs::File::open(folder)?, Arc::downgrade(&has_headroom)));
-        let cache = builder.with_spawner(threads).build().await.map_err(Error::internal)?;
-        Ok(Some(Self { cache, late_reads: ByteBudget::default(), has_headroom }))
+        let mut directory = Directory::new(segments.count);
+        for segment in 0..segments.count {
+            if let Some((sequence @ ..HIGHEST_SEQUENCE, listed)) = segments.read_list(segment) {
+                directory.recover(segment, sequence, listed);
+            }
+        }
+        let (queue, queued) = mpsc::channel();
+        let spill = Arc::new(Self {
+            lasts,
+            process: RandomState::new().hash_one(()),
+            segments,
+            directory: Mutex::new(directory),
+            open: Mutex::default(),
+            waiting: Mutex::default(),
+            waiting_bytes: ByteBudget::new(settings.disk_buffer_bytes),
+            queue,
+            readers: DiskThreads::new(READING_THREADS)?,
+            late_reads: ByteBudget::default(),
+        });
+        let weak = Arc::downgrade(&spill);
+        std::thread::Builder::new().name("disk-cache".into()).spawn(move || Self::write_queued(&weak, queued))?;
+        Ok(Some(spill))
     }
 
-    pub fn may_hold(&self, key: &impl Serialize) -> bool {
-        self.cache.storage().may_contains(&encode_key(key))
+    pub fn capacity_bytes(&self) -> u64 {
+        u64::from(self.segments.count) * self.segments.segment_bytes
+    }
+
+    pub fn may_hold(&self, key: &K) -> bool {
+        let key = self.stored_key(key);
+        let is_waiting = self.waiting.lock().contains_key(&key);
+        is_waiting || self.directory.lock().peek(xxh3_64(&key)).is_some()
+    }
+
+    /// How much of the disk the key's value takes, if it has been written.
+    pub fn room_bytes(&self, key: &K) -> Option<u64> {
+        let hash = xxh3_64(&self.stored_key(key));
+        self.directory.lock().peek(hash).map(|place| segment::room_bytes(place.length as usize))
+    }
+
+    pub fn forget(&self, key: &K) {
+        let (hash, mut directory) = (xxh3_64(&self.stored_key(key)), self.directory.lock());
+        if let Some(place) = directory.peek(hash) {
+            directory.remove(hash, place.segment);
+        }
+    }
+
+    /// Only queues the value, for another thread to write.
+    pub fn enqueue(&self, key: K, value: V, cause: WriteCause) {
+        let stored_key = self.stored_key(&key);
+        let is_written = self.directory.lock().touch(xxh3_64(&stored_key)).is_some();
+        let room = self.waiting_bytes.reserve(0);
+        if is_written || self.is_hung() || !room.try_grow(segment::room_bytes(value.weight_bytes())) {
+            return;
+        }
+        if let Entry::Vacant(entry) = self.waiting.lock().entry(stored_key) {
+            entry.insert(value.clone());
+            self.queue.send((key, value, cause, room)).ok();
+        }
+    }
+
+    fn write_queued(this: &Weak<Self>, queued: mpsc::Receiver<(K, V, WriteCause, Reservation)>) {
+        for (key, value, cause, _room) in queued {
+            let Some(this) = this.upgrade() else { return };
+            this.write(&key, &value, cause);
+            this.waiting.lock().remove(&this.stored_key(&key));
+        }
+    }
+
+    /// Returns how much of the disk the value took, or `None` if the disk takes nothing just now. It blocks.
+    pub fn write(&self, key: &K, value: &V, cause: WriteCause) -> Option<u64> {
+        if self.is_hung() {
+            return None;
+        }
+        let stored_key = self.stored_key(key);
+        let hash = xxh3_64(&stored_key);
+        let record = segment::encode_record(&stored_key, value.weight_bytes(), |out| value.encode(out));
+        if !self.segments.can_hold(&record) {
+            return Some(0);
+        }
+        let count_failure = |_: &std::io::Error| counter!("silt_cache_disk_failed_writes_total").increment(1);
+        let mut open = self.open.lock();
+        if !open.as_ref().is_some_and(|open| open.has_room_for(&record)) {
+            let (segment, sequence) = self.directory.lock().reclaim(cause)?;
+            *open = self.segments.begin(segment, sequence).inspect_err(count_failure).ok();
+        }
+        let listed_under = (self.lasts)(key).then_some(hash);
+        let place = open.as_mut()?.append(&record, listed_under).inspect_err(count_failure).ok()?;
+        let mut directory = self.directory.lock();
+        directory.insert(hash, place);
+        if cause == WriteCause::Evicted {
+            directory.touch(hash);
+        }
+        counter!("silt_cache_disk_written_bytes_total").increment(record.len() as u64);
+        Some(segment::room_bytes(record.len()))
+    }
+
+    pub async fn read(self: &Arc<Self>, key: &K) -> Option<V> {
+        let key = self.stored_key(key);
+        if let Some(value) = self.waiting.lock().get(&key) {
+            return Some(value.clone());
+        }
+        let hash = xxh3_64(&key);
+        let place = self.directory.lock().touch(hash).filter(|_| !self.is_hung())?;
+        let this = self.clone();
+        let mut reading = self.readers.spawn_blocking(move || this.segments.read_record(place).ok());
+        let Ok(record) = timeout(READ_TIMEOUT, &mut reading).await else {
+            if !self.is_hung() {
+                tracing::warn!("doing without the disk cache until its disk answers");
+            }
+            let late = self.late_reads.reserve(1);
+            tokio::spawn(async move { drop((reading.await, late)) });
+            return None;
+        };
+        counter!("silt_cache_disk_read_bytes_total").increment(place.length.into());
+        let value = record.ok()?.and_then(|record| V::decode(segment::value_of(&record, &key)?).ok());
+        if value.is_none() {
+            counter!("silt_cache_disk_bad_reads_total").increment(1);
+            self.directory.lock().remove(hash, place.segment);
+        }
+        value
     }
 
     fn is_hung(&self) -> bool {
         self.late_reads.used_bytes() > 0
     }
 
-    /// Only queues the value; it is encoded later, on another task.
-    pub fn write(&self, key: &impl Serialize, value: V) {
-        if self.has_headroom.load(Relaxed) && !self.is_hung() && !self.may_hold(key) {
-            self.cache.storage_writer(encode_key(key)).insert(Encoded(value));
-        }
-    }
-
-    pub async fn read(&self, key: &impl Serialize) -> Option<V> {
-        if self.is_hung() {
-            return None;
-        }
-        let mut load = Box::pin(self.clone().load(encode_key(key)));
-        if let Ok(value) = timeout(READ_TIMEOUT, &mut load).await {
-            return value;
-        }
-        if !self.is_hung() {
-            tracing::warn!("doing without the disk cache until its disk answers");
-        }
-        let late = self.late_reads.reserve(1);
-        self.cache.storage().spawner().spawn(async move {
-            load.await;
-            drop(late);
-        });
-        None
-    }
-
-    async fn load(self, key: Vec<u8>) -> Option<V> {
-        match self.cache.storage().load(&key).await {
-            Ok(Load::Entry { value, .. }) => Some(value.0),
-            Ok(Load::Piece { piece, .. }) => Some(piece.value().0.clone()),
-            Ok(Load::Miss | Load::Throttled) => None,
-            Err(error) => {
-                tracing::warn!(%error, "dropping an entry of the disk cache");
-                self.cache.storage().delete(&key);
-                None
-            }
-        }
-    }
-}
-
-/// A hung disk takes every thread that calls it, and the rest of the node needs its own.
-fn own_threads() -> Result<Spawner> {
-    let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    runtime.worker_threads(2).max_blocking_threads(DISK_THREADS).thread_name("disk-cache").enable_time();
-    Ok(runtime.build()?.into())
-}
-
-/// Values are evicted on threads that must not call the disk, so it is asked here.
-async fn watch_headroom(folder: std::fs::File, has_headroom: Weak<AtomicBool>) {
-    while let Some(has_headroom) = has_headroom.upgrade() {
-        has_headroom.store(tokio::task::block_in_place(|| check_headroom(&folder, 0).is_ok()), Relaxed);
-        sleep(HEADROOM_INTERVAL).await;
-    }
-}
-
-fn encode_key(key: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(key).expect("writing to memory cannot fail")
-}
-
-struct Encoded<V>(V);
-
-impl<V: Cached> Code for Encoded<V> {
-    fn encode(&self, writer: &mut impl Write) -> foyer::Result<()> {
-        let mut bytes = Vec::with_capacity(self.0.weight_bytes());
-        self.0.encode(&mut bytes);
-        metrics::counter!("silt_cache_disk_written_bytes_total").increment(bytes.len() as u64);
-        writer.write_all(&bytes).map_err(foyer::Error::io_error)
-    }
-
-    fn decode(reader: &mut impl Read) -> foyer::Result<Self> {
-        let mut bytes = Vec::new();
-        reader.read_to_end(&mut bytes).map_err(foyer::Error::io_error)?;
-        metrics::counter!("silt_cache_disk_read_bytes_total").increment(bytes.len() as u64);
-        V::decode(&bytes).map(Self).map_err(|error| foyer::Error::new(foyer::ErrorKind::Parse, error.message))
-    }
-
-    fn estimated_size(&self) -> usize {
-        self.0.weight_bytes()
+    fn stored_key(&self, key: &K) -> Vec<u8> {
+        let process = (!(self.lasts)(key)).then_some(self.process);
+        postcard::to_extend(&(DATA_VERSION, PROTOCOL_VERSION, process, key), Vec::with_capacity(64))
+            .expect("writing to memory cannot fail")
     }
 }

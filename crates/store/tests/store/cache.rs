@@ -12,6 +12,7 @@ use silt_store::{Cache, CacheSettings, Cached};
 use tokio::time::sleep;
 
 const VALUE_BYTES: usize = 20_000;
+const LASTING: std::ops::Range<u32> = 1000..1200;
 
 #[derive(Clone, PartialEq)]
 struct Value(Arc<[u8]>);
@@ -45,8 +46,10 @@ impl Reader {
         Self { cache, fetches: Arc::default() }
     }
 
-    async fn open(folder: &Path, memory_bytes: u64, disk_bytes: u64) -> Self {
-        Self::of(Cache::open(folder, CacheSettings { memory_bytes, disk_bytes, ..CacheSettings::default() }).await)
+    fn open(folder: &Path, memory_bytes: u64, disk_bytes: u64) -> Self {
+        Self::of(Cache::open(folder, CacheSettings { memory_bytes, disk_bytes, ..CacheSettings::default() }, |key| {
+            LASTING.contains(key)
+        }))
     }
 
     async fn read(&self, keys: &[u32]) {
@@ -140,7 +143,7 @@ fn no_caller_hangs_under_any_interleaving() {
 async fn any_size_works_and_is_kept_to() {
     for (memory_bytes, disk_bytes) in [(0, 0), (1000, 1000), (0, 1 << 20), (1 << 20, 0), (1 << 20, 2_000_000)] {
         let folder = tempfile::tempdir().unwrap();
-        let reader = Reader::open(folder.path(), memory_bytes, disk_bytes).await;
+        let reader = Reader::open(folder.path(), memory_bytes, disk_bytes);
         reader.misses(0..300).await;
         assert!(reader.misses(0..300).await > 100);
         assert!(reader.cache.memory_bytes() <= memory_bytes);
@@ -151,7 +154,7 @@ async fn any_size_works_and_is_kept_to() {
 #[tokio::test]
 async fn the_disk_holds_what_memory_cannot_and_damage_is_only_a_miss() {
     let folder = tempfile::tempdir().unwrap();
-    let reader = Reader::open(folder.path(), 200_000, 16 << 20).await;
+    let reader = Reader::open(folder.path(), 200_000, 16 << 20);
     // The first stride hits values; the second, headers too.
     for stride in [9973, 7] {
         reader.fill(0..100).await;
@@ -165,10 +168,58 @@ async fn the_disk_holds_what_memory_cannot_and_damage_is_only_a_miss() {
 }
 
 #[tokio::test]
-async fn nothing_that_was_in_the_folder_is_believed() {
+async fn a_key_that_does_not_last_finds_nothing_that_was_in_the_folder() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("cache");
     std::fs::write(&path, "not even a folder").unwrap();
-    Reader::open(&path, 0, 16 << 20).await.fill(0..20).await;
-    assert_eq!(Reader::open(&path, 0, 16 << 20).await.misses(0..20).await, 20);
+    Reader::open(&path, 0, 16 << 20).fill(0..20).await;
+    assert_eq!(Reader::open(&path, 0, 16 << 20).misses(0..20).await, 20);
+}
+
+/// Leaves the folder as a killed process would that had every lasting value in memory, and evicted none.
+async fn save_lasting(folder: &Path) {
+    let reader = Reader::open(folder, 64 << 20, 16 << 20);
+    reader.misses(LASTING).await;
+    for _ in 0..600 {
+        let next = Reader::open(folder, 0, 16 << 20);
+        if LASTING.into_iter().all(|key| next.cache.contains(&key)) {
+            return;
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+    panic!("what is in memory never reached the disk");
+}
+
+#[tokio::test]
+async fn what_was_in_memory_outlives_the_process_and_a_smaller_disk_is_kept_to() {
+    let folder = tempfile::tempdir().unwrap();
+    save_lasting(folder.path()).await;
+    assert_eq!(Reader::open(folder.path(), 64 << 20, 32 << 20).misses(LASTING).await, 0);
+    assert!(Reader::open(folder.path(), 64 << 20, 1 << 20).misses(LASTING).await > 0);
+    assert!(files(folder.path()).map(|file| file.metadata().unwrap().len()).sum::<u64>() <= 1 << 20);
+}
+
+#[tokio::test]
+async fn files_that_were_damaged_or_mixed_up_between_processes_give_only_misses() {
+    let saved = tempfile::tempdir().unwrap();
+    save_lasting(saved.path()).await;
+    type Spoiler = fn(&mut Vec<u8>, Vec<u8>);
+    let spoilers: [Spoiler; 4] = [
+        |bytes, _| bytes.iter_mut().skip(20).step_by(101).for_each(|byte| *byte ^= 1),
+        |bytes, _| bytes.truncate(bytes.len() / 2 + 3),
+        |bytes, _| bytes.fill(0xff),
+        |bytes, of_another_segment| *bytes = of_another_segment,
+    ];
+    for (spoil, extension) in spoilers.into_iter().flat_map(|spoil| [(spoil, "records"), (spoil, "list")]) {
+        let folder = tempfile::tempdir().unwrap();
+        for file in files(saved.path()) {
+            std::fs::copy(&file, folder.path().join(file.file_name().unwrap())).unwrap();
+        }
+        let [first, second] = [0, 1].map(|segment| folder.path().join(format!("{segment}.{extension}")));
+        let mut bytes = std::fs::read(&first).unwrap();
+        spoil(&mut bytes, std::fs::read(second).unwrap());
+        std::fs::write(first, bytes).unwrap();
+        let misses = Reader::open(folder.path(), 64 << 20, 16 << 20).misses(LASTING).await;
+        assert!(0 < misses && misses < LASTING.len(), "{misses} misses with damaged {extension}");
+    }
 }

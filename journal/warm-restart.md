@@ -1,0 +1,34 @@
+# A warm restart
+
+A query node emptied its disk cache when it started. In a fleet of three with room for one copy, and a store held to 20 reads a second, no query was then in time for 65 s. A node with 35,000 files took 55 s to be ready.
+Keeping the folder would not have been enough, because the disk had only what memory had thrown out.
+
+## Getting memory onto the disk
+
+| option | verdict |
+|---|---|
+| Write it all when the process stops | A crash is the case that matters. |
+| Write each value as it is inserted | The disk is reclaimed oldest first, and folds replace files all day. So the copies of the files that stay would be overwritten, and never written again. Warming would also outrun the queue. |
+| A second area on disk, for copies alone | The simplest, but `--cache-size` would no longer bound the disk. |
+| **A pass every two seconds that writes whatever memory has and the disk lacks** | Chosen, and the only one built. It also makes up for failed writes and for copies that were overwritten. |
+
+Copies must not cost capacity where the disk is needed for evicted values. So a segment from which a value was read or evicted in the last two minutes is reclaimed last, and never for a copy.
+By default the disk is as large as the memory, and copies get three quarters of it. A `--cache-size` that fits in memory leaves no disk, and such a node still restarts cold.
+
+A node that follows the delta never reads a delete bitmap, so after a restart it would have asked the store for one for each file. Top-ups now save each hot file's tombstones as of its bitmap.
+Nothing is loaded back into memory before the node is ready. With one copy, others are waiting for it, and a read from its disk is quicker than that.
+
+## What is believed
+
+A record has a checksum over its key and value, and its key has the data and protocol versions and the epoch. We first thought that enough, since no id is reused within an epoch. But a cluster whose log and bucket are both put back
+to an earlier copy reuses them all. So a key also has the checksum of its file's footer, or a hash of its bitmap's name, which has a random part. Chunks and their tombstones have no such name, and are not kept.
+
+## Why not foyer
+
+It can recover its folder. But it [did not survive a failed write](bugs/a-113-the-disk-cache-after-failed-writes.md), and its I/O engine cannot be replaced from outside. It also drops a write without saying so, where a pass must know. The tier is now about 500 lines of our own.
+
+## What a file cost a scan
+
+A query node seemed to hold 40 kB for each file, and we suspected the catalog and the footers. They are 4 kB each, and the footers were already counted in the cache. The rest was not held at all.
+A scan made a future for each file's footer, each with room for a whole fetch from the store or a peer, even when the footer was in memory. The allocator then kept those pages. With 26,000 files,
+a plain `sum` failed on a node of 2 GiB, having taken 605 MiB. The fetch is now boxed, as is that of a bitmap, and a scan has 1,024 under way at most.
