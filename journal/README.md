@@ -9,6 +9,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [One form for columns, and two counts for a snapshot](one-form-for-columns.md)
 - [A cluster on one machine](local-cluster.md), and [nodes that come and go](nodes-come-and-go.md)
 - [Delta nodes at size](delta-nodes-at-size.md): open files, slow links and balance
+- [Keeping copies in different zones](zones.md)
 - [Slow links, again](slow-links.md): why a delta node is never overtaken
 - [Slopes and limits](slopes-and-limits.md): slowing writers gradually, and the memory of delta nodes
 - [What stopped an independent reader](an-independent-reader.md) of the documents
@@ -32,11 +33,13 @@ Many early figures come from a machine that was busy with other work, and say so
 **Rewriting**
 - [A steward that remembers nothing](stateless-steward.md)
 - [Which files to merge](compaction-policy.md), and [what a rewritten row costs](rewrite-speed.md)
+- [Folding a large delta in steps](folding-in-steps.md): what held a tablet for 26 s, and what stalled the log
 - [The first load](first-load.md), [loading a table from files](bulk-load.md), and [two thousand tables](two-thousand-tables.md)
 
 **Reading**
 - [The object client](object-client.md), [the cache](cache.md), and [why it holds no LSNs](counts-not-snapshots.md)
 - [Should the disk cache hold vectors or Parquet?](disk-cache-form.md)
+- [A warm restart](warm-restart.md), and what a file cost a scan
 - [One memory budget for a node](one-memory-budget.md)
 - [Sharing a load among waiters](single-flight.md), and saying what a stalled statement waits for
 - [A heat map, and where a new node gets its rows](heat-and-warming.md)
@@ -115,7 +118,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [A-110: An export that goes to a copy of the store is acknowledged](bugs/a-110-an-export-goes-to-a-copy.md)
 - [A-111: Under `REPEATABLE READ`, an upsert overwrote a newer change](bugs/a-111-a-repeatable-upsert-loses-an-update.md)
 - [A-112: A `REPEATABLE READ` transaction took a second snapshot after a write of no rows](bugs/a-112-a-second-snapshot-after-an-empty-write.md)
-- [A-113: After failed writes, the disk cache is never written again (open)](bugs/a-113-the-disk-cache-after-failed-writes.md)
+- [A-113: After failed writes, the disk cache is never written again](bugs/a-113-the-disk-cache-after-failed-writes.md)
 - [A-114: An upsert that was not counted is written after another's `TRUNCATE`](bugs/a-114-an-uncounted-upsert-after-a-truncate.md)
 - [A-115: `LOCK` chose the snapshot of a `REPEATABLE READ` transaction](bugs/a-115-a-lock-chose-the-snapshot.md)
 - [A-116: A row with an old default replaces one that was written after `SET DEFAULT`](bugs/a-116-an-old-default-replaces-a-newer-row.md)

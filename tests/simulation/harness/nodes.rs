@@ -134,5 +134,13 @@ fn join() -> Vec<String> {
 
 /// A node's address is its name.
 pub fn member(name: &str, role: Role) -> Member {
-    Member { name: name.into(), role, state: MemberState::Starting, rpc: name.into(), http: String::new(), sql: None }
+    Member {
+        name: name.into(),
+        role,
+        state: MemberState::Starting,
+        rpc: name.into(),
+        http: String::new(),
+        sql: None,
+        zone: None,
+    }
 }

@@ -32,6 +32,9 @@ pub struct Member {
     pub rpc: String,
     pub http: String,
     pub sql: Option<String>,
+    /// Nodes of one zone may fail together. A node with none is taken to fail alone.
+    #[serde(deserialize_with = "crate::version::since::<16, _, _>")]
+    pub zone: Option<String>,
 }
 
 impl Member {

@@ -343,4 +343,12 @@ impl Catalog {
     pub fn members_with(&self, role: Role) -> impl Iterator<Item = &Arc<Member>> {
         self.members.values().filter(move |member| member.role == role)
     }
+
+    pub fn zone_of(&self, node: &NodeName) -> Option<&str> {
+        self.members.get(node)?.zone.as_deref()
+    }
+
+    pub fn are_in_one_zone(&self, one: &NodeName, other: &NodeName) -> bool {
+        self.zone_of(one).is_some_and(|zone| self.zone_of(other) == Some(zone))
+    }
 }

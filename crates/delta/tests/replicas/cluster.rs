@@ -178,5 +178,5 @@ impl Cluster {
 
 pub fn member(name: &str) -> Member {
     let (role, state) = (Role::Delta, MemberState::Up);
-    Member { name: name.into(), role, state, rpc: name.into(), http: String::new(), sql: None }
+    Member { name: name.into(), role, state, rpc: name.into(), http: String::new(), sql: None, zone: None }
 }

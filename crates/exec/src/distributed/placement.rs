@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use silt_core::NodeName;
-use silt_core::catalog::{Catalog, Member, MemberState, Role, Roster, Rosters};
+use silt_core::catalog::{Catalog, Member, MemberState, Role, Roster};
 use silt_scan::reader::Part;
 
 use super::routing::{Owners, Router};
@@ -21,7 +21,6 @@ const MAX_LENDERS: usize = 3;
 
 #[derive(Clone, Debug)]
 pub struct Placement {
-    rosters: Arc<Rosters>,
     /// The groups that can run a query. Each has at least one node that is present.
     groups: Vec<ServingGroup>,
 }
@@ -56,11 +55,13 @@ impl Placement {
         let group_of = |number, roster: &Roster, is_present: &dyn Fn(MemberState) -> bool| {
             let members = roster.nodes.iter().filter_map(|name| catalog.members.get(name));
             let present = members.filter(|member| member.role == Role::Query && is_present(member.state));
+            let owners = Arc::new(Owners::new(roster, catalog));
+            let preferred = Vec::from_iter(owners.has_holders_apart().then(|| owners.clone()));
             ServingGroup {
                 number,
-                owners: Arc::new(Owners::new(&roster.nodes)),
+                owners,
                 has_second_holders: roster.has_second_holders,
-                present: Arc::new(Router::new(present.cloned())),
+                present: Arc::new(Router::new(present.cloned()).preferring(preferred)),
             }
         };
         let serving = |is_present: &dyn Fn(MemberState) -> bool| {
@@ -77,15 +78,15 @@ impl Placement {
             let roster = Roster { nodes: up.map(|member| member.name.clone()).collect(), has_second_holders: false };
             groups = vec![group_of(0, &roster, &|_| true)];
         }
-        Self::of_usable(catalog.rosters.clone(), groups)
+        Self::of_usable(groups)
     }
 
     /// Leaves out the groups that have lost half of their nodes, unless all have.
-    fn of_usable(rosters: Arc<Rosters>, mut groups: Vec<ServingGroup>) -> Self {
+    fn of_usable(mut groups: Vec<ServingGroup>) -> Self {
         let is_usable = |group: &ServingGroup| group.size() > group.absent() || group.has_every_block();
         let is_any_usable = groups.iter().any(is_usable);
         groups.retain(|group| if is_any_usable { is_usable(group) } else { group.size() > 0 });
-        Self { rosters, groups }
+        Self { groups }
     }
 
     /// The same placement, with this node absent too.
@@ -95,9 +96,9 @@ impl Placement {
                 return group.clone();
             }
             let members = group.present.members().iter().filter(|member| member.name != *node);
-            ServingGroup { present: Arc::new(Router::new(members.cloned())), ..group.clone() }
+            ServingGroup { present: Arc::new(group.present.among(members.cloned())), ..group.clone() }
         };
-        Self::of_usable(self.rosters.clone(), self.groups.iter().map(others).collect())
+        Self::of_usable(self.groups.iter().map(others).collect())
     }
 
     pub fn groups(&self) -> &[ServingGroup] {
@@ -159,13 +160,6 @@ impl Placement {
         holders.filter(|member| member.name != *asker).take(MAX_LENDERS).cloned().collect()
     }
 
-    /// What a node should cache, under the serving and the next rosters together. It depends on the rosters alone, and
-    /// not on who is present, so nodes that join together agree on their shares.
-    pub fn share_of(&self, node: &NodeName) -> Share {
-        let rosters = self.rosters.listing(node).map(|it| (Owners::new(&it.nodes), copies(it.has_second_holders)));
-        Share { node: node.clone(), rosters: rosters.collect() }
-    }
-
     /// The groups that stand in for the one with this number, the best first. They follow it in a circle, so that no one
     /// group stands in for all, but those that lack nothing come before the others.
     fn twins_of(&self, number: u32) -> impl Iterator<Item = &ServingGroup> {
@@ -190,11 +184,19 @@ impl ServingGroup {
 
     /// Whether the nodes that are present have every block cached between them.
     pub fn has_every_block(&self) -> bool {
-        self.size() > 0 && self.absent() < copies(self.has_second_holders)
+        let is_absent = |node: &NodeName| self.present.members().iter().all(|member| member.name != *node);
+        self.size() > 0 && (self.absent() < copies(self.has_second_holders) || self.owners.can_lose(is_absent))
     }
 }
 
 impl Share {
+    /// What a node should cache, under the serving and the next rosters together. It depends on the rosters and zones, and
+    /// not on who is present, so nodes that join together agree on their shares.
+    pub fn of(node: &NodeName, catalog: &Catalog) -> Self {
+        let rosters = catalog.rosters.listing(node).map(|it| (Owners::new(it, catalog), copies(it.has_second_holders)));
+        Self { node: node.clone(), rosters: rosters.collect() }
+    }
+
     pub fn holds(&self, part: &Part, block: u32) -> bool {
         self.rosters.iter().any(|(owners, copies)| owners.holders(part, block).take(*copies).contains(&self.node))
     }

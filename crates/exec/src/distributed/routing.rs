@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use silt_core::catalog::Member;
+use silt_core::catalog::{Catalog, Member, Roster};
 use silt_core::{NodeName, PartId};
 use silt_part::BLOCK_ROWS;
 use xxhash_rust::xxh3::xxh3_64;
@@ -66,11 +66,29 @@ fn highest(stripe_hash: u64, seeds: &[u64]) -> Option<usize> {
 pub struct Owners {
     names: Vec<NodeName>,
     seeds: Vec<u64>,
+    /// A number for each node's zone. It is empty unless the roster has second holders and can put them in other zones.
+    zones: Vec<usize>,
 }
 
 impl Owners {
-    pub fn new(names: &[NodeName]) -> Self {
-        Self { names: names.to_vec(), seeds: names.iter().map(seed_of).collect() }
+    pub fn new(roster: &Roster, catalog: &Catalog) -> Self {
+        let names = &roster.nodes;
+        let named = names.iter().map(|name| catalog.zone_of(name)).collect_vec();
+        let first_in_zone = |node: usize| named[node].and_then(|zone| named.iter().position(|it| *it == Some(zone)));
+        let are_apart = roster.has_second_holders && !named.iter().all_equal();
+        let zones = (0..names.len()).filter(|_| are_apart).map(|node| first_in_zone(node).unwrap_or(node));
+        Self { names: names.clone(), seeds: names.iter().map(seed_of).collect(), zones: zones.collect() }
+    }
+
+    /// Whether each stripe's second holder is in another zone than its owner.
+    pub fn has_holders_apart(&self) -> bool {
+        !self.zones.is_empty()
+    }
+
+    /// Whether zones ensure that no stripe has both of its holders among these nodes.
+    pub fn can_lose(&self, is_lost: impl Fn(&NodeName) -> bool) -> bool {
+        let lost = self.names.iter().zip(&self.zones).filter(|(name, _)| is_lost(name));
+        self.has_holders_apart() && lost.map(|(_, zone)| zone).all_equal()
     }
 
     pub fn len(&self) -> usize {
@@ -84,8 +102,16 @@ impl Owners {
     /// The owner of this block's stripe, and then its second holder.
     pub fn holders(&self, part: &Part, block: u32) -> impl Iterator<Item = &NodeName> {
         let hash = stripe_hash(part.id, stripe_of(part, block));
-        let scores = self.seeds.iter().map(|&seed| score(hash, seed));
-        scores.zip(&self.names).k_largest(2).map(|(_, name)| name)
+        let owner = highest(hash, &self.seeds);
+        let second = owner.into_iter().filter_map(move |owner| self.second_holder(hash, owner));
+        owner.into_iter().chain(second).map(|node| &self.names[node])
+    }
+
+    /// The node for which the stripe hashes highest outside its owner's zone.
+    fn second_holder(&self, stripe_hash: u64, owner: usize) -> Option<usize> {
+        let zone = |node: usize| self.zones.get(node).copied().unwrap_or(node);
+        let others = (0..self.len()).filter(|&node| zone(node) != zone(owner));
+        others.max_by_key(|&node| score(stripe_hash, self.seeds[node]))
     }
 }
 
@@ -96,7 +122,8 @@ pub struct Router {
     /// The hash of each member's name.
     seeds: Vec<u64>,
     /// A stripe goes to its owner under the first of these rosters in which that owner is a member of this router. If
-    /// there is no such roster, it goes to the member for which it hashes highest.
+    /// there is no such roster, it goes to the member for which it hashes highest. That may not be a second holder in
+    /// another zone, so such a one counts as an owner.
     preferred: Vec<Arc<Owners>>,
     /// Whether each stripe starts at a preferred roster of its own, so that all of them share the work.
     is_spread: bool,
@@ -214,8 +241,12 @@ impl Router {
         let hash = stripe_hash(part, stripe);
         let (before, from) = self.preferred.split_at(self.first_preference(hash));
         let member_under = |roster: &Arc<Owners>| {
-            let seed = roster.seeds[highest(hash, &roster.seeds)?];
-            self.seeds.iter().position(|member| *member == seed)
+            let member = |node: usize| self.seeds.iter().position(|member| *member == roster.seeds[node]);
+            let owner = highest(hash, &roster.seeds)?;
+            match member(owner) {
+                None if roster.has_holders_apart() => member(roster.second_holder(hash, owner)?),
+                found => found,
+            }
         };
         let preferred = from.iter().chain(before).find_map(member_under);
         preferred.or_else(|| highest(hash, &self.seeds)).expect("rows are divided among at least one node")
@@ -247,7 +278,7 @@ mod tests {
     fn router(numbers: impl IntoIterator<Item = u32>) -> Router {
         Router::new(numbers.into_iter().map(|number| {
             let (name, rpc, http) = (format!("query-{number}").as_str().into(), String::new(), String::new());
-            Arc::new(Member { name, role: Role::Query, state: MemberState::Up, rpc, http, sql: None })
+            Arc::new(Member { name, role: Role::Query, state: MemberState::Up, rpc, http, sql: None, zone: None })
         }))
     }
 

@@ -27,7 +27,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use super::Distribution;
-use super::placement::{Placement, Share};
+use super::placement::Share;
 use super::routing::Owners;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
@@ -77,8 +77,8 @@ impl RosterHolders {
         let rosters = catalog.rosters.groups.iter().flat_map(|group| [&group.serving, group.latest()]).dedup();
         let running = catalog.members_with(Role::Query).filter(|member| member.state != MemberState::Down);
         Self {
-            share: Placement::new(catalog).share_of(node),
-            rosters: rosters.map(|it| (Owners::new(&it.nodes), 1 + usize::from(it.has_second_holders))).collect(),
+            share: Share::of(node, catalog),
+            rosters: rosters.map(|it| (Owners::new(it, catalog), 1 + usize::from(it.has_second_holders))).collect(),
             running: running.map(|member| (member.name.clone(), member.clone())).collect(),
         }
     }

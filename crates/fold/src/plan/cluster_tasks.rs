@@ -38,8 +38,15 @@ mod tests {
     use super::*;
 
     fn set_node(log: &mut StateMachine, name: &str, state: MemberState) {
-        let member =
-            Member { name: name.into(), role: Role::Query, state, rpc: name.into(), http: String::new(), sql: None };
+        let member = Member {
+            name: name.into(),
+            role: Role::Query,
+            state,
+            rpc: name.into(),
+            http: String::new(),
+            sql: None,
+            zone: None,
+        };
         log.propose(Maintenance::PutMember(member)).0.unwrap();
     }
 

@@ -8,6 +8,8 @@
 //!
 //! Nothing is remembered between the steps. A list that is too long *is* a move in progress, for any scheduler to
 //! finish. The replica that is to go is put first in it. [`balance`](super::balance) says which moves are worth making.
+//!
+//! Zones come before balance: a tablet's replicas are in one zone only while no node of another is up.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -52,7 +54,8 @@ pub fn moves(
     // The heaviest are placed first, and the light ones fill the gaps that they leave.
     tablets.sort_by(|(_, a), (_, b)| scale.overlap(*b, *b).total_cmp(&scale.overlap(*a, *a)));
 
-    let mut loads = Loads { nodes: delta_nodes.up.iter().map(|node| (node, NodeLoad::default())).collect(), scale };
+    let mut loads =
+        Loads { nodes: delta_nodes.up.iter().map(|node| (node, NodeLoad::default())).collect(), scale, catalog };
     for &(tablet, weight) in &tablets {
         for node in delta_nodes.keepers(tablet) {
             loads.add(node, weight, !has_caught_up(tablet.id, node));
@@ -68,14 +71,14 @@ pub fn moves(
         let keepers = delta_nodes.keepers(tablet);
         let is_ready = |node: &&NodeName| delta_nodes.up.contains(*node) && has_caught_up(tablet.id, node);
         if keepers.len() < REPLICAS {
-            let Some(newcomer) = loads.lightest_without(tablet, weight, settings) else { continue };
+            let Some(newcomer) = loads.newcomer(tablet, &keepers, weight, settings) else { continue };
             loads.add(newcomer, weight, true);
             let leavers = tablet.replicas.iter().filter(|node| !keepers.contains(node));
             moves.push((tablet.id, leavers.chain(keepers.iter().copied()).chain([newcomer]).cloned().collect()));
         } else if tablet.replicas.len() > REPLICAS && keepers.iter().all(is_ready) {
             moves.push((tablet.id, keepers.into_iter().cloned().collect()));
-        } else if may_balance
-            && !activity.resting.contains(&tablet.id)
+        } else if (may_balance && !activity.resting.contains(&tablet.id)
+            || is_in_place(tablet) && loads.can_part(tablet))
             && let Some((leaver, newcomer)) = loads.relieve(tablet, weight, settings)
         {
             let others = keepers.into_iter().filter(|node| *node != leaver);
@@ -103,6 +106,7 @@ struct NodeLoad {
 struct Loads<'a> {
     nodes: BTreeMap<&'a NodeName, NodeLoad>,
     scale: Scale,
+    catalog: &'a Catalog,
 }
 
 impl<'a> Loads<'a> {
@@ -119,8 +123,26 @@ impl<'a> Loads<'a> {
         self.nodes.keys().copied().sorted_by(|a, b| overlap(a).total_cmp(&overlap(b)))
     }
 
-    fn lightest_without(&self, tablet: &Tablet, weight: Weight, settings: &FoldSettings) -> Option<&'a NodeName> {
-        let lightest = self.ranked_for(weight).find(|node| !tablet.replicas.contains(node))?;
+    /// Whether the tablet's replicas are in one zone, although a node outside it is up.
+    fn can_part(&self, tablet: &Tablet) -> bool {
+        let is_beside_first = |node: &NodeName| self.catalog.are_in_one_zone(&tablet.replicas[0], node);
+        tablet.replicas.iter().all(is_beside_first) && !self.nodes.keys().copied().all(is_beside_first)
+    }
+
+    fn shares_a_zone(&self, node: &NodeName, others: &[&NodeName]) -> bool {
+        others.iter().any(|other| self.catalog.are_in_one_zone(node, other))
+    }
+
+    /// The lightest node that lacks the tablet, and if possible one outside the zones of the replicas that are `staying`.
+    fn newcomer(
+        &self,
+        tablet: &Tablet,
+        staying: &[&NodeName],
+        weight: Weight,
+        settings: &FoldSettings,
+    ) -> Option<&'a NodeName> {
+        let candidates = self.ranked_for(weight).filter(|node| !tablet.replicas.contains(node));
+        let lightest = candidates.min_by_key(|node| self.shares_a_zone(node, staying))?;
         (self.nodes[lightest].catching_up < settings.max_moves_per_node).then_some(lightest)
     }
 
@@ -131,11 +153,18 @@ impl<'a> Loads<'a> {
         weight: Weight,
         settings: &FoldSettings,
     ) -> Option<(&'a NodeName, &'a NodeName)> {
-        let from = self.ranked_for(weight).rfind(|node| tablet.replicas.contains(node))?;
-        let to = self.lightest_without(tablet, weight, settings)?;
-        if !self.scale.is_worth_moving(weight, self.nodes[from].weight, self.nodes[to].weight) {
-            return None;
-        }
+        let move_from = |from: &'a NodeName| {
+            let staying = tablet.replicas.iter().filter(|node| *node != from).collect_vec();
+            let to = self.newcomer(tablet, &staying, weight, settings)?;
+            let is_worth_it = match (self.shares_a_zone(from, &staying), self.shares_a_zone(to, &staying)) {
+                (true, false) => true,
+                (false, true) => false,
+                _ => self.scale.is_worth_moving(weight, self.nodes[from].weight, self.nodes[to].weight),
+            };
+            is_worth_it.then_some((from, to))
+        };
+        let (from, to) =
+            self.ranked_for(weight).rev().filter(|node| tablet.replicas.contains(node)).find_map(move_from)?;
         self.nodes.get_mut(from)?.weight -= weight;
         self.add(to, weight, true);
         Some((from, to))
@@ -148,7 +177,7 @@ mod tests {
 
     use rand::rngs::StdRng;
     use rand::{Rng, SeedableRng};
-    use silt_core::catalog::{Edit, File, KeyIndex};
+    use silt_core::catalog::{Edit, File, KeyIndex, Member, MemberState, Role};
     use silt_core::{ColumnType, Epoch, FileId, HashRange, JobId, Lsn, Schema, TableId};
 
     use super::*;
@@ -206,6 +235,23 @@ mod tests {
         let unmoved = [("a".into(), 108), ("b".into(), 108)];
         assert_eq!(settle(&mut catalog(), &DeltaNodes { up: nodes("b c"), expected: nodes("a") }, "bc"), unmoved);
         assert_eq!(settle(&mut catalog(), &DeltaNodes { up: nodes("b"), ..DeltaNodes::default() }, "b"), unmoved);
+    }
+
+    #[test]
+    fn replicas_are_in_one_zone_only_while_no_other_is_up() {
+        let mut catalog = catalog();
+        for (name, zone) in [("a", "east"), ("b", "east"), ("c", "east"), ("d", "west")] {
+            let (rpc, http, sql) = Default::default();
+            let zone = Some(zone.to_owned());
+            let member = Member { name: name.into(), role: Role::Delta, state: MemberState::Up, rpc, http, sql, zone };
+            catalog.members.insert(name.into(), Arc::new(member));
+        }
+        for up in ["a b c d", "a b c", "a b c d", "a b d"] {
+            let counts = settle(&mut catalog, &DeltaNodes { up: nodes(up), ..DeltaNodes::default() }, up);
+            assert_eq!(counts.iter().map(|(name, _)| name).join(" "), up);
+            let is_right = |(name, count): &(String, usize)| if name == "d" { *count == 108 } else { *count <= 80 };
+            assert!(counts.iter().all(is_right), "{counts:?}");
+        }
     }
 
     const ONLY_FILE: FileId = FileId { job: JobId(1), serial: 0 };

@@ -264,7 +264,8 @@ fn drop_relation(catalog: &Catalog, name: &RelationName, cascade: bool) -> Resul
     Ok(drop_with_views(catalog, &[name].into()))
 }
 
-/// Gives each new tablet to the delta nodes that have the fewest, preferring those that are running.
+/// Gives each new tablet to the delta nodes that have the fewest, preferring those that are running, and then
+/// different zones.
 pub(crate) fn place(catalog: &Catalog, tablets: u32) -> Result<Vec<Vec<NodeName>>> {
     if !(1..=MAX_TABLETS).contains(&tablets) {
         return Err(Error::invalid(SqlState::INVALID_PARAMETER, format!("tablets must be from 1 to {MAX_TABLETS}")));
@@ -275,6 +276,9 @@ pub(crate) fn place(catalog: &Catalog, tablets: u32) -> Result<Vec<Vec<NodeName>
     let mut nodes: Vec<_> = nodes.collect();
     let place_one = |_| {
         nodes.sort();
+        if let Some(((.., first), others)) = nodes.split_first_mut() {
+            others.sort_by_key(|(is_away, _, name)| (*is_away, catalog.are_in_one_zone(first, name)));
+        }
         let chosen = nodes.iter_mut().take(REPLICAS).map(|(_, held, name)| {
             *held += 1;
             (*name).clone()

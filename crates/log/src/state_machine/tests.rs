@@ -262,6 +262,7 @@ fn new_tablets_go_to_the_two_least_loaded_delta_nodes_that_are_running() {
                 rpc,
                 http,
                 sql: None,
+                zone: None,
             }))
             .unwrap();
     }

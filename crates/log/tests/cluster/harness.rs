@@ -58,7 +58,15 @@ pub fn secs(seconds: u64) -> Duration {
 }
 
 pub fn member(name: &str, role: Role, rpc: &str) -> Member {
-    Member { name: name.into(), role, state: MemberState::Up, rpc: rpc.into(), http: String::new(), sql: None }
+    Member {
+        name: name.into(),
+        role,
+        state: MemberState::Up,
+        rpc: rpc.into(),
+        http: String::new(),
+        sql: None,
+        zone: None,
+    }
 }
 
 pub async fn eventually(what: &str, mut condition: impl FnMut() -> bool) {

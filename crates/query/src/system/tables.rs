@@ -291,7 +291,8 @@ impl RowSource {
                 &*node.http,
                 node.sql.as_deref(),
                 group.map(u64::from),
-                duty.map(Duty::as_str)
+                duty.map(Duty::as_str),
+                node.zone.as_deref()
             ]);
             row
         });

@@ -48,6 +48,7 @@ pub struct Daemon {
     pub rpc: String,
     pub http: String,
     pub sql: Option<String>,
+    pub zone: Option<String>,
     /// The file with the first password of the role `silt`, for a query node that is given one.
     pub password_file: Option<PathBuf>,
     pub arguments: Vec<String>,

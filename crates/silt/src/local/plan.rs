@@ -24,7 +24,7 @@ use silt_node::memory::{self, MemoryLimit};
 use super::daemon::{Daemon, EMULATOR};
 use crate::process::POLL_INTERVAL;
 
-const LOG_NODES: u16 = 3;
+pub const LOG_NODES: u16 = 3;
 pub const MOST_DELTA_NODES: u16 = 16;
 pub const MOST_QUERY_NODES: u16 = 230;
 const FIRST_INNER_PORT: u16 = 500;
@@ -62,6 +62,9 @@ pub struct ClusterSpec {
     pub admin_password_file: Option<PathBuf>,
     #[serde(default, deserialize_with = "silt_core::version::since::<9, _, _>")]
     pub allowed_locations: Vec<String>,
+    /// How many zones the nodes of each role are dealt among.
+    #[serde(default, deserialize_with = "silt_core::version::since::<16, _, _>")]
+    pub zones: Option<u16>,
     pub overrides: Vec<String>,
 }
 
@@ -174,12 +177,14 @@ impl ClusterSpec {
         };
         let mut daemon = self.daemon(format!("{}-{number}", role.as_str()), Some(role), port_pair);
         daemon.sql = (role == Role::Query).then(|| self.address(number - 1));
+        daemon.zone = self.zones.map(|zones| format!("zone-{}", (number - 1) % zones.max(1) + 1));
         let join = Vec::from_iter((1..=LOG_NODES).map(|port_pair| self.inner_addresses(port_pair).0));
         let (store, variables) = self.store_and_variables();
         let source_key = Some(self.dir.join(SOURCE_KEY_FILE)).filter(|path| role == Role::Query && path.exists());
         let flags = [
             ("role", Some(role.as_str().to_owned())),
             ("name", Some(daemon.name.clone())),
+            ("zone", daemon.zone.clone()),
             ("join", Some(join.join(","))),
             ("listen", Some(daemon.rpc.clone())),
             ("advertise", Some(daemon.rpc.clone())),
@@ -228,6 +233,7 @@ impl ClusterSpec {
             rpc,
             http,
             sql: None,
+            zone: None,
             password_file: self.admin_password_file.clone().filter(|_| role == Some(Role::Query)),
             pid_file,
             arguments,

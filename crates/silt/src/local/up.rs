@@ -12,7 +12,7 @@ use silt_store::{BucketLocation, Store, StoreProblem};
 use tokio::time::{Instant, sleep};
 
 use super::daemon::{self, Daemon};
-use super::plan::{AutoscaleRange, ClusterSpec, MOST_DELTA_NODES, MOST_QUERY_NODES};
+use super::plan::{AutoscaleRange, ClusterSpec, LOG_NODES, MOST_DELTA_NODES, MOST_QUERY_NODES};
 use super::readiness::wait_until_up;
 use super::source_key;
 use super::{ClusterDir, DOWN_GRACE, scale};
@@ -41,6 +41,11 @@ pub struct Up {
     /// How many nodes hold recent writes [default: 2]
     #[arg(long, env = "SILT_DELTA_NODES", value_name = "N", value_parser = count(MOST_DELTA_NODES))]
     delta_nodes: Option<u16>,
+    // Off by default. It lets the loss of a zone be tried, and gains nothing else on one machine, where it costs a third
+    // delta node (journal/zones.md).
+    /// Deal the nodes among this many zones, with at least one delta node in each [default: none]
+    #[arg(long, env = "SILT_ZONES", value_name = "N", value_parser = count(LOG_NODES))]
+    zones: Option<u16>,
     /// The first SQL port; every other port is among the next 999 [default: 5432, if it is free]
     #[arg(long, env = "SILT_PORT", value_name = "P", value_parser = count(u16::MAX - PORTS + 1))]
     port: Option<u16>,
@@ -118,6 +123,9 @@ fn parse_location(text: &str) -> silt_core::Result<String> {
 impl Up {
     pub async fn run(self) -> Result<()> {
         let dir = &self.cluster.dir;
+        if let Some((zones, nodes)) = self.zones.zip(self.delta_nodes) {
+            ensure!(nodes >= zones, "--zones {zones} needs at least {zones} delta nodes");
+        }
         let overrides = self.overrides.read()?;
         Settings::default().with(overrides.as_deref().unwrap_or_default())?;
         crate::process::keep_files_private();
@@ -174,6 +182,7 @@ impl Up {
             query_nodes: 2,
             delta_nodes: 2,
             autoscale: None,
+            zones: None,
             store: "local".into(),
             store_variables: <_>::default(),
             calm_emulator: false,
@@ -228,7 +237,8 @@ impl Up {
         plan.query_nodes = self.query_nodes.unwrap_or(plan.query_nodes);
         plan.autoscale = self.autoscale.unwrap_or(plan.autoscale);
         plan.query_nodes = plan.autoscale.map_or(plan.query_nodes, |bounds| bounds.clamp(plan.query_nodes));
-        plan.delta_nodes = self.delta_nodes.unwrap_or(plan.delta_nodes);
+        plan.zones = self.zones.or(plan.zones);
+        plan.delta_nodes = self.delta_nodes.unwrap_or(plan.delta_nodes.max(self.zones.unwrap_or(0)));
         plan.store = self.store.clone().unwrap_or(plan.store);
         plan.calm_emulator |= self.calm;
         plan.delta_budget_bytes = self.delta_budget.or(plan.delta_budget_bytes);

@@ -45,6 +45,9 @@ pub struct NodeOptions {
     /// Unique in the cluster, and the same after a restart [default: its role and advertised address]
     #[arg(long, env = "SILT_NAME")]
     name: Option<String>,
+    /// Its availability zone, or whatever else fails together. Copies are kept in different zones [default: none]
+    #[arg(long, env = "SILT_ZONE", value_name = "NAME", value_parser = parse_zone)]
+    zone: Option<String>,
     /// For /healthz, /readyz and /metrics [default: the port of --listen, plus 100]
     #[arg(long, env = "SILT_HTTP_LISTEN", value_name = "HOST:PORT")]
     http_listen: Option<String>,
@@ -78,6 +81,11 @@ pub struct NodeOptions {
 fn role_parser() -> impl TypedValueParser<Value = Role> {
     PossibleValuesParser::new([Role::Log, Role::Delta, Role::Query].map(Role::as_str))
         .try_map(|name| serde_json::from_value(name.into()))
+}
+
+fn parse_zone(text: &str) -> Result<String, &'static str> {
+    let is_name = (1..=63).contains(&text.len()) && !text.contains(|it: char| it.is_whitespace() || it.is_control());
+    is_name.then(|| text.to_owned()).ok_or("expected a name of 1 to 63 bytes with no spaces, such as us-east-1a")
 }
 
 pub struct Sockets {
@@ -135,6 +143,7 @@ impl NodeOptions {
             rpc: format!("{host}:{port}"),
             http: address(&http)?,
             sql: sql.as_ref().map(address).transpose()?,
+            zone: self.zone.clone(),
         };
         Ok((member, Sockets { rpc, http, sql }))
     }

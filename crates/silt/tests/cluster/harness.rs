@@ -55,6 +55,7 @@ pub struct Node {
     pub rpc: String,
     pub http: String,
     pub sql: Option<String>,
+    pub zone: Option<String>,
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -80,3 +80,4 @@ mod versions;
 mod wide_rows;
 mod workers;
 mod writes;
+mod zones;

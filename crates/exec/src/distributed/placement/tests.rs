@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use proptest::prelude::*;
-use silt_core::catalog::{NextRoster, ReplicaGroup};
+use silt_core::catalog::{NextRoster, ReplicaGroup, Rosters};
 use silt_core::{Epoch, PartId};
 use silt_part::BLOCK_ROWS;
 use silt_scan::leaf::{PartSlice, SliceRows};
@@ -21,7 +21,10 @@ fn roster(numbers: impl IntoIterator<Item = u32>, has_second_holders: bool) -> R
 fn catalog(states: impl IntoIterator<Item = MemberState>, groups: Vec<(Roster, Option<Roster>)>) -> Catalog {
     let member = |(number, state)| {
         let (rpc, http) = Default::default();
-        (name(number), Arc::new(Member { name: name(number), role: Role::Query, state, rpc, http, sql: None }))
+        (
+            name(number),
+            Arc::new(Member { name: name(number), role: Role::Query, state, rpc, http, sql: None, zone: None }),
+        )
     };
     let group = |(number, (serving, next)): (u32, (Roster, Option<Roster>))| ReplicaGroup {
         number,
@@ -71,8 +74,8 @@ fn routers(placement: &Placement) -> Vec<Router> {
 fn is_warm(catalog: &Catalog, router: &Router, slices: &[PartSlice]) -> bool {
     let mut rosters = Rosters::clone(&catalog.rosters);
     rosters.groups.iter_mut().for_each(|group| group.next = None);
-    let served = Placement::new(&Catalog { rosters: Arc::new(rosters), ..catalog.clone() });
-    readers(router, slices).iter().all(|(&(_, block), (part, node))| served.share_of(node).holds(part, block))
+    let served = Catalog { rosters: Arc::new(rosters), ..catalog.clone() };
+    readers(router, slices).iter().all(|(&(_, block), (part, node))| Share::of(node, &served).holds(part, block))
 }
 
 fn any_state() -> impl Strategy<Value = MemberState> {
@@ -133,7 +136,7 @@ proptest! {
         views in prop::collection::vec(prop::collection::vec(any_state(), 14), 6),
     ) {
         let share = |(node, states): (&NodeName, Vec<MemberState>)| {
-            Placement::new(&catalog(states, vec![(Roster::default(), Some(next.clone()))])).share_of(node)
+            Share::of(node, &catalog(states, vec![(Roster::default(), Some(next.clone()))]))
         };
         let shares = next.nodes.iter().zip(views).map(share).collect_vec();
         for PartSlice { part, .. } in files() {
@@ -160,7 +163,7 @@ fn a_block_that_two_groups_lack_is_read_in_a_third() {
     let catalog = catalog(states, [0..3, 3..6, 6..9].map(|nodes| (roster(nodes, false), None)).into());
     let placement = Placement::new(&catalog);
     for (&(_, block), (part, node)) in &readers(&placement.router(&placement.groups()[0]), &files()) {
-        let holds = |node: &NodeName| placement.share_of(node).holds(part, block);
+        let holds = |node: &NodeName| Share::of(node, &catalog).holds(part, block);
         assert!(holds(node) || [0, 3, 6].map(name).iter().all(holds));
     }
 }
@@ -182,4 +185,28 @@ fn a_block_is_borrowed_from_its_owner_in_the_own_group_and_then_in_the_oldest() 
     let other = (12..16).map(name).find(|node| *node != owners[3]).unwrap();
     assert_eq!(lenders(&other), [3, 0, 1].map(|group| owners[group].clone()));
     assert_eq!(lenders(&owners[3]), owners[..3]);
+}
+
+#[test]
+fn with_any_one_zone_away_every_block_is_read_by_a_node_that_holds_it() {
+    let with_away = |away: u32| {
+        let states = (0..7).map(|node| if node % 3 == away { MemberState::Down } else { MemberState::Up });
+        let mut catalog = catalog(states, vec![(roster(0..7, true), None)]);
+        (0..7).for_each(|node| Arc::make_mut(&mut catalog.members[&name(node)]).zone = Some((node % 3).to_string()));
+        catalog
+    };
+    let whole = with_away(3);
+    for away in 0..4 {
+        let unreachable = (0..7).filter(|node| node % 3 == away);
+        let suspected = unreachable.fold(Placement::new(&whole), |placement, node| placement.without(&name(node)));
+        for placement in [Placement::new(&with_away(away)), suspected] {
+            let [group] = placement.groups() else { panic!("there is one group") };
+            assert!(group.has_every_block());
+            for ((_, block), (part, reader)) in readers(&placement.router(group), &files()) {
+                assert!(Share::of(&reader, &whole).holds(&part, block));
+                assert_eq!(placement.holder(&part, block, &name(0)).unwrap().name, reader);
+            }
+        }
+    }
+    assert!(!Placement::new(&whole).without(&name(0)).without(&name(1)).groups()[0].has_every_block());
 }

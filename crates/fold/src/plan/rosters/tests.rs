@@ -47,7 +47,7 @@ impl Model {
     }
 
     fn put(&mut self, name: NodeName, role: Role, state: MemberState) {
-        let member = Member { name, role, state, rpc: String::new(), http: String::new(), sql: None };
+        let member = Member { name, role, state, rpc: String::new(), http: String::new(), sql: None, zone: None };
         self.catalog.apply(Lsn(1), &Edit::PutMember(Arc::new(member)));
     }
 

@@ -7,7 +7,8 @@ use crate::LoadCommand;
 
 fn delta_node(script: &mut Script, name: &str) {
     let (rpc, http) = (String::new(), String::new());
-    let member = Member { name: name.into(), role: Role::Delta, state: MemberState::Up, rpc, http, sql: None };
+    let member =
+        Member { name: name.into(), role: Role::Delta, state: MemberState::Up, rpc, http, sql: None, zone: None };
     script.propose(Maintenance::PutMember(member)).unwrap();
 }
 
