@@ -10,14 +10,15 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::BooleanBufferBuilder;
 use datafusion::arrow::buffer::BooleanBuffer;
-use futures::future::{try_join_all, try_join3};
+use futures::future::try_join3;
+use futures::{StreamExt, TryStreamExt, stream};
 use silt_core::{ColumnId, PartId, Result};
 use silt_part::{BLOCK_ROWS, Vector};
 
 use super::condition::{Condition, ZoneMap};
 use super::counters::ScanCounters;
 use super::spec::{PartSlice, ScanSpec, SliceRows};
-use crate::reader::{BlockId, Footer, LiveMask, Part, ReadContext, TombstonePrefix};
+use crate::reader::{BlockId, FILES_AT_ONCE, Footer, LiveMask, Part, ReadContext, TombstonePrefix};
 
 /// How much of the tablets' last chunks a scan fetches before it has planned its blocks.
 const NEWEST_CHUNKS_BYTES: u64 = 128 << 20;
@@ -77,7 +78,8 @@ pub(super) async fn plan_blocks(
     };
     let masked = spec.slices.iter().filter(|slice| matches!(slice.rows, SliceRows::LiveIn(_)));
     let masked: Vec<_> = masked.map(|slice| slice.part.clone()).collect();
-    let footers = try_join_all(spec.slices.iter().map(footer));
+    let footers = Vec::from_iter(spec.slices.iter().map(footer));
+    let footers = stream::iter(footers).buffered(FILES_AT_ONCE).try_collect::<Vec<_>>();
     let (footers, masks, ()) =
         try_join3(footers, context.tombstones(&masked), fetch_newest(spec, context, &masked)).await?;
 

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use datafusion::physical_plan::metrics::{Count, Time};
+use futures::FutureExt;
 use futures::future::{ready, try_join, try_join_all};
 use itertools::{Either, Itertools};
 use metrics::counter;
@@ -26,6 +27,8 @@ use super::parts::{Part, PartOrigin};
 
 /// A file of up to this size is fetched whole with its footer, which costs more bytes but saves a round trip.
 pub(super) const SMALL_FILE_BYTES: u64 = 2 << 20;
+/// A scan fetches the footers, or the bitmaps, of at most this many files at once.
+pub(crate) const FILES_AT_ONCE: usize = 1024;
 
 /// Counts where a scan's data came from. A vector that another query was already fetching counts as a cache hit.
 #[derive(Clone, Default)]
@@ -194,9 +197,13 @@ impl ReadContext {
         if let Some(entry) = self.reader.0.cache.get(&key) {
             return Ok(Some(entry.into_footer()));
         }
+        // A scan has one of these futures for each file, and that of a fetch takes tens of kilobytes.
+        self.fetch_footer(part, footer.clone(), *checksum).boxed().await.map(Some)
+    }
+
+    async fn fetch_footer(&self, part: &Part, mut extent: Extent, checksum: u32) -> Result<Arc<Footer>> {
+        let key = self.key(part, CacheItem::Footer, 0);
         let this = self.clone();
-        let mut extent = footer.clone();
-        let checksum = *checksum;
         let rows = part.rows;
         let mut start = 0;
         let whole_file = self.reader.0.in_flight.whole_file();
@@ -220,7 +227,7 @@ impl ReadContext {
         let lenders = vec![self.lenders_of_file(part, 0)];
         let fetch = async move || Ok(context.read_or_borrow(&[key], lenders, read).await?.remove(0));
         let entry = waiting_for(|| self.describe_parts([part]), self.reader.0.cache.get_or_fetch(key, fetch)).await;
-        Ok(Some(entry.map_err(|error| error.context(part.id))?.into_footer()))
+        Ok(entry.map_err(|error| error.context(part.id))?.into_footer())
     }
 
     /// Returns a file's footer if it is in memory. Otherwise it starts to fetch the footer for a later call, unless many

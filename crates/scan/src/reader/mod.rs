@@ -63,8 +63,8 @@ use silt_store::{CacheSettings, ObjectCopies, Store};
 use tokio::sync::{Semaphore, watch};
 
 use self::cached_parts::CachedParts;
-pub(crate) use self::context::VectorId;
 pub use self::context::{BlockId, ReadContext, ReadCounters};
+pub(crate) use self::context::{FILES_AT_ONCE, VectorId};
 pub use self::entry::Footer;
 use self::entry::{PartCache, PartCacheKey};
 use self::holders::FindHolder;

@@ -8,13 +8,14 @@ use std::sync::Arc;
 
 use datafusion::physical_plan::metrics::Count;
 use futures::future::{try_join, try_join_all};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use silt_core::{ColumnId, Error, PartId, Result, TabletId};
 use silt_delta::{Fetched, Want};
 use silt_host::stall::waiting_for;
 use silt_part::{DeleteBitmap, Vector};
 
-use super::context::{ReadContext, VectorId};
+use super::context::{FILES_AT_ONCE, ReadContext, VectorId};
 use super::entry::{CacheEntry, CacheItem};
 use super::in_flight::ReadPriority;
 use super::parts::Part;
@@ -130,13 +131,14 @@ impl ReadContext {
         let lacking = gaps.iter().map(|gap| (&*gap.0, from(gap))).collect_vec();
         let start = async |(part, before): &(Arc<Part>, Option<Prefix>)| match before {
             Some(before) => Ok(before.clone().entry().await?.into_tombstones()),
-            None => self.published_tombstones(part).await,
+            None => self.published_tombstones(part).boxed().await,
         };
-        let (starts, tails) = try_join(try_join_all(gaps.iter().map(start)), self.fetch_tombstones(&lacking)).await?;
+        let starts = stream::iter(gaps.iter().map(start).collect_vec()).buffered(FILES_AT_ONCE).try_collect::<Vec<_>>();
+        let (starts, tails) = try_join(starts, self.fetch_tombstones(&lacking)).await?;
         let finish = async |part: &Part, start: TombstonePrefix, tail: Option<Vec<u32>>| {
             let tombstones = match tail {
                 Some(tail) => start.extended(&tail, part.rows).map_err(|error| error.context(part.id))?,
-                None => self.tombstones_from_bitmap(part).await?,
+                None => self.tombstones_from_bitmap(part).boxed().await?,
             };
             Ok(CacheEntry::Tombstones(tombstones))
         };
