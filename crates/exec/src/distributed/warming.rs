@@ -227,8 +227,8 @@ impl Distribution {
 
 /// A test of whether the node owns a file's first block under a roster that is serving, and so should have its copy.
 fn owned_files<'a>(catalog: &Catalog, node: &'a NodeName) -> impl Fn(&Part) -> bool + use<'a> {
-    let serving = catalog.rosters.groups.iter().map(|group| &group.serving.nodes).filter(|nodes| nodes.contains(node));
-    let rosters = serving.map(|nodes| Owners::new(nodes)).collect_vec();
+    let serving = catalog.rosters.groups.iter().map(|group| &group.serving).filter(|roster| roster.has(node));
+    let rosters = serving.map(|roster| Owners::new(roster, catalog)).collect_vec();
     move |part| rosters.iter().any(|owners| owners.holders(part, 0).next() == Some(node))
 }
 

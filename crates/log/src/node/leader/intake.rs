@@ -399,7 +399,7 @@ fn only_drops(commit: &Commit) -> bool {
 /// Whether a fold of the table is running, or has been swapped in but has yet to free its chunks.
 fn is_folding(catalog: &Catalog, table: TableId) -> bool {
     let is_folding = |tablet: &Tablet| {
-        tablet.folded_through >= catalog.horizon.max(Lsn(1)) || catalog.jobs_of(tablet.id).any(|job| job.folds_delta)
+        tablet.last_fold() >= catalog.horizon.max(Lsn(1)) || catalog.jobs_of(tablet.id).any(|job| job.folds_delta)
     };
     catalog.tables.get(&table).is_some_and(|table| catalog.tablets_of(table).any(|tablet| is_folding(tablet)))
 }
