@@ -18,8 +18,8 @@ BUGS = {
     # A swap forgets the rows that died while its job ran.
     "dropped-carry-over": (
         "delta/src/tablet/rewrite.rs",
-        "for place in copies.into_places() {",
-        "for place in copies.into_places().into_iter().take(0) {",
+        "self.files.extend(copies.into_files(lsn)",
+        "self.files.extend(Copies::new(&output.files, &indexes).into_files(lsn)",
     ),
     # The same, but only for deaths from before the checkpoint that a replica was rebuilt from.
     "carry-over-not-checkpointed": (
