@@ -458,3 +458,16 @@ impl ReadContext {
         self.key(&block.part, CacheItem::Vector { block: block.block, column: *column }, block.rows)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_scan_can_afford_the_future_of_a_footer_for_each_file() {
+        fn size_of_future<F>(_: impl Fn(&'static ReadContext, &'static Part) -> F) -> usize {
+            size_of::<F>()
+        }
+        assert!(size_of_future(ReadContext::footer) <= 256);
+    }
+}
