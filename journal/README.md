@@ -674,6 +674,7 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 - [Tasks that run on one query node](cluster-tasks.md)
 
 **History and backups**
+- [History as kept checkpoints](kept-checkpoints.md): snapshots, clones, backups and erasure
 - [A cluster from its bucket alone](restore-in-place.md)
 
 **Real stores**

@@ -41,8 +41,7 @@ from network import MEMORY_MIB, PATIENCE_S, Failed, ask
 
 HERE = Path(__file__).resolve().parent
 HURRIED = """fold.fold_interval=1s fold.min_fold_bytes=20000 fold.small_tablet_bytes=20000 fold.min_dead_bytes=5000 fold.min_bitmap_tombstones=20
-    fold.split_rows=20000 fold.split_changes_per_second=100 fold.max_tablets=8 fold.checkpoint_interval=2s fold.gc_interval=1s
-    history.retention=0s""".split()
+    fold.split_rows=20000 fold.split_changes_per_second=100 fold.max_tablets=8 fold.checkpoint_interval=2s fold.gc_interval=1s""".split()
 CHOICES = [
     HURRIED,
     ["log.segment_bytes=100000", "log.retention_bytes=100000"],

@@ -216,7 +216,8 @@ class Cluster:
     def __init__(self, deltas=2, queries=3, settings=(), calm_store=True, skewed=False):
         self.dir = Path(tempfile.mkdtemp(prefix="silt-net-"))
         (self.dir / "disks").mkdir(parents=True)
-        self.settings, self.calm_store, self.skewed = list(settings), calm_store, skewed
+        # With history the collector would delete nothing, and so could make no mistake.
+        self.settings, self.calm_store, self.skewed = ["history.retention=0s", *settings], calm_store, skewed
         self.rules = {}
         sh("ip", "-batch", "-", input="link add br0 address 02:00:00:00:00:01 type bridge\naddress add 10.77.0.1/24 dev br0\nlink set br0 up\n")
         self.numbers, self.everyone, self.nodes = itertools.count(2), [], []

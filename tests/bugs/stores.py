@@ -14,7 +14,7 @@ from harness import SILT, Cluster, case, happens, outcome, until
 
 
 def fold_beside_a_node_on_a_copy(*options, is_mirrored=False):
-    with Cluster("--query-memory", "1GiB", "--delta-memory", "1GiB", *options) as cluster:
+    with Cluster("--query-memory", "1GiB", "--delta-memory", "1GiB", "--set=history.retention=0s", *options) as cluster:
         db, port = cluster.connect(), cluster.options[1] + 900
         db.execute("CREATE TABLE t (id INT PRIMARY KEY)")
         time.sleep(5)

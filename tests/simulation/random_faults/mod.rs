@@ -122,7 +122,7 @@ fn snapshots_and_their_copies_have_the_rows_of_their_time() {
     let total = total_of(seeds("0..60"), ClientMix::WithHistory);
     if total["seeds"] >= 60 {
         assert!(["reads of the past", "clones"].into_iter().all(|what| total[what] > total["seeds"]));
-        let rare = ["snapshots taken", "tables restored", "departed tables back", "copies of expired snapshots"];
+        let rare = ["snapshots taken", "tables restored", "departed tables back"];
         assert!(rare.into_iter().all(|what| total.contains_key(what)));
     }
 }

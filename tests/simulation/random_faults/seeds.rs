@@ -46,6 +46,8 @@ pub enum ClientMix {
 }
 
 impl ClientMix {
+    const OPTIONAL: [Self; 4] = [Self::WithSql, Self::WithLoads, Self::WithRollups, Self::WithHistory];
+
     /// The environment variable that chooses it, when it is set to 1.
     pub fn variable(self) -> Option<&'static str> {
         match self {
@@ -59,10 +61,7 @@ impl ClientMix {
 
     pub fn of_environment() -> Self {
         let is_chosen = |mix: &Self| mix.variable().is_some_and(|name| std::env::var(name).is_ok_and(|it| it == "1"));
-        [Self::WithSql, Self::WithLoads, Self::WithRollups, Self::WithHistory]
-            .into_iter()
-            .find(is_chosen)
-            .unwrap_or(Self::Plain)
+        Self::OPTIONAL.into_iter().find(is_chosen).unwrap_or(Self::Plain)
     }
 }
 
@@ -85,7 +84,7 @@ pub fn run_all(seeds: Range<u64>, mix: ClientMix) -> BTreeMap<u64, Result<String
 fn run(seed: u64, mix: ClientMix) -> Result<String, String> {
     let mut command = Command::new(std::env::current_exe().unwrap());
     command.args(["--exact", "random_faults::one_seed", "--ignored", "--nocapture"]).env("SILT_SEED", seed.to_string());
-    for other in [ClientMix::WithSql, ClientMix::WithLoads, ClientMix::WithRollups] {
+    for other in ClientMix::OPTIONAL {
         command.envs(other.variable().map(|name| (name, if other == mix { "1" } else { "0" })));
     }
     let output = command.output().unwrap();

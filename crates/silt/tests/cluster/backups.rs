@@ -74,7 +74,7 @@ async fn a_backup_goes_from_bucket_to_bucket() {
     check(&new.try_with_options(&["restore", "--from=s3://silt/backups/nightly"]).await, true, "Silt is up");
     assert!(expected.contains(&whole_through(&new).await));
     for direction in ["FROM", "TO"] {
-        let copy = format!("COPY recent {direction} 's3://silt/backups/nightly/snapshots/' (FORMAT csv)");
+        let copy = format!("COPY recent {direction} 's3://silt/backups/nightly/snapshots/' (FORMAT parquet)");
         let refusal = try_rows(&new.client(0).await, &copy).await.unwrap_err();
         assert!(refusal.as_db_error().unwrap().message().contains("a backup"), "{refusal:?}");
     }
@@ -119,7 +119,11 @@ async fn a_damaged_or_partial_backup_is_refused_and_the_object_is_named() {
         rows(&client, sql).await;
     }
     old.silt(&["backup", "--to", place]).await;
-    check(&old.try_silt(&["backup", "--to", old.dir.join("store").to_str().unwrap()]).await, false, "backup");
+    check(
+        &old.try_silt(&["backup", "--to", old.dir.join("store").to_str().unwrap()]).await,
+        false,
+        "it is the store of a cluster",
+    );
 
     let new = old.prepare_another(&[]).await;
     for kind in ["parquet", "index", "pack", "manifest"] {

@@ -133,6 +133,7 @@ async fn with_default_settings_a_drop_and_a_truncate_are_undone_with_every_write
             rows(&client, sql).await;
         }
         assert_eq!(rows(&client, summary).await, ["1000|1099|2"]);
+        assert_eq!(error_code(&client, "TRUNCATE t; RESTORE TABLE t BEFORE TRUNCATE").await, "0A000");
         rows(&client, "INSERT INTO t VALUES (3, 2, 3)").await;
         rows(&client, "DROP TABLE t").await;
     })

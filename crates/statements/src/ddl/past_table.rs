@@ -279,6 +279,11 @@ impl PastStatement<'_> {
         name: &RelationName,
         absent: Error,
     ) -> Result<(CopyOrigin, Arc<DepartedTable>)> {
+        let departs = |step: &WriteStep| matches!(step, WriteStep::Ddl(ddl @ (Ddl::DropTable { .. } | Ddl::Truncate { .. }), _) if ddl.target() == Some(name));
+        if self.workspace.writes().steps().iter().any(departs) {
+            let message = format!("this transaction has dropped or truncated {name}; roll it back to undo that");
+            return Err(Error::unsupported(message));
+        }
         let mut catalog = self.now.clone();
         loop {
             let departed = catalog.history.departed.get(&key).ok_or_else(|| absent.clone())?.clone();

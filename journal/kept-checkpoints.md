@@ -1,0 +1,59 @@
+# History as kept checkpoints
+
+## The problem
+
+After a `DELETE` without `WHERE`, the old files left the bucket in about 20 seconds. There was no backup, and yet an erased row could stay for good, in a file
+with too few dead rows to be compacted.
+
+The options below were weighed by reasoning, and only the chosen ones were built. The numbers at the end are of those.
+
+## What to keep
+
+| option | verdict |
+|---|---|
+| Lengthen a durable pin | A pin keeps everything that is retired after it: at full size, 10 TB and 2 million entries of the catalog a day. It also holds the horizon. |
+| Count references to each object in the catalog | Every checkpoint would change a count for every file. |
+| **Keep checkpoints, and have the collector spare what their manifests name** | Chosen. The catalog has a few words for each, and about 150 of them. |
+
+The collector would reread 150 manifests in each round, so it remembers them. A set of names for each would be 150 × 100,000 names at full size, about 500 MB.
+Each name is therefore held once, and a manifest is a compressed bitmap of their numbers.
+
+**When does a checkpoint begin to age?** The first guess was when it is taken. But an idle cluster takes none, so after a quiet weekend its only checkpoint would be
+two days old, and would expire in the moment that Monday's mistake superseded it. So it ages from the next one. The ages are by the log's steady clock.
+
+**How is one named?** Naming the latest finished checkpoint would miss acknowledged writes, and naming one after it has finished races with the collector. So a name is
+recorded first, and means the first checkpoint after its LSN. A change of leader then needs nothing.
+
+A `CREATE SNAPSHOT` that was given up at first simply dropped its name. While writing the client for `silt chaos` we saw that a retry with `IF NOT EXISTS` could be
+told that the snapshot exists, and lose it a moment later. Now a name is withdrawn only while it has no checkpoint, and `IF NOT EXISTS` waits for that.
+
+## Dropped and truncated tables
+
+`UNDROP` must have every acknowledged write, and `DROP TABLE` must not wait for the store, since dbt drops hundreds of tables in a run.
+
+| option | verdict |
+|---|---|
+| A checkpoint before each | Over a second for each, and impossible for a damaged table. |
+| Hide the table, and drop it a day later | The catalog, the placement and the delta's memory would grow with history, and `TRUNCATE` would need a copy anyway. |
+| **The replicas hold its delta until the next checkpoint, which saves all such tables in one more manifest** | Chosen. Only those tablets are held back from the horizon. |
+
+## A table from a checkpoint
+
+It is a bulk load whose files mostly exist, so placement, abandonment and the collector's rules came free. Sharing `FileId`s would have saved writing the bitmaps again,
+but caches know tombstones by that id, and the two tables would have got each other's. The table gets new tablets, which every rollup and kept aggregate already takes as a reason to start again.
+
+## Backups
+
+| option | verdict |
+|---|---|
+| A job of the cluster | It would scale with the nodes. But they would need keys that can delete the backup, and could not reach the operator's folder. |
+| **The command copies, under a snapshot that it borrows for ten minutes at a time** | Chosen. It is bound by one machine's network, and a killed one leaves nothing for long. |
+
+Every object is verified by its own checksums on the way, since a faithful copy of a damaged file is found out on the worst day.
+
+## Erasure
+
+A pack is shared between tables, and a quiet table's span kept an erased row's bytes alive. Folding every table would free all packs, at the price of a file for each of
+thousands of small tables. Instead the checkpoint after a `VACUUM FULL` inherits no span from before it, which costs one copy of the delta.
+
+An origin held the whole catalog, with its files' bounds, and is never deleted. It now names a separate first state, which is collected as a manifest is.
