@@ -12,7 +12,7 @@
 //!
 //! Statements that each read a row by its key would still wait for a round trip apiece. So the first of them is told the
 //! parameters of the others, and *reads ahead*: it fetches all their rows at once. That only fills a cache of the snapshot's rows.
-//! Each statement still runs by itself, with its own count and its own error, so a wrong guess costs nothing but time.
+//! So a wrong guess costs nothing but time.
 
 use std::time::Duration;
 
@@ -40,7 +40,9 @@ pub struct Upcoming {
     pub statement: String,
     /// How far the client's input was searched.
     pub through: u64,
-    pub parameters: Box<dyn Iterator<Item = Vec<Parameter>> + Send + Sync>,
+    pub runs: Vec<Vec<Parameter>>,
+    /// So many of the first runs follow the statement directly, and may be carried out with it.
+    pub repeats: usize,
 }
 
 /// It lasts as long as the statements share one snapshot.

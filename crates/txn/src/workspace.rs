@@ -327,8 +327,13 @@ impl Workspace {
     }
 
     /// The parameters with which the present statement will be run next, so that it can [read ahead](crate::read_ahead).
-    pub fn take_upcoming(&mut self) -> Option<impl Iterator<Item = Vec<Parameter>> + use<>> {
-        self.pipeline.upcoming.take().map(|upcoming| upcoming.parameters)
+    pub fn upcoming(&self) -> &[Vec<Parameter>] {
+        self.pipeline.upcoming.as_ref().map_or(&[], |upcoming| &upcoming.runs)
+    }
+
+    /// Takes those of them that may be carried out with it, and forgets the rest.
+    pub fn take_repeats(&mut self) -> Vec<Vec<Parameter>> {
+        self.pipeline.upcoming.take().into_iter().flat_map(|it| it.runs.into_iter().take(it.repeats)).collect()
     }
 
     /// The wait for rows that are read ahead does not age the snapshot, or those from a slow store would never be used.

@@ -59,6 +59,8 @@ pub(super) struct TransactionBlock {
     pub writes: Option<Transaction>,
     /// The later runs of the statement that is about to write.
     pub upcoming: Option<Upcoming>,
+    /// The command tags of those that it has carried out with itself, until they are sent.
+    pub tags_of_repeats: Vec<String>,
     /// Whether `writes` has nothing but locks, which do not depend on the isolation level.
     pub has_only_locked: bool,
     /// What every query of a `REPEATABLE READ` block reads. The first one pins it.

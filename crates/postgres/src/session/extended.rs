@@ -215,7 +215,6 @@ impl Session {
         self.begin_statement();
         let position = StatementPosition { is_first: self.block.is_blank(), is_last };
         let expected = ExpectedResult { described: portal.prepared.described.get(), shown, formats: &portal.formats };
-        self.look_ahead(&portal.prepared);
         let outcome = self.perform(&portal.prepared.statement, &portal.parameters, position, expected).await;
         let outcome = outcome.map_err(|error| portal.prepared.locate(error))?;
         if self.block.resent.is_none() {
@@ -239,6 +238,7 @@ impl Session {
         }
         self.begin_statement();
         let shown = portal.prepared.last_shown();
+        let repeats = if name.is_empty() { self.look_ahead(&portal) } else { Vec::new() };
         self.start(&mut portal, shown).await?;
         if let Some(outcome) = &mut portal.outcome {
             match self.send(outcome, &portal.formats, max_rows).await? {
@@ -246,6 +246,7 @@ impl Session {
                 None => self.client.replies.suspended(),
             }
         }
+        self.answer_repeats(repeats);
         self.portals.insert(name, portal);
         Ok(())
     }

@@ -163,6 +163,7 @@ impl Session {
         if let Some(notice) = &done.notice {
             self.client.replies.notice(notice);
         }
+        self.block.tags_of_repeats = done.tags_of_repeats();
         match done.returned {
             Some(rows) => {
                 let cursor = ResultCursor::of_returned(rows, &self.variables.query.time_zone);

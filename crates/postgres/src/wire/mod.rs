@@ -232,6 +232,11 @@ impl Client {
         })
     }
 
+    /// Passes over the [`Self::buffered_messages`] up to the one that ends here.
+    pub fn skip_to(&mut self, end: u64) {
+        self.input.advance((end - self.arrival().statement_end) as usize);
+    }
+
     pub fn has_sent_more(&self) -> bool {
         !self.input.is_empty()
     }

@@ -3,7 +3,7 @@
 use futures::future::join_all;
 
 use crate::harness::{Cluster, rows};
-use crate::wire::{Wire, bind, execute, parse, run, sync};
+use crate::wire::{Wire, bind, describe, execute, message, parse, run, sync};
 
 const SNAPSHOTS: &str = "silt_log_snapshot_seconds_count";
 
@@ -127,4 +127,46 @@ async fn no_increment_of_a_contended_key_is_lost() {
     }))
     .await;
     assert_eq!(rows(&clients[0], "SELECT n FROM t").await, ["320"]);
+}
+
+/// A `Flush` after each run keeps them from being carried out together.
+#[tokio::test]
+async fn the_repeats_of_a_statement_have_its_counts_and_errors_in_their_places() {
+    let cluster = Cluster::start().await;
+    let mut wire = Wire::connect(cluster.port).await;
+    wire.ask("CREATE TABLE t (id INT PRIMARY KEY, n SMALLINT CHECK (n <> 13), s TEXT)").await;
+    wire.ask("INSERT INTO t SELECT i, 100, 'old' FROM generate_series(0, 9) i").await;
+    let statements = [
+        ("INSERT INTO t VALUES ($1, $2), (50, $2)", true),
+        ("INSERT INTO t VALUES ($1, $2) ON CONFLICT (id) DO UPDATE SET n = excluded.n", true),
+        ("UPDATE t SET n = n + $2 WHERE id = $1", true),
+        ("UPDATE t SET n = $2 WHERE id = $1", true),
+        ("DELETE FROM t WHERE id = $1 AND n = $2", true),
+        ("INSERT INTO t VALUES ($1, $2) ON CONFLICT DO NOTHING", false),
+        ("INSERT INTO t VALUES ($1, $2, (SELECT count(*)::text FROM t))", false),
+        ("UPDATE t SET n = $2 WHERE id = $1 RETURNING s", false),
+    ];
+    for (sql, is_together) in statements {
+        for odd_one in ["7", "13", "x", "32767"] {
+            let before = cluster.metric("query-1", "silt_txn_repeats_total").await;
+            let mut outcomes = Vec::new();
+            for between in [Vec::new(), message('H', "")] {
+                let runs = (0..40).flat_map(|run| {
+                    let parameters = [&*(run * 5 % 12).to_string(), if run == 29 { odd_one } else { "100" }];
+                    let description = if run % 3 == 0 { describe('P', "") } else { Vec::new() };
+                    [bind("", "", &parameters), description, execute("", 0), between.clone()]
+                });
+                wire.ask("BEGIN").await;
+                let batch = [parse("", sql)].into_iter().chain(runs).chain([run("TABLE t ORDER BY id", &[]), sync()]);
+                outcomes.push(wire.talk(&Vec::from_iter(batch)).await);
+                wire.ask("ROLLBACK").await;
+            }
+            assert_eq!(outcomes[0], outcomes[1], "{sql}, {odd_one}");
+            let repeats = cluster.metric("query-1", "silt_txn_repeats_total").await - before;
+            assert!(
+                odd_one != "7" || (repeats > 0.0) == is_together && outcomes[0].ends_with("Z(T)"),
+                "{sql}: {repeats}"
+            );
+        }
+    }
 }

@@ -9,7 +9,8 @@
 //! Any other takes [the general way](super::update), and so does one whose values have an error, which is reported there.
 
 use bytes::Bytes;
-use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr};
+use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, Statement};
+use hashbrown::HashSet;
 use silt_core::access::Privileges;
 use silt_core::{ColumnType, Datum, Result, Value, key, row};
 use silt_txn::checks;
@@ -31,56 +32,117 @@ enum NewValue {
     Sum { column: usize, addend: i64 },
 }
 
+/// One run of the statement.
+struct KeyedRun {
+    key: Bytes,
+    required: Vec<Value>,
+    assigned: Vec<(usize, NewValue)>,
+}
+
 /// Returns the statement's count, or `None`, with nothing written, if it must take the general way.
 pub(super) async fn change(
     workspace: &mut Workspace,
     request: &UpdateRequest<'_>,
     bindings: &Bindings,
 ) -> Result<Option<u64>> {
-    let table = &request.table;
-    let Some(equalities) = Equalities::of(request) else { return Ok(None) };
-    let Some((key, required)) = equalities.values(request, bindings) else { return Ok(None) };
-    let Some(assigned) = new_values(request, bindings) else { return Ok(None) };
+    let mut counts = Vec::new();
+    change_each(workspace, request, std::slice::from_ref(bindings), &mut counts).await?;
+    Ok(counts.pop())
+}
+
+/// Carries out the first of the statement's [repeats](super::repeats). Even after an error, `counts` has one for each that is done.
+pub(super) async fn repeat(
+    workspace: &mut Workspace,
+    statement: &Statement,
+    runs: &[Bindings],
+    counts: &mut Vec<u64>,
+) -> Result<()> {
+    let request = UpdateRequest::read(&*workspace.catalog().await?, statement, None, &runs[0])?;
+    change_each(workspace, &request, runs, counts).await
+}
+
+/// It stops at the first run that must take the general way.
+async fn change_each(
+    workspace: &mut Workspace,
+    request: &UpdateRequest<'_>,
+    runs: &[Bindings],
+    counts: &mut Vec<u64>,
+) -> Result<()> {
+    let (table, first) = (&request.table, &runs[0]);
+    let Some(equalities) = Equalities::of(request).filter(|it| it.run(request, first).is_some()) else { return Ok(()) };
     if workspace.catalog().await?.access.check_named(workspace.role(), &table.name, Privileges::SELECT).is_err() {
-        return Ok(None);
+        return Ok(());
     }
     let snapshot = workspace.snapshot().await?;
     workspace.note_read(table, &snapshot)?;
-    if let Some(upcoming) = workspace.take_upcoming() {
-        let later = upcoming.filter_map(|parameters| equalities.values(request, &bindings.with(parameters)));
-        let keys = Vec::from_iter([key.clone()].into_iter().chain(later.map(|(key, _)| key)));
+    if !workspace.upcoming().is_empty() {
+        let runs = [&first.parameters].into_iter().chain(workspace.upcoming());
+        let keys = Vec::from_iter(runs.filter_map(|it| Some(equalities.values(request, &first.with(it.clone()))?.0)));
         Box::pin(read_ahead(workspace, table, &keys)).await?;
     }
     // Other writers can fill the delta, and so end an ordinary snapshot. They must not fail a lone statement.
     let _durable_pin = workspace.is_lone().then(|| workspace.resources().engine.reader().pin_durably(snapshot.clone()));
-    let Some(old_row) = workspace.overlay().row(table, &snapshot, key).await? else { return Ok(Some(0)) };
-    let mut old = Vec::with_capacity(table.schema.columns.len());
-    row::decode(&table.schema, &old_row, &mut old)?;
-    if equalities.0.iter().zip(&required).any(|(&(column, _), value)| old[column] != value.as_datum()) {
-        return Ok(Some(0));
+    let every_column = Vec::from_iter(0..table.schema.columns.len());
+    let mut writer = RowWriter::new(table, &every_column, first.zone(), &workspace.resources().settings);
+    // These are of the runs whose changes are still in the writer.
+    let (mut new_keys, mut new_counts) = (HashSet::new(), Vec::new());
+    for bindings in runs {
+        let Some(run) = equalities.run(request, bindings) else { break };
+        if writer.is_full() || new_keys.contains(&run.key) {
+            Box::pin(push(workspace, &mut writer)).await?;
+            new_keys.clear();
+            counts.append(&mut new_counts);
+        }
+        let old_row = workspace.overlay().row(table, &snapshot, run.key.clone()).await?;
+        let count = old_row.map_or(Ok(Some(0)), |old| run.write(&old, &equalities, request, bindings, &mut writer))?;
+        let Some(count) = count else { break };
+        new_keys.insert(run.key);
+        new_counts.push(count);
     }
+    Box::pin(push(workspace, &mut writer)).await?;
+    counts.append(&mut new_counts);
+    Ok(())
+}
 
-    let every_column = Vec::from_iter(0..old.len());
-    let mut writer = RowWriter::new(table, &every_column, bindings.zone(), &workspace.resources().settings);
-    let is_needed =
-        |column: usize| request.assignments.is_some() || table.schema.key.contains(&table.schema.columns[column].id);
-    (0..old.len()).filter(|&column| is_needed(column)).for_each(|column| writer.set(column, old[column]));
-    for (target, value) in assigned {
-        let value = match value {
-            NewValue::Constant(value) => Some(value),
-            NewValue::Sum { column, addend } => {
-                let types = [column, target].map(|index| table.schema.columns[index].ty);
-                sum(old[column], addend, types, bindings)
-            }
-        };
-        let Some(value) = value else { return Ok(None) };
-        writer.set(target, value.as_datum());
-    }
-    if request.assignments.is_some() { writer.upsert() } else { writer.delete() }?;
+async fn push(workspace: &mut Workspace, writer: &mut RowWriter) -> Result<()> {
     let repair = if workspace.is_lone() { ConflictRepair::StartOver } else { ConflictRepair::Verify };
-    let mut write = TableWrite::new(table, Some(ReadBasis::new(&snapshot, repair)));
+    let mut write = TableWrite::new(&writer.table, Some(ReadBasis::new(&workspace.snapshot().await?, repair)));
     workspace.keep(&mut write, writer.take_batch()).await?;
-    checks::push(workspace, write).await.map(Some)
+    checks::push(workspace, write).await.map(drop)
+}
+
+impl KeyedRun {
+    /// Returns its count, or `None` if it must take the general way.
+    fn write(
+        &self,
+        old_row: &[u8],
+        equalities: &Equalities<'_>,
+        request: &UpdateRequest<'_>,
+        bindings: &Bindings,
+        writer: &mut RowWriter,
+    ) -> Result<Option<u64>> {
+        let schema = &request.table.schema;
+        let mut old = Vec::with_capacity(schema.columns.len());
+        row::decode(schema, old_row, &mut old)?;
+        if equalities.0.iter().zip(&self.required).any(|(&(column, _), value)| old[column] != value.as_datum()) {
+            return Ok(Some(0));
+        }
+        let is_needed =
+            |&column: &usize| request.assignments.is_some() || schema.key.contains(&schema.columns[column].id);
+        (0..old.len()).filter(is_needed).for_each(|column| writer.set(column, old[column]));
+        for &(target, ref value) in &self.assigned {
+            match *value {
+                NewValue::Constant(ref value) => writer.set(target, value.as_datum()),
+                NewValue::Sum { column, addend } => {
+                    let types = [column, target].map(|index| schema.columns[index].ty);
+                    let Some(sum) = sum(old[column], addend, types, bindings) else { return Ok(None) };
+                    writer.set(target, sum.as_datum());
+                }
+            }
+        }
+        if request.assignments.is_some() { writer.upsert() } else { writer.delete() }?;
+        Ok(Some(1))
+    }
 }
 
 impl<'a> Equalities<'a> {
@@ -92,6 +154,11 @@ impl<'a> Equalities<'a> {
             _ => None,
         };
         conjuncts(request.filter.as_ref().filter(|_| is_plain)?).map(equality).collect::<Option<_>>().map(Self)
+    }
+
+    fn run(&self, request: &UpdateRequest<'_>, bindings: &Bindings) -> Option<KeyedRun> {
+        let (key, required) = self.values(request, bindings)?;
+        Some(KeyedRun { key, required, assigned: new_values(request, bindings)? })
     }
 
     /// The encoded key, and the value of each equality. A row meets one exactly if it has that very value.

@@ -1,6 +1,7 @@
 //! `INSERT`: rows from `VALUES` or a query, as upserts. [`on_conflict`](super::on_conflict) may then turn them into
 //! something else.
 
+use std::borrow::Cow;
 use std::collections::HashSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -217,14 +218,30 @@ pub(super) async fn insert(
     with: Option<&ast::With>,
     bindings: &Bindings,
 ) -> Result<Done> {
+    Ok(Done::counted("INSERT 0", insert_runs(workspace, insert, with, std::slice::from_ref(bindings)).await?))
+}
+
+fn not_together() -> Error {
+    Error::unsupported("these runs of an INSERT must be carried out one at a time")
+}
+
+/// Writes the `VALUES` of several runs as if they were one list, and counts them. It fails if they might depend on each other.
+pub(super) async fn insert_runs(
+    workspace: &mut Workspace,
+    insert: &Insert,
+    with: Option<&ast::With>,
+    runs: &[Bindings],
+) -> Result<u64> {
+    let bindings = &runs[0];
     let target = InsertTarget::read(&*workspace.fresh_catalog().await?, insert, with, bindings)?;
     let mut on_conflict = OnConflict::read(&target.table, insert, with, false)?;
     workspace.authorize(&target.table, privileges_for(insert)).await?;
-    if !matches!(on_conflict, OnConflict::Replace | OnConflict::SetAll)
-        && let Some(upcoming) = workspace.take_upcoming()
-    {
-        let runs = [bindings.parameters.clone()].into_iter().chain(upcoming);
-        let keys = runs.flat_map(|parameters| target.constant_keys(&bindings.with(parameters)));
+    if runs.len() > 1 && matches!(on_conflict, OnConflict::Nothing | OnConflict::Update(_)) {
+        return Err(not_together());
+    }
+    if !matches!(on_conflict, OnConflict::Replace | OnConflict::SetAll) && !workspace.upcoming().is_empty() {
+        let runs = [&bindings.parameters].into_iter().chain(workspace.upcoming());
+        let keys = runs.flat_map(|parameters| target.constant_keys(&bindings.with(parameters.clone())));
         let keys = Vec::from_iter(keys.take(MAX_READ_AHEAD_KEYS));
         Box::pin(read_ahead(workspace, &target.table, &keys)).await?;
     }
@@ -250,8 +267,14 @@ pub(super) async fn insert(
                 drop(workspace.query(target.select(vec![Expr::value(ast::Value::Null)]), bindings).await?);
             }
             (writer, given, missing) = start(width)?;
-            for rows in rows.chunks(ROWS_AT_A_TIME) {
-                let values = evaluate(workspace, &target, rows, given, overriding, &writer, bindings).await?;
+            for (bindings, rows) in itertools::iproduct!(runs, rows.chunks(ROWS_AT_A_TIME)) {
+                let cells = ValueCells { given, writer: &writer, bindings };
+                let (mut values, computed) = cells.literals(rows, overriding)?;
+                match computed.len() {
+                    0 => {}
+                    _ if runs.len() > 1 => return Err(not_together()),
+                    _ => Box::pin(cells.compute(workspace, &target, &computed, &mut values)).await?,
+                }
                 for row in 0..rows.len() {
                     for (&column, value) in given.iter().zip(&values[row * width..]) {
                         match value {
@@ -300,7 +323,7 @@ pub(super) async fn insert(
         refuse_second_meaning(&target, update, typed.as_ref().unwrap_or(bindings))?;
     }
     let write = apply_on_conflict(workspace, on_conflict, write, missing, typed.as_ref().unwrap_or(bindings)).await?;
-    Ok(Done::counted("INSERT 0", checks::push(workspace, write).await?))
+    checks::push(workspace, write).await
 }
 
 /// What an `INSERT` needs on its own table. The engine checks whatever else it reads.
@@ -313,27 +336,36 @@ fn privileges_for(insert: &Insert) -> Privileges {
     }
 }
 
-/// The values of these rows, one row after another, with `None` for those to be generated. Only those that are not literals
-/// go to the engine.
-async fn evaluate(
-    workspace: &mut Workspace,
-    target: &InsertTarget<'_>,
-    rows: &[&[Expr]],
-    given: &[usize],
-    overriding: Overriding,
-    writer: &RowWriter,
-    bindings: &Bindings,
-) -> Result<Vec<Option<Value>>> {
-    let column_of = |position: usize| &writer.table.schema.columns[given[position % given.len()]];
-    let at = |position: usize, error| {
-        let row = writer.rows_ended + (position / given.len()) as u64 + 1;
-        rows::locate(&writer.table.name, Some(&column_of(position).name), row, error)
-    };
-    let mut values = Vec::with_capacity(rows.len() * given.len());
-    let mut computed = Vec::new();
-    for (position, expr) in rows.iter().copied().flatten().enumerate() {
-        values.push(
-            match inserted(expr, column_of(position), overriding, bindings).map_err(|error| at(position, error))? {
+/// Some rows of `VALUES` that a writer is about to take. A cell's position counts along one row after another.
+struct ValueCells<'a> {
+    given: &'a [usize],
+    writer: &'a RowWriter,
+    bindings: &'a Bindings,
+}
+
+type ComputedCell<'a> = (usize, Cow<'a, Expr>);
+
+impl ValueCells<'_> {
+    fn column_of(&self, position: usize) -> &Column {
+        &self.writer.table.schema.columns[self.given[position % self.given.len()]]
+    }
+
+    fn at(&self, position: usize, error: Error) -> Error {
+        let row = self.writer.rows_ended + (position / self.given.len()) as u64 + 1;
+        rows::locate(&self.writer.table.name, Some(&self.column_of(position).name), row, error)
+    }
+
+    /// The values, and the cells that only the engine can compute. Those are `None`, as are the values to be generated.
+    fn literals<'a>(
+        &self,
+        rows: &[&'a [Expr]],
+        overriding: Overriding,
+    ) -> Result<(Vec<Option<Value>>, Vec<ComputedCell<'a>>)> {
+        let mut values = Vec::with_capacity(rows.len() * self.given.len());
+        let mut computed = Vec::new();
+        for (position, expr) in rows.iter().copied().flatten().enumerate() {
+            let assigned = inserted(expr, self.column_of(position), overriding, self.bindings);
+            values.push(match assigned.map_err(|error| self.at(position, error))? {
                 Assigned::Value(value) => Some(value),
                 Assigned::Generated => None,
                 Assigned::Expression(value) => {
@@ -341,24 +373,35 @@ async fn evaluate(
                     computed.push((position, value));
                     None
                 }
-            },
-        );
-    }
-    let memory = workspace.resources().budgets.working_memory();
-    for computed in computed.chunks(EXPRESSIONS_AT_A_TIME) {
-        let query = target.select(computed.iter().map(|(_, expr)| Expr::clone(expr)).collect());
-        let result = workspace.query(query, &bindings.storing()).await?;
-        let columns = result.columns().to_vec();
-        let batches: Vec<_> = result.try_collect().await?;
-        let batches: Vec<_> = batches.iter().filter(|batch| batch.num_rows() > 0).collect();
-        let batch = batches.first().filter(|batch| batches.len() == 1 && batch.num_rows() == 1);
-        let batch = batch.ok_or_else(|| Error::unsupported("an expression in VALUES must give exactly one row"))?;
-        for (&(position, _), output) in computed.iter().zip(assign::results(batch, &columns, bindings.zone())?) {
-            let value = output.value_for(0, column_of(position), bindings.zone());
-            let value = value.map_err(|error| at(position, error))?;
-            buffer::reserve(&memory, value.as_datum().length_bytes() as u64)?;
-            values[position] = Some(value);
+            });
         }
+        Ok((values, computed))
     }
-    Ok(values)
+
+    async fn compute(
+        &self,
+        workspace: &mut Workspace,
+        target: &InsertTarget<'_>,
+        computed: &[ComputedCell<'_>],
+        values: &mut [Option<Value>],
+    ) -> Result<()> {
+        let bindings = self.bindings;
+        let memory = workspace.resources().budgets.working_memory();
+        for computed in computed.chunks(EXPRESSIONS_AT_A_TIME) {
+            let query = target.select(computed.iter().map(|(_, expr)| Expr::clone(expr)).collect());
+            let result = workspace.query(query, &bindings.storing()).await?;
+            let columns = result.columns().to_vec();
+            let batches: Vec<_> = result.try_collect().await?;
+            let batches: Vec<_> = batches.iter().filter(|batch| batch.num_rows() > 0).collect();
+            let batch = batches.first().filter(|batch| batches.len() == 1 && batch.num_rows() == 1);
+            let batch = batch.ok_or_else(|| Error::unsupported("an expression in VALUES must give exactly one row"))?;
+            for (&(position, _), output) in computed.iter().zip(assign::results(batch, &columns, bindings.zone())?) {
+                let value = output.value_for(0, self.column_of(position), bindings.zone());
+                let value = value.map_err(|error| self.at(position, error))?;
+                buffer::reserve(&memory, value.as_datum().length_bytes() as u64)?;
+                values[position] = Some(value);
+            }
+        }
+        Ok(())
+    }
 }

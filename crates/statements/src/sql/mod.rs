@@ -9,6 +9,7 @@ mod merge;
 mod on_conflict;
 mod parameters;
 mod point;
+mod repeats;
 mod request;
 mod returning;
 mod sequence_calls;
@@ -51,11 +52,17 @@ pub struct Done {
     pub rows: Option<u64>,
     pub notice: Option<String>,
     pub returned: Option<Returned>,
+    /// The counts of the [`repeats`] that were carried out with it.
+    repeats: Vec<u64>,
 }
 
 impl Done {
     pub(super) fn counted(verb: &'static str, rows: u64) -> Self {
-        Self { verb, rows: Some(rows), notice: None, returned: None }
+        Self { verb, rows: Some(rows), notice: None, returned: None, repeats: Vec::new() }
+    }
+
+    pub fn tags_of_repeats(&self) -> Vec<String> {
+        self.repeats.iter().map(|rows| format!("{} {rows}", self.verb)).collect()
     }
 
     pub fn tag(&self) -> String {
@@ -65,7 +72,7 @@ impl Done {
 
 impl From<ddl::Defined> for Done {
     fn from(ddl::Defined { verb, rows, notice }: ddl::Defined) -> Self {
-        Self { verb, rows, notice, returned: None }
+        Self { verb, rows, notice, returned: None, repeats: Vec::new() }
     }
 }
 
@@ -96,7 +103,13 @@ impl SqlWriter {
             true => workspace.begin_pipelined_statement(parameters, settings),
             false => workspace.begin_statement(parameters, settings),
         };
-        perform(workspace, &statement, &bindings).await
+        let mut done = perform(workspace, &statement, &bindings).await?;
+        let repeats = Vec::from_iter(workspace.take_repeats().into_iter().map(|parameters| bindings.with(parameters)));
+        if !repeats.is_empty() {
+            done.repeats = Box::pin(repeats::run(workspace, &statement, &repeats)).await;
+            metrics::counter!("silt_txn_repeats_total").increment(done.repeats.len() as u64);
+        }
+        Ok(done)
     }
 
     /// Runs a last statement, and commits. If it is also the first, other writers cannot make it fail.
