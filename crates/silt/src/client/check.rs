@@ -1,5 +1,7 @@
 //! `silt check`: reads a cluster's tables or a backup from end to end, and names what is damaged.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use silt_delta::checkpoint::Manifest;
 use silt_history::check::Findings;
@@ -9,6 +11,9 @@ use silt_host::{Cores, Random};
 use super::lent_snapshot::ClusterAccess;
 use crate::progress::{megabytes, with_progress};
 use crate::restoring::open_existing;
+
+/// Damage can keep checkpoints from finishing, and that is just when a check is wanted.
+const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct CheckOptions {
@@ -38,7 +43,16 @@ impl CheckOptions {
 
     /// Checks the tables as they are now, and then the objects that only named snapshots have.
     async fn check_cluster(&self, transfer: &ObjectTransfer) -> Result<Findings> {
-        let snapshot = self.cluster.borrow_snapshot(format!("check {:016x}", Random::from_os().next_u64())).await?;
+        let borrowing = self.cluster.borrow_snapshot(format!("check {:016x}", Random::from_os().next_u64()));
+        let snapshot = match tokio::time::timeout(CHECKPOINT_PATIENCE, borrowing).await {
+            Ok(snapshot) => snapshot?,
+            Err(_) => {
+                eprintln!(
+                    "No checkpoint has finished in {CHECKPOINT_PATIENCE:?}, so this checks the last one that did."
+                );
+                self.cluster.last_snapshot().await?
+            }
+        };
         let read = async |checkpoint| Manifest::read_as_history(&snapshot.store, &transfer.cores, &checkpoint).await;
         let work = async {
             let (mut findings, manifest) = (Findings::default(), read(snapshot.checkpoint.clone()).await?);

@@ -57,6 +57,17 @@ impl ClusterAccess {
             self.create(&client, &name).await?.context("another such command has just begun")?;
         }
         let row = find(&client, &name).await?.context("another such command has just begun")?;
+        self.lend(name, &row)
+    }
+
+    /// The snapshot of the last checkpoint, which needs no name for as long as no other checkpoint finishes.
+    pub async fn last_snapshot(&self) -> Result<LentSnapshot<'_>> {
+        let (client, query) = (self.connection.connect().await?, format!("{LISTING} ORDER BY lsn DESC LIMIT 1"));
+        let row = client.query_opt(&query, &[]).await.map_err(explain)?.context("the cluster keeps no snapshot")?;
+        self.lend(String::new(), &row)
+    }
+
+    fn lend(&self, name: String, row: &Row) -> Result<LentSnapshot<'_>> {
         let (place, variables) = match (&self.store, self.connection.dir()) {
             (Some(place), _) => (place.clone(), Default::default()),
             (None, Some(dir)) => local::store_of(&dir)?,
@@ -66,7 +77,7 @@ impl ClusterAccess {
             }
         };
         let store = open_existing(&place, &variables).context("cannot reach the cluster's store; give --store")?;
-        Ok(LentSnapshot { access: self, name, checkpoint: checkpoint_in(&row), store })
+        Ok(LentSnapshot { access: self, name, checkpoint: checkpoint_in(row), store })
     }
 
     /// Nothing if the name is taken.

@@ -142,3 +142,46 @@ async fn a_damaged_or_partial_backup_is_refused_and_the_object_is_named() {
     check(&new.try_with_options(&["restore", "--from", place]).await, true, "Silt is up");
     assert_eq!(rows(&new.client(0).await, "SELECT count(*), count(DISTINCT digest) FROM still").await, ["20000|19902"]);
 }
+
+#[tokio::test]
+async fn log_nodes_restore_a_backup_once_however_often_they_start() {
+    let (old, folder) = (Cluster::with(HURRIED).await, tempfile::tempdir().unwrap());
+    let place = folder.path().to_str().unwrap();
+    let expected = under_stream(&old, back_up(&old, &["--to", place])).await;
+    old.silt(&["down", "--now"]).await;
+
+    let mut new = old.prepare_another(HURRIED).await;
+    new.set_variable("SILT_RESTORE_FROM", place);
+    new.up().await;
+    let restored = whole_through(&new).await;
+    assert!(expected.contains(&restored), "{restored} is not in {expected:?}");
+    send(&new.client(0).await, restored + 1).await;
+    new.silt(&["down", "--now"]).await;
+    new.wipe("log-2");
+    new.up().await;
+    assert_eq!(whole_through(&new).await, restored + 1);
+}
+
+#[tokio::test]
+async fn a_check_names_a_damaged_file_of_a_cluster_and_no_backup_takes_it() {
+    let (cluster, folder) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let (client, store) = (cluster.client(0).await, cluster.dir.join("store"));
+    rows(&client, STILL).await;
+    rows(&client, "CHECKPOINT").await;
+    let backup = ["backup", "--to", folder.path().to_str().unwrap()];
+    cluster.silt(&backup).await;
+    let (copy, _) = largest_file(folder.path()).unwrap();
+    let name = copy.strip_prefix(folder.path()).unwrap();
+
+    let sound = std::fs::read(&copy).unwrap();
+    std::fs::write(store.join(name), [&sound[..1000], &[!sound[1000]], &sound[1001..]].concat()).unwrap();
+    check(&cluster.try_silt(&["check"]).await, false, name.to_str().unwrap());
+    // Damage is not backed up.
+    std::fs::remove_file(&copy).unwrap();
+    check(&cluster.try_silt(&backup).await, false, name.to_str().unwrap());
+
+    std::fs::write(store.join(name), sound).unwrap();
+    check(&cluster.try_silt(&["check"]).await, true, "20000 live rows");
+    cluster.silt(&backup).await;
+    check(&cluster.try_silt_elsewhere(&["check", "--from", backup[2]]).await, true, "Nothing is damaged");
+}
