@@ -126,10 +126,9 @@ impl RunMerge {
         }
         // A few last cells are taken too, or they would be left as a tiny block.
         while (taken < BLOCK_CELLS / 2 || left - taken < BLOCK_CELLS / 4)
-            && let Some(block) =
-                cursors.iter().filter_map(MergeCursor::block).min_by(|a, b| last_key(a).cmp(last_key(b)))
+            && let Some(last) = next_stop(&cursors, left)
         {
-            taken += cursors.iter_mut().map(|cursor| cursor.pass_end_of(block)).sum::<usize>();
+            taken += cursors.iter_mut().map(|cursor| cursor.pass(&last)).sum::<usize>();
         }
         let passed = cursors.iter().flat_map(MergeCursor::passed).collect_vec();
         let made = match &passed[..] {
@@ -142,8 +141,19 @@ impl RunMerge {
     }
 }
 
-fn last_key(block: &CellBlock) -> impl Iterator<Item = KeyValue<'_>> {
-    block.key_at(block.cells - 1)
+/// The end of a block that no other overlaps, or else a key up to which the inputs have at most about a block's cells together.
+fn next_stop<'a>(cursors: &[MergeCursor<'a>], cells_left: usize) -> Option<Vec<KeyValue<'a>>> {
+    let unfinished = cursors.iter().filter_map(|cursor| Some((cursor, cursor.block()?)));
+    let end =
+        unfinished.clone().map(|(_, block)| block.key_at(block.cells - 1)).min_by(|a, b| a.clone().cmp(b.clone()))?;
+    if unfinished.clone().filter(|(cursor, block)| block.key_at(cursor.cell).le(end.clone())).count() == 1 {
+        return Some(end.collect());
+    }
+    let after_share = |(cursor, block): (&MergeCursor, &'a CellBlock)| {
+        let share = cursor.run.cells as usize * BLOCK_CELLS / cells_left;
+        block.key_at((cursor.cell + share).min(block.cells - 1)).collect()
+    };
+    unfinished.map(after_share).min()
 }
 
 struct MergeCursor<'a> {
@@ -157,11 +167,11 @@ impl<'a> MergeCursor<'a> {
         self.run.blocks.get(self.block).map(Arc::as_ref)
     }
 
-    /// Passes the keys up to the last of `other`, which ends no later than this cursor's block. Returns how many those were.
-    fn pass_end_of(&mut self, other: &CellBlock) -> usize {
+    /// Passes the keys up to `last`, which is no later than the end of this cursor's block. Returns how many those were.
+    fn pass(&mut self, last: &[KeyValue]) -> usize {
         let Some(block) = self.block() else { return 0 };
         let start = self.cell;
-        let end = partition_point(start..block.cells, |cell| block.key_at(cell).le(last_key(other)));
+        let end = partition_point(start..block.cells, |cell| block.key_at(cell).le(last.iter().copied()));
         self.block += end / block.cells;
         self.cell = end % block.cells;
         end - start
