@@ -50,6 +50,7 @@ Many early figures come from a machine that was busy with other work, and say so
 - [Materialized views](materialized-views.md), from the plain difference of two snapshots
 - [Queries of the table use its rollups](view-matching.md)
 - [Silt's own rollups](automatic-rollups.md), for the queries that recur
+- [A rollup's cells](rollup-cells.md): sorted runs of narrow columns, and [saving them](saved-rollups.md) at kept checkpoints
 - [Reusing aggregates](reusing-aggregates.md), and why it gains little on the benchmark
 - [The slowest dashboards](the-tail.md), and [not waiting for a slow node](hedging.md)
 - [Who gives way when queries want more than the cores](who-gives-way.md)

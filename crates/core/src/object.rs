@@ -13,6 +13,7 @@
 //! {epoch}/checkpoints/{lsn}/{attempt}-{n}.pack   new rows and tombstones of many tablets
 //! {epoch}/checkpoints/{lsn}/{attempt}-{n}.manifest
 //! {epoch}/checkpoints/{lsn}/{attempt}-{n}.manifest.state   its catalog again, for the log of a restored cluster
+//! {epoch}/rollups/{hash}/{lsn}/{attempt}-{n}.cells   part of a rollup at a checkpoint; the last part's n is `last`
 //! ```
 //!
 //! `attempt` is a random number that each attempt draws, so no name is written twice. Every name says which job or
@@ -108,6 +109,28 @@ impl ObjectName {
             Publisher::Checkpoint { lsn } => ("checkpoints", lsn.0),
         };
         Self(format!("{}/{folder}/{number:016}/{attempt:016x}-{serial}.{extension}", Self::epoch_prefix(epoch)).into())
+    }
+
+    /// The folder of the rollup whose meaning has this hash.
+    pub fn rollup_prefix(epoch: Epoch, meaning: u128) -> Self {
+        Self(format!("{}/rollups/{meaning:032x}", Self::epoch_prefix(epoch)).into())
+    }
+
+    /// In such a folder, one of the objects that have the cells at a checkpoint. The last has no serial.
+    pub fn in_rollup(&self, checkpoint: Lsn, attempt: u64, serial: Option<usize>) -> Self {
+        let serial = serial.map_or("last".to_owned(), |serial| serial.to_string());
+        Self(format!("{self}/{:016}/{attempt:016x}-{serial}.cells", checkpoint.0).into())
+    }
+
+    /// The checkpoint in a name from [`Self::in_rollup`].
+    pub fn rollup_lsn(&self) -> Option<Lsn> {
+        let mut steps = self.0.split('/');
+        steps.nth(1).filter(|&folder| folder == "rollups")?;
+        steps.nth(1)?.parse().ok().map(Lsn)
+    }
+
+    pub fn ends_rollup(&self) -> bool {
+        self.0.ends_with("-last.cells")
     }
 
     /// The epoch of the job or checkpoint that wrote it.

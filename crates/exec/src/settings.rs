@@ -38,6 +38,8 @@ silt_core::settings! {
         pub auto_rollup_interval: Duration = Duration::from_secs(5),
         /// The longest that such a rollup is kept unused. That of a table which changes quickly is dropped sooner.
         pub max_rollup_idle_time: Duration = Duration::from_secs(4 * 24 * 3600),
+        /// The longest time between two saves of a rollup whose table is changing. One that is quick to save is saved sooner.
+        pub max_rollup_save_interval: Duration = Duration::from_secs(1800),
         /// Memory for the layouts of joins' small tables that are kept between queries. A node derives it from `--memory`.
         pub layout_bytes: u64 = 128 << 20,
         /// How many cores queries use. Zero means all that the process may use. A node allows one for each 128 MiB

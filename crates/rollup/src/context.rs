@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use silt_core::Result;
+use silt_core::{Result, TableId};
 use silt_exec::distributed::Fleet;
 use silt_exec::runtime::{QueryMemory, TaskThreads, Threads};
 use silt_exec::settings::EngineSettings;
+use silt_history::past::PastCatalogs;
 use silt_host::{ByteBudget, Flight, WeakFlight};
 use silt_scan::reader::{ReadSnapshot, TableReader};
 use silt_sql::error::from_join;
@@ -15,15 +16,21 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
+const TRANSFERS_AT_ONCE: usize = 4;
+
 pub struct RollupContext {
     pub(crate) reader: TableReader,
     pub(crate) fleet: Fleet,
     /// For the cells of all of the node's rollups.
     pub(crate) budget: ByteBudget,
     pub(crate) max_lag: Duration,
+    pub(crate) max_save_interval: Duration,
     /// How many large sums run on a node at once. It is half of its cores, so that builds leave room for queries.
     pub(crate) sums_at_once: usize,
     pub(crate) sum_permits: Semaphore,
+    /// For saving a rollup, or loading one.
+    pub(crate) store_permits: Semaphore,
+    pub(crate) past_catalogs: PastCatalogs,
     threads: TaskThreads,
     memory: QueryMemory,
     started: Instant,
@@ -44,8 +51,11 @@ impl RollupContext {
             fleet,
             budget: ByteBudget::new(settings.rollup_bytes),
             max_lag: settings.max_rollup_lag,
+            max_save_interval: settings.max_rollup_save_interval,
             sums_at_once,
             sum_permits: Semaphore::new(sums_at_once),
+            store_permits: Semaphore::new(TRANSFERS_AT_ONCE),
+            past_catalogs: PastCatalogs::default(),
             threads: threads.for_tasks(),
             memory,
             started: Instant::now(),
@@ -86,6 +96,13 @@ impl RollupContext {
         let account = self.memory.new_account();
         let work = Box::pin(work);
         async move { account.run(work).await }
+    }
+
+    /// How many rows a table's files have.
+    pub(crate) fn stored_rows(&self, table: TableId) -> u64 {
+        let catalog = self.reader.latest_catalog();
+        let tablets = catalog.tables.get(&table).into_iter().flat_map(|it| catalog.tablets_of(it));
+        tablets.flat_map(|tablet| tablet.files.values()).map(|file| u64::from(file.rows)).sum()
     }
 
     /// Sleeps until the next whole multiple of `interval`. So rollups wake together, and share a snapshot and its changes.

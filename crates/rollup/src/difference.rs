@@ -77,8 +77,13 @@ impl PlainDifference {
         Self { before: unlike(before, after), after: unlike(after, before) }
     }
 
+    /// Whether to sum this rather than the whole table. After a `TRUNCATE`, there is less to read by starting again.
+    pub fn beats_a_build_of(&self, table: &ScanSpec) -> bool {
+        self.rows() <= table.live_rows().max(BATCH_ROWS as u64)
+    }
+
     /// At most how many rows differ.
-    pub fn rows(&self) -> u64 {
+    fn rows(&self) -> u64 {
         let changed = |pair: [Option<PartSlice>; 2]| match pair.map(|slice| slice.map(|slice| slice.part)) {
             [Some(old), Some(new)] => u64::from(old.rows.abs_diff(new.rows)) + u64::from(old.dead.abs_diff(new.dead)),
             only => only.iter().flatten().map(|part| u64::from(part.live_rows())).sum(),

@@ -4,6 +4,7 @@ use silt_formats::Record;
 
 use crate::difference::SumDifference;
 use crate::feed::{GatherRows, PullSteps};
+use crate::saved;
 use crate::upkeep::messages::{AskPresence, CopyRuns, ReadSlice};
 
 #[test]
@@ -16,4 +17,9 @@ fn rollup_messages() {
         .request::<ReadSlice>()
         .request::<CopyRuns>()
         .check();
+}
+
+#[test]
+fn saved_rollups() {
+    Record::stored("saved-rollup").envelope::<saved::SavedPiece>(saved::FORMAT).check();
 }

@@ -9,7 +9,7 @@ use crate::definition::RollupDefinition;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct RollupKey {
     view: u64,
-    meaning: u128,
+    pub meaning: u128,
 }
 
 impl RollupKey {

@@ -239,7 +239,9 @@ impl RollupVersions {
             let mut changes = self.recipe.no_cells();
             let mut summed_rows = 0;
             while after < until {
-                if summed_rows > MIN_DETOUR_ROWS && summed_rows > self.stored_rows() / ROWS_SCANNED_PER_CHANGE {
+                if summed_rows > MIN_DETOUR_ROWS
+                    && summed_rows > self.context.stored_rows(self.recipe.definition.table) / ROWS_SCANNED_PER_CHANGE
+                {
                     return Err(Error::retry("too much has changed since the snapshot"));
                 }
                 let steps = feed.next_steps(after, until, &later).await?;
@@ -258,13 +260,6 @@ impl RollupVersions {
             state.versions.insert(place, version.clone());
             Ok(version.cells)
         })
-    }
-
-    fn stored_rows(&self) -> u64 {
-        let catalog = self.context.reader.latest_catalog();
-        let tablets =
-            catalog.tables.get(&self.recipe.definition.table).into_iter().flat_map(|it| catalog.tablets_of(it));
-        tablets.flat_map(|tablet| tablet.files.values()).map(|file| u64::from(file.rows)).sum()
     }
 
     /// The runs of the changes after `after` and up to `until`, or of their undoing, and how many changes there were.

@@ -111,7 +111,7 @@ fn bulk_loads_appear_whole_or_not_at_all() {
 
 #[test]
 fn rollups_equal_their_tables_at_every_snapshot() {
-    let total = total_of(seeds("0..40"), ClientMix::WithRollups);
+    let total = total_of(seeds("0..80"), ClientMix::WithRollups);
     if total["seeds"] >= 40 {
         assert!(total["views read from rollups"] > total["views scanned"].max(100 * total["seeds"]));
     }
@@ -167,7 +167,8 @@ async fn live(seed: u64, mix: ClientMix, mut random: StdRng, lockstep: Lockstep)
     let listener = oracle.clone();
     let mut settings = settings(&mut random);
     let has_history = mix == ClientMix::WithHistory;
-    if has_history {
+    // Rollups are saved only if history is kept.
+    if has_history || (has_rollups && seed >= 40) {
         settings.retention = ms(&mut random, &[0, 8000, 100_000]);
     }
     let is_history_brief = settings.retention < Duration::from_secs(10);

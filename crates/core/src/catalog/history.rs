@@ -14,6 +14,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -122,6 +123,11 @@ impl KeptHistory {
     /// Whether it keeps nothing, and is to keep nothing.
     pub fn is_unused(&self) -> bool {
         self.retention_ms == 0 && self.checkpoints.is_empty() && self.names.is_empty() && self.departed.is_empty()
+    }
+
+    /// How long every checkpoint is kept, unless there are very many.
+    pub fn shortest_life(&self) -> Duration {
+        Duration::from_millis(self.retention_ms / PERIODS)
     }
 
     /// Whether a statement is waiting for a later checkpoint than the one at `last`.

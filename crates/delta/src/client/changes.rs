@@ -20,7 +20,7 @@ const MAX_TABLET_ROWS: u32 = 1 << 16;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct TabletOrigin {
     pub id: TabletId,
-    born: Lsn,
+    pub born: Lsn,
     parent: Option<TabletId>,
 }
 

@@ -42,16 +42,21 @@ pub fn orphans(
 ) -> Vec<ObjectName> {
     let mut needed = referred_to_after(catalog, Lsn::ZERO);
     needed.extend(checkpoint.iter().chain(catalog.checkpoints().map(|checkpoint| &checkpoint.manifest)));
+    let is_inherited = |name: &ObjectName| name.epoch().is_some_and(|epoch| catalog.ancestors.contains(&epoch));
     let can_never_be_published = |name: &ObjectName| match name.publisher() {
         // An ancestor may have used ids and LSNs that this cluster has yet to reach.
-        Some(_) if name.epoch().is_some_and(|epoch| catalog.ancestors.contains(&epoch)) => true,
+        Some(_) if is_inherited(name) => true,
         Some(Publisher::Job(job)) => {
             job < catalog.next.job && !catalog.jobs.contains_key(&job) && !catalog.loads.contains_key(&job)
         }
         Some(Publisher::Checkpoint { lsn: checkpoint_lsn }) => {
             checkpoint_lsn <= lsn && catalog.open_checkpoint != Some(checkpoint_lsn)
         }
-        None => false,
+        // A saved rollup is of use only for as long as its checkpoint can be read.
+        None => name.rollup_lsn().is_some_and(|saved| {
+            let is_kept = catalog.open_checkpoint == Some(saved) || catalog.history.checkpoints.contains_key(&saved);
+            is_inherited(name) || (saved <= lsn && !is_kept)
+        }),
     };
     let is_needed = |name: &ObjectName| needed.contains(name.principal().as_ref().unwrap_or(name));
     listed.into_iter().filter(|name| can_never_be_published(name) && !is_needed(name)).collect()

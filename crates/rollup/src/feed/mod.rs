@@ -63,6 +63,12 @@ impl TableAt {
         let tablets = snapshot.catalog().tablets_of(snapshot.table(table)?).map(|it| TabletOrigin::of(it)).collect();
         Ok(Self { lsn: snapshot.lsn(), last_write: snapshot.last_write(table), tablets })
     }
+
+    /// The same table at an LSN that is no later, unless it had other tablets then.
+    pub fn back_at(self, lsn: Lsn) -> Option<Self> {
+        let is_known = lsn <= self.lsn && self.tablets.iter().all(|tablet| tablet.born <= lsn);
+        is_known.then(|| Self { lsn, last_write: self.last_write.min(lsn), ..self })
+    }
 }
 
 /// Asks for the steps after `after`. They may end before `until`, or after it.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use itertools::Itertools;
 use metrics::counter;
 use silt_cells::RollupCells;
@@ -41,9 +41,9 @@ const MAX_RATIO_TO_COPY: f64 = 0.5;
 const MAX_RATIO_TO_KEEP: f64 = 0.8;
 
 /// The cells at a snapshot that stays pinned, so that the plain difference can go on from there if the feed cannot.
-struct Anchor {
-    snapshot: ReadSnapshot,
-    cells: Arc<RollupCells>,
+pub(super) struct Anchor {
+    pub snapshot: ReadSnapshot,
+    pub cells: Arc<RollupCells>,
 }
 
 /// What some other nodes have of the rollup, the highest ranked first.
@@ -88,7 +88,8 @@ impl Upkeep {
         loop {
             let this = self.clone();
             // It ends only by a panic, or when its node is out of memory.
-            let Err(error) = self.context.spawn_small(async move { Ok(this.keep().await) }).await;
+            let Err(error) =
+                self.context.spawn_small(async move { Ok(join(this.keep(), this.keep_saving()).await) }).await;
             self.standing.send_replace(RollupStanding::Suspended(error.message));
             sleep(SUSPENSION_FACTOR * MIN_SUSPENSION).await;
         }
@@ -102,7 +103,7 @@ impl Upkeep {
             self.feeds.sweep();
             failure.take_if(|(_, until)| *until <= Instant::now());
             let survey = self.survey(self.likely_holders()).await;
-            let may_build = failure.is_none() && self.homes().first().is_some_and(|it| self.context.fleet.is_me(it));
+            let may_build = failure.is_none() && self.is_first_home();
             self.standing.send_replace(survey.standing(failure.as_ref().map(|(reason, _)| reason)));
 
             let began = Instant::now();
@@ -149,6 +150,10 @@ impl Upkeep {
         ranked.sorted_by_key(|node| node.state == MemberState::Draining).take(HOMES).collect()
     }
 
+    pub(super) fn is_first_home(&self) -> bool {
+        self.homes().first().is_some_and(|home| self.context.fleet.is_me(home))
+    }
+
     fn is_home(&self) -> bool {
         self.homes().iter().any(|home| self.context.fleet.is_me(home))
     }
@@ -183,7 +188,7 @@ impl Upkeep {
     }
 
     /// Takes a snapshot in which the columns that the rollup reads are still what they were.
-    async fn snapshot(&self) -> Result<(ReadSnapshot, TableAt)> {
+    pub(super) async fn snapshot(&self) -> Result<(ReadSnapshot, TableAt)> {
         let definition = &self.recipe.definition;
         let snapshot = self.context.recent_snapshot().await?;
         let schema = &snapshot.table(definition.table)?.schema;
@@ -215,12 +220,16 @@ impl Upkeep {
             return None;
         }
         self.standing.send_replace(RollupStanding::Building);
+        if let Some(anchor) = self.load().boxed().await {
+            counter!("silt_rollup_loads_total").increment(1);
+            return Some(Ok(anchor));
+        }
         counter!("silt_rollup_builds_total").increment(1);
         Some(self.bridge(None).await)
     }
 
     /// Makes the cells at a new snapshot by the plain difference, from an anchor or from nothing.
-    async fn bridge(&self, from: Option<Anchor>) -> Result<Anchor> {
+    pub(super) async fn bridge(&self, from: Option<Anchor>) -> Result<Anchor> {
         let reader = &self.context.reader;
         let table = self.recipe.definition.table;
         let (snapshot, _) = self.snapshot().await?;
@@ -228,8 +237,7 @@ impl Upkeep {
         let mut start = (self.recipe.no_cells(), PlainDifference::from_nothing(&parts));
         if let Some(anchor) = &from {
             let difference = PlainDifference::between(&*parts_at(reader, &anchor.snapshot, table).await?, &parts);
-            // After a `TRUNCATE`, there is less to read by starting again.
-            if difference.rows() <= parts.live_rows() {
+            if difference.beats_a_build_of(&parts) {
                 start = (RollupCells::clone(&anchor.cells), difference);
             }
         }

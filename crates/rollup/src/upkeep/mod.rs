@@ -3,6 +3,7 @@
 mod demand;
 mod holding;
 pub(crate) mod messages;
+mod saving;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -241,6 +241,10 @@ impl TableReader {
         self.0.cached_parts.contains(part)
     }
 
+    pub fn random(&self) -> &Random {
+        &self.0.random
+    }
+
     pub fn cores(&self) -> &Cores {
         &self.0.cores
     }

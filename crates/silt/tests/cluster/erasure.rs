@@ -36,7 +36,7 @@ fn decode(kind: &str, bytes: &[u8]) -> Vec<u8> {
 }
 
 /// These hold their keys and values as they are, or hold none.
-const PLAIN_KINDS: [&str; 6] = ["", "pack", "bitmaps", "state", "origin", "cluster"];
+const PLAIN_KINDS: [&str; 7] = ["cells", "", "pack", "bitmaps", "state", "origin", "cluster"];
 
 /// The kinds of the objects that have the victim's text.
 fn traces_in(store: &Path) -> BTreeSet<String> {

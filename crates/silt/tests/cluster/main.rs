@@ -65,6 +65,7 @@ mod rollup_queries;
 mod rollup_upkeep;
 mod rollups;
 mod rosters;
+mod saved_rollups;
 mod scans;
 mod schemas;
 mod snapshots;

@@ -5,20 +5,20 @@ use tokio_postgres::Client;
 
 use crate::harness::{Cluster, eventually, rows, rows_with_retry};
 
-const ROWS: f64 = 40_000.0;
+pub const ROWS: f64 = 40_000.0;
 const VIEWS: [(&str, &str); 2] = [
     ("by_shop", "SELECT shop, count(*) AS n, sum(amount) AS total FROM sales GROUP BY 1"),
     ("by_word", "SELECT word, sum(amount) AS total FROM sales GROUP BY 1"),
 ];
 
-struct Shop {
-    cluster: Cluster,
+pub struct Shop {
+    pub cluster: Cluster,
     /// The query nodes that are running, each with a client.
-    nodes: Vec<(String, Client)>,
+    pub nodes: Vec<(String, Client)>,
 }
 
 impl Shop {
-    async fn open(query_nodes: usize, options: &[&str]) -> Self {
+    pub async fn open(query_nodes: usize, options: &[&str]) -> Self {
         let cluster = Cluster::with(&[&[&*format!("--query-nodes={query_nodes}")], options].concat()).await;
         let mut nodes = Vec::new();
         for index in 0..query_nodes {
@@ -39,7 +39,7 @@ impl Shop {
         shop
     }
 
-    async fn write(&self, sql: &str) {
+    pub async fn write(&self, sql: &str) {
         rows_with_retry(&self.nodes[0].1, sql).await;
     }
 
@@ -48,12 +48,12 @@ impl Shop {
         join_all(self.nodes.iter().map(|(name, _)| self.cluster.metric(name, &metric))).await
     }
 
-    async fn total(&self, metric: &str) -> f64 {
+    pub async fn total(&self, metric: &str) -> f64 {
         self.by_node(metric).await.iter().sum()
     }
 
     /// Waits until every node answers every view from its rollup. Each answer on the way must be right too.
-    async fn await_use(&self) {
+    pub async fn await_use(&self) {
         for (node, client) in &self.nodes {
             for (view, _) in VIEWS {
                 eventually(&format!("{node} to use {view}"), async || compare(client, view).await.then_some(())).await;
@@ -74,7 +74,7 @@ impl Shop {
 }
 
 /// Compares a view with a scan, and returns whether its rollup was used.
-async fn compare(client: &Client, view: &str) -> bool {
+pub async fn compare(client: &Client, view: &str) -> bool {
     let uses = format!("SELECT uses FROM silt.rollups WHERE name = '{view}'");
     let read = format!("SELECT * FROM {view} ORDER BY 1");
     let before = rows_with_retry(client, &uses).await;

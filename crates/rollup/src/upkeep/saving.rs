@@ -1,0 +1,184 @@
+//! Saves a rollup at some of the checkpoints that history keeps, and starts from the last of them when no node has a copy.
+//!
+//! A kept checkpoint can be read from the store alone. So the plain difference from there to the present is at hand for as long as it
+//! is kept, and saving needs no pin, no entry in the log, and no room in the delta.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use metrics::counter;
+use silt_core::catalog::{Catalog, Checkpoint};
+use silt_core::{Error, ErrorKind, Lsn, ObjectName, Result};
+use silt_log::Snapshot;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::holding::Anchor;
+use super::{RollupStanding, Upkeep};
+use crate::difference::{PlainDifference, parts_at};
+use crate::saved::RollupFolder;
+
+/// Besides at the start of each checkpoint, a node asks this often whether a save is due.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(2);
+/// Saves are this many times further apart than one takes, unless the last one's checkpoint would expire first.
+const PAUSE_FACTOR: u32 = 50;
+/// A table with fewer rows than this is soon read, so each such rollup waits a second for every materialized view that there is.
+const LARGE_TABLE_ROWS: u64 = 1 << 20;
+/// A save keeps an old version in memory, so it may not take longer than this.
+const SAVE_TIMEOUT: Duration = Duration::from_secs(600);
+const LOAD_ATTEMPTS: usize = 3;
+const LIST_TIMEOUT: Duration = Duration::from_secs(5);
+
+struct LastSave {
+    at: Lsn,
+    began: Instant,
+    pause: Duration,
+}
+
+/// Whether its checkpoint may be half way through its life.
+fn is_expiring(save: &LastSave, Catalog { history, .. }: &Catalog) -> bool {
+    2 * save.began.elapsed() >= history.shortest_life() || !history.checkpoints.contains_key(&save.at)
+}
+
+/// The checkpoint that is being written, or else the last.
+fn newest_checkpoint(catalog: &Catalog) -> Option<Lsn> {
+    let last =
+        catalog.checkpoint.as_ref().map(|last| last.lsn).filter(|lsn| catalog.history.checkpoints.contains_key(lsn));
+    catalog.open_checkpoint.or(last).filter(|_| catalog.history.retention_ms > 0)
+}
+
+impl Upkeep {
+    fn folder(&self) -> RollupFolder {
+        let reader = &self.context.reader;
+        let prefix = ObjectName::rollup_prefix(reader.latest_catalog().epoch, self.key.meaning);
+        RollupFolder { store: reader.store().clone(), prefix }
+    }
+
+    pub(super) async fn keep_saving(self: &Arc<Self>) -> Infallible {
+        let mut catalogs = self.context.reader.watch_catalog();
+        let mut last: Option<LastSave> = None;
+        let longest = self.context.max_save_interval.max(REVIEW_INTERVAL);
+        let mut pause = REVIEW_INTERVAL;
+        loop {
+            let seen = newest_checkpoint(&catalogs.borrow());
+            timeout(pause, catalogs.wait_for(|catalog| newest_checkpoint(catalog) != seen)).await.ok();
+            pause = REVIEW_INTERVAL;
+            let catalog = catalogs.borrow().clone();
+            let Some(at) = newest_checkpoint(&catalog).filter(|&at| self.is_due(at, &catalog, last.as_ref())) else {
+                continue;
+            };
+            let unless_as_at = last.as_ref().filter(|last| !is_expiring(last, &catalog)).map(|last| last.at);
+            let began = Instant::now();
+            let saved = timeout(SAVE_TIMEOUT, self.context.spawn_large(self.clone().save(at, unless_as_at))).await;
+            pause = match saved.unwrap_or_else(|_| Err(Error::retry("it has taken too long"))) {
+                Ok(Some(cost)) => {
+                    counter!("silt_rollup_saves_total").increment(1);
+                    last = Some(LastSave { at, began, pause: longest.min(PAUSE_FACTOR * cost) });
+                    REVIEW_INTERVAL
+                }
+                // Only another checkpoint can change that.
+                Ok(None) => longest,
+                Err(error) => {
+                    tracing::info!(%error, table = %self.recipe.definition.table, "a rollup was not saved");
+                    longest.min(PAUSE_FACTOR * began.elapsed() + REVIEW_INTERVAL)
+                }
+            };
+        }
+    }
+
+    fn has_large_table(&self) -> bool {
+        self.context.stored_rows(self.recipe.definition.table) >= LARGE_TABLE_ROWS
+    }
+
+    fn is_due(&self, at: Lsn, catalog: &Catalog, last: Option<&LastSave>) -> bool {
+        let has_waited = |last: &LastSave| {
+            let waited = last.began.elapsed();
+            let is_its_turn = || {
+                let views = catalog.views().filter(|(_, view)| view.is_materialized);
+                self.has_large_table() || waited.as_secs() >= views.count() as u64
+            };
+            last.at < at && (waited >= last.pause || is_expiring(last, catalog)) && is_its_turn()
+        };
+        matches!(self.standing(), RollupStanding::Held { .. }) && self.is_first_home() && last.is_none_or(has_waited)
+    }
+
+    /// Returns how long the work took. It does nothing if the table is as it was at `unless_as_at`, or the checkpoint is long past.
+    async fn save(self: Arc<Self>, at: Lsn, unless_as_at: Option<Lsn>) -> Result<Option<Duration>> {
+        let (snapshot, now) = self.snapshot().await?;
+        let is_at_hand = now.last_write <= at || snapshot.catalog().horizon <= at;
+        if Some(now.last_write) <= unless_as_at || !is_at_hand {
+            return Ok(None);
+        }
+        let table = now.back_at(at).ok_or_else(|| Error::retry("its table is not known at the checkpoint"))?;
+        let cells = self.reach(&table).await?.ok_or_else(|| Error::retry("this node has given it up"))?;
+        drop(snapshot);
+
+        let folder = self.folder();
+        let turn = self.context.store_permits.acquire().await;
+        let catalog = self.context.reader.latest_catalog();
+        // An earlier home may have saved it.
+        if catalog.open_checkpoint != Some(at) && folder.newest(&catalog).await?.is_some_and(|(_, it)| it.lsn >= at) {
+            return Ok(None);
+        }
+        let began = Instant::now();
+        let series = folder.begin(Arc::unwrap_or_clone(cells), at, self.context.reader.random().next_u64()).await?;
+        let cost = began.elapsed();
+        let checkpoint = self.until_kept(at).await?;
+        let began = Instant::now();
+        folder.finish(series, checkpoint).await?;
+        drop(turn);
+        Ok(Some(cost + began.elapsed()))
+    }
+
+    async fn until_kept(&self, at: Lsn) -> Result<Checkpoint> {
+        let mut catalogs = self.context.reader.watch_catalog();
+        let catalog = catalogs.wait_for(|catalog| catalog.open_checkpoint != Some(at)).await.map_err(Error::retry)?;
+        let kept = catalog.history.checkpoints.get(&at).ok_or_else(|| Error::retry("its checkpoint was abandoned"))?;
+        Ok(kept.checkpoint.clone())
+    }
+
+    /// Brings the cells that were last saved to the present, unless a build is quicker or they cannot be had.
+    pub(super) async fn load(&self) -> Option<Anchor> {
+        for _ in 0..LOAD_ATTEMPTS {
+            let error = match self.try_to_load().await {
+                Ok(loaded) => return loaded,
+                Err(error) => error,
+            };
+            tracing::warn!(%error, table = %self.recipe.definition.table, "a saved rollup cannot be used");
+            if !error.is_retry() || !self.has_large_table() {
+                break;
+            }
+            sleep(REVIEW_INTERVAL / 4).await;
+        }
+        None
+    }
+
+    async fn try_to_load(&self) -> Result<Option<Anchor>> {
+        let reader = &self.context.reader;
+        let (now, _) = self.snapshot().await?;
+        if now.catalog().history.checkpoints.is_empty() {
+            return Ok(None);
+        }
+        let folder = self.folder();
+        let newest = timeout(LIST_TIMEOUT, folder.newest(now.catalog())).await.map_err(Error::retry)??;
+        let Some((last, checkpoint)) = newest else { return Ok(None) };
+        let catalog = self.context.past_catalogs.read(reader.store(), reader.cores(), &checkpoint).await?;
+        let then = reader.kept(Snapshot::of_checkpoint(checkpoint.lsn, catalog));
+        let table = self.recipe.definition.table;
+        let parts = parts_at(reader, &now, table).await?;
+        drop(now);
+        if !PlainDifference::between(&*parts_at(reader, &then, table).await?, &parts).beats_a_build_of(&parts) {
+            return Ok(None);
+        }
+        let turn = self.context.store_permits.acquire().await;
+        let run = folder.read(last.clone(), &checkpoint, &self.recipe).await;
+        if run.as_ref().is_err_and(|error| error.kind == ErrorKind::Corrupt) {
+            // Otherwise it would not be saved again before the next checkpoint.
+            timeout(LIST_TIMEOUT, folder.store.delete(&[last])).await.ok();
+        }
+        let mut cells = self.recipe.no_cells();
+        cells.push(run?);
+        drop(turn);
+        self.bridge(Some(Anchor { snapshot: then, cells: Arc::new(cells) })).await.map(Some)
+    }
+}
