@@ -18,6 +18,18 @@ The price is that the table gets a new id, so its rollups are built again, and t
 
 A piece whose commit was in doubt is sent again, and the first may still arrive after the swap, over a newer row. The swap raises the schema's version, which refuses it.
 
+## Shards
+
+A shard's rows share their files with others', so no swap can replace them. Its copy began as one transaction, and a small one still is.
+
+| for a large first copy | verdict |
+|---|---|
+| Pieces, with the table unreadable meanwhile | Adding the 801st database would take down the dashboards of 800. Not built. |
+| Files that live tablets adopt | The delta, splits and rollups would each have to learn of rows that come from no write. Not built. |
+| **Pieces, which queries leave out** | Chosen. The planner reads the table as a view, `WHERE db NOT IN (…)`, so scans, look-ups and rollups need to know nothing. |
+
+It cannot serve a later copy, whose old rows must stay visible under the same keys. That must still fit in one commit.
+
 ## Bringing the other tables along
 
 A later copy has a snapshot ahead of the source's position. The other tables are followed up to exactly there, in the transaction that has the swap. They wait while the

@@ -2,6 +2,7 @@
 
 import contextlib
 import pathlib
+import tempfile
 
 from harness import Cluster, case, happens, outcome, until
 from sources import Origin, copied, expect_mirror, leftovers, state
@@ -57,3 +58,28 @@ def dropping_a_restored_source_drops_its_slot():
         client.execute("DROP SOURCE s")
         until(lambda: outcome(client, "SELECT name FROM silt.sources") == [])
         assert happens(lambda: leftovers(origin) == [], 3), f"PostgreSQL still has {leftovers(origin)}"
+
+
+@case
+def a_source_from_a_backup_leaves_the_original_alone():
+    with Origin() as origin, Cluster(*OPTIONS) as original, contextlib.ExitStack() as stack:
+        owner, first = origin.owner(), original.connect()
+        owner.execute("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)")
+        first.execute(f"CREATE SOURCE s FROM POSTGRES '{origin.url}' FOR ALL TABLES")
+        expect_mirror(first, owner, "t")
+        backup = stack.enter_context(tempfile.TemporaryDirectory())
+        original.silt("backup", "--to", backup)
+        files = [path for path in pathlib.Path(backup).rglob("*") if path.is_file()]
+        assert files and not any(b"hunter" in path.read_bytes() for path in files), "the backup has the password"
+        stack.push(twin := Cluster(*OPTIONS))
+        twin.silt("restore", "--from", backup, "--source-key-file", f"{original.dir}/source.key", *twin.options)
+        second = twin.connect()
+        assert happens(lambda: state(second)[0] == "paused", 60), f"it is {state(second)}"
+        second.execute("ALTER SOURCE s RESUME")
+        owner.execute("INSERT INTO t VALUES (2)")
+        expect_mirror(second, owner, "t")
+        second.execute("DROP SOURCE s")
+        until(lambda: outcome(second, "SELECT name FROM silt.sources") == [])
+        owner.execute("INSERT INTO t VALUES (3)")
+        expect_mirror(first, owner, "t")
+        assert copied(first) == 1 and len(leftovers(origin)) == 2, "the original has lost its slot, or the twin has left one"

@@ -3,6 +3,7 @@
 import pathlib
 import re
 import threading
+import urllib.request
 
 from harness import Cluster, case, happens, outcome, until
 from sources import Origin, copied, expect_mirror, leftovers, refusal, rows, state
@@ -186,6 +187,9 @@ def a_source_can_be_altered():
         owner.execute("INSERT INTO t VALUES (1)")
         assert happens(lambda: lag_is("> 5"), 60), "the lag of a paused source does not grow"
         assert state(client) == ("paused", None) and rows(client, "t") == [], f"it is {state(client)}"
+        metrics = "".join(urllib.request.urlopen(f"http://{node['http']}/metrics").read().decode() for node in cluster.nodes("query"))
+        assert 'silt_sources{state="paused"} 1' in metrics, "no metric counts the paused source"
+        assert re.search(r"^silt_source_lag_seconds [1-9]", metrics, re.MULTILINE), "no metric has its lag"
         client.execute("ALTER SOURCE s ADD TABLE x.u")
         assert (outcome(client, "TABLE u"), outcome(client, "TABLE t")) == ("55000", []), "only the new table must be unreadable"
         client.execute("ALTER SOURCE s RESUME")

@@ -2,8 +2,8 @@
 
 import psycopg
 
-from harness import Cluster, case, happens, outcome
-from sources import Origin, rows
+from harness import Cluster, case, happens, outcome, until
+from sources import Origin, rows, state
 
 LARGE = "(SELECT string_agg(md5(random()::text), '') FROM generate_series(1, 400))"
 
@@ -85,3 +85,38 @@ def shards_that_begin_and_migrate_together_agree():
                 owner.execute(step)
             for name in shards.owners:
                 shards.expect(name, columns)
+
+
+@case
+def a_large_shard_appears_all_at_once():
+    with Origin() as origin, Cluster("--set", "txn.max_transaction_bytes=4MiB") as cluster:
+        client, old = cluster.connect(), cluster.connect(1)
+        shards = Shards(origin, client, "a", "b")
+        b = shards.owners["b"]
+        # Its last row stops the copy.
+        b.execute("""ALTER TABLE t ADD list int[]; INSERT INTO t SELECT 0, i, repeat('x', 1000) FROM generate_series(4, 9000) i;
+            INSERT INTO t VALUES (0, 0, repeat('x', 1000), '{{1}}')""")
+        shards.create("a")
+        shards.expect("a", "n, id, body")
+        client.execute("CREATE MATERIALIZED VIEW counts AS SELECT count(*) FROM t")
+        queries = "TABLE counts", "SELECT count(*) FROM public.t", "SELECT count(*) FROM t WHERE db = 'b' AND t.id = 1"
+        queries += ("SELECT count(*) FROM (SELECT body FROM t GROUP BY db, id) v",)
+
+        def answers(connection):
+            return [outcome(connection, query) for query in queries]
+
+        before = [[(3,)], [(3,)], [(0,)], [(3,)]]
+        assert all(answers(client) == before for _ in range(8))
+        shards.create("b")
+        until(lambda: state(client, "b")[0] == "failed")
+        assert outcome(client, "SELECT live_rows > 8000 FROM silt.tables") == [(True,)]
+        assert answers(client) == before, f"a part of the shard is shown: {answers(client)}"
+        assert outcome(client, "CREATE TABLE twin CLONE t") == "55000", "a part of the shard was cloned"
+        old.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT FROM t")
+
+        b.execute("DELETE FROM t WHERE id % 2 = 0")
+        client.execute("ALTER SOURCE b RESUME")
+        shards.expect("b", "n, id, body, list")
+        assert answers(client) == [[(4503,)], [(4503,)], [(1,)], [(4503,)]], f"it has {answers(client)}"
+        assert answers(old) == before, f"an older snapshot has {answers(old)}"
+        shards.expect("a", "n, id, body")

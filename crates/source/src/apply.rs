@@ -137,7 +137,7 @@ impl<'a> ChangeApplier<'a> {
         let workspace = transaction.workspace();
         let mirror = table_in(workspace, self.run.source.tables[place].mirror).await?;
         if self.run.source.options.shard_column.is_some() {
-            shards::delete_own_rows(workspace, &mirror, &self.run.source).boxed().await?;
+            shards::delete_shard(workspace, &mirror, &self.run.source.name).boxed().await?;
         } else {
             workspace.push_ddl(Ddl::Truncate { name: mirror.name.clone() }).await?;
         }

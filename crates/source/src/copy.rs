@@ -10,10 +10,12 @@
 //! One commit then has the other tables' last changes, puts the hidden tables in place, and moves the position. So no snapshot of
 //! Silt's shows a mixture, and a copy that is interrupted leaves only hidden tables, which the next one drops.
 //!
-//! A shard cannot replace a table that others feed. Its old rows are deleted, and its new ones written, in that one commit.
+//! A shard cannot replace a table that others feed. Its old rows are deleted, and its new ones written, in that one commit. Only a
+//! large first copy is committed in pieces, and queries leave out the shard until then.
 
 use std::sync::Arc;
 
+use futures::TryStreamExt;
 use silt_core::catalog::{MirrorState, MirroredTable, SourceSlot};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result};
@@ -26,8 +28,11 @@ use crate::follow::catch_up;
 use crate::look::look;
 use crate::postgres::connection::OriginConnection;
 use crate::postgres::describe::{FoundTable, describe};
-use crate::run::{SourceRun, SourceSetback, cannot_follow, table_in};
+use crate::run::{SourceRun, SourceSetback, cannot_follow, commit_patiently, table_in};
 use crate::{columns, shards, verdict};
+
+/// So much of a shard, as PostgreSQL stores it, is copied in one commit.
+const WHOLE_SHARD_BYTES: u64 = 32 << 20;
 
 pub(crate) async fn copy(
     run: &mut SourceRun,
@@ -53,16 +58,31 @@ pub(crate) async fn copy(
     let rows = RowCopy::plan(run, reader, &snapshot, &tables).await?;
     drop(exporter);
 
+    let is_shard = run.source.options.shard_column.is_some();
+    let advise = |error: Error| match error.sql_state() {
+        SqlState::LIMIT_EXCEEDED if is_shard => {
+            error.context("a shard's later copy must fit in one commit; DROP TABLE and ADD TABLE make a first one")
+        }
+        _ => error,
+    };
     let mut transaction;
     if let Some(shard_column) = run.source.options.shard_column.clone() {
+        let in_pieces = hide_large_shards(run, &tables, &rows, &shard_column).await?;
         transaction = catch_up(run, snapshot.position).await?;
-        for TableToCopy { place, found } in &tables {
-            clear_shard(run, &mut transaction, *place, found, &shard_column).await?;
-        }
-        transaction = rows.add_to(run, transaction).await?;
+        let whole = async {
+            for TableToCopy { place, found } in tables.iter().filter(|table| !in_pieces.contains(&table.place)) {
+                let id = run.source.tables[*place].mirror;
+                // Even a first copy may find rows, those of an earlier source of this name.
+                let mirror = table_in(transaction.workspace(), id).await?;
+                shards::delete_shard(transaction.workspace(), &mirror, &run.source.name).await?;
+                run.alter_shared(&mut transaction, id, &found.table, &shard_column).await?;
+            }
+            rows.read(run, transaction, &in_pieces).await
+        };
+        transaction = whole.await.map_err(advise)?;
     } else {
         make_hidden_tables(run, &tables, &rows).await?;
-        rows.commit_in_pieces(run).await?;
+        rows.read(run, run.begin().await?, &Vec::from_iter(tables.iter().map(|table| table.place))).await?;
         transaction = catch_up(run, snapshot.position).await?;
         for table in &tables {
             reshape(run, &mut transaction, table).await?;
@@ -73,9 +93,9 @@ pub(crate) async fn copy(
     let slot = run.source.slot.clone().unwrap_or_else(|| SourceSlot { name: run.slots().own(), timeline });
     let rows = run.progress(|progress| std::mem::take(&mut progress.rows_copied));
     run.add_event(&mut transaction, SourceEvent::Copied { slot, rows }).await?;
-    run.commit_ddl(transaction, snapshot.position).await?;
+    run.commit_ddl(transaction, snapshot.position).await.map_err(advise)?;
     run.note_current(Some(taken_at));
-    if run.source.options.shard_column.is_some() {
+    if is_shard {
         drop_unused_columns(run).await?;
     }
     Ok(())
@@ -134,10 +154,11 @@ async fn make_hidden_tables(run: &mut SourceRun, tables: &[TableToCopy], rows: &
     let mut trial = run.begin().await?;
     let resources = run.node.manager.resources().clone();
     let mut hidden = Vec::new();
-    for (table, &rows) in tables.iter().zip(&rows.estimated_rows) {
+    for (table, size) in tables.iter().zip(&rows.sizes) {
         reshape(run, &mut trial, table).await?;
         let altered = table_in(trial.workspace(), run.source.tables[table.place].mirror).await?;
-        let terms = resources.objects.get().map(|it| it.loader.bulk_terms(&run.node.log().latest(), &altered, rows));
+        let terms =
+            resources.objects.get().map(|it| it.loader.bulk_terms(&run.node.log().latest(), &altered, size.rows));
         let schema = columns::schema_like(&table.found.table, &altered.schema);
         hidden.push((table.place, Arc::new(schema), terms.map_or(1, |terms| terms.tablets)));
     }
@@ -158,19 +179,43 @@ async fn reshape(run: &SourceRun, transaction: &mut Transaction, table: &TableTo
     run.alter(transaction, *mirror, alterations).await
 }
 
-async fn clear_shard(
-    run: &SourceRun,
-    transaction: &mut Transaction,
-    place: usize,
-    found: &FoundTable,
+/// Makes ready for the copies that are to be committed in pieces, and returns the places of their tables. A small one is not, since
+/// hiding a shard and showing it each cost the table its rollups.
+async fn hide_large_shards(
+    run: &mut SourceRun,
+    tables: &[TableToCopy],
+    rows: &RowCopy,
     shard_column: &str,
-) -> Result<()> {
-    let id = run.source.tables[place].mirror;
-    // Even a first copy may find rows, those of an earlier source of this name.
-    let may_have_rows = transaction.catalog().await?.check_copied(id).is_ok();
-    let mirror = table_in(transaction.workspace(), id).await?;
-    if may_have_rows {
-        shards::delete_own_rows(transaction.workspace(), &mirror, &run.source).await?;
+) -> Result<Vec<usize>> {
+    let mut room_bytes = WHOLE_SHARD_BYTES.min(run.node.manager.resources().settings.max_transaction_bytes / 4);
+    let (mut large, mut transaction) = (Vec::new(), run.begin().await?);
+    for (TableToCopy { place, found }, size) in tables.iter().zip(&rows.sizes) {
+        let MirroredTable { mirror, state: MirrorState::Uncopied, .. } = run.source.tables[*place] else { continue };
+        match room_bytes.checked_sub(size.bytes) {
+            Some(left) => room_bytes = left,
+            None => {
+                run.alter_shared(&mut transaction, mirror, &found.table, shard_column).await?;
+                large.push(*place);
+            }
+        }
     }
-    run.alter_shared(transaction, id, &found.table, shard_column).await
+    if !large.is_empty() {
+        run.add_event(&mut transaction, SourceEvent::ShardHidden(large.clone())).await?;
+        run.commit_ddl(transaction, run.position).await?;
+    }
+    for &place in &large {
+        let mut search = run.begin().await?;
+        let mirror = table_in(search.workspace(), run.source.tables[place].mirror).await?;
+        let mut leftovers = shards::keys_of_shard(search.workspace(), &mirror, &run.source.name).await?;
+        while let Some(keys) = leftovers.try_next().await? {
+            let mut deletion = run.begin().await?;
+            shards::delete(deletion.workspace(), &mirror, &keys).await?;
+            commit_patiently(deletion).await?;
+        }
+    }
+    if !large.is_empty() {
+        // This shuts out any deletion whose commit was in doubt.
+        run.note(SourceEvent::ShardHidden(large.clone())).await?;
+    }
+    Ok(large)
 }

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use postgres_protocol::escape::{escape_identifier, escape_literal};
-use silt_core::catalog::Table;
+use silt_core::catalog::{OriginTable, Table};
 use silt_core::change::Batch;
 use silt_core::{Error, Result};
 use silt_txn::table_write::TableWrite;
@@ -39,9 +39,15 @@ struct PageRange {
     first_page: u64,
 }
 
+#[derive(Clone, Default)]
+pub(crate) struct EstimatedSize {
+    pub rows: u64,
+    pub bytes: u64,
+}
+
 pub(crate) struct RowCopy {
     tables: Vec<TableToCopy>,
-    pub estimated_rows: Vec<u64>,
+    pub sizes: Vec<EstimatedSize>,
     ranges: VecDeque<PageRange>,
     connections: Vec<OriginConnection>,
 }
@@ -49,11 +55,16 @@ pub(crate) struct RowCopy {
 /// What the readers of a copy share.
 struct CopyReaders {
     run: SourceRun,
-    /// Each with the table that its rows go to.
-    tables: Vec<(FoundTable, Arc<Table>)>,
+    targets: Vec<CopyTargetTable>,
     ranges: parking_lot::Mutex<VecDeque<PageRange>>,
-    /// Takes all the rows. Without it, each batch is a commit.
-    transaction: Option<Mutex<Transaction>>,
+    transaction: Mutex<Transaction>,
+}
+
+struct CopyTargetTable {
+    origin: OriginTable,
+    table: Arc<Table>,
+    /// Whether each batch is a commit, and not a part of the copy's own transaction.
+    is_in_pieces: bool,
 }
 
 pub(crate) async fn import(origin: &mut OriginConnection, snapshot: &ExportedSnapshot) -> Result<()> {
@@ -75,16 +86,16 @@ impl RowCopy {
         );
         let oids = Vec::from_iter(leaves.iter().map(|(_, leaf)| leaf.oid.to_string())).join(",");
         let sql = format!(
-            "SELECT pages, (pages * CASE WHEN reltuples > 0 AND relpages > 0 THEN reltuples / relpages ELSE 50 END)::bigint
+            "SELECT pages, (pages * CASE WHEN reltuples > 0 AND relpages > 0 THEN reltuples / relpages ELSE 50 END)::bigint, coalesce(pg_table_size(oid), 0)
             FROM unnest('{{{oids}}}'::oid[]) WITH ORDINALITY w (oid, place) JOIN pg_class USING (oid),
                 coalesce(pg_relation_size(oid) / current_setting('block_size')::int, 0) AS pages ORDER BY place"
         );
-        let (mut ranges, mut estimated_rows, mut all_pages) = (VecDeque::new(), vec![0; tables.len()], 0);
-        let sizes = first.query(&sql).await?;
-        for ((table, leaf), [pages, rows]) in leaves.into_iter().zip(sizes) {
+        let (mut ranges, mut sizes, mut all_pages) = (VecDeque::new(), vec![EstimatedSize::default(); tables.len()], 0);
+        for ((table, leaf), [pages, rows, bytes]) in leaves.into_iter().zip(first.query(&sql).await?) {
             let pages: u64 = number(&pages)?;
             all_pages += pages;
-            estimated_rows[table] += number::<u64>(&rows)?;
+            sizes[table].rows += number::<u64>(&rows)?;
+            sizes[table].bytes += number::<u64>(&bytes)?;
             // Even one that seems empty is read, since that may be the work of a later TRUNCATE.
             let starts = (0..pages.max(1)).step_by(RANGE_PAGES as usize);
             ranges.extend(starts.map(|first_page| PageRange { table, leaf: leaf.clone(), first_page }));
@@ -96,38 +107,25 @@ impl RowCopy {
             import(&mut connection, snapshot).await?;
             connections.push(connection);
         }
-        Ok(Self { tables: tables.to_vec(), estimated_rows, ranges, connections })
+        Ok(Self { tables: tables.to_vec(), sizes, ranges, connections })
     }
 
-    /// Fills the hidden tables.
-    pub async fn commit_in_pieces(self, run: &SourceRun) -> Result<()> {
-        self.read(run, run.begin().await?, false).await.map(drop)
-    }
-
-    /// Writes the rows to the mirrors themselves.
-    pub async fn add_to(self, run: &SourceRun, transaction: Transaction) -> Result<Transaction> {
-        Ok(self.read(run, transaction, true).await?.expect("the readers give back the transaction"))
-    }
-
-    async fn read(
-        self,
-        run: &SourceRun,
-        mut transaction: Transaction,
-        takes_rows: bool,
-    ) -> Result<Option<Transaction>> {
-        let mut tables = Vec::new();
+    /// Commits the rows of the tables whose places are `in_pieces`, and adds those of the others to the transaction.
+    pub async fn read(self, run: &SourceRun, mut transaction: Transaction, in_pieces: &[usize]) -> Result<Transaction> {
+        let mut targets = Vec::new();
         for TableToCopy { place, found } in self.tables {
             let known = &run.source.tables[place];
-            tables.push((found, table_in(transaction.workspace(), known.copy.unwrap_or(known.mirror)).await?));
+            let table = table_in(transaction.workspace(), known.copy.unwrap_or(known.mirror)).await?;
+            targets.push(CopyTargetTable { origin: found.table, table, is_in_pieces: in_pieces.contains(&place) });
         }
-        let transaction = takes_rows.then(|| Mutex::new(transaction));
-        let shared = Arc::new(CopyReaders { run: run.clone(), tables, ranges: self.ranges.into(), transaction });
+        let transaction = Mutex::new(transaction);
+        let shared = Arc::new(CopyReaders { run: run.clone(), targets, ranges: self.ranges.into(), transaction });
         let mut readers =
             JoinSet::from_iter(self.connections.into_iter().map(|origin| shared.clone().read_all(origin)));
         while let Some(outcome) = readers.join_next().await {
             outcome.map_err(Error::internal)??;
         }
-        Ok(Arc::into_inner(shared).expect("every reader has ended").transaction.map(Mutex::into_inner))
+        Ok(Arc::into_inner(shared).expect("every reader has ended").transaction.into_inner())
     }
 }
 
@@ -136,22 +134,23 @@ impl CopyReaders {
         origin.execute("SET LOCAL enable_seqscan = off").await?;
         let next = || self.ranges.lock().pop_front();
         while let Some(range) = next() {
-            let place = format!("copying {}", quoted_name(&self.tables[range.table].0.table));
+            let place = format!("copying {}", quoted_name(&self.targets[range.table].origin));
             self.read_range(&mut origin, &range).await.map_err(|error| error.context(place))?;
         }
         origin.execute("COMMIT").await
     }
 
     async fn read_range(&self, origin: &mut OriginConnection, range: &PageRange) -> Result<()> {
-        let (FoundTable { table, .. }, target) = &self.tables[range.table];
+        let target = &self.targets[range.table];
         lock_unchanged(origin, &range.leaf).await?;
         // A reader that waits for that lock must not keep out the one that holds it.
         let _turn = self.run.node.copy_readers.acquire().await.map_err(Error::internal)?;
-        let columns = Vec::from_iter(table.columns.iter().map(|column| escape_identifier(&column.name))).join(", ");
+        let columns =
+            Vec::from_iter(target.origin.columns.iter().map(|column| escape_identifier(&column.name))).join(", ");
         let (first, end) = (range.first_page, range.first_page + RANGE_PAGES);
         let pages = format!("ctid >= '({first},0)' AND ctid < '({end},0)'");
         origin.start(&format!("SELECT {columns} FROM ONLY {} WHERE {pages}", range.leaf.quoted_name)).await?;
-        let mut rows = MirrorRows::new(&self.run, target, table)?;
+        let mut rows = MirrorRows::new(&self.run, &target.table, &target.origin)?;
         let mut last = None;
         loop {
             let (is_done, ()) = tokio::try_join!(fill(origin, &mut rows), self.write(target, last))?;
@@ -162,15 +161,15 @@ impl CopyReaders {
         }
     }
 
-    async fn write(&self, table: &Arc<Table>, batch: Option<Batch>) -> Result<()> {
+    async fn write(&self, target: &CopyTargetTable, batch: Option<Batch>) -> Result<()> {
         let Some(batch) = batch.filter(|batch| !batch.is_empty()) else { return Ok(()) };
         let rows = batch.len() as u64;
-        if let Some(shared) = &self.transaction {
-            add_batch(&mut *shared.lock().await, table, batch).await?;
-        } else {
+        if target.is_in_pieces {
             let mut own = self.run.begin().await?;
-            add_batch(&mut own, table, batch).await?;
+            add_batch(&mut own, &target.table, batch).await?;
             commit_patiently(own).await?;
+        } else {
+            add_batch(&mut *self.transaction.lock().await, &target.table, batch).await?;
         }
         self.run.progress(|progress| progress.rows_copied += rows);
         metrics::counter!("silt_source_rows_copied_total").increment(rows);

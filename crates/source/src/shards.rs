@@ -2,12 +2,16 @@
 //!
 //! Such a table has every column that any of its shards has, by name, in the widest of their types.
 
+use std::sync::Arc;
+
+use datafusion::arrow::array::RecordBatch;
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr};
-use futures::TryStreamExt;
-use silt_core::catalog::{Catalog, DatabaseSource, MirrorState, OriginTable, Table};
+use futures::{FutureExt, TryStreamExt};
+use silt_core::catalog::{Catalog, MirrorState, OriginTable, Table};
 use silt_core::error::SqlState;
 use silt_core::{Error, Result, Schema, Value};
 use silt_log::Alteration;
+use silt_query::RowStream;
 use silt_txn::WriteMode;
 use silt_txn::table_write::KeySelection;
 use silt_txn::table_writer::TableWriter;
@@ -59,35 +63,45 @@ pub(crate) fn unused_columns(catalog: &Catalog, mirror: &Table) -> Vec<String> {
     unused.map(|column| column.name.clone()).collect()
 }
 
-/// Whether any row has a value in the column, as those of a shard that has been dropped may.
-pub(crate) async fn has_values(workspace: &mut Workspace, mirror: &Table, column: &str) -> Result<bool> {
-    let field = syntax::field("shared", &mirror.schema.columns[syntax::column(mirror, column)?]);
-    let filter = Expr::IsNotNull(field.clone().into());
-    let bindings = workspace.begin_statement(&[], &Default::default());
-    let search = syntax::select(vec![field], vec![syntax::from(&mirror.name, "shared")], Some(filter));
-    let mut rows = workspace.query(search, &bindings).await?;
-    while let Some(batch) = rows.try_next().await? {
-        if batch.num_rows() > 0 {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+/// Queries the table as the transaction has it, with the rows of its hidden shards too.
+async fn search(workspace: &mut Workspace, mirror: &Arc<Table>, outputs: Vec<Expr>, filter: Expr) -> Result<RowStream> {
+    let name = syntax::private_name("all shards");
+    let query = syntax::select(outputs, vec![syntax::from(&name, "shared")], Some(filter));
+    let bindings = workspace.begin_statement(&[], &Arc::default());
+    let mut scope = workspace.scope_without_noting(&query, &KeySelection::All).await?;
+    // Another shard may have altered it.
+    let mirror = scope.catalog.tables.get(&mirror.id).unwrap_or(mirror).clone();
+    scope.substitutes.push((name, workspace.table_without_noting(&mirror).await?));
+    workspace.resources().engine.run(bindings.query(query, &scope)).await
 }
 
-/// No read set is needed, since nobody else may write those rows.
-pub(crate) async fn delete_own_rows(workspace: &mut Workspace, mirror: &Table, source: &DatabaseSource) -> Result<()> {
+/// Whether any row has a value in the column, as those of a shard that has been dropped may.
+pub(crate) async fn has_values(workspace: &mut Workspace, mirror: &Arc<Table>, column: &str) -> Result<bool> {
+    let field = syntax::field("shared", &mirror.schema.columns[syntax::column(mirror, column)?]);
+    let rows = search(workspace, mirror, vec![field.clone()], Expr::IsNotNull(field.into())).await;
+    // Another shard may have dropped it just now.
+    rows.map_err(Error::retry)?.try_any(|batch| std::future::ready(batch.num_rows() > 0)).await
+}
+
+pub(crate) async fn keys_of_shard(workspace: &mut Workspace, mirror: &Arc<Table>, shard: &str) -> Result<RowStream> {
     let key = mirror.schema.key.iter().filter_map(|&id| mirror.schema.column(id));
     let fields = Vec::from_iter(key.map(|column| syntax::field("shared", column)));
-    let name = Expr::value(ast::Value::SingleQuotedString(source.name.clone()));
+    let name = Expr::value(ast::Value::SingleQuotedString(shard.to_owned()));
     let filter = Expr::BinaryOp { left: fields[0].clone().into(), op: BinaryOperator::Eq, right: name.into() };
-    let search = syntax::select(fields, vec![syntax::from(&mirror.name, "shared")], Some(filter));
-    let bindings = workspace.begin_statement(&[], &Default::default());
-    let scope = workspace.scope_without_noting(&search, &KeySelection::All).await?;
-    let mut keys = workspace.resources().engine.run(bindings.query(search, &scope)).await?;
-    let mut writer =
-        TableWriter::within(workspace, bindings, &mirror.name, WriteMode::Delete, &key_names(&mirror.schema)).await?;
+    search(workspace, mirror, fields, filter).boxed().await
+}
+
+/// No read set is needed, since nobody else may write a shard's rows.
+pub(crate) async fn delete(workspace: &mut Workspace, mirror: &Table, keys: &RecordBatch) -> Result<()> {
+    let mut writer = TableWriter::begin(workspace, &mirror.name, WriteMode::Delete, &key_names(&mirror.schema)).await?;
+    writer.write_batch(keys).boxed().await?;
+    writer.finish().boxed().await.map(drop)
+}
+
+pub(crate) async fn delete_shard(workspace: &mut Workspace, mirror: &Arc<Table>, shard: &str) -> Result<()> {
+    let mut keys = keys_of_shard(workspace, mirror, shard).await?;
     while let Some(batch) = keys.try_next().await? {
-        writer.write_batch(&batch).await?;
+        delete(workspace, mirror, &batch).await?;
     }
-    writer.finish().await.map(drop)
+    Ok(())
 }

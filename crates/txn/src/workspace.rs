@@ -635,6 +635,12 @@ impl Workspace {
     pub async fn table_with_key(&mut self, table: &Arc<Table>) -> Result<Arc<dyn TableProvider>> {
         let snapshot = self.snapshot().await?;
         self.note_read(table, &snapshot)?;
+        self.table_without_noting(table).await
+    }
+
+    /// The same for rows that nobody else may write.
+    pub async fn table_without_noting(&mut self, table: &Arc<Table>) -> Result<Arc<dyn TableProvider>> {
+        let snapshot = self.snapshot().await?;
         let memory = self.overlay_memory.as_ref().expect("a query's scope is made first");
         self.overlay().with_key(table, &snapshot, memory).await
     }

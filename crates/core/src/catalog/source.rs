@@ -144,12 +144,15 @@ struct FedTable {
     feeders: Vec<ClusterTaskId>,
     /// Whether any copy has come in, even that of a source which has since been dropped.
     is_copied: bool,
+    hidden_shards: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum SourceEdit {
     Put(Arc<DatabaseSource>),
     Remove(ClusterTaskId),
+    /// Until a source of this name follows the table.
+    HideShard(TableId, String),
 }
 
 impl DatabaseSource {
@@ -203,6 +206,12 @@ impl DatabaseSources {
         self.feeders(table).next()
     }
 
+    /// The shards of which the table has only a part of a copy. Queries must leave out their rows. A change to these raises the
+    /// version of the table's schema, so that no plan outlasts it.
+    pub fn hidden_shards(&self, table: TableId) -> &[String] {
+        self.by_table.get(&table).map_or(&[], |fed| &fed.hidden_shards)
+    }
+
     /// Gives the slots of a cluster that can never run again to its successor.
     pub fn inherit(&mut self, lost: Epoch, successor: Epoch) {
         for source in self.by_task.clone().values().filter(|source| source.epoch == lost) {
@@ -214,6 +223,7 @@ impl DatabaseSources {
         let (task, new) = match edit {
             SourceEdit::Put(source) => (source.task, Some(source)),
             SourceEdit::Remove(task) => (*task, None),
+            SourceEdit::HideShard(table, name) => return self.by_table[table].hidden_shards.push(name.clone()),
         };
         let old_tables = Vec::from_iter(self.by_task.remove(&task).iter().flat_map(|old| old.fed_tables()));
         for table in &old_tables {
@@ -222,7 +232,9 @@ impl DatabaseSources {
         if let Some(source) = new {
             source.fed_tables().for_each(|table| self.by_table.entry(table).or_default().feeders.push(task));
             for table in source.tables.iter().filter(|table| table.state != MirrorState::Uncopied) {
-                self.by_table[&table.mirror].is_copied = true;
+                let fed = &mut self.by_table[&table.mirror];
+                fed.is_copied = true;
+                fed.hidden_shards.retain(|hidden| *hidden != source.name);
             }
             self.by_task.insert(task, source.clone());
         }
@@ -250,6 +262,14 @@ impl Catalog {
         match self.sources.by_table.get(&table) {
             Some(fed) if !fed.is_copied => Err(self.refusal(table, "whose first copy is not in: see silt.sources")),
             _ => Ok(()),
+        }
+    }
+
+    /// The same for whoever would take its files, and so could leave out no rows.
+    pub fn check_whole(&self, table: TableId) -> Result<()> {
+        match self.sources.hidden_shards(table) {
+            [] => self.check_copied(table),
+            [shard, ..] => Err(self.refusal(table, &format!("and the copy of its shard \"{shard}\" is not finished"))),
         }
     }
 

@@ -13,7 +13,7 @@ use silt_core::catalog::{
     OriginTable, SourceEdit, SourceOptions, SourceServer, SourceSlot, SourceState,
 };
 use silt_core::error::SqlState;
-use silt_core::{ClusterTaskId, Error, Lsn, RelationName, Result, Schema, UnixMillis};
+use silt_core::{ClusterTaskId, Error, Lsn, RelationName, Result, Schema, TableId, UnixMillis};
 
 use super::alteration::check_schema;
 
@@ -68,6 +68,8 @@ pub enum SourceEvent {
         slot: SourceSlot,
         rows: u64,
     },
+    /// The source is a shard, and is about to commit its first copy of these tables in pieces.
+    ShardHidden(Vec<usize>),
 }
 
 impl SourceDdl {
@@ -133,7 +135,7 @@ impl SourceDdl {
                 for source in Self::named(catalog, name, *force) {
                     let mut draft = draft_of(&source.task)?;
                     draft.end_run();
-                    draft.source.tables.clear();
+                    std::mem::take(&mut draft.source.tables).iter().for_each(|table| draft.leave(table.mirror));
                     draft.source.state = SourceState::Dropping;
                     edits.extend(draft.put());
                     edits.extend(force.then_some(Edit::Source(SourceEdit::Remove(source.task))));
@@ -175,6 +177,14 @@ impl SourceDraft<'_> {
             let next = ClusterTask { generation: task.generation + 1, ..ClusterTask::clone(task) };
             Edit::Task(ClusterTaskEdit::Put(Arc::new(next)))
         }));
+    }
+
+    /// A table that no source feeds hides nothing.
+    fn leave(&mut self, table: TableId) {
+        let sources = &self.catalog.sources;
+        if sources.feeders(table).count() == 1 && !sources.hidden_shards(table).is_empty() {
+            self.edits.push(next_version(self.catalog, table, table));
+        }
     }
 
     fn drop_copies(&mut self) {
@@ -220,7 +230,8 @@ impl SourceDraft<'_> {
                 }
             }
             SourceAlteration::DropTable(mirror) => {
-                self.source.tables.remove(self.place_of(mirror)?);
+                let left = self.source.tables.remove(self.place_of(mirror)?);
+                self.leave(left.mirror);
                 self.source.options.is_all_tables = false;
             }
             SourceAlteration::Recopy(mirror) => self.table_at(self.place_of(mirror)?)?.make_stale(),
@@ -253,6 +264,15 @@ impl SourceDraft<'_> {
                 for (place, origin) in tables {
                     self.table_at(*place)?.origin = origin.clone();
                     self.check_shared_columns(*place)?;
+                }
+            }
+            SourceEvent::ShardHidden(places) => {
+                for &place in places {
+                    let table = self.table_at(place)?.mirror;
+                    if !self.catalog.sources.hidden_shards(table).contains(&self.source.name) {
+                        self.edits.push(Edit::Source(SourceEdit::HideShard(table, self.source.name.clone())));
+                    }
+                    self.edits.push(next_version(self.catalog, table, table));
                 }
             }
             SourceEvent::CopyBegun(tables) => self.begin_copy(tables)?,
@@ -300,17 +320,24 @@ impl SourceDraft<'_> {
     fn finish_copy(&mut self) {
         for table in &mut self.source.tables {
             table.state = MirrorState::Following;
-            let Some(copy) = table.copy.take() else { continue };
-            let old = std::mem::replace(&mut table.mirror, copy);
-            // A piece of the copy whose commit was in doubt may still be on its way. The new version refuses it.
-            let mut schema = Schema::clone(&self.catalog.tables[&copy].schema);
-            schema.version = schema.version.next();
-            let name = self.catalog.tables[&old].name.clone();
-            self.edits.extend([
-                Edit::ExchangeNames(old, copy),
-                Edit::DropTable { table: old },
-                Edit::AlterTable { table: copy, name, schema: Arc::new(schema) },
-            ]);
+            // A piece of the copy whose commit was in doubt may still be on its way. The next version refuses it.
+            if let Some(copy) = table.copy.take() {
+                let old = std::mem::replace(&mut table.mirror, copy);
+                self.edits.extend([
+                    Edit::ExchangeNames(old, copy),
+                    Edit::DropTable { table: old },
+                    next_version(self.catalog, copy, old),
+                ]);
+            } else if self.catalog.sources.hidden_shards(table.mirror).contains(&self.source.name) {
+                self.edits.push(next_version(self.catalog, table.mirror, table.mirror));
+            }
         }
     }
+}
+
+/// Raises the version of a table's schema. By then it has the name that `namesake` has now.
+fn next_version(catalog: &Catalog, table: TableId, namesake: TableId) -> Edit {
+    let mut schema = Schema::clone(&catalog.tables[&table].schema);
+    schema.version = schema.version.next();
+    Edit::AlterTable { table, name: catalog.tables[&namesake].name.clone(), schema: Arc::new(schema) }
 }

@@ -24,6 +24,7 @@ mod checks;
 mod common_tables;
 mod decorrelation;
 mod dialect;
+mod hidden_shards;
 mod inner_order;
 mod needed_keys;
 mod numbers;

@@ -287,7 +287,8 @@ impl<'a> Relations<'a> {
             return Ok((relation?, None));
         }
         if let Some(name) = self.user_name(written, scope)? {
-            let relation = self.user_relation(&name, scope)?;
+            let relation = super::hidden_shards::leave_out(self.user_relation(&name, scope)?, &name, scope)
+                .map_err(from_datafusion)?;
             return Ok((relation, scope.catalog.names.contains_key(&name).then_some(name)));
         }
         let is_searched = |schema: &&str| written.schema.is_none() && (is_in_view || path.lists(schema));

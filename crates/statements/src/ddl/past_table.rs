@@ -325,7 +325,7 @@ impl PastStatement<'_> {
 
     /// With an `acl`, the table gets its comments back too.
     async fn adopt(&mut self, origin: CopyOrigin, table: &Table, name: RelationName, acl: Option<Acl>) -> Result<()> {
-        origin.catalog().check_copied(table.id)?;
+        origin.catalog().check_whole(table.id)?;
         let annotations = origin.catalog().annotations.get(&table.name).filter(|_| acl.is_some()).cloned();
         let (load, files) = copy_table(&self.loader, &origin.checkpoint, &origin.manifest, table).await?;
         // The name must still mean the table whose columns were compared.

@@ -1,6 +1,6 @@
 //! `CREATE SOURCE`, `ALTER SOURCE` and `DROP SOURCE`.
 
-use silt_core::catalog::{Catalog, DatabaseSource, MirrorState, SourceOptions};
+use silt_core::catalog::{Catalog, DatabaseSource, MirrorState, MirroredTable, SourceOptions};
 use silt_core::error::SqlState;
 use silt_core::names::WrittenName;
 use silt_core::{Error, RelationName, Result};
@@ -117,14 +117,23 @@ pub(super) async fn perform(workspace: &mut Workspace, request: SourceRequest, b
             let notice = match SourceDdl::named(&catalog, &name, force).last() {
                 None => Some(format!("source \"{name}\" does not exist, skipping")),
                 Some(source) if force || source.epoch != catalog.epoch => Some(left_behind(source)),
-                Some(source) => {
-                    let lacks_rows = source.tables.iter().any(|table| table.state == MirrorState::Uncopied);
-                    lacks_rows.then(|| "the tables whose first copy was not in have none of its rows".into())
-                }
+                Some(source) => source.tables.iter().find_map(|table| unfinished_copy(&catalog, table)),
             };
             workspace.push_ddl(Ddl::Source(SourceDdl::Drop { name, if_exists, force })).await?;
             Ok(Defined::noting("DROP SOURCE", notice))
         }
+    }
+}
+
+fn unfinished_copy(catalog: &Catalog, table: &MirroredTable) -> Option<String> {
+    let name = &catalog.tables[&table.mirror].name;
+    match catalog.sources.hidden_shards(table.mirror) {
+        [] => (table.state == MirrorState::Uncopied)
+            .then(|| format!("its first copy was not in, so {name} has none of its rows")),
+        shards => Some(format!(
+            "{name} has a part of the rows of {}, which it shows once no source feeds it",
+            shards.join(", ")
+        )),
     }
 }
 
@@ -149,6 +158,10 @@ async fn alter(
     };
     let notice = match &alteration {
         SourceAlteration::Resume if source.epoch != catalog.epoch => Some(left_behind(source)),
+        SourceAlteration::DropTable(mirror) => {
+            let table = source.tables.iter().find(|table| catalog.tables[&table.mirror].name == *mirror);
+            table.and_then(|table| unfinished_copy(catalog, table))
+        }
         SourceAlteration::Connect(server) if server.identity != source.server.identity => Some(format!(
             "that is another database, so every table will be copied again. In the old one, {}",
             left_behind(source)
