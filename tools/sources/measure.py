@@ -2,7 +2,7 @@
 
     .venv/bin/python tools/sources/measure.py target/release/silt copy|delay|rate|many
 
-copy    copies pgbench's accounts, and then follows one transaction that updates a tenth of them
+copy    copies a table of two integers, and then follows one transaction that updates a tenth of it
 delay   times single rows from PostgreSQL's commit until a query of Silt sees them, under pgbench
 rate    times Silt and pg_recvlogical over the same backlog, one after the other
 many    follows many sources at once, and reports what they cost
@@ -115,7 +115,9 @@ class Rig:
 
 
 def copy(rig: Rig) -> None:
-    rig.fill(rig.options.rows)
+    rig.origin.execute(f"""CREATE TABLE pgbench_accounts AS SELECT generate_series(1, {rig.options.rows}) AS aid, 0 AS abalance;
+        ALTER TABLE pgbench_accounts ADD PRIMARY KEY (aid); CREATE TABLE probe (id int PRIMARY KEY)""")
+    rig.origin.execute("ANALYZE")
     with rig.cost():
         print(f"copied {rig.options.rows} rows in {rig.mirror():.1f} s")
     rig.check(BALANCES)

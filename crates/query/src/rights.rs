@@ -55,14 +55,20 @@ impl Rights {
 
     /// `catalog` is the one in which the plan's names were resolved.
     pub fn check(&self, reads: &BTreeSet<RelationRead>, catalog: &Catalog) -> Result<()> {
+        self.check_privileges(reads, catalog)?;
+        for table in reads.iter().filter_map(|read| catalog.table_named(&read.name)) {
+            catalog.check_copied(table.id)?;
+            self.stored.iter().try_for_each(|stored| stored.check_copied(table.id))?;
+        }
+        Ok(())
+    }
+
+    /// The same for a query that is not to run yet, so that a source's table need not have its rows.
+    pub fn check_privileges(&self, reads: &BTreeSet<RelationRead>, catalog: &Catalog) -> Result<()> {
         for read in reads {
             self.check_read(read, catalog)?;
             if let Some(refusal) = self.refusals.as_ref().and_then(|refusals| refusals.get(&read.name)) {
                 return Err(refusal.clone());
-            }
-            if let Some(&Relation::Table(table)) = catalog.names.get(&read.name) {
-                catalog.check_copied(table)?;
-                self.stored.iter().try_for_each(|stored| stored.check_copied(table))?;
             }
             if let Some(present) = self.present.as_ref().filter(|present| !present.access.is_superuser(self.role)) {
                 self.check_still_allowed(read, catalog, present)?;

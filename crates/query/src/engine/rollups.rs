@@ -54,7 +54,7 @@ impl Engine {
             let scope = scope.as_ref().filter(|_| !relations.named().all.is_empty());
             let scope = scope.ok_or_else(|| cannot_keep("it reads no table"))?;
             // Its rollups take memory and time, whether or not anyone reads it.
-            rights.check(&relations.named().reads, &scope.catalog)?;
+            rights.check_privileges(&relations.named().reads, &scope.catalog)?;
             definitions_of(&plan, scope, &state).map(drop)
         });
         Box::pin(self.0.threads.spawn_small(role, async move { account.run(check).await }))
