@@ -16,6 +16,7 @@ Only the chosen designs were built. The others were weighed and not measured.
 | How big will it be? | Distinct keys in 262,144 rows and in half of them, extrapolated to a bucket with a falling exponent | Building it to find out reads the whole table, and can fill the memory that declared views share. |
 | When is it made? | Three queries over 30 s that have cost one scan of the table, if it halves their cost and gains more each second than its upkeep takes | Waiting until they have cost a whole build, about 16 scans, would take a day's tile far beyond ten minutes. |
 | When is it dropped? | When its upkeep since its last use equals a build, but after 10 minutes to 4 days | A fixed time is too long under a fast stream, or forgets everything each weekend. |
+| Is a compared column a key, or its comparison a condition? | A key, so that new values are served. Only if that is too big, and eight queries have had the same values, a condition. | Conditions first would make a rollup for each analyst who keeps a filter for a minute. |
 | Which shapes share one? | Those whose keys are among the dearest one's. If one of them is still dear, it comes up again. | Searching unions of keys needs a sample for each. |
 
 The constants are in rows of a scan, at about 3 ns each. They are estimates: a cell 4, a row of a build 16, a row born or dead 200.

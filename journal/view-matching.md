@@ -20,8 +20,35 @@ Only the chosen designs were built. The others were weighed and not measured.
 | `sum(a - b)` from `sum(a)` and `sum(b)`? | No | The scan would fail on a row whose difference overflows, and the rollup would not. |
 | Subtract the edge from a whole bucket, if that is shorter? | No | It would halve the edge, but only for counts and sums. A finer rollup removes far more of it. |
 
+## Measured
+
+An optimised build, on a machine with a load average of 50 to 120, so trust the ratios. 40 million orders over 17 days, with 20,000 players and 400
+items, on one query node, with no stream. The 14 views of `tools/bench/src/workload/views.sql` took 10 s to build, and 524 MB. Each tile ran with
+reuse off and on alternately, four times each, and the answers were compared. These are the node's milliseconds of CPU, as medians of the last three: scan → rollup.
+
+| tile | no filter | a game | three countries | platform and amount |
+|---|---|---|---|---|
+| totals, an hour | 2.0 → 2.9 | 2.2 → 2.7 | 2.2 → 3.3 | 1.5, scans |
+| by_market, a day | 11.7 → 4.5 | 5.2 → 4.1 | 10.0 → 4.1 | 10.1, scans |
+| by_market, a week | 50.2 → 4.4 | 11.7 → 4.5 | 38.6 → 5.5 | 31.7, scans |
+| by_category, a week (a join) | 53.6 → 3.7 | 9.9 → 3.1 | 33.9 → 4.8 | 29.5, scans |
+| refunds, a week (a maximum) | 59.2 → 11.5 | 12.0 → 4.6 | 43.2, scans | 39.4, scans |
+| buyers, a day (a distinct count) | 11.1 → 9.3 | 4.3, scans | 7.7, scans | 6.0, scans |
+| by_status, everything | 85.9 → 1.8 | 16.9 → 1.9 | 50.6 → 1.8 | 49.1 → 11.4 |
+| stuck, a week | 17.4, scans | 10.7, scans | 17.1, scans | 20.4, scans |
+
+The mean dashboard fell from 84 ms to 43, of which about 20 is the fixed cost of its eight queries. **What still scans is mostly the filter on amounts.**
+An amount as a key works only beside a few groups. Beside games or countries there would be about as many cells as rows, and bins would need a copy of
+the window sorted by amount for the bin that is cut. Neither that nor a window on a second time, which `stuck` has, was built.
+
+In `viewers` with 2,000 viewers, 10 million orders and 30,000 changes a second, two query nodes used 2.4 cores for 1,550 tiles a second, the stream and
+the upkeep included. In a profile of one, the query's own task was 44% of that, or 0.7 ms a tile: the slice 23%, the operators above it 13%, choosing 5%.
+
+The random test, run once with 60 schemas, asked 7,200 queries. 5,531 read a rollup, and none differed from its scan.
+
 ## Wrong guesses
 
+- A slice was first taken to cost only its cells. So the hour's tiles above used a rollup and lost by it. A slice now has a cost of starting.
 - The optimiser takes a distinct count in two steps, and takes the calls beside it into the first. So a view with `count(DISTINCT x), max(y)` would
   have needed one rollup with both keys, and could not have answered itself. Matching now finds that key, and lets the other calls leave it null.
 - Cost went by cells alone. Then a view of one cell was answered from another view's rollup, and its own count of uses stood still.

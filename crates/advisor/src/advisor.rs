@@ -14,12 +14,12 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::execution_props::ExecutionProps;
 use futures::future::BoxFuture;
 use itertools::Itertools;
-use silt_core::catalog::{AutoRollup, AutoRollupEdit, AutoRollups, Catalog, RollupLease};
+use silt_core::catalog::{AutoRollup, AutoRollupEdit, AutoRollups, Catalog, Role, RollupLease};
 use silt_core::{Error, Result, TableId, UnixMillis};
 use silt_exec::settings::EngineSettings;
 use silt_host::Clock;
 use silt_log::{LogClient, Maintenance};
-use silt_matching::{BUCKET_UNITS, CELL_COST, SCAN_START_COST, WantedRollup};
+use silt_matching::{BUCKET_UNITS, CELL_COST, WantedRollup};
 use silt_rollup::{RollupStatus, Rollups};
 use silt_scan::leaf::SiltTable;
 use silt_scan::reader::TableReader;
@@ -36,6 +36,8 @@ const BUILD_COST: f64 = 16.0;
 /// A shape recurs if it has come this often, over this many intervals.
 const MIN_QUERIES: u64 = 3;
 const MIN_INTERVALS: u32 = 6;
+/// After this many queries with the same values in their conditions, those are taken for constants.
+const MIN_QUERIES_OF_SAME_VALUES: u64 = 8;
 /// The shortest lease, in intervals. A demand that was declined waits as long.
 const LEASE_INTERVALS: u32 = 120;
 /// Each takes a few samples of its table.
@@ -43,6 +45,8 @@ const MAX_WEIGHED_PER_ROUND: usize = 4;
 /// A value's slice is taken to have this share of the cells. Popular values are asked for most.
 const SLICE_SHARE: f64 = 0.125;
 const BYTES_PER_VALUE: f64 = 4.0;
+/// Sizes are remembered for this many of the shortest leases.
+const SIZE_LEASES: u32 = 6;
 
 pub struct Advisor {
     /// For the rollups of views and Silt's own together.
@@ -56,6 +60,8 @@ pub struct Advisor {
     properties: ExecutionProps,
     /// How often this node had used each rollup when it last looked.
     uses: BTreeMap<u64, u64>,
+    /// The bytes that rollups turned out to take, and when. It keeps one that was dropped for its size from being made again at once.
+    sizes: Vec<(AutoRollup, u64, Instant)>,
     next_id: u64,
     /// When a rollup was last seen to be new or unbuilt. It may have met any demand from before.
     unsettled: Instant,
@@ -77,7 +83,7 @@ impl Advisor {
         functions: Arc<SessionState>,
         properties: ExecutionProps,
     ) -> Self {
-        let (uses, next_id) = Default::default();
+        let (uses, sizes, next_id) = Default::default();
         Self {
             max_bytes: (settings.rollup_bytes as f64 * settings.auto_rollup_ratio) as u64,
             interval: settings.auto_rollup_interval,
@@ -88,6 +94,7 @@ impl Advisor {
             functions,
             properties,
             uses,
+            sizes,
             next_id,
             unsettled: Instant::now(),
         }
@@ -103,6 +110,7 @@ impl Advisor {
             let own = catalog.auto_rollups.by_id.iter();
             let own =
                 own.map(|(&id, rollup)| (id, &**rollup, rollups.status_of(AutoRollups::as_view(id).0))).collect_vec();
+            self.note_sizes(&own);
             let views = catalog.views().filter(|(_, view)| view.is_materialized);
             let declared = views.filter_map(|(_, view)| Some(rollups.status_of(view.id?))).collect_vec();
             let bytes_of = |(_, rollup, status): &(_, &AutoRollup, RollupStatus)| match status.state {
@@ -124,6 +132,18 @@ impl Advisor {
             let Some(demands) = demands else { return Ok(()) };
             self.make_one(demands, room).await
         })
+    }
+
+    fn note_sizes(&mut self, own: &[(u64, &AutoRollup, RollupStatus)]) {
+        let max_age = self.shortest_lease() * SIZE_LEASES;
+        self.sizes.retain(|(old, _, seen)| {
+            seen.elapsed() < max_age && !own.iter().any(|(_, it, _)| it.means_the_same_as(old))
+        });
+        for (_, rollup, status) in own {
+            // One that was planned, and then could not be kept, counts as too big.
+            let bytes = if status.reason.is_some() && status.table.is_some() { u64::MAX } else { status.bytes };
+            self.sizes.push((AutoRollup::clone(rollup), bytes, Instant::now()));
+        }
     }
 
     async fn propose(&self, edit: AutoRollupEdit) -> Result<()> {
@@ -187,7 +207,7 @@ impl Advisor {
             demand.queries >= MIN_QUERIES
                 && demand.last_seen - demand.first_seen >= self.interval * MIN_INTERVALS
                 && demand.last_seen > self.unsettled
-                && demand.declined.is_none_or(|declined| demand.last_seen > declined + self.shortest_lease())
+                && demand.declined_until.is_none_or(|until| demand.last_seen > until)
         };
         let groups = all.iter().filter(|(_, demand)| is_ripe(demand)).map(|(key, leader)| {
             let served =
@@ -204,24 +224,44 @@ impl Advisor {
             };
             let upkeep_rate = *change_rate * CHANGE_COST;
             let paid_rate: f64 = served.iter().map(|it| it.paid as f64 / self.seconds_of(it)).sum();
-            if paid(&served) < table.prune(&[]).await?.live_rows() || paid_rate <= upkeep_rate {
-                continue;
+            // The other nodes have most likely paid as much.
+            let nodes = table.snapshot().catalog().members_with(Role::Query).count().max(1) as u64;
+            let is_dear = paid(&served) >= table.prune(&[]).await?.live_rows() / nodes && paid_rate > upkeep_rate;
+            let narrow = leader.for_its_values.clone().filter(|_| leader.queries >= MIN_QUERIES_OF_SAME_VALUES);
+            let narrow = narrow.map(|wanted| UnmetDemand { wanted, ..leader.clone() });
+            let tries = [(leader, served)].into_iter().chain(narrow.iter().map(|narrow| (narrow, vec![narrow])));
+            for (leader, served) in tries.filter(|_| is_dear).collect_vec() {
+                if let Some(rollup) = self.best_proposal(table, leader, &served, upkeep_rate, room).await {
+                    tracing::info!(table = %key.0, id = self.next_id, bytes = rollup.expected_bytes, keys = %leader.wanted.key_names(), "making a rollup for queries that recur");
+                    demands.0.lock().retain(|other, demand| {
+                        other != key && (other.0 != key.0 || !leader.wanted.has_keys_of(&demand.wanted))
+                    });
+                    return self.propose(AutoRollupEdit::Create(self.next_id, Arc::new(rollup))).await;
+                }
             }
-            let mut proposals = self.proposals(table, leader, &served).await.unwrap_or_else(|error| {
-                tracing::debug!(%error, "a wanted rollup cannot be made");
-                Vec::new()
-            });
-            // One rollup leaves room for others, and has finer buckets than it needs only if it is small even so.
-            proposals.retain(|it| it.gain_rate > upkeep_rate && it.rollup.expected_bytes <= room / 2);
-            let rank = |it: &RollupProposal| (it.rollup.expected_bytes.max(self.max_bytes / 128), -it.gain_rate as i64);
-            if let Some(RollupProposal { rollup, .. }) = proposals.into_iter().min_by_key(rank) {
-                tracing::info!(table = %key.0, bytes = rollup.expected_bytes, "making a rollup for queries that recur");
-                demands.0.lock().retain(|other, demand| other.0 != key.0 || !leader.wanted.has_keys_of(&demand.wanted));
-                return self.propose(AutoRollupEdit::Create(self.next_id, Arc::new(rollup))).await;
-            }
-            demands.0.lock().entry(*key).and_modify(|demand| demand.declined = Some(Instant::now()));
+            let until = Instant::now() + if is_dear { self.shortest_lease() } else { self.interval * MIN_INTERVALS };
+            demands.0.lock().entry(*key).and_modify(|demand| demand.declined_until = Some(until));
         }
         Ok(())
+    }
+
+    async fn best_proposal(
+        &self,
+        table: &SiltTable,
+        leader: &UnmetDemand,
+        served: &[&UnmetDemand],
+        upkeep_rate: f64,
+        room: u64,
+    ) -> Option<AutoRollup> {
+        let proposals = self.proposals(table, leader, served).await;
+        let proposals =
+            proposals.inspect_err(|error| tracing::debug!(%error, "a wanted rollup cannot be made")).ok()?;
+        // One rollup leaves room for others, and has finer buckets than it needs only if it is small even so.
+        let worthwhile =
+            proposals.into_iter().filter(|it| it.gain_rate > upkeep_rate && it.rollup.expected_bytes <= room / 2);
+        let best =
+            worthwhile.min_by_key(|it| (it.rollup.expected_bytes.max(self.max_bytes / 128), -it.gain_rate as i64));
+        best.map(|best| best.rollup)
     }
 
     fn seconds_of(&self, demand: &UnmetDemand) -> f64 {
@@ -245,8 +285,7 @@ impl Advisor {
             let shape = wanted.shape(unit, &schema).map_err(from_datafusion)?;
             let mut rollup = encoded(table.id(), &shape, 0, self.lease(self.shortest_lease()))?;
             let definition = Arc::new(definition_of(&rollup, catalog, &self.functions, &self.properties)?);
-            let is_known =
-                catalog.auto_rollups.by_id.values().any(|it| it.table == rollup.table && it.shape == rollup.shape);
+            let is_known = catalog.auto_rollups.by_id.values().any(|it| it.means_the_same_as(&rollup));
             if is_known || *definition.shape() != shape {
                 return Ok(Vec::new());
             }
@@ -254,10 +293,13 @@ impl Advisor {
             let buckets = buckets.unwrap_or(1).max(1) as f64;
             let cells = expected_cells(table, &definition, wanted.time_key(), buckets).await?;
             rollup.expected_bytes = (cells * definition.schema().fields().len() as f64 * BYTES_PER_VALUE) as u64;
+            let known = self.sizes.iter().filter(|(old, ..)| old.means_the_same_as(&rollup));
+            rollup.expected_bytes = known.map(|(_, bytes, _)| *bytes).fold(rollup.expected_bytes, u64::max);
             let gain = |demand: &UnmetDemand| {
                 let share = if demand.wanted.is_sliced() { SLICE_SHARE } else { 1.0 };
-                let edges = demand.edges[unit] as f64 * (rows / buckets / 2.0 + SCAN_START_COST as f64);
-                demand.paid as f64 - edges - demand.rows as f64 * cells / rows * share * CELL_COST as f64
+                demand.paid as f64
+                    - demand.edges[unit] as f64
+                    - demand.rows as f64 * cells / rows * share * CELL_COST as f64
             };
             if gain(leader) >= leader.paid as f64 / 2.0 {
                 let gain_rate = served.iter().map(|demand| gain(demand).max(0.0) / self.seconds_of(demand)).sum();

@@ -20,17 +20,19 @@ pub(crate) type DemandKey = (TableId, u64);
 #[derive(Clone)]
 pub(crate) struct UnmetDemand {
     pub wanted: Arc<WantedRollup>,
+    /// A smaller rollup that would do, while all the queries have had the same values.
+    pub for_its_values: Option<Arc<WantedRollup>>,
     pub queries: u64,
-    /// How many of them would have had an edge, with each unit of bucket.
+    /// What their edges would have cost, with each unit of bucket.
     pub edges: [u64; BUCKET_UNITS.len()],
     /// The rows in their windows, and what they cost, each added up.
     pub rows: u64,
     pub paid: u64,
-    used_rollups: bool,
+    pub used_rollups: bool,
     pub first_seen: Instant,
     pub last_seen: Instant,
-    /// When it was last found not to be worth a rollup.
-    pub declined: Option<Instant>,
+    /// It was found not to be worth a rollup, and is weighed again if it comes after this.
+    pub declined_until: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -42,24 +44,26 @@ impl Demands {
     }
 
     pub fn record(&self, table: TableId, expense: Expense) {
-        let Expense { wanted, rows, paid, used_rollups, has_edge } = expense;
+        let Expense { wanted, for_its_values, rows, paid, used_rollups, edges } = expense;
         let key = (table, BuildHasherDefault::<DefaultHasher>::new().hash_one(&wanted));
-        let (now, edges) = (Instant::now(), Default::default());
+        let now = Instant::now();
+        let for_its_values = for_its_values.map(Arc::new);
         let new = UnmetDemand {
             wanted,
             queries: 0,
-            edges,
+            for_its_values: for_its_values.clone(),
+            edges: Default::default(),
             rows: 0,
             paid: 0,
             used_rollups,
             first_seen: now,
             last_seen: now,
-            declined: None,
+            declined_until: None,
         };
         let mut demands = self.0.lock();
         if demands.len() >= MAX_DEMANDS
             && !demands.contains_key(&key)
-            && let Some((&stalest, _)) = demands.iter().min_by_key(|(_, demand)| demand.last_seen)
+            && let Some((&stalest, _)) = demands.iter().min_by_key(|(_, demand)| (demand.queries > 1, demand.last_seen))
         {
             demands.remove(&stalest);
         }
@@ -68,7 +72,10 @@ impl Demands {
             *demand = new;
         }
         demand.queries += 1;
-        demand.edges.iter_mut().zip(has_edge).for_each(|(edges, has_edge)| *edges += u64::from(has_edge));
+        demand.edges.iter_mut().zip(edges).for_each(|(all, own)| *all = all.saturating_add(own));
+        if demand.for_its_values != for_its_values {
+            demand.for_its_values = None;
+        }
         demand.rows = demand.rows.saturating_add(rows);
         demand.paid = demand.paid.saturating_add(paid);
         demand.last_seen = now;

@@ -35,6 +35,8 @@ pub const CELL_COST: u64 = 4;
 const COLUMN_COST: u64 = 32;
 /// What it takes to plan and start one more scan.
 pub const SCAN_START_COST: u64 = 1 << 17;
+/// What it takes to ask for one more slice, and to add its subtotals to others.
+const SLICE_START_COST: u64 = 1 << 16;
 /// An aggregate that costs less is not worth a new rollup.
 pub(crate) const DEAR_COST: u64 = 3 * SCAN_START_COST;
 /// Any way through so few rows is quick. A rollup of such a table is always used, so that a view can be tried on a sample.
@@ -141,13 +143,15 @@ impl<'a> PieceChooser<'a> {
         let Some(key) = &fit.window else { return Some(first) };
         let cheapest = |span: TimeSpan| {
             let edge = Edge { kind: (branch, key.window), ends: span.ends(&self.windows[key.window].0.ty), span };
-            let cost = self.rows_in(key.window, span) + SCAN_START_COST.min(self.table_rows() / 16);
+            let cost = self.edge_cost(key.window, span);
             let others = fits.iter().filter(|(_, other)| {
                 levels > 1
                     && !Arc::ptr_eq(other, fit)
                     && other.window.as_ref().is_some_and(|it| it.window == key.window)
             });
             let ways = others.filter_map(|other| self.starting_with(other, span, branch, fits, levels - 1));
+            let start = SLICE_START_COST.min(self.table_rows() / 64);
+            let ways = ways.map(|way| ChosenPieces { cost: way.cost.saturating_add(start), ..way });
             ways.fold(ChosenPieces { pieces: vec![Piece::Edge(edge)], cost }, |best, way| {
                 std::cmp::min_by_key(best, way, |it| it.cost)
             })
@@ -158,7 +162,9 @@ impl<'a> PieceChooser<'a> {
     /// Whether to scan instead. `counts_all` says that the query only counts the table's rows, which a scan does without reading them.
     pub fn prefers_scan(&self, choice: &ChosenPieces, counts_all: bool) -> bool {
         let scanned = || if counts_all { 0 } else { self.rows_scanned() };
-        choice.cost >= SCAN_START_COST && self.table_rows() > FEW_ROWS && choice.cost >= scanned() + SCAN_START_COST
+        choice.cost >= SCAN_START_COST
+            && self.table_rows() > FEW_ROWS
+            && choice.cost >= scanned() + SCAN_START_COST - SLICE_START_COST
     }
 
     pub fn rows_scanned(&self) -> u64 {
@@ -167,21 +173,41 @@ impl<'a> PieceChooser<'a> {
     }
 
     /// `best` is the cheapest way to have the branch from the rollups that there are.
-    pub fn expense(&self, wanted: Arc<WantedRollup>, best: Option<ChosenPieces>) -> Expense {
+    pub fn expense(
+        &self,
+        wanted: Arc<WantedRollup>,
+        for_its_values: Option<WantedRollup>,
+        best: Option<ChosenPieces>,
+    ) -> Expense {
         let window =
-            self.windows.iter().find(|(window, ..)| wanted.time.as_ref().is_some_and(|it| it.0 == window.column));
-        let span = window.and_then(|window| window.1).unwrap_or_default();
-        let has_edge =
-            BUCKET_UNITS.map(|(_, stride)| span.whole_buckets(Grid::Every { stride, origin: 0 }) != Some(span));
+            self.windows.iter().position(|(window, ..)| wanted.time.as_ref().is_some_and(|it| it.0 == window.column));
+        let edges = BUCKET_UNITS.map(|(_, stride)| {
+            let Some((window, span)) = window.and_then(|at| Some((at, self.windows[at].1?))) else { return 0 };
+            match span.whole_buckets(Grid::Every { stride, origin: 0 }) {
+                Some(buckets) => span.edges_around(buckets).map(|edge| self.edge_cost(window, edge)).sum(),
+                None => self.edge_cost(window, span),
+            }
+        });
         let rows = self.rows_scanned();
         let cost = best.map(|best| best.cost).filter(|&cost| cost < rows + SCAN_START_COST);
-        Expense { wanted, rows, paid: cost.unwrap_or(rows + SCAN_START_COST), used_rollups: cost.is_some(), has_edge }
+        Expense {
+            wanted,
+            for_its_values,
+            rows,
+            paid: cost.unwrap_or(rows + SCAN_START_COST),
+            used_rollups: cost.is_some(),
+            edges,
+        }
     }
 
     /// Whether these tables have so many rows that the joins, and not the table's scan, are the work.
     pub fn is_outweighed_by(&self, others: &[TableId]) -> bool {
         let rows: u64 = others.iter().map(|&other| rows_in_files(self.table.snapshot().catalog(), other)).sum();
         rows > SCAN_START_COST && rows > self.table_rows()
+    }
+
+    fn edge_cost(&self, window: usize, span: TimeSpan) -> u64 {
+        self.rows_in(window, span) + SCAN_START_COST.min(self.table_rows() / 16)
     }
 
     fn table_rows(&self) -> u64 {

@@ -210,7 +210,8 @@ impl MatchedAggregate {
             && choice.as_ref().map_or_else(|| chooser.rows_scanned(), |choice| choice.cost) >= DEAR_COST
         {
             for (branch, wanted) in self.wanted() {
-                learn(chooser.expense(Arc::clone(wanted), for_branch(*branch)));
+                let for_its_values = self.wanted_for(*branch, Some(values));
+                learn(chooser.expense(Arc::clone(wanted), for_its_values, for_branch(*branch)));
             }
         }
         choice
@@ -220,10 +221,12 @@ impl MatchedAggregate {
         usize::from(self.branches.len() > 1)..self.branches.len()
     }
 
+    fn wanted_for(&self, branch: usize, values: Option<&[ScalarValue]>) -> Option<WantedRollup> {
+        WantedRollup::of(&self.split, &self.windows, &self.branches[branch], &self.settings.zone, values)
+    }
+
     fn wanted(&self) -> &[(usize, Arc<WantedRollup>)] {
-        let wanted = |at| {
-            Some((at, Arc::new(WantedRollup::of(&self.split, &self.windows, &self.branches[at], &self.settings.zone)?)))
-        };
+        let wanted = |at| Some((at, Arc::new(self.wanted_for(at, None)?)));
         self.wanted.get_or_init(|| self.narrowest_branches().map(wanted).collect::<Option<_>>().unwrap_or_default())
     }
 

@@ -134,11 +134,12 @@ fn has_one_partner(step: &RowStep, table_of: TableOf<'_>) -> bool {
     scans_under(other).into_iter().any(|scan| is_found_by_key(scan) == Some(true))
 }
 
+/// Whether it calls a function that may give another result for the same arguments.
+pub(crate) fn may_change(expr: &Expr) -> bool {
+    matches!(expr, Expr::ScalarFunction(call) if call.func.signature().volatility != Volatility::Immutable)
+}
+
 fn aggregate_of(view: &LogicalPlan) -> Result<&Aggregate> {
-    let may_change = |expr: &Expr| match expr {
-        Expr::ScalarFunction(call) => call.func.signature().volatility != Volatility::Immutable,
-        _ => false,
-    };
     if has_expr(view, &may_change) {
         return Err(cannot_keep("it depends on the time, on the connection or on chance"));
     }

@@ -11,12 +11,13 @@ use silt_sql::TimeZone;
 use silt_sql::functions::bitmaps::{BITMAP_BIT, BITMAP_WORD};
 use silt_sql::functions::lists::{Kind, LISTS};
 use silt_sql::functions::overloads::Overloads;
+use silt_sql::plan_walk::Walk;
 
 use crate::buckets::{Bucketing, Grid};
 use crate::cell_columns::means_the_same;
 use crate::conditions::{Comparison, TimeWindow, with_values};
 use crate::split::{Branch, SplitAggregate};
-use crate::view::{period_of, shape_of};
+use crate::view::{may_change, period_of, shape_of};
 
 /// The buckets that Silt's own rollups may have, and their microseconds.
 pub const BUCKET_UNITS: [(&str, i64); 3] = [("minute", 60_000_000), ("hour", 3_600_000_000), ("day", 86_400_000_000)];
@@ -36,16 +37,25 @@ pub struct WantedRollup {
 /// What one query pays for one branch of an aggregate, in rows scanned.
 pub struct Expense {
     pub wanted: Arc<WantedRollup>,
+    /// The rollup that has only the rows which pass its conditions.
+    pub for_its_values: Option<WantedRollup>,
     /// The rows in its window.
     pub rows: u64,
     pub paid: u64,
     pub used_rollups: bool,
-    /// Whether its window would have an edge, with each unit of bucket.
-    pub has_edge: [bool; BUCKET_UNITS.len()],
+    /// What its window's edges would cost, with each unit of bucket.
+    pub edges: [u64; BUCKET_UNITS.len()],
 }
 
 impl WantedRollup {
-    pub(crate) fn of(split: &SplitAggregate, windows: &[TimeWindow], branch: &Branch, zone: &TimeZone) -> Option<Self> {
+    /// Given `values`, it is the rollup for those values only, and for any window.
+    pub(crate) fn of(
+        split: &SplitAggregate,
+        windows: &[TimeWindow],
+        branch: &Branch,
+        zone: &TimeZone,
+        values: Option<&[ScalarValue]>,
+    ) -> Option<Self> {
         let schema = &split.rows.schema;
         let RollupShape { conditions, mut keys, counts, sums, .. } = shape_of(split, branch);
         let mut wanted = Self { counts, sums, ..Self::default() };
@@ -54,6 +64,7 @@ impl WantedRollup {
         for (at, condition) in conditions.into_iter().enumerate() {
             match Comparison::of(&condition, schema) {
                 _ if window.is_some_and(|window| window.conditions.contains(&at)) => {}
+                _ if let Some(values) = values => wanted.conditions.push(with_values(&condition, values)?),
                 Some(comparison) if comparison.is_equality() => wanted.sliced.push(comparison.subject),
                 Some(comparison) => keys.push(comparison.subject),
                 None if with_values(&condition, &[]).is_some() => wanted.conditions.push(condition),
@@ -75,7 +86,9 @@ impl WantedRollup {
         wanted.sliced = sliced;
         wanted.others.extend(times);
         let all = [&wanted.conditions, &wanted.sliced, &wanted.others, &wanted.counts, &wanted.sums];
-        let is_portable = all.into_iter().flatten().all(|expr| means_the_same(expr, schema, zone));
+        let is_portable = all.into_iter().flatten().all(|expr| {
+            means_the_same(expr, schema, zone) && matches!(expr.exists(|part| Ok(may_change(part))), Ok(false))
+        });
         is_portable.then_some(wanted)
     }
 
@@ -94,6 +107,12 @@ impl WantedRollup {
     /// The place of its buckets among its keys.
     pub fn time_key(&self) -> Option<usize> {
         self.time.as_ref().map(|_| self.sliced.len())
+    }
+
+    /// The columns in its keys, for the log.
+    pub fn key_names(&self) -> String {
+        let [sliced, others] = [&self.sliced, &self.others].map(|keys| keys.iter().flat_map(Expr::column_refs));
+        sliced.chain(self.time.iter().map(|(column, _)| column)).chain(others).unique().join(",")
     }
 
     pub fn is_sliced(&self) -> bool {

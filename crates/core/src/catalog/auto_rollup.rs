@@ -47,6 +47,12 @@ pub enum AutoRollupEdit {
     Drop(u64),
 }
 
+impl AutoRollup {
+    pub fn means_the_same_as(&self, other: &Self) -> bool {
+        self.table == other.table && self.shape == other.shape
+    }
+}
+
 impl AutoRollups {
     /// What it is known by among the ids of views, and its name.
     pub fn as_view(id: u64) -> (u64, String) {

@@ -80,3 +80,20 @@ async fn a_rollup_that_is_no_longer_used_is_dropped() {
     ask_until_used(&client, "auto_0").await;
     await_none(&client).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_condition_whose_value_never_changes_need_not_be_a_key() {
+    let (_cluster, client) = with_table("").await;
+    let sql = |rider| format!("SELECT count(*) FROM trips WHERE rider > {rider}");
+    let scanned =
+        async |rider| rows(&client, &format!("SET silt.reuse_aggregates = off; {}; RESET ALL", sql(rider))).await;
+    let expected = scanned(1000).await;
+    eventually("a rollup to be used", async || {
+        assert_eq!(rows(&client, &sql(1000)).await, expected);
+        (rows(&client, LISTED).await == ["auto_0|trips|ready|t"]).then_some(())
+    })
+    .await;
+    for rider in [999, 1001] {
+        assert_eq!(rows(&client, &sql(rider)).await, scanned(rider).await);
+    }
+}
