@@ -3,7 +3,7 @@
 `big-delta` at its real size had every answer right, and failed in three ways. One swap held its tablet for 26 s on both replicas. Writes were refused again for 50 s
 after folding had resumed, since nothing was freed before that swap. And acknowledgments stalled for 2 to 5 s about every 100 s while the delta grew.
 
-That run needs 80 GB, and **has not been repeated**. All figures here are from optimised `dev` builds, on nine cores of a machine whose load was 35 to 95.
+That run needs 80 GB, and **has not been repeated**. All figures here are from optimised `dev` builds, on nine cores of a machine whose load was 35 to 130.
 
 ## What took 26 s
 
@@ -58,6 +58,27 @@ Three things would have gone wrong with the plain idea:
 - **A split now ends with a large delta,** which the parent and its children both counted until the horizon passed. In the first run that showed 3.4 GB of a budget of 3.0.
 
 Several steps of one tablet at once would use both runners. We did not build that, because the markers would need their swaps to be in order.
+
+## At a tenth of the size, and what it costs
+
+```
+silt bench --size quick --run big-delta --orders 10000000 --rate 400000 --dashboards 0.5 --seed 77 --sources 200 --tables 20 --check-one-in 50 --query-nodes 1 \
+    --warm-up 10 -- --delta-memory 4GiB --query-memory 3GiB
+```
+
+Nine shared cores cannot catch up at that rate, so each run was stopped early, most about a minute after folding resumed, and **no answers were replayed**. The machine's load was from 40 to 130.
+
+| after folding resumed | before, two runs | after, four runs |
+|---|---|---|
+| Writes refused after the first 10 s | 625; 3,091 | 200; 0; 0; 0 |
+| The longest swap was under, ms | 50; 250 | 25; 50; 10; 10 |
+| The worst dashboard, s | 0.6; 0.4 | **2.4; 5.5; 1.8; 4.5** |
+
+The first of the four had the double count above. A fifth, with no spilling and the fewest cycles of all, had 389 refusals and a dashboard of 6.4 s.
+
+**So steps traded refused writes for slow dashboards here.** Writers with a backlog are let in as fast as steps free the budget, while the table is still one tablet, which one thread applies. When that thread gets less than a core,
+it falls seconds behind, and queries wait for it: `silt_delta_read_wait_seconds` shows that, and no swap or sweep does. The old build refused those writes until it could split. One profile had a few percent in the files' indexes, and the rest in ordinary apply.
+**This is not mended.** The leader should also slow a heavy table by how long its changes wait to be applied, and not only by their bytes. A `fold.max_fold_bytes` above the budget gives the old behaviour.
 
 ## The stalls of the log
 

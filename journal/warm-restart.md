@@ -32,3 +32,16 @@ It can recover its folder. But it [did not survive a failed write](bugs/a-113-th
 A query node seemed to hold 40 kB for each file, and we suspected the catalog and the footers. They are 4 kB each, and the footers were already counted in the cache. The rest was not held at all.
 A scan made a future for each file's footer, each with room for a whole fetch from the store or a peer, even when the footer was in memory. The allocator then kept those pages. With 26,000 files,
 a plain `sum` failed on a node of 2 GiB, having taken 605 MiB. The fetch is now boxed, as is that of a bitmap, and a scan has 1,024 under way at most.
+
+## Results
+
+These are optimised `dev` builds on a machine whose load was 40 to 100, so the times are rough. The table has 256 tablets and files of about 47 rows, and the nodes have 2 GiB.
+
+| | before | after |
+|---|---|---|
+| A killed query node is ready, by the saved copies | 31.8 s with 33,000 files, in one run | 2.8, 2.8 and 3.6 s with 35,000, and no rows read from the store |
+| Resident after scans of 16,000 files, by the boxing alone | 1,339 MiB | 542 MiB |
+| The same with 35,000 | a query failed at 26,000 | 780 MiB, of which 339 were live and 151 were cache |
+
+The fleet of three was run once, with 400 MB of `cache.disk_bytes` on each node, at 70% of its capacity. The killed node was ready 10 s after its start. No query was in time for 10 s, in place of 65, and all were from 20 s after the kill.
+We did not find what those 10 s went to. A node that has lost its disk is as slow as before, and the catalog's list of files [still has no budget](bugs/f-37-wide-files-fill-the-catalog.md).
