@@ -21,6 +21,16 @@ Only the chosen designs were built. The others were weighed and not measured.
 
 The constants are in rows of a scan, at about 3 ns each. They are estimates: a cell 4, a row of a build 16, a row born or dead 200.
 
+## The first run, and its wrong guesses
+
+`viewers` with nothing declared, 500 viewers and 10 million orders ran for two minutes, on a machine with a load average above 300. The scans overloaded
+the nodes from the start, and the run failed. The first rollup came after about 35 s, and five more were proposed in the next 85. By the end the
+nodes answered 160 viewers' dashboards a second, against 20 at the start, and were still working off their backlog.
+
+- Two proposals had nearly one size. The likely cause is that a query which scanned between a round and the end of a build counted as
+  unmet by the new rollup. Now only one that comes after a round has seen it built does.
+- A value was taken to need 4 bytes. That put the biggest rollup at 168 MB, where the declared view for those tiles takes 52. It is now 2.
+
 ## Not built
 
 A rollup covers the whole table, however short its queries' windows are. Matching could use one that reaches back only so far, as it does for a

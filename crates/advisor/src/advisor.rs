@@ -44,7 +44,7 @@ const LEASE_INTERVALS: u32 = 120;
 const MAX_WEIGHED_PER_ROUND: usize = 4;
 /// A value's slice is taken to have this share of the cells. Popular values are asked for most.
 const SLICE_SHARE: f64 = 0.125;
-const BYTES_PER_VALUE: f64 = 4.0;
+const BYTES_PER_VALUE: f64 = 2.0;
 /// Sizes are remembered for this many of the shortest leases.
 const SIZE_LEASES: u32 = 6;
 
@@ -63,8 +63,9 @@ pub struct Advisor {
     /// The bytes that rollups turned out to take, and when. It keeps one that was dropped for its size from being made again at once.
     sizes: Vec<(AutoRollup, u64, Instant)>,
     next_id: u64,
-    /// When a rollup was last seen to be new or unbuilt. It may have met any demand from before.
-    unsettled: Instant,
+    is_building: bool,
+    /// When the newest rollup was first seen to be built. It may have met any demand from before.
+    settled: Instant,
 }
 
 /// One size of bucket for a wanted rollup.
@@ -83,7 +84,7 @@ impl Advisor {
         functions: Arc<SessionState>,
         properties: ExecutionProps,
     ) -> Self {
-        let (uses, sizes, next_id) = Default::default();
+        let (uses, sizes, next_id, is_building) = Default::default();
         Self {
             max_bytes: (settings.rollup_bytes as f64 * settings.auto_rollup_ratio) as u64,
             interval: settings.auto_rollup_interval,
@@ -96,7 +97,8 @@ impl Advisor {
             uses,
             sizes,
             next_id,
-            unsettled: Instant::now(),
+            is_building,
+            settled: Instant::now(),
         }
     }
 
@@ -125,11 +127,14 @@ impl Advisor {
             self.keep_leases(&own, &catalog, room).await?;
 
             let is_building = own.iter().map(|it| &it.2).chain(&declared).any(|status| status.state == "building");
-            if is_building || self.next_id != catalog.auto_rollups.next_id {
-                self.next_id = catalog.auto_rollups.next_id;
-                self.unsettled = Instant::now();
+            let is_news = self.next_id != catalog.auto_rollups.next_id;
+            self.next_id = catalog.auto_rollups.next_id;
+            let was_building = std::mem::replace(&mut self.is_building, is_building);
+            let Some(demands) = demands.filter(|_| !is_building) else { return Ok(()) };
+            if is_news || was_building {
+                self.settled = Instant::now();
+                sleep(self.interval / 2).await;
             }
-            let Some(demands) = demands else { return Ok(()) };
             self.make_one(demands, room).await
         })
     }
@@ -206,7 +211,7 @@ impl Advisor {
         let is_ripe = |demand: &UnmetDemand| {
             demand.queries >= MIN_QUERIES
                 && demand.last_seen - demand.first_seen >= self.interval * MIN_INTERVALS
-                && demand.last_seen > self.unsettled
+                && demand.last_seen > self.settled
                 && demand.declined_until.is_none_or(|until| demand.last_seen > until)
         };
         let groups = all.iter().filter(|(_, demand)| is_ripe(demand)).map(|(key, leader)| {
