@@ -6,7 +6,7 @@
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use silt_core::catalog::{Catalog, Checkpoint, Departure};
+use silt_core::catalog::{Catalog, Checkpoint};
 use silt_core::error::SqlState;
 use silt_core::{Error, ErrorKind, Lsn, Result, Schema, TableId};
 use silt_delta::checkpoint::Manifest;
@@ -103,11 +103,9 @@ async fn read(client: &Context, oracle: &Mutex<Oracle>, checkpoint: &Checkpoint)
 }
 
 fn choose_original(client: &mut Client, catalog: &Catalog) -> Option<Original> {
-    // The commit drops this node's clone, which ends the history of the one before.
-    let forgotten = Departure::Dropped(name_of_clone(client).as_str().into());
-    let saved = catalog.history.departed.iter().filter(|(key, table)| **key != forgotten && table.saved().is_some());
+    let saved = catalog.history.departed.values().filter(|table| table.saved().is_some());
     if client.random.random()
-        && let Some((_, departed)) = saved.choose(&mut client.random)
+        && let Some(departed) = saved.choose(&mut client.random)
     {
         let (checkpoint, at) = (departed.saved()?.clone(), Lsn(departed.at.0 - 1));
         return Some(Original { checkpoint, id_in_manifest: departed.stand_in, table: departed.table, at });

@@ -19,14 +19,19 @@ pub struct Adoption {
 }
 
 impl Adoption {
-    pub(super) fn edits(&self, catalog: &Catalog, role: RoleId) -> Result<Vec<Edit>> {
-        let Self { name, acl, annotations, .. } = self.clone();
-        let (access, load) = (&catalog.access, open_load(catalog, self.load)?);
-        // Once nothing keeps them, the shared files may be deleted at any time.
-        if !load.copy.as_ref().is_some_and(|copy| catalog.history.keeps(&copy.manifest)) {
+    /// Once nothing keeps them, the shared files may be deleted at any time. The catalog is that before the commit, since the collector
+    /// sees none in the middle of one.
+    pub(crate) fn check_kept(&self, catalog: &Catalog) -> Result<()> {
+        if !open_load(catalog, self.load)?.copy.as_ref().is_some_and(|copy| catalog.history.keeps(&copy.manifest)) {
             let message = "the snapshot expired or was dropped meanwhile; nothing was written";
             return Err(Error::invalid(SqlState::OUT_OF_SEQUENCE, message));
         }
+        Ok(())
+    }
+
+    pub(super) fn edits(&self, catalog: &Catalog, role: RoleId) -> Result<Vec<Edit>> {
+        let Self { name, acl, annotations, .. } = self.clone();
+        let (access, load) = (&catalog.access, open_load(catalog, self.load)?);
         let mut edits = commit_load(catalog, load, super::table(catalog, &name)?.id)?;
         edits.extend(annotations.map(|annotations| Edit::Annotate { name: name.clone(), annotations }));
         if let Some(mut acl) = acl {

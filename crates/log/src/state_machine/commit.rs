@@ -199,6 +199,9 @@ impl StateMachine {
                 &Op::CheckLogin { login, role } => self.catalog.access.check_login(login, role)?,
                 Op::CheckClaim(_) => {}
                 Op::Ddl(ddl) => {
+                    if let Ddl::Adopt(adoption) = &**ddl {
+                        adoption.check_kept(&self.catalog)?;
+                    }
                     let mut edits = ddl.edits(&plan.catalog, plan.catalog.next.table, actor)?;
                     edits.iter_mut().for_each(|edit| resolve_lenders(edit, id_of));
                     if commit.is_bounded {
