@@ -57,3 +57,27 @@ A pack is shared between tables, and a quiet table's span kept an erased row's b
 thousands of small tables. Instead the checkpoint after a `VACUUM FULL` inherits no span from before it, which costs one copy of the delta.
 
 An origin held the whole catalog, with its files' bounds, and is never deleted. It now names a separate first state, which is collected as a manifest is.
+
+## Measurements
+
+One run, on nine cores of a machine whose load was about 250, with the emulator's default latencies and no stream. `orders` had 5 million rows in 40 files of 444 MB,
+and 1% of them had just been deleted. Every count was right. Nothing was run with 100 million.
+
+| what | seconds |
+|---|---|
+| `CREATE SNAPSHOT`: a checkpoint, and then a mark | 5.4 |
+| `CLONE … AS OF`, and its first query | 1.6 + 0.09 |
+| `CLONE` of the present, which needs a checkpoint | 2.7 |
+| `UNDROP` straight after the `DROP`, likewise | 3.3 |
+| `RESTORE TABLE … AS OF` | 1.2 |
+| `silt backup` of 484 MB to a folder | 4.4, of which 1.2 copying |
+| The same again | 3.2, of which 0.2 copying |
+| `silt check --from` | 0.9 |
+| `silt restore --from` to the emulator | 11.0, of which about 9 after the objects were in place |
+
+## What the tests found
+
+- The simulation's new test passed at first because its client never ran: the seeds' processes were not given its variable. Only the check that a run has done something showed that, and it applies from 60 seeds.
+- Then 3 of 60 seeds had a copy refused as expired though its manifest was kept. The same commit dropped a table, which ended the history of the last one of that name. We first
+  had the client avoid that, which was wrong: seed 276 found it again, through another table of the same manifest. The log now judges by the catalog before the commit.
+- The planted collector that deletes kept objects was caught by 15 of 40 seeds, and the clone that forgets its tombstones by 5 of 12.

@@ -135,6 +135,8 @@ async fn a_damaged_or_partial_backup_is_refused_and_the_object_is_named() {
         for damaged in [Some(&flipped[..]), Some(&sound[..sound.len() / 2]), None] {
             damaged.map_or_else(|| std::fs::remove_file(&path), |bytes| std::fs::write(&path, bytes)).unwrap();
             check(&new.try_silt_elsewhere(&["check", "--from", place]).await, false, name);
+            // The last attempt may have copied this object while it was sound, and a restore would rightly go on from there.
+            std::fs::remove_dir_all(new.dir.join("store")).ok();
             check(&new.try_with_options(&["restore", "--from", place]).await, false, name);
         }
         std::fs::write(&path, sound).unwrap();
