@@ -45,6 +45,8 @@ In `viewers` with 2,000 viewers, 10 million orders and 30,000 changes a second, 
 the upkeep included. In a profile of one, the query's own task was 44% of that, or 0.7 ms a tile: the slice 23%, the operators above it 13%, choosing 5%.
 
 The random test, run once with 60 schemas, asked 7,200 queries. 5,531 read a rollup, and none differed from its scan.
+With its usual six, it caught four planted bugs, one at a time: a span's end one too late (after 18 queries), `>` taken for `>=` (61), a sum of only
+nulls shown as 0 (183), and a view's condition not checked against the query's values (638).
 
 ## Wrong guesses
 
