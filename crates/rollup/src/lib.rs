@@ -11,7 +11,7 @@
 //! | `key` | The name by which nodes know one. |
 //! | `context` | What upkeep has of its node. |
 //! | `summing` | Turns changed rows into runs of cells. |
-//! | `saved` | A rollup in the store. |
+//! | `pages`, `saved` | A whole rollup as bytes, and in the store. |
 //! | `difference` | The plain difference of two snapshots, summed by the owners of the blocks. It builds rollups, and bridges gaps. |
 //! | `feed` | The signed changes of a table, made once in the cluster. |
 //! | `versions` | One copy of a rollup, at each LSN that readers want. |
@@ -28,6 +28,7 @@ mod feed;
 #[cfg(test)]
 mod formats;
 mod key;
+mod pages;
 mod registry;
 mod rollup;
 mod saved;

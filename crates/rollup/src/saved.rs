@@ -15,13 +15,12 @@ use silt_core::envelope::Format;
 use silt_core::version::{DATA_VERSION, PROTOCOL_VERSION};
 use silt_core::{Error, Lsn, ObjectName, Result};
 use silt_store::Store;
-use tokio::task::yield_now;
 
+use crate::pages::CellPages;
 use crate::summing::CellRecipe;
 
 pub(crate) const FORMAT: Format = Format { name: "a saved rollup", magic: *b"SROL" };
 
-const OBJECT_BYTES: usize = 8 << 20;
 const OBJECTS_READ_AT_ONCE: usize = 4;
 
 #[derive(Serialize, Deserialize)]
@@ -29,7 +28,7 @@ pub(crate) struct SavedPiece {
     name: ObjectName,
     /// Of data and of the protocol. In a build with others, an expression may have another value.
     versions: (u16, u16),
-    /// Each has only higher keys than the one before.
+    /// One [page](CellPages).
     runs: Vec<Bytes>,
     /// Only the last piece has this.
     series: Option<SavedSeries>,
@@ -55,17 +54,14 @@ pub(crate) struct OpenSeries {
 }
 
 impl RollupFolder {
-    /// The cells are merged on the way, so that nothing is written of any row that has died.
     pub async fn begin(&self, cells: RollupCells, at: Lsn, attempt: u64) -> Result<OpenSeries> {
-        let (mut earlier, mut runs) = (Vec::new(), Vec::<Bytes>::new());
-        for run in cells.into_pieces() {
-            if runs.iter().map(Bytes::len).sum::<usize>() >= OBJECT_BYTES {
-                let name = self.prefix.in_rollup(at, attempt, Some(earlier.len()));
-                self.put(name.clone(), std::mem::take(&mut runs), None).await?;
-                earlier.push(name);
-            }
-            runs.push(run?.to_bytes());
-            yield_now().await;
+        let mut earlier = Vec::new();
+        let (mut runs, mut rest) = CellPages::of(cells).next().await?;
+        while let Some(pages) = rest {
+            let name = self.prefix.in_rollup(at, attempt, Some(earlier.len()));
+            self.put(name.clone(), runs, None).await?;
+            earlier.push(name);
+            (runs, rest) = pages.next().await?;
         }
         Ok(OpenSeries { last: self.prefix.in_rollup(at, attempt, None), earlier, runs })
     }
@@ -109,7 +105,6 @@ impl RollupFolder {
         if piece.name != name || piece.versions != (DATA_VERSION, PROTOCOL_VERSION) {
             return Err(Error::corrupt(format!("{name} was written under another name, or by another release")));
         }
-        let runs: Vec<_> = piece.runs.iter().map(|run| recipe.decode(run)).try_collect()?;
-        Ok((CellRun::end_to_end(&runs), piece.series))
+        Ok((CellPages::decode(&piece.runs, recipe)?, piece.series))
     }
 }

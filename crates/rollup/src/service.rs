@@ -92,8 +92,8 @@ impl RollupService {
         self.context.spawn_small(async move { upkeep.serve_slice(&table, &request).await }).await
     }
 
-    async fn copy(self: Arc<Self>, CopyRuns { rollup, table }: CopyRuns) -> Result<Vec<Bytes>> {
+    async fn copy(self: Arc<Self>, CopyRuns { rollup, start }: CopyRuns) -> Result<(Vec<Bytes>, Option<u64>)> {
         let upkeep = self.find(rollup)?;
-        self.context.spawn_large(async move { upkeep.serve_copy(&table).await }).await
+        self.context.spawn_large(async move { upkeep.serve_copy(start).await }).await
     }
 }

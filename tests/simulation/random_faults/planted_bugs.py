@@ -201,6 +201,12 @@ ROLLUP_BUGS = {
         "min: min @ 1..",
         "min: min @ 0..",
     ),
+    # A loaded rollup is taken to be at the present, and not at its checkpoint.
+    "saved-rollup-is-current": (
+        "rollup/src/upkeep/saving.rs",
+        "snapshot: then,",
+        "snapshot: self.snapshot().await?.0,",
+    ),
     # A gap is read as no change.
     "gap-is-no-change": (
         "rollup/src/feed/gathering.rs",

@@ -19,8 +19,9 @@ use silt_exec::distributed::CallPatience;
 use silt_scan::reader::ReadSnapshot;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::copying::take_copy;
 use super::demand::{QUICKEST_BEAT, SLOWEST_BEAT};
-use super::messages::{AskPresence, CopyRuns, Presence, RollupSize};
+use super::messages::{AskPresence, Presence, RollupSize};
 use super::{RollupStanding, Upkeep};
 use crate::difference::{PlainDifference, parts_at};
 use crate::feed::TableAt;
@@ -28,7 +29,6 @@ use crate::versions::RollupVersions;
 
 const HOMES: usize = 2;
 const PRESENCE_TIMEOUT: Duration = Duration::from_secs(5);
-const COPY_TIMEOUT: Duration = Duration::from_secs(300);
 /// A node without a copy asks after the holders this often at first, and ever less often while nothing changes.
 const MIN_SURVEY_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_SURVEY_INTERVAL: Duration = Duration::from_secs(4);
@@ -77,6 +77,7 @@ struct ReleaseOnDrop<'a>(&'a Upkeep);
 
 impl Drop for ReleaseOnDrop<'_> {
     fn drop(&mut self) {
+        self.0.copies.forget_all();
         self.0.standing.send_replace(RollupStanding::Awaited(None));
     }
 }
@@ -101,6 +102,7 @@ impl Upkeep {
         let mut interval = MIN_SURVEY_INTERVAL;
         loop {
             self.feeds.sweep();
+            self.copies.forget_old();
             failure.take_if(|(_, until)| *until <= Instant::now());
             let survey = self.survey(self.likely_holders()).await;
             let may_build = failure.is_none() && self.is_first_home();
@@ -201,11 +203,8 @@ impl Upkeep {
 
     async fn copy_from(&self, holder: &Arc<Member>) -> Result<Anchor> {
         let (snapshot, table) = self.snapshot().await?;
-        let request = CopyRuns { rollup: self.key, table };
         let mut cells = self.recipe.no_cells();
-        for run in self.context.fleet.call(holder, &request, CallPatience::UntilLost, COPY_TIMEOUT).await? {
-            cells.push(self.recipe.decode(&run)?);
-        }
+        cells.push(take_copy(&self.context, holder, self.key, table, &self.recipe).await?);
         counter!("silt_rollup_copies_total").increment(1);
         Ok(Anchor { snapshot, cells: Arc::new(cells) })
     }
@@ -302,6 +301,7 @@ impl Upkeep {
             }
             self.demand.lock().note_changes(versions.tidy(), Instant::now());
             self.feeds.sweep();
+            self.copies.forget_old();
             if reviewed_at.elapsed() >= MAX_SURVEY_INTERVAL {
                 reviewed_at = Instant::now();
                 if self.hand_back(versions).await {

@@ -57,15 +57,22 @@ impl Request for ReadSlice {
     type Reply = SliceReply;
 }
 
-/// Asks for all the runs, for a node that is to become a holder.
+/// Asks for a [page](crate::pages) of a rollup, for a node that is to become a holder.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CopyRuns {
     pub rollup: RollupKey,
-    pub table: TableAt,
+    pub start: CopyStart,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum CopyStart {
+    At(TableAt),
+    Ticket(u64),
 }
 
 impl Request for CopyRuns {
     const METHOD: &'static str = "rollup.copy";
     const LANE: Lane = Lane::Bulk;
-    type Reply = Vec<Bytes>;
+    /// The page, and the ticket for the next unless it is the last.
+    type Reply = (Vec<Bytes>, Option<u64>);
 }

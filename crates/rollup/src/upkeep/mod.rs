@@ -1,5 +1,6 @@
 //! One node's part in one rollup: [holding] a copy of it or knowing who does, and reading it either way.
 
+mod copying;
 mod demand;
 mod holding;
 pub(crate) mod messages;
@@ -20,19 +21,19 @@ use silt_host::ByteBudget;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 
+use self::copying::OpenCopies;
 use self::demand::Demand;
-use self::messages::{Presence, ReadSlice, RollupSize, SliceReply};
+use self::messages::{CopyStart, Presence, ReadSlice, RollupSize, SliceReply};
 use crate::context::RollupContext;
 use crate::feed::{ChangeFeeds, TableAt};
 use crate::key::RollupKey;
+use crate::pages::CellPages;
 use crate::summing::CellRecipe;
 use crate::versions::RollupVersions;
 
 /// How long a reader waits for a holder to reach its snapshot, before it scans. It is long, since the scans of all who wait may swamp the fleet.
 const READ_PATIENCE: Duration = Duration::from_secs(10);
 const SLICE_TIMEOUT: Duration = Duration::from_secs(60);
-/// A copy is one message.
-const MAX_COPY_BYTES: u64 = 768 << 20;
 /// Without the cells at hand, each condition of a slice is taken to leave this fraction of them.
 const CONDITION_DIVISOR: u64 = 16;
 
@@ -43,6 +44,7 @@ pub(crate) struct Upkeep {
     feeds: Arc<ChangeFeeds>,
     standing: watch::Sender<RollupStanding>,
     demand: Mutex<Demand>,
+    copies: OpenCopies,
     /// Tells [`Self::run`] that a reader has met a gap, or has found a holder gone.
     poked: Notify,
 }
@@ -73,7 +75,16 @@ pub(crate) enum Readiness {
 impl Upkeep {
     pub fn new(key: RollupKey, recipe: CellRecipe, context: Arc<RollupContext>, feeds: Arc<ChangeFeeds>) -> Self {
         let standing = watch::Sender::new(RollupStanding::Awaited(None));
-        Self { key, recipe, context, feeds, standing, demand: Mutex::default(), poked: Notify::new() }
+        Self {
+            key,
+            recipe,
+            context,
+            feeds,
+            standing,
+            demand: Mutex::default(),
+            copies: OpenCopies::default(),
+            poked: Notify::new(),
+        }
     }
 
     fn standing(&self) -> RollupStanding {
@@ -160,12 +171,16 @@ impl Upkeep {
         })
     }
 
-    pub async fn serve_copy(&self, table: &TableAt) -> Result<Vec<Bytes>> {
-        let cells = self.reach(table).await?.ok_or_else(|| Error::retry("the node does not hold the rollup"))?;
-        if cells.size_bytes() > MAX_COPY_BYTES {
-            return Err(Error::unsupported("it is too large to be copied to another node"));
-        }
-        Ok(cells.runs().map(CellRun::to_bytes).collect())
+    pub async fn serve_copy(&self, start: CopyStart) -> Result<(Vec<Bytes>, Option<u64>)> {
+        let pages = match start {
+            CopyStart::At(table) => {
+                let cells =
+                    self.reach(&table).await?.ok_or_else(|| Error::retry("the node does not hold the rollup"))?;
+                CellPages::of(Arc::unwrap_or_clone(cells))
+            }
+            CopyStart::Ticket(ticket) => self.copies.resume(ticket)?,
+        };
+        self.copies.serve(pages, &self.context).await
     }
 
     /// This node's cells for a reader, or `None` if it holds none.

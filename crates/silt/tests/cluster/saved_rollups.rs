@@ -3,10 +3,14 @@
 use std::path::PathBuf;
 
 use crate::damage::files_in;
-use crate::harness::{eventually, rows};
+use crate::harness::eventually;
 use crate::rollup_upkeep::{Shop, compare};
 
 const QUICK: &str = "--set=fold.checkpoint_interval=2s,fold.sweep_interval=1s,fold.gc_interval=500ms,engine.max_rollup_save_interval=2s";
+/// Its rollup has 20 MB, which is more than one page.
+const LONG_VIEW: &str =
+    "CREATE MATERIALIZED VIEW long AS SELECT count(*) AS groups, sum(total) AS total, max(k) AS last
+    FROM (SELECT id % 2 AS odd, md5(id::text) || repeat('-', 470) AS k, sum(id) AS total FROM sales GROUP BY 1, 2) s";
 
 impl Shop {
     fn saved_objects(&self) -> Vec<PathBuf> {
@@ -33,6 +37,10 @@ impl Shop {
             *client = self.cluster.client(index).await;
         }
         self.await_use().await;
+    }
+
+    async fn await_long_view(&self) {
+        eventually("the view to be used", async || compare(&self.nodes[0].1, "long").await.then_some(())).await;
     }
 
     async fn loads_and_builds(&self) -> [f64; 2] {
@@ -89,15 +97,10 @@ async fn rollups_that_are_saved_under_writes_are_exact_after_a_restart_of_the_cl
 #[tokio::test(flavor = "multi_thread")]
 async fn a_saved_rollup_that_is_damaged_foreign_or_incomplete_is_built_again() {
     let mut shop = Shop::open(1, &[QUICK]).await;
-    shop.write("CREATE MATERIALIZED VIEW long AS SELECT id || repeat('-', 500) AS k, count(*) FROM sales GROUP BY 1 HAVING count(*) > 1").await;
-    let await_long = async |shop: &Shop| {
-        let (client, all) = (&shop.nodes[0].1, "SELECT count(DISTINCT id || repeat('-', 500)) FROM sales");
-        eventually("the view to be used", async || compare(client, "long").await.then_some(())).await;
-        assert_eq!(rows(client, all).await, ["40000"]);
-    };
+    shop.write(LONG_VIEW).await;
     shop.await_saves(3.0).await;
     shop.replace_fleet(|_| {}).await;
-    await_long(&shop).await;
+    shop.await_long_view().await;
     assert_eq!(shop.loads_and_builds().await, [3.0, 0.0]);
 
     shop.replace_fleet(|shop| {
@@ -112,12 +115,12 @@ async fn a_saved_rollup_that_is_damaged_foreign_or_incomplete_is_built_again() {
         std::fs::write(small[0], &bytes).unwrap();
     })
     .await;
-    await_long(&shop).await;
+    shop.await_long_view().await;
     assert_eq!(shop.loads_and_builds().await, [0.0, 3.0]);
 
     shop.await_saves(3.0).await;
     shop.replace_fleet(|_| {}).await;
-    await_long(&shop).await;
+    shop.await_long_view().await;
     assert_eq!(shop.loads_and_builds().await, [3.0, 0.0], "they were saved again, although nothing was written");
 }
 
@@ -137,4 +140,22 @@ async fn nothing_is_left_of_a_deleted_row_or_of_a_dropped_view() {
     }
     shop.write("DROP MATERIALIZED VIEW by_shop, by_word").await;
     eventually("the objects to be collected", async || shop.saved_objects().is_empty().then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rollup_of_several_pages_is_copied_whole() {
+    let mut shop = Shop::open(2, &["--set=history.retention=0s"]).await;
+    let await_copies = async |shop: &Shop, count| {
+        eventually("the copies", async || (shop.total("copies").await >= count).then_some(())).await;
+        shop.cluster.metric("query-1", "silt_rollup_copies_total").await
+    };
+    let before = await_copies(&shop, 2.0).await;
+    shop.write(LONG_VIEW).await;
+    let builder = usize::from(await_copies(&shop, 3.0).await > before);
+    let (builder, _) = shop.nodes.remove(builder);
+    let builds = shop.total("builds").await;
+    shop.cluster.kill(&builder).await;
+    shop.await_long_view().await;
+    assert_eq!(shop.loads_and_builds().await, [0.0, builds]);
+    assert!(shop.saved_objects().is_empty(), "nothing is saved without history");
 }
