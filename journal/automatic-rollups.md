@@ -31,7 +31,12 @@ nodes answered 160 viewers' dashboards a second, against 20 at the start, and we
   unmet by the new rollup. Now only one that comes after a round has seen it built does.
 - A value was taken to need 4 bytes. That put the biggest rollup at 168 MB, where the declared view for those tiles takes 52. It is now 2.
 
+A second run of the same build, at a load average of 60, passed. The viewers' p99 in each 5 s was 350 to 800 ms before the first rollup, and 80 to 330
+after it. The two mends above have not been measured.
+
 ## Not built
+
+Costs count only the rows in files. A window that lies mostly in the delta looks cheap, so it may neither earn a rollup nor use one that leaves an edge.
 
 A rollup covers the whole table, however short its queries' windows are. Matching could use one that reaches back only so far, as it does for a
 view with `WHERE at >= …`, but nothing moves such a bound forward.
