@@ -103,3 +103,24 @@ parsing 0.2, LZ4 0.12, the kernel 0.2, the allocator 0.1.
 
 At 1,200,000 changes a second the gateways took 1.57 cores and the log 1.18, since rounds only get bigger. With the delta nodes
 that filled the six cores, so the rate was taken but with waits of seconds. [The log alone](log-ceiling.md) holds it at p99 19 ms.
+
+## Lasting streams
+
+Later, gRPC, Tokio and the kernel were two thirds of the leader's samples. So frequent calls now share [one HTTP/2 stream](../crates/host/src/call_stream.rs), with a header of 13 bytes.
+Unlike our own TCP, that leaves TLS, pings and flow control to the libraries. Calls are unary until a peer has answered twice, so a refused connection and
+another build are told apart as before.
+
+A lone insert on an idle cluster, which is four calls in a row, went from 3.3 ms to 1.8. Under the stream nothing could be told. The machine was so overloaded that
+several threads were always waiting for a core, and every figure here is from one run.
+
+| at 400,000 changes a second | entries a second | log, cores | all nodes, cores | p50, p99 (ms) |
+|---|---|---|---|---|
+| unary calls | 240 | 1.13 | 4.4 | 59, 1,462 |
+| lasting streams | 351 | 1.20 | 4.4 | 49, 144 |
+| and one thread for each log node | 523 | 1.01 | 4.0 | 23, 79 |
+| no commit delay, and groups that overlap after 1 ms: nine threads | 531 | 1.01 | 3.8 | 37, 169 |
+| the same with one thread | 1,062 | 1.33 | 4.7 | 17, 84 |
+
+- **One thread** cost the same for the same number of entries. The leader already takes half a core, so one would cap the rate of writes. It was not kept.
+- **Pipelined appends** were not built. A follower syncs one batch at a time anyway, so on one machine they would save only part of a round trip, for more messages. Between zones they should gain more.
+- **The stream's CPU has no peak.** By callers, the largest item was 4%: the delta's columns. Then came writes to sockets, the key index, the log's disk and LZ4, at 3 to 4% each.

@@ -13,7 +13,7 @@ At 400,000 changes a second, those later snapshots went from 13,345 a second to 
 
 | not chosen | why |
 |---|---|
-| Let queries share too | `INSERT …; SELECT pg_sleep(5); SELECT …` would not see what PostgreSQL's last query sees. |
+| Let queries share too | A query that follows a slow one in its string would miss what was committed meanwhile, which it sees in PostgreSQL. |
 | Read a whole transaction into the buffer first | The busiest source sends 260 kB at once, and a connection has 64 KiB. `FIONREAD` counts what the kernel has, with no memory. Under TLS it cannot, so there a snapshot serves one read. |
 
 ## Batches by key
@@ -36,3 +36,20 @@ delta for its key, and became a step and a batch of its own. Three things were c
 |---|---|
 | Rewrite the batch as one `UPDATE … FROM (VALUES …)` | A key that repeats, a row's own count and the place of an error would all have to be put back afterwards. A cache can change none of them. |
 | Make a delete by key blind | Its count would be a guess, and drivers check it. |
+
+## Repeats
+
+What was left was flat: no function of ours had over 6% of the query node's time. Each run found its table, checked its names, readied a writer and moved
+large futures. So the runs that directly follow a first are now [carried out together](../crates/statements/src/sql/repeats.rs). If anything is amiss they are left to run singly, so no error needs mapping back to its row.
+
+These are milliseconds for psycopg to execute 500, without the commit: the fifth fastest of 50 batches. The machine was overloaded, and the columns were not taken alternately.
+
+| | one at a time | together | PostgreSQL |
+|---|---|---|---|
+| upserts | 12.1 | 8.4 | 6.2 to 10.7 |
+| updates by key | 13.5 | 10.7 | 5.6 to 7.2 |
+| deletes by key | 12.0 | 10.5 | 5.3 to 6.1 |
+| the commit | 2.2 | 2.2 | 0.5 |
+
+**That is still slower than PostgreSQL.** The client itself takes 4 to 6 ms. The rest is probably round trips: the last statements to arrive need a
+snapshot and a look-up of their own. A value that needs the engine, a `version_column` in an `UPDATE` or a `DELETE`, and a key that is no integer, text, date or UUID still plan a query for each row.

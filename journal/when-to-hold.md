@@ -125,3 +125,22 @@ These are from `pgbench`, one run each on a busy machine. The second also has [u
 
 The leader used to hand back a whole group, and name the locked tables. The client then sent every write to them alone for 100 ms, which would
 have cost the stream its group commit. The leader now names the transactions that must wait, and the rest go together again at once.
+
+## A round that never gets shorter
+
+We expected a long `UPDATE` under the stream to suffer because the log forgets its recent keys. The search of the log already covers that. This did not work:
+
+```
+UPDATE orders SET tag = tag WHERE player_id % 30 = 7 AND (SELECT count(*) FROM generate_series(1, N) i WHERE md5(i::text) < 'a') > 0
+```
+
+It changes 90,000 rows, so its read set is the whole table. Each round ran the subquery again, for however few rows. The rounds did not shrink, so the third
+took a table lock, **and the stream stopped for the remaining 15 s of the run.**
+
+[`recheck.rs`](../crates/statements/src/sql/recheck.rs) now compares each conflicting row then and now. The condition is skipped if no column that it names has changed,
+and the whole query if none that the statement names has. With that, the statement committed in 11.0 s, and the slowest acknowledgment took 1.0 s.
+Each is one run on an overloaded machine, at 150,000 changes a second, with `log.bootstrap.recent_bytes` at 2 MiB. `N` was 15 million before, and 45 million after.
+
+The last round still locks the table, and a stream that changes the condition's own columns still waits for the subquery. Keeping a subquery's rows between rounds would end that, and was not built.
+
+A search gave up at 16 million keys, which is about eight seconds at two million changes a second. It now keeps only those that pass a bitmap of the statement's own keys. That was not timed.

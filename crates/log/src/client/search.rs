@@ -24,7 +24,7 @@ use crate::{Feed, Step};
 const MAX_KEYS: usize = 16 << 20;
 
 impl LogClient {
-    /// The keys written after `since`, at least up to `until`. `earlier` is any catalog from no later than `since`.
+    /// The wanted keys that were written after `since`, at least up to `until`. `earlier` is any catalog from no later than `since`.
     ///
     /// Returns `None` if any key may have been written: the entries are gone, there are too many keys, or the table was
     /// truncated or bulk loaded.
@@ -34,6 +34,7 @@ impl LogClient {
         earlier: &Catalog,
         since: Lsn,
         until: Lsn,
+        wants: impl Fn(&KeyHash) -> bool + Sync,
     ) -> Result<Option<HashSet<KeyHash>>> {
         let checkpoint_of = |catalog: &Catalog| Some(catalog.checkpoint.as_ref()?.lsn).filter(|&lsn| lsn <= since);
         let checkpoint_lsn = checkpoint_of(&self.latest().catalog).or(checkpoint_of(earlier)).unwrap_or(Lsn::ZERO);
@@ -46,7 +47,7 @@ impl LogClient {
             for (lsn, step) in records.iter().flat_map(|record| record.steps.iter().map(|step| (record.lsn, step))) {
                 let is_wanted = |changed: &TableId| *changed == table && lsn > since;
                 match step {
-                    Step::Write(batch) if is_wanted(&batch.table) => written.extend(batch.hashes.iter()),
+                    Step::Write(batch) if is_wanted(&batch.table) => written.extend(batch.hashes.iter().filter(&wants)),
                     Step::Edit(Edit::TruncateTable { table } | Edit::CommitLoad { table, .. }) if is_wanted(table) => {
                         return Ok(None);
                     }
@@ -60,7 +61,7 @@ impl LogClient {
                         stagings.entry(*id).or_default().push(batch.hashes.iter().collect());
                     }
                     Step::CommitStaged { id, table, .. } if is_wanted(table) => {
-                        written.extend(stagings.remove(id).iter().flatten().flat_map(KeyHashes::iter));
+                        written.extend(stagings.remove(id).iter().flatten().flat_map(KeyHashes::iter).filter(&wants));
                     }
                     Step::CommitStaged { id, .. } | Step::AbortStaged { id } => drop(stagings.remove(id)),
                     _ => {}

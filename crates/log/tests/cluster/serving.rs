@@ -339,8 +339,11 @@ async fn a_search_finds_the_keys_of_a_staging_that_began_before_it() {
     client.commit(upsert(OTHER_TABLE, 4000..6000)).await.unwrap();
     client.commit(CommitRequest::of([Op::Staged { id, void: vec![] }])).await.unwrap();
     let until = write(&client, 5).await;
-    let written = client.keys_written(TABLE, &since.catalog, since.lsn, until).await.unwrap();
+    let written = client.keys_written(TABLE, &since.catalog, since.lsn, until, |_| true).await.unwrap();
     assert_eq!(written, Some(batch(TABLE, [1, 2, 5]).hashes.iter().collect()));
+    let wants = |hash: &_| batch(TABLE, [1, 5, 7]).hashes.iter().any(|wanted| wanted == *hash);
+    let written = client.keys_written(TABLE, &since.catalog, since.lsn, until, wants).await.unwrap();
+    assert_eq!(written, Some(batch(TABLE, [1, 5]).hashes.iter().collect()));
 }
 
 #[tokio::test(start_paused = true)]

@@ -75,6 +75,25 @@ async fn concurrent_increments_lose_nothing_and_never_fail() {
 }
 
 #[tokio::test]
+async fn a_subquery_is_not_run_again_for_rows_whose_condition_cannot_have_changed() {
+    let (cluster, client) = start(&[]).await;
+    rows(&client, "CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT); INSERT INTO t VALUES (1, 0, 0), (2, 0, 0)").await;
+    race(&cluster, 6, fold, async |writer, client| {
+        let sql = ["a = a + 1", "b = b + 1", "a = a + 1, b = b + 2"][writer % 3];
+        for _ in 0..30 {
+            assert_eq!(
+                count(client, &format!("UPDATE t SET {sql} WHERE id IN (SELECT * FROM generate_series(2, 5))")).await,
+                1
+            );
+        }
+    })
+    .await;
+    assert_eq!(rows(&client, "SELECT * FROM t ORDER BY id").await, ["1|0|0", "2|120|180"]);
+    assert!(cluster.metric("query-1", "silt_txn_conflicts_total").await > 0.0);
+    assert_eq!(cluster.metric("query-1", "silt_txn_rechecked_rows_total").await, 0.0);
+}
+
+#[tokio::test]
 async fn racing_increments_each_return_a_number_of_their_own() {
     let (cluster, client) = start(&[]).await;
     rows(&client, "CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 0)").await;

@@ -9,6 +9,7 @@ mod merge;
 mod on_conflict;
 mod parameters;
 mod point;
+mod recheck;
 mod repeats;
 mod request;
 mod returning;

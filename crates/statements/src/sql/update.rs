@@ -6,6 +6,7 @@
 //!
 //! To check some rows again, the same query runs in the same scope, with only its target replaced by those rows as
 //! they now are. So subqueries and other tables are as first read, which is PostgreSQL's `READ COMMITTED`.
+//! [`recheck`](super::recheck) spares it the parts whose result cannot have changed.
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -16,22 +17,24 @@ use futures::TryStreamExt;
 use futures::future::BoxFuture;
 use silt_core::access::Privileges;
 use silt_core::catalog::Table;
+use silt_core::change::{Action, Batch, BatchBuilder, Change};
 use silt_core::error::SqlState;
 use silt_core::{Datum, Error, Result, key};
 use silt_query::QueryScope;
 use silt_scan::reader::DeferredPin;
 use silt_scan::reader::ReadSnapshot;
 use silt_txn::buffer::KeySet;
-use silt_txn::checks;
 use silt_txn::defaults::{self, refill};
 use silt_txn::overlay::{self, RowsByKey, Substitute};
-use silt_txn::table_write::{ConflictRepair, ReadBasis, TableWrite};
+use silt_txn::table_write::{ConflictRepair, KeySelection, ReadBasis, TableWrite, keys_of};
 use silt_txn::values::literal::Bindings;
 use silt_txn::values::rows::RowWriter;
 use silt_txn::values::{assign, syntax};
 use silt_txn::workspace::{Redo, Workspace};
+use silt_txn::{checks, convert};
 
 use super::column_source::ColumnSource;
+use super::recheck::{Recheck, RecheckRules};
 use super::request::UpdateRequest;
 use super::{Done, by_key, point, target};
 
@@ -174,8 +177,18 @@ pub(super) async fn update_rows(
     other: Option<Substitute>,
     write: &mut TableWrite,
 ) -> Result<()> {
+    run_on_rows(workspace, update, update.query.clone(), rows, other, write).await
+}
+
+async fn run_on_rows(
+    workspace: &mut Workspace,
+    update: &PreparedUpdate,
+    mut query: ast::Query,
+    rows: &[Bytes],
+    other: Option<Substitute>,
+    write: &mut TableWrite,
+) -> Result<()> {
     if !rows.is_empty() {
-        let mut query = update.query.clone();
         let mut scope = update.scope.clone();
         syntax::select_of(&mut query).from[0] = syntax::from(syntax::private_name(CHOSEN), &update.alias);
         let schema = &update.table.schema;
@@ -268,6 +281,59 @@ async fn check_arrivals(workspace: &mut Workspace, write: &TableWrite, old_keys:
     Ok(())
 }
 
+impl PreparedUpdate {
+    /// `batch` has changes that were computed from the rows at `first_read`.
+    async fn redo_batch(
+        &self,
+        workspace: &mut Workspace,
+        batch: &Batch,
+        rules: &RecheckRules,
+        first_read: &ReadSnapshot,
+        redone: &mut TableWrite,
+    ) -> Result<()> {
+        let (table, schema) = (&self.table, &self.table.schema);
+        let (now, keys) = (workspace.snapshot().await?, keys_of(batch)?);
+        let [mut old_rows, mut new_rows] = [first_read, &now].map(|snapshot| RowsByKey::new(0, table, snapshot, &keys));
+        let assigned = convert::named_bits(schema, |index, _| {
+            self.columns.iter().any(|(column, source)| *column == index && !matches!(source, ColumnSource::Kept(_)))
+        });
+        let mut changes = batch.iter();
+        let mut has_old_rows = rules.has_shortcut();
+        while let Some(piece) = new_rows.next_piece(workspace.overlay()).await? {
+            let (mut kept, mut matching, mut unsure) = (BatchBuilder::default(), Vec::new(), Vec::new());
+            for (new, change) in piece.into_iter().zip(&mut changes) {
+                // The snapshot of a later round has no durable pin. The statement can do without it.
+                let old = if has_old_rows { old_rows.next(workspace.overlay()).await.ok() } else { None };
+                has_old_rows = old.is_some();
+                let Some(new) = new.row else { continue };
+                let needed = old.and_then(|old| old.row).map(|old| rules.needed(schema, &old, &new)).transpose()?;
+                let (_, change) = change?;
+                match (needed.unwrap_or(Recheck::Everything), change.action) {
+                    (Recheck::Nothing, Action::Delete) => kept.push(change),
+                    (Recheck::Nothing, Action::Upsert { row })
+                        if change.key.len() + row.len() + new.len() <= workspace.resources().settings.max_row_bytes =>
+                    {
+                        let row = &overlay::merged(schema, &new, row, &assigned)?;
+                        kept.push(Change { action: Action::Upsert { row }, ..change });
+                    }
+                    (Recheck::Assignments, _) => matching.push(new),
+                    _ => unsure.push(new),
+                }
+                if kept.size_bytes() >= workspace.resources().settings.batch_bytes {
+                    workspace.keep(redone, std::mem::take(&mut kept).finish(table.id, schema.version)).await?;
+                }
+            }
+            workspace.keep(redone, kept.finish(table.id, schema.version)).await?;
+            let mut unconditional = self.query.clone();
+            syntax::select_of(&mut unconditional).selection = None;
+            run_on_rows(workspace, self, unconditional, &matching, None, redone).await?;
+            metrics::counter!("silt_txn_rechecked_rows_total").increment(unsure.len() as u64);
+            update_rows(workspace, self, &unsure, None, redone).await?;
+        }
+        Ok(())
+    }
+}
+
 impl Redo for PreparedUpdate {
     fn redo<'a>(
         &'a self,
@@ -285,13 +351,10 @@ impl Redo for PreparedUpdate {
                 return Ok(None);
             }
             let mut redone = TableWrite::new(table, Some(ReadBasis::new(&now, ConflictRepair::Redo)));
+            let rules = RecheckRules::of(&self.query, &self.alias, &table.schema, &self.columns);
             for buffered in &conflicting.batches {
-                let keys = conflicting.keys_in(buffered, &resources.host.cores).await?;
-                let mut stored = RowsByKey::new(0, table, &now, &keys);
-                while let Some(piece) = stored.next_piece(workspace.overlay()).await? {
-                    let rows = Vec::from_iter(piece.into_iter().filter_map(|entry| entry.row));
-                    update_rows(workspace, self, &rows, None, &mut redone).await?;
-                }
+                let batch = conflicting.load(buffered, &KeySelection::All, &resources.host.cores).await?;
+                self.redo_batch(workspace, &batch, &rules, first_read, &mut redone).await?;
             }
             Ok(Some(redone))
         })

@@ -2,7 +2,7 @@
 
 use silt_core::catalog::{Catalog, Table};
 use silt_core::change::BatchBuilder;
-use silt_core::{Error, Lsn, Result, TableId, TabletId};
+use silt_core::{Error, KeyHash, Lsn, Result, TableId, TabletId};
 use silt_log::{Conflict, ReadSetKind};
 
 use crate::checks;
@@ -47,7 +47,9 @@ pub(super) async fn repair(
         // Reading all its keys again would take so long that the log would have forgotten again.
         Some(None) => {
             metrics::counter!("silt_txn_log_searches_total").increment(1);
-            let written = resources.engine.log().keys_written(table.id, first_read.catalog(), since, checked).await?;
+            let may_be_own = hash_filter(workspace.writes_mut().table_write_at(step));
+            let log = resources.engine.log();
+            let written = log.keys_written(table.id, first_read.catalog(), since, checked, may_be_own).await?;
             searched = written.map_or(KeySelection::All, KeySelection::Only);
             &searched
         }
@@ -116,6 +118,15 @@ pub(super) async fn repair(
     let dropped = conflicting.live_hashes().count().saturating_sub(redone.len());
     workspace.writes_mut().insert_after(step, redone);
     Ok(Some(dropped as u64))
+}
+
+/// Passes the write's keys, and at most one in eight of all others. So a search keeps little of what a fast stream has written.
+fn hash_filter(write: &TableWrite) -> impl Fn(&KeyHash) -> bool + use<> {
+    let mut bits = vec![0_u8; write.len().next_power_of_two()];
+    let mask = bits.len() - 1;
+    let byte_of = move |hash: KeyHash| (hash.0 / 8) as usize & mask;
+    write.live_hashes().for_each(|hash| bits[byte_of(hash)] |= 1 << (hash.0 % 8));
+    move |&hash| bits[byte_of(hash)] & (1 << (hash.0 % 8)) != 0
 }
 
 /// Has a lone statement start over, and fails any other transaction.

@@ -44,7 +44,7 @@ pub(super) async fn is_overtaken(workspace: &mut Workspace, conflict: &Conflict,
     let Some(stale) = workspace.writes_mut().stale.get_mut(&conflict.table) else { return Ok(true) };
     let written = match &conflict.conflicting_keys {
         Some(keys) => Some(keys.iter().collect()),
-        None => log.keys_written(conflict.table, &stale.catalog, stale.since, checked).await?,
+        None => log.keys_written(conflict.table, &stale.catalog, stale.since, checked, |_| true).await?,
     };
     stale.since = stale.since.max(checked);
     Ok(written.is_none_or(|written| keys_of(workspace.writes(), conflict.table).any(|key| written.contains(&key))))
