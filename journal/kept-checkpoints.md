@@ -75,6 +75,10 @@ and 1% of them had just been deleted. Every count was right. Nothing was run wit
 | `silt check --from` | 0.9 |
 | `silt restore --from` to the emulator | 11.0, of which about 9 after the objects were in place |
 
+One run of the benchmark's stream with its 90 s of history (1 million orders, 20,000 changes a second, 240 s, no dashboards) ended with every table right. The bucket levelled
+off at about 530 MB and 155 objects. Acknowledgments had a median of 9 ms, but one period of 10 s had a p99 of 2 s, which fails rule 2. The machine was shared, and no run without history
+was made beside it, so the cause is not known, and whether history changes the headline's waits is not measured.
+
 ## What the tests found
 
 - The simulation's new test passed at first because its client never ran: the seeds' processes were not given its variable. Only the check that a run has done something showed that, and it applies from 60 seeds.
