@@ -23,6 +23,14 @@ Only the last was built.
 The first plan had a cluster task as the one writer, and the fence to confirm its objects. Neither is needed. The cells at an LSN are a function of the log, so two writers
 write the same, and nothing is given up for them, so a lost object costs only a build.
 
+## What was measured
+
+One small `model` run had 2 million orders, 200 changes a second and twelve views of 94 MB in all, with an unoptimised build on a busy machine. All eight query nodes were
+replaced, and the new ones built no rollup. The run replayed only one answer, and its waits say nothing of an optimised build. Neither the full size nor the cost of saving under the whole stream was measured.
+
+At first the simulation hardly tested loading: 24 seeds saved 274 times and loaded once, because the difference of two tiny tables is nearly always more than a build. A difference of up to
+4,096 rows is now always summed. A planted bug that takes the saved cells for the present ones is then caught by 4 of 15 seeds.
+
 ## What it does not solve
 
 The gap is bridged by the plain difference, which also reads every row that a fold or a compaction has moved since the checkpoint. If that is more than the table, the rollup is built.

@@ -174,7 +174,7 @@ impl Upkeep {
         let run = folder.read(last.clone(), &checkpoint, &self.recipe).await;
         if run.as_ref().is_err_and(|error| error.kind == ErrorKind::Corrupt) {
             // Otherwise it would not be saved again before the next checkpoint.
-            timeout(LIST_TIMEOUT, folder.store.delete(&[last])).await.ok();
+            folder.store.delete(&[last]).await.ok();
         }
         let mut cells = self.recipe.no_cells();
         cells.push(run?);
