@@ -683,4 +683,4 @@ A page says who found its bug, where that is known. Some pages from before `ca3d
 
 **Past runs**
 - [The rounds of the audit](audit-rounds.md), [earlier runs of the benchmark](earlier-benchmarks.md), and [other projects' tests](other-projects-tests.md)
-- [Measuring what rollups gain](measuring-rollups.md)
+- [Measuring what rollups gain](measuring-rollups.md), and [what the full size showed that small runs had not](write-stalls.md)
