@@ -13,5 +13,13 @@ The work was in whatever computes. The two values were added to the pools of the
 | DataFusion's `RANGE` frames | **A wrong count:** a bound that cannot be computed is taken for unbounded. The edge cases found it. | Silt finds every frame with an offset from a timestamp, and not only those outside UTC. |
 | The scan's grouping by hour or day | It would round infinity down to a day. | A block that has one is grouped in the general way. |
 
+These are a query node's CPU times for a million rows, in three alternating runs on a busy machine. The later build had other changes too.
+
+| | before | after |
+|---|---|---|
+| A filter on `at::date` | 57, 68, 71 ms | 11, 11, 13 ms |
+| A filter on `now() - at` | 12, 12, 11 ms | 13, 14, 14 ms |
+| A sum over a `RANGE` of one day | 1,950, 1,670, 2,100 ms | 1,920, 1,780, 2,170 ms |
+
 `extract(year …)` and `extract(epoch …)` return fixed decimals, which are faster to group than a plain `NUMERIC` and have no `Infinity`. Slowing every dashboard for that
 did not seem right, so they fail and name `date_part`. `age` fails too, where PostgreSQL 15 gives 292,000 years.

@@ -120,6 +120,8 @@ class Cluster:
 class Postgres:
     """PostgreSQL 15, with the locale that Silt documents."""
 
+    programs = "/usr/lib/postgresql/15/bin"
+
     def __enter__(self):
         self.dir, self.port = tempfile.mkdtemp(prefix="silt-pg-"), next(_ports)
         shutil.chown(self.dir, "postgres")
@@ -132,7 +134,7 @@ class Postgres:
         shutil.rmtree(self.dir, ignore_errors=True)
 
     def _run(self, program, *arguments):
-        path = f"/usr/lib/postgresql/15/bin/{program}"
+        path = f"{self.programs}/{program}"
         subprocess.run([path, "-D", self.dir, *arguments], user="postgres", cwd="/", check=True, capture_output=True)
 
     def connect(self, user="silt", **options):

@@ -1,6 +1,7 @@
 """A source mirrors a real PostgreSQL, or says why it does not."""
 
 import contextlib
+import os
 import pathlib
 import random
 import shutil
@@ -18,7 +19,9 @@ SPELLED = "hunter%2F2"
 
 
 class Origin(Postgres):
-    """Its tables belong to `feeder`, who is no superuser and logs in by SCRAM."""
+    """Its tables belong to `feeder`, who is no superuser and logs in by SCRAM. ORIGIN_PROGRAMS may name the folder of another version."""
+
+    programs = os.environ.get("ORIGIN_PROGRAMS", Postgres.programs)
 
     def __init__(self, *settings):
         self.settings = settings or ("wal_level = logical", "max_slot_wal_keep_size = '1GB'")

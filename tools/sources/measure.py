@@ -166,7 +166,11 @@ def rate(rig: Rig) -> None:
 
 def many(rig: Rig) -> None:
     """Each source of a server decodes all of its log, so the sources are spread over many. The probe has one of its own."""
+    # Their 1,600 processes would crowd Silt off any core that they shared with it.
+    cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, cores[len(cores) // 4 :])
     seconds, urls = 20, [rig.start_postgres(1 + at, "8MB") for at in range(rig.options.sources // SOURCES_PER_SERVER)]
+    os.sched_setaffinity(0, cores)
     rig.origin.execute("CREATE TABLE probe (id int PRIMARY KEY)")
     servers = {url: psycopg.connect(url, autocommit=True) for url in urls}
     tables = [(url, f"t{server}_{at}") for server, url in enumerate(urls) for at in range(SOURCES_PER_SERVER)]

@@ -170,6 +170,11 @@ impl<'a> ChangeApplier<'a> {
         Ok(())
     }
 
+    pub async fn add_event(&mut self, event: SourceEvent) -> Result<()> {
+        let transaction = self.take_settled().await?;
+        self.run.add_event(self.open.insert(transaction), event).await
+    }
+
     /// Starts to commit. With no changes it commits the position alone.
     pub async fn commit(&mut self, position: u64, current_at: Option<UnixMillis>) -> Result<()> {
         let mut transaction = self.take_settled().await?;
@@ -203,8 +208,18 @@ impl<'a> ChangeApplier<'a> {
         Ok(())
     }
 
+    /// Call it when the following has ended, for whatever reason.
+    pub async fn conclude(mut self, outcome: Result<Transaction, SourceSetback>) -> Result<Transaction, SourceSetback> {
+        let outcome = outcome.map_err(|setback| self.explain(setback));
+        if let Err(SourceSetback::Stale(_)) = outcome {
+            // The run goes on, so it must know its position.
+            self.settle().await.map_err(|error| self.explain(error.into()))?;
+        }
+        outcome
+    }
+
     /// A transaction that no commit can hold is made up for by a copy of the tables that it changed most.
-    pub fn explain(&self, setback: SourceSetback) -> SourceSetback {
+    fn explain(&self, setback: SourceSetback) -> SourceSetback {
         match (setback, self.open_bytes.values().max()) {
             (SourceSetback::Error(error), Some(&most)) if error.sql_state() == SqlState::LIMIT_EXCEEDED => {
                 let places = self.open_bytes.iter().filter(|(_, bytes)| **bytes >= most / 16).map(|(place, _)| *place);

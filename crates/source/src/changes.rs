@@ -1,4 +1,4 @@
-//! Turns PostgreSQL's rows into steps of a transaction.
+//! Turns a source's rows into steps of a transaction.
 //!
 //! Most changes are encoded as they come. But an update leaves out the large values that it did not change, and those must be read from
 //! the row that it replaced, which may have had another key. From the first such update on, a table's changes are gathered by key, so that
@@ -19,9 +19,9 @@ use silt_txn::values::rows::RowWriter;
 use silt_txn::values::syntax;
 use silt_txn::workspace::Workspace;
 
-use crate::postgres::connection::malformed;
 use crate::postgres::pgoutput::{SentRow, SentValue};
 use crate::run::{SourceRun, cannot_follow, table_in};
+use crate::socket::malformed;
 
 /// Encodes rows of text. Their columns are numbered as PostgreSQL sends them.
 pub(crate) struct MirrorRows {

@@ -51,7 +51,7 @@ pub(crate) fn alterations(known: &OriginTable, found: &FoundTable, keeps_rows: b
     let (mut kept, mut changes) = (Vec::new(), Vec::new());
     for (new, backfill) in found.table.columns.iter().zip(&found.backfills) {
         let namesake = known.columns.iter().find(|old| old.name == new.name);
-        let old = match known.oid == found.table.oid {
+        let old = match known.oid == found.table.oid && known.oid != 0 {
             true => known.columns.iter().find(|old| old.number == new.number && namesake.is_none_or(|it| it == *old)),
             false => namesake.filter(|old| kept.last() < Some(&old.number)),
         };

@@ -1,38 +1,27 @@
-//! A copy of the tables that are new to a source, or stale. It reads them in the snapshot of a new slot.
-//!
-//! ```text
-//! PostgreSQL's log   ──────┬───────────────────┬────────────▶
-//!                   the source's position    the snapshot
-//! tables to copy                               read here, into hidden tables
-//! the other tables         followed to there ─▶
-//! ```
-//!
-//! One commit then has the other tables' last changes, puts the hidden tables in place, and moves the position. So no snapshot of
-//! Silt's shows a mixture, and a copy that is interrupted leaves only hidden tables, which the next one drops.
-//!
-//! A shard cannot replace a table that others feed. Its old rows are deleted, and its new ones written, in that one commit. Only a
-//! large first copy is committed in pieces, and queries leave out the shard until then.
+//! A copy of PostgreSQL's tables. It reads them by ranges of their pages, in the snapshot of a new slot.
 
-use std::sync::Arc;
+use std::collections::VecDeque;
 
-use futures::TryStreamExt;
-use silt_core::catalog::{MirrorState, MirroredTable, SourceSlot};
-use silt_core::error::SqlState;
+use futures::FutureExt;
+use postgres_protocol::escape::{escape_identifier, escape_literal};
+use silt_core::catalog::{MirrorState, MirroredTable, OriginTable, SourceSlot};
 use silt_core::{Error, Result};
 use silt_log::ddl::SourceEvent;
-use silt_log::{Alteration, Ddl};
-use silt_txn::Transaction;
 
-use crate::copy_rows::{RowCopy, TableToCopy, import};
+use crate::changes::MirrorRows;
+use crate::copy_rows::{EstimatedSize, MAX_CONNECTIONS, RangeReader, RowCopy, TableToCopy};
 use crate::follow::catch_up;
+use crate::install::install;
 use crate::look::look;
 use crate::postgres::connection::OriginConnection;
-use crate::postgres::describe::{FoundTable, describe};
-use crate::run::{SourceRun, SourceSetback, cannot_follow, commit_patiently, table_in};
-use crate::{columns, shards, verdict};
+use crate::postgres::describe::{FoundLeaf, FoundTable, describe};
+use crate::postgres::slot::ExportedSnapshot;
+use crate::run::{SourceRun, SourceSetback, cannot_follow};
+use crate::socket::number;
+use crate::verdict;
 
-/// So much of a shard, as PostgreSQL stores it, is copied in one commit.
-const WHOLE_SHARD_BYTES: u64 = 32 << 20;
+/// 32 MiB, with PostgreSQL's usual pages.
+const RANGE_PAGES: u64 = 4096;
 
 pub(crate) async fn copy(
     run: &mut SourceRun,
@@ -40,10 +29,8 @@ pub(crate) async fn copy(
     timeline: String,
 ) -> Result<(), SourceSetback> {
     let mut reader = OriginConnection::for_sql(&run.address()?).await?;
-    run.progress(|progress| progress.rows_copied = 0);
     publish(run, &mut reader).await?;
     let snapshot = run.slots().create(&mut exporter, run.source.slot.is_some()).await?;
-    let taken_at = run.now();
     import(&mut reader, &snapshot).await?;
     let mut tables = Vec::new();
     for (place, found) in describe(&mut reader, &run.names(), &run.source.publication).await?.into_iter().enumerate() {
@@ -55,72 +42,11 @@ pub(crate) async fn copy(
         }
         tables.push(TableToCopy { place, found });
     }
-    let rows = RowCopy::plan(run, reader, &snapshot, &tables).await?;
+    let rows = divide(run, reader, &snapshot, &tables).await?;
     drop(exporter);
 
-    let is_shard = run.source.options.shard_column.is_some();
-    let advise = |error: Error| match error.sql_state() {
-        SqlState::LIMIT_EXCEEDED if is_shard => {
-            error.context("a shard's later copy must fit in one commit; DROP TABLE and ADD TABLE make a first one")
-        }
-        _ => error,
-    };
-    let mut transaction;
-    if let Some(shard_column) = run.source.options.shard_column.clone() {
-        let in_pieces = hide_large_shards(run, &tables, &rows, &shard_column).await?;
-        transaction = catch_up(run, snapshot.position).await?;
-        let whole = async {
-            for TableToCopy { place, found } in tables.iter().filter(|table| !in_pieces.contains(&table.place)) {
-                let id = run.source.tables[*place].mirror;
-                // Even a first copy may find rows, those of an earlier source of this name.
-                let mirror = table_in(transaction.workspace(), id).await?;
-                shards::delete_shard(transaction.workspace(), &mirror, &run.source.name).await?;
-                run.alter_shared(&mut transaction, id, &found.table, &shard_column).await?;
-            }
-            rows.read(run, transaction, &in_pieces).await
-        };
-        transaction = whole.await.map_err(advise)?;
-    } else {
-        make_hidden_tables(run, &tables, &rows).await?;
-        rows.read(run, run.begin().await?, &Vec::from_iter(tables.iter().map(|table| table.place))).await?;
-        transaction = catch_up(run, snapshot.position).await?;
-        for table in &tables {
-            reshape(run, &mut transaction, table).await?;
-        }
-    }
-    let described = tables.into_iter().map(|table| (table.place, Arc::new(table.found.table)));
-    run.add_event(&mut transaction, SourceEvent::Described(described.collect())).await?;
     let slot = run.source.slot.clone().unwrap_or_else(|| SourceSlot { name: run.slots().own(), timeline });
-    let rows = run.progress(|progress| std::mem::take(&mut progress.rows_copied));
-    run.add_event(&mut transaction, SourceEvent::Copied { slot, rows }).await?;
-    run.commit_ddl(transaction, snapshot.position).await.map_err(advise)?;
-    run.note_current(Some(taken_at));
-    if is_shard {
-        drop_unused_columns(run).await?;
-    }
-    Ok(())
-}
-
-/// A column of a shared table goes once no shard, row or view has it.
-async fn drop_unused_columns(run: &mut SourceRun) -> Result<()> {
-    for (place, table) in run.source.clone().tables.iter().enumerate() {
-        let mut search = run.begin().await?;
-        let mirror = table_in(search.workspace(), table.mirror).await?;
-        for name in shards::unused_columns(&*search.workspace().catalog().await?, &mirror) {
-            if shards::has_values(search.workspace(), &mirror, &name).await? {
-                continue;
-            }
-            let mut transaction = run.begin().await?;
-            match run.alter(&mut transaction, mirror.id, vec![Alteration::DropColumn { name, if_exists: true }]).await {
-                Err(error) if error.sql_state() == SqlState::DEPENDENT_OBJECTS => continue,
-                altered => altered?,
-            }
-            // With this, the log checks that no shard has begun to use it meanwhile.
-            run.add_event(&mut transaction, SourceEvent::Described(vec![(place, table.origin.clone())])).await?;
-            run.commit_ddl(transaction, run.position).await?;
-        }
-    }
-    Ok(())
+    install(run, rows, slot, snapshot.position, |run| catch_up(run, snapshot.position).boxed()).boxed().await
 }
 
 fn is_followed(table: &MirroredTable) -> bool {
@@ -149,73 +75,85 @@ async fn publish(run: &mut SourceRun, origin: &mut OriginConnection) -> Result<(
     run.slots().publish(origin, &added, &kept).await
 }
 
-async fn make_hidden_tables(run: &mut SourceRun, tables: &[TableToCopy], rows: &RowCopy) -> Result<()> {
-    // This is never committed. It finds a view that stands in the way before the copy, and not after it.
-    let mut trial = run.begin().await?;
-    let resources = run.node.manager.resources().clone();
-    let mut hidden = Vec::new();
-    for (table, size) in tables.iter().zip(&rows.sizes) {
-        reshape(run, &mut trial, table).await?;
-        let altered = table_in(trial.workspace(), run.source.tables[table.place].mirror).await?;
-        let terms =
-            resources.objects.get().map(|it| it.loader.bulk_terms(&run.node.log().latest(), &altered, size.rows));
-        let schema = columns::schema_like(&table.found.table, &altered.schema);
-        hidden.push((table.place, Arc::new(schema), terms.map_or(1, |terms| terms.tablets)));
-    }
-    run.note(SourceEvent::CopyBegun(hidden)).await
+async fn import(origin: &mut OriginConnection, snapshot: &ExportedSnapshot) -> Result<()> {
+    let name = escape_literal(&snapshot.name);
+    let sql = format!(
+        "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT {name}; SET LOCAL enable_seqscan = off"
+    );
+    origin.execute(&sql).await
 }
 
-/// Gives a mirror that is about to be replaced the columns of its successor, so that its views follow as they would any `ALTER TABLE`.
-async fn reshape(run: &SourceRun, transaction: &mut Transaction, table: &TableToCopy) -> Result<()> {
-    let MirroredTable { origin, mirror, .. } = &run.source.tables[table.place];
-    let alterations = columns::alterations(origin, &table.found, false)?;
-    if !alterations.is_empty() {
-        let workspace = transaction.workspace();
-        workspace.expire_snapshot();
-        let name = table_in(workspace, *mirror).await?.name.clone();
-        let without_key = vec![Alteration::SetKey { table: *mirror, columns: Vec::new() }];
-        workspace.push_ddl(Ddl::AlterTable { name, if_exists: false, alterations: without_key }).await?;
-    }
-    run.alter(transaction, *mirror, alterations).await
-}
-
-/// Makes ready for the copies that are to be committed in pieces, and returns the places of their tables. A small one is not, since
-/// hiding a shard and showing it each cost the table its rollups.
-async fn hide_large_shards(
-    run: &mut SourceRun,
+/// `first` has imported the snapshot. Once this returns, all the other connections have too.
+async fn divide(
+    run: &SourceRun,
+    mut first: OriginConnection,
+    snapshot: &ExportedSnapshot,
     tables: &[TableToCopy],
-    rows: &RowCopy,
-    shard_column: &str,
-) -> Result<Vec<usize>> {
-    let mut room_bytes = WHOLE_SHARD_BYTES.min(run.node.manager.resources().settings.max_transaction_bytes / 4);
-    let (mut large, mut transaction) = (Vec::new(), run.begin().await?);
-    for (TableToCopy { place, found }, size) in tables.iter().zip(&rows.sizes) {
-        let MirroredTable { mirror, state: MirrorState::Uncopied, .. } = run.source.tables[*place] else { continue };
-        match room_bytes.checked_sub(size.bytes) {
-            Some(left) => room_bytes = left,
-            None => {
-                run.alter_shared(&mut transaction, mirror, &found.table, shard_column).await?;
-                large.push(*place);
-            }
-        }
+) -> Result<RowCopy<OriginConnection>> {
+    let leaves = Vec::from_iter(
+        tables.iter().enumerate().flat_map(|(at, it)| it.found.leaves.iter().map(move |leaf| (at, leaf))),
+    );
+    let oids = Vec::from_iter(leaves.iter().map(|(_, leaf)| leaf.oid.to_string())).join(",");
+    let sql = format!(
+            "SELECT pages, (pages * CASE WHEN reltuples > 0 AND relpages > 0 THEN reltuples / relpages ELSE 50 END)::bigint, coalesce(pg_table_size(oid), 0)
+            FROM unnest('{{{oids}}}'::oid[]) WITH ORDINALITY w (oid, place) JOIN pg_class USING (oid),
+                coalesce(pg_relation_size(oid) / current_setting('block_size')::int, 0) AS pages ORDER BY place"
+        );
+    let (mut ranges, mut sizes, mut all_pages) = (VecDeque::new(), vec![EstimatedSize::default(); tables.len()], 0);
+    for ((table, leaf), [pages, rows, bytes]) in leaves.into_iter().zip(first.query(&sql).await?) {
+        let pages: u64 = number(&pages)?;
+        all_pages += pages;
+        sizes[table].rows += number::<u64>(&rows)?;
+        sizes[table].bytes += number::<u64>(&bytes)?;
+        // Even one that seems empty is read, since that may be the work of a later TRUNCATE.
+        let starts = (0..pages.max(1)).step_by(RANGE_PAGES as usize);
+        ranges.extend(starts.map(|first_page| (table, (leaf.clone(), first_page))));
     }
-    if !large.is_empty() {
-        run.add_event(&mut transaction, SourceEvent::ShardHidden(large.clone())).await?;
-        run.commit_ddl(transaction, run.position).await?;
+    let mut connections = vec![first];
+    for _ in 1..all_pages.div_ceil(RANGE_PAGES).min(MAX_CONNECTIONS) {
+        // A server that has no more connections to give is read over fewer.
+        let Ok(mut connection) = OriginConnection::for_sql(&run.address()?).await else { break };
+        import(&mut connection, snapshot).await?;
+        connections.push(connection);
     }
-    for &place in &large {
-        let mut search = run.begin().await?;
-        let mirror = table_in(search.workspace(), run.source.tables[place].mirror).await?;
-        let mut leftovers = shards::keys_of_shard(search.workspace(), &mirror, &run.source.name).await?;
-        while let Some(keys) = leftovers.try_next().await? {
-            let mut deletion = run.begin().await?;
-            shards::delete(deletion.workspace(), &mirror, &keys).await?;
-            commit_patiently(deletion).await?;
-        }
+    Ok(RowCopy { tables: tables.to_vec(), sizes, ranges, connections })
+}
+
+impl RangeReader for OriginConnection {
+    /// With its first page.
+    type Range = (FoundLeaf, u64);
+
+    async fn prepare(&mut self, table: &OriginTable, (leaf, first): &Self::Range) -> Result<String> {
+        lock_unchanged(self, leaf).await?;
+        let columns = Vec::from_iter(table.columns.iter().map(|column| escape_identifier(&column.name))).join(", ");
+        let pages = format!("ctid >= '({first},0)' AND ctid < '({},0)'", first + RANGE_PAGES);
+        Ok(format!("SELECT {columns} FROM ONLY {} WHERE {pages}", leaf.quoted_name))
     }
-    if !large.is_empty() {
-        // This shuts out any deletion whose commit was in doubt.
-        run.note(SourceEvent::ShardHidden(large.clone())).await?;
+
+    async fn ask(&mut self, sql: &str) -> Result<()> {
+        self.start(sql).await
     }
-    Ok(large)
+
+    async fn read_row(&mut self, _: &OriginTable, rows: &mut MirrorRows) -> Result<bool> {
+        let Some(mut row) = self.next_row().await? else { return Ok(false) };
+        (0..rows.width()).try_for_each(|column| rows.set(column, row.value()?.as_deref())).map(|()| true)
+    }
+
+    async fn finish(mut self) -> Result<()> {
+        self.execute("COMMIT").await
+    }
+}
+
+/// A query finds its table and columns by their present names, and a table that was rewritten after the snapshot reads as empty in it.
+async fn lock_unchanged(origin: &mut OriginConnection, leaf: &FoundLeaf) -> Result<()> {
+    let FoundLeaf { quoted_name, oid, file } = leaf;
+    let sql = format!(
+        "LOCK TABLE ONLY {quoted_name} IN ACCESS SHARE MODE;
+        SELECT pg_relation_filenode({}) = {file} AND bool_and(attname::text IS NOT DISTINCT FROM
+            (pg_identify_object_as_address('pg_class'::regclass, attrelid, attnum)).object_names[3])
+        FROM pg_attribute WHERE attrelid = {oid} AND attnum > 0 AND NOT attisdropped",
+        escape_literal(quoted_name)
+    );
+    let [is_unchanged] = origin.query_one(&sql).await?;
+    if is_unchanged == "t" { Ok(()) } else { Err(Error::retry("the table was altered after its copy began")) }
 }

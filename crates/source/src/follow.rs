@@ -15,11 +15,12 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::apply::ChangeApplier;
 use crate::look::{CatalogLook, CatalogWatch};
-use crate::postgres::connection::{LONGEST_SILENCE, OriginConnection, position_text};
+use crate::postgres::connection::{OriginConnection, position_text};
 use crate::postgres::describe::{FoundTable, quoted_name};
 use crate::postgres::pgoutput::{SentColumns, StreamEvent};
 use crate::postgres::slot;
 use crate::run::{SourceRun, SourceSetback, StaleTables, cannot_follow};
+use crate::socket::LONGEST_SILENCE;
 use crate::verdict;
 
 const TICK: Duration = Duration::from_secs(1);
@@ -117,12 +118,8 @@ impl<'a> SlotFollower<'a> {
     }
 
     async fn reach_goal(mut self) -> Result<Transaction, SourceSetback> {
-        let outcome = self.keep_following().await.map_err(|setback| self.applier.explain(setback));
-        if let Err(SourceSetback::Stale(_)) = outcome {
-            // The run goes on, so it must know its position.
-            self.applier.settle().await.map_err(|error| self.applier.explain(error.into()))?;
-        }
-        outcome
+        let outcome = self.keep_following().await;
+        self.applier.conclude(outcome).await
     }
 
     async fn keep_following(&mut self) -> Result<Transaction, SourceSetback> {
@@ -160,7 +157,7 @@ impl<'a> SlotFollower<'a> {
             tokio::select! {
                 biased;
                 outcome = self.applier.settle(), if self.applier.is_committing() => outcome?,
-                outcome = self.stream.fill() => {
+                outcome = self.stream.socket.fill() => {
                     outcome?;
                     heard = Instant::now();
                 }

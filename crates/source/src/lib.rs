@@ -7,21 +7,28 @@
 //!           └──────── a table has changed in a way that its log does not tell, so it is copied again
 //! ```
 //!
+//! `mysql` does the same from a binary log, and shares all that writes to Silt.
+//!
 //! An error of the kind `Invalid` stops a source until it is altered. After any other, it starts again from its committed position.
 
+mod address;
 mod apply;
 mod changes;
 mod columns;
 mod copy;
 mod copy_rows;
 mod follow;
+mod install;
 mod look;
 mod manage;
+mod mysql;
 mod node;
 mod postgres;
 mod run;
 mod shards;
+mod socket;
 mod task;
+mod tls;
 mod verdict;
 
 pub use self::manage::{NewSource, OriginName, add_table, create_source, reconnect};

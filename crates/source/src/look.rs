@@ -9,10 +9,11 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::postgres::connection::{LONGEST_SILENCE, OriginConnection, parse_position};
+use crate::postgres::connection::{OriginConnection, parse_position};
 use crate::postgres::describe::{FoundTable, describe};
 use crate::postgres::inspect;
 use crate::run::SourceRun;
+use crate::socket::LONGEST_SILENCE;
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(4);
 

@@ -12,9 +12,9 @@ use silt_log::{Alteration, CommitDelay, Ddl, MirrorProgress, SourcePosition};
 use silt_txn::Transaction;
 use silt_txn::workspace::Workspace;
 
+use crate::address::OriginAddress;
 use crate::node::SourceNode;
-use crate::postgres::address::OriginAddress;
-use crate::postgres::connection::OriginConnection;
+use crate::postgres::connection::{OriginConnection, position_text};
 use crate::postgres::inspect;
 use crate::postgres::slot::RunSlots;
 use crate::shards;
@@ -147,6 +147,29 @@ impl SourceRun {
         source.state = state;
         source.error = error;
         source.current_at = current_at;
+        Ok(())
+    }
+
+    pub fn position_text(&self) -> String {
+        if self.source.is_mysql() { self.position.to_string() } else { position_text(self.position) }
+    }
+
+    /// The event makes some tables need a copy.
+    pub async fn start_over(&mut self, event: SourceEvent, why: &str) -> Result<()> {
+        let message = format!("copying again after position {}, because {why}", self.position_text());
+        tracing::warn!(source = self.source.name, "a source is {message}");
+        metrics::counter!("silt_source_recopies_total").increment(1);
+        self.note(event).await?;
+        self.report(SourceState::Running, Some(message)).await
+    }
+
+    pub async fn abandon_slot(&mut self, why: &str) -> Result<()> {
+        // It did not outlast its own copy, and another would fare no better.
+        if self.source.slot.as_ref().is_some_and(|slot| slot.name == self.slots().own()) {
+            return Err(cannot_follow(why));
+        }
+        self.start_over(SourceEvent::SlotAbandoned, why).await?;
+        self.position = 0;
         Ok(())
     }
 

@@ -15,8 +15,9 @@ use silt_txn::TransactionManager;
 
 use crate::copy::copy;
 use crate::follow::follow;
+use crate::mysql;
 use crate::node::{AlterTable, SourceNode};
-use crate::postgres::connection::{OriginConnection, position_text};
+use crate::postgres::connection::OriginConnection;
 use crate::postgres::inspect::{ServerIdentity, identify};
 use crate::postgres::slot;
 use crate::run::{SourceRun, SourceSetback, StaleTables, cannot_follow};
@@ -77,7 +78,7 @@ fn is_lasting(error: &Error) -> bool {
 async fn stop(run: &mut SourceRun, error: &Error) -> Result<()> {
     let place = match run.position {
         0 => "before its copy was in".to_owned(),
-        position => format!("at position {}", position_text(position)),
+        _ => format!("at position {}", run.position_text()),
     };
     let remedy = "Put that right, and run ALTER SOURCE with RESUME, or with RECOPY TABLE to skip a table's changes so far. \
                   With DROP TABLE, the source goes on without that table.";
@@ -88,27 +89,26 @@ async fn stop(run: &mut SourceRun, error: &Error) -> Result<()> {
 
 async fn mirror(run: &mut SourceRun) -> Result<Infallible> {
     loop {
-        let (stream, timeline) = connect(run).await?;
-        let outcome = match run.source.needs_copy() {
-            true => copy(run, stream, timeline).boxed().await,
-            false => follow(run, stream).boxed().await.map(|never| match never {}),
+        let outcome = if run.source.is_mysql() {
+            mysql::mirror(run).boxed().await
+        } else {
+            let (stream, timeline) = connect(run).await?;
+            match run.source.needs_copy() {
+                true => copy(run, stream, timeline).boxed().await,
+                false => follow(run, stream).boxed().await.map(|never| match never {}),
+            }
         };
         match outcome {
             Ok(()) => {}
             Err(SourceSetback::Error(error)) => return Err(error),
+            Err(SourceSetback::Stale(StaleTables { places, why })) if places.is_empty() => {
+                return Err(cannot_follow(why));
+            }
             Err(SourceSetback::Stale(StaleTables { places, why })) => {
-                start_over(run, SourceEvent::Stale(places), &why).await?
+                run.start_over(SourceEvent::Stale(places), &why).await?
             }
         }
     }
-}
-
-async fn start_over(run: &mut SourceRun, event: SourceEvent, why: &str) -> Result<()> {
-    let message = format!("copying again after position {}, because {why}", position_text(run.position));
-    tracing::warn!(source = run.source.name, "a source is {message}");
-    metrics::counter!("silt_source_recopies_total").increment(1);
-    run.note(event).await?;
-    run.report(SourceState::Running, Some(message)).await
 }
 
 /// Connects to the source's own database, and gives up a slot that cannot be followed. Also returns the server's timeline.
@@ -128,12 +128,7 @@ async fn connect(run: &mut SourceRun) -> Result<(OriginConnection, String)> {
             false => Some(format!("the server has moved to timeline {timeline}")),
         };
         if let Some(flaw) = flaw {
-            // It did not outlast its own copy, and another would fare no better.
-            if known.name == run.slots().own() {
-                return Err(cannot_follow(flaw));
-            }
-            start_over(run, SourceEvent::SlotAbandoned, &flaw).await?;
-            run.position = 0;
+            run.abandon_slot(&flaw).await?;
         }
     }
     run.slots().clear(&mut origin, run.source.slot.as_ref().map_or("", |slot| &slot.name)).await?;

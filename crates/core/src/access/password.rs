@@ -29,7 +29,7 @@ pub struct Verifier {
 /// word `PASSWORD` before a string, or anywhere after the word `ROLE` or `USER` in a `CREATE` or `ALTER`, and for the URL of a source.
 pub fn before_password(sql: &str) -> Option<&str> {
     let lower = sql.to_ascii_lowercase();
-    let url_ends = ["postgres://", "postgresql://"].map(|scheme| Some(lower.find(scheme)? + scheme.len()));
+    let url_ends = ["postgres://", "postgresql://", "mysql://"].map(|scheme| Some(lower.find(scheme)? + scheme.len()));
     url_ends.into_iter().chain([end_of_keyword(&lower)]).flatten().min().map(|end| &sql[..end])
 }
 

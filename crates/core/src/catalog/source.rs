@@ -59,7 +59,7 @@ pub struct SourceOptions {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SourceSlot {
     pub name: String,
-    /// A position means something only on one of the server's timelines.
+    /// A position means something only on one of PostgreSQL's timelines, or with the GTIDs of MySQL that it counts from.
     pub timeline: String,
 }
 
@@ -85,7 +85,7 @@ pub enum MirrorState {
 pub struct OriginTable {
     pub schema: String,
     pub name: String,
-    /// Zero if the source has since been given another server.
+    /// Zero in MySQL, and if the source has since been given another server.
     pub oid: u32,
     pub columns: Vec<OriginColumn>,
     /// The file that holds its rows, or zero if it is partitioned.
@@ -94,7 +94,7 @@ pub struct OriginTable {
     pub column_versions: String,
     /// How many columns it has ever had.
     pub last_column: i16,
-    /// The ids and labels of the enums in its columns.
+    /// The ids and labels of the enums in its columns. In MySQL, the labels of each column.
     pub labels: Vec<String>,
     /// At every depth.
     pub partitions: Vec<OriginPartition>,
@@ -162,6 +162,10 @@ impl DatabaseSource {
     /// A task's id is never used again, so a new source never has its changes taken for resends.
     pub fn position_name(&self) -> String {
         format!("{}{} {}", Self::POSITION_PREFIX, self.task.0, self.abandoned_slots)
+    }
+
+    pub fn is_mysql(&self) -> bool {
+        self.server.url.starts_with("mysql:")
     }
 
     pub fn needs_copy(&self) -> bool {

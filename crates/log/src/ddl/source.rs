@@ -70,6 +70,7 @@ pub enum SourceEvent {
     },
     /// The source is a shard, and is about to commit its first copy of these tables in pieces.
     ShardHidden(Vec<usize>),
+    Timeline(String),
 }
 
 impl SourceDdl {
@@ -255,6 +256,9 @@ impl SourceDraft<'_> {
                 if *state != SourceState::Running {
                     self.drop_copies();
                 }
+            }
+            SourceEvent::Timeline(timeline) => {
+                self.source.slot.iter_mut().for_each(|slot| slot.timeline.clone_from(timeline))
             }
             SourceEvent::SlotAbandoned => self.source.abandon_slot(),
             SourceEvent::Stale(places) => {

@@ -1,31 +1,17 @@
 //! A connection to PostgreSQL, for SQL and replication alike. Every value comes as text.
 
-use std::time::Duration;
-
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use postgres_protocol::authentication::md5_hash;
 use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
 use postgres_protocol::message::frontend;
-use silt_core::error::SqlState;
 use silt_core::{Error, Result};
-use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::time::timeout;
-use tokio_rustls::TlsConnector;
-use tokio_rustls::client::TlsStream;
-use tokio_util::either::Either;
 
-use super::address::OriginAddress;
-use super::tls::TlsMode;
+use crate::address::OriginAddress;
+use crate::socket::{CONNECT_TIMEOUT, MAX_MESSAGE_BYTES, OriginSocket, broken, malformed, too_long};
+use crate::tls::TlsMode;
 
 pub(crate) const APPLICATION_NAME: &str = "silt";
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-pub(crate) const LONGEST_SILENCE: Duration = Duration::from_secs(60);
-/// A node has hundreds of quiet connections, so only a busy one gets a large buffer.
-const MIN_READ_BYTES: usize = 8 << 10;
-const MAX_READ_BYTES: usize = 256 << 10;
-const MAX_MESSAGE_BYTES: usize = 128 << 20;
 
 /// These make the copy and the log spell each value alike and in full, whatever the role's own settings are.
 const SESSION: [(&str, &str); 16] = [
@@ -85,20 +71,8 @@ impl OriginMessage {
     }
 }
 
-pub(crate) fn malformed() -> Error {
-    Error::invalid(SqlState::PROTOCOL_VIOLATION, "the server sent a message that is malformed, or not PostgreSQL's")
-}
-
-fn broken(why: impl std::fmt::Display) -> Error {
-    Error::retry(format!("the connection to PostgreSQL failed: {why}"))
-}
-
 pub(crate) struct OriginConnection {
-    socket: Either<TcpStream, Box<TlsStream<TcpStream>>>,
-    received: BytesMut,
-    read_bytes: usize,
-    /// How long it waits for the server to say anything.
-    pub patience: Duration,
+    pub socket: OriginSocket,
 }
 
 impl OriginConnection {
@@ -115,9 +89,7 @@ impl OriginConnection {
         let mode = address.tls.mode();
         let connect = async {
             let (socket, has_tls) = Self::dial(address, mode >= TlsMode::Prefer).await?;
-            if mode >= TlsMode::Require && !has_tls {
-                return Err(broken("the server has no TLS, which this sslmode needs"));
-            }
+            address.tls.check_enough(has_tls)?;
             let error = match Self::greet(address, socket, has_tls, replication).await {
                 Err(error) if mode == TlsMode::Allow || (mode == TlsMode::Prefer && has_tls) => error,
                 outcome => return outcome,
@@ -131,35 +103,24 @@ impl OriginConnection {
     }
 
     /// Also says whether the server has agreed to TLS.
-    async fn dial(address: &OriginAddress, asks_for_tls: bool) -> Result<(TcpStream, bool)> {
-        let mut socket = TcpStream::connect((&*address.host, address.port)).await.map_err(broken)?;
-        socket.set_nodelay(true).map_err(broken)?;
-        let probes = TcpKeepalive::new().with_time(CONNECT_TIMEOUT).with_interval(CONNECT_TIMEOUT / 2);
-        SockRef::from(&socket).set_tcp_keepalive(&probes).map_err(broken)?;
+    async fn dial(address: &OriginAddress, asks_for_tls: bool) -> Result<(OriginSocket, bool)> {
+        let mut socket = OriginSocket::dial(address).await?;
         if !asks_for_tls {
             return Ok((socket, false));
         }
         let mut request = BytesMut::new();
         frontend::ssl_request(&mut request);
-        socket.write_all(&request).await.map_err(broken)?;
-        // Only one byte is read, so nothing that came before the handshake can pass for encrypted.
-        match socket.read_u8().await.map_err(broken)? {
+        socket.send(&request).await?;
+        socket.fill().await?;
+        match socket.received.get_u8() {
             answer @ (b'S' | b'N') => Ok((socket, answer == b'S')),
             _ => Err(broken("the server is not PostgreSQL, or cannot take a connection")),
         }
     }
 
-    async fn greet(address: &OriginAddress, socket: TcpStream, has_tls: bool, replication: &str) -> Result<Self> {
-        let OriginAddress { host, user, password, database, tls, .. } = address;
-        let socket = if has_tls {
-            let (tls, name) = (tls.clone(), host.clone().try_into().map_err(broken)?);
-            let config = tokio::task::spawn_blocking(move || tls.config()).await.map_err(Error::internal)??;
-            Either::Right(Box::new(TlsConnector::from(config).connect(name, socket).await.map_err(broken)?))
-        } else {
-            Either::Left(socket)
-        };
-        let mut connection =
-            Self { socket, received: BytesMut::new(), read_bytes: MIN_READ_BYTES, patience: LONGEST_SILENCE };
+    async fn greet(address: &OriginAddress, socket: OriginSocket, has_tls: bool, replication: &str) -> Result<Self> {
+        let OriginAddress { user, password, database, .. } = address;
+        let mut connection = Self { socket: if has_tls { socket.encrypt(address).await? } else { socket } };
         let parameters = [("user", &**user), ("database", &**database), ("replication", replication)];
         connection.send(|out| frontend::startup_message(parameters.into_iter().chain(SESSION), out)).await?;
         connection.log_in(user, password.as_bytes()).await.map(|()| connection)
@@ -177,7 +138,7 @@ impl OriginConnection {
             }
             match body.u32()? {
                 0 => {}
-                3 if matches!(self.socket, Either::Right(_)) => {
+                3 if self.socket.is_encrypted() => {
                     self.send(|out| frontend::password_message(password, out)).await?;
                 }
                 5 => {
@@ -202,36 +163,17 @@ impl OriginConnection {
     async fn send(&mut self, write: impl FnOnce(&mut BytesMut) -> std::io::Result<()>) -> Result<()> {
         let mut out = BytesMut::new();
         write(&mut out).map_err(broken)?;
-        self.socket.write_all(&out).await.map_err(broken)?;
-        self.socket.flush().await.map_err(broken)
+        self.socket.send(&out).await
     }
 
     /// The size of the next message, if all of it has arrived.
     fn whole_message(&self) -> Result<Option<usize>> {
-        let Some(mut length) = self.received.get(1..5) else { return Ok(None) };
+        let Some(mut length) = self.socket.received.get(1..5) else { return Ok(None) };
         match length.get_u32() as usize {
             ..4 => Err(malformed()),
-            MAX_MESSAGE_BYTES.. => Err(Error::invalid(
-                SqlState::LIMIT_EXCEEDED,
-                "the server sent a row of over 128 MiB, or is not PostgreSQL",
-            )),
-            length => Ok(Some(1 + length).filter(|&size| size <= self.received.len())),
+            MAX_MESSAGE_BYTES.. => Err(too_long()),
+            length => Ok(Some(1 + length).filter(|&size| size <= self.socket.received.len())),
         }
-    }
-
-    /// Waits until more has arrived. Nothing is lost if this is cancelled.
-    pub async fn fill(&mut self) -> Result<()> {
-        if self.read_bytes == MAX_READ_BYTES {
-            // The socket may never run dry, and this thread has other work.
-            tokio::task::yield_now().await;
-        }
-        self.received.reserve(self.read_bytes);
-        let reading = timeout(self.patience, self.socket.read_buf(&mut self.received)).await;
-        match reading.map_err(|_| broken("the server has sent nothing for 60 s"))?.map_err(broken)? {
-            0 => return Err(broken("the server closed it")),
-            count => self.read_bytes = (2 * count).clamp(MIN_READ_BYTES, MAX_READ_BYTES),
-        }
-        Ok(())
     }
 
     /// The next message that is not a notice.
@@ -239,7 +181,7 @@ impl OriginConnection {
         loop {
             match self.take_arrived()? {
                 Some(message) => return Ok(message),
-                None => self.fill().await?,
+                None => self.socket.fill().await?,
             }
         }
     }
@@ -248,7 +190,7 @@ impl OriginConnection {
     pub fn take_arrived(&mut self) -> Result<Option<(u8, OriginMessage)>> {
         loop {
             let Some(size) = self.whole_message()? else { return Ok(None) };
-            let message = self.received.split_to(size).freeze();
+            let message = self.socket.received.split_to(size).freeze();
             let mut body = OriginMessage(message.slice(5..));
             match message[0] {
                 b'N' | b'S' => {}
@@ -308,10 +250,6 @@ impl OriginConnection {
         status.push(wants_reply.into());
         self.send(|out| frontend::CopyData::new(&status[..]).map(|data| data.write(out))).await
     }
-}
-
-pub(crate) fn number<T: std::str::FromStr>(text: &str) -> Result<T> {
-    text.parse().map_err(|_| malformed())
 }
 
 /// A position in PostgreSQL's log, as PostgreSQL writes it.

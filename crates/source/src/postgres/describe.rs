@@ -9,7 +9,8 @@ use silt_core::catalog::{OriginColumn, OriginPartition, OriginTable};
 use silt_core::{ColumnType, Result};
 use silt_sql::types::PgType;
 
-use super::connection::{OriginConnection, malformed, number};
+use super::connection::OriginConnection;
+use crate::socket::{malformed, number};
 
 #[derive(Clone, Default, PartialEq)]
 pub(crate) struct FoundTable {

@@ -1,9 +1,7 @@
 //! Talking to PostgreSQL. Nothing here knows of Silt's tables.
 
-pub mod address;
 pub mod connection;
 pub mod describe;
 pub mod inspect;
 pub mod pgoutput;
 pub mod slot;
-mod tls;

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use silt_core::{Error, Result, UnixMillis};
 
-use super::connection::{OriginMessage, malformed};
+use super::connection::OriginMessage;
+use crate::socket::malformed;
 
 const YEAR_2000_MILLIS: u64 = 946_684_800_000;
 

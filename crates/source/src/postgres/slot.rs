@@ -8,8 +8,9 @@ use std::time::Duration;
 use silt_core::Result;
 use silt_core::catalog::OriginTable;
 
-use super::connection::{OriginConnection, malformed, number, parse_position, position_text};
+use super::connection::{OriginConnection, parse_position, position_text};
 use super::describe::quoted_name;
+use crate::socket::{malformed, number};
 
 pub(crate) struct RunSlots {
     pub publication: String,
@@ -45,7 +46,7 @@ impl RunSlots {
     pub async fn create(&self, origin: &mut OriginConnection, is_temporary: bool) -> Result<ExportedSnapshot> {
         let ending = if is_temporary { "_t TEMPORARY" } else { "" };
         origin.execute("SET lock_timeout = 0").await?;
-        origin.patience = Duration::MAX;
+        origin.socket.patience = Duration::MAX;
         let sql = format!("CREATE_REPLICATION_SLOT {}{ending} LOGICAL pgoutput EXPORT_SNAPSHOT", self.own());
         let [_, position, name] = origin.query_one(&sql).await?;
         Ok(ExportedSnapshot { name, position: parse_position(&position)? })

@@ -44,14 +44,18 @@ pub(super) fn parse(tokens: &mut Tokens) -> Result<Option<SourceRequest>> {
 }
 
 fn origin_name(written: WrittenName) -> OriginName {
-    [written.schema.unwrap_or_else(|| "public".to_owned()), written.name]
+    [written.schema.unwrap_or_default(), written.name]
 }
 
 fn parse_create(tokens: &mut Tokens) -> Result<SourceRequest> {
     let name = tokens.name()?;
-    tokens.refuse(&["from mysql", "from kafka"])?;
-    tokens.expect("from postgres")?;
-    let mut new = NewSource { name, url: tokens.string()?, tables: Vec::new(), options: SourceOptions::default() };
+    tokens.refuse(&["from kafka"])?;
+    let is_mysql = tokens.eat("from mysql");
+    if !is_mysql && !tokens.eat("from postgres") {
+        return Err(tokens.expected("FROM POSTGRES or FROM MYSQL"));
+    }
+    let mut new =
+        NewSource { name, url: tokens.string()?, is_mysql, tables: Vec::new(), options: SourceOptions::default() };
     new.options.is_all_tables = tokens.eat("for all tables");
     if !new.options.is_all_tables {
         tokens.expect("for tables (")?;
@@ -116,7 +120,9 @@ pub(super) async fn perform(workspace: &mut Workspace, request: SourceRequest, b
         SourceRequest::Drop { name, if_exists, force } => {
             let notice = match SourceDdl::named(&catalog, &name, force).last() {
                 None => Some(format!("source \"{name}\" does not exist, skipping")),
-                Some(source) if force || source.epoch != catalog.epoch => Some(left_behind(source)),
+                Some(source) if !source.is_mysql() && (force || source.epoch != catalog.epoch) => {
+                    Some(left_behind(source))
+                }
                 Some(source) => source.tables.iter().find_map(|table| unfinished_copy(&catalog, table)),
             };
             workspace.push_ddl(Ddl::Source(SourceDdl::Drop { name, if_exists, force })).await?;
@@ -157,7 +163,10 @@ async fn alter(
         SourceAction::Connect(url) => SourceAlteration::Connect(reconnect(workspace, &url).await?),
     };
     let notice = match &alteration {
-        SourceAlteration::Resume if source.epoch != catalog.epoch => Some(left_behind(source)),
+        SourceAlteration::Connect(server) if source.is_mysql() && server.identity != source.server.identity => {
+            Some("that is another server, so every table will be copied again".into())
+        }
+        SourceAlteration::Resume if !source.is_mysql() && source.epoch != catalog.epoch => Some(left_behind(source)),
         SourceAlteration::DropTable(mirror) => {
             let table = source.tables.iter().find(|table| catalog.tables[&table.mirror].name == *mirror);
             table.and_then(|table| unfinished_copy(catalog, table))

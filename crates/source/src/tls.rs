@@ -16,7 +16,7 @@ use silt_core::{Error, Result};
 const MAX_FILE_BYTES: u64 = 4 << 20;
 
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
-pub(super) enum TlsMode {
+pub(crate) enum TlsMode {
     Disable,
     Allow,
     Prefer,
@@ -26,7 +26,7 @@ pub(super) enum TlsMode {
 }
 
 #[derive(Clone, Default)]
-pub(super) struct TlsOptions {
+pub(crate) struct TlsOptions {
     mode: Option<TlsMode>,
     authorities: Option<PathBuf>,
     trusts_system: bool,
@@ -64,6 +64,14 @@ impl TlsOptions {
             Err("must have both sslcert and sslkey, or neither")
         } else {
             Ok(())
+        }
+    }
+
+    pub fn check_enough(&self, has_tls: bool) -> Result<()> {
+        if has_tls || self.mode() < TlsMode::Require {
+            Ok(())
+        } else {
+            Err(Error::retry("the server has no TLS, which this sslmode needs"))
         }
     }
 

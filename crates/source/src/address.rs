@@ -7,18 +7,18 @@ use silt_core::{Error, Result};
 use silt_host::sealing::SealingKeys;
 use url::Url;
 
-use super::tls::TlsOptions;
+use crate::tls::TlsOptions;
 
 #[derive(Clone)]
-pub struct OriginAddress {
+pub(crate) struct OriginAddress {
     /// It has no password.
     url: Url,
-    pub(super) host: String,
-    pub(super) port: u16,
-    pub(super) user: String,
-    pub(super) password: String,
-    pub(super) database: String,
-    pub(super) tls: TlsOptions,
+    pub host: String,
+    pub port: u16,
+    pub user: String,
+    pub password: String,
+    pub database: String,
+    pub tls: TlsOptions,
 }
 
 fn bad_url(why: &str) -> Error {
@@ -27,8 +27,9 @@ fn bad_url(why: &str) -> Error {
 
 impl OriginAddress {
     pub fn parse(text: &str) -> Result<Self> {
-        let wrong_form = || bad_url("must have the form postgres://user:password@host:port/database");
-        let url = Url::parse(text).ok().filter(|url| matches!(url.scheme(), "postgres" | "postgresql"));
+        let wrong_form =
+            || bad_url("must have the form postgres://user:password@host:port/database, or the same with mysql://");
+        let url = Url::parse(text).ok().filter(|url| matches!(url.scheme(), "postgres" | "postgresql" | "mysql"));
         let mut url =
             url.filter(|url| !url.username().is_empty() && url.fragment().is_none()).ok_or_else(wrong_form)?;
         let mut tls = TlsOptions::default();
@@ -39,13 +40,23 @@ impl OriginAddress {
         url.set_password(None).map_err(|()| wrong_form())?;
         Ok(Self {
             host: url.host_str().ok_or_else(wrong_form)?.trim_matches(['[', ']']).to_owned(),
-            port: url.port().unwrap_or(5432),
+            port: url.port().unwrap_or(if url.scheme() == "mysql" { 3306 } else { 5432 }),
             user: decode(url.username())?,
             database: decode(url.path().trim_start_matches('/'))?,
             password,
             tls,
             url,
         })
+    }
+
+    pub fn is_mysql(&self) -> bool {
+        self.url.scheme() == "mysql"
+    }
+
+    /// Gives a table's name a schema, if that is empty.
+    pub fn qualified(&self, [schema, name]: [String; 2]) -> [String; 2] {
+        let usual = if self.is_mysql() { &self.database } else { "public" };
+        [if schema.is_empty() { usual.to_owned() } else { schema }, name]
     }
 
     /// As the catalog keeps it.

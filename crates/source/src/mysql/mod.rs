@@ -1,0 +1,16 @@
+//! Mirrors MySQL and MariaDB, from their binary logs.
+//!
+//! Their logs have DDL as text, which is not parsed here: a table that a statement may have changed is copied again. So the columns
+//! that a copy found hold for every row that is followed after it. Nothing is made in the server, and so nothing is left there.
+
+mod binlog;
+mod connection;
+mod copy;
+mod describe;
+mod follow;
+mod gtids;
+mod json;
+mod values;
+
+pub(crate) use self::describe::inspect;
+pub(crate) use self::follow::mirror;

@@ -1,0 +1,95 @@
+//! The socket of a connection to a source's server, with TLS or without, and what has arrived on it.
+
+use std::time::Duration;
+
+use bytes::BytesMut;
+use silt_core::error::SqlState;
+use silt_core::{Error, Result};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+use tokio_util::either::Either;
+
+use crate::address::OriginAddress;
+
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const LONGEST_SILENCE: Duration = Duration::from_secs(60);
+/// A node has hundreds of quiet connections, so only a busy one gets a large buffer.
+const MIN_READ_BYTES: usize = 8 << 10;
+const MAX_READ_BYTES: usize = 256 << 10;
+pub(crate) const MAX_MESSAGE_BYTES: usize = 128 << 20;
+
+pub(crate) fn malformed() -> Error {
+    Error::invalid(SqlState::PROTOCOL_VIOLATION, "the server sent a message that is malformed, or of another protocol")
+}
+
+pub(crate) fn too_long() -> Error {
+    Error::invalid(SqlState::LIMIT_EXCEEDED, "the server sent a row of over 128 MiB, or has another protocol")
+}
+
+pub(crate) fn broken(why: impl std::fmt::Display) -> Error {
+    Error::retry(format!("the connection to the source's server failed: {why}"))
+}
+
+pub(crate) fn number<T: std::str::FromStr>(text: &str) -> Result<T> {
+    text.parse().map_err(|_| malformed())
+}
+
+pub(crate) struct OriginSocket {
+    stream: Either<TcpStream, Box<TlsStream<TcpStream>>>,
+    pub received: BytesMut,
+    read_bytes: usize,
+    /// How long it waits for the server to say anything.
+    pub patience: Duration,
+}
+
+impl OriginSocket {
+    pub async fn dial(address: &OriginAddress) -> Result<Self> {
+        let stream = TcpStream::connect((&*address.host, address.port)).await.map_err(broken)?;
+        stream.set_nodelay(true).map_err(broken)?;
+        let probes = TcpKeepalive::new().with_time(CONNECT_TIMEOUT).with_interval(CONNECT_TIMEOUT / 2);
+        SockRef::from(&stream).set_tcp_keepalive(&probes).map_err(broken)?;
+        Ok(Self {
+            stream: Either::Left(stream),
+            received: BytesMut::new(),
+            read_bytes: MIN_READ_BYTES,
+            patience: LONGEST_SILENCE,
+        })
+    }
+
+    pub async fn encrypt(self, address: &OriginAddress) -> Result<Self> {
+        // Nothing that came before the handshake may pass for encrypted.
+        let (Either::Left(plain), true) = (self.stream, self.received.is_empty()) else { return Err(malformed()) };
+        let (tls, name) = (address.tls.clone(), address.host.clone().try_into().map_err(broken)?);
+        let config = tokio::task::spawn_blocking(move || tls.config()).await.map_err(Error::internal)??;
+        let stream = TlsConnector::from(config).connect(name, plain).await.map_err(broken)?;
+        Ok(Self { stream: Either::Right(Box::new(stream)), ..self })
+    }
+
+    pub fn is_encrypted(&self) -> bool {
+        matches!(self.stream, Either::Right(_))
+    }
+
+    pub async fn send(&mut self, bytes: &[u8]) -> Result<()> {
+        self.stream.write_all(bytes).await.map_err(broken)?;
+        self.stream.flush().await.map_err(broken)
+    }
+
+    /// Waits until more has arrived. Nothing is lost if this is cancelled.
+    pub async fn fill(&mut self) -> Result<()> {
+        if self.read_bytes == MAX_READ_BYTES {
+            // The socket may never run dry, and this thread has other work.
+            tokio::task::yield_now().await;
+        }
+        self.received.reserve(self.read_bytes);
+        let reading = timeout(self.patience, self.stream.read_buf(&mut self.received)).await;
+        match reading.map_err(|_| broken("the server has sent nothing for 60 s"))?.map_err(broken)? {
+            0 => return Err(broken("the server closed it")),
+            count => self.read_bytes = (2 * count).clamp(MIN_READ_BYTES, MAX_READ_BYTES),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,54 @@
+# The speed of sources
+
+A source should follow as fast as PostgreSQL can decode, show a commit within 100 ms, and be one of 800. `tools/sources/measure.py` times that, and checks the rows afterwards.
+
+These runs used PostgreSQL 15 with `fsync` off, and an optimised build of `84d4eba6` with assertions on. Silt had two query nodes and two delta nodes, of 2 GiB each.
+All but the copy had nine cores for both databases, on a machine whose load average was between 40 and 330. **So trust the CPU times more than the waits.**
+
+Two things had changed since [the first slice](following-postgresql.md): rows are decoded while the last commit is in flight, and only updates that leave out a large value are gathered by key.
+They were not timed apart, nor against that slice.
+
+## Against `pg_recvlogical`
+
+Each read the same backlog in turn. Silt's time runs from `RESUME` until a query sees the last row. Both first read the log from the slot's restart point, so later runs take longer.
+
+| backlog | `pg_recvlogical` | Silt | query nodes' CPU |
+|---|---|---|---|
+| 100,000 of `pgbench`'s transactions | 1.85, 4.09, 4.63 s | 1.79, 3.44, 4.64 s | 0.5, 0.9, 1.1 s |
+| 500 updates of 1,000 rows | 2.52, 4.67, 4.47 s | 2.69, 4.06, 4.14 s | 0.6, 0.9, 1.2 s |
+
+The limit is PostgreSQL's one decoding process.
+
+## From a commit until it is visible
+
+Under 1,000 of `pgbench`'s transactions a second, for 20 s each:
+
+| run | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| p50 | 25 ms | 22 ms | 15 ms | 17 ms | 14 ms | 13 ms |
+| p99 | 560 ms | 229 ms | 32 ms | 62 ms | 53 ms | 36 ms |
+
+The last three were on another cluster, half an hour later. The cause of the first two tails was not found.
+
+## Large things
+
+One run, with a table of two integers:
+
+| | time | CPU of query, log and delta nodes | the most memory of each |
+|---|---|---|---|
+| A copy of 50 million rows | 58 s | 18, 32, 74 s | 224, 435, 1,749 MiB |
+| A transaction of 5 million, as one commit | 16 s | 5.8, 2.4, 1.3 s | 555, 490, 1,749 MiB |
+
+The second ends when a later row of another table is visible, so it leaves out most of the delta's work. A bulk load would spare the copy the log and the delta, which are 85% of its cost.
+
+## 800 sources
+
+They were spread over 50 servers. Making and copying them all took 28 to 39 s. Idle, they cost Silt half a core, and each query node had about 200 MiB.
+
+| | changes a second | Silt's CPU | delay, p50 and p99 |
+|---|---|---|---|
+| All cores shared, twice | 39,600 | 0.5 cores | 5 to 19 s |
+| The 50 servers kept off two cores | 33,900 | 1.7 cores | 93, 308 ms |
+
+The first result looked like a stall in Silt. But its cores were full, and PostgreSQL's 1,600 processes had left it a twentieth of them. With the servers on seven cores,
+they could not write 40,000 a second. Every table was right in the end.
