@@ -124,3 +124,19 @@ several threads were always waiting for a core, and every figure here is from on
 - **One thread** cost the same for the same number of entries. The leader already takes half a core, so one would cap the rate of writes. It was not kept.
 - **Pipelined appends** were not built. A follower syncs one batch at a time anyway, so on one machine they would save only part of a round trip, for more messages. Between zones they should gain more.
 - **The stream's CPU has no peak.** By callers, the largest item was 4%: the delta's columns. Then came writes to sockets, the key index, the log's disk and LZ4, at 3 to 4% each.
+
+### On a quiet machine
+
+These are three runs each of `ab2537f8` at full size, with the stream alone. It has lasting streams and [shared snapshots](pipelined-writes.md). The host was noisy during the first run.
+
+| `log.commit_delay` | p50, ms | p99, ms | log, cores |
+|---|---|---|---|
+| **4 ms** | 25, 15, 17 | 463, 32, 38 | 1.4 to 1.8 |
+| 1 ms | 14, 11, 14 | 26, 37, 42 | 2.2 to 2.4 |
+| 0 | 13, 11, 13 | 26, 24, 38 | 2.3 to 2.4 |
+
+We had guessed that the delay was now most of the wait, and that without it the median would be under 5 ms. It is only about 4 ms, and saves 0.7 cores, so it stays.
+**The aim of 5 and 20 ms is missed, and the other 11 ms have not been traced.** On the busy machine, consensus took three to five times as long as one sync, since an
+entry waits for the append before it and then for both disks. So compare `silt_log_sync_seconds` with `silt_log_consensus_seconds` first. If the gap is as large there, pipelined appends are worth more than we judged above.
+
+With the analysts, one run had 21 and 259 ms, against 45 and 105 for `0ea95f3a`. In another, all writes stalled for 7 s. Many other changes are in that build, and neither cause is known.

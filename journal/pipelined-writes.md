@@ -53,3 +53,12 @@ These are milliseconds for psycopg to execute 500, without the commit: the fifth
 
 **That is still slower than PostgreSQL.** The client itself takes 4 to 6 ms. The rest is probably round trips: the last statements to arrive need a
 snapshot and a look-up of their own. A value that needs the engine, a `version_column` in an `UPDATE` or a `DELETE`, and a key that is no integer, text, date or UUID still plan a query for each row.
+
+In three alternating runs on that machine, with the commits, in thousands of rows a second:
+
+| | Silt | PostgreSQL |
+|---|---|---|
+| upserts | 22, 31, 35 | 55, 42, 52 |
+| updates by key | 22, 22, 25 | 62, 39, 65 |
+| deletes by key | 27, 34, 34 | 12, 51, 69 |
+| one string of 2,000 inserts, ms | 28, 28, 31 | 34, 14, 20 |
