@@ -54,6 +54,12 @@ pub(super) enum CacheItem {
     Bitmap {
         object: u64,
     },
+    /// Some rows of several columns, whose definitions have this hash. Its vector has each column's encoding as one value.
+    Strip {
+        block: u32,
+        first_row: u32,
+        columns: u64,
+    },
 }
 
 impl PartCacheKey {

@@ -1,12 +1,12 @@
 //! Reads scattered rows of many parts, dead or alive, as one vector for each column. Rollups take dead rows back with these.
 //!
 //! A busy table loses a few rows in each of a thousand blocks at a time. So a block that is in memory costs only one look in the cache for
-//! each column. Any other is read as a [look-up](super::picking) reads it.
+//! each column. Any other is loaded whole, since more of its rows will die, unless it has been cut into [strips](super::strips).
 
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
 use silt_core::catalog::SortKeyRange;
 use silt_core::{Class, Column, Error, Lsn, PartId, Result, TableId, TabletId, Value};
@@ -15,7 +15,7 @@ use silt_part::{BLOCK_ROWS, Vector};
 
 use super::entry::{CacheItem, Footer};
 use super::parts::PartOrigin;
-use super::{BlockId, BlockRows, Part, ReadContext, TableReader};
+use super::{BlockId, Part, ReadContext, ReadSnapshot, TableReader};
 
 /// How many blocks that are not in memory are read at once.
 const COLD_BLOCKS_AT_ONCE: usize = 64;
@@ -54,6 +54,11 @@ impl TableReader {
         Box::pin(async move { self.0.delta.changes(&self.latest_catalog(), tablets, columns, after, until).await })
     }
 
+    /// The newest snapshot that this node has seen. It asks nobody, so it will not do for a query (I4).
+    pub fn latest_snapshot(&self) -> ReadSnapshot {
+        self.pin(self.0.log.latest())
+    }
+
     /// Counts as one scan of these whole columns, so that their new files are loaded before rows die in them.
     pub fn keep_warm(&self, table: TableId, columns: &[Column]) {
         let everything = SortKeyRange::of_scan(Value::Null, Value::Null, None);
@@ -85,8 +90,9 @@ impl ReadContext {
                     match footer.as_ref().and_then(|footer| self.in_memory(part, footer, block, columns)) {
                         Some(vectors) => sources.push((vectors, rows)),
                         None => {
-                            let wanted = BlockRows { table, part: part.clone(), block, rows };
-                            cold.push(self.read_cold(sources.len(), wanted, columns));
+                            let id = BlockId { part: part.clone(), block, rows: part.block_rows(block), footer: None };
+                            let index = sources.len();
+                            cold.push(self.read_cold(id, rows, columns).map_ok(move |source| (index, source)));
                             sources.push(PickedBlock::default());
                         }
                     }
@@ -111,17 +117,24 @@ impl ReadContext {
         columns.iter().map(vector).collect()
     }
 
-    async fn read_cold(&self, index: usize, wanted: BlockRows, columns: &[Column]) -> Result<(usize, PickedBlock)> {
-        let vectors = match wanted.part.id {
-            PartId::File(_) => Box::pin(self.pick_rows(&wanted, columns)).await?,
-            // The delta has spilled it, so a few rows would cost it as much as all.
-            PartId::Chunk(_) => {
-                let id = [BlockId { part: wanted.part.clone(), block: 0, rows: wanted.part.rows, footer: None }];
-                let whole = Box::pin(self.vectors(&id, columns)).await?.remove(0);
-                whole.iter().map(|vector| vector.copy_rows(&wanted.rows)).collect()
+    /// It returns only the wanted rows, so that a call holds few whole blocks at a time.
+    async fn read_cold(&self, mut id: BlockId, rows: Vec<u32>, columns: &[Column]) -> Result<PickedBlock> {
+        let count = rows.len() as u32;
+        let sources = match self.strips_with(&id, &rows, columns).await {
+            Some(strips) => strips,
+            None => {
+                id.footer = Box::pin(self.footer(&id.part)).await?;
+                let is_on_disk =
+                    id.footer.is_some() && !self.needs_store(&id, columns) && !self.is_in_memory(&id, columns);
+                let vectors = Box::pin(self.vectors(std::slice::from_ref(&id), columns)).await?.remove(0);
+                if is_on_disk {
+                    self.note_read_back(&id, &rows, columns, &vectors);
+                }
+                metrics::counter!("silt_scan_gathered_whole_blocks_total").increment(1);
+                vec![(vectors, rows)]
             }
         };
-        Ok((index, (vectors.into_iter().map(Arc::new).collect(), (0..wanted.rows.len() as u32).collect())))
+        Ok((joined(&sources, columns)?.into_iter().map(Arc::new).collect(), (0..count).collect()))
     }
 }
 

@@ -16,7 +16,7 @@
 //!
 //! A look-up reads only its own rows ([`picking`]): from the cache, from the node that holds their block ([`holders`]),
 //! or from single [`pages`] of a file. Small reads of a file ask for its [copy](copies) on a node's disk before the store.
-//! Rollups read the rows that have died by [`gathering`] them.
+//! Rollups read the rows that have died by [`gathering`] them, from [`strips`] if their blocks are on the disk.
 //!
 //! Three more steer the cache: [`cached_parts`] evicts retired parts, [`probation`] evicts blocks that only one look-up
 //! has read, and [`usage`] records which columns this node has just scanned. For cache warming, [`recorder`] adds to the
@@ -42,6 +42,7 @@ mod prefixes;
 mod preload;
 mod probation;
 mod recorder;
+mod strips;
 mod tails;
 mod tombstones;
 mod usage;
@@ -85,6 +86,7 @@ use self::prefixes::Prefixes;
 pub(crate) use self::preload::Loan;
 use self::probation::Probation;
 use self::recorder::HeatRecorder;
+use self::strips::BlocksReadBack;
 pub use self::tombstones::{LiveMask, TombstonePrefix};
 pub use self::usage::{ColumnUsage, TableUse};
 
@@ -114,6 +116,7 @@ struct ReaderState {
     key_batches: KeyBatches,
     cached_parts: CachedParts,
     probation: Probation,
+    read_back: BlocksReadBack,
     footer_prefetches: Arc<Semaphore>,
     find_holder: OnceLock<FindHolder>,
     find_lenders: OnceLock<FindLenders>,
@@ -158,6 +161,7 @@ impl TableReader {
             key_batches: KeyBatches::default(),
             cached_parts: CachedParts::default(),
             probation: Probation::new(size.memory_bytes),
+            read_back: BlocksReadBack::new(),
             footer_prefetches: Arc::new(Semaphore::new(MAX_FOOTER_PREFETCHES)),
             find_holder: OnceLock::new(),
             find_lenders: OnceLock::new(),

@@ -134,7 +134,7 @@ impl TableReader {
     async fn cached_entry(&self, key: &PartCacheKey) -> Option<CacheEntry> {
         match key.item {
             CacheItem::Tombstones => self.as_bitmap(key),
-            CacheItem::OlderTombstones { .. } | CacheItem::Bitmap { .. } => None,
+            CacheItem::OlderTombstones { .. } | CacheItem::Bitmap { .. } | CacheItem::Strip { .. } => None,
             CacheItem::Footer | CacheItem::Vector { .. } | CacheItem::PageDirectory { .. } | CacheItem::Page { .. } => {
                 self.0.cache.get_without_fetching(key).await
             }

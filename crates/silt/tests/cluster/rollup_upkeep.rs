@@ -177,3 +177,27 @@ async fn a_rollup_that_cannot_keep_up_is_suspended_and_built_again() {
     shop.await_use().await;
     assert!(shop.total("builds").await > 2.0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_that_die_on_the_disk_are_read_from_strips() {
+    let cluster = Cluster::with(&["--query-nodes=1", "--set=cache.memory_bytes=2MiB,cache.disk_bytes=256MiB"]).await;
+    let client = cluster.client(0).await;
+    rows(&client, "CREATE TABLE t (id BIGINT PRIMARY KEY, word TEXT, a BIGINT, b BIGINT) WITH (tablets = 1)").await;
+    let fill =
+        "SELECT g, nullif('w' || g % 5, 'w0'), g * 2654435761, g * g * 7 FROM generate_series(1, 262000::bigint) g";
+    rows_with_retry(&client, &format!("INSERT INTO t {fill}")).await;
+    rows_with_retry(&client, "CHECKPOINT").await;
+    rows(&client, "CREATE MATERIALIZED VIEW v AS SELECT word, sum(a) AS a, sum(b) AS b FROM t GROUP BY 1").await;
+    eventually("the view to be used", async || compare(&client, "v").await.then_some(())).await;
+    let blocks = async |kind| cluster.metric("query-1", &format!("silt_scan_gathered_{kind}_blocks_total")).await;
+    let mut round = 0;
+    eventually("many blocks to be read in strips", async || {
+        round += 1;
+        rows_with_retry(&client, &format!("INSERT INTO t (id, a) SELECT generate_series({round}, 262000, 13099), 1"))
+            .await;
+        rows_with_retry(&client, "SELECT * FROM v").await;
+        (blocks("cold").await - blocks("whole").await > 20.0).then_some(())
+    })
+    .await;
+    assert!(compare(&client, "v").await);
+}
