@@ -82,7 +82,7 @@ impl CellSums {
     /// Fails unless they are all above zero, as the counts of a table's rows are.
     pub fn to_counts(&self) -> Result<ArrayRef> {
         let Self::Narrow { min: min @ 1.., offsets, .. } = self else {
-            return Err(Error::internal("a rollup has taken back a row that it never had"));
+            return Err(Error::corrupt("a rollup has taken back a row that it never had"));
         };
         let counts = with_codes!(offsets, all => all.iter().map(|it| min.wrapping_add_unsigned(it.wide())).collect());
         Ok(Arc::new(Int64Array::new(counts, None)))

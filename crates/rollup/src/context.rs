@@ -28,6 +28,8 @@ pub struct RollupContext {
     /// How many large sums run on a node at once. It is half of its cores, so that builds leave room for queries.
     pub(crate) sums_at_once: usize,
     pub(crate) sum_permits: Semaphore,
+    /// As many threads may be summing or merging the stream. Beyond that, rollups fall behind and are suspended, and writers are not slowed.
+    pub(crate) stream_permits: Semaphore,
     /// For saving a rollup, or loading one.
     pub(crate) store_permits: Semaphore,
     pub(crate) past_catalogs: PastCatalogs,
@@ -54,6 +56,7 @@ impl RollupContext {
             max_save_interval: settings.max_rollup_save_interval,
             sums_at_once,
             sum_permits: Semaphore::new(sums_at_once),
+            stream_permits: Semaphore::new(sums_at_once),
             store_permits: Semaphore::new(TRANSFERS_AT_ONCE),
             past_catalogs: PastCatalogs::default(),
             threads: threads.for_tasks(),

@@ -188,6 +188,7 @@ impl RollupVersions {
     async fn extend(self: Arc<Self>, feed: Arc<ChangeFeed>, steps: Vec<Arc<FeedStep>>) -> Result<()> {
         let end = steps.last().expect("the feed gives at least one step").until;
         self.wait_for_merger().await;
+        let _permit = self.context.stream_permits.acquire().await;
         while let Some((after, until)) = self.next_interval(end) {
             let (runs, rows) = self.sum(&feed, &steps, after, until, false).await?;
             self.summed_rows.fetch_add(rows, Relaxed);
@@ -309,7 +310,9 @@ impl RollupVersions {
             RollupCells::clone(&state.head().cells)
         };
         loop {
+            let permit = self.context.stream_permits.acquire().await;
             let has_merged = merged.merge_step()?;
+            drop(permit);
             let is_busy = {
                 let mut state = self.state.lock();
                 state.is_merging = has_merged || !state.unmerged.is_empty();

@@ -129,12 +129,13 @@ impl FoundChanges {
         }
         self.died.extend(deaths.iter().map(|&(_, lsn)| ChangeStamp::death(lsn)));
         for FoundColumn { column, died, .. } in &mut self.columns {
-            let index = chunk.index_of(column.id);
-            for &(row, _) in &deaths {
-                let stored =
-                    |index: usize| column.widen(chunk.column_types[index].1, chunk.value_in_memory(index, row));
-                died.push(index.map_or_else(|| column.backfill.as_datum(), stored));
-            }
+            let Some(index) = chunk.index_of(column.id) else {
+                deaths.iter().for_each(|_| died.push(column.backfill.as_datum()));
+                continue;
+            };
+            // Each value is a cache miss. In a loop of their own, the misses overlap.
+            let values = Vec::from_iter(deaths.iter().map(|&(row, _)| chunk.value_in_memory(index, row)));
+            values.into_iter().for_each(|value| died.push(column.widen(chunk.column_types[index].1, value)));
         }
     }
 

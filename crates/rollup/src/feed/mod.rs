@@ -31,7 +31,7 @@ use silt_delta::TabletOrigin;
 use silt_exec::distributed::CallPatience;
 use silt_host::Flight;
 use silt_host::rpc::{Lane, Request};
-use silt_scan::reader::ReadSnapshot;
+use silt_scan::reader::{ReadSnapshot, TableReader};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -68,6 +68,11 @@ impl TableAt {
     pub fn back_at(self, lsn: Lsn) -> Option<Self> {
         let is_known = lsn <= self.lsn && self.tablets.iter().all(|tablet| tablet.born <= lsn);
         is_known.then(|| Self { lsn, last_write: self.last_write.min(lsn), ..self })
+    }
+
+    /// At the latest snapshot that this node has taken.
+    fn heard_of(reader: &TableReader, table: TableId) -> Option<Self> {
+        Self::new(&reader.latest_snapshot(), table).ok()
     }
 }
 
@@ -152,6 +157,10 @@ impl ChangeFeeds {
                 size_bytes += step.size_bytes();
                 after = step.until;
             }
+            // Most of the asker's readers need only these, and must not wait for the next.
+            if !feed.has_step_after(after) {
+                break;
+            }
         }
         Ok(sent)
     }
@@ -206,6 +215,18 @@ struct FeedState {
     heated_at: Option<Instant>,
 }
 
+impl FeedState {
+    /// Returns the latest.
+    fn note(&mut self, at: &TableAt) -> &TableAt {
+        self.latest.take_if(|latest| latest.lsn < at.lsn);
+        self.latest.get_or_insert_with(|| at.clone())
+    }
+
+    fn load_past(&self, lsn: Lsn) -> Option<&StepLoad> {
+        self.loads.range(..=lsn).next_back().map(|(_, load)| load).filter(|load| load.goes_past(lsn))
+    }
+}
+
 /// One pull, or one step that this node makes.
 struct StepLoad {
     asked_until: Lsn,
@@ -246,18 +267,24 @@ impl ChangeFeed {
         }
     }
 
+    fn has_step_after(&self, after: Lsn) -> bool {
+        self.state.lock().load_past(after).is_some_and(|load| load.steps.peek().is_some())
+    }
+
     fn load_after(self: &Arc<Self>, after: Lsn, until: Lsn, at: &TableAt) -> Flight<Arc<[Arc<FeedStep>]>> {
         let state = &mut *self.state.lock();
-        state.latest.take_if(|latest| latest.lsn < at.lsn);
-        let latest = state.latest.get_or_insert_with(|| at.clone());
-        if let Some((_, load)) = state.loads.range(..=after).next_back().filter(|(_, load)| load.goes_past(after)) {
+        state.note(at);
+        if let Some(load) = state.load_past(after) {
             return load.steps.clone();
         }
+        // Readers on other nodes are about to ask for whatever this one has heard of.
+        let heard = TableAt::heard_of(&self.context.reader, self.table);
+        let latest = &state.note(heard.as_ref().unwrap_or(at)).clone();
         // A later snapshot's tablets may know nothing of the time before a `TRUNCATE`.
         let has_same_tablets = latest.tablets.iter().map(|it| it.id).eq(at.tablets.iter().map(|it| it.id));
         let (until, at) = match state.loads.range((Excluded(after), Unbounded)).next() {
             Some((&next, _)) => (until.min(next), at),
-            None if has_same_tablets => (until.max(latest.last_write), &*latest),
+            None if has_same_tablets => (until.max(latest.last_write), latest),
             None => (until, at),
         };
         let steps = Flight::new(self.context.accounted(self.clone().load(after, until, at.clone())));

@@ -261,6 +261,7 @@ impl Upkeep {
             let end = tokio::select! {
                 biased;
                 Err(error) = merging => return Err(error),
+                () = self.found_wrong.notified() => return Err(Error::internal("its cells were inconsistent")),
                 end = self.follow(&versions, &mut anchor, age) => end?,
             };
             let FollowEnd::Gap(why) = end else { return Ok(()) };

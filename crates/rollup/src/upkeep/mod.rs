@@ -7,6 +7,7 @@ pub(crate) mod messages;
 mod saving;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,7 +16,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use silt_cells::{CellRun, RollupCells, SliceRequest};
 use silt_core::catalog::Member;
-use silt_core::{Error, Lsn, Result};
+use silt_core::{Error, ErrorKind, Lsn, Result};
 use silt_exec::distributed::CallPatience;
 use silt_host::ByteBudget;
 use tokio::sync::{Notify, watch};
@@ -36,6 +37,7 @@ const READ_PATIENCE: Duration = Duration::from_secs(10);
 const SLICE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Without the cells at hand, each condition of a slice is taken to leave this fraction of them.
 const CONDITION_DIVISOR: u64 = 16;
+const READS_PER_SAMPLE: u64 = 17;
 
 pub(crate) struct Upkeep {
     pub key: RollupKey,
@@ -45,8 +47,11 @@ pub(crate) struct Upkeep {
     standing: watch::Sender<RollupStanding>,
     demand: Mutex<Demand>,
     copies: OpenCopies,
+    reads: AtomicU64,
     /// Tells [`Self::run`] that a reader has met a gap, or has found a holder gone.
     poked: Notify,
+    /// Tells it that a reader has found the cells impossible.
+    found_wrong: Notify,
 }
 
 #[derive(Clone)]
@@ -83,7 +88,9 @@ impl Upkeep {
             standing,
             demand: Mutex::default(),
             copies: OpenCopies::default(),
+            reads: 0.into(),
             poked: Notify::new(),
+            found_wrong: Notify::new(),
         }
     }
 
@@ -128,13 +135,28 @@ impl Upkeep {
     /// Returns `None` if the query must scan.
     pub async fn slice(&self, table: TableAt, request: &SliceRequest) -> Result<Option<Vec<RecordBatch>>> {
         let found = match self.cells_at(&table).await? {
-            Some(cells) => Some((cells.slice(request).await?, cells.cells_visited(request))),
+            Some(cells) => Some((self.checked(cells.slice(request).await)?, self.sampled_visits(&cells, request))),
             None => self.slice_elsewhere(table, request).await?,
         };
         let Some((batches, cells_visited)) = found else { return Ok(None) };
         let cells_returned = batches.iter().map(|batch| batch.num_rows() as u64).sum();
         self.demand.lock().note_own_read(cells_visited, cells_returned, Instant::now());
         Ok(Some(batches))
+    }
+
+    /// The cells that a read has visited, right on average. To count them each time would repeat its search.
+    fn sampled_visits(&self, cells: &RollupCells, request: &SliceRequest) -> u64 {
+        let is_sampled = self.reads.fetch_add(1, Relaxed) % READS_PER_SAMPLE == READS_PER_SAMPLE - 1;
+        if is_sampled { READS_PER_SAMPLE * cells.cells_visited(request) } else { 0 }
+    }
+
+    /// A count below one shows a bug or bad memory. Other slices may be wrong too and not show it, so this node's copy goes.
+    fn checked(&self, batches: Result<Vec<RecordBatch>>) -> Result<Vec<RecordBatch>> {
+        if let Err(error @ Error { kind: ErrorKind::Corrupt, .. }) = &batches {
+            tracing::error!(%error, table = %self.recipe.definition.table, "a rollup is inconsistent");
+            self.found_wrong.notify_waiters();
+        }
+        batches
     }
 
     async fn slice_elsewhere(&self, table: TableAt, request: &SliceRequest) -> Result<Option<(Vec<RecordBatch>, u64)>> {
@@ -151,7 +173,7 @@ impl Upkeep {
                     let layout = &self.recipe.layout;
                     // Its memory counts as the query's.
                     let run = CellRun::from_bytes(&layout.of_slice(request), &run, &ByteBudget::new(u64::MAX))?;
-                    return Ok(Some((run.to_batches(layout, request)?, cells_visited)));
+                    return Ok(Some((self.checked(run.to_batches(layout, request))?, cells_visited)));
                 }
                 Ok(SliceReply::OutOfReach) => break,
                 Ok(SliceReply::NotHeld) | Err(_) => self.poked.notify_one(),
@@ -164,7 +186,7 @@ impl Upkeep {
         Ok(match self.cells_at(table).await {
             Ok(Some(cells)) => {
                 let run = cells.slice_run(request).await?.to_bytes();
-                SliceReply::Run { run, cells_visited: cells.cells_visited(request) }
+                SliceReply::Run { run, cells_visited: self.sampled_visits(&cells, request) }
             }
             Ok(None) => SliceReply::NotHeld,
             Err(_) => SliceReply::OutOfReach,
