@@ -49,10 +49,6 @@ Two bugs were planted, one at a time: a part that had only gained tombstones was
   A role could point its own view at another's table, and read a cell from an older snapshot (V-1). Rights are now checked by id, on the rollup's own table too, and with its schema.
 - A filter that no row can pass left no scan in the optimised plan, and suspended the rollup as an internal fault (V-3).
 
-## What comes next
+## What came next
 
-1. **Fast changes:** cut an interval at its swaps, so that a fold or a compaction costs nothing. Now every query node reads each moved row twice.
-2. **Runs in the store, and holders,** so that a rollup is built once, on many nodes, and outlives a restart. A change to a column that the view does not use should not rebuild it.
-3. **Use by queries of the table,** with coarser groups, windows and joins below the aggregate, and a line in `EXPLAIN`. `Rollups::answer` is the place. Its plans should then be cached.
-4. **A threshold for `min` and `max`,** which now keep every value; results made only for the groups that changed; and one advance shared by concurrent readers.
-5. Rollups in the simulation and under `silt chaos`, with more planted bugs.
+[Fast changes and holders](rollup-upkeep.md), [runs of cells](rollup-cells.md), [saving them](saved-rollups.md), and [use by queries of the table](view-matching.md).
