@@ -34,6 +34,17 @@ nodes answered 160 viewers' dashboards a second, against 20 at the start, and we
 A second run of the same build, at a load average of 60, passed. The viewers' p99 in each 5 s was 350 to 800 ms before the first rollup, and 80 to 330
 after it. The two mends above have not been measured.
 
+## It harmed the headline
+
+In one of two full-size runs on a quiet machine it made rollups for the analysts. Query nodes then took 7.0 cores against 5.4, and delta nodes 4.8 against 3.8. That run also had
+a stall of 7 s, whose cause is not known. In 50 s, 47 million rows were fed and 188 million summed. So a fed row cost about 2.7 µs, or 900 scanned rows, where each rollup was charged 200.
+
+- The feed itself was charged to nobody. A table's first rollup now pays 650 a row for it, twice over, divided among the nodes. With four nodes at the whole stream, it must save about five cores of scans.
+  That is all that the headline's query nodes use, and a third of what they have for `viewers`.
+- The rate of change was one sample of a second, and a demand is weighed again and again, so one pause of the writers was enough. Now the highest of the last six counts, and a first rollup needs two.
+
+Which of the two let those rollups through is not known. The constant comes from that one pair of runs, and the mend has not been measured.
+
 ## Not built
 
 Costs count only the rows in files. A window that lies mostly in the delta looks cheap, so it may neither earn a rollup nor use one that leaves an edge.

@@ -5,6 +5,7 @@
 //! Costs are in rows scanned. journal/automatic-rollups.md has the reasons for the constants.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,9 +30,9 @@ use tokio::time::{Instant, sleep};
 use crate::demand::{DemandKey, Demands, UnmetDemand};
 use crate::stored::{definition_of, encoded};
 use crate::table_facts::{PartCounts, expected_cells};
+use crate::upkeep_cost::{CHANGE_COST, ChangeRates};
 
-/// A row that is born or dies costs each rollup this much, and so does a row of a build.
-const CHANGE_COST: f64 = 200.0;
+/// What a row of a build costs.
 const BUILD_COST: f64 = 16.0;
 /// A shape recurs if it has come this often, over this many intervals.
 const MIN_QUERIES: u64 = 3;
@@ -62,6 +63,7 @@ pub struct Advisor {
     uses: BTreeMap<u64, u64>,
     /// The bytes that rollups turned out to take, and when. It keeps one that was dropped for its size from being made again at once.
     sizes: Vec<(AutoRollup, u64, Instant)>,
+    change_rates: ChangeRates,
     next_id: u64,
     is_building: bool,
     /// When the newest rollup was first seen to be built. It may have met any demand from before.
@@ -96,6 +98,7 @@ impl Advisor {
             properties,
             uses,
             sizes,
+            change_rates: ChangeRates::default(),
             next_id,
             is_building,
             settled: Instant::now(),
@@ -113,6 +116,7 @@ impl Advisor {
             let own =
                 own.map(|(&id, rollup)| (id, &**rollup, rollups.status_of(AutoRollups::as_view(id).0))).collect_vec();
             self.note_sizes(&own);
+            self.change_rates.forget_dropped(&catalog);
             let views = catalog.views().filter(|(_, view)| view.is_materialized);
             let declared = views.filter_map(|(_, view)| Some(rollups.status_of(view.id?))).collect_vec();
             let bytes_of = |(_, rollup, status): &(_, &AutoRollup, RollupStatus)| match status.state {
@@ -135,7 +139,7 @@ impl Advisor {
                 self.settled = Instant::now();
                 sleep(self.interval / 2).await;
             }
-            self.make_one(demands, room).await
+            self.make_one(demands, rollups, room).await
         })
     }
 
@@ -206,7 +210,7 @@ impl Advisor {
         Ok((table, after.change_rate(&before)))
     }
 
-    async fn make_one(&self, demands: &Demands, room: u64) -> Result<()> {
+    async fn make_one(&mut self, demands: &Demands, rollups: &Rollups, room: u64) -> Result<()> {
         let all: Vec<(DemandKey, UnmetDemand)> = demands.0.lock().clone().into_iter().collect();
         let is_ripe = |demand: &UnmetDemand| {
             demand.queries >= MIN_QUERIES
@@ -221,16 +225,21 @@ impl Advisor {
         });
         let paid = |served: &[&UnmetDemand]| served.iter().fold(0_u64, |paid, demand| paid.saturating_add(demand.paid));
         let dearest = groups.k_largest_by_key(MAX_WEIGHED_PER_ROUND, |(.., served)| paid(served)).collect_vec();
-        let mut watched: Option<(Arc<SiltTable>, f64)> = None;
+        let mut watched: BTreeMap<TableId, Arc<SiltTable>> = BTreeMap::new();
         for (key, leader, served) in dearest {
-            let (table, change_rate) = match watched.take().filter(|(table, _)| table.id() == key.0) {
-                Some(known) => watched.insert(known),
-                None => watched.insert(self.watch(key.0).await?),
+            let table = &*match watched.entry(key.0) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(unknown) => {
+                    let (table, change_rate) = self.watch(key.0).await?;
+                    self.change_rates.note(key.0, change_rate);
+                    unknown.insert(table)
+                }
             };
-            let upkeep_rate = *change_rate * CHANGE_COST;
+            let nodes = table.snapshot().catalog().members_with(Role::Query).count().max(1) as u64;
+            let has_rollups = !rollups.of_table(key.0).is_empty();
+            let Some(upkeep_rate) = self.change_rates.upkeep_rate(key.0, has_rollups, nodes) else { continue };
             let paid_rate: f64 = served.iter().map(|it| it.paid as f64 / self.seconds_of(it)).sum();
             // The other nodes have most likely paid as much.
-            let nodes = table.snapshot().catalog().members_with(Role::Query).count().max(1) as u64;
             let is_dear = paid(&served) >= table.prune(&[]).await?.live_rows() / nodes && paid_rate > upkeep_rate;
             let narrow = leader.for_its_values.clone().filter(|_| leader.queries >= MIN_QUERIES_OF_SAME_VALUES);
             let narrow = narrow.map(|wanted| UnmetDemand { wanted, ..leader.clone() });

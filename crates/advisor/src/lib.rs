@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `demand` | What this node's queries have paid for want of each rollup. |
 //! | `table_facts` | How fast a table changes, and how many cells a rollup of it would have. |
+//! | `upkeep_cost` | What one more rollup of a table would cost to keep. |
 //! | `stored` | A rollup's expressions, as the catalog has them. |
 //! | `advisor` | One round of making, renewing and dropping. |
 //!
@@ -17,6 +18,7 @@ mod advisor;
 mod demand;
 mod stored;
 mod table_facts;
+mod upkeep_cost;
 
 pub use self::advisor::Advisor;
 pub use self::demand::Demands;

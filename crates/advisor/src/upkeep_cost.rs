@@ -1,0 +1,57 @@
+//! What one more rollup of a table would cost each query node, in rows scanned a second.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use silt_core::TableId;
+use silt_core::catalog::Catalog;
+
+/// A row that is born or dies costs each rollup this much on each node, since a busy one is held by them all.
+pub(crate) const CHANGE_COST: f64 = 200.0;
+/// To list such a row, fetch its values and send it costs the cluster this much, once for all of a table's rollups.
+const FEED_COST: f64 = 650.0;
+/// A feed also makes readers wait for it, so it is started only if it would be repaid this many times over.
+const FEED_MARGIN: f64 = 2.0;
+const RATES_KEPT: usize = 6;
+
+/// The last few measurements of how many rows a second are born or die in each table.
+#[derive(Default)]
+pub(crate) struct ChangeRates(BTreeMap<TableId, VecDeque<f64>>);
+
+impl ChangeRates {
+    pub fn note(&mut self, table: TableId, rate: f64) {
+        let rates = self.0.entry(table).or_default();
+        rates.push_front(rate);
+        rates.truncate(RATES_KEPT);
+    }
+
+    pub fn forget_dropped(&mut self, catalog: &Catalog) {
+        self.0.retain(|table, _| catalog.tables.contains_key(table));
+    }
+
+    /// A measurement may fall in a pause of the writers. So the highest counts, and one alone does not price a table's first rollup.
+    pub fn upkeep_rate(&self, table: TableId, has_rollups: bool, nodes: u64) -> Option<f64> {
+        let rates = self.0.get(&table).filter(|rates| has_rollups || rates.len() > 1)?;
+        let feed_cost = if has_rollups { 0.0 } else { FEED_MARGIN * FEED_COST / nodes as f64 };
+        Some(rates.iter().copied().fold(0.0, f64::max) * (CHANGE_COST + feed_cost))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TABLE: TableId = TableId(1);
+
+    #[test]
+    fn the_first_rollup_pays_for_the_feed_and_a_pause_does_not_make_it_cheap() {
+        let cores = |rates: &ChangeRates, has_rollups| Some(4.0 * rates.upkeep_rate(TABLE, has_rollups, 4)? * 3e-9);
+        let mut rates = ChangeRates::default();
+        rates.note(TABLE, 0.0);
+        assert_eq!(cores(&rates, false), None);
+        rates.note(TABLE, 900_000.0);
+        rates.note(TABLE, 0.0);
+        assert!(cores(&rates, false) > Some(5.0) && cores(&rates, true) < Some(2.5));
+        (1..RATES_KEPT).for_each(|_| rates.note(TABLE, 0.0));
+        assert_eq!(cores(&rates, false), Some(0.0), "a table that stays quiet is cheap");
+    }
+}
