@@ -27,6 +27,20 @@ the rosters change.
 Copying waits for a sign that it is wanted: more small tables scanned than memory is given to, or four look-ups that missed. Without
 that, a cluster that only scans would read every new file whole, for nothing.
 
+## What it gave
+
+These are single runs of `silt bench --size quick --orders 20000000 --rate 80000 --sources 160 --reuse off --warm-up 20 --measure 30`, on nine
+cores that other work shared. The second also has the changes to [sums](block-totals.md), [fixed costs](fixed-costs.md) and the write path.
+
+| p50 / worst, ms | before | after |
+|---|---|---|
+| `one_order` | 122 / 212 | 27 / 58 |
+| `small_table` | 84 / 213 | 23 / 66 |
+| An hour's `totals`, which never read the store | 46 / 291 | 39 / 165 |
+
+Its 2,586 queries waited for the store once. The cost is one more copy of the files on disk, and reading every new file whole. Copying
+begins only with the first dashboards. In another run, with eight small files copied at once where there are now 32, it was complete 26 s later.
+
 ## The side of a join
 
 `by_tier` joins a day of orders to a million players. The planner took a filter to leave a quarter of its rows, so with under four
@@ -35,3 +49,8 @@ no hashing, runs inside the scan on every node, and keeps its table for the next
 times the rows of the other. A table with long values or over six columns in the scan gets no such favour, since its layout might not fit in memory.
 
 We did not stop shrinking the estimate by a filter that has already pruned the scan. That would only have moved the cliff, from four million rows to one.
+
+Our first version changed nothing for the benchmark, though its test passed. A generic plan has volatile functions in place of its values,
+and those made its filters look as if they could not run inside a scan. The test now covers both kinds of plan.
+
+With 20 million orders at rest, an unfiltered `by_tier` went from 177 ms of CPU to 23 by that fix alone.

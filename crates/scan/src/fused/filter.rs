@@ -13,10 +13,12 @@ use std::sync::Arc;
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_expr::expressions::{BinaryExpr, Column, Literal};
+use hashbrown::HashMap;
 use itertools::Itertools;
+use parking_lot::RwLock;
 use silt_core::numeric::Rounding;
 use silt_core::{Class, Datum, Numeric};
-use silt_part::vector::{Code, Values};
+use silt_part::vector::{Code, Strings, Values};
 use silt_part::{Vector, arrow_type, with_codes};
 use silt_sql::functions::numeric::NUMERIC_KEY;
 
@@ -28,6 +30,11 @@ use super::term::integer_of;
 
 /// Up to this many codes are compared with, which is done many rows at a time. More are looked up, a row at a time.
 const MAX_COMPARISONS: usize = 4;
+const MAX_KNOWN_BYTES: usize = 64 << 10;
+/// What a known word costs beside its own bytes.
+const KNOWN_WORD_BYTES: usize = 32;
+/// A filter that passes one value in this many is likely to leave whole stretches of rows that later ones can skip.
+const NARROW_RANGE_RATIO: i128 = 1024;
 /// Beyond any integer in a vector.
 const FAR: i128 = i128::MAX / 2;
 
@@ -35,6 +42,15 @@ const FAR: i128 = i128::MAX / 2;
 pub struct CodeFilter {
     column: StoredColumn,
     comparison: Option<(Operator, Constant)>,
+    known: RwLock<Option<KnownWords>>,
+}
+
+/// The predicate's answers for the words of earlier blocks. Most blocks of a column have the same few.
+#[derive(Default)]
+struct KnownWords {
+    passes: HashMap<Box<[u8]>, bool>,
+    null_passes: bool,
+    size_bytes: usize,
 }
 
 enum Constant {
@@ -47,14 +63,21 @@ enum Constant {
 impl CodeFilter {
     pub fn read(conjunct: &Expr, predicate: &FrameFormula) -> Option<Self> {
         let [column @ StoredColumn { table: 0, .. }] = predicate.inputs[..] else { return None };
-        Some(Self { column, comparison: comparison_of(conjunct, column) })
+        Some(Self { column, comparison: comparison_of(conjunct, column), known: RwLock::default() })
     }
 
     /// The bytes that it may read for each row. Cheap filters go first, since later ones can skip the rows that they
-    /// drop.
+    /// drop. One that will drop nearly all of them counts as free.
     pub fn cost(&self, vectors: &[Arc<Vector>]) -> usize {
         let vector = &vectors[self.column.vector];
-        if self.comparison.is_some() && vector.is_sorted() { 0 } else { vector.size_bytes() / vector.len() }
+        let is_narrow = |range: RangeInclusive<i128>| {
+            let (min, max, _) = integers(vector);
+            range.end() - range.start() < i128::from(max.abs_diff(min)) / NARROW_RANGE_RATIO
+        };
+        match self.range_in(vector) {
+            Some(range) if vector.is_sorted() || is_narrow(range.clone()) => 0,
+            _ => vector.size_bytes() / vector.len(),
+        }
     }
 
     /// Clears the bits of the rows that fail. Returns false, and leaves the mask unchanged, if this block's codes
@@ -93,22 +116,47 @@ impl CodeFilter {
         }
     }
 
+    /// Whether each of the values passes, and last whether a null does. The predicate may raise an error on a value that no
+    /// live row has. In that case it returns `None`, and the predicate must be evaluated on the rows.
+    fn answers(&self, predicate: &FrameFormula, values: Vec<Datum<'_>>) -> Option<Vec<bool>> {
+        let array = Vector::arrow_of(self.column.ty, values.iter().copied().chain([Datum::Null])).ok()?;
+        Some(truths(&predicate.evaluate_on(vec![array], values.len() + 1).ok()?[0]).iter().collect())
+    }
+
+    /// As [`Self::answers`], but the predicate is evaluated only if some word is new.
+    fn answers_for_words(&self, predicate: &FrameFormula, words: &Strings) -> Option<Vec<bool>> {
+        let recall = |known: &KnownWords| {
+            words.iter().map(|word| known.passes.get(word).copied()).chain([Some(known.null_passes)]).collect()
+        };
+        if let Some(passes) = self.known.read().as_ref().and_then(recall) {
+            return Some(passes);
+        }
+        let passes = self.answers(predicate, words.iter().map(Datum::Bytes).collect())?;
+        let mut known = self.known.write();
+        let known = known.get_or_insert_default();
+        known.null_passes = passes[words.len()];
+        for (word, &passes) in words.iter().zip(&passes) {
+            let size_bytes = known.size_bytes + word.len() + KNOWN_WORD_BYTES;
+            if size_bytes <= MAX_KNOWN_BYTES && !known.passes.contains_key(word) {
+                known.passes.insert(word.into(), passes);
+                known.size_bytes = size_bytes;
+            }
+        }
+        Some(passes)
+    }
+
     fn apply_by_values(&self, predicate: &FrameFormula, vector: &Vector, mask: &mut SelectionMask) -> Option<()> {
-        let (codes, values) = match vector.values() {
+        let (codes, passes) = match vector.values() {
             Values::Dictionary { words, codes } if words.len() * 4 <= mask.count() => {
-                (codes, words.iter().map(Datum::Bytes).collect_vec())
+                (codes, self.answers_for_words(predicate, words)?)
             }
             &Values::Ints { min, max, ref offsets }
                 if vector.class() == Class::Int && max.abs_diff(min) < mask.count() as u64 / 8 =>
             {
-                (offsets, (min..=max).map(Datum::Int).collect_vec())
+                (offsets, self.answers(predicate, (min..=max).map(Datum::Int).collect())?)
             }
             _ => return None,
         };
-        // The predicate may raise an error on a value that no live row has. In that case, fall back to evaluating it on
-        // the rows.
-        let array = Vector::arrow_of(self.column.ty, values.iter().copied().chain([Datum::Null])).ok()?;
-        let passes = truths(&predicate.evaluate_on(vec![array], values.len() + 1).ok()?[0]).iter().collect_vec();
         let (&null_passes, passes) = passes.split_last()?;
 
         let before = vector.nulls().filter(|_| null_passes).map(|valid| (mask.clone(), valid));

@@ -52,6 +52,11 @@ enum PrefixSource {
 }
 
 impl Prefix {
+    fn entry_if_here(&self) -> Option<CacheEntry> {
+        let PrefixSource::Here(entry) = &self.source else { return None };
+        Some(entry.clone())
+    }
+
     pub async fn entry(self) -> Result<CacheEntry> {
         match self.source {
             PrefixSource::Here(entry) => Ok(entry),
@@ -87,6 +92,9 @@ impl Prefixes {
         let prefixes: Vec<_> =
             if is_all_cached { held.into_iter().flatten().collect() } else { self.claim(wants, held, fill) };
         assert_eq!(prefixes.len(), wants.len(), "callers match prefixes to their keys by position");
+        if let Some(entries) = prefixes.iter().map(Prefix::entry_if_here).collect() {
+            return Ok(entries);
+        }
         try_join_all(prefixes.into_iter().map(Prefix::entry)).await
     }
 
@@ -106,6 +114,13 @@ impl Prefixes {
             let tips = self.tips.lock();
             wants.iter().map(|want| tips.get(&(want.part, want.item))?.held).collect()
         };
+        let in_memory = |key: &Option<PartCacheKey>| match key {
+            Some(key) => Some(Some(Prefix { length: key.length, source: PrefixSource::Here(self.cache.get(key)?) })),
+            None => Some(None),
+        };
+        if let Some(held) = keys.iter().map(in_memory).collect() {
+            return held;
+        }
         let read = async |key: Option<PartCacheKey>| {
             let entry = self.cache.get_or_fetch(key?, async || Err(Error::retry("it has left the cache"))).await;
             Some(Prefix { length: key?.length, source: PrefixSource::Here(entry.ok()?) })

@@ -22,11 +22,11 @@ mod physical;
 mod shape;
 mod stand_ins;
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::Arc;
 use std::time::Duration;
 
-use quick_cache::sync::Cache;
+use quick_cache::UnitWeighter;
 use silt_exec::settings::PlanCacheMode;
 use tokio::time::Instant;
 
@@ -41,12 +41,20 @@ const MOST_SHAPES_SEEN: usize = 4096;
 /// A shape that could not have a generic plan is tried again after this long, because its tables may have changed.
 const UNFIT_FOR: Duration = Duration::from_secs(60);
 
+/// Which plans are evicted decides which task runs a query, and a simulation must replay that. The caches are too small for
+/// colliding keys to cost much.
+type FixedHasher = BuildHasherDefault<DefaultHasher>;
+type Cache<K, V> = quick_cache::sync::Cache<K, V, UnitWeighter, FixedHasher>;
+
+fn cache_of<K: Eq + Hash, V: Clone>(entries: usize) -> Cache<K, V> {
+    Cache::with(entries, entries as u64, UnitWeighter, FixedHasher::new(), Default::default())
+}
+
 /// A node's generic plans. They hold no snapshot and no rows.
 pub(crate) struct PlanCache {
     plans: Cache<Arc<ShapeKey>, CachedPlan>,
     plans_of_texts: Cache<QueryText, Arc<GenericPlan>>,
     seen: Cache<u64, ()>,
-    hasher: std::hash::RandomState,
 }
 
 #[derive(Clone)]
@@ -64,10 +72,9 @@ pub(crate) enum CacheLookup {
 impl PlanCache {
     pub fn new() -> Self {
         Self {
-            plans: Cache::new(MOST_PLANS),
-            plans_of_texts: Cache::new(MOST_PLANS_OF_TEXTS),
-            seen: Cache::new(MOST_SHAPES_SEEN),
-            hasher: Default::default(),
+            plans: cache_of(MOST_PLANS),
+            plans_of_texts: cache_of(MOST_PLANS_OF_TEXTS),
+            seen: cache_of(MOST_SHAPES_SEEN),
         }
     }
 
@@ -78,7 +85,7 @@ impl PlanCache {
             Some(CachedPlan::UnfitSince(since)) if since.elapsed() < UNFIT_FOR => return None,
             _ => {}
         }
-        let hash = self.hasher.hash_one(&shape.key);
+        let hash = FixedHasher::new().hash_one(&shape.key);
         let is_wanted = mode == PlanCacheMode::ForceGeneric || self.seen.get(&hash).is_some();
         self.seen.insert(hash, ());
         is_wanted.then_some(CacheLookup::NotYet)

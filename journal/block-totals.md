@@ -1,0 +1,52 @@
+# Adding up a block by its own codes
+
+## The problem
+
+Counts and sums in few groups took 5 to 12 ns a row, where plain C loops on the same machine took 0.8 to 1.5. Each wanted row was
+listed, then had each key recoded through a table, and then had each value added at full width. Every one of those passes
+went through the list of rows, with a check of bounds.
+
+## The options
+
+A prototype read 26 million rows of a 32-bit value and an 8-bit key, on one core of a busy AMD EPYC. These are nanoseconds a row,
+as the best of three, with 80% of the rows wanted and strips of 512 rows. Of the six groups, one has four rows in five.
+
+| the wanted codes are packed with | a sum | 6 groups, compared in turn | 6 groups, one word each | 6 groups, four words each | 200 groups, four words each |
+|---|---|---|---|---|---|
+| AVX-512 | 0.26 | 0.85 | 1.74 | 0.79 | 0.98 |
+| **AVX2** | **0.30** | 0.89 | 1.68 | **0.91** | **0.71** |
+| a loop over the bits | 0.72 | 2.45 | 2.51 | 1.61 | 1.76 |
+
+We expected AVX-512 to win clearly, and comparing with each group in turn to beat scattering for six groups. Neither did, since
+memory and the additions set the pace. So there is one vector routine, in AVX2, and one way to group. Other processors, ARM
+among them, get the loop over the bits.
+
+A call's `FILTER`, and the nulls of a key or an argument, are each one more binary digit of the group. So they need no loops of their own.
+We did not narrow values further by keeping their outliers apart, since that is a change to the form of every vector.
+
+## What it gave
+
+Each tile ran nine times on four query nodes, with reuse off, after 20 million orders and 50 s of the stream. These are milliseconds
+of the query nodes' CPU, from one run each on a busy machine. The older binary had assertions on, which flatters the newer one. About 5 ms of each are [fixed costs](fixed-costs.md).
+
+| tile | no filter, before | after | three filters in turn, before | after |
+|---|---|---|---|---|
+| `totals` of everything | 81 | 31 | 45 | 34 |
+| `by_status` of everything | 113 | 51 | 52 | 34 |
+| `timeline` of a week | 58 | 35 | 35 | 26 |
+| `by_market` of a week | 76 | 41 | 36 | 28 |
+| `top_games` of a week | 69 | 35 | 33 | 26 |
+| `by_category` of a week | 72 | 48 | 33 | 31 |
+| `refunds` of a week | 72 | 44 | 32 | 27 |
+| `top_players` of a day, which has too many groups for this | 42 | 37 | 21 | 22 |
+
+That is 1.5 ns a row for `totals` and 2.5 for `by_status`, with all else that the query does. The loops themselves are under half of
+`by_status`. The rest is spread thinly over masks, look-ups in the cache, allocation and changes of thread.
+
+`timeline` at first spent a fifth of its time searching a sorted block for the start of each hour. Each step divided, and missed the
+processor's cache. The searches now compare with each hour's start, and take their steps together, which took the tile from 56 ms to 39.
+
+## Top rows
+
+`latest` now reads the newest chunks first, so that its threshold rules out the older ones. It went from 5.0 ms to 3.8, together with the fixed costs.
+`one_player` seldom can stop early: most players have fewer orders in a week than its limit, so every row must be tested.
